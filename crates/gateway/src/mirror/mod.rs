@@ -14,6 +14,8 @@ mod losses;
 mod picture;
 mod reel;
 mod sorted;
+#[cfg(test)]
+mod tests;
 mod timeline;
 
 pub use history::{Event, History, Kind, Mark, Packed, Spot, Version};

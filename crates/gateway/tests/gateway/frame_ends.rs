@@ -164,10 +164,10 @@ fn a_nearest_k_that_loses_a_row_fifty_times_a_second_needs_few_frames() {
     assert!((1..=10).contains(&frames), "two seconds took {frames} frames");
 }
 
-/// What is left of queries-481. Each query has under eight changes a second, so none is crowded.
+/// Each query has under eight changes a second, so none is crowded, and each change needs a frame. A busy gateway gives
+/// a client about ten turns a second.
 #[test]
-#[should_panic(expected = "five seconds took")]
-fn five_quiet_nearest_ks_together_need_few_frames() {
+fn five_quiet_nearest_ks_together_need_few_turns() {
     let mut world = watching(WEST, None, &[]);
     let centres = [50, 130, 210, 290, 370];
     for (key, centre) in (10..).step_by(2).zip(centres) {
@@ -188,9 +188,14 @@ fn five_quiet_nearest_ks_together_need_few_frames() {
         }
     }
     world.resume(token, Frontier::default());
-    world.pass(10);
-    let frames = world.frames().filter(|frame| !frame.sections.is_empty()).count();
-    assert!(frames <= 50, "five seconds took {frames} frames");
+    let mut turns = 0;
+    for _ in 0..10_000 {
+        let told = world.told.len();
+        world.pass_and_feed(std::time::Duration::from_millis(1));
+        turns += usize::from(world.told[told..].iter().any(|it| matches!(it, ServerMessage::Frame(_))));
+    }
+    assert_eq!(world.frames().last().unwrap().frontier.get(WEST), Some(world.head(WEST).1));
+    assert!(turns <= 50, "five seconds took {turns} turns");
 }
 
 /// The gateway either lags in the shared shard, or has no mirror of it at all.

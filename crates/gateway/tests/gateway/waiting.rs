@@ -2,7 +2,7 @@
 
 use crate::rig::Rig;
 use std::time::Duration;
-use zonedb_gateway::Effect;
+use zonedb_gateway::{ConnectionId, Effect};
 use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part, Start};
 use zonedb_model::log::{Batch, Change, Txn};
 use zonedb_model::request::{Answer, Decline, Outcome};
@@ -133,13 +133,15 @@ fn redefining_a_query_that_still_waits_for_its_snapshot_cuts_nobody() {
     assert!(!told.iter().any(is_cut), "{told:?}");
 }
 
-#[test]
-fn a_client_that_is_catching_up_is_sent_more_as_soon_as_its_socket_has_room() {
+/// So many clients that are 400 changes behind, and get three in a frame.
+fn behind(count: u64) -> (Rig, Vec<ConnectionId>) {
     let mut rig = Rig::new(zonedb_script::driftmere().schema, |config| config.limits.changes_a_frame = 2);
-    let client = rig.connect(1, None);
+    let clients: Vec<_> = (1..=count).map(|key| rig.connect(key, None)).collect();
     let args = Cells::numbered([Point { x: 0, y: 0 }, Point { x: 500_000, y: 500_000 }].map(Value::Point));
     let city = Subscription { id: SubscriptionId(1), query: "city".into(), args };
-    rig.gateway.on_client(rig.now, client, ClientMessage::Subscribe(city));
+    for client in &clients {
+        rig.gateway.on_client(rig.now, *client, ClientMessage::Subscribe(city.clone()));
+    }
     let [feed] = pass(&mut rig, 1).0.try_into().expect("it asks for the zone");
     rig.hear(Message::FeedEvent(FeedEvent::Part {
         feed,
@@ -155,6 +157,42 @@ fn a_client_that_is_catching_up_is_sent_more_as_soon_as_its_socket_has_room() {
         let batch = Batch { first: Position(at), count: 1, stamp: Stamp(at), txns, ..Batch::default() };
         rig.hear(Message::FeedEvent(FeedEvent::Batch { feed, batch, game_version: 1 }));
     }
+    (rig, clients)
+}
+
+/// Polls once, and returns who gets each frame.
+fn frames_of_a_poll(rig: &mut Rig) -> Vec<ConnectionId> {
+    rig.gateway.poll(rig.now);
+    let client =
+        |effect| if let Effect::Tell(id, ServerMessage::Frame(_)) = effect { Some(id) } else { None };
+    rig.gateway.effects().filter_map(client).collect()
+}
+
+/// A poll also serves a whole lane of the clients that keep up, so those that are behind need more than one turn of it.
+#[test]
+fn a_crowd_that_is_behind_gets_a_whole_slice_of_each_poll() {
+    let (mut rig, _) = behind(20);
+    frames_of_a_poll(&mut rig);
+    for _ in 0..10 {
+        let before = rig.gateway.metrics().work_nanos;
+        let mut served = frames_of_a_poll(&mut rig);
+        served.dedup();
+        let work = Duration::from_nanos(rig.gateway.metrics().work_nanos - before);
+        assert!(served.len() > 1 && work > Duration::from_micros(200), "{served:?} got {work:?}");
+    }
+}
+
+#[test]
+fn a_client_that_is_behind_gets_several_short_frames_at_a_turn() {
+    let (mut rig, _) = behind(1);
+    frames_of_a_poll(&mut rig);
+    assert!((5..40).contains(&frames_of_a_poll(&mut rig).len()));
+}
+
+#[test]
+fn a_client_that_is_catching_up_is_sent_more_as_soon_as_its_socket_has_room() {
+    let (mut rig, clients) = behind(1);
+    let client = clients[0];
     let has_frame = |rig: &mut Rig| {
         rig.gateway.poll(rig.now);
         rig.gateway.effects().any(|effect| matches!(effect, Effect::Tell(_, ServerMessage::Frame(_))))

@@ -1,0 +1,130 @@
+use super::*;
+use std::cell::Cell;
+use zonedb_model::log::{Change, Txn};
+use zonedb_model::{Key, Row, Value};
+
+const ZONE: Rect = Rect { min: Point { x: 0, y: 0 }, max: Point { x: 1000, y: 1000 } };
+const TABLES: [TableId; 2] = [TableId(0), TableId(1)];
+
+fn mirror() -> Mirror {
+    Mirror::empty(ShardId(0), Sieve::ALL, ZONE, Position(0), Stamp(0))
+}
+
+fn commit(mirror: &mut Mirror, changes: impl IntoIterator<Item = Change>) {
+    let stamp = Stamp(mirror.head().0 + 1);
+    mirror.apply(Moment(0), Txn { stamp, changes: changes.into_iter().collect(), ..Txn::default() });
+}
+
+fn scramble(number: u64) -> u64 {
+    let product = (number + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (product ^ product >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 24
+}
+
+fn owner(number: u64) -> RowId {
+    RowId::new(TableId(0), Key(1_000_000 + number % 3))
+}
+
+/// The change with this number in a zone of 1,000 rows. Some change a thousand times as often as others.
+fn change(mirror: &Mirror, number: u64) -> Change {
+    let [pace, key, kind, x, y] = [0, 1, 2, 3, 4].map(|draw| scramble(5 * number + draw));
+    let key = key % [10, 100, 1000][pace as usize % 3];
+    let id = RowId::new(TABLES[key as usize % 2], Key(key));
+    let point = Point { x: (x % 1000) as i32, y: (y % 1000) as i32 };
+    let new = Cells::numbered([if key % 5 == 0 { Value::Row(owner(x)) } else { Value::Point(point) }]);
+    match mirror.rows.get(&id).map(|row| row.cells.clone()) {
+        None => Change::Insert(Row { id, cells: new }),
+        Some(cells) if kind % 8 == 0 => Change::Delete(Row { id, cells }),
+        Some(old) => Change::Update { id, old, new },
+    }
+}
+
+/// What some searches and the owners' lists give at a position.
+fn read(mirror: &Mirror, position: Position) -> Vec<Vec<(RowId, Vec<u8>)>> {
+    let (work, mut results) = (Work::default(), Vec::new());
+    let entry = |(id, cells): (RowId, &Cells)| (id, cells.view().bytes().to_vec());
+    let middle = Rect::around(Point { x: 400, y: 620 }, 130);
+    for (tables, area) in [(&TABLES[..], ZONE), (&TABLES[..], middle), (&TABLES[1..], middle)] {
+        let mut rows = Vec::new();
+        let visit = |found: Found| {
+            assert_eq!(found.cells().place(), Place::At(found.point));
+            rows.push(entry((found.id, found.cells())));
+        };
+        mirror.search_at(position, tables, area, |point| area.contains(point), &work, visit);
+        results.push(rows);
+    }
+    for (number, table) in (0..3).flat_map(|number| TABLES.map(|table| (number, table))) {
+        let rows = mirror.owned_at(position, owner(number), table, RowId::default(), None, &work);
+        results.push(rows.map(entry).collect());
+    }
+    results.iter_mut().for_each(|rows| rows.sort());
+    results
+}
+
+#[test]
+fn a_read_at_an_old_position_finds_what_it_found_when_that_was_the_head() {
+    let (mut mirror, mut earlier, mut litter) = (mirror(), VecDeque::new(), Litter::new());
+    for number in 1..=30_000 {
+        let change = change(&mirror, number);
+        commit(&mut mirror, [change]);
+        if number % 97 == 0 {
+            earlier.push_back((mirror.head(), read(&mirror, mirror.head())));
+        }
+        if number % 5000 == 0 {
+            earlier.drain(..earlier.len().saturating_sub(120));
+            mirror.trim(earlier[0].0, &mut litter);
+            assert!(earlier.iter().all(|(position, rows)| read(&mirror, *position) == *rows));
+        }
+    }
+}
+
+/// 500 rows keep moving and 2,000 each stand still for a time of their own,
+/// so every part of the history has a value that a read wants.
+#[test]
+fn a_search_tests_no_more_points_for_being_further_behind() {
+    let mut mirror = mirror();
+    let id = |key| RowId::new(TABLES[0], Key(key));
+    let at = |draw: u64| {
+        Cells::numbered([Value::Point(Point { x: (draw % 1000) as i32, y: (draw / 1000 % 1000) as i32 })])
+    };
+    commit(&mut mirror, (0..2500).map(|key| Change::Insert(Row { id: id(key), cells: at(scramble(key)) })));
+    let tested = [5_000, 100_000].map(|head| {
+        for step in mirror.head().0..head {
+            let id = id(if step % 50 == 0 { 500 + step / 50 } else { step % 500 });
+            let old = mirror.rows[&id].cells.clone();
+            commit(&mut mirror, [Change::Update { id, old, new: at(scramble(step)) }]);
+        }
+        let (area, tested) = (Rect::around(Point { x: 500, y: 500 }, 100), Cell::new(0));
+        let wanted = |point| (tested.set(tested.get() + 1), area.contains(point)).1;
+        mirror.search_at(Position(1), &TABLES, area, wanted, &Work::default(), |_| {});
+        tested.get()
+    });
+    assert!(tested[1] < 2 * tested[0], "{tested:?}");
+}
+
+#[test]
+fn the_rows_that_were_in_transit_are_found_without_a_look_at_all_that_have_left_since() {
+    let (mut mirror, mut earlier) = (mirror(), Vec::new());
+    let transit = |number| {
+        let row = Row {
+            id: RowId::new(TABLES[0], Key(number)),
+            cells: Cells::numbered([Value::Row(owner(number))]),
+        };
+        Transit { row, to: ShardId(1), seq: Seq(number) }
+    };
+    let read = |mirror: &Mirror, position| {
+        let all = BTreeSet::from_iter(mirror.transits_at(position).map(|it| it.seq));
+        (all, BTreeSet::from_iter(mirror.transits_with(position, Some(owner(0))).map(|it| it.seq)))
+    };
+    // Each takes up to 20 transactions, so they overtake each other.
+    for now in 1..=2000u64 {
+        let released = (now.saturating_sub(20).max(1)..now).filter(|it| it + 1 + scramble(*it) % 20 == now);
+        let departure = Change::Depart { transit: transit(now), old: None };
+        commit(&mut mirror, released.map(|it| Change::Release(transit(it))).chain([departure]));
+        earlier.push((mirror.head(), read(&mirror, mirror.head())));
+    }
+    mirror.trim(Position(500), &mut Litter::new());
+    for (position, rows) in &earlier[499..] {
+        assert_eq!(read(&mirror, *position), *rows);
+        assert!(mirror.released_later(*position, *position).len() <= 40);
+    }
+}
