@@ -1,6 +1,6 @@
 # edges-483: Gateways fall behind for good under the load of `world.toml`, which release 0.2 carried
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -9,21 +9,40 @@
 
 Four more runs with the fix of queries-481, on two busier machines and with no run of `501c02f` beside them, broke L1 too. In them all nine gateways were fully busy, the nodes were at about 95%, and over 16,000 of the 30,000 clients fell behind.
 Clients were redirected over 30,000 times, where `501c02f` had under 9,000 reconnects.
+On a quiet machine one gateway collapsed, to between a fifth and a thirtieth of the others' frames. It was the town's.
 
 ## Cause
 
-It is not known. In single runs on one quiet machine, `e14041e` and `a726849` broke nothing, and `ac86905` and `716f535` broke L1. So the first cause is in `a726849..ac86905`, and there may be later ones.
-On a quiet machine one gateway collapses, to between a fifth and a thirtieth of the others' frames, and 2,300 to 3,200 clients fall behind. That is about the size of the town. The other gateways keep up.
+The town's gateway is always nearly full. That was safe in release 0.2, because a late round only made longer frames, which cost less for each change.
+Since the fix of [promises-1](promises-1-resume-hears-the-wrong-place.md), a client needs a frame for each of its player's steps however late it is, and each of those searches the zone as it was at that step.
+Metrics of each second and a profile showed two reasons why a crowd that had once slipped never came back.
+
+- **A search of the past cost more the further back it was.** It read every later change in its area, to find the values that rows had lost. The fix of [edges-7](edges-7-catching-up-is-quadratic.md) passes over
+  the blocks of changes that overwrote no old value, but in a town every block has one, such as a line of chat that expires. The gateway made about 1,700 frames a second, where the town's steps need 3,750.
+  The work that it counted was under a fifth of its time. The rows that were in transit at an old position were likewise found by a pass over all that had left since, and every seal has asked for those since `99209b1`.
+- **The clients that were behind hardly got a turn.** A frame that is cut short puts its client in the queue. The queue's slice ended at the first such client, so it gave one frame for each 32 that the sweep gave to those who kept up.
+
+In single runs, `a726849` broke nothing and `ac86905` broke L1. That commit has the seals' pass and the queue's rule, but not the frames for each step. Which of them tipped it over was not established.
 
 ## Fix
 
-None yet. The fix of queries-481 did not end it. Nor did taking out the pivots of bounds altogether, in one of those four runs. Nor did taking out the hand-overs of overdue clients, those to an edge's choice, or both, in one run each on the latest code, although that brought the redirects back to their former number.
-A profile of one gateway, on a machine that was overloaded as a whole, had no function above 5%. The gateway that collapses has not been profiled.
+- A history lists its long-lived overwritten values by table, place and lifetime (`mirror/lifetimes.rs`), so a search or an owner's rows cost the same at any distance from the head. So do the rows in transit.
+- The queue always gets its whole slice. A turn makes further frames after one that was cut short, until half of its slice or 16 KiB is used.
+- The searches for a frame's end read fewer changes: the index alone shows that a frame is within its limit, and only the changes within a bound are read until the result is short of a row.
+
+Frames end where they did before. Earlier attempts failed: the fix of queries-481, taking out the pivots of bounds, and taking out the new hand-overs. The index alone was not enough either.
+
+A result with a limit, and a row that is followed by key, are still read from the past as edges-7 left them.
 
 ## Test
 
-`target/release/zonedb-bench workloads/world.toml --gateways 9` exits with 3. That needs a whole machine with 32 cores, so `./test` does not run it.
+`a_search_tests_no_more_points_for_being_further_behind` and `the_rows_that_were_in_transit_are_found_without_a_look_at_all_that_have_left_since` in `crates/gateway/src/mirror/tests.rs`.
+`a_crowd_that_is_behind_gets_a_whole_slice_of_each_poll` and `a_client_that_is_behind_gets_several_short_frames_at_a_turn` in `crates/gateway/tests/gateway/waiting.rs`.
+`a_read_at_an_old_position_finds_what_it_found_when_that_was_the_head` checks the index's answers.
+The test of a client whose socket has room again now has a backlog of 400 changes, since its 40 fit in one turn.
+
+`target/release/zonedb-bench workloads/world.toml --gateways 9` then broke no promise on a 32-core machine that ran nothing else.
 
 ## Cost
 
-None.
+A mirror keeps 32 bytes for each overwritten value that had outlasted 1,024 of its zone's changes. A client whose socket is full may be sent 16 KiB more before the gateway stops.

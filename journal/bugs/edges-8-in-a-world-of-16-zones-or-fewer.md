@@ -1,6 +1,6 @@
 # edges-8: In a world of 16 zones or fewer, a gateway never gets its clients back, so a pause of 0.6 s overloads another for good
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -29,6 +29,7 @@ The clients of a gateway that freezes within 10 s of another's return wait 500 m
 
 An independent review ran the tests of the bench, of the TypeScript client and of real edges on a busy machine, and none was upset by the new hand-overs.
 
-## What is left
+## It came back
 
-Its script in [known-bugs](../../known-bugs/tests.toml) held on an earlier commit with free cores, but failed in both runs on `8e76cc9`, the second on a nearly idle machine. The clients come back, but the crowd stays 3 to 16 s behind, with about 100 failovers or more. That has not been traced, and the script is expected to fail.
+Its script failed again in both runs on `8e76cc9`: the clients came back, but the crowd stayed 3 to 16 s behind. That ended with the fix of [edges-483](edges-483-world-falls-behind.md), whose tests are this bug's too.
+On a machine that ran nothing else, the gateways then had 53, 52 and 47 clients before the pause and 10 s after it, and the crowd had caught up.

@@ -1,6 +1,6 @@
 # edges-9: In a world with regions, an overloaded gateway cannot hand clients back, because they are behind
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -29,6 +29,7 @@ Such a client's calls can wait 400 ms, once. A frame that was being written for 
 
 An independent review called hand-overs off at each moment of their wait, in `calls_that_are_held_for_a_hand_over_run_once_and_in_order_if_it_is_called_off`. Each call ran once and in order, or was left for the next gateway.
 
-## What is left
+## It came back
 
-Its script in [known-bugs](../../known-bugs/tests.toml) held on an earlier commit with free cores, but failed in both runs on `8e76cc9`, the second on a nearly idle machine. The clients come back, but the crowd stays 3 to 16 s behind, with about 100 failovers or more. That has not been traced, and the script is expected to fail.
+Its script failed again in both runs on `8e76cc9`: the clients came back, but the crowd stayed 3 to 16 s behind. That ended with the fix of [edges-483](edges-483-world-falls-behind.md), whose tests are this bug's too.
+On a machine that ran nothing else, the gateways then had 61, 61 and 62 clients 10 s after the pause, and the crowd had caught up.

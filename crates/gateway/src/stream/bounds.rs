@@ -13,8 +13,8 @@ use crate::plan::{Scope, Selection};
 use smallvec::SmallVec;
 use zonedb_model::{Cells, Frontier, Grid, RowId, Stamp};
 
-/// A selection is crowded where it has more than this many changes within that many microseconds. A client gets one frame
-/// at a turn, and a busy gateway has about ten turns a second. So one that needed a frame for each row that crosses its bound
+/// A selection is crowded where it has more than this many changes within that many microseconds. Each frame costs a search
+/// of the whole result. So a crowd whose clients needed a frame for each row that crosses their bounds
 /// would never catch up, and in a crowd a frame runs on for that long instead (queries-261, queries-481).
 const CROWD_CHANGES: usize = 8;
 const CROWD_MICROS: u64 = 1_000_000;
