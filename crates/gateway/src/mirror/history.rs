@@ -300,7 +300,10 @@ impl History {
             return;
         }
         let middle = end.min(start + READ_IN_ORDER);
-        let clue = if let Whose::In(area) = whose { Clue::Area(tables, area) } else { Clue::Tables(tables) };
+        let clue = match whose {
+            Whose::In(area) => Clue::Area(tables, area),
+            Whose::OwnedBy(owner) => Clue::Owned(tables, owner),
+        };
         let mut tested = (middle - start) / 4;
         for (mark, event) in self.marks_in_blocks(start..middle, clue, Some) {
             if wanted(mark.from) && tables.contains(&mark.id.table()) && event.lost_from(position).is_some() {

@@ -1,15 +1,17 @@
-//! An index over a history: for each 64 marks, a word for each table, stripe of the zone and share of the keys.
+//! An index over a history: for each 64 marks, a word for each table, stripe of the zone, and share of the keys
+//! and of the owners.
 //!
 //! A few ANDs then say which of the 64 may concern a stream. Hits come in log order and only once, which
 //! lists for each cell would not give, and trimming is dropping whole blocks.
 
-use super::Mark;
+use super::{Mark, Spot};
 use zonedb_model::{Point, Rect, RowId, TableId};
 
 pub const BLOCK: usize = 64;
 const STRIPES: usize = 32;
 /// Tables share words beyond this many.
 const TABLES: usize = 8;
+const OWNER_SHARES: usize = 16;
 
 /// What the marks that a stream wants have in common.
 #[derive(Clone, Copy)]
@@ -19,6 +21,8 @@ pub enum Clue<'a> {
     Tables(&'a [TableId]),
     /// They come from this area or go to it.
     Area(&'a [TableId], Rect),
+    /// They come from this owner or go to it.
+    Owned(&'a [TableId], RowId),
 }
 
 #[derive(Default)]
@@ -28,6 +32,8 @@ pub struct Block {
     rows: [u64; STRIPES],
     /// By each of a key's two hashes, so that a mark of another row is a candidate once in 1,024 times.
     keys: [[u64; STRIPES]; 2],
+    /// Likewise by each of two hashes of an owner.
+    owners: [[u64; OWNER_SHARES]; 2],
 }
 
 /// Cuts a zone into stripes. A point outside it counts as being on its edge.
@@ -72,10 +78,16 @@ impl Block {
         let [first, second] = shares(mark.id);
         self.keys[0][first] |= 1 << index;
         self.keys[1][second] |= 1 << index;
-        for point in [mark.from.point(), mark.to.point()].into_iter().filter(|point| point.y >= 0) {
-            let (column, row) = stripes.of(point);
-            self.columns[column] |= 1 << index;
-            self.rows[row] |= 1 << index;
+        for spot in [mark.from, mark.to] {
+            if spot.point().y >= 0 {
+                let (column, row) = stripes.of(spot.point());
+                self.columns[column] |= 1 << index;
+                self.rows[row] |= 1 << index;
+            } else {
+                let [first, second] = shares_of_owner(spot);
+                self.owners[0][first] |= 1 << index;
+                self.owners[1][second] |= 1 << index;
+            }
         }
     }
 
@@ -90,6 +102,10 @@ impl Block {
             Clue::Row(row) => {
                 let [first, second] = shares(row);
                 self.keys[0][first] & self.keys[1][second]
+            }
+            Clue::Owned(tables, owner) => {
+                let [first, second] = shares_of_owner(Spot::with(owner));
+                of(tables) & self.owners[0][first] & self.owners[1][second]
             }
             Clue::Table(table) => of(&[table]),
             Clue::Tables(tables) => of(tables),
@@ -107,10 +123,15 @@ fn shares(row: RowId) -> [usize; 2] {
     [hash / STRIPES, hash % STRIPES]
 }
 
+#[inline]
+fn shares_of_owner(owner: Spot) -> [usize; 2] {
+    let hash = (owner.hash() >> 56) as usize;
+    [hash / OWNER_SHARES, hash % OWNER_SHARES]
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::mirror::Spot;
     use zonedb_model::Key;
 
     #[test]

@@ -5,11 +5,11 @@ use crate::mirror::{Clue, Event, Mark};
 use crate::work::Step;
 use smallvec::SmallVec;
 use std::rc::Rc;
-use zonedb_model::{Position, RowId, ShardId, TableId};
+use zonedb_model::{Position, RowId, ShardId};
 
-/// The wanted changes of some tables.
+/// The wanted changes, which all fit one clue.
 pub struct ChangesByRow<'s, 'a> {
-    tables: &'s [TableId],
+    clue: Clue<'s>,
     is_wanted: &'s dyn Fn(&Mark) -> bool,
     pub end: &'s Cut<'a>,
     /// Each shard that has been asked about, with its changes from some position to the end.
@@ -19,8 +19,8 @@ pub struct ChangesByRow<'s, 'a> {
 type SortedChanges<'a> = Rc<[((RowId, Position), &'a Event)]>;
 
 impl<'s, 'a> ChangesByRow<'s, 'a> {
-    pub fn new(tables: &'s [TableId], is_wanted: &'s dyn Fn(&Mark) -> bool, end: &'s Cut<'a>) -> Self {
-        Self { tables, is_wanted, end, shards: SmallVec::new() }
+    pub fn new(clue: Clue<'s>, is_wanted: &'s dyn Fn(&Mark) -> bool, end: &'s Cut<'a>) -> Self {
+        Self { clue, is_wanted, end, shards: SmallVec::new() }
     }
 
     /// One row's wanted changes in a shard, from `after` to the end.
@@ -44,7 +44,7 @@ impl<'s, 'a> ChangesByRow<'s, 'a> {
             let further = Position(had.saturating_sub(upto.0.saturating_sub(had)));
             from = from.min(further.max(mirror.history.oldest()));
         }
-        let marks = self.end.marks(shard, from, Clue::Tables(self.tables));
+        let marks = self.end.marks(shard, from, self.clue);
         let wanted = marks.filter(|(mark, _)| (self.is_wanted)(mark));
         let mut changes: Vec<_> = wanted.map(|(mark, event)| ((mark.id, event.at.position), event)).collect();
         self.end.work.add(Step::Change, changes.len());

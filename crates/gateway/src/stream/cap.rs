@@ -127,12 +127,12 @@ impl Stream {
         let lenses = query.lenses(&self.anchors, grid);
         let seen = lenses.filter_map(|lens| span.beyond_limit(lens.clue(), |mark| lens.may_see(mark)));
         let others = query.plan.selections.iter().filter_map(|selection| {
-            let clue = Clue::Tables(&selection.tables);
+            let tables = &selection.tables;
             match selection.scope {
-                Scope::Shared(_) => span.beyond_limit(clue, |mark| selection.reads(mark.id)),
+                Scope::Shared(_) => span.beyond_limit(Clue::Tables(tables), |mark| selection.reads(mark.id)),
                 Scope::OwnedBy(owner) => {
                     let spot = Spot::with(owner);
-                    span.beyond_limit(clue, |mark| mark.from == spot || mark.to == spot)
+                    span.beyond_limit(Clue::Owned(tables, owner), |mark| mark.from == spot || mark.to == spot)
                 }
                 _ => None,
             }

@@ -47,13 +47,17 @@ impl Owner<'_> {
         cells.place() == Place::With(self.row)
     }
 
+    fn clue(&self) -> Clue<'_> {
+        Clue::Owned(&self.selection.tables, self.row)
+    }
+
     /// Whether any row of this owner changed between the two.
     #[inline]
     pub fn is_touched(&self, start: &Cut, end: &Cut) -> bool {
         let (spot, tables) = (Spot::with(self.row), &self.selection.tables);
         start.iter().filter(|(mirror, after)| mirror.history.has_changed(tables, *after)).any(
             |(mirror, after)| {
-                let mut marks = end.marks(mirror.shard, after, Clue::Tables(tables));
+                let mut marks = end.marks(mirror.shard, after, self.clue());
                 marks.any(|(mark, _)| (mark.from == spot) | (mark.to == spot))
             },
         )
@@ -137,12 +141,12 @@ impl Owner<'_> {
         let mut belongings = Belongings { owner: self.row, changes, followed, at_rest_in };
         let spot = Spot::with(self.row);
         let is_owned = |mark: &Mark| mark.from == spot || mark.to == spot;
-        let mut by_row = ChangesByRow::new(&self.selection.tables, &is_owned, end);
+        let mut by_row = ChangesByRow::new(self.clue(), &is_owned, end);
         let moving =
             |(from, it): (_, &Transit)| (it.row.id, Whereabouts::Moving { from, to: it.to, seq: it.seq });
         let mut stirring: BTreeMap<_, _> = self.transits(start).map(moving).collect();
         for (mirror, after) in start.iter() {
-            let changes = end.marks(mirror.shard, after, Clue::Tables(&self.selection.tables));
+            let changes = end.marks(mirror.shard, after, self.clue());
             for (mark, event) in changes
                 .filter(|(mark, _)| mark.from == spot && self.selection.reads(mark.id) && is_notable(mark.id))
             {
@@ -192,7 +196,7 @@ impl Owner<'_> {
         }
         let (spot, mut notable) = (Spot::with(self.row), FastSet::default());
         for (mirror, after) in start.iter() {
-            for (mark, event) in end.marks(mirror.shard, after, Clue::Tables(&self.selection.tables)) {
+            for (mark, event) in end.marks(mirror.shard, after, self.clue()) {
                 if (mark.from == spot || mark.to == spot) && self.selection.reads(mark.id) {
                     end.work.add(Step::Change, 2);
                     let mut values = event.old().into_iter().chain(&event.new);
@@ -254,8 +258,7 @@ impl Owner<'_> {
         let spot = Spot::with(self.row);
         let is_gain = |mark: &Mark| mark.to == spot && self.selection.reads(mark.id);
         let events = spans.into_iter().flat_map(|(mirror, after, upto)| {
-            let marks =
-                counted_marks(&mirror.history, after, upto, Clue::Tables(&self.selection.tables), end.work);
+            let marks = counted_marks(&mirror.history, after, upto, self.clue(), end.work);
             marks.filter(|(mark, _)| is_gain(mark)).map(|(_, event)| event)
         });
         let is_seen =

@@ -10,7 +10,7 @@ use super::references::NextPlans;
 use super::wants::Reads;
 use super::{Lack, Query, Request, Search, Stream};
 use crate::feeds::{Feeds, Want};
-use crate::mirror::{Event, Mark};
+use crate::mirror::{Clue, Event, Mark};
 use crate::plan::{Plan, Selection};
 use crate::work::Step;
 use smallvec::SmallVec;
@@ -410,7 +410,7 @@ impl Stream {
         let mut tables: Vec<_> = changed.iter().map(|index| self.anchors[*index].row.table()).collect();
         tables.dedup();
         let is_wanted = |mark: &Mark| rows.contains(&mark.id);
-        let mut by_row = ChangesByRow::new(&tables, &is_wanted, &survey.end);
+        let mut by_row = ChangesByRow::new(Clue::Tables(&tables), &is_wanted, &survey.end);
         for &index in changed {
             let (Anchor { row, whereabouts, .. }, path) = (self.anchors[index], &mut survey.paths[index]);
             let trace = Trace::from(&self.frontier, row, whereabouts, grid);

@@ -288,6 +288,18 @@ fn catching_up_costs_the_same_for_each_change_however_far_behind() {
     assert!(far < near * 10, "{near:?} and {far:?}");
 }
 
+/// An army that crosses borders changes thousands of owned rows a second, and each soldier watches its own (edges-21).
+#[test]
+fn the_changes_of_other_owners_rows_are_not_read() {
+    let mut scene = Scene::new(|it| vec![row(it.id("pebble", 0), Value::Row(it.player))]);
+    scene.subscribe(1, "bag");
+    let pebble = |key| row(scene.id("pebble", key), Value::Row(scene.id("player", 1_000_000 + key / 10)));
+    let txns: Vec<_> = (1..=40_000).map(|key| txn([Change::Insert(pebble(key))])).collect();
+    scene.commit(ZONE, txns);
+    let work = scene.catch_up(ZONE);
+    assert!(work < Duration::from_micros(200), "{work:?}");
+}
+
 /// The abuser carries its pebbles into the next zone. Returns the work of the arrival, and of the longest poll.
 fn crossing(pebbles: u64, queries: u32) -> (Duration, Duration) {
     let mut scene =
