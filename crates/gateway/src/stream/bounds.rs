@@ -59,14 +59,19 @@ fn end_of_crowd<'a>(pivot: Stamp, mut changes: impl Iterator<Item = &'a Event>) 
     if changes.nth(CROWD_CHANGES).is_some_and(|event| event.stamp <= end) { end } else { pivot }
 }
 
-struct Bound<'s> {
+pub(super) struct Bound<'s> {
     selection: &'s Selection,
     /// For a selection by area: as far as it reaches, and with its whole radius.
     lenses: Option<(Lens<'s>, Lens<'s>)>,
 }
 
 impl<'s> Bound<'s> {
-    fn new(selection: &'s Selection, anchors: &[Anchor], reach: Option<Reach>, grid: &Grid) -> Self {
+    pub(super) fn new(
+        selection: &'s Selection,
+        anchors: &[Anchor],
+        reach: Option<Reach>,
+        grid: &Grid,
+    ) -> Self {
         let lens = |reach| Lens::new(selection, anchors, reach, grid);
         Self { selection, lenses: lens(reach).zip(lens(None)) }
     }
@@ -76,14 +81,15 @@ impl<'s> Bound<'s> {
         let goes_beyond = |stamp| end.iter().any(|(mirror, upto)| mirror.history.stamp_at(upto) > stamp);
         // A frame that is crowded from its first change to its end has no pivot that would count.
         let (near, whole) = self.lenses.unzip();
-        let mut changes = self.changes(whole, start, end, (None, until));
+        let mut changes = self.changes(start, end, until);
         let first = changes.next()?.stamp;
         if !goes_beyond(end_of_crowd(first, changes)) {
             return None;
         }
         // Until the result is short, only the changes within the bound matter. In a crowd those are a small part.
-        let (mut last, mut surplus) = self.first_shortage(self.changes(near, start, end, (None, until)))?;
-        let (mut changes, mut short_since) = (self.changes(whole, start, end, (Some(last), until)), None);
+        let (mut last, mut surplus) =
+            self.first_shortage(self.changes_in(near, start, end, (None, until)))?;
+        let (mut changes, mut short_since) = (self.changes_in(whole, start, end, (Some(last), until)), None);
         while let Some(event) = changes.next() {
             if event.stamp > last {
                 short_since = short_since.or(Some(last)).filter(|_| surplus < 0);
@@ -140,9 +146,18 @@ impl<'s> Bound<'s> {
             }
     }
 
-    /// The frame's changes that may concern it, in the order of their stamps. They are stamped after the first
-    /// stamp and no later than the second.
-    fn changes<'a>(
+    /// The frame's changes that may concern it, in the order of their stamps.
+    pub(super) fn changes<'a>(
+        &self,
+        start: &Frontier,
+        end: &Cut<'a>,
+        until: Option<Stamp>,
+    ) -> impl Iterator<Item = &'a Event> {
+        self.changes_in(self.lenses.map(|(_, whole)| whole), start, end, (None, until))
+    }
+
+    /// Those that `lens` may see, and that are stamped after the first stamp and no later than the second.
+    fn changes_in<'a>(
         &self,
         lens: Option<Lens<'s>>,
         start: &Frontier,

@@ -21,6 +21,10 @@ pub struct Rig {
     pub now: Moment,
     /// How long the node takes to reply.
     pub latency: Duration,
+    /// What it says that calls have sent.
+    pub sent: request::RowsSent,
+    /// The last logical timestamp that the gateway has told the node.
+    pub latest_stamp: Stamp,
     replies: VecDeque<(Moment, Reply)>,
     /// But for renewals, which the rig answers.
     pub feed_requests: Vec<FeedRequest>,
@@ -38,6 +42,7 @@ pub struct Rig {
     /// The history in which clients say that they met the game.
     pub known_history: HistoryId,
     pub floors: Frontier,
+    pub answered: Frontier,
     pub reports: Vec<GatewayReport>,
     /// What clients say that their connection's number is.
     pub connection: u64,
@@ -47,6 +52,10 @@ pub struct Rig {
     pub acks_as_directory: Option<bool>,
     /// The players of whom those answers warn.
     pub leaving: Vec<RowId>,
+    /// The rows of all its presence reports.
+    pub unconfirmed: Vec<RowId>,
+    /// The time of the answer that the last report without a row has quoted.
+    pub last_empty_report: Timestamp,
     /// What the gateway has last told an edge of a client's admission.
     pub admission: Option<zonedb_edge::Admission>,
     /// What the gateway has asked nodes to pass on.
@@ -71,6 +80,8 @@ impl Rig {
             gateway,
             now: Moment(0),
             latency,
+            sent: request::RowsSent::Any,
+            latest_stamp: Stamp(0),
             replies: VecDeque::new(),
             feed_requests: Vec::new(),
             map_version: 0,
@@ -81,11 +92,14 @@ impl Rig {
             token: None,
             known_history: HISTORY,
             floors: Frontier::default(),
+            answered: Frontier::default(),
             reports: Vec::new(),
             connection: 1,
             is_listed: false,
             acks_as_directory: None,
             leaving: Vec::new(),
+            unconfirmed: Vec::new(),
+            last_empty_report: Timestamp(0),
             relays: Vec::new(),
             admission: None,
         };
@@ -148,7 +162,7 @@ impl Rig {
             redirected: self.are_redirected,
             known: game_version.map(|game_version| Known { history: self.known_history, game_version }),
             floors: std::mem::take(&mut self.floors),
-            answered: Frontier::default(),
+            answered: std::mem::take(&mut self.answered),
             token: self.token.take(),
         };
         self.gateway.on_connect(self.now, Timestamp(self.now.0), id, admitted, hello);
@@ -166,7 +180,11 @@ impl Rig {
             for effect in self.gateway.effects().collect::<Vec<_>>() {
                 match effect {
                     Effect::Send(_, Message::Request(request)) => {
-                        let reply = Reply { ticket: request.ticket, result: serve(&request.ask) };
+                        let reply = Reply {
+                            ticket: request.ticket,
+                            result: serve(&request.ask),
+                            sent: self.sent.clone(),
+                        };
                         self.replies.push_back((self.now + self.latency, reply));
                     }
                     Effect::Send(_, Message::FeedRequest(FeedRequest::Renew(feeds))) => {
@@ -174,8 +192,14 @@ impl Rig {
                         self.hear(Message::FeedEvent(FeedEvent::Sent(sent)));
                     }
                     Effect::Send(_, Message::FeedRequest(request)) => self.feed_requests.push(request),
+                    Effect::Send(_, Message::LatestStamp(stamp)) => self.latest_stamp = stamp,
                     Effect::Send(_, Message::GatewayReport(report)) => self.reports.push(report),
-                    Effect::Send(_, Message::PresenceReport(PresenceReport { gateway, sent_at, .. })) => {
+                    Effect::Send(_, Message::PresenceReport(report)) => {
+                        let PresenceReport { gateway, sent_at, made_after, unconfirmed, .. } = report;
+                        if unconfirmed.is_empty() {
+                            self.last_empty_report = made_after;
+                        }
+                        self.unconfirmed.extend(unconfirmed);
                         if let Some(is_renewed) = self.acks_as_directory {
                             let node_time = Timestamp(self.now.0);
                             self.hear(Message::PresenceAck(PresenceAck {
