@@ -89,12 +89,12 @@ impl Lifetimes {
     /// Runs of values, among which are all that a read wants. `events` gives the numbers of the events that may have
     /// overwritten such a value, if it lasted for no more than so many positions.
     #[inline]
-    pub fn candidates<'a>(
-        &'a self,
+    pub fn candidates(
+        &self,
         table: TableId,
         whose: Whose,
         events: impl Fn(u64) -> Range<usize>,
-    ) -> impl Iterator<Item = &'a [Loss]> {
+    ) -> impl Iterator<Item = &[Loss]> {
         let (rows, columns) = match whose {
             Whose::In(area) => {
                 let ((left, top), (right, bottom)) = (self.stripes.of(area.min), self.stripes.of(area.max));

@@ -1,7 +1,7 @@
 use super::*;
 use std::cell::Cell;
 use zonedb_model::log::{Change, Txn};
-use zonedb_model::{Key, Row, Value};
+use zonedb_model::{Key, Moment, Row, Value};
 
 const ZONE: Rect = Rect { min: Point { x: 0, y: 0 }, max: Point { x: 1000, y: 1000 } };
 const TABLES: [TableId; 2] = [TableId(0), TableId(1)];
