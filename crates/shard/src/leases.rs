@@ -11,19 +11,24 @@
 //!
 //! A player may still come back just after such a report. So the gateways are first warned of the player, and the hook
 //! runs only while each of them is known to hold back that player's `Welcome`.
+//!
+//! A hook that is swamped (see `completing`) rests, and is then tried again. Its row keeps a lease meanwhile. The player
+//! is served even while `onConnect` is owed, because its calls may be the only way to remove the rows.
 
 use crate::admission::{OldKick, PendingKick};
 use crate::draft::Scene;
 use crate::limits::CHORES_PER_TICK;
 use crate::moves::Plan;
+use crate::parked::REST_WHEN_SWAMPED;
 use crate::shard::{Context, Writer};
 use crate::state::{Note, State};
 use crate::stopwatch::{Reading, Stopwatch};
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::access::{Kick, KickId};
+use zonedb_model::access::{Claims, Kick, KickId};
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
 use zonedb_model::map::GATEWAY_TIMEOUT;
@@ -70,6 +75,8 @@ pub struct Leases {
     /// The latest news is last. It is empty only while there is a kick.
     pub held: Vec<Lease>,
     pub kick: Option<Box<PendingKick>>,
+    /// The connect hook has been swamped, and has yet to run with these claims. The row is not `online` until then.
+    pub owed: Option<Arc<Claims>>,
 }
 
 /// Older data has `(online, held)` here, which is encoded like the first two variants.
@@ -88,27 +95,33 @@ enum StoredLeases {
         held: Vec<Lease>,
         kick: Box<PendingKick>,
     },
+    Owed {
+        held: Vec<Lease>,
+        kick: Option<Box<PendingKick>>,
+        claims: Arc<Claims>,
+    },
 }
 
 impl From<StoredLeases> for Leases {
     fn from(stored: StoredLeases) -> Self {
-        match stored {
-            StoredLeases::Offline(held) => Self { online: false, held, kick: None },
-            StoredLeases::Online(held) => Self { online: true, held, kick: None },
-            StoredLeases::KickedAt { online, held, kick } => {
-                Self { online, held, kick: Some(Box::new((*kick).into())) }
-            }
-            StoredLeases::Kicked { online, held, kick } => Self { online, held, kick: Some(kick) },
-        }
+        let (online, held, kick, owed) = match stored {
+            StoredLeases::Offline(held) => (false, held, None, None),
+            StoredLeases::Online(held) => (true, held, None, None),
+            StoredLeases::KickedAt { online, held, kick } => (online, held, Some(Box::new((*kick).into())), None),
+            StoredLeases::Kicked { online, held, kick } => (online, held, Some(kick), None),
+            StoredLeases::Owed { held, kick, claims } => (false, held, kick, Some(claims)),
+        };
+        Self { online, held, kick, owed }
     }
 }
 
 impl From<Leases> for StoredLeases {
-    fn from(Leases { online, held, kick }: Leases) -> Self {
-        match kick {
-            Some(kick) => Self::Kicked { online, held, kick },
-            None if online => Self::Online(held),
-            None => Self::Offline(held),
+    fn from(Leases { online, held, kick, owed }: Leases) -> Self {
+        match (kick, owed) {
+            (kick, Some(claims)) => Self::Owed { held, kick, claims },
+            (Some(kick), None) => Self::Kicked { online, held, kick },
+            (None, None) if online => Self::Online(held),
+            (None, None) => Self::Offline(held),
         }
     }
 }
@@ -143,12 +156,14 @@ pub struct Review<'a> {
     wall: Timestamp,
     pub steady: Reading,
     pub gateways: &'a dyn Gateways,
+    /// The row's hook has lately been swamped.
+    is_resting: bool,
 }
 
 impl Leases {
-    /// Whether a call may run ahead of its caller's arrival: no hook is owed, and none is about to be.
+    /// Whether a call may run ahead of its caller's arrival: no hook has yet to be tried, now or in a moment.
     pub fn is_held(&self, has_hooks: bool) -> bool {
-        (self.online || !has_hooks) && !self.held.iter().all(Lease::has_lapsed)
+        (self.online || self.owed.is_some() || !has_hooks) && !self.held.iter().all(Lease::has_lapsed)
     }
 
     pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
@@ -170,12 +185,13 @@ impl Leases {
     fn needs_review(&self, row: RowId, review: Review) -> bool {
         self.kick.as_ref().is_some_and(|kick| kick.needs_review(review))
             || self.reviewed(row, review).is_some()
+            || self.owed.is_some() && !review.is_resting
     }
 
     /// Keeps the gateways warned for as long as the player seems to have gone. Returns whether some have yet to be.
     fn tend_warning(&self, row: RowId, review: Review) -> bool {
         let has_gone = self.online && self.held.iter().all(|lease| lease.at(review).has_lapsed());
-        if has_gone && !review.gateways.is_unconfirmed(row) {
+        if has_gone && !review.is_resting && !review.gateways.is_unconfirmed(row) {
             return !review.gateways.warn_of_leaving(row);
         }
         review.gateways.withdraw_warning(row);
@@ -195,6 +211,10 @@ impl Leases {
             rare!("shard: lease renewed for an unconfirmed connection");
             left.extend(over.pop().map(|lease| lease.renewed(review.wall)));
         }
+        if left.is_empty() && (self.owed.is_some() || self.online && review.is_resting) {
+            left.extend(over.pop());
+            return (left != self.held).then_some(left);
+        }
         Some(left)
     }
 }
@@ -209,7 +229,7 @@ impl Lease {
     }
 
     /// This lease with its status brought up to date. The clock that dated it may have been hours ahead.
-    fn at(self, Review { wall, steady, gateways }: Review) -> Self {
+    fn at(self, Review { wall, steady, gateways, .. }: Review) -> Self {
         let status = match self.status {
             Status::Closed(since) => Status::Closed(since.min(wall)),
             _ if gateways.is_heard(self.gateway) => Status::Open,
@@ -247,6 +267,8 @@ pub struct LeaseWatch {
     due: VecDeque<RowId>,
     /// Committed kicks that are to be sent again at once.
     pub repeated: Vec<Kick>,
+    /// The rows whose hooks have lately been swamped, and when.
+    pub resting: BTreeMap<RowId, Timestamp>,
 }
 
 impl LeaseWatch {
@@ -258,6 +280,7 @@ impl LeaseWatch {
             next_scan: Timestamp(0),
             due: VecDeque::new(),
             repeated: Vec::new(),
+            resting: BTreeMap::new(),
         }
     }
 
@@ -272,6 +295,18 @@ impl LeaseWatch {
         self.due.push_back(row);
     }
 
+    /// Each attempt may use a whole budget, so a scan ends only the longest rest, however many are over.
+    fn end_a_rest(&mut self, wall: Timestamp) {
+        let over = self.resting.iter().filter(|(_, since)| !(**since..**since + REST_WHEN_SWAMPED).contains(&wall));
+        if let Some((&row, _)) = over.min_by_key(|(_, since)| **since) {
+            self.resting.remove(&row);
+        }
+    }
+
+    fn for_row<'a>(&self, row: RowId, review: Review<'a>) -> Review<'a> {
+        Review { is_resting: self.resting.contains_key(&row), ..review }
+    }
+
     /// At once, if the clock has been set back.
     pub fn next_check(&self, wall: Timestamp) -> Timestamp {
         if !self.due.is_empty() || self.next_scan - wall > CHECK_EVERY { wall } else { self.next_scan }
@@ -279,7 +314,7 @@ impl LeaseWatch {
 }
 
 impl Transaction<'_> {
-    /// Runs a hook, and returns what to carry out once the leases have changed. If it is blocked, they must not change yet.
+    /// Runs a hook, and returns what to carry out once the leases have changed. Returns `None` if it has to wait.
     pub fn plan_hook(&mut self, context: &mut Context, entry: Entry, row: RowId) -> Option<Plan> {
         if context.schema.presence != Some(row.table()) {
             return Some(Plan::default());
@@ -290,6 +325,11 @@ impl Transaction<'_> {
         match self.run(context, entry, &Cells::default(), scene) {
             _ if self.is_blocked => None,
             Ok((_, plan)) => Some(plan),
+            Err(reason) if self.is_swamped => {
+                self.log_failure(entry, row, &format!("{reason}. It will be tried again"));
+                self.writer.lease_watch.resting.insert(row, self.wall);
+                None
+            }
             Err(reason) => {
                 self.log_failure(entry, row, &reason);
                 Some(Plan::default())
@@ -297,12 +337,31 @@ impl Transaction<'_> {
         }
     }
 
-    /// Makes no transaction if nothing has changed, if the row has moved on, or if its hook is blocked.
+    /// Tries the connect hook again, if a row is owed it and has rested.
+    fn connect_late(mut self, context: &mut Context, row: RowId) {
+        let Some(leases) = self.state.books.leases.get(&row).filter(|it| it.owed.is_some()) else { return };
+        if self.writer.lease_watch.resting.contains_key(&row) || context.must_wait(self.state, Entry::Connect) {
+            return;
+        }
+        let mut leases = Leases { online: context.greets(row), ..leases.clone() };
+        self.claims = leases.owed.take();
+        let Some(plan) = self.plan_hook(context, Entry::Connect, row) else {
+            self.writer.lease_watch.resting.insert(row, self.wall);
+            return;
+        };
+        let cause = if leases.online { Cause::Connect(row) } else { Cause::Upkeep };
+        self.note(Note::Leases(row, Some(leases)));
+        self.carry_out(plan, context.schema);
+        self.finish(cause);
+    }
+
+    /// Makes no transaction if nothing has changed, if the row has moved on, or if its hook has to wait.
     fn review_leases(mut self, context: &mut Context, row: RowId, review: Review) {
         let leases = self.state.books.leases.get(&row);
         let Some(leases) = leases.filter(|it| it.needs_review(row, review)) else { return };
         let held = leases.reviewed(row, review).unwrap_or_else(|| leases.held.clone());
         let kick = leases.kick.clone().and_then(|kick| kick.reviewed(review));
+        let owed = leases.owed.clone();
         if let Some(pending) = kick.as_ref().filter(|kick| kick.is_undelivered(review.gateways)) {
             rare!("shard: a kick is repeated");
             // A dead gateway may be awaited for half a minute, and the log need not hear of each attempt.
@@ -315,6 +374,8 @@ impl Transaction<'_> {
                 return self.writer.lease_watch.repeated.push(pending.kick.clone());
             }
             self.writer.tail.announce_kick(pending.kick.clone());
+        } else if owed.is_some() && kick == leases.kick && held == leases.held {
+            return;
         }
         let (online, disconnects) = (leases.online && !held.is_empty(), leases.online && held.is_empty());
         let is_kept = !held.is_empty() || kick.is_some();
@@ -322,7 +383,7 @@ impl Transaction<'_> {
         if disconnects && hook.is_none() {
             return;
         }
-        self.note(Note::Leases(row, is_kept.then_some(Leases { online, held, kick })));
+        self.note(Note::Leases(row, is_kept.then_some(Leases { online, held, kick, owed })));
         if let Some(plan) = hook {
             rare!("shard: last lease expired");
             review.gateways.withdraw_warning(row);
@@ -336,17 +397,21 @@ impl Transaction<'_> {
 pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Context, gateways: &dyn Gateways) {
     let (wall, watch) = (context.wall, &mut writer.lease_watch);
     let now = if Bug::TimeSilenceByWallClock.is_planted() { Moment(wall.0) } else { gateways.now() };
-    let review = Review { wall, steady: Reading { now, ..watch.looked_at.0 }, gateways };
+    let review = Review { wall, steady: Reading { now, ..watch.looked_at.0 }, gateways, is_resting: false };
     watch.looked_at = (review.steady, wall);
     if wall >= watch.next_scan || watch.next_scan - wall > CHECK_EVERY {
         watch.next_scan = wall + CHECK_EVERY;
-        let changed = state.books.leases.iter().filter(|(row, it)| it.needs_review(**row, review));
+        watch.end_a_rest(wall);
+        let changed =
+            state.books.leases.iter().filter(|(row, it)| it.needs_review(**row, watch.for_row(**row, review)));
         watch.due = changed.map(|(&row, _)| row).collect();
     }
     for _ in 0..CHORES_PER_TICK {
         let may_run = |_: &mut RowId| !context.must_wait(state, Entry::Disconnect);
         let Some(row) = writer.lease_watch.due.pop_front_if(may_run) else { break };
         if !state.is_withheld(row) {
+            Transaction::new(state, writer, wall).connect_late(context, row);
+            let review = writer.lease_watch.for_row(row, review);
             Transaction::new(state, writer, wall).review_leases(context, row, review);
         }
     }

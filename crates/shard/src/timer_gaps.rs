@@ -30,10 +30,16 @@ impl Timer {
         self.unfired_spans().into_iter().find_map(first_in).unwrap_or(NEVER)
     }
 
+    /// The same timer, with the same times, but that it is not tried before `due`.
+    pub fn postponed(&self, due: Timestamp) -> Self {
+        Self { due, unfired: self.unfired_spans(), ..self.clone() }
+    }
+
     /// For a timer that is due: how it is set after `wall`, and whether it fires now. A late timer fires only for the
     /// latest of its times, so never in a burst.
     pub fn advanced(&self, wall: Timestamp, interval: Duration) -> (Self, bool) {
-        let time = latest_time(self.due, interval, wall);
+        // One that has been postponed is not due at one of its times.
+        let time = latest_time(self.unfired.first().map_or(self.due, |span| span.0), interval, wall);
         if self.unfired.is_empty() && time - self.due < SHORTEST_GAP {
             return (Self { due: time + interval, ..self.clone() }, true);
         }

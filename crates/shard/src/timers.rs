@@ -37,7 +37,7 @@ pub struct Timer {
     pub args: Cells,
     /// For a timer that repeats: its interval in microseconds.
     pub repeat_micros: Option<u64>,
-    /// For a timer that repeats and has gaps: all the times for which it may yet fire, in ascending order. Otherwise empty.
+    /// For a timer that repeats, and has gaps or has been postponed: all the times for which it may yet fire, in ascending order. Otherwise empty.
     pub unfired: Vec<Span>,
     /// For a timer that does not repeat: the caller who set it, if any did.
     pub payer: Option<Key>,
@@ -287,6 +287,7 @@ impl Transaction<'_> {
         if let (Some(micros), Some(HandlerName::Current)) = (timer.repeat_micros, &name) {
             let (delay, interval) = (self.wall - timer.due, Duration::from_micros(micros));
             let (next, fires) = timer.advanced(self.wall, interval);
+            let next_due = next.due;
             insert_timer(&mut timers, next);
             self.writer.agenda.replace_unlogged(self.state, row, timers);
             if !fires {
@@ -300,6 +301,11 @@ impl Transaction<'_> {
                 return self.writer.agenda.put_off(self.state, row, before, self.wall);
             }
             let result = self.writer.tick_health.on_ended(&timer.handler, result, interval, self.wall);
+            if self.is_swamped && self.wall + REST_WHEN_SWAMPED < next_due {
+                let mut timers = before[1..].to_vec();
+                insert_timer(&mut timers, timer.postponed(self.wall + REST_WHEN_SWAMPED));
+                return self.writer.agenda.replace_unlogged(self.state, row, timers);
+            }
             let Some((_, plan)) = result.filter(|(_, plan)| !plan.changes_nothing(self.state)) else {
                 return;
             };

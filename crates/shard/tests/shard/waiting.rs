@@ -5,8 +5,9 @@ use crate::game::player;
 use crate::leases::tell;
 use crate::world::{SHARDS, World, key_at, middle};
 use std::time::Duration;
-use zonedb_model::request::{Ask, Outcome};
-use zonedb_model::{GatewayId, Position, ShardId, Value};
+use zonedb_model::access::Claims;
+use zonedb_model::request::{Ask, Call, Outcome, Presence};
+use zonedb_model::{GatewayId, Position, SessionId, ShardId, Value};
 use zonedb_shard::Limits;
 
 const A: ShardId = SHARDS[0];
@@ -159,13 +160,12 @@ fn a_reply_can_list_more_rows_than_a_call_can() {
 
 #[test]
 fn a_reply_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone() {
-    let tidy = "export const tidy = call(player, {}, (ctx) => { for (const { id } of ctx.all(item)) ctx.delete(item, id); });";
     for work in
         ["for (let n = 0; n < 400; n++);", "kept.push('x'.repeat(20000));", "ctx.send(player, 1, nothing);"]
     {
         let body =
             format!("const kept = []; for (const _ of ctx.ownedBy(item, ctx.key)) {{ {work} }} add(ctx, 1);");
-        let mut world = world(Limits::default(), &body, tidy);
+        let mut world = world(Limits::default(), &body, TIDY);
         let (key, giver) = stuff(&mut world, 5);
         for (name, to) in [("trade", giver), ("post", key_at(A, 50))] {
             begin(&mut world, A, key, name, &[number(to)]).unwrap();
@@ -209,7 +209,102 @@ fn a_timer_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone_and
     assert_eq!(count(&world, key), 1);
 }
 
-/// Bug logic-204 is open for hooks, and no step can complete while the rows are there.
+const TIDY: &str =
+    "export const tidy = call(player, {}, (ctx) => { for (const { id } of ctx.all(item)) ctx.delete(item, id); });";
+
+/// Bug logic-204. The hooks append the digits 1 and 2 to the count, and `onConnect` takes its digit from a claim.
+#[test]
+fn a_connect_hook_that_others_rows_take_beyond_its_limits_runs_once_they_are_gone() {
+    let more = format!(
+        "{TIDY} import {{ claims }} from 'zonedb'; export const read = claims('digit');
+         const append = (ctx, digit) => add(ctx, 9 * ctx.get(player, ctx.key).count + digit);
+         export const hello = onConnect(player, (ctx) => {{ complete(ctx); append(ctx, ctx.claim('digit')); }});
+         export const bye = onDisconnect(player, (ctx) => append(ctx, 2));"
+    );
+    for has_left in [false, true] {
+        let mut world = world(Limits::default(), LISTING.trim_end_matches("add(ctx, 1);"), &more);
+        world.gateways = vec![GatewayId(1)];
+        let (key, _) = stuff(&mut world, 5);
+        let arrival = Presence {
+            row: player(key),
+            session: SessionId(1),
+            connection: 1,
+            gateway: GatewayId(1),
+            online: true,
+            game_version: 1,
+            claims: Some(Claims { values: vec![("digit".into(), "1".into())], ..Claims::default() }.into()),
+            ..Presence::default()
+        };
+        world.ask(A, Ask::Presence(arrival.clone())).unwrap();
+        // The player can make calls meanwhile.
+        let call = world.new_call(key, "move", &[middle(B)]);
+        world.send(&Call { arrival: Some(arrival.into()), ..call });
+        assert!(!has_left || tell(&mut world, key, 1, 1, false));
+        world.wait(3);
+        [B, B].into_iter().for_each(|zone| world.fail_over(zone));
+        world.wait(3);
+        assert_eq!(count(&world, key), 0, "`onDisconnect` came first");
+        world.call(key, "tidy", &[]).unwrap();
+        world.wait(35);
+        assert_eq!(count(&world, key), if has_left { 12 } else { 1 });
+    }
+}
+
+/// Bug logic-204. However many wait, a zone tries one a second.
+#[test]
+fn disconnect_hooks_that_others_rows_take_beyond_their_limits_run_once_they_are_gone() {
+    let more = format!("{TIDY} export const bye = onDisconnect(player, complete);");
+    let mut world = world(Limits::default(), &LISTING.replace("ownedBy(item, ctx.key)", "all(item)"), &more);
+    world.gateways = vec![GatewayId(1)];
+    let keys = [stuff(&mut world, 5).0, world.join(A, A)];
+    for online in [true, false] {
+        keys.into_iter().for_each(|key| assert!(tell(&mut world, key, 1, 1, online)));
+    }
+    let mut attempts_in = |seconds| {
+        world.wait(seconds);
+        world.zone(A).writer.take_lines().iter().filter(|line| line.contains("tried again")).count()
+    };
+    assert_eq!([attempts_in(30), attempts_in(1), attempts_in(1), attempts_in(1)], [2, 1, 1, 0]);
+    world.fail_over(A);
+    world.wait(2);
+    world.call(keys[0], "tidy", &[]).unwrap();
+    world.wait(70);
+    assert_eq!(keys.map(|key| count(&world, key)), [1, 1]);
+}
+
+/// Bug logic-204.
+#[test]
+fn a_repeating_timer_that_others_rows_take_beyond_its_limits_fires_late_and_keeps_its_times() {
+    let more = format!(
+        "{TIDY} export const pay = call(player, {{}}, (ctx) => ctx.setInterval(player, ctx.key, ring, 100000));"
+    );
+    let mut world = world(Limits::default(), LISTING, &more);
+    let (key, _) = stuff(&mut world, 5);
+    world.call(key, "pay", &[]).unwrap();
+    let count_after = |world: &mut World, seconds| {
+        world.wall = world.wall + Duration::from_secs(seconds);
+        world.settle();
+        count(world, key)
+    };
+    assert_eq!([100, 30].map(|seconds| count_after(&mut world, seconds)), [0, 0]);
+    // The timer moves while it is postponed.
+    world.call(key, "move", &[middle(B)]).unwrap();
+    world.call(key, "tidy", &[]).unwrap();
+    assert_eq!([30, 39, 1, 99, 1].map(|seconds| count_after(&mut world, seconds)), [1, 1, 2, 2, 3]);
+}
+
+/// The rest of bug logic-204, which is open: no step can complete while the rows are there.
+#[test]
+#[should_panic(expected = "the timer had no effect")]
+fn a_timer_fires_however_many_rows_others_have_added_to_its_search() {
+    let mut world = world(Limits::default(), LISTING, "");
+    let (key, _) = stuff(&mut world, 5);
+    world.call(key, "arm", &[]).unwrap();
+    world.wait(2);
+    assert_eq!(count(&world, key), 1, "the timer had no effect");
+}
+
+/// The same for a hook.
 #[test]
 #[should_panic(expected = "the hook had no effect")]
 fn a_hook_runs_however_many_rows_others_have_added_to_its_search() {
