@@ -107,7 +107,9 @@ impl From<StoredLeases> for Leases {
         let (online, held, kick, owed) = match stored {
             StoredLeases::Offline(held) => (false, held, None, None),
             StoredLeases::Online(held) => (true, held, None, None),
-            StoredLeases::KickedAt { online, held, kick } => (online, held, Some(Box::new((*kick).into())), None),
+            StoredLeases::KickedAt { online, held, kick } => {
+                (online, held, Some(Box::new((*kick).into())), None)
+            }
             StoredLeases::Kicked { online, held, kick } => (online, held, Some(kick), None),
             StoredLeases::Owed { held, kick, claims } => (false, held, kick, Some(claims)),
         };
@@ -297,7 +299,8 @@ impl LeaseWatch {
 
     /// Each attempt may use a whole budget, so a scan ends only the longest rest, however many are over.
     fn end_a_rest(&mut self, wall: Timestamp) {
-        let over = self.resting.iter().filter(|(_, since)| !(**since..**since + REST_WHEN_SWAMPED).contains(&wall));
+        let over =
+            self.resting.iter().filter(|(_, since)| !(**since..**since + REST_WHEN_SWAMPED).contains(&wall));
         if let Some((&row, _)) = over.min_by_key(|(_, since)| **since) {
             self.resting.remove(&row);
         }
@@ -340,7 +343,8 @@ impl Transaction<'_> {
     /// Tries the connect hook again, if a row is owed it and has rested.
     fn connect_late(mut self, context: &mut Context, row: RowId) {
         let Some(leases) = self.state.books.leases.get(&row).filter(|it| it.owed.is_some()) else { return };
-        if self.writer.lease_watch.resting.contains_key(&row) || context.must_wait(self.state, Entry::Connect) {
+        if self.writer.lease_watch.resting.contains_key(&row) || context.must_wait(self.state, Entry::Connect)
+        {
             return;
         }
         let mut leases = Leases { online: context.greets(row), ..leases.clone() };
@@ -402,8 +406,11 @@ pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Contex
     if wall >= watch.next_scan || watch.next_scan - wall > CHECK_EVERY {
         watch.next_scan = wall + CHECK_EVERY;
         watch.end_a_rest(wall);
-        let changed =
-            state.books.leases.iter().filter(|(row, it)| it.needs_review(**row, watch.for_row(**row, review)));
+        let changed = state
+            .books
+            .leases
+            .iter()
+            .filter(|(row, it)| it.needs_review(**row, watch.for_row(**row, review)));
         watch.due = changed.map(|(&row, _)| row).collect();
     }
     for _ in 0..CHORES_PER_TICK {

@@ -109,7 +109,9 @@ impl Transaction<'_> {
         connection = old.map_or(connection, |old| old.connection.max(connection));
         let lease = Lease { session, connection, gateway, status: Status::Open };
         let is_new = old != Some(lease);
-        let connects = context.greets(row) && leases.owed.is_none() && (!leases.online || is_new && Bug::ConnectHookForEverySession.is_planted());
+        let connects = context.greets(row)
+            && leases.owed.is_none()
+            && (!leases.online || is_new && Bug::ConnectHookForEverySession.is_planted());
         if connects && context.must_wait(self.state, Entry::Connect) {
             return self.reply(Err(Decline::Early));
         }

@@ -4,6 +4,7 @@ use crate::completing::{begin, count, dead_letters, items_in, limits, number, wo
 use crate::game::player;
 use crate::leases::tell;
 use crate::world::{SHARDS, World, key_at, middle};
+use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::access::Claims;
 use zonedb_model::request::{Ask, Call, Outcome, Presence};
@@ -209,8 +210,7 @@ fn a_timer_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone_and
     assert_eq!(count(&world, key), 1);
 }
 
-const TIDY: &str =
-    "export const tidy = call(player, {}, (ctx) => { for (const { id } of ctx.all(item)) ctx.delete(item, id); });";
+const TIDY: &str = "export const tidy = call(player, {}, (ctx) => { for (const { id } of ctx.all(item)) ctx.delete(item, id); });";
 
 /// Bug logic-204. The hooks append the digits 1 and 2 to the count, and `onConnect` takes its digit from a claim.
 #[test]
@@ -439,6 +439,10 @@ fn a_few_callers_cannot_take_all_the_room_for_dead_letters_by_sending_many_at_on
 fn world_without_room_aside() -> (World, u64) {
     let more = format!(
         "{WRITE} export const digit = handler({{ n: t.u8() }}, (ctx, {{ n }}) => add(ctx, 9 * ctx.get(player, ctx.key).count + n));
+         export const swell = handler({{}}, (ctx) => {{
+           for (let n = 0; n < 59; n++) ctx.send(player, ctx.key, nothing, {{ text: 'x'.repeat(60000) }});
+         }});
+         export const sow = call(player, {{}}, (ctx) => ctx.send(player, ctx.key, swell));
          export const dial = call(player, {{ to: t.key(), n: t.u8() }}, (ctx, {{ to, n }}) => ctx.send(player, to, digit, {{ n }}));"
     );
     let mut world = world(Limits { queue_bytes: 1 << 20, ..Limits::default() }, "", &more);
@@ -447,7 +451,7 @@ fn world_without_room_aside() -> (World, u64) {
     world.zone(A).writer.set_log_share(1);
     (1..=2).for_each(|n| _ = world.call(dialler, "dial", &[number(listener), number(n)]).unwrap());
     for guest in guests {
-        world.call(guest, "write", &[number(guest), number(60), number(60_000)]).unwrap();
+        world.call(guest, "sow", &[]).unwrap();
     }
     begin(&mut world, B, dialler, "dial", &[number(listener), number(3)]).unwrap();
     (world, listener)
@@ -496,7 +500,47 @@ fn a_dead_letter_that_is_passed_on_is_kept_once_wherever_a_failover_falls() {
     }
 }
 
-/// Bug access-505, which is open.
+/// Bug access-505. The guests call in the zone that fills, or in another, and send at once or in many calls.
+#[test]
+fn calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside() {
+    for (zone, calls) in [(A, 1), (D, 1), (D, 30)] {
+        let mut world = world(Limits { queue_bytes: 1 << 20, ..Limits::default() }, "", WRITE);
+        let (writer, listener) = (world.join(B, B), world.join(A, A));
+        let guests = [(); 40].map(|()| world.join(zone, zone));
+        world.zone(A).writer.set_log_share(1);
+        for guest in guests {
+            for _ in 0..calls {
+                _ = begin(
+                    &mut world,
+                    zone,
+                    guest,
+                    "write",
+                    &[number(listener), number(60 / calls), number(60_000)],
+                );
+                if zone != A {
+                    world.carry(zone, A);
+                    world.commit(A);
+                    world.carry_ack(A, zone);
+                }
+            }
+            world.tick(A);
+            // The nodes pass these on, but only after a while.
+            let burdens = Arc::new(world.zone(A).writer.burdens().into_iter().collect());
+            world.zones.iter_mut().for_each(|zone| zone.writer.set_burdens(&burdens));
+        }
+        for _ in 0..2 {
+            begin(&mut world, B, writer, "write", &[number(listener), number(1), number(60_000)]).unwrap();
+            world.carry(B, A);
+        }
+        let honest = key_at(B, 70);
+        begin(&mut world, B, honest, "join", &[middle(A)]).unwrap();
+        world.carry(B, A);
+        world.commit(A);
+        assert_eq!(world.holder(player(honest)), Some(A), "the border is closed");
+    }
+}
+
+/// The rest of bug access-505, which is open: what handlers send is not rationed.
 #[test]
 #[should_panic(expected = "the border is closed")]
 fn callers_who_fill_the_room_for_messages_that_are_set_aside_close_no_border() {
