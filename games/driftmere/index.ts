@@ -39,7 +39,7 @@ const LONGEST_TTL = 60;
 const CHAT_BYTES_EACH = 1 << 20;
 const LEAST_LINE_BYTES = 1 << 10;
 /** A player may always have this much chat in a zone, and more only while the zone's is under `CHAT_BYTES_A_ZONE`. */
-const CHAT_BYTES_FREE = 16 << 10;
+const CHAT_BYTES_FREE = 4 << 10;
 const CHAT_BYTES_A_ZONE = 3 << 19;
 
 const bytesOf = (lines: { payload: Uint8Array }[], least = 64) =>

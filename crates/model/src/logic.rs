@@ -58,6 +58,9 @@ pub trait Logic {
 }
 
 pub type LoadLogic = Box<dyn Fn(&Game) -> Result<Box<dyn Logic>, String>>;
+/// A game that may be loading on another thread. It is asked until it is ready, and not afterwards.
+pub type Loading = Box<dyn FnMut() -> std::task::Poll<Result<Box<dyn Logic>, String>>>;
+pub type BeginLoading = Box<dyn Fn(&Game) -> Loading>;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Entry<'a> {

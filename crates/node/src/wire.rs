@@ -8,9 +8,11 @@ use crate::log::{Base, EntryId};
 use crate::members::Members;
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::fencing::{CrashVector, Incarnation};
+use zonedb_model::schema::Game;
 use zonedb_model::shared::Version;
 use zonedb_model::{HistoryId, NodeId, ReplicaId, ShardId, Stamp};
 use zonedb_shard::{Ack, BorderUpdate, Envelope};
@@ -154,6 +156,10 @@ pub enum Item {
         from: ShardId,
         to: ShardId,
     },
+    /// This game is slow to load and is about to be published, so the receiver should load it now.
+    Preload(Arc<Game>),
+    /// The sender is still doing that.
+    Preloading,
 }
 
 /// From one replica of a group to another.

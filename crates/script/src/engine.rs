@@ -17,7 +17,7 @@ use crate::watchdog::Watchdog;
 use crate::{context, guard, stateless};
 use rquickjs::context::{EvalOptions, intrinsic::*};
 use rquickjs::loader::{ImportAttributes, Loader, Resolver};
-use rquickjs::{Context, Ctx, Error, Exception, Function, Module, Object};
+use rquickjs::{Context, Ctx, Error, Exception, Function, Module, Object, qjs};
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::LazyLock;
@@ -86,6 +86,13 @@ impl Engine {
             engine.prepare(steps, || engine.load(prelude))?;
         engine.save();
         Ok(engine)
+    }
+
+    /// Makes an engine that another thread has started fit to run on this one.
+    pub fn adopt(&self) {
+        // SAFETY: the context is live, and is not running.
+        unsafe { qjs::JS_UpdateStackTop(qjs::JS_GetRuntime(self.cx.as_raw().as_ptr())) };
+        self.save();
     }
 
     pub fn is_from_first_release(&self) -> bool {

@@ -19,6 +19,7 @@ mod failure;
 mod glances;
 mod guard;
 mod heap;
+mod loading;
 mod migrate;
 mod probe;
 mod program;
@@ -34,6 +35,7 @@ mod strip;
 mod watchdog;
 
 pub use budget::TimeLimit;
+pub use loading::begin_loading;
 pub use migrate::may_follow;
 pub use program::Bundle;
 pub use runtime::Observer;
@@ -143,8 +145,12 @@ pub fn load_observed(
 }
 
 fn start(game: &Game) -> Result<(Engine, declare::Declared), String> {
+    start_within(game, budget::LOAD_STEPS)
+}
+
+fn start_within(game: &Game, steps: i64) -> Result<(Engine, declare::Declared), String> {
     let (program, lineage) = program::unpack(&game.program)?;
-    let engine = Engine::start(program)?;
+    let engine = Engine::start_with(program, None, steps)?;
     let has_rounded_floats = lineage.as_ref().map(|lineage| lineage.has_rounded_floats);
     let signatures = lineage.unwrap_or_default().signatures;
     let mut declared = declare::read(&engine.description, &game.schema, signatures, Purpose::Load)?;

@@ -29,6 +29,9 @@ use zonedb_model::{RowId, ShardId, Timestamp, rare};
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// A swamped run has used a whole budget, so its row's messages are tried this seldom.
 pub const REST_WHEN_SWAMPED: Duration = Duration::from_secs(30);
+/// While room is scarce, a row that so many reviews have asked for in vain gives up its place, and its messages join the
+/// queue to the stopped shard. That is 30 s, in which a node can ask for 19,200 rows.
+const SEARCHES_IN_VAIN: usize = 60;
 /// A caller and handler whose parked messages take no more than this have their rows searched for first.
 const FEW_BYTES: usize = 4 << 10;
 
@@ -100,6 +103,8 @@ pub struct Detours {
     /// The rows whose messages can go on, each with the shard in which it was found, if it was.
     ready: BTreeMap<RowId, Option<ShardId>>,
     last_review: Timestamp,
+    /// While room is scarce: how many reviews have had each row searched for.
+    searches: BTreeMap<RowId, usize>,
     /// The rows for which a run has lately been swamped or unserved, and when.
     resting: BTreeMap<RowId, Timestamp>,
     /// The bytes of the parked messages.
@@ -277,15 +282,25 @@ fn next_hop(state: &State, letter: &Letter) -> Option<ShardId> {
 
 /// Sends on a bounded number of the parked messages that have a way, and asks again for the rows of the rest.
 pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
-    let (wall, detours) = (context.wall, &mut writer.detours);
+    let (wall, detours, queue_room) = (context.wall, &mut writer.detours, writer.limits.runaway_bytes() / 4);
     if !(detours.last_review..detours.last_review + REVIEW_EVERY).contains(&wall) {
         detours.last_review = wall;
         detours.wanted.clear();
         detours.wanted_first.clear();
         detours.resting.retain(|_, since| (*since..*since + REST_WHEN_SWAMPED).contains(&wall));
-        for (&row, letters) in &state.books.parked.letters {
+        let (parked, searches) = (&state.books.parked, std::mem::take(&mut detours.searches));
+        let is_scarce = parked.letters.len() > PARKED_ROWS / 2;
+        for (&row, letters) in &parked.letters {
             match state.route(row) {
-                Some(via) if detours.is_stopped(via) => detours.want(&letters[0]),
+                Some(via) if detours.is_stopped(via) => {
+                    let count = searches.get(&row).map_or(1, |count| count + 1);
+                    if count > SEARCHES_IN_VAIN && state.queued_bytes(via) < queue_room {
+                        detours.ready.entry(row).or_default();
+                    } else {
+                        detours.want(&letters[0]);
+                    }
+                    detours.searches.extend(is_scarce.then_some((row, count)));
+                }
                 _ if detours.has_way(state, row) => _ = detours.ready.entry(row).or_default(),
                 _ => {}
             }

@@ -125,6 +125,8 @@ impl Network {
                     Item::Redirect { .. }
                     | Item::WriterWanted { .. }
                     | Item::WriterFound { .. }
+                    | Item::Preload(_)
+                    | Item::Preloading
                     | Item::Burdens(_) => false,
                 };
                 (

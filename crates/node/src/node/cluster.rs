@@ -8,12 +8,14 @@ use crate::commons::Loaded;
 use crate::disk::{CheckpointJob, DiskOp, GroupId, RecoveredGroup, WriteId};
 use crate::replica::{Origin, Replica};
 use crate::scheduler::Scheduler;
+use crate::wire::Item;
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 use zonedb_model::fencing::Fencing;
-use zonedb_model::logic::{LoadLogic, Logic};
+use zonedb_model::logic::{BeginLoading, LoadLogic, Loading, Logic};
 use zonedb_model::map::{GatewayReport, Holds, Map, MapUpdate, Member};
 use zonedb_model::operator::{DirectoryOrder, NodeReport, Order, REPORT_EVERY, Response};
 use zonedb_model::schema::Game;
@@ -29,11 +31,23 @@ const SAVE_WITHIN: Duration = Duration::from_secs(5);
 const DIRECTORY_SILENT_AFTER: Duration = REPORT_EVERY.saturating_mul(2);
 /// Once it is back, by when it has heard from every gateway.
 const DIRECTORY_INFORMED_AFTER: Duration = REPORT_EVERY.saturating_mul(3);
+/// A node that has not said for this long that it is loading a game has finished, or has stopped.
+const PRELOADING_HEARD_FOR: Duration = Duration::from_millis(500);
 
 pub struct Cluster {
     load: LoadLogic,
     /// The last game that it was asked to publish, loaded. Loading may take so long that the order must be sent again.
     proposed: Option<(Arc<Game>, Box<dyn Logic>)>,
+    begin_loading: Option<BeginLoading>,
+    /// A game that it has been asked to publish, and the published game, while each is being loaded.
+    trying_out: Option<(Arc<Game>, Loading)>,
+    taking_up: Option<(Arc<Game>, Loading)>,
+    /// A game that has failed while it was being tried out, until the next order to publish it has been told why.
+    rejected: Option<(Arc<Game>, String)>,
+    /// The node that waits for it to load a game.
+    preload_asker: Option<NodeId>,
+    /// Until when it waits for others to.
+    preloads_until: Moment,
     /// The last game that it tried to load.
     game_tried: u64,
     /// If that failed: when it first did, and when to try again. Loading has a time limit, so a busy machine can fail.
@@ -62,6 +76,12 @@ impl Cluster {
         Self {
             load,
             proposed: None,
+            begin_loading: None,
+            trying_out: None,
+            taking_up: None,
+            rejected: None,
+            preload_asker: None,
+            preloads_until: never,
             game_tried: 0,
             load_failure: None,
             saved_version,
@@ -75,17 +95,6 @@ impl Cluster {
             awaited: None,
             version_to_reach: None,
         }
-    }
-
-    fn take_or_load(&mut self, game: &Arc<Game>) -> Result<Box<dyn Logic>, String> {
-        let loaded = self.proposed.take_if(|(proposed, _)| proposed == game);
-        loaded.map_or_else(|| (self.load)(game), |(_, logic)| Ok(logic))
-    }
-
-    /// Checks that a game loads, before it is published.
-    fn try_out(&mut self, game: &Arc<Game>) -> Result<(), String> {
-        self.proposed = Some((game.clone(), self.take_or_load(game)?));
-        Ok(())
     }
 
     /// What would put the replicas that have not been recovered yet, but for their checkpoints, in an empty log.
@@ -163,6 +172,89 @@ impl Node {
         self.cluster.first_map_write.is_some_and(|write| self.commons.writes.is_synced(write))
     }
 
+    /// Has the games after its first loaded in this way, so that it goes on with the last one meanwhile.
+    pub fn load_later_games_with(&mut self, begin_loading: BeginLoading) {
+        self.cluster.begin_loading = Some(begin_loading);
+    }
+
+    /// A node without a game waits for it, since it would otherwise be given zones to write that it cannot serve.
+    fn begin_loading(&mut self, game: &Arc<Game>) -> Loading {
+        let cluster = &mut self.cluster;
+        if let Some((_, loading)) = cluster.trying_out.take_if(|(loading, _)| loading == game) {
+            return loading;
+        }
+        let proposed = cluster.proposed.take_if(|(proposed, _)| proposed == game);
+        let mut loaded = Some(match (proposed, &cluster.begin_loading) {
+            (Some((_, logic)), _) => Ok(logic),
+            (None, Some(begin_loading)) if self.commons.game.is_some() => return begin_loading(game),
+            (None, _) => (cluster.load)(game),
+        });
+        Box::new(move || loaded.take().map_or(Poll::Pending, Poll::Ready))
+    }
+
+    /// Loads a game that may be published. It loads one such game at a time.
+    fn load_proposed(&mut self, game: &Arc<Game>) -> Poll<Result<(), String>> {
+        let cluster = &self.cluster;
+        if cluster.taking_up.is_some() || cluster.trying_out.as_ref().is_some_and(|(other, _)| other != game)
+        {
+            return Poll::Pending;
+        }
+        let mut loading = self.begin_loading(game);
+        let loaded = loading();
+        self.cluster.trying_out = loaded.is_pending().then(|| (game.clone(), loading));
+        loaded.map_ok(|logic| self.cluster.proposed = Some((game.clone(), logic)))
+    }
+
+    /// Checks that a game loads, before it is published. Rows cannot go to a node that lacks their sender's game, so a slow
+    /// game is not published until the other nodes have loaded it too.
+    fn try_out(&mut self, game: &Arc<Game>) -> Result<(), Response> {
+        let (me, now, was_idle) = (self.commons.me(), self.commons.now, self.cluster.trying_out.is_none());
+        let loaded = match self.cluster.rejected.take_if(|(rejected, _)| rejected == game) {
+            Some((_, error)) => Poll::Ready(Err(error)),
+            None => self.load_proposed(game),
+        };
+        if was_idle && self.cluster.trying_out.is_some() {
+            self.on_preloading();
+            let others = Vec::from_iter(self.commons.map().nodes.keys().copied().filter(|node| *node != me));
+            others.into_iter().for_each(|node| self.commons.post(node, Item::Preload(game.clone())));
+        }
+        match loaded {
+            Poll::Ready(Err(error)) => Err(Response::Failed(format!("the game does not load: {error}"))),
+            Poll::Ready(Ok(())) if now >= self.cluster.preloads_until => Ok(()),
+            _ => Err(Response::Waiting("the nodes are still loading a game".into())),
+        }
+    }
+
+    pub(super) fn preload(&mut self, asker: NodeId, game: &Arc<Game>) {
+        if self.commons.game.as_ref().is_some_and(|running| running.game != *game) {
+            _ = self.load_proposed(game);
+            self.cluster.preload_asker = Some(asker);
+        }
+    }
+
+    pub(super) fn on_preloading(&mut self) {
+        self.cluster.preloads_until = self.commons.now + PRELOADING_HEARD_FOR;
+    }
+
+    /// At every tick.
+    fn follow_loads(&mut self) {
+        if self.cluster.taking_up.is_some() {
+            self.load_game();
+            if self.cluster.taking_up.is_none() {
+                self.replicas.rouse_all(self.commons.now);
+            }
+        }
+        if let Some(game) = self.cluster.trying_out.as_ref().map(|(game, _)| game.clone())
+            && let Poll::Ready(Err(error)) = self.load_proposed(&game)
+        {
+            self.cluster.rejected = Some((game, error));
+        }
+        self.cluster.preload_asker.take_if(|_| self.cluster.trying_out.is_none());
+        if let Some(asker) = self.cluster.preload_asker {
+            self.commons.post(asker, Item::Preloading);
+        }
+    }
+
     fn load_game(&mut self) {
         let map = self.commons.map();
         let (version, game) = (map.game_version, map.game.clone());
@@ -170,10 +262,16 @@ impl Node {
         let has_shards = || map.placements.iter().any(|it| it.nodes().any(|node| node == self.commons.me()));
         let is_needed = self.commons.config.holds != Holds::Directory || has_shards();
         if !is_needed {
-            self.cluster.load_failure = None;
-        } else if std::mem::replace(&mut self.cluster.game_tried, version) != version {
+            (self.cluster.load_failure, self.cluster.taking_up) = (None, None);
+        } else if self.cluster.game_tried != version {
+            let earlier = self.cluster.taking_up.take().filter(|(loading, _)| *loading == game);
+            let mut loading = earlier.map_or_else(|| self.begin_loading(&game), |(_, loading)| loading);
+            let Poll::Ready(loaded) = loading() else {
+                return self.cluster.taking_up = Some((game, loading));
+            };
+            self.cluster.game_tried = version;
             let (now, failure) = (self.commons.now, self.cluster.load_failure.take());
-            match self.cluster.take_or_load(&game) {
+            match loaded {
                 Ok(logic) => {
                     let scheduler = Scheduler::new(logic, self.commons.now);
                     self.commons.game = Some(Loaded { version, game, scheduler });
@@ -273,6 +371,7 @@ impl Node {
             self.load_game();
             self.replicas.rouse_all(now);
         }
+        self.follow_loads();
         if now - self.cluster.report_taken_at > DIRECTORY_SILENT_AFTER {
             self.doubt_map();
             // Nothing would say when they are back.
@@ -442,9 +541,9 @@ impl Node {
             },
             Order::Directory(DirectoryOrder::Publish { ref game, .. })
                 if self.commons.game.as_ref().is_none_or(|running| running.game != *game)
-                    && let Err(error) = self.cluster.try_out(game) =>
+                    && let Err(response) = self.try_out(game) =>
             {
-                Response::Failed(format!("the game does not load: {error}"))
+                response
             }
             Order::Backup(order) => self.on_backup_order(order),
             Order::Found(map) => self.on_found(*map),

@@ -193,6 +193,8 @@ impl Node {
                     &envelopes,
                 )
             }
+            Item::Preload(game) => self.preload(sender, &game),
+            Item::Preloading => self.on_preloading(),
             Item::Burdens(burdens) => self.commons.burdens.hear(self.commons.now, &burdens),
             Item::Ack(ack) if exist(ack.from, ack.to) => {
                 self.commons.writers.insert(ack.from.into(), sender);

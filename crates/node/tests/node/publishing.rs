@@ -259,7 +259,34 @@ fn a_node_loads_a_game_once_however_often_its_publish_is_tried() {
     assert_eq!((report.game_version, rig.hosts[other].loads_to_fail.get()), (2, 1));
 }
 
-/// The bug logic-18 is open in part: a node does nothing else while it loads a game.
+/// Bug logic-18. The directory's writer is the quickest to load the game, and a second publish has to wait too.
+#[test]
+fn a_publish_waits_until_all_nodes_have_loaded_a_slow_game_and_players_do_not() {
+    let mut rig = Rig::new(Shape::default());
+    let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+    let [first, second] = [NEWS, "export const other = 1;"].map(|more| {
+        let game = zonedb_script::compile(&Sources::single(&format!("{DRIFTMERE}{more}")), Some(&map.game));
+        Order::Directory(DirectoryOrder::Publish { game: game.unwrap().into(), replacing: 1 })
+    });
+    let keeper = map.directory.writer.0 as usize;
+    rig.hosts.iter().for_each(|host| host.load_time.set(ms(3500)));
+    rig.hosts[keeper].load_time.set(ms(1500));
+    for order in [&first, &second, &first, &first] {
+        let response = rig.order(keeper, order.clone());
+        rig.run(ms(1100));
+        assert!(rig.players.longest_wait < ms(1000), "a call waited for {:?}", rig.players.longest_wait);
+        assert!(matches!(response, Response::Waiting(_)));
+    }
+    rig.order(keeper, first);
+    rig.run(ms(500));
+    for node in 0..rig.hosts.len() {
+        let Response::Report(report) = rig.order(node, Order::Status) else { panic!("no report") };
+        assert_eq!(report.game_version, 2);
+    }
+    assert!(rig.players.longest_wait < ms(1000), "a call waited for {:?}", rig.players.longest_wait);
+}
+
+/// The rest of bug logic-18, which is open. These nodes were not asked to load the game beforehand, so rows that come to them wait.
 #[test]
 #[should_panic(expected = "the publish held a call up")]
 fn players_play_on_while_nodes_load_a_slow_game() {

@@ -141,11 +141,17 @@ fn a_few_players_cannot_fill_a_place_with_chat_or_silence_others() {
     assert!(9 * chat_of(20) < 16 << 20);
 }
 
-/// The rest of bug access-500, which is open. A view of a corner overlaps four zones.
+/// Bug access-500. A view of a corner overlaps four zones.
 #[test]
-#[should_panic(expected = "too much chat")]
 fn hundreds_of_players_cannot_fill_a_place_with_chat() {
     assert!(4 * chat_of(360) < 16 << 20, "too much chat");
+}
+
+/// The rest of bug access-500, which is open.
+#[test]
+#[should_panic(expected = "too much chat")]
+fn seven_hundred_players_cannot_fill_a_place_with_chat() {
+    assert!(4 * chat_of(700) < 16 << 20, "too much chat");
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod driftmere;
 mod events;
 mod imports;
 mod leaks;
+mod loading;
 mod no_state;
 mod ordered;
 mod placeholders;

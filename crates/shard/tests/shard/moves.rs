@@ -2,6 +2,7 @@
 
 use crate::game::{GOLD, ITEM, MARKS, STARTING_GOLD, int, player};
 use crate::world::{GRID, SHARDS, World, key_at, middle};
+use std::time::Duration;
 use zonedb_model::log::{Cause, Change, Fate, Receipt};
 use zonedb_model::request::{Answer, Ask, Decline, Outcome, Request};
 use zonedb_model::{Key, Position, RowId, Seq, ShardId, Value};
@@ -376,20 +377,24 @@ fn a_home_logs_the_deletions_that_it_hears_of() {
     assert!(world.last_txn(A).changes.contains(&zonedb_model::log::Change::Obituary(player(key))));
 }
 
-/// One caller sends `rounds` messages to each of so many rows that no search finds, and then one to a row in a healthy zone.
-fn send_past_lost_rows(rows: usize, rounds: usize) {
+/// One caller sends `rounds` messages to each of so many rows that no search finds, and after a pause one to a row in a healthy zone.
+fn send_past_lost_rows(rows: usize, rounds: usize, pause_seconds: usize) {
     let mut world = World::new(Limits { queue_bytes: 1 << 20, ..Limits::default() });
     let (giver, taker) = (world.join(A, A), world.join(D, B));
     world.zone(A).writer.set_stopped([D].into());
     let lost = Vec::from_iter((1_000_000..).filter(|&key| GRID.home(Key(key)) == D).take(rows));
-    let mut give = |to: u64, amount| {
+    let give = |world: &mut World, to: u64, amount| {
         let call = world.new_call(giver, "give", &[Value::Int(to as i64), Value::Int(amount)]);
         let call = zonedb_model::request::Call { settled_below: call.id.number, ..call };
         world.request(&Request { ticket: 0, shard: A, awaiting: None, ask: Ask::Call(call) }).result
     };
     // These touch the stopped zone, so they may be refused.
-    lost.repeat(rounds).into_iter().for_each(|to| _ = give(to, 0));
-    give(taker, 1).expect("the gift was refused");
+    lost.repeat(rounds).into_iter().for_each(|to| _ = give(&mut world, to, 0));
+    for _ in 0..10 * pause_seconds {
+        world.wall = world.wall + Duration::from_millis(100);
+        world.tick(A);
+    }
+    give(&mut world, taker, 1).expect("the gift was refused");
     world.zone(A).writer.on_rows_found(&[(player(taker), B)]);
     run_healthy_zones(&mut world);
     let gold = int(&world.find(player(taker)).unwrap().1, GOLD);
@@ -399,13 +404,19 @@ fn send_past_lost_rows(rows: usize, rounds: usize) {
 #[test]
 fn a_caller_who_keeps_sending_to_many_rows_in_a_stopped_zone_can_still_send_round_it() {
     for (rows, rounds) in [(1, 30_000), (100, 300), (4000, 10)] {
-        send_past_lost_rows(rows, rounds);
+        send_past_lost_rows(rows, rounds, 0);
     }
+}
+
+/// Bug logic-22.
+#[test]
+fn rows_that_no_search_finds_make_room_for_others() {
+    send_past_lost_rows(4096, 1, 35);
 }
 
 /// This is what remains of the bug logic-22, which is open.
 #[test]
 #[should_panic(expected = "the gift waits for the stopped home")]
 fn a_caller_whose_messages_wait_for_thousands_of_rows_can_still_send_round_a_stopped_zone() {
-    send_past_lost_rows(4096, 1);
+    send_past_lost_rows(4096, 1, 0);
 }

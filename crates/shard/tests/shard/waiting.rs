@@ -4,11 +4,14 @@ use crate::completing::{begin, count, dead_letters, items_in, limits, number, wo
 use crate::game::player;
 use crate::leases::tell;
 use crate::world::{SHARDS, World, key_at, middle};
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::access::Claims;
+use zonedb_model::logic::{Entry, Host, Logic};
 use zonedb_model::request::{Ask, Call, Outcome, Presence};
-use zonedb_model::{GatewayId, Position, SessionId, ShardId, Value};
+use zonedb_model::{Cells, GatewayId, Position, SessionId, ShardId, Value};
 use zonedb_shard::Limits;
 
 const A: ShardId = SHARDS[0];
@@ -477,6 +480,40 @@ fn a_callers_messages_keep_their_order_through_a_failover_without_room_to_set_mo
     world.zone(A).writer.set_log_share(usize::MAX);
     world.wait(1);
     assert_eq!(count(&world, listener), 123);
+}
+
+/// Bug promises-506, which is open: release 0.2 kept this order, and so let one caller hold up all the others (access-4).
+#[test]
+#[should_panic(expected = "the later message came first")]
+fn a_throttled_functions_messages_keep_their_order_among_callers() {
+    let more = "export const digit = handler({ n: t.u8() }, (ctx, { n }) => add(ctx, 9 * ctx.get(player, ctx.key).count + n));
+        export const dial = call(player, { to: t.key(), n: t.u8() }, (ctx, { to, n }) => ctx.send(player, to, digit, { n }));";
+    let mut world = world(Limits::default(), "", more);
+    let (first, second, listener) = (world.join(B, B), world.join(B, B), world.join(A, A));
+    let is_throttled = Rc::new(Cell::new(true));
+    let logic = std::mem::replace(&mut world.logic, Box::new(crate::game::Game));
+    world.logic = Box::new(Throttled(logic, is_throttled.clone()));
+    for (caller, n) in [(first, 1), (first, 2), (second, 3)] {
+        begin(&mut world, B, caller, "dial", &[number(listener), number(n)]).unwrap();
+    }
+    world.carry(B, A);
+    is_throttled.set(false);
+    world.wait(1);
+    assert!(count(&world, listener) > 100, "a message is missing");
+    assert_eq!(count(&world, listener), 123, "the later message came first");
+}
+
+/// A game whose handlers have to wait for as long as the flag is set.
+struct Throttled(Box<dyn Logic>, Rc<Cell<bool>>);
+
+impl Logic for Throttled {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+        self.0.run(entry, args, host)
+    }
+
+    fn must_wait(&self, entry: Entry) -> bool {
+        self.1.get() && matches!(entry, Entry::Handler(_))
+    }
 }
 
 /// The letters come back to their sender in `A`, which is full after the first round and passes them on to `B`.

@@ -553,7 +553,12 @@ fn new_core(config: &Config, recovered: Recovered, clock: Clock) -> Node {
     let config = Config { random_seed: zonedb_net::random(), ..config.clone() };
     let load =
         |game: &_| Ok(Box::new(Stopwatch::new(zonedb_script::load_within(game, Some(RUN_LIMIT))?)) as _);
-    Node::new(config, recovered, Box::new(load), clock.now(), clock.wall())
+    let mut node = Node::new(config, recovered, Box::new(load), clock.now(), clock.wall());
+    node.load_later_games_with(Box::new(|game| {
+        let mut loading = zonedb_script::begin_loading(game, Some(RUN_LIMIT));
+        Box::new(move || loading().map_ok(|logic| Box::new(Stopwatch::new(logic)) as _))
+    }));
+    node
 }
 
 /// tokio's timers round up to a millisecond, which a core that has more to do at once must not pay.

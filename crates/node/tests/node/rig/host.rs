@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 use zonedb_model::logic::{self, Entry, Logic};
 use zonedb_model::{Cells, Message, Moment, Peer, Timestamp, Value};
@@ -29,8 +30,10 @@ pub struct Host {
     pub gets_no_fencing: bool,
     /// So many of its next attempts to load a game fail.
     pub loads_to_fail: Rc<Cell<u32>>,
-    /// How long its thread takes to load a game.
+    /// How long it takes to load a game.
     pub load_time: Rc<Cell<Duration>>,
+    /// When it last ran.
+    clock: Rc<Cell<Moment>>,
     /// What its games have logged.
     pub lines: Vec<String>,
     pub inbox: Vec<(Peer, Message)>,
@@ -118,6 +121,7 @@ impl Host {
             gets_no_fencing: false,
             loads_to_fail: Rc::default(),
             load_time: Rc::default(),
+            clock: Rc::default(),
             lines: Vec::new(),
             inbox: Vec::new(),
             writes: VecDeque::new(),
@@ -136,16 +140,26 @@ impl Host {
         self.config.random_seed += 1 << 32;
         let (total, loads_to_fail) = (self.script_time.clone(), self.loads_to_fail.clone());
         let load_time = self.load_time.clone();
-        let load = Box::new(move |game: &_| {
-            total.update(|total| total + load_time.get());
+        let load = Rc::new(move |game: &_| {
             if loads_to_fail.replace(loads_to_fail.get().saturating_sub(1)) > 0 {
                 return Err("loading took too long".into());
             }
             let logic = zonedb_script::load(game)?;
             Ok(Box::new(Timed { logic, last: Duration::ZERO, total: total.clone() }) as _)
         });
-        self.node =
-            Some(Node::new(self.config.clone(), self.disk.clone(), load, now, wall(now) + self.clock_error));
+        let (load_here, time_here, total) = (load.clone(), load_time.clone(), self.script_time.clone());
+        let load_here = Box::new(move |game: &_| {
+            total.update(|total| total + time_here.get());
+            load_here(game)
+        });
+        let mut node =
+            Node::new(self.config.clone(), self.disk.clone(), load_here, now, wall(now) + self.clock_error);
+        let clock = self.clock.clone();
+        node.load_later_games_with(Box::new(move |game| {
+            let (mut loaded, clock, done) = (Some(load(game)), clock.clone(), clock.get() + load_time.get());
+            Box::new(move || loaded.take_if(|_| clock.get() >= done).map_or(Poll::Pending, Poll::Ready))
+        }));
+        self.node = Some(node);
         self.wake = now;
     }
 
@@ -173,6 +187,7 @@ impl Host {
             return self.run_watchdog(now);
         }
         self.turn_began = now;
+        self.clock.set(now);
         let script_time = self.script_time.get();
         self.inbox.retain(|(_, message)| !(self.gets_no_maps && matches!(message, Message::Map(_))));
         self.inbox.retain(|(_, message)| !(self.gets_no_fencing && matches!(message, Message::Fencing(_))));
