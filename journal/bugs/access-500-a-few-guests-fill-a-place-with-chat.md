@@ -12,15 +12,18 @@ The limit was for each player and zone, and nothing limited the sum.
 
 ## Fix
 
-A player may always have 16 KiB of chat in a zone. It may have more only while the whole zone has under 1.5 MiB. The same twenty guests now leave about 7 MB, and the view works.
+A player may always have 4 KiB of chat in a zone. It may have more only while the whole zone has under 1.5 MiB. The same twenty guests now leave about 7 MB, and the view works.
 
-What is left: about 170 guests at a corner can still exceed a guest's 16 MiB with their 16 KiB each, and so can one guest for a view of over ten zones. A view with `nearest` or without chat is not affected.
+What is left: about 640 guests at a corner can still exceed a guest's 16 MiB with their 4 KiB each, and so can one guest for a view of over ten zones. A view with `nearest` or without chat is not affected.
 A limit on the zone's total for everybody was considered and not built. It would let the same guests silence every player, and each honest line would have to read all the others.
+
+One attempt let a line, with a chance that went by its size, read its zone's chat and delete the loudest players' lines beyond 1.5 MiB. That held 360 guests to the bound and silenced nobody.
+It was not kept, because the town of `world.toml` has about 5,000 honest lines, and would have read them all twice a second. The first fix allowed 16 KiB, which 170 guests were enough for. It was lowered instead.
 
 ## Test
 
-In `crates/script/tests/logic/driftmere.rs`: `a_few_players_cannot_fill_a_place_with_chat_or_silence_others`. `hundreds_of_players_cannot_fill_a_place_with_chat` is expected to fail.
+In `crates/script/tests/logic/driftmere.rs`: `a_few_players_cannot_fill_a_place_with_chat_or_silence_others`. `hundreds_of_players_cannot_fill_a_place_with_chat` has 360 guests, and `seven_hundred_players_cannot_fill_a_place_with_chat` is expected to fail.
 
 ## Cost
 
-A line beyond a player's 16 KiB reads all the zone's lines, and can be rejected because of what others have said.
+A line beyond a player's 4 KiB reads all the zone's lines, and can be rejected because of what others have said.

@@ -13,8 +13,12 @@ The message is already in the durable queue to the home. The sender cannot tell 
 
 ## Fix
 
-None has been built. The sender cannot take the message back, because of these three histories: the home never got it, the home has logged it and will forward it when it is back, and the row has handled it but the home's acknowledgement was lost.
+One attempt parked a copy of each unacknowledged message when its home was found to have stopped. The test then passed, but the row got the message a second time when the home came back, so it was not kept.
+
+The sender cannot take the message back, because of these three histories: the home never got it, the home has logged it and will forward it when it is back, and the row has handled it but the home's acknowledgement was lost.
 A plain message leaves no record at its row, so all three look the same to every running shard. The first needs the message sent again, and in the others that would deliver it twice.
+
+A row that remembered only the copies could drop the original in the first two histories, but not the copy in the third. A home that forwarded a message only once its sender had seen the acknowledgement would rule the third out, but messages would then wait for a stopped sender.
 
 So either each row would have to remember which messages it has taken, or a sender would have to find every row before it sends, which adds a round trip to every message and still fails if the row has just left.
 A given row could be kept in its zone while the owner's home is stopped, as a message is parked, but it would then be seen apart from its owner there.

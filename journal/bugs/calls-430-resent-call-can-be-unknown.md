@@ -18,6 +18,11 @@ Three other causes are fixed: [calls-5](calls-5-committed-calls-lose-their-first
 The fix of calls-400 does not carry over to a client's own attempts. A client does not say that it is sending a call again, and C8 says that a first attempt is refused within two seconds while its zone is stopped.
 Waiting without limit would let one unanswered call hold back a client's later ones, also to healthy zones (L3). So the rest needs a new message in the client protocol, with which a client asks for an outcome later. It has not been built.
 
+One attempt had the gateway treat every call of a session's later connections as one that may have run, and wait ten minutes for an exchange. Both tests then passed, but it was not kept:
+
+- A new call to a stopped zone would end *unknown* after 10 s on such a connection, where C8 has it refused within 2 s. Going by when a call was first sent would spare most new calls, but C8 holds for each attempt, and a stop of over 10 s would still end as *unknown*.
+- A client that makes 30 calls a second holds back its calls to a row once one of them has been unanswered for 34 s. So the longer wait would stop a player in a healthy zone (L3).
+
 ## Test
 
 In the gateway's tests, and expected to fail: `a_call_that_has_run_and_is_sent_again_while_its_zone_is_stopped_gets_its_first_answer_afterwards` and `a_call_gets_the_outcome_of_an_exchange_that_takes_forty_seconds`.

@@ -14,12 +14,18 @@ A node loads a game on its own thread before it takes the order to publish it. T
 
 A node keeps the game that it has tried out. The next attempt is taken at once, and the node does not load the game again to run it.
 
-What is left: each node still does nothing else while it loads, so such a publish holds calls up for that long. An engine belongs to the thread that made it, so it cannot simply be loaded on another.
+A game that takes over a million steps to load is loaded on another thread, and its engine is then moved to the node's. Other games load as before, and so does a node's first game.
+
+That alone did not help a player who crossed a border. The node that had tried the game out ran it at once, and rows from there waited until the others had it too.
+So that node now asks all the others to load a slow game, and holds the publish back while any says that it is loading.
+
+What is left: a node that misses this request loads the game after the publish. Its zones go on, but rows and messages that come to them wait, and so do their calls if the game reads claims.
 
 ## Test
 
-`a_node_loads_a_game_once_however_often_its_publish_is_tried`. What is left is shown by `players_play_on_while_nodes_load_a_slow_game`, which is expected to fail.
+`a_node_loads_a_game_once_however_often_its_publish_is_tried`, `a_publish_waits_until_all_nodes_have_loaded_a_slow_game_and_players_do_not` and, for the engine, `a_slow_game_runs_on_the_thread_that_asked_for_it_and_is_held_to_its_limits`.
+What is left is shown by `players_play_on_while_nodes_load_a_slow_game`, which is expected to fail.
 
 ## Cost
 
-A node keeps one more loaded game in memory after a publish that was refused, until the next.
+A node keeps one more loaded game in memory after a publish that was refused, until the next. A slow game's first million steps are made twice, and its publish takes half a second more than the slowest node's load. Nodes have two new messages.

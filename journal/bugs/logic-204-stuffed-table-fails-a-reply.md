@@ -15,16 +15,23 @@ Each row that a search finds costs about fifty of a run's million steps, and oth
 In a completing step those rows cost a tenth. No budget is enough for every number of gifts, so a reply or a returned message that still goes beyond a limit of the run after a large search now waits, and is tried every 30 s.
 It completes once the rows are gone, or once a publish has brought a function that copes. A timer that does not repeat is set again for 30 s later, so that it holds up none of its row's other timers.
 
-What is left: the exchange does not end, and the timer has no effect, until then. A hook still fails in this way, and so does each period of a repeating timer.
+A repeating timer is tried again after 30 s too, unless its next time comes sooner, and it keeps its times. A hook is tried again after 30 s, at most one a second in a zone, and its row keeps a lease meanwhile.
+An `onConnect` that waits is stored with its player's claims, so it outlives a move and a failover, and `onDisconnect` comes after it.
+
+What is left: the step has no effect until then.
 
 No fix can make such a step complete while the rows are there. Its work grows with a number that others choose, a run must end within 250 ms, and it cannot be split without ceasing to be one transaction.
-Gifts are now bounded, but at about 330,000 rows, which is far beyond any run. If `onConnect` waited, its player could make no call, and so could never remove the rows.
+Gifts are now bounded, but at about 330,000 rows, which is far beyond any run. A player's calls do not wait for such an `onConnect`, or the player could never remove the rows.
 
 ## Test
 
 In `crates/shard/tests/shard/waiting.rs`: `a_reply_can_list_more_rows_than_a_call_can` and `a_reply_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone`. `a_reply_that_goes_beyond_its_limits_by_itself_fails` guards the other side,
-and `a_timer_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone_and_holds_up_no_other` covers timers. `a_hook_runs_however_many_rows_others_have_added_to_its_search` is expected to fail.
+and `a_timer_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone_and_holds_up_no_other` covers timers. Three more tests with `others_rows` in their names cover `onConnect`, `onDisconnect` and repeating timers.
+
+`a_hook_runs_however_many_rows_others_have_added_to_its_search` and `a_timer_fires_however_many_rows_others_have_added_to_its_search` are expected to fail.
+The second had been replaced by the test of a timer that waits, which is less strict, because it removes the rows first. It is back, without its check for a dead letter, which such a timer no longer becomes.
 
 ## Cost
 
 A completing step can take longer, within the same 250 ms. Each row with such a reply costs one whole run every 30 s, and its other waiting messages wait for that too.
+An `onConnect` can run after its player's calls, where it used not to run at all. A player whose `onDisconnect` waits stays online, and runs no `onConnect` if it comes back. Leases have one more stored form.

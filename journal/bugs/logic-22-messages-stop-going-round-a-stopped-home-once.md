@@ -16,17 +16,20 @@ A message that would be parked does not count against the queue. Callers and han
 
 A row for which little is parked may go beyond the allowance too, up to twice its size. What fills the allowance is for rows that no search finds, so the same caller or tick still reaches the rows in healthy zones.
 
-What remains: once messages wait for 4,096 different rows that are in the stopped zone or do not exist, the callers who sent many of them reach no further row. Ticks count as one caller.
+While over half of the 4,096 places for rows are taken, a row that has not been found for 30 s gives up its place. Its messages join the queue to the stopped zone, as long as that has under 64 MiB.
+
+What remains: once messages wait for 4,096 different rows that are in the stopped zone or do not exist, the callers who sent many of them reach no further row until then. Ticks count as one caller.
 A sender cannot know before it commits whether a row will be found, so with any bound on what it parks, some message goes into the queue. A call could be refused until its row has been found, but a tick or a handler cannot.
 
 ## Test
 
 In `crates/shard/tests/shard/moves.rs`: `a_message_goes_round_a_stopped_home_although_the_queue_to_that_zone_is_full`, `a_caller_whose_messages_wait_for_a_stopped_zone_can_still_send_round_it` and `a_caller_who_keeps_sending_to_many_rows_in_a_stopped_zone_can_still_send_round_it`.
+`rows_that_no_search_finds_make_room_for_others` covers the places that are given up.
 `a_caller_whose_messages_wait_for_thousands_of_rows_can_still_send_round_a_stopped_zone` is expected to fail.
 
 ## Cost
 
-One caller can have 8 MiB parked in a zone, not 4 MiB.
+One caller can have 8 MiB parked in a zone, not 4 MiB. A message that has given up its place waits for the home, even if its row was only in another stopped zone, or its node had over 19,200 rows to ask for.
 
 ## Review
 

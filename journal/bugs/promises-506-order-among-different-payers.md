@@ -1,6 +1,6 @@
 # promises-506: A throttled function's timers and messages no longer keep their order among different payers
 
-**Status:** withdrawn
+**Status:** open
 
 ## How it showed
 
@@ -13,7 +13,7 @@ That sentence and "one player cannot stop a zone" contradict each other. If a gu
 
 ## Fix
 
-It cannot be restored in full, for that reason. Two narrower orders were considered, and each lets a guest hold up honest players again:
+It cannot be restored in full, for that reason, so the game API records it as the price of fixing access-4. Two narrower orders were considered, and each lets a guest hold up honest players again:
 
 - Among the runs of one function: the guest need only use the handler that honest players use.
 - Between one sender and one receiver: the guest need only go through a row that relays for everybody, such as a guild or a market.
@@ -23,6 +23,7 @@ These orders still hold: each payer's messages, the timers of one row, and the m
 ## Test
 
 `one_callers_slow_messages_hold_up_neither_the_rows_nor_the_messages_of_others` (node) shows the overtaking that is wanted. `a_callers_messages_keep_their_order_when_there_is_no_room_to_set_more_aside` (shard) checks one payer's order.
+`a_throttled_functions_messages_keep_their_order_among_callers` (shard) asks for the old order, and is expected to fail. It and the first test cannot both pass.
 
 ## Cost
 

@@ -198,6 +198,17 @@ fn a_run_has_a_million_turns_or_calls() {
     assert_eq!(World::new(calls).call("long", []), Ok(Value::Null));
 }
 
+/// Bug promises-790, which is open.
+#[test]
+#[should_panic(expected = "too many steps")]
+fn a_run_has_its_turns_however_many_branches_each_has() {
+    let body =
+        format!("let sum = 0; for (let n = 0; n < 200000; n++) {{ {} }}", "if (n % 2) sum++;".repeat(20));
+    World::new(&format!("export const long = call(hero, {{}}, () => {{ {body} }});"))
+        .call("long", [])
+        .unwrap();
+}
+
 #[test]
 fn a_run_has_the_steps_to_write_8_mib_and_to_read_it() {
     let mut world = World::new(

@@ -31,7 +31,7 @@ fn a_slow_game_runs_on_the_thread_that_asked_for_it_and_is_held_to_its_limits() 
     };
     for (name, reason) in [("recurse", "stack"), ("spin", "steps"), ("hoard", "memory"), ("recurse", "stack")]
     {
-        assert_says(world.call(name, []), &[reason]);
+        assert_says(world.call(name, []), &[reason, ".ts:"]);
         assert_eq!(world.call("turns", []), Ok(Value::Int(2_000_000)));
     }
 }

@@ -545,6 +545,7 @@ fn calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside() {
         let (writer, listener) = (world.join(B, B), world.join(A, A));
         let guests = [(); 40].map(|()| world.join(zone, zone));
         world.zone(A).writer.set_log_share(1);
+        world.call(writer, "write", &[number(listener), number(2), number(10)]).unwrap();
         for guest in guests {
             for _ in 0..calls {
                 _ = begin(
@@ -565,10 +566,7 @@ fn calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside() {
             let burdens = Arc::new(world.zone(A).writer.burdens().into_iter().collect());
             world.zones.iter_mut().for_each(|zone| zone.writer.set_burdens(&burdens));
         }
-        for _ in 0..2 {
-            begin(&mut world, B, writer, "write", &[number(listener), number(1), number(60_000)]).unwrap();
-            world.carry(B, A);
-        }
+        begin(&mut world, B, writer, "write", &[number(listener), number(1), number(60_000)]).unwrap();
         let honest = key_at(B, 70);
         begin(&mut world, B, honest, "join", &[middle(A)]).unwrap();
         world.carry(B, A);

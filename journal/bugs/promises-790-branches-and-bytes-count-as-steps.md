@@ -1,0 +1,25 @@
+# promises-790: A run with far fewer than a million calls and turns of loops can be rejected for its steps
+
+**Status:** open
+
+## How it showed
+
+A developer found it by comparing the limits of a run with those that release 0.2 documented: "a million steps (calls and turns of loops, with a row read or written worth some fifty)".
+A loop with twenty `if`s is rejected before its 200,000th turn. Large rows and large allocations cost further steps too. Release 0.2 charged more for branches and rows, and its documents did not say so.
+
+## Cause
+
+This is what is left after [promises-6](promises-6-a-run-is-rejected-after-half-of-its.md) and [logic-25](logic-25-a-run-cannot-write-the-8-mib-that.md). A step includes only about nine branches.
+
+## Fix
+
+None has been built. Without these charges, only the limit of 250 ms would end a long regular expression or a loop that is full of branches. Whether a call commits would then depend on how busy its machine is,
+and an endless function would hold its node for the whole 250 ms at each call. A lower price for each further branch would move the limit, and would not remove it.
+
+## Test
+
+`a_run_has_its_turns_however_many_branches_each_has`, in `crates/script/tests/logic/bad_logic.rs`, is expected to fail.
+
+## Cost
+
+None.
