@@ -17,7 +17,7 @@ A player may always have 4 KiB of chat in a zone. It may have more only while th
 What is left: about 640 guests at a corner can still exceed a guest's 16 MiB with their 4 KiB each, and so can one guest for a view of over ten zones. A view with `nearest` or without chat is not affected.
 A limit on the zone's total for everybody was considered and not built. It would let the same guests silence every player, and each honest line would have to read all the others.
 
-One attempt let a line, with a chance that went by its size, read its zone's chat and delete the loudest players' lines beyond 1.5 MiB. That held 360 guests to the bound and silenced nobody.
+One attempt let a line, with a chance that went by its size, read its zone's chat and delete the loudest players' lines beyond 1.5 MiB. That kept a view of 360 guests within 16 MiB, and silenced nobody.
 It was not kept, because the town of `world.toml` has about 5,000 honest lines, and would have read them all twice a second. The first fix allowed 16 KiB, which 170 guests were enough for. It was lowered instead.
 
 ## Test

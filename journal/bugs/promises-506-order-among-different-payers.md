@@ -23,7 +23,7 @@ These orders still hold: each payer's messages, the timers of one row, and the m
 ## Test
 
 `one_callers_slow_messages_hold_up_neither_the_rows_nor_the_messages_of_others` (node) shows the overtaking that is wanted. `a_callers_messages_keep_their_order_when_there_is_no_room_to_set_more_aside` (shard) checks one payer's order.
-`a_throttled_functions_messages_keep_their_order_among_callers` (shard) asks for the old order, and is expected to fail. It and the first test cannot both pass.
+`a_throttled_functions_messages_keep_their_order_among_callers` (shard) asks for the old order, and is expected to fail.
 
 ## Cost
 
