@@ -30,7 +30,9 @@ use zonedb_model::access::Claims;
 use zonedb_model::leg::CallSite;
 use zonedb_model::log::Receipt;
 use zonedb_model::map::LEASE;
-use zonedb_model::request::{Answer, ArchiveSearch, Ask, Call, Decline, Limit, Outcome, Reply, Request};
+use zonedb_model::request::{
+    Answer, ArchiveSearch, Ask, Call, Decline, Limit, Outcome, Reply, Request, RowsSent,
+};
 use zonedb_model::{FastMap, FastSet, Grid, Message, Moment, NodeId, Position, RowId, ShardId, rare};
 use zonedb_protocol::Error;
 
@@ -86,11 +88,19 @@ pub struct Finished {
     pub ask: Ask,
     pub began: Moment,
     pub result: Result<Answer, Refusal>,
+    pub sent: RowsSent,
+    /// How many of its attempts were not declined.
+    undeclined: usize,
 }
 
 impl Finished {
     pub fn is_done(&self) -> bool {
         matches!(self.result, Ok(Answer::Done { .. }))
+    }
+
+    /// Whether it was rejected, and no other attempt can have had another outcome.
+    pub fn is_surely_rejected(&self) -> bool {
+        matches!(self.result, Ok(Answer::Done { outcome: Outcome::Rejected(_), .. })) && self.undeclined == 1
     }
 }
 
@@ -244,7 +254,14 @@ impl Router {
         if matches!(ask, Ask::Call(_)) && self.is_held_back(cx.now, (client, row)) {
             rare!("gateway: a call was refused because its shard had just refused the one before");
             let result = Err(Refusal::Overloaded);
-            return self.finished.push_back(Finished { client, ask, began: cx.now, result });
+            return self.finished.push_back(Finished {
+                client,
+                ask,
+                began: cx.now,
+                result,
+                sent: RowsSent::Any,
+                undeclined: 0,
+            });
         }
         let may_have_run = matches!(ask, Ask::Await { .. });
         self.begin(cx, (client, row), ask, claims, may_have_run);
@@ -399,7 +416,7 @@ impl Router {
         let (serial, attempt) = (reply.ticket >> ATTEMPT_BITS, reply.ticket as u16);
         let Some(dispatch) = self.dispatches.get_mut(&serial) else { return };
         let decline = match reply.result {
-            Ok(answer) => return self.finish(cx, serial, Ok(answer)),
+            Ok(answer) => return self.finish_with(cx, serial, Ok(answer), reply.sent),
             Err(decline) => decline,
         };
         dispatch.open.retain(|open| *open != attempt);
@@ -538,7 +555,17 @@ impl Router {
     }
 
     fn finish(&mut self, cx: &mut Context, serial: u64, result: Result<Answer, Refusal>) {
-        let Dispatch { client, row, ask, began, previous, next, was_early, is_in_line, .. } =
+        self.finish_with(cx, serial, result, RowsSent::Any);
+    }
+
+    fn finish_with(
+        &mut self,
+        cx: &mut Context,
+        serial: u64,
+        result: Result<Answer, Refusal>,
+        sent: RowsSent,
+    ) {
+        let Dispatch { client, row, ask, began, previous, next, was_early, is_in_line, open, .. } =
             self.dispatches.remove(&serial).expect("it is under way");
         if let Some(arrival) = ask.arrival().filter(|_| result.is_err() && !was_early) {
             cx.lease_holders.count_opening(arrival, began, -1);
@@ -561,7 +588,7 @@ impl Router {
         {
             self.start(cx, client, row, Ask::Await { call: call.id, site: CallSite { shard, position } });
         }
-        self.finished.push_back(Finished { client, ask, began, result });
+        self.finished.push_back(Finished { client, ask, began, result, sent, undeclined: open.len() });
         next.into_iter().for_each(|next| self.resume(cx, next, BURST));
     }
 

@@ -5,9 +5,9 @@ use crate::resuming::*;
 use std::time::Duration;
 use zonedb_model::Frontier;
 use zonedb_model::fencing::Branch;
-use zonedb_protocol::Reset;
 
-/// queries-150, which is open. The zones' nodes have not been in touch since those of one zone started.
+/// queries-150, which is open. The zones' nodes have not been in touch since those of one zone started, not even
+/// through a gateway.
 #[test]
 #[should_panic(expected = "it heard a secret")]
 fn a_new_member_hears_nothing_from_before_its_admission_if_the_guilds_zone_has_a_fast_clock() {
@@ -20,34 +20,6 @@ fn a_new_member_hears_nothing_from_before_its_admission_if_the_guilds_zone_has_a
     join(&mut world, Some(guild));
     world.pass(3);
     assert!(world.heard().is_empty(), "it heard a secret");
-}
-
-/// queries-16, which is open.
-#[test]
-#[should_panic(expected = "the snapshot lacks the write")]
-fn no_snapshot_lacks_a_row_that_its_clients_call_has_sent_from_a_zone_that_then_stopped() {
-    let mut world = watching(WEST, None, &[]);
-    world.depart(WEST, EAST, world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("mine"))]));
-    be_answered_in(&mut world, WEST);
-    world.stopped.push(WEST);
-    world.subscribe("near", [at(middle(EAST))]);
-    world.pass(3);
-    let has_snapshot = world.frames().flat_map(|frame| &frame.sections).any(|section| section.fresh);
-    assert!(!has_snapshot || world.heard() == ["mine"], "the snapshot lacks the write");
-}
-
-/// calls-440, which is open. The call's request ran in the middle, and built a sign in the east while that had stopped.
-/// So the reply did not wait for the sign. The east is back, and has yet to get it.
-#[test]
-#[should_panic(expected = "the snapshot lacks the write")]
-fn a_snapshot_has_a_row_that_a_request_of_its_clients_call_has_sent_on_its_way() {
-    let mut world = watching(WEST, None, &[]);
-    world.depart(MIDDLE, EAST, world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("mine"))]));
-    world.hear_from(WEST, MIDDLE);
-    be_answered_in(&mut world, WEST);
-    world.subscribe("near", [at(middle(EAST))]);
-    world.pass(1);
-    assert_eq!(world.heard(), ["mine"], "the snapshot lacks the write");
 }
 
 /// queries-261, which is open. All of it happens within 50 ms.
@@ -68,44 +40,6 @@ fn a_resume_has_the_changes_of_a_row_that_became_the_nearest_in_a_crowd() {
     assert_eq!(heard.len(), 41, "a change was skipped");
 }
 
-/// queries-151, which is open. The player's zone is read from a node that has just restarted, and knows no ages.
-#[test]
-#[should_panic(expected = "it was skipped in silence")]
-fn a_zone_that_has_lost_the_past_is_not_skipped_in_silence_after_a_restart() {
-    let mut world = watching(WEST, None, &["around"]);
-    let token = world.token();
-    step(&mut world, 500);
-    shout(&mut world, 520, "lost");
-    shout(&mut world, 520, "kept");
-    world.log(MIDDLE).trimmed = 1;
-    world.resume(token, Frontier::default());
-    world.pass(3);
-    assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)), "it was skipped in silence");
-}
-
-/// queries-441, which is open. The client has had the east up to a transaction that needs the expulsion, by way of the middle.
-#[test]
-#[should_panic(expected = "it was skipped in silence")]
-fn a_member_hears_what_came_before_its_expulsion_if_a_joining_zone_forces_a_long_frame() {
-    let guild = key_at_home_in(WEST);
-    let mut world = watching(WEST, Some(guild), &["around", "hall"]);
-    world.subscribe("near", [at(middle(EAST))]);
-    world.pass(1);
-    world.silent.push(WEST);
-    step(&mut world, 500);
-    decree(&mut world, WEST, guild, "in time");
-    join(&mut world, None);
-    world.hear_from(MIDDLE, WEST);
-    world.hear_from(EAST, MIDDLE);
-    world.insert(EAST, world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("far"))]));
-    world.pass_briefly(30);
-    assert_eq!(world.heard(), ["far"]);
-    world.silent.clear();
-    world.pass(3);
-    let was_reset = world.frames().any(|frame| frame.reset.is_some());
-    assert!(was_reset || world.heard() == ["far", "in time"], "it was skipped in silence");
-}
-
 /// What is left of backup-550. The earlier copy of the world had two publishes that this one lacks.
 #[test]
 #[should_panic(expected = "it is turned away")]
@@ -123,10 +57,11 @@ fn a_client_of_an_earlier_copy_of_the_world_is_welcomed_although_it_knows_a_late
     assert_eq!(crate::rig::goodbye(&world.told), None, "it is turned away");
 }
 
-/// queries-530, which is open. The call gave the player a sign, which goes by way of the player's home in the middle.
+/// What is left of queries-530. The gateway is not told of the gift: it was made on an earlier connection, by a request,
+/// or by a call that had to be sent again. It goes by way of the player's home in the middle.
 #[test]
 #[should_panic(expected = "the snapshot lacks the write")]
-fn a_snapshot_has_a_row_that_its_clients_call_has_sent_by_way_of_its_owners_home() {
+fn a_snapshot_has_a_gift_that_its_gateway_has_not_been_told_of() {
     let mut world = watching(EAST, None, &[]);
     world.depart(
         WEST,

@@ -53,6 +53,7 @@ impl Node {
                 let ack = self.on_presence_report(report, None);
                 self.commons.send(from, Message::PresenceAck(ack));
             }
+            (Message::LatestStamp(stamp), Peer::Gateway(_)) => self.commons.peers.clock.recall(stamp),
             (Message::Relay(relay), _) => self.on_relay(from, relay),
             (Message::KicksTaken { gateway, kicks }, Peer::Gateway(_)) => {
                 self.commons.gateways.on_kicks_taken(gateway, &kicks)
@@ -107,7 +108,7 @@ impl Node {
         }
         self.commons.metrics.declined += 1;
         self.commons.metrics.overloaded += u64::from(why == Decline::Overloaded);
-        self.commons.send(asker, Message::Reply(Reply { ticket: request.ticket, result: Err(why) }));
+        self.commons.send(asker, Message::Reply(Reply::new(request.ticket, Err(why))));
     }
 
     fn on_feed_request(&mut self, reader: Peer, request: FeedRequest) {
