@@ -11,7 +11,7 @@ use super::cut::{Cut, counted_marks};
 use super::follow::{Trace, Whereabouts};
 use crate::mirror::{Clue, Event, Kind, Mark, Mirror, Spot};
 use crate::plan::Selection;
-use crate::work::Step;
+use crate::work::{Step, Work};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
@@ -47,13 +47,17 @@ impl Owner<'_> {
         cells.place() == Place::With(self.row)
     }
 
+    fn clue(&self) -> Clue<'_> {
+        Clue::Owned(&self.selection.tables, self.row)
+    }
+
     /// Whether any row of this owner changed between the two.
     #[inline]
     pub fn is_touched(&self, start: &Cut, end: &Cut) -> bool {
         let (spot, tables) = (Spot::with(self.row), &self.selection.tables);
         start.iter().filter(|(mirror, after)| mirror.history.has_changed(tables, *after)).any(
             |(mirror, after)| {
-                let mut marks = end.marks(mirror.shard, after, Clue::Tables(tables));
+                let mut marks = end.marks(mirror.shard, after, self.clue());
                 marks.any(|(mark, _)| (mark.from == spot) | (mark.to == spot))
             },
         )
@@ -74,8 +78,7 @@ impl Owner<'_> {
         let ids = (Included(first), next.map_or(Unbounded, Excluded));
         let held = cut.iter().flat_map(|(mirror, position)| {
             cut.work.add(Step::Lookup, 1);
-            cut.work.add(Step::Point, mirror.cost_of_past(position));
-            mirror.owned_at(position, self.row, table, first, next)
+            mirror.owned_at(position, self.row, table, first, next, cut.work)
         });
         let moving = self.transits(cut).map(|(_, transit)| (transit.row.id, &transit.row.cells));
         for (id, cells) in held.chain(moving.filter(|(id, _)| id.table() == table && ids.contains(id))) {
@@ -100,7 +103,7 @@ impl Owner<'_> {
         belongings: Option<&Belongings>,
     ) -> Vec<(RowId, &'a Cells)> {
         let joined = after.iter().filter(|(mirror, _)| !before.frontier.contains(mirror.shard));
-        let held = joined.flat_map(|(mirror, position)| self.held_in(mirror, position));
+        let held = joined.flat_map(|(mirror, position)| self.held_in(mirror, position, after.work));
         let moving = self.transits(after).map(|(_, transit)| (transit.row.id, &transit.row.cells));
         let were_moving: FastSet<_> = self.transits(before).map(|(_, transit)| transit.row.id).collect();
         let is_shown = |id| belongings.map_or(were_moving.contains(&id), |it| it.followed.contains_key(&id));
@@ -114,11 +117,12 @@ impl Owner<'_> {
         &self,
         mirror: &'a Mirror,
         position: Position,
+        work: &Work,
     ) -> impl Iterator<Item = (RowId, &'a Cells)> {
         self.selection
             .tables
             .iter()
-            .flat_map(move |table| mirror.owned_at(position, self.row, *table, RowId::default(), None))
+            .flat_map(move |table| mirror.owned_at(position, self.row, *table, RowId::default(), None, work))
     }
 
     /// Follows the rows to which something happens from `start` to `end`. `path` is the owner's own changes meanwhile,
@@ -137,12 +141,12 @@ impl Owner<'_> {
         let mut belongings = Belongings { owner: self.row, changes, followed, at_rest_in };
         let spot = Spot::with(self.row);
         let is_owned = |mark: &Mark| mark.from == spot || mark.to == spot;
-        let mut by_row = ChangesByRow::new(&self.selection.tables, &is_owned, end);
+        let mut by_row = ChangesByRow::new(self.clue(), &is_owned, end);
         let moving =
             |(from, it): (_, &Transit)| (it.row.id, Whereabouts::Moving { from, to: it.to, seq: it.seq });
         let mut stirring: BTreeMap<_, _> = self.transits(start).map(moving).collect();
         for (mirror, after) in start.iter() {
-            let changes = end.marks(mirror.shard, after, Clue::Tables(&self.selection.tables));
+            let changes = end.marks(mirror.shard, after, self.clue());
             for (mark, event) in changes
                 .filter(|(mark, _)| mark.from == spot && self.selection.reads(mark.id) && is_notable(mark.id))
             {
@@ -151,7 +155,7 @@ impl Owner<'_> {
                 }
             }
             end.work.add(Step::Lookup, 1);
-            if self.held_in(mirror, after).any(|(id, _)| !stirring.contains_key(&id)) {
+            if self.held_in(mirror, after, end.work).any(|(id, _)| !stirring.contains_key(&id)) {
                 belongings.at_rest_in.push(mirror.shard);
             }
         }
@@ -192,7 +196,7 @@ impl Owner<'_> {
         }
         let (spot, mut notable) = (Spot::with(self.row), FastSet::default());
         for (mirror, after) in start.iter() {
-            for (mark, event) in end.marks(mirror.shard, after, Clue::Tables(&self.selection.tables)) {
+            for (mark, event) in end.marks(mirror.shard, after, self.clue()) {
                 if (mark.from == spot || mark.to == spot) && self.selection.reads(mark.id) {
                     end.work.add(Step::Change, 2);
                     let mut values = event.old().into_iter().chain(&event.new);
@@ -254,8 +258,7 @@ impl Owner<'_> {
         let spot = Spot::with(self.row);
         let is_gain = |mark: &Mark| mark.to == spot && self.selection.reads(mark.id);
         let events = spans.into_iter().flat_map(|(mirror, after, upto)| {
-            let marks =
-                counted_marks(&mirror.history, after, upto, Clue::Tables(&self.selection.tables), end.work);
+            let marks = counted_marks(&mirror.history, after, upto, self.clue(), end.work);
             marks.filter(|(mark, _)| is_gain(mark)).map(|(_, event)| event)
         });
         let is_seen =
