@@ -32,7 +32,7 @@ In single runs, `a726849` broke nothing and `ac86905` broke L1. That commit has 
 
 Frames end where they did before. Earlier attempts failed: the fix of queries-481, taking out the pivots of bounds, and taking out the new hand-overs. The index alone was not enough either.
 
-A result with a limit, and a row that is followed by key, are still read from the past as edges-7 left them.
+Shared tables, and rows that are followed by key, are still read from the past as edges-7 left them.
 
 ## Test
 

@@ -20,12 +20,12 @@ mod timeline;
 
 pub use history::{Event, History, Kind, Mark, Packed, Spot, Version};
 pub use index::Clue;
+pub use lifetimes::Whose;
 pub use picture::{Development, Picture};
 pub use sorted::{Extent, SortedBy};
 
 use crate::work::{Step, Work};
 use buckets::Buckets;
-use lifetimes::Whose;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use timeline::Timeline;
@@ -227,23 +227,30 @@ impl Mirror {
         let is_wanted = move |id: &RowId| *id >= first && end.is_none_or(|end| *id < end);
         let current = self.owned_now(owner, table, first).take_while(is_wanted);
         let unchanged = current.map(|id| (id, &self.rows[&id])).filter(move |(_, row)| row.since <= position);
-        let changed = std::iter::once_with(move || {
-            let (mut lost, was_owned) = (Vec::new(), |spot| spot == Spot::with(owner));
-            self.history.lost_at(
-                position,
-                &[table],
-                Whose::OwnedBy(owner),
-                was_owned,
-                work,
-                |id, _, event| {
-                    lost.extend(
-                        is_wanted(&id).then(|| (id, event.old().expect("it has overwritten a value"))),
-                    )
-                },
-            );
-            lost
+        let changed =
+            std::iter::once_with(move || self.lost_at(position, table, Whose::OwnedBy(owner), work));
+        unchanged
+            .map(|(id, version)| (id, &version.cells))
+            .chain(changed.flatten().filter(move |(id, _)| is_wanted(id)))
+    }
+
+    /// The values that rows of one table had at `position` and have since lost, if they were in such a place.
+    pub fn lost_at(
+        &self,
+        position: Position,
+        table: TableId,
+        whose: Whose,
+        work: &Work,
+    ) -> Vec<(RowId, &Cells)> {
+        let wanted = |spot: Spot| match whose {
+            Whose::In(area) => spot.is_in(area),
+            Whose::OwnedBy(owner) => spot == Spot::with(owner),
+        };
+        let mut lost = Vec::new();
+        self.history.lost_at(position, &[table], whose, wanted, work, |id, _, event| {
+            lost.push((id, event.old().expect("it has overwritten a value")))
         });
-        unchanged.map(|(id, version)| (id, &version.cells)).chain(changed.flatten())
+        lost
     }
 
     /// In the shared shard: the rows of one table now, in order, beginning with `first`.

@@ -6,6 +6,7 @@ use super::section::Section;
 use crate::mirror::{Clue, Event, Found, Kind, Mark};
 use crate::plan::{Centre, Scope, Selection};
 use crate::work::Step;
+use zonedb_model::log::Transit;
 use zonedb_model::{Cells, Frontier, Grid, Point, Rect, RowId, ShardId, Sieve};
 
 /// A view is worth a window if this many of it would fit in a zone.
@@ -216,10 +217,8 @@ pub fn search<'a>(
     }
     cut.work.add(Step::Change, cut.frontier.len());
     for source in cut.frontier.shards() {
-        for row in
-            cut.transits_with(source, None).map(|transit| &transit.row).filter(|row| selection.reads(row.id))
-        {
-            if let Some(point) = point_of(Some(&row.cells)).filter(|point| wanted(*point)) {
+        for (Transit { row, .. }, point) in cut.transits_at(source, &wanted) {
+            if selection.reads(row.id) {
                 filter(Found::new(row.id, point, &row.cells), source);
             }
         }

@@ -1,13 +1,14 @@
 //! Picks where a frame ends.
 
 use super::Lack;
+use super::follow::point_of;
 use crate::feeds::Feeds;
 use crate::mirror::{Clue, Event, History, Mark, Mirror};
 use crate::work::{Step, Work};
 use smallvec::SmallVec;
 use std::time::Duration;
 use zonedb_model::log::Transit;
-use zonedb_model::{Frontier, Position, RowId, ShardId, Sieve, Stamp};
+use zonedb_model::{Frontier, Point, Position, RowId, ShardId, Sieve, Stamp};
 
 /// Among this many shards, checking every pair is quicker than finding out which pairs need it.
 const FEW_SHARDS: usize = 4;
@@ -159,6 +160,18 @@ impl<'a> Cut<'a> {
     pub fn transits_with(&self, source: ShardId, owner: Option<RowId>) -> impl Iterator<Item = &'a Transit> {
         let (mirror, position) = self.at(source);
         mirror.transits_with(position, owner).filter(move |transit| self.awaits(source, transit))
+    }
+
+    /// Those of them that have no owner, and whose points are wanted. Each comes with its point.
+    pub fn transits_at(
+        &self,
+        source: ShardId,
+        wanted: impl Fn(Point) -> bool,
+    ) -> impl Iterator<Item = (&'a Transit, Point)> {
+        let (mirror, position) = self.at(source);
+        let all = mirror.transits_with(position, None).inspect(|_| self.work.add(Step::Change, 1));
+        let placed = all.filter_map(|transit| Some((transit, point_of(Some(&transit.row.cells))?)));
+        placed.filter(move |(transit, point)| wanted(*point) && self.awaits(source, transit))
     }
 
     /// The one of those that is this row, if there is one.

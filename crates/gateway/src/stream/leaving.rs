@@ -34,11 +34,11 @@ impl Stream {
     fn may_show(&self, feeds: &Feeds, from: ShardId, Transit { row, to, seq }: &Transit) -> bool {
         let Some(position) = self.frontier.get(*to) else { return false };
         let mut selections = self.live.iter().flat_map(|query| &query.plan.selections);
-        let has_arrived = feeds.mirror(*to).is_some_and(|it| it.has_received_at(position, from, *seq));
-        !has_arrived
-            && (self.areas(&feeds.world().grid).any(|lens| lens.sees(row.id, &row.cells))
-                || selections
-                    .any(|it| it.owner().is_some_and(|owner| row.cells.place() == Place::With(owner))))
+        let is_seen = match row.cells.place() {
+            Place::With(owner) => selections.any(|it| it.owner() == Some(owner)),
+            _ => self.areas(&feeds.world().grid).any(|lens| lens.sees(row.id, &row.cells)),
+        };
+        is_seen && !feeds.mirror(*to).is_some_and(|it| it.has_received_at(position, from, *seq))
     }
 
     fn areas<'s>(&'s self, grid: &'s Grid) -> impl Iterator<Item = Lens<'s>> {

@@ -10,7 +10,7 @@ use super::cut::Cut;
 use super::follow::point_of;
 use super::scan::Turn;
 use super::section::Section;
-use crate::mirror::Extent;
+use crate::mirror::{Extent, Whose};
 use crate::plan::{IndexRange, Limit, Scope, Selection};
 use crate::work::Step;
 use smallvec::SmallVec;
@@ -198,8 +198,18 @@ impl Cursor {
         }
         // The indexes lack the values that rows had at the cut and have since lost, and the rows in transit.
         let changed = indexes().flat_map(|((mirror, position), range)| {
-            cut.work.add(Step::Point, mirror.cost_of_past(position));
-            mirror.changed_since(position, range.by.table).map(|(id, cells)| (id, cells, mirror.shard))
+            let table = range.by.table;
+            let lost = match extent {
+                Extent::OwnedBy(owner) => mirror.lost_at(position, table, Whose::OwnedBy(owner), cut.work),
+                Extent::Positioned => {
+                    mirror.lost_at(position, table, Whose::In(lens.region.bounds), cut.work)
+                }
+                Extent::Unplaced => {
+                    cut.work.add(Step::Point, mirror.cost_of_past(position));
+                    mirror.changed_since(position, table).collect()
+                }
+            };
+            lost.into_iter().map(|(id, cells)| (id, cells, mirror.shard))
         });
         let moving = cut.frontier.shards().flat_map(|source| {
             let transits = cut.transits_with(source, selection.owner());

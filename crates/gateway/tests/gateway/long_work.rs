@@ -24,6 +24,7 @@ export const town = query({}, (q) => q.from(player, club).within(200).of(player,
 export const roster = query({}, (q) => q.from(player).keys(q.row(club, q.caller).members));
 export const pen = query({}, (q) => q.from(sheep).within(3).of(player, q.caller));
 export const flock = query({}, (q) => q.from(sheep).where("colour", "==", 1).within(200).of(player, q.caller).nearest(5));
+export const first = query({}, (q) => q.from(sheep).within(20).of(player, q.caller).orderBy("id").limit(100));
 export const herd = query({}, (q) => q.from(sheep).within(200).of(player, q.caller).nearest(200));
 export const bag = query({}, (q) => q.from(pebble).ownedBy(player, q.caller).orderBy("id").limit(20));
 export const search = query(each(() => t.u8().optional()), (q, args) =>
@@ -286,6 +287,23 @@ fn catching_up_costs_the_same_for_each_change_however_far_behind() {
     };
     let (near, far) = (work(50), work(400));
     assert!(far < near * 10, "{near:?} and {far:?}");
+}
+
+/// Each of the other sheep changes once, so no part of the history can be passed over for having no old value.
+#[test]
+fn a_limit_is_filled_at_an_old_position_without_a_look_at_the_changes_elsewhere() {
+    let mut scene = Scene::with_sheep(20_000);
+    scene.subscribe(1, "first");
+    let step = |Row { id, cells }: &Row| Change::Update { id: *id, old: cells.clone(), new: cells.clone() };
+    let is_near = |it: &&Row| matches!(it.cells.place(), Place::At(at) if at.distance_squared(MIDDLE) < 19_000u64.pow(2));
+    let sheep = &scene.world.rows[&ZONE][..20_000];
+    let first = sheep.iter().find(is_near).unwrap();
+    let others = sheep.iter().filter(|it| it.id != first.id).map(|it| txn([step(it)]));
+    let txns: Vec<_> = [txn([Change::Delete(first.clone())])].into_iter().chain(others).collect();
+    scene.micros_a_txn = 1000;
+    scene.commit(ZONE, txns);
+    let work = scene.catch_up(ZONE);
+    assert!(work < Duration::from_millis(7), "{work:?}");
 }
 
 /// An army that crosses borders changes thousands of owned rows a second, and each soldier watches its own (edges-21).
