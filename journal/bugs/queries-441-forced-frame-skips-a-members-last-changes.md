@@ -22,6 +22,9 @@ Transitive needs would prevent one way into this state, and we did not build the
 
 `a_member_does_not_miss_its_guilds_last_words_in_silence_if_a_joining_zone_forces_a_long_frame` and `a_member_does_not_miss_its_guilds_last_words_in_silence_if_a_floor_forces_a_long_frame` in `crates/gateway/tests/gateway/frame_ends.rs`.
 
+Seed 735057 with `--focus sessions` shows the bug at commit `d283cc98`. The client had one zone 5 s ahead of its other three, and the joining zones that this needed forced the frame past the column's change.
+With only this fix and its check applied to that commit, the stream is reset there and the seed passes. Later commits run that seed differently.
+
 The check of R7 no longer excuses a frame that a floor has forced. The checks of S6, in the checker and in the audit, accept the reset only if the client had had a later transaction than a change of an aiming column that it lacked.
 
 ## Cost
