@@ -43,6 +43,10 @@ struct Span<'a> {
 impl Span<'_> {
     /// The stamp of the first wanted change beyond the limit.
     fn beyond_limit(self, clue: Clue, is_wanted: impl Fn(&Mark) -> bool) -> Option<Stamp> {
+        // The index alone usually shows that there are too few, and the frame then reads its changes only once.
+        if !self.mirror.history.may_have_more_than(self.limit, self.after, self.upto, clue, self.work) {
+            return None;
+        }
         let marks = counted_marks(&self.mirror.history, self.after, self.upto, clue, self.work);
         marks.filter(|(mark, _)| is_wanted(mark)).nth(self.limit).map(|(_, event)| event.stamp)
     }
@@ -123,12 +127,12 @@ impl Stream {
         let lenses = query.lenses(&self.anchors, grid);
         let seen = lenses.filter_map(|lens| span.beyond_limit(lens.clue(), |mark| lens.may_see(mark)));
         let others = query.plan.selections.iter().filter_map(|selection| {
-            let clue = Clue::Tables(&selection.tables);
+            let tables = &selection.tables;
             match selection.scope {
-                Scope::Shared(_) => span.beyond_limit(clue, |mark| selection.reads(mark.id)),
+                Scope::Shared(_) => span.beyond_limit(Clue::Tables(tables), |mark| selection.reads(mark.id)),
                 Scope::OwnedBy(owner) => {
                     let spot = Spot::with(owner);
-                    span.beyond_limit(clue, |mark| mark.from == spot || mark.to == spot)
+                    span.beyond_limit(Clue::Owned(tables, owner), |mark| mark.from == spot || mark.to == spot)
                 }
                 _ => None,
             }
