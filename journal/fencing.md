@@ -146,7 +146,7 @@ With it on, seeds 1,000 to 3,999 and the first 2,000 with `--churn` all passed.
 - If a node moved under format 2 and then lost its disk before it was converted, a stale copy at the old address still outranks it. And a stale copy that
   starts before the moved node has been converted holds the id until that node starts. Each counts as one restored disk.
 - An old machine that has its replacement's address cannot be told from a disk that was restored there, and counts as one.
-- A client's `Hello` does not name the branch of the game that it knows, so one that outlives a refresh of a staging world must be reloaded ([backup-550](bugs/backup-550-token-of-an-earlier-staging-copy.md)).
+- A copy of folders of format 2 does not know that its secret has changed, so it shows clients the original's history. One that outlives its refresh must be reloaded ([backup-550](bugs/backup-550-token-of-an-earlier-staging-copy.md)).
 - A shard with one replica has no other voter to fence anything. Only the probe protects it.
 - `zonedb stop-waiting` skips a voter, which then has not promised anything.
 - After a lost disk, with a clock that was set back, a process may take a forgotten start for a later one and stop. Its next start succeeds.

@@ -37,3 +37,8 @@ Ranges are finite, and each restore must give up part of its own, because the ol
 Skipping fewer keys would put that off, but would risk the keys of the old world itself, whose rows the new one holds. Both cases follow a warning. Refusing the restore, or the game's next insert, would be worse than the repeated key. `a_long_line_of_restores_keeps_out_of_the_range_of_another_world` is expected to fail.
 
 A second review reran the first case, which holds, and checked the argument. It is sound for restores that do not know of each other. What it leaves is a choice between stopping and overlapping, so the status stays.
+
+A third look gave an argument that does not depend on how keys are divided. A world that is restored from a backup must avoid every key that its source may have minted unseen, which is at least one, and so must each world
+that is restored from it. These sets only grow along a line, and the restore of one line is told nothing of another. So two lines must keep to disjoint sets that were fixed when they parted, and one of those has at most half of the keys.
+A family that forks 39 times therefore has a line with less than one of a shard's 2^38 keys. Using the key space of the shards that a world does not have would add at most 14 forks, and would tie each key to a grid.
+Only keys of over 53 bits, which JavaScript clients cannot hold, or a registry that every restore can reach would remove the bound. Both are new features.

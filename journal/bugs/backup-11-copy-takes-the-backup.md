@@ -18,15 +18,19 @@ A running agent keeps the record up to date through any change, so tokens can be
 The first fix asked for a token or an address, and so accepted a copy in a network of its own, and one that had kept the token. A new cluster id for the copy was rejected: the id is in every stored file, and a node that is emptied in the copy cannot know that it is in one.
 
 No rule can refuse a copy with the same token at the same addresses. It gives the agent just the answers of the world itself, started again from an old copy of its folders, and that world must be backed up.
-Nor does a backup of an earlier release say where it came from, so it belongs to the first agent of this release that reaches it.
+
+The agent also asks the nodes for their [branch](../fencing.md), which changes when they all move at once, and is marked as a copy's if their secret changed then. Such a copy is refused another branch's backup, whatever its token and addresses.
+A backup of an earlier release does not say where it came from, so only a world that has never moved as a whole may continue one. Every copy that was made by the documented steps has moved.
 
 ## Test
 
-`the_agent_of_a_copy_of_the_world_is_refused_the_backup_of_the_original`, `a_copy_of_the_world_cannot_claim_its_backup_and_the_world_itself_can_through_changes_that_an_agent_follows`
+`the_agent_of_a_copy_of_the_world_is_refused_the_backup_of_the_original`, `a_copy_of_the_world_cannot_claim_its_backup_and_the_world_itself_can_through_changes_that_an_agent_follows`,
+`a_copy_with_a_secret_of_its_own_cannot_claim_the_backup_whatever_its_token_and_addresses` and `a_copy_of_the_world_cannot_claim_a_backup_that_an_earlier_release_wrote`.
 
 ## Cost
 
 The backup has one more object, which earlier releases ignore. If the admin token is replaced, or every address changes, while no agent runs, the next agent stops with an error until the operator deletes that object.
+A live world whose nodes have all changed their addresses at once under release 0.2 looks like a copy, and needs a new location for its backup after the upgrade.
 
 ## Review
 
@@ -34,6 +38,5 @@ An independent review of the first fix found the copies that it accepted.
 
 A second review reran the first case, which holds, and agrees that a copy with the same token at the same addresses cannot be told from the world.
 
-**Still open:** a backup of an earlier release goes to the first agent of this release, and a staging copy is a likely place to run that release first. Such a backup holds no address and no token.
-Refusing every first claim would stop the backup of every world at its upgrade, and refusing one whose logs are behind would refuse a world that has gone back. So start the live world's new agent first.
-`a_copy_of_the_world_cannot_claim_a_backup_that_an_earlier_release_wrote` is expected to fail.
+**Still open:** a copy in a network of its own, at the live world's addresses and with its admin token, which no rule can refuse. For a backup of an earlier release the same addresses are enough.
+`a_copy_with_the_same_addresses_and_admin_token_cannot_claim_the_backup` is expected to fail.

@@ -16,14 +16,16 @@ A moment needs a confirmed position of every shard, and the agent cannot tell a 
 The agent keeps the last 600 surveys that could not confirm some shard. If that shard is then confirmed at the position that it had, it has committed nothing meanwhile, and those surveys become moments.
 So the outage of an idle shard leaves no gap once it is over.
 
-**Still open:** a shard that has committed more by then leaves a gap, or a hole of under 10 s that is not reported as one. B2 needs to know, for each of those transactions, whether it committed before or after each moment.
+A writer also tells the agent where it took over, and how long ago by its steady clock. If that is the position that was in doubt, the moments before the takeover are filled in, whatever the shard has committed since.
+
+**Still open:** a shard whose next writer finds transactions that the agent had not seen committed leaves a gap, or a hole of under 10 s that is not reported as one. B2 needs to know, for each of those transactions, whether it committed before or after each moment.
 Only the writer of the time knew that. One that has crashed after committing leaves the same logs as one that has crashed just before, whose entries the next writer commits at the end of the outage. A moment in between must have them in the first case, and must not in the second.
 Reporting shorter holes was rejected, because `--at` would then refuse the seconds around every slow election.
 
 ## Test
 
-`the_outage_of_an_idle_zone_leaves_no_gap`, in `crates/backup/tests/moments`. `the_other_zones_are_backed_up_while_one_has_no_writer` and `a_short_period_without_moments_is_reported`, in `open_bugs.rs` there, have a busy zone, and are expected to fail.
+`the_outage_of_an_idle_zone_leaves_no_gap`, `the_outage_of_a_zone_whose_next_writer_is_busy_at_once_leaves_no_gap` and `an_outage_is_filled_in_only_up_to_the_time_when_a_writer_out_of_reach_took_over`, in `crates/backup/tests/moments`. `the_other_zones_are_backed_up_while_one_has_no_writer` and `a_short_period_without_moments_is_reported`, in `open_bugs.rs` there, have a zone that was in the midst of a commit, and are expected to fail.
 
 ## Cost
 
-After such an outage the agent stores one segment for each of those moments before the newest.
+After such an outage the agent stores one segment for each of those moments before the newest. A writer's answer to a survey is about 20 bytes longer.

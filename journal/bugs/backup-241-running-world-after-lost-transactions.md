@@ -1,6 +1,6 @@
 # backup-241: After a zone has lost transactions, its queues in the running world stall or drop what is sent
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -17,22 +17,33 @@ A receiver no longer finds the next envelope by counting. An envelope counts as 
 The sender says whether an envelope has a predecessor that is not yet acknowledged, and the receiver takes the first that has none waiting. So numbers may jump or fall, and nothing is dropped or taken twice. It needs no new record in the log.
 A zone that has gone back must by then have later timestamps than the other had when it took the lost envelopes, which holds unless clocks are wrong by more than the outage.
 
-**Still open:** a row that the loss has doubled waits at the zone that has its other copy, with all that is behind it in that queue, until that copy leaves. So does a row that left the zone in a lost transaction and comes back, until the zone has reached that position again. Nothing is lost meanwhile.
-Taking it would mean dropping one of the copies, and one zone cannot know which of their items and messages belong to which. A restore sees all zones, and mends that, as it does keys and ordered messages that wait for what was lost.
+That left three cases, which a later change closed.
+
+- **A doubled row** waited at the zone that had its other copy, with all that was behind it in that queue. The zone now keeps the copy that was called last, as a restore does, and the rows that either copy owns stay with the key.
+  The shard logs that as an update of every column, so the logs have both copies, and the node's own log names the row.
+  A deletion and an arrival were tried first. On real processes a subscriber then lost the row, because a stream that has seen a departure passes over its arrival.
+- **A row whose departure was lost** could not come back until the zone had reached that position again, because a deposed writer sees the same. The writer now makes one empty transaction. If that commits, it has not been deposed, and takes the row.
+- **A restore compared only the numbers** at the two ends of a queue. If a survey found the receiver just before it took a number that was used again, and the sender just after, that moment lacked the message.
+  The cut now also needs a taking that is later than each envelope which the sender has forgotten. This case was found by reading.
+
+What the zone lost stays lost, and so does what was done only to the copy that is dropped. A key or an ordered message that waits for something lost still needs a restore, which sees all zones.
 No promise covers the time after two of a shard's three disks are lost.
 
 ## Test
 
-In `crates/shard/tests/shard/mending.rs`: `a_running_world_delivers_messages_to_a_zone_that_has_gone_back`, `a_running_world_keeps_a_row_that_leaves_a_zone_which_has_gone_back` and
-`a_running_world_takes_what_is_sent_under_used_numbers_once_and_in_order`. `a_running_world_delivers_what_is_behind_a_doubled_row` is expected to fail.
+In `crates/shard/tests/shard/mending.rs`: `a_running_world_delivers_messages_to_a_zone_that_has_gone_back`, `a_running_world_keeps_a_row_that_leaves_a_zone_which_has_gone_back`,
+`a_running_world_takes_what_is_sent_under_used_numbers_once_and_in_order`, `a_running_world_delivers_what_is_behind_a_doubled_row`,
+`a_running_world_keeps_the_copy_of_a_doubled_player_that_was_played_with_the_rows_of_both` and `a_running_world_takes_back_a_row_whose_departure_it_has_lost`.
+In `crates/backup/tests/moments`: `no_moment_lacks_a_message_that_was_sent_and_acknowledged_under_a_used_number`.
+
+Two tests changed with the behaviour. `a_deposed_writer_does_not_take_a_row_that_left_under_its_successor` allows the one empty transaction.
+`a_running_world_survives_the_meeting_of_two_copies_of_a_row` expects a restore to warn only if the copies have not yet met.
 
 ## Cost
 
-Each message of envelopes between nodes has one more timestamp.
+Each message of envelopes between nodes has one more timestamp. `backup verify` decodes the notes of each batch twice.
 
 ## Review
 
 An independent review sent envelopes and acknowledgements again at random later times, under clocks that jumped both ways (`a_sound_world_takes_each_envelope_once_and_in_order_whatever_its_clocks_read`). Each was taken once and in order.
 Release 0.1 also made every taking later than its envelope, so its queues fit the new rule. Worlds of release 0.1 and of commit 501c02f, with one replica and with three, were killed while gold and players crossed a border, and went on with all their gold.
-
-By reading, one more case is open. A restore compares only the numbers at the two ends of a queue. If a moment's survey finds the receiver just before it takes a number that is used again, and the sender just after, that moment lacks the message. Its restore warns of lost messages.

@@ -12,7 +12,7 @@ An arrival asserted that the row was not there.
 
 ## Fix
 
-The envelope waits until the other copy has left, or a restore has dropped one. Its queue waits with it, which is part of [backup-241](backup-241-running-world-after-lost-transactions.md).
+At first the envelope waited until the other copy had left, and its queue with it. Now the zone keeps one of the copies: see [backup-241](backup-241-running-world-after-lost-transactions.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # backup-550: A client that outlives the refresh of a staging world keeps rows of the old copy
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -18,17 +18,22 @@ Copied folders keep the id of their history, so both copies take the same tokens
 A seal names the cluster's [branch](../fencing.md), unless that is the first. A gateway resets a token of another branch that has been through as many moves as its own, or more. So a live cluster that moves as a whole keeps its streams.
 Sealing the exact logical timestamps was rejected, because a gateway knows only a lower bound for a transaction that its feed leaves out.
 
-**What is left:** a client also remembers its game by the history and the version. If the old copy had more publishes than the new one, the client is turned away until it is reloaded. By reading, it keeps the wrong schema if the copies have different games under one number.
-And the token is still taken if the live world has itself moved as a whole between the two copies. Closing these needs a copy to show clients a history of its own, for which the nodes would have to record that the secret changed with the branch.
+That left a client's memory of its game, which goes by the history and the version. If the old copy had more publishes than the new one, the client was turned away, and it kept the wrong schema if both had as many.
+The token was also still taken if the live world had moved as a whole between the two copies.
+
+So a copy now shows clients a history of its own. Nodes that all move at once, and have a new secret, mark their new branch as a copy's, and gateways mix such a branch into the history that they name and seal.
+Clients of every release then treat a refreshed staging world as they do a restored one. Mixing in every branch was rejected, because a live cluster that moves would lose its streams.
+Nodes cannot tell that the secret has changed if their folders have format 2, which did not record it. Such a copy has only the first protection.
 
 ## Test
 
-`a_token_of_an_earlier_copy_of_the_world_gets_a_reset` and `a_token_outlasts_the_moves_of_its_whole_cluster`, in `crates/gateway/tests/gateway/resuming.rs`.
-`a_client_of_an_earlier_copy_of_the_world_is_welcomed_although_it_knows_a_later_game`, in `open_bugs.rs` there, is expected to fail.
+In `crates/gateway/tests/gateway/resuming.rs`: `a_token_of_an_earlier_copy_of_the_world_gets_a_reset`, `a_token_outlasts_the_moves_of_its_whole_cluster`,
+`a_client_of_an_earlier_copy_of_the_world_is_welcomed_to_another_history_whatever_game_it_knows` and `a_token_of_an_earlier_copy_gets_a_reset_although_the_live_world_has_since_moved_as_a_whole`.
+`a_gateway_that_is_left_running_through_a_refresh_of_a_staging_world_stops_and_says_why` checks that real nodes mark their branch.
 
 ## Cost
 
-In a cluster that is a copy or has moved as a whole, each frame's seal is about 6 bytes longer.
+In a cluster that is a copy or has moved as a whole, each frame's seal is about 6 to 10 bytes longer. A copy that moves as a whole resets its clients once, and so does a live cluster that changes its secret and all its addresses in one step.
 
 ## Review
 

@@ -1,6 +1,6 @@
 # backup-601: A load that meets an existing row advises a retry that cannot succeed
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -9,15 +9,15 @@ Its error said "Run this again with the same file, to load just the rest". Each 
 
 ## Cause
 
-`crates/zonedb/src/operate/load.rs` adds that advice to every error, also to a shard's rejection of a row, which a retry does not change.
+`crates/zonedb/src/operate/load.rs` added that advice to every error, also to a shard's rejection of a row, which a retry does not change.
 
 ## Fix
 
-None has been tried. After a rejection, the error should say to load a file without the rows that exist. The runbook now says to use such a file.
+A shard's rejection is an error of its own, after which the command says to put the missing rows in a new file.
 
 ## Test
 
-`known-bugs/extra/load_advises_a_futile_retry.py`, which is expected to fail.
+`an_unfinished_load_is_not_forgotten_for_an_edit_or_for_a_load_into_another_world`, in `crates/zonedb/tests/cluster/loading.rs`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # clients-1 = backup-7: Arguments changed their names in another world
 
-**Status:** partly fixed. It is open for a paused client with the library of release 0.1 or 0.2.
+**Status:** partly fixed. It is open for a paused client with the library of release 0.1 or 0.2 and over 1,024 unanswered calls to one row.
 
 ## How it showed
 
@@ -19,18 +19,22 @@ The three clients give their arguments, fields and variants the new ids of their
 An older library's connection may break between that `Welcome` and the refusals, and its next `Hello` then names the new history. So the edge adds 2^48 to every game version that it tells such a client,
 which every library repeats in its next `Hello`. Servers treat that mark like another history, and the edge takes it back with a `Game` after the `Ping`. This release's libraries take it off themselves.
 
-What is left: an older library whose process is paused for 10 s between its `Hello` and its reading of that `Welcome` may ping first, and then send arguments with the old ids. Upgrading the library closes this gap.
+An older library whose process was paused for 10 s between its `Hello` and its reading of that `Welcome` could still ping first, and then send arguments with the old ids.
+So the edge now closes a binary client's connection directly after the `Welcome` to another history. Only a `Hello` with the mark shows that the client has read that, and so packs nothing more with the old ids.
+A library sends all its waiting calls and subscriptions as soon as a connection opens, so on that next connection they come before any `Ping`, however it is paused.
 
-No server can close it for that connection without refusing right calls for as long as it lasts. Take one client that is paused, pings, and makes a call before it has read the `Welcome`, and another that reads the `Welcome`, pings, and then makes a call
-whose new ids give the same bytes. Both send the same bytes at the same times, because those libraries send nothing that depends on having read it. This holds for any number of pings. So a server either runs the wrong call or refuses the right one.
-Making the client connect again proves that it has read the `Welcome`, but not that it has sent all its old calls, since it holds some back until earlier ones are answered, and the same pause can come then.
+What is left: a library holds a call back while 1,024 earlier ones to its row await an answer. If it still has such a call on the second connection, and is paused there for 10 s, the `Ping` can come before that call. Upgrading the library closes this gap.
+
+No server can close it without refusing right calls. Take a client that is paused, pings, reads the refusals and sends a call that it had held back, and another that reads the refusals, pings, and makes a new call
+whose new ids give the same bytes. A call's number and birth do not tell them apart, since the birth is set when it is first sent. Both send the same bytes at the same times, so a server either runs the wrong call or refuses the right one.
 
 ## Test
 
 `arguments_of_another_history_are_refused_until_the_client_pings` (gateway), `a_move_does_not_carry_arguments_that_were_packed_for_another_history` (edge), and the scene "arguments keep their names in another history, or fail" in `clients/vectors.json`.
 
 `an_older_library_that_loses_its_connection_after_another_historys_welcome_is_still_refused` (edge) and `a_hello_that_repeats_the_mark_of_another_history_is_treated_alike` (gateway) cover the mark.
-`an_older_library_that_pings_before_it_reads_another_historys_welcome_is_still_refused` (edge) shows what is left, and is expected to fail.
+`an_older_library_that_pings_before_it_reads_another_historys_welcome_is_still_refused` (edge) covers the pause. The edge's three tests of refusals now begin with a marked `Hello`, since no other connection lasts long enough for them.
+`an_older_library_that_pings_before_it_sends_a_call_which_it_has_held_back_is_still_refused` shows what is left, and is expected to fail.
 
 ## Cost
 

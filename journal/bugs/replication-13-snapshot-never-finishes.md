@@ -17,18 +17,22 @@ It stops doing so when its disk is nearly full, or when the log has reached half
 
 A follower now also asks for up to sixteen pieces at a time, for as long as they come within 100 ms. That is up to 2 MiB for each round trip instead of 128 KiB.
 
-**What is still open.** If more than 1 GiB is written to the shard during one snapshot, or the writer's disk is nearly full, the snapshot begins again, for as long as that lasts. The shard goes on serving, but is short of a replica.
-This cannot be removed, only traded. Every entry that is written during the copy must be kept somewhere until the copy ends, and room is finite, so either the copy is given up or the shard stops taking calls.
-Holding the log up to its limit would do the second. That lets one slow replica stop a shard that has a healthy majority, which is worse.
+What is kept only for followers does not count towards any limit on the log, up to the size of the shard's checkpoint. If a follower reads faster than the shard writes, less than that is written during its snapshot.
+So such a follower now finishes, however large the shard is. Before, the snapshot of a shard of over 1 GiB could begin again for ever.
+
+**What is still open.** The snapshot begins again if more than its own size and 1 GiB is written meanwhile, or the writer's disk is nearly full. The shard goes on serving, but is short of a replica.
+The first means that the follower reads more slowly than the shard writes. Its backlog then grows for as long as that lasts, and room is finite, so either the copy is given up or the shard stops taking calls.
+The second would let one slow replica stop a shard that has a healthy majority, which is worse.
 
 ## Test
 
 `a_snapshot_that_takes_far_longer_than_the_retention_is_finished` and `a_snapshot_does_not_take_a_round_trip_for_each_piece`, in `crates/node/tests/node/repair.rs`.
-`a_snapshot_during_which_the_log_passes_half_its_limit_is_finished`, in the same file, shows what is open and is expected to fail.
+`a_snapshot_during_which_the_log_passes_half_its_limit_is_finished`, in the same file, has a shard of 12 MB and a limit of 6 MiB.
+`a_snapshot_that_is_read_more_slowly_than_its_shard_writes_is_finished` is that test's earlier scene, with a tiny shard. It shows what is open, and is expected to fail.
 
 ## Cost
 
-A writer may hold up to 1 GiB of a shard's log, in memory and on disk, while a slow follower catches up. The request for pieces has one more field.
+A writer may hold up to 1 GiB of a shard's log and as much again as its checkpoint, in memory and on disk, while a slow follower catches up. The request for pieces has one more field.
 
 ## Review
 

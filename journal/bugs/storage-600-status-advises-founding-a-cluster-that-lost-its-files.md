@@ -1,6 +1,6 @@
 # storage-600: When every node has lost its files, `zonedb status` advises founding a cluster
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -10,15 +10,16 @@ Nothing is lost, and the runbook works. But an operator who empties the folders 
 
 ## Cause
 
-`Error::NotFounded` in `crates/operator/src/error.rs` is given both for new nodes and for nodes that have lost the directory's files, although the latter know from `identity.toml` that they had joined a cluster.
+`Error::NotFounded` in `crates/operator/src/error.rs` was given both for new nodes and for nodes that have lost the directory's files, although the latter know from `identity.toml` that they had joined a cluster.
 
 ## Fix
 
-None has been tried. A node could say that it has joined a cluster and has no map, and the command could then point to the runbook.
+A node whose folder names a cluster, and which has no map, says so when it is asked to introduce itself. A command that finds no map asks each node, and passes that on.
+The message, which `zonedb found` and `zonedb restore` give too, says to start the other nodes, to put the files back or to restore a backup, and names the runbook.
 
 ## Test
 
-`known-bugs/extra/status_advises_founding.py`, which is expected to fail.
+`nodes_that_have_all_lost_their_logs_say_so_and_cannot_be_founded_again`, in `crates/zonedb/tests/cluster/lost_files.rs`.
 
 ## Cost
 

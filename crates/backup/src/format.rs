@@ -215,6 +215,11 @@ pub fn decode<T: DeserializeOwned>(name: &str, object: &[u8]) -> Result<(History
     Ok((cluster, codec::decode(&body).map_err(|_| Defect::Damaged)?))
 }
 
+/// The version of the format that an object was written in, if it is intact.
+pub fn version_of(name: &str, object: &[u8]) -> Option<u32> {
+    unframe(name, object).ok().map(|_| (&object[8..]).get_u32_le())
+}
+
 /// The cluster that an object is of, and its body.
 pub fn unframe(name: &str, object: &[u8]) -> Result<(HistoryId, Vec<u8>), Defect> {
     let mut rest =

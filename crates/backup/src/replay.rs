@@ -4,7 +4,7 @@ use crate::format::{Base, Defect, GameRef, Landmark, Limit, Point, Segment, segm
 use crate::store::in_parallel;
 use crate::{Backup, Error};
 use bytes::Bytes;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use zonedb_model::log::Batch;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Game;
@@ -79,8 +79,9 @@ impl Backup<'_> {
         let ids: Vec<_> = (0..base.shard_count).map(ShardId).collect();
         let shards: Vec<Shard> = in_parallel(threads, &ids, load).into_iter().collect::<Attempt<_>>()?;
         let queues = shards.iter().map(|_| VecDeque::new()).collect();
-        let (limits, reads) = (Vec::new(), Frontier::default());
-        let mut replay = Replay { grid, shards, queues, segment: 0, limits, recent_from: 0, reads };
+        let (limits, reads, forgotten) = (Vec::new(), Frontier::default(), BTreeMap::new());
+        let mut replay =
+            Replay { grid, shards, queues, segment: 0, limits, recent_from: 0, reads, forgotten };
         let numbers: Vec<_> = (base.first_segment..=last).collect();
         for numbers in numbers.chunks(threads) {
             for (number, segment) in numbers.iter().zip(in_parallel(threads, numbers, |it| self.segment(*it)))
@@ -115,6 +116,8 @@ pub struct Replay {
     pub recent_from: u64,
     /// The positions of other shards that transactions have read, and that the cut may still lack.
     reads: Frontier,
+    /// By sender and receiver: the last envelope that has been forgotten, if the cut may still lack its taking.
+    forgotten: BTreeMap<(ShardId, ShardId), Dependency>,
 }
 
 impl Replay {
@@ -155,6 +158,11 @@ impl Replay {
             let why = format!("the log of shard {index} ends at position {at}, and more of it is needed");
             return Err(self.inconsistent(self.segment, why));
         };
+        if segment >= self.recent_from {
+            let sender = &self.shards[index];
+            self.forgotten
+                .extend(sender.forgotten_in(&batch).into_iter().map(|(to, it)| ((sender.id(), to), it)));
+        }
         if self.shards[index].apply(&batch).is_err() {
             return Err(
                 self.inconsistent(segment, format!("shard {index}'s log does not fit its position {at}"))
@@ -190,6 +198,8 @@ impl Replay {
     fn reach(&mut self, point: &Point) -> Attempt<Vec<Wanted>> {
         self.advance(point)?;
         let mut lost = Vec::from_iter(self.shards.iter().flat_map(wanted_by));
+        // By the same reasoning, the positions have the takings of all that has been forgotten so far, unless they are lost.
+        self.forgotten.clear();
         for (shard, position) in (0..).map(ShardId).zip(&point.positions) {
             let index = self.index_of(shard);
             while self.shards[index].position() < *position
@@ -218,10 +228,13 @@ impl Replay {
             let reads = std::mem::take(&mut self.reads);
             wanted
                 .extend(reads.iter().map(|(shard, position)| (shard, shard, Dependency::Reached(position))));
+            wanted.extend(
+                std::mem::take(&mut self.forgotten).into_iter().map(|((from, to), it)| (from, to, it)),
+            );
             moved.fill(false);
             for (dependent, shard, dependency) in wanted {
-                let is_skipped =
-                    matches!(dependency, Dependency::Received(_)) && Bug::CutIgnoresAcks.is_planted();
+                let is_skipped = matches!(dependency, Dependency::Received(_) | Dependency::Taken(..))
+                    && Bug::CutIgnoresAcks.is_planted();
                 if lost.contains(&(dependent, shard, dependency))
                     || !self.can_meet(dependent, shard, dependency)
                 {

@@ -15,7 +15,7 @@ pub enum Target {
     Latest,
     /// The newest restore point that is not after this time.
     At(Timestamp),
-    /// The newest restore point that is sure to be before this version of the game was published.
+    /// The newest restore point that was begun before this version of the game was known, and has not used it.
     BeforeGame(u64),
 }
 
@@ -49,6 +49,11 @@ impl Restored {
 impl Backup<'_> {
     /// Rebuilds the world in memory. If that cannot be done, the error names the newest moment for which it can.
     pub fn restore(&self, target: Target) -> Result<Restored> {
+        if let Target::BeforeGame(version) = target
+            && let Some(restored) = self.restore_next_to_publish(version)?
+        {
+            return Ok(restored);
+        }
         let (why, fallback) = match self.choose(target)? {
             Ok(landmark) => match self.check_is_last(&landmark, target) {
                 Ok(warning) => match self.rebuild(&landmark) {
@@ -69,6 +74,21 @@ impl Backup<'_> {
         let earlier = self.newest_restorable(fallback)?;
         let newest = if target == Target::Latest { earlier } else { self.newest_moment()? };
         Err(Error::Refused { why, newest, earlier })
+    }
+
+    /// The last point before a publish names that game too, in case its cut has used it. This restores it if it has not.
+    fn restore_next_to_publish(&self, version: u64) -> Result<Option<Restored>> {
+        let last = self.newest_where(|it| it.game_versions[0] < version)?;
+        let Some(last) = last.filter(|it| it.game_versions[1] >= version) else { return Ok(None) };
+        let warning = self.check_is_last(&last, Target::BeforeGame(version));
+        match warning.and_then(|warning| Ok((self.rebuild(&last)?, warning))) {
+            Ok((mut restored, warning)) => {
+                restored.warnings.extend(warning);
+                Ok(Some(restored).filter(|it| it.game_version < version))
+            }
+            Err(Failure::Flaw(..)) => Ok(None),
+            Err(Failure::Error(error)) => Err(error),
+        }
     }
 
     /// The newest moment that can be restored, as proved by restoring it.

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use std::path::Path;
 use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use std::time::Duration;
-use zonedb_backup::{Backup, Error, MemoryStore, Restored, Store, Target};
+use zonedb_backup::{Backup, Error, MemoryStore, Origin, Restored, Store, Target};
+use zonedb_model::fencing::Branch;
 use zonedb_model::{Position, Timestamp};
 use zonedb_shard::Shard;
 
@@ -52,6 +53,16 @@ fn purses(restored: &Restored) -> Vec<(u64, i64)> {
 #[test]
 fn format_1_is_restored() {
     check_contents(of_format(1));
+}
+
+#[test]
+fn a_copy_of_the_world_cannot_claim_a_backup_that_an_earlier_release_wrote() {
+    let (store, first) = (of_format(1), Branch::default());
+    let origin = |branch| Origin { tokens: [1].into(), nodes: ["node".to_owned()].into(), branch };
+    let claim = |branch| Backup::open(&store).unwrap().claim(&origin(branch), &mut None).is_ok();
+    // An earlier release did not record that a copy had changed its secret.
+    assert!(!claim(first.next(1).of_copy()) && !claim(first.next(1)), "the copy has taken the backup");
+    assert!(claim(first));
 }
 
 #[test]

@@ -107,6 +107,11 @@ impl Context {
     pub fn map(&self) -> &Map {
         self.cluster.map().expect("nobody is served before there is a map")
     }
+
+    /// The history that clients know this world by.
+    pub fn history(&self) -> zonedb_model::HistoryId {
+        self.branch.history_for_clients(self.map().world.history)
+    }
 }
 
 /// What connections need besides. It exists once the gateway knows its world.

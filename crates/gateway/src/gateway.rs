@@ -265,7 +265,7 @@ impl Gateway {
         }
         // With an older game it would fail, for good, subscriptions and calls that are in fact right.
         let map = self.cx.map();
-        let known = hello.known.filter(|known| known.history == map.world.history);
+        let known = hello.known.filter(|known| known.history == self.cx.history());
         if map.game_version
             < known.map_or(1, |known| zonedb_protocol::Known::unmarked(known.game_version).max(1))
         {

@@ -100,6 +100,8 @@ pub struct ReplicaSurvey {
     pub stamp: Stamp,
     /// Empty unless it is the writer. A later writer would need votes from a majority of one of these sets of nodes.
     pub quorums: Vec<Vec<NodeId>>,
+    /// If it is the writer: the last transaction of its predecessors, and how long ago it took over from them.
+    pub takeover: Option<(Position, Stamp, Duration)>,
 }
 
 /// The part of one shard's log that follows a tip.

@@ -23,7 +23,7 @@ pub enum Order {
     /// Gives a node that has no map the cluster's first. Answered with `Done` if that node's map is, or follows,
     /// this one, and with `Failed` if it is of another history.
     Found(Box<Map>),
-    /// Any node answers `Introduced`, with or without a map.
+    /// Any node answers `Introduced`, with or without a map. One that has lost its cluster's map answers `Failed`.
     Introduce,
     /// Any node answers with its own `Report`, made afresh.
     Status,
@@ -70,6 +70,7 @@ pub enum Response {
         node: NodeId,
         member: Member,
         map_version: u64,
+        branch: crate::fencing::Branch,
     },
     Report(NodeReport),
     /// The groups that were waiting for those nodes.

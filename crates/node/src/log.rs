@@ -39,6 +39,8 @@ pub struct Slot {
     /// Of the last transaction in this entry or before it.
     pub position: Position,
     pub stamp: Stamp,
+    /// The size of the records up to this one, from some earlier entry on.
+    offset: usize,
 }
 
 impl Slot {
@@ -75,6 +77,13 @@ impl Log {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// The size of the entries up to and including `index`, or 0 if it does not hold that.
+    pub fn bytes_through(&self, index: u64) -> usize {
+        self.slot(index)
+            .zip(self.slots.back())
+            .map_or(0, |(slot, last)| self.bytes - (last.offset - slot.offset))
     }
 
     pub fn end(&self) -> EntryId {
@@ -149,7 +158,8 @@ impl Log {
             _ => {}
         }
         self.bytes += record.len();
-        self.slots.push_back(Slot { term, record, at: now, position, stamp });
+        let offset = self.slots.back().map_or(0, |slot| slot.offset) + record.len();
+        self.slots.push_back(Slot { term, record, at: now, position, stamp, offset });
         Ok(())
     }
 

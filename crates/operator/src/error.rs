@@ -13,6 +13,9 @@ pub enum Error {
     Unreachable(String),
     #[error("the nodes at {0} belong to no cluster yet: found one with `zonedb found`")]
     NotFounded(String),
+    /// No node has a map, and this is what one of them says of the cluster that it has been part of.
+    #[error("{0}")]
+    MapLost(String),
     #[error("the directory has no writer: start a majority of its nodes, which `zonedb status` lists")]
     DirectoryDown,
     /// An order was sent to a node that did not answer.
@@ -27,6 +30,9 @@ pub enum Error {
     /// Counting from 1. The rows before it may have been loaded.
     #[error("row {number} cannot be loaded: {why}")]
     BadRow { number: u64, why: String },
+    /// A shard will reject these rows again, for as long as the reason holds.
+    #[error("shard {shard} rejected {count} of the rows: {why}")]
+    RowsRejected { shard: ShardId, count: usize, why: String },
     /// The cluster said no.
     #[error("{0}")]
     Failed(String),

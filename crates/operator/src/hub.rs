@@ -16,6 +16,8 @@ use zonedb_net::{Config, Event, Net, Refusal};
 const OUTGOING_MAX: usize = 256;
 /// How long to try for a node that has a map.
 const FIND_WITHIN: Duration = Duration::from_secs(10);
+/// How long to wait for a node without a map to say why it has none.
+const ASK_WITHIN: Duration = Duration::from_secs(2);
 /// Of the seeds, and of the nodes on the map, this many are asked for the map at a time.
 const ASKED_AT_ONCE: usize = 3;
 
@@ -74,13 +76,18 @@ impl Hub {
                 break;
             }
         }
-        let known = known.borrow();
-        let seeds = self.seeds.join(", ");
-        Err(if known.map.is_none() && known.pongs > 0 {
-            Error::NotFounded(seeds)
-        } else {
-            Error::Unreachable(seeds)
-        })
+        let (known, seeds) = (known.borrow().clone(), self.seeds.join(", "));
+        if known.map.is_some() || known.pongs == 0 {
+            return Err(Error::Unreachable(seeds));
+        }
+        for (seed, address) in (0..).zip(&*self.seeds) {
+            if let Some(Response::Failed(why)) =
+                self.order(Peer::Seed(seed), Order::Introduce, ASK_WITHIN).await
+            {
+                return Err(Error::MapLost(format!("no node has a map. At {address}, {why}")));
+            }
+        }
+        Err(Error::NotFounded(seeds))
     }
 
     fn informants(&self, round: usize) -> Vec<Peer> {

@@ -166,9 +166,7 @@ impl Operator {
         let count = load.rows.len();
         match self.ask_writer(shard, Ask::Load(load), writer).await? {
             Outcome::Committed(_) | Outcome::Pending => Ok(()),
-            Outcome::Rejected(why) | Outcome::Failed(why) => {
-                Err(Error::Failed(format!("shard {shard} rejected {count} of the rows: {why}")))
-            }
+            Outcome::Rejected(why) | Outcome::Failed(why) => Err(Error::RowsRejected { shard, count, why }),
         }
     }
 }

@@ -225,7 +225,7 @@ impl Operator {
                     None => return Ok(status),
                     Some(why) => Error::TimedOut(why),
                 },
-                Err(error @ (Error::Unreachable(_) | Error::NotFounded(_))) => error,
+                Err(error @ (Error::Unreachable(_) | Error::NotFounded(_) | Error::MapLost(_))) => error,
                 Err(error) => return Err(error),
             };
             if started.elapsed() >= limit {

@@ -6,6 +6,7 @@
 use crate::mail::Errand;
 use crate::state::Note;
 use crate::{Envelope, Shard};
+use std::collections::BTreeMap;
 use zonedb_model::log::Batch;
 use zonedb_model::{FastMap, FastSet, Position, Row, Seq, ShardId, Stamp, codec};
 
@@ -18,6 +19,8 @@ pub enum Dependency {
     Sent(Seq),
     /// It has taken this envelope, which the dependent shard has forgotten. Otherwise the contents would be lost.
     Received(Seq),
+    /// The same, for an envelope whose logical timestamp is known too. That tells it from a lost one of the same number.
+    Taken(Seq, Stamp),
 }
 
 impl Dependency {
@@ -30,6 +33,10 @@ impl Dependency {
             Self::Received(seq) => {
                 let mut receipts = batch.txns().flatten().filter_map(|txn| txn.received);
                 receipts.any(|it| it.from == dependent && it.seq >= seq)
+            }
+            Self::Taken(seq, stamp) => {
+                let later = batch.txns().flatten().filter(|txn| txn.stamp > stamp);
+                later.filter_map(|txn| txn.received).any(|it| it.from == dependent && it.seq >= seq)
             }
         }
     }
@@ -49,6 +56,26 @@ impl Shard {
         reached.chain(shared).chain(sent).chain(received).collect()
     }
 
+    /// The dependencies that this shard gains by forgetting envelopes in its next batch. Its state does not show them later.
+    pub fn forgotten_in(&self, batch: &Batch) -> Vec<(ShardId, Dependency)> {
+        let (outbox, mut posted) = (&self.state().books.outbox, FastMap::default());
+        let mut last = BTreeMap::<ShardId, Seq>::new();
+        for note in codec::each(&batch.books).map_while(Result::ok) {
+            match note {
+                Note::Posted(it) => _ = posted.insert((it.to, it.seq), it.stamp),
+                Note::Delivered(to) => {
+                    last.entry(to).or_insert(outbox.get(&to).map_or(Seq(0), |it| it.last_removed())).0 += 1
+                }
+                _ => {}
+            }
+        }
+        let taken = |(to, seq)| {
+            let queued = outbox.get(&to).and_then(|queue| queue.get(seq)).map(|it| it.stamp);
+            Some((to, Dependency::Taken(seq, queued.or(posted.get(&(to, seq)).copied())?)))
+        };
+        last.into_iter().filter_map(taken).collect()
+    }
+
     /// Whether this shard meets a dependency that `dependent` has on it. Once it does, it always will, unless
     /// `dependent` loses transactions.
     pub fn meets(&self, dependent: ShardId, dependency: Dependency) -> bool {
@@ -57,6 +84,9 @@ impl Shard {
             Dependency::Reached(position) => state.position >= position,
             Dependency::Sent(seq) => state.books.outbox.get(&dependent).is_some_and(|it| it.next_seq() > seq),
             Dependency::Received(seq) => state.received(dependent) >= seq,
+            Dependency::Taken(seq, stamp) => {
+                state.inbox.get(&dependent).is_some_and(|it| it.covers(seq, stamp))
+            }
         }
     }
 

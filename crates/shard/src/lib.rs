@@ -24,6 +24,7 @@ mod cut;
 mod dead_letters;
 mod delays;
 mod deliveries;
+mod doubles;
 mod draft;
 mod events;
 mod exchanges;

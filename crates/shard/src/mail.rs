@@ -125,7 +125,7 @@ pub enum Reception {
     Repeat,
     /// Something that came before it is missing here, an envelope or a game, so it was dropped.
     Gap,
-    /// It is the next, but its handler is throttled, a large deletion is under way, or a row in it is doubled. Offer it again later.
+    /// It is the next, but its handler is throttled, or a large deletion is under way. Offer it again later.
     Later,
 }
 

@@ -123,7 +123,7 @@ fn meet(shards: &mut [Shard], dependent: ShardId, shard: ShardId, dependency: De
     let state = shards[usize::from(shard.0)].state_to_restore();
     match dependency {
         Dependency::Reached(position) => state.position = state.position.max(position),
-        Dependency::Received(seq) => set_received(state, dependent, seq),
+        Dependency::Received(seq) | Dependency::Taken(seq, _) => set_received(state, dependent, seq),
         Dependency::Sent(_) => {
             let sent = state.books.outbox.get(&dependent).map_or(0, |queue| queue.next_seq().0 - 1);
             set_received(shards[usize::from(dependent.0)].state_to_restore(), shard, Seq(sent));

@@ -116,6 +116,8 @@ pub struct Writer {
     pub lines: Vec<String>,
     /// A second of the wall clock, and how many failed calls have had details to log in it.
     pub details_logged: (u64, usize),
+    /// The transaction by which it finds out whether it has been deposed, or its shard has lost transactions.
+    pub proof_of_term: Option<Position>,
 }
 
 impl Shard {
@@ -324,6 +326,7 @@ impl Shard {
             random: SmallRng::seed_from_u64(seed),
             lines: Vec::new(),
             details_logged: (0, 0),
+            proof_of_term: None,
         }));
     }
 
@@ -393,8 +396,10 @@ impl Shard {
         }
         let has_started = self.enter_game(context);
         let (state, writer) = self.writing();
-        if envelope.last_left(state.id) > writer.tail.committed() {
-            // Its rows left this shard under a later writer. This one has been deposed, and may still hold them.
+        if envelope.last_left(state.id) > writer.tail.committed()
+            && !crate::doubles::is_known_to_have_gone_back(state, writer, context.wall)
+        {
+            // Its rows may have left this shard under a later writer. This one has then been deposed, and may still hold them.
             rare!("shard: envelope from a deposed writer's future");
             return Reception::Gap;
         }
@@ -408,8 +413,8 @@ impl Shard {
             rare!("shard: envelope repeated");
             return Reception::Repeat;
         }
-        if envelope.row_ids().any(|id| state.rows.contains_key(&id)) {
-            // Only lost transactions double a row. The queue waits until this copy has left, or a restore has dropped one.
+        if envelope.row_ids().any(|id| state.may_be_condemned(id)) {
+            // Only lost transactions double a row. This copy is about to be purged.
             return Reception::Later;
         }
         let turn = match envelope.letter() {

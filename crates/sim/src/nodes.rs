@@ -50,6 +50,7 @@ impl Sim {
         let config = Config {
             id: node_id(index),
             id_is_given: true,
+            has_new_secret: false,
             address: address + &"+".repeat(node.moves),
             machine,
             holds,

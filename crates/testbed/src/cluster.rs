@@ -195,6 +195,7 @@ fn start_node(
     let config = zonedb_node::Config {
         id: NODE,
         id_is_given: true,
+        has_new_secret: false,
         address: "node".into(),
         machine: "machine".into(),
         holds: Holds::Both,

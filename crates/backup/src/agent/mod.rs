@@ -84,6 +84,8 @@ pub enum Effect {
 /// What a moment's surveys have found. It becomes a restore point once it has no doubts, and the next one's logs are copied.
 pub struct Confirmed {
     time: Timestamp,
+    /// The same time, by the steady clock.
+    ended: Moment,
     segment: u64,
     ends: Vec<Tip>,
     limits: Vec<Limit>,
@@ -388,6 +390,7 @@ impl Agent {
         };
         self.survey = Some(OpenSurvey {
             ticket,
+            began: self.now,
             deadline: self.now + SURVEY_WITHIN,
             segment: self.next_segment,
             bases: self.catalog.bases.clone(),
@@ -429,6 +432,7 @@ impl Agent {
         let ends: Vec<_> = findings.iter().map(|finding| finding.committed).collect();
         let limits: Vec<_> = findings.iter().map(|finding| finding.limit).collect();
         let doubts = Vec::from_iter((0..findings.len()).filter(|index| !findings[*index].is_confirmed));
+        let (began, takeovers) = (survey.began, Vec::from_iter(findings.iter().map(|it| it.takeover)));
         // Replicas that are cut off from the rest may lack a log that the rest still have.
         for (source, finding) in self.sources.iter_mut().zip(findings).filter(|(_, it)| it.is_confirmed) {
             (source.holders, source.committed) = (finding.holders, finding.committed);
@@ -439,17 +443,29 @@ impl Agent {
         self.consider_base();
         let game_version = survey.greatest(|it| it.game_version);
         self.note_findings(survey, &ends, &limits, doubts);
-        self.resolve_doubts(&ends, &limits, game_version);
+        self.resolve_doubts(began, &limits, &takeovers, game_version);
     }
 
-    /// A shard that is confirmed where it was in doubt has committed nothing else meanwhile. The nodes that did not
-    /// answer may also have known of more shards, or of a later game.
-    fn resolve_doubts(&mut self, ends: &[Tip], limits: &[Limit], game_version: u64) {
+    /// A shard that is confirmed where it was in doubt has committed nothing else meanwhile. Nor has one whose writer took
+    /// over there after the moment. The nodes that did not answer may also have known of more shards, or of a later game.
+    fn resolve_doubts(
+        &mut self,
+        survey_began: Moment,
+        limits: &[Limit],
+        takeovers: &[Option<(Limit, Duration)>],
+        game_version: u64,
+    ) {
         for mut moment in self.doubtful.drain(..) {
-            let is_same_world = (moment.ends.len(), moment.game_version) == (ends.len(), game_version);
-            let has_stayed = |&index: &usize| is_same_world && moment.ends[index] == ends[index];
-            if moment.doubts.iter().all(has_stayed) {
-                moment.doubts.drain(..).for_each(|index| moment.limits[index] = limits[index]);
+            let is_same_world = (moment.ends.len(), moment.game_version) == (limits.len(), game_version);
+            let resolve = |&index: &usize| {
+                let takeovers = takeovers.get(index).filter(|_| is_same_world)?;
+                let later = takeovers.filter(|(_, age)| moment.ended + *age < survey_began).map(|it| it.0);
+                let mut known = later.into_iter().chain([limits[index]]);
+                Some((index, known.find(|it| Tip::new(it.position, it.stamp) == moment.ends[index])?))
+            };
+            if let Some(resolved) = moment.doubts.iter().map(resolve).collect::<Option<Vec<_>>>() {
+                resolved.into_iter().for_each(|(index, limit)| moment.limits[index] = limit);
+                moment.doubts.clear();
                 self.confirmed.push_back(moment);
             }
         }
@@ -474,13 +490,15 @@ impl Agent {
         if let Some(mut first) = survey.first.take() {
             first.doubts.extend(doubts);
             // The time is rounded up, and the next moment must have all that is committed until then.
-            self.next_survey = self.next_survey.max(self.now + (time - self.wall));
-            self.doubtful.push_back(Confirmed { time, limits, ..first });
+            let ended = self.now + (time - self.wall);
+            self.next_survey = self.next_survey.max(ended);
+            self.doubtful.push_back(Confirmed { time, ended, limits, ..first });
         } else if self.has_room() && !survey.bases.is_empty() {
             let (segment, game_version) = (survey.segment, survey.greatest(|it| it.game_version));
             let bases = survey.bases;
             self.begin_survey(Some(Confirmed {
                 time,
+                ended: self.now,
                 segment,
                 ends: ends.to_vec(),
                 limits,

@@ -10,12 +10,14 @@
 use super::Confirmed;
 use crate::format::{Base, Limit};
 use std::collections::BTreeMap;
+use std::time::Duration;
 use zonedb_model::backup::{ReplicaSurvey, Survey, Tip};
 use zonedb_model::{Moment, NodeId, ShardId};
 
 /// A survey that is waiting for answers.
 pub struct OpenSurvey {
     pub ticket: u64,
+    pub began: Moment,
     pub deadline: Moment,
     /// The segment that was being filled when it began.
     pub segment: u64,
@@ -41,6 +43,8 @@ pub struct Finding {
     pub limit: Limit,
     /// Nothing beyond `committed` was committed before the survey began.
     pub is_confirmed: bool,
+    /// Nothing beyond this had been committed so long before the survey began, because its writer had yet to take over.
+    pub takeover: Option<(Limit, Duration)>,
 }
 
 impl OpenSurvey {
@@ -86,11 +90,15 @@ fn judge(shard: usize, mut replicas: Vec<(NodeId, &ReplicaSurvey)>) -> Finding {
         !writer.quorums.is_empty() && writer.quorums.iter().all(has_majority)
     };
     let furthest = replicas.iter().map(|(_, replica)| replica).max_by_key(|it| (it.committed, it.term));
+    let writer = replicas.iter().map(|(_, replica)| replica).find(|it| is_confirmed(it));
     Finding {
         holders: replicas.iter().map(|(node, _)| *node).collect(),
         committed: furthest.map(|it| Tip::new(it.committed, it.stamp)).unwrap_or_default(),
         limit: furthest.map(|it| Limit { position: it.committed, stamp: it.stamp }).unwrap_or_default(),
-        is_confirmed: replicas.iter().any(|(_, replica)| is_confirmed(replica)),
+        is_confirmed: writer.is_some(),
+        takeover: writer
+            .and_then(|it| it.takeover)
+            .map(|(position, stamp, age)| (Limit { position, stamp }, age)),
     }
 }
 
@@ -111,6 +119,7 @@ mod tests {
                     committed: Position(5),
                     stamp: Default::default(),
                     quorums,
+                    takeover: None,
                 },
             )
         };

@@ -71,6 +71,7 @@ impl Rig {
             BackupOrder::Survey(_) => {
                 let quorums = Vec::from_iter((node == WRITER).then(|| [1, 2, 3].map(NodeId).to_vec()));
                 let replica = ReplicaSurvey {
+                    takeover: None,
                     shard: ShardId(0),
                     term: 1,
                     committed: Position(self.committed),

@@ -5,6 +5,7 @@ mod rig;
 
 use rig::{GRID, Rig, SECOND, key_at, keys};
 use zonedb_backup::{Error, Inspection, Origin, Restored, Target};
+use zonedb_model::fencing::Branch;
 use zonedb_model::{Key, ShardId, Timestamp};
 use zonedb_shard::Shard;
 
@@ -81,6 +82,31 @@ fn a_row_that_was_doubled_because_a_zone_forgot_sending_it_is_restored_once() {
     rig.run(3);
     let restored = check(&rig);
     assert_eq!((keys(&restored), restored.warnings), (vec![doubled, later], vec![]));
+}
+
+#[test]
+fn no_moment_lacks_a_message_that_was_sent_and_acknowledged_under_a_used_number() {
+    let (mut rig, sender, receiver) = (Rig::new(), key_at(0, 0), key_at(1, 0));
+    rig.plant(sender, 0);
+    rig.plant(receiver, 1);
+    let batches = rig.shards[0].1.len();
+    rig.sow(sender, receiver);
+    rig.carry(0, 1);
+    rig.go_back(0, batches);
+    rig.run(8);
+    (0..50).for_each(|_| rig.step());
+    rig.early_answer = rig.survey().replicas.pop();
+    rig.sow(sender, receiver);
+    rig.carry(0, 1);
+    // The sender forgets the envelope with its next transaction.
+    let later = key_at(0, 1);
+    rig.plant(later, 0);
+    rig.run(4);
+    assert!(keys(&check(&rig)).contains(&later));
+    for time in rig.backup().verify().unwrap().moments {
+        let keys = keys(&rig.restore(Target::At(time)).unwrap());
+        assert!(!keys.contains(&later) || keys.len() == 5, "the second message is lost: {keys:?}");
+    }
 }
 
 #[test]
@@ -172,6 +198,48 @@ fn an_idle_shard_that_has_gone_back_and_grown_to_the_same_position_is_noticed() 
 }
 
 #[test]
+fn the_moment_before_a_publish_is_the_last_one_with_the_earlier_game() {
+    // The publish comes at every step of an interval, and the new game is used at once.
+    for steps in 0..110 {
+        let mut rig = Rig::new();
+        (0..steps).for_each(|_| rig.step());
+        rig.publish();
+        rig.plant(key_at(0, 0), 0);
+        rig.run(4);
+        let moments = rig.backup().verify().unwrap().moments;
+        let is_earlier = |time: &Timestamp| rig.restore(Target::At(*time)).unwrap().game_version == 1;
+        let restored = rig.restore(Target::BeforeGame(2)).unwrap();
+        assert_eq!((Some(restored.time), keys(&restored)), (moments.into_iter().rfind(is_earlier), vec![]));
+    }
+}
+
+#[test]
+fn an_outage_is_filled_in_only_up_to_the_time_when_a_writer_out_of_reach_took_over() {
+    for is_out_of_reach in [false, true] {
+        let mut rig = Rig::new();
+        rig.without_writer = Some(ShardId(1));
+        rig.run(3);
+        let early = before(rig.wall, SECOND);
+        // The agent hears of the zone only from a replica that is behind.
+        let stale = rig.survey().replicas.pop();
+        if is_out_of_reach {
+            rig.take_over(1);
+            rig.plant(key_at(1, 0), 1);
+        }
+        for _ in 0..2000 {
+            rig.early_answer.clone_from(&stale);
+            rig.step();
+        }
+        let late = before(rig.wall, 3 * SECOND);
+        (rig.without_writer, rig.early_answer) = (None, None);
+        rig.run(4);
+        check(&rig);
+        assert!(early - rig.restore(Target::At(early)).unwrap().time <= SECOND);
+        assert_eq!(rig.restore(Target::At(late)).is_err(), is_out_of_reach);
+    }
+}
+
+#[test]
 fn no_moment_has_a_game_that_was_published_after_it() {
     let mut rig = Rig::new();
     let (mut published, end) = (vec![Timestamp(0)], rig.now + 2 * SECOND);
@@ -232,6 +300,7 @@ fn a_copy_of_the_world_cannot_claim_its_backup_and_the_world_itself_can_through_
     let origin = |tokens: &[u32], nodes: &[&str]| Origin {
         tokens: tokens.iter().copied().collect(),
         nodes: nodes.iter().map(|node| node.to_string()).collect(),
+        branch: Branch::default(),
     };
     let (rig, mut running) = (Rig::new(), None);
     let claim = |tokens, nodes| rig.backup().claim(&origin(tokens, nodes), &mut None).is_ok();
@@ -246,6 +315,18 @@ fn a_copy_of_the_world_cannot_claim_its_backup_and_the_world_itself_can_through_
     rig.lose("origin");
     assert!(claim(&[5], &["elsewhere"]));
     assert!(rig.backup().claim(&origin(&[4], &["moved"]), &mut running).is_err());
+}
+
+#[test]
+fn a_copy_with_a_secret_of_its_own_cannot_claim_the_backup_whatever_its_token_and_addresses() {
+    let (rig, first) = (Rig::new(), Branch::default());
+    let origin = |branch| Origin { tokens: [1].into(), nodes: ["node".to_owned()].into(), branch };
+    let claim = |branch| rig.backup().claim(&origin(branch), &mut None).is_ok();
+    assert!(claim(first) && claim(first.next(1)));
+    assert!(!claim(first.next(2).of_copy()));
+    rig.lose("origin");
+    assert!(claim(first.next(2).of_copy()) && claim(first.next(2).of_copy()));
+    assert!(!claim(first.next(3).of_copy()), "a staging world has been refreshed");
 }
 
 /// What `zonedb restore` does.
@@ -534,6 +615,13 @@ fn a_damaged_object_is_noticed_by_the_agent() {
 #[test]
 fn the_outage_of_an_idle_zone_leaves_no_gap() {
     for seconds in [8, 20] {
-        assert_eq!(open_bugs::outage(seconds, false), (true, false));
+        assert_eq!(open_bugs::outage(seconds, [0, 0]), (true, false));
+    }
+}
+
+#[test]
+fn the_outage_of_a_zone_whose_next_writer_is_busy_at_once_leaves_no_gap() {
+    for seconds in [8, 20] {
+        assert_eq!(open_bugs::outage(seconds, [0, 3]), (true, false));
     }
 }

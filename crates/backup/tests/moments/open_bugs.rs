@@ -8,8 +8,8 @@ use zonedb_model::ShardId;
 /// Zone 1 has no writer for so many seconds, in the first of which zone 0 makes a row. Returns whether the last of those
 /// seconds is restored with that row, and whether a gap is reported.
 ///
-/// If zone 1 is `busy`, it has committed again by the time that the agent hears from its writer.
-pub fn outage(seconds: u32, busy: bool) -> (bool, bool) {
+/// Zone 1 makes so many rows that the agent has not heard of just before its next writer takes over, and just after.
+pub fn outage(seconds: u32, [before_takeover, after_takeover]: [usize; 2]) -> (bool, bool) {
     let mut rig = Rig::new();
     rig.without_writer = Some(ShardId(1));
     rig.run(1);
@@ -17,34 +17,36 @@ pub fn outage(seconds: u32, busy: bool) -> (bool, bool) {
     rig.run(seconds - 1);
     let end = before(rig.wall, SECOND);
     rig.without_writer = None;
-    if busy {
-        rig.plant(key_at(1, 0), 1);
-    }
+    (0..before_takeover).for_each(|n| rig.plant(key_at(1, n), 1));
+    rig.take_over(1);
+    (0..after_takeover).for_each(|n| rig.plant(key_at(1, before_takeover + n), 1));
     rig.run(4);
     let has_row = rig.restore(Target::At(end)).is_ok_and(|it| keys(&it) == [key_at(0, 0)]);
     (has_row, rig.agent.status().gap_count > 0)
 }
 
-/// backup-240 is open for a zone that is busy.
+/// backup-240 is open for a zone that was in the midst of a commit.
 #[test]
 #[should_panic(expected = "the healthy zone has a gap")]
 fn the_other_zones_are_backed_up_while_one_has_no_writer() {
-    assert!(outage(20, true).0, "the healthy zone has a gap");
+    assert!(outage(20, [1, 0]).0, "the healthy zone has a gap");
 }
 
-/// backup-240 is open for a zone that is busy.
+/// backup-240 is open for a zone that was in the midst of a commit.
 #[test]
 #[should_panic(expected = "neither restored nor reported")]
 fn a_short_period_without_moments_is_reported() {
-    assert_ne!(outage(8, true), (false, false), "neither restored nor reported");
+    assert_ne!(outage(8, [1, 0]), (false, false), "neither restored nor reported");
 }
 
-/// backup-11 is open in this part: a backup of an earlier release has no `origin`, like this one, which nobody has claimed.
+/// backup-11 is open in this part. A copy with the original's addresses and admin token gives the agent the same answers.
 #[test]
 #[should_panic(expected = "the copy has taken the backup")]
-fn a_copy_of_the_world_cannot_claim_a_backup_that_an_earlier_release_wrote() {
-    let copy = Origin { tokens: [2].into(), nodes: ["staging".to_owned()].into() };
-    assert!(Rig::new().backup().claim(&copy, &mut None).is_err(), "the copy has taken the backup");
+fn a_copy_with_the_same_addresses_and_admin_token_cannot_claim_the_backup() {
+    let origin = Origin { tokens: [1].into(), nodes: ["node".to_owned()].into(), branch: Default::default() };
+    let (rig, of_copy) = (Rig::new(), origin.clone());
+    rig.backup().claim(&origin, &mut None).unwrap();
+    assert!(rig.backup().claim(&of_copy, &mut None).is_err(), "the copy has taken the backup");
 }
 
 /// backup-10 is open in this part: a line of restores that has used up its range goes on in that of another world.

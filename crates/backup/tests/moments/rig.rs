@@ -12,11 +12,11 @@ use zonedb_model::log::Batch;
 use zonedb_model::logic::{Entry, Host, Logic};
 use zonedb_model::map::{Holds, Map, MapUpdate, Member, Placement, World};
 use zonedb_model::operator::{Order, Response};
-use zonedb_model::request::{Ask, Load, NewRow, Request};
-use zonedb_model::schema::{Field, Game, Schema, Table, Type};
+use zonedb_model::request::{Ask, Call, Load, NewRow, Request};
+use zonedb_model::schema::{CallDef, Field, Game, Schema, Table, Type};
 use zonedb_model::{
-    Cells, ColumnId, Grid, HistoryId, Key, Message, Moment, NodeId, Peer, Point, ReplicaId, Seq, ShardId,
-    TableId, Timestamp, Value, codec,
+    CallId, Cells, ColumnId, Grid, HistoryId, Key, Message, Moment, NodeId, Peer, Point, Position, ReplicaId,
+    RowId, Seq, SessionId, ShardId, Stamp, TableId, Timestamp, Value, codec,
 };
 use zonedb_shard::{Context, Limits, Shard};
 
@@ -25,11 +25,16 @@ pub const SECOND: Duration = Duration::from_secs(1);
 const NODE: NodeId = NodeId(1);
 const STEP: Duration = Duration::from_millis(10);
 
-struct NoLogic;
+/// Its one call sends a message to the row that its argument names, which then plants a tree.
+struct Sowing;
 
-impl Logic for NoLogic {
-    fn run(&mut self, _: Entry, _: &Cells, _: &mut dyn Host) -> Result<Value, String> {
-        unreachable!("the game has no functions")
+impl Logic for Sowing {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+        match (entry, args.get(ColumnId(0))) {
+            (Entry::Call(_), Some(Value::Row(to))) => host.send(to, "sprout", Cells::default())?,
+            _ => _ = host.insert(TableId(0), None, host.get(host.row()).unwrap())?,
+        }
+        Ok(Value::Null)
     }
 }
 
@@ -39,7 +44,8 @@ fn schema() -> Schema {
         vec![Field { id: ColumnId::PLACE, name: "at".into(), kind, optional: false, default: None }];
     let table =
         Table { id: TableId(0), name: "tree".into(), key_name: "id".into(), columns, indexes: vec![] };
-    Schema { tables: vec![table], ..Schema::default() }
+    let calls = vec![CallDef { name: "sow".into(), params: vec![], table: TableId(0), key: None }];
+    Schema { tables: vec![table], calls, ..Schema::default() }
 }
 
 /// The `n`-th key whose home is `zone`.
@@ -64,8 +70,12 @@ pub struct Rig {
     pub shards: Vec<(Shard, Vec<Batch>)>,
     /// No replica of this shard says that it is the writer.
     pub without_writer: Option<ShardId>,
+    /// By shard: where and when its writer has taken over, if it is not the first.
+    pub takeovers: BTreeMap<ShardId, (Position, Stamp, Moment)>,
     /// The node answers surveys, but gives out no log.
     pub withholds_logs: bool,
+    /// What the next survey says of one shard, as if its node had answered before the others.
+    pub early_answer: Option<ReplicaSurvey>,
 }
 
 impl Rig {
@@ -103,7 +113,9 @@ impl Rig {
             wall: Timestamp(1 << 50),
             shards,
             without_writer: None,
+            takeovers: BTreeMap::new(),
             withholds_logs: false,
+            early_answer: None,
         };
         rig.shards.iter_mut().for_each(|(shard, _)| shard.lead(Limits::default(), 0));
         rig.run(4);
@@ -149,7 +161,7 @@ impl Rig {
         let (shard, log) = &mut self.shards[usize::from(zone)];
         input(
             shard,
-            &mut Context { wall: self.wall, game_version, schema, logic: &mut NoLogic, shared: None },
+            &mut Context { wall: self.wall, game_version, schema, logic: &mut Sowing, shared: None },
         );
         while let Some(batch) = shard.seal() {
             shard.commit(batch.last());
@@ -166,6 +178,25 @@ impl Rig {
         self.lend(request.shard.0, |shard, context| _ = shard.request(context, &request));
     }
 
+    /// Has one row, which is in its home, send a message to another.
+    pub fn sow(&mut self, from: Key, to: Key) {
+        let call = Call {
+            id: CallId { caller: from, session: SessionId(1), number: self.wall.0 },
+            row: RowId::new(TableId(0), from),
+            name: "sow".into(),
+            args: Cells::numbered([Value::Row(RowId::new(TableId(0), to))]),
+            after: None,
+            arrival: None,
+            settled_below: 0,
+            born: self.wall,
+            searched: None,
+            game_version: self.map.game_version,
+            claims: None,
+        };
+        let request = Request { ticket: 0, shard: GRID.home(from), awaiting: None, ask: Ask::Call(call) };
+        self.lend(request.shard.0, |shard, context| _ = shard.request(context, &request));
+    }
+
     /// Carries the envelopes from one zone to the other, and the acknowledgement back.
     pub fn carry(&mut self, from: u16, to: u16) {
         let envelopes = self.shards[usize::from(from)].0.envelopes(ShardId(to), Seq(0));
@@ -176,6 +207,12 @@ impl Rig {
         if let Some(ack) = self.shards[usize::from(to)].0.ack(ShardId(from)) {
             self.lend(from, |shard, context| shard.acknowledge(context.wall, ack));
         }
+    }
+
+    /// The zone gets a new writer, which the agent does not hear from while the zone is `without_writer`.
+    pub fn take_over(&mut self, zone: u16) {
+        let shard = &self.shards[usize::from(zone)].0;
+        self.takeovers.insert(ShardId(zone), (shard.position(), shard.stamp(), self.now));
     }
 
     /// The zone loses all but its first `batches`.
@@ -212,12 +249,19 @@ impl Rig {
         }
     }
 
-    fn answer(&self, message: Message) -> Message {
+    fn answer(&mut self, message: Message) -> Message {
         let Message::Order { ticket, order: Order::Backup(order) } = message else {
             return Message::Map(MapUpdate::Whole(self.map.clone().into()));
         };
         let response = match order {
-            BackupOrder::Survey(_) => BackupResponse::Survey(self.survey()),
+            BackupOrder::Survey(_) => {
+                let mut survey = self.survey();
+                if let Some(early) = self.early_answer.take() {
+                    let index = usize::from(early.shard.0);
+                    survey.replicas[index] = early;
+                }
+                BackupResponse::Survey(survey)
+            }
             BackupOrder::ReadLogs(tips) => {
                 BackupResponse::Logs(tips.into_iter().map(|(id, tip)| (id, self.read_log(id, tip))).collect())
             }
@@ -235,7 +279,7 @@ impl Rig {
         Message::Response { ticket, response: Response::Backup(response) }
     }
 
-    fn survey(&self) -> Survey {
+    pub fn survey(&self) -> Survey {
         let shards = || self.shards.iter().map(|(shard, _)| shard);
         let replica = |it: &Shard| ReplicaSurvey {
             shard: it.id(),
@@ -243,6 +287,10 @@ impl Rig {
             committed: it.position(),
             stamp: it.stamp(),
             quorums: Vec::from_iter((self.without_writer != Some(it.id())).then(|| vec![NODE])),
+            takeover: self
+                .takeovers
+                .get(&it.id())
+                .map(|&(position, stamp, at)| (position, stamp, self.now - at)),
         };
         Survey {
             map_version: self.map.version,

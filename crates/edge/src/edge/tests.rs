@@ -10,6 +10,8 @@ use zonedb_protocol::{Answer, Frame, Known, Subscription, SubscriptionId, Token,
 
 const CLIENT: ConnectionId = ConnectionId(1);
 const OTHER_HISTORY: Option<Known> = Some(Known { history: HistoryId(2), game_version: 1 });
+/// What an older library knows once it has been welcomed to another history than it knew.
+const MARKED: Option<Known> = Some(Known { history: HistoryId(1), game_version: 1 | Known::FOREIGN_IDS });
 
 struct Rig {
     now: Moment,
@@ -215,7 +217,7 @@ fn a_guest_whose_next_gateway_renews_its_credential_is_asked_to_connect_again_bu
 
 #[test]
 fn a_move_does_not_carry_arguments_that_were_packed_for_another_history() {
-    let mut rig = Rig::knowing(2, OTHER_HISTORY, None);
+    let mut rig = Rig::knowing(2, MARKED, None);
     let ask = |rig: &mut Rig, number: u32| {
         let ((name, query, born), args) = (Default::default(), Cells::numbered([Value::Int(40)]));
         let call =
@@ -243,7 +245,7 @@ fn a_move_does_not_resume_a_tokens_arguments_that_were_packed_for_another_histor
     let subscriptions =
         [(1, Cells::default()), (2, Cells::numbered([Value::Int(40)]))].map(subscription).into();
     let token = Token { subscriptions, frontier: Frontier::default(), seal: Bytes::new() };
-    let mut rig = Rig::knowing(1, OTHER_HISTORY, Some(token));
+    let mut rig = Rig::knowing(1, MARKED, Some(token));
     rig.welcome();
     // The gateway's own word on that subscription is lost.
     rig.break_link();
@@ -252,7 +254,7 @@ fn a_move_does_not_resume_a_tokens_arguments_that_were_packed_for_another_histor
 
 #[test]
 fn no_call_overtakes_one_that_was_refused_for_the_ids_of_another_history() {
-    let mut rig = Rig::knowing(1, OTHER_HISTORY, None);
+    let mut rig = Rig::knowing(1, MARKED, None);
     rig.call(1, Cells::default());
     rig.call(2, Cells::numbered([Value::Int(40)]));
     rig.call(3, Cells::default());
@@ -284,15 +286,36 @@ fn an_older_library_that_loses_its_connection_after_another_historys_welcome_is_
     assert_eq!(rig.known.unwrap().game_version, 2);
 }
 
-/// What is left of the bug clients-1. The client's process is paused, so it pings before it has read its `Welcome`.
+/// The client's process is paused, so it pings and calls before it has read its `Welcome`.
 #[test]
-#[should_panic(expected = "a call with the ids of another history was let through")]
 fn an_older_library_that_pings_before_it_reads_another_historys_welcome_is_still_refused() {
     let mut rig = Rig::knowing(1, OTHER_HISTORY, None);
     rig.welcome();
     rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
     rig.call(1, Cells::numbered([Value::Int(40)]));
-    assert_eq!(rig.answers.len(), 1, "a call with the ids of another history was let through");
+    assert!(rig.closed.is_some(), "a call with the ids of another history was let through");
+    assert_eq!(rig.known, MARKED);
+
+    // It sends that call again as soon as its next connection opens, and is paused once more.
+    rig.connect(None);
+    rig.call(1, Cells::numbered([Value::Int(40)]));
+    rig.welcome();
+    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
+    rig.call(2, Cells::numbered([Value::Int(40)]));
+    assert!(matches!(rig.answers[..], [Answer::Refused(_)]), "{:?}", rig.answers);
+}
+
+/// What is left of the bug clients-1. A library holds a call back while 1,024 earlier ones to its row await an answer.
+#[test]
+#[should_panic(expected = "a call with the ids of another history was let through")]
+fn an_older_library_that_pings_before_it_sends_a_call_which_it_has_held_back_is_still_refused() {
+    let mut rig = Rig::knowing(1, MARKED, None);
+    (1..=1024).for_each(|number| rig.call(number, Cells::numbered([Value::Int(40)])));
+    rig.welcome();
+    assert_eq!(rig.answers.len(), 1024);
+    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
+    rig.call(1025, Cells::numbered([Value::Int(40)]));
+    assert_eq!(rig.answers.len(), 1025, "a call with the ids of another history was let through");
 }
 
 #[test]

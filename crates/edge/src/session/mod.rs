@@ -556,6 +556,10 @@ impl Session {
         if has_foreign_ids {
             self.refuse_foreign_ids(out)?;
         }
+        if self.marked_game.is_some() && !is_same_history {
+            // A `Ping` would not show that it has read this `Welcome`. The mark in its next `Hello` will.
+            return Err(Error::new(ErrorCode::Unavailable, "this is another world: connect again"));
+        }
         self.send_calls(out);
         Ok(())
     }

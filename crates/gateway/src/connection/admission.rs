@@ -93,7 +93,7 @@ impl Connection {
         keys: &TokenKeys,
         says: (Option<TableId>, Stamp, Timestamp),
     ) -> u64 {
-        keys.tag_admission(&codec::encode(&(cx.map().world.history, self.caller, self.session, says)))
+        keys.tag_admission(&codec::encode(&(cx.history(), self.caller, self.session, says)))
     }
 
     /// Gives its edge this gateway's word for its admission, if that is due. One that rests on an earlier word gets none

@@ -202,7 +202,7 @@ impl Connection {
             }
             let sealer = Sealer {
                 keys: &cx.token_keys,
-                history: services.feeds.world().history,
+                history: cx.history(),
                 branch: cx.branch,
                 caller: self.caller,
             };
@@ -460,7 +460,7 @@ impl Connection {
             limits: cx.config.limits_of(self.is_guest),
             sealer: Sealer {
                 keys: &cx.token_keys,
-                history: feeds.world().history,
+                history: cx.history(),
                 branch: cx.branch,
                 caller: self.caller,
             },

@@ -150,7 +150,7 @@ impl Connection {
         let welcome = Welcome {
             caller: self.caller,
             credential: greeting.credential,
-            history: map.world.history,
+            history: cx.history(),
             grid: map.world.grid,
             time,
             game_version: map.game_version,

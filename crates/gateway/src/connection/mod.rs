@@ -91,7 +91,7 @@ impl Connection {
         hello: &Hello,
     ) -> Self {
         let (world, limits) = (&cx.map().world, cx.config.limits_of(admitted.is_guest));
-        let is_this_history = hello.known.is_some_and(|known| known.history == world.history);
+        let is_this_history = hello.known.is_some_and(|known| known.history == cx.history());
         let trusted = |positions: &Frontier| {
             positions
                 .iter()
@@ -111,7 +111,7 @@ impl Connection {
             is_guest: admitted.is_guest,
             foreign_ids: hello
                 .known
-                .filter(|known| known.has_foreign_ids(world.history))
+                .filter(|known| known.has_foreign_ids(cx.history()))
                 .map(|_| ForeignIds::default()),
             access: admission::Access::new(cx, admitted.claims.clone()),
             greeting: None,

@@ -4,7 +4,6 @@ use crate::logs::{at, text};
 use crate::resuming::*;
 use std::time::Duration;
 use zonedb_model::Frontier;
-use zonedb_model::fencing::Branch;
 
 /// queries-150, which is open. The zones' nodes have not been in touch since those of one zone started, not even
 /// through a gateway.
@@ -38,23 +37,6 @@ fn a_resume_has_the_changes_of_a_row_that_became_the_nearest_in_a_crowd() {
         (0..40).for_each(|count| world.update(world.row("sign", 8, &[("text", text(&count.to_string()))])));
     });
     assert_eq!(heard.len(), 41, "a change was skipped");
-}
-
-/// What is left of backup-550. The earlier copy of the world had two publishes that this one lacks.
-#[test]
-#[should_panic(expected = "it is turned away")]
-fn a_client_of_an_earlier_copy_of_the_world_is_welcomed_although_it_knows_a_later_game() {
-    let mut world = watching(WEST, None, &[]);
-    world.rig.gateway.set_branch(Branch::default().next(1));
-    world.subscribe("near", [at(middle(WEST))]);
-    world.pass(1);
-    let token = world.token();
-    world.resume(token.clone(), Frontier::default());
-    world.rig.gateway.set_branch(Branch::default().next(2));
-    world.rig.token = Some(token);
-    world.rig.connect_session(1, 2, Some(3));
-    world.pass(1);
-    assert_eq!(crate::rig::goodbye(&world.told), None, "it is turned away");
 }
 
 /// What is left of queries-530. The gateway is not told of the gift: it was made on an earlier connection, by a request,

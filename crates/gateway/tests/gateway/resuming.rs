@@ -237,6 +237,48 @@ fn a_token_of_an_earlier_copy_of_the_world_gets_a_reset() {
     assert_eq!(world.heard(), ["live"]);
 }
 
+/// The earlier copy of the world had two publishes that this one lacks, or another game under the same number.
+#[test]
+fn a_client_of_an_earlier_copy_of_the_world_is_welcomed_to_another_history_whatever_game_it_knows() {
+    let history = |world: &World| {
+        let mut told = world.told.iter();
+        told.find_map(|it| {
+            if let zonedb_protocol::ServerMessage::Welcome(it) = it { Some(it.history) } else { None }
+        })
+    };
+    for version in [1, 3] {
+        let mut world = watching(WEST, None, &[]);
+        world.branch = Branch::default().next(1).of_copy();
+        world.subscribe("near", [at(middle(WEST))]);
+        world.pass(1);
+        world.resume(world.token(), Frontier::default());
+        world.pass(1);
+        let (earlier, token) = (history(&world).unwrap(), world.token());
+        world.rig.gateway.set_branch(Branch::default().next(2).of_copy());
+        (world.rig.known_history, world.rig.token) = (earlier, Some(token));
+        world.told.clear();
+        world.rig.connect_session(1, 2, Some(version));
+        world.pass(1);
+        assert_eq!(crate::rig::goodbye(&world.told), None, "it is turned away");
+        assert_ne!(history(&world).unwrap(), earlier);
+    }
+}
+
+#[test]
+fn a_token_of_an_earlier_copy_gets_a_reset_although_the_live_world_has_since_moved_as_a_whole() {
+    let mut world = watching(WEST, None, &[]);
+    world.insert(WEST, world.row("sign", 7, &[("at", at(middle(WEST))), ("text", text("here"))]));
+    world.rig.gateway.set_branch(Branch::default().next(1).of_copy());
+    world.subscribe("near", [at(middle(WEST))]);
+    world.pass(1);
+    world.branch = Branch::default().next(2).next(3).of_copy();
+    for reset in [Some(Reset::BadToken), None] {
+        world.resume(world.token(), Frontier::default());
+        world.pass(1);
+        assert_eq!(world.frames().next().unwrap().reset, reset);
+    }
+}
+
 /// The earlier copy has also moved as a whole, and its logs do not differ in what any of these queries shows.
 #[test]
 fn a_token_of_another_copy_gets_one_reset_whatever_it_subscribes_to() {

@@ -76,7 +76,9 @@ impl Node {
             last_command: self.commands().last().map_or(0, |command| command.map_version),
             ..Survey::default()
         };
-        for (replica, game_version, minted) in self.replicas.iter().filter_map(Replica::survey) {
+        for (replica, game_version, minted) in
+            self.replicas.iter().filter_map(|it| it.survey(self.commons.now))
+        {
             survey.game_version = survey.game_version.max(game_version);
             survey.minted = survey.minted.max(minted);
             survey.replicas.push(replica);

@@ -254,7 +254,11 @@ impl Node {
                 probing.vacated = listed.filter(|listed| !stays(listed)).collect();
                 probing.reused = probing.vacated.iter().map(|(_, it)| it.clone()).filter(is_reused).collect();
                 let branch = node.incarnations.branch().next(node.random.random());
-                node.incarnations.learn_branch(branch);
+                node.incarnations.learn_branch(if node.config.has_new_secret {
+                    branch.of_copy()
+                } else {
+                    branch
+                });
                 return self.take_over();
             }
             _ => {}

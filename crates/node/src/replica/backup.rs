@@ -57,13 +57,15 @@ impl Replica {
     }
 
     /// This replica's line in a survey, with the game that it has used and the keys that it has minted.
-    pub fn survey(&self) -> Option<(ReplicaSurvey, u64, u64)> {
+    pub fn survey(&self, now: Moment) -> Option<(ReplicaSurvey, u64, u64)> {
         let (Machine::Shard(shard), true) = (&self.machine, self.standing.is_trusted()) else { return None };
         let log = self.log();
         let memberships = std::iter::once(log.settled_members()).chain(log.proposed_members());
         let quorums = memberships.filter(|_| self.writer.is_some()).flat_map(quorums).collect();
         let Base { position: committed, stamp, .. } = self.committed_base();
-        let survey = ReplicaSurvey { shard: shard.id(), term: self.raft.term, committed, stamp, quorums };
+        let takeover = self.writer.as_ref().map(|it| (it.began.0, it.began.1, now - it.began.2));
+        let survey =
+            ReplicaSurvey { shard: shard.id(), term: self.raft.term, committed, stamp, quorums, takeover };
         Some((survey, shard.game_version(), shard.minted()))
     }
 

@@ -38,13 +38,25 @@ pub struct Checkpoints {
     /// The times of the last upkeep, and of the last at which this replica served feeds.
     looked: Moment,
     served: Moment,
+    /// The last entry that would have been trimmed if no follower were waiting for it.
+    expired: u64,
 }
 
 impl Checkpoints {
     pub fn new(node: &mut Commons) -> Self {
         let due = node.random.random_range(0.3..1.0);
         let (commits, looked, served) = (VecDeque::new(), node.now, node.now);
-        Self { index: 0, bytes: 0, storing: None, due, commits, committed_long_ago: 0, looked, served }
+        Self {
+            index: 0,
+            bytes: 0,
+            storing: None,
+            due,
+            commits,
+            committed_long_ago: 0,
+            looked,
+            served,
+            expired: 0,
+        }
     }
 
     pub fn stored(&mut self, index: u64, bytes: usize) {
@@ -154,8 +166,10 @@ impl Replica {
         let for_feeds = self.oldest_fed().map_or(u64::MAX, |next| next - 1);
         let durable =
             self.checkpoints.index.min(self.raft.raft_log.committed).min(self.raft.raft_log.persisted);
-        let through = expired(keep).min(retained - 1).min(durable).min(for_followers).min(for_feeds);
-        if through > log.base().id.index {
+        let through = expired(keep).min(retained - 1).min(durable).min(for_feeds);
+        self.checkpoints.expired = through;
+        let through = through.min(for_followers);
+        if through > self.log().base().id.index {
             rare!("node: a log was trimmed");
             self.raft.mut_store().trim(through);
             self.save(node);
@@ -163,11 +177,18 @@ impl Replica {
         }
     }
 
+    /// The size of the log as its limits count it. They leave out what is kept only for followers, up to the size of a
+    /// snapshot. A follower that reads faster than the shard writes never needs more than that.
+    pub(super) fn counted_log_bytes(&self) -> usize {
+        let log = self.log();
+        log.bytes() - log.bytes_through(self.checkpoints.expired).min(self.checkpoints.bytes)
+    }
+
     /// The last entry that no live follower is waiting for. Those up to `overdue` are kept only for a follower that is
     /// making progress, since its snapshot would otherwise begin again for ever, and only while there is room for them.
     fn oldest_awaited(&self, node: &Commons, overdue: u64) -> u64 {
         let Some(leading) = &self.leading else { return u64::MAX };
-        let has_room = !node.writes.is_cramped && self.log().bytes() < node.config.limits.log_bytes / 2;
+        let has_room = !node.writes.is_cramped && self.counted_log_bytes() < node.config.limits.log_bytes / 2;
         let followers = self.log().members().seats().filter(|seat| node.peers.is_up(seat.node));
         let awaited = followers.filter_map(|seat| {
             let matched = self.raft.prs().get(seat.replica.0)?.matched;

@@ -20,7 +20,7 @@ use std::time::Duration;
 use zonedb_model::request::{Ask, Decline, Presence, Reply, Request};
 use zonedb_model::ticks::TickTrouble;
 use zonedb_model::usage::{Cost, Usage};
-use zonedb_model::{Key, Message, Moment, Peer, Position, RowId, ShardId, rare};
+use zonedb_model::{Key, Message, Moment, Peer, Position, RowId, ShardId, Stamp, rare};
 use zonedb_shard::{Bill, Burden, Shard};
 
 /// A writer whose oldest entry has been uncommitted for this long cannot reach a majority's disks.
@@ -34,6 +34,8 @@ pub struct Writer {
     awaiting: Awaiting,
     /// The last transaction that has been proposed.
     sealed: Position,
+    /// The last transaction of earlier writers, and when this one began.
+    pub began: (Position, Stamp, Moment),
     pub couriers: Couriers,
     /// The shards whose writers those have long been asking for.
     pub unreached: BTreeSet<ShardId>,
@@ -54,6 +56,7 @@ impl Replica {
             held: VecDeque::new(),
             awaiting: Awaiting::default(),
             sealed: shard.position(),
+            began: (shard.position(), shard.stamp(), node.now),
             couriers: Couriers::default(),
             unreached: BTreeSet::new(),
             neighbours: Neighbours::default(),
@@ -133,7 +136,11 @@ impl Replica {
 
     /// Whether its retained log leaves room for requests. Timers and envelopes are let in regardless.
     pub(super) fn check_log_size(&self, node: &Commons) -> Result<(), Decline> {
-        if self.log().bytes() > node.config.limits.log_bytes { Err(Decline::Overloaded) } else { Ok(()) }
+        if self.counted_log_bytes() > node.config.limits.log_bytes {
+            Err(Decline::Overloaded)
+        } else {
+            Ok(())
+        }
     }
 
     /// Those of `rows` whose requests would run in its shard, if it is that shard's writer and can commit.
@@ -173,7 +180,7 @@ impl Replica {
         };
         // A player who has written too much may still come and go.
         let limited = if matches!(request.ask, Ask::Call(_)) { usage } else { Usage::default() };
-        node.accounts.check_bytes(limited, self.log().bytes(), uncommitted, &node.config.limits)?;
+        node.accounts.check_bytes(limited, self.counted_log_bytes(), uncommitted, &node.config.limits)?;
         self.progress.was_asked = true;
         let (Some(writer), Some(game)) = (&mut self.writer, &mut node.game) else {
             unreachable!("it was admitted")
@@ -303,9 +310,9 @@ impl Replica {
 
     /// Tells the shard what the payers of its messages and timers may take. However full the log is, they may take a little.
     pub(super) fn set_terms(&mut self, node: &Commons) {
-        let share = node.accounts.log_share(self.log().bytes(), &node.config.limits);
+        let share = node.accounts.log_share(self.counted_log_bytes(), &node.config.limits);
         self.machine.shard().set_log_share(share.max(LITTLE_BYTES));
-        let rate = tick_rate(self.log().bytes(), &node.config.limits);
+        let rate = tick_rate(self.counted_log_bytes(), &node.config.limits);
         self.machine.shard().set_tick_rate(rate);
         self.machine.shard().set_burdens(&node.burdens.all);
     }

@@ -191,14 +191,20 @@ fn a_replica_that_cannot_serve_feeds_keeps_its_log_for_the_readers_that_wait() {
 
 #[test]
 fn a_snapshot_that_takes_far_longer_than_the_retention_is_finished() {
-    finish_a_slow_snapshot(50, zonedb_node::Limits::default().log_bytes);
+    finish_a_slow_snapshot(0, 50, zonedb_node::Limits::default().log_bytes);
 }
 
-/// This shows what is left of replication-13, which is open: the log is held only up to half of its limit.
+/// The follower reads the snapshot faster than the shard writes.
+#[test]
+fn a_snapshot_during_which_the_log_passes_half_its_limit_is_finished() {
+    finish_a_slow_snapshot(12, 150, 6 << 20);
+}
+
+/// This shows what is left of replication-13, which is open: a log cannot be held for a follower that it outruns.
 #[test]
 #[should_panic(expected = "it has caught up")]
-fn a_snapshot_during_which_the_log_passes_half_its_limit_is_finished() {
-    finish_a_slow_snapshot(150, 6 << 20);
+fn a_snapshot_that_is_read_more_slowly_than_its_shard_writes_is_finished() {
+    finish_a_slow_snapshot(0, 150, 6 << 20);
 }
 
 #[test]
@@ -221,9 +227,20 @@ fn a_snapshot_does_not_take_a_round_trip_for_each_piece() {
     rig.finish();
 }
 
-fn finish_a_slow_snapshot(pieces: usize, log_bytes: usize) {
+fn finish_a_slow_snapshot(megabytes: u64, pieces: usize, log_bytes: usize) {
+    use zonedb_model::request::{Ask, Load, NewRow, Request};
+    use zonedb_model::{Cells, Point, Value};
     use zonedb_node::wire::Note;
     let mut rig = Rig::new(Shape { columns: 1, retention: ms(500), ..Shape::default() });
+    for id in 1..=megabytes {
+        rig.run(ms(1000));
+        let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap();
+        let table = map.game.schema.table_named("prop").unwrap().id;
+        let cells = Cells::numbered([Value::Point(Point { x: 0, y: 0 }), Value::Bytes(vec![7; 1000])]);
+        let ask = Ask::Load(Load { id, rows: vec![NewRow { table, key: None, cells }; 1000] });
+        let request = Request { ticket: 0, shard: crate::rig::ZONE, awaiting: None, ask };
+        (0..3).for_each(|node| _ = rig.ask(node, Message::Request(request.clone())));
+    }
     rig.run(ms(6000));
     let [writer, wiped, _] = rig.cast();
     let bytes = rig.hosts[writer].disk.groups[&crate::rig::ZONE.into()].checkpoint.as_ref().unwrap().len();

@@ -214,14 +214,59 @@ fn a_sound_world_takes_each_envelope_once_and_in_order_whatever_its_clocks_read(
     }
 }
 
-/// backup-241 is open in this part: a row waits at the door of a zone that has its double, and so does all behind it.
 #[test]
-#[should_panic(expected = "the world does not come to rest")]
 fn a_running_world_delivers_what_is_behind_a_doubled_row() {
-    let (mut world, key, _) = pair();
+    let (mut world, key, taker) = pair();
+    let giver = world.join(A, A);
     forget(&mut world, A, |world| _ = world.call(key, "move", &[middle(B)]));
     begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
+    begin(&mut world, A, giver, "give", &to(taker, 10)).unwrap();
     world.settle();
+    assert_eq!(read(&world, taker, GOLD), STARTING_GOLD + 10);
+}
+
+/// The copies meet in the key's home, in the zone that went back, and in a third.
+#[test]
+fn a_running_world_keeps_the_copy_of_a_doubled_player_that_was_played_with_the_rows_of_both() {
+    for (home, (from, into), played) in SHARDS
+        .into_iter()
+        .flat_map(|home| [(A, B), (B, A)].map(|way| [A, B].map(|it| (home, way, it))))
+        .flatten()
+    {
+        let mut world = World::default();
+        let key = world.join(home, A);
+        let mine = [Value::Row(player(key))];
+        world.call(key, "make", &mine).unwrap();
+        forget(&mut world, A, |world| _ = world.call(key, "move", &[middle(B)]));
+        [A, B].into_iter().for_each(|zone| _ = begin(&mut world, zone, key, "make", &mine).unwrap());
+        if played == from {
+            begin(&mut world, from, key, "mark", &[Value::Int(7)]).unwrap();
+        }
+        begin(&mut world, from, key, "move", &[middle(into)]).unwrap();
+        if played == into {
+            begin(&mut world, into, key, "mark", &[Value::Int(7)]).unwrap();
+        }
+        world.settle();
+        assert_eq!((world.holder(player(key)), read(&world, key, MARKS)), (Some(into), 7));
+        world.fail_over(into);
+        world.call(key, "move", &[middle(D)]).unwrap();
+        let items = world.rows().into_iter().filter(|(_, id, _)| id.table() == ITEM);
+        assert_eq!(Vec::from_iter(items.map(|(shard, ..)| shard)), [D; 3]);
+        world.call(key, "quit", &[]).unwrap();
+        world.call(key, "join", &[middle(C)]).unwrap();
+    }
+}
+
+#[test]
+fn a_running_world_takes_back_a_row_whose_departure_it_has_lost() {
+    let (mut world, key) = (World::default(), key_at(C, 0));
+    forget(&mut world, A, |world| {
+        world.call(key, "join", &[middle(A)]).unwrap();
+        (0..200).for_each(|_| _ = world.call(key, "mark", &[Value::Int(0)]));
+        world.call(key, "move", &[middle(B)]).unwrap();
+    });
+    world.call(key, "move", &[middle(A)]).unwrap();
+    assert_eq!(world.holder(player(key)), Some(A));
 }
 
 #[test]
@@ -234,13 +279,17 @@ fn a_running_world_keeps_a_row_that_leaves_a_zone_which_has_gone_back() {
 
 #[test]
 fn a_running_world_survives_the_meeting_of_two_copies_of_a_row() {
-    let (mut world, key, other) = pair();
-    forget(&mut world, A, |world| _ = world.call(key, "move", &[middle(B)]));
-    world.call(key, "give", &to(other, 1)).unwrap();
-    begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
-    world.carry(A, B);
-    world.commit(B);
-    assert!(!world.restore().is_empty());
-    world.settle();
-    assert_eq!(read(&world, key, GOLD), STARTING_GOLD - 1);
+    for have_met in [false, true] {
+        let (mut world, key, other) = pair();
+        forget(&mut world, A, |world| _ = world.call(key, "move", &[middle(B)]));
+        world.call(key, "give", &to(other, 1)).unwrap();
+        begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
+        if have_met {
+            world.carry(A, B);
+            world.commit(B);
+        }
+        assert_eq!(world.restore().is_empty(), have_met);
+        world.settle();
+        assert_eq!(read(&world, key, GOLD), STARTING_GOLD - 1);
+    }
 }

@@ -71,7 +71,10 @@ fn a_deposed_writer_does_not_take_a_row_that_left_under_its_successor() {
     let back = world.new_call(key, "move", &[middle(A)]);
     world.ask(B, Ask::Call(back)).unwrap();
     world.zone(A).writer = deposed;
-    world.carry(B, A);
+    (0..3).for_each(|_| world.carry(B, A));
+    // It makes one empty transaction, which would commit only if its shard had lost the departure.
+    let txns = Vec::from_iter(world.zone(A).writer.seal().unwrap().txns().map(Result::unwrap));
+    assert!(matches!(&txns[..], [txn] if txn.received.is_none() && txn.changes.is_empty()), "{txns:?}");
     assert_eq!(world.zone(A).writer.seal(), None);
 }
 

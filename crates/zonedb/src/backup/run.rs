@@ -11,10 +11,13 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 use zonedb_backup::{Backup, Error, Inspection, Origin, Settings, Store};
 use zonedb_model::backup::BackupStatus;
+use zonedb_model::fencing::Branch;
 use zonedb_model::map::Map;
+use zonedb_operator::Operator;
 
 const AGE: &str = "backup_age_seconds";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -85,13 +88,19 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
         buffer_bytes: (args.buffer as usize) << 20,
         ..Settings::default()
     };
-    let memory = Memory::default();
+    let (memory, mut follower) = (Memory::default(), JoinSet::new());
+    follower.spawn(follow_nodes(operator.clone()));
     loop {
-        let map = match while_waiting(monitor, "looking for the cluster", operator.map()).await {
-            Ok(map) => Arc::unwrap_or_clone(map),
+        let look = async {
+            let map = operator.map().await?;
+            Ok((operator.branch(&map).await?, Arc::unwrap_or_clone(map)))
+        };
+        let (branch, map) = match while_waiting(monitor, "looking for the cluster", look).await {
+            Ok(found) => found,
             Err(error @ zonedb_operator::Error::Refused(_)) => return Err(error.into()),
             Err(error) => {
                 tracing::warn!("{error}");
+                sleep(RETRY_AFTER).await;
                 continue;
             }
         };
@@ -101,7 +110,7 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
             "--interval must be from 10 ms to {:?}, which is half of the time for which nodes keep their logs",
             retention / 2
         );
-        let (opened, world, origin) = (store.clone(), map.world.clone(), origin(&args.access, &map));
+        let (opened, world, origin) = (store.clone(), map.world.clone(), origin(&args.access, &map, branch));
         let remembered = memory.clone();
         let resume = move || {
             let (claimed, inspection) = &mut *remembered.lock().expect("no holder of this lock panics");
@@ -114,7 +123,7 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
             Ok(from) => {
                 tracing::info!(cluster = %map.world.history, "backing up to {}", args.to);
                 let driver = Driver::new(&args.access, store.clone(), settings.clone(), map, from);
-                drive(driver, store.clone(), memory.clone(), args, monitor).await
+                drive(driver, branch, store.clone(), memory.clone(), args, monitor).await
             }
             Err(error) => Err(error),
         };
@@ -135,13 +144,28 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
     }
 }
 
-fn origin(access: &Access, map: &Map) -> Origin {
+/// Keeps the operator's map up to date. By the time that the next agent starts, the nodes that it first met may all have gone.
+async fn follow_nodes(operator: Operator) {
+    let mut known = Vec::new();
+    loop {
+        sleep(RETRY_AFTER).await;
+        let Ok(map) = operator.map().await else { continue };
+        let addresses = Vec::from_iter(map.nodes.values().map(|member| member.address.clone()));
+        if addresses != known {
+            tracing::info!("the cluster's nodes are at {}", addresses.join(", "));
+            known = addresses;
+        }
+    }
+}
+
+fn origin(access: &Access, map: &Map, branch: Branch) -> Origin {
     // A cluster without a token takes the empty one.
     let tokens = Some(access.admin_tokens()).filter(|it| !it.is_empty()).unwrap_or(vec![String::new()]);
     let purpose = format!("zonedb backup of {}", map.world.history);
     Origin {
         tokens: tokens.iter().map(|token| fingerprint(token, &purpose)).collect(),
         nodes: map.nodes.values().map(|member| member.address.clone()).collect(),
+        branch,
     }
 }
 
@@ -175,12 +199,13 @@ async fn stand_by(store: &Arc<dyn Store>, span: Duration) {
 /// Returns `Ok` if the store has lost something on which new restore points rest.
 async fn drive(
     mut driver: Driver,
+    branch: Branch,
     store: Arc<dyn Store>,
     memory: Memory,
     args: &Args,
     monitor: &Monitor,
 ) -> Result<(), Error> {
-    let (origins, latest) = watch::channel(origin(&args.access, driver.agent.map()));
+    let (origins, latest) = watch::channel(origin(&args.access, driver.agent.map(), branch));
     let (mut upkeep, mut ticks) =
         (std::pin::pin!(keep_tidy(store, memory, args.keep, latest)), interval(METRICS_EVERY));
     loop {
@@ -188,7 +213,7 @@ async fn drive(
             result = driver.turn() => result?,
             () = &mut upkeep => return Ok(()),
             _ = ticks.tick() => {
-                origins.send_replace(origin(&args.access, driver.agent.map()));
+                origins.send_replace(origin(&args.access, driver.agent.map(), branch));
                 publish_own(monitor, &driver);
             }
         }

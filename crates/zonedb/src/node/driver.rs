@@ -44,8 +44,11 @@ const HAND_OVER_WITHIN: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_millis(100);
 /// A disk that has hung must not keep the process from ending.
 const RECORD_LENGTHS_WITHIN: Duration = Duration::from_secs(2);
-const ALREADY_FOUNDED: &str = "this node already belongs to a cluster, which was founded before. If `zonedb status` finds none, \
-    the node has lost its log or was cut off while it was founded: start the cluster's other nodes, or empty its folder";
+const ALREADY_FOUNDED: &str = "this node already belongs to a cluster, which was founded before";
+const MAP_LOST: &str = "this node already belongs to a cluster, which was founded before, and has lost its log or was \
+    cut off then. Start the cluster's other nodes. If none has its files, put those back or restore a backup onto new \
+    nodes: see \"Every replica of a shard has lost its files\" in docs/operations.md. \
+    Empty its folder only if you need nothing in it";
 
 pub struct Driver {
     config: Config,
@@ -254,7 +257,7 @@ impl Driver {
                     },
                 ) if self.folder.cluster().is_some_and(|cluster| cluster != map.world.history) => {
                     // The core has no map if the log was lost, but the folder may hold checkpoints of the old cluster.
-                    let response = Response::Failed(ALREADY_FOUNDED.into());
+                    let response = self.already_founded();
                     self.net.lock().send(from, &Message::Response { ticket, response });
                 }
                 Event::Message(
@@ -264,7 +267,13 @@ impl Driver {
                         order: Order::Backup(BackupOrder::Stage(_) | BackupOrder::Claim(_)),
                     },
                 ) if self.folder.cluster().is_some() => {
-                    let response = Response::Failed(ALREADY_FOUNDED.into());
+                    let response = self.already_founded();
+                    self.net.lock().send(from, &Message::Response { ticket, response });
+                }
+                Event::Message(from, Message::Order { ticket, order: Order::Introduce })
+                    if self.folder.cluster().is_some() && self.node.map().is_none() =>
+                {
+                    let response = self.already_founded();
                     self.net.lock().send(from, &Message::Response { ticket, response });
                 }
                 Event::Message(from, message) => self.load.receive(&mut self.node, now, from, message),
@@ -273,6 +282,10 @@ impl Driver {
         }
         self.turns += 1;
         load::turn(self)
+    }
+
+    fn already_founded(&self) -> Response {
+        Response::Failed(if self.node.map().is_some() { ALREADY_FOUNDED } else { MAP_LOST }.into())
     }
 
     /// Messages for nodes leave first. On one processor the log's thread would otherwise run ahead of them, and

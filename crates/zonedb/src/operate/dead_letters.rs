@@ -13,7 +13,7 @@ A message may carry something of value, so save what --clear prints. Only what h
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]
 pub struct Args {
-    /// The shards to ask: zone (x, y) is shard y * columns + x [default: all]
+    /// The shards to ask: zone (x, y) is shard y * columns + x, and the shared shard follows the zones [default: all]
     shards: Vec<u16>,
     /// Delete them for good, as they are printed.
     #[arg(long)]
@@ -25,15 +25,14 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let operator = super::reach(&args.access).await?;
     let map = operator.latest_map().await?;
-    let (count, mut shards) =
-        (map.world.grid.zone_count(), Vec::from_iter(args.shards.into_iter().map(ShardId)));
+    let (count, mut shards) = (map.placements.len(), Vec::from_iter(args.shards.into_iter().map(ShardId)));
     ensure!(
         shards.iter().all(|shard| usize::from(shard.0) < count),
         "this world has shards 0 to {}",
         count - 1
     );
     if shards.is_empty() {
-        shards.extend(map.world.grid.shards());
+        shards.extend((0..count as u16).map(ShardId));
     }
     if args.clear {
         super::commands::record(&operator, "dead-letters", &format!("clearing {} shards", shards.len()))

@@ -10,7 +10,7 @@ use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use zonedb_model::request::NewRow;
 use zonedb_model::schema::Schema;
-use zonedb_operator::{LoadJob, Operator};
+use zonedb_operator::{Error, LoadJob, Operator};
 use zonedb_protocol::json;
 
 const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
@@ -61,8 +61,14 @@ pub async fn run(args: Args) -> Result<()> {
         println!("Loaded {} rows.", loaded.context(INCOMPLETE)?.0);
         return Ok(());
     };
-    let advice = || format!("{INCOMPLETE}. Run this again with the same file, to load just the rest");
-    let (count, shards) = loaded.with_context(advice)?;
+    let advice = match loaded {
+        Err(Error::RowsRejected { .. }) => {
+            "This file fails in the same way until what is in its way has gone. Put the rows that are still missing, which \
+             `zonedb export` shows, in a new file, and load that"
+        }
+        _ => "Run this again with the same file, to load just the rest",
+    };
+    let (count, shards) = loaded.with_context(|| format!("{INCOMPLETE}. {advice}"))?;
     println!("Loaded {count} rows.");
     progress.finish()?;
     // A job that stays held takes a few bytes in each shard, and harms nothing.

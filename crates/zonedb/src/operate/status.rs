@@ -119,6 +119,9 @@ struct SharedShard {
     shard: ShardId,
     /// The latest that any node has.
     version: Option<Position>,
+    dead_letters: u64,
+    /// The repeating timers that have lately failed or been late.
+    tick_troubles: Vec<TickTrouble>,
     #[serde(flatten)]
     quorum: Quorum,
 }
@@ -162,6 +165,8 @@ impl Summary {
             shared: map.shared_shard().map(|shard| SharedShard {
                 shard,
                 version: status.reports.values().filter_map(|report| report.shared_version).max(),
+                dead_letters: status.dead_letter_count(shard),
+                tick_troubles: status.tick_troubles(shard).to_vec(),
                 quorum: quorum(status, shard.into()),
             }),
             nodes,
@@ -224,20 +229,21 @@ impl Summary {
     }
 
     fn dead_letters(&self) -> Option<String> {
-        let worst =
-            self.zones.iter().filter(|zone| zone.dead_letters > 0).max_by_key(|zone| zone.dead_letters)?;
-        let total: u64 = self.zones.iter().map(|zone| zone.dead_letters).sum();
+        let of_zones = self.zones.iter().map(|zone| (zone.dead_letters, zone.shard));
+        let counts = of_zones.chain(self.shared.iter().map(|it| (it.dead_letters, it.shard)));
+        let (most, shard) = counts.clone().max().filter(|(count, _)| *count > 0)?;
+        let total: u64 = counts.map(|(count, _)| count).sum();
         Some(format!(
-            "DEAD LETTERS: {total}, of which {} in shard {}. They take memory and disk until they are cleared: \
-             see `zonedb dead-letters`.",
-            worst.dead_letters, worst.shard
+            "DEAD LETTERS: {total}, of which {most} in shard {shard}. They take memory and disk until they are cleared: \
+             see `zonedb dead-letters`."
         ))
     }
 
     fn tick_troubles(&self) -> Option<String> {
         let of_each = self.zones.iter().flat_map(|zone| zone.tick_troubles.iter().map(move |it| (zone, it)));
-        let lines: Vec<_> =
-            of_each.map(|(zone, it)| format!("\n  zone {},{}: {it}", zone.x, zone.y)).collect();
+        let of_zones = of_each.map(|(zone, it)| format!("\n  zone {},{}: {it}", zone.x, zone.y));
+        let shared = self.shared.iter().flat_map(|it| &it.tick_troubles);
+        let lines: Vec<_> = of_zones.chain(shared.map(|it| format!("\n  the shared shard: {it}"))).collect();
         let listed = lines[..lines.len().min(LISTED_MAX)].concat();
         (!lines.is_empty())
             .then(|| format!("TICKS that have lately failed or been late: {}.{listed}", lines.len()))

@@ -479,6 +479,10 @@ async fn a_gateway_that_is_left_running_through_a_refresh_of_a_staging_world_sto
     let mut staging = staging_world(&live).await;
     walk(&staging.client(Key(1)).await, 1..=5).await;
     walk(&live_client, 6..=20).await;
+    for (world, is_copy) in [(&live, false), (&staging, true)] {
+        let map = world.operator.map().await.unwrap();
+        assert_eq!(world.operator.branch(&map).await.unwrap().is_of_copy(), is_copy);
+    }
 
     // Neither a restart of every node nor a lost disk makes another world.
     staging.nodes[0].wipe();

@@ -86,7 +86,9 @@ async fn an_unfinished_load_is_not_forgotten_for_an_edit_or_for_a_load_into_anot
     };
 
     let both = format!("{prop}\n{clash}\n");
-    assert!(load(&world, both.clone()).await.contains("exists already"));
+    let said = load(&world, both.clone()).await;
+    assert!(said.contains("exists already"), "{said}");
+    assert!(said.contains("in a new file") && !said.contains("Run this again"), "{said}");
     assert_eq!(load(&other, both.clone()).await, "Loaded 2 rows.\n");
     assert!(load(&world, both).await.contains("Continuing an unfinished load"));
     assert!(load(&world, format!("{prop}\n")).await.contains("nothing was loaded"));

@@ -162,6 +162,8 @@ async fn nodes_that_have_all_lost_their_logs_say_so_and_cannot_be_founded_again(
         node.start();
         node.wait_for_log("the log is missing").await;
     }
+    let said = String::from_utf8(cluster.cli(&["status"]).await.stderr).unwrap();
+    assert!(said.contains("restore a backup") && !said.contains("zonedb found"), "{said}");
     let founded = cluster.cli(&["found", "--zones", "1x1"]).await;
     assert!(String::from_utf8_lossy(&founded.stderr).contains("founded before"), "{founded:?}");
 

@@ -241,6 +241,17 @@ async fn dead_letters_are_counted_printed_and_cleared() {
 }
 
 #[tokio::test]
+async fn the_shared_shard_is_asked_for_its_dead_letters_too() {
+    let source = r#"import { shared, t } from "zonedb"; export const sale = shared({ id: t.key() });"#;
+    let game = zonedb_script::compile(&Sources::single(source), None).unwrap();
+    let cluster = Cluster::start(Shape { game: Some(game), gateways: 0, ..Shape::default() }).await;
+    assert_eq!(succeeds(&cluster, &["dead-letters", "4"]).await, "");
+    fails(&cluster, &["dead-letters", "5"], "shards 0 to 4").await;
+    let status: Json = serde_json::from_str(&succeeds(&cluster, &["status", "--json"]).await).unwrap();
+    assert_eq!(status["shared"]["dead_letters"], 0);
+}
+
+#[tokio::test]
 async fn a_log_that_is_being_followed_names_a_new_table_at_once() {
     let cluster = Cluster::start(Shape::default()).await;
     cluster.load_players([(Key(1), cluster.centre(ShardId(0)))]).await;

@@ -228,3 +228,23 @@ async fn the_agent_of_a_copy_of_the_world_is_refused_the_backup_of_the_original(
     stranger.wait_for_log("seems to be a copy").await;
     assert!(!stranger.wait().await.success());
 }
+
+/// A standby agent takes over in the same way.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_starts_over_after_every_node_that_it_first_met_has_been_replaced() {
+    let mut cluster = Cluster::start(Shape { nodes: 1, replicas: 1, gateways: 0, ..Shape::default() }).await;
+    let store = Store::in_folder();
+    let mut agent = store.agent(&cluster);
+    agent.set("--keep", "4s");
+    agent.start();
+    backed_up_past(&cluster, now()).await;
+    cluster.add_node().start();
+    agent.wait_for_log(&cluster.nodes[1].address.to_string()).await;
+    cluster.operator.drain(crate::harness::node_id(0)).await.unwrap();
+    backed_up_past(&cluster, now()).await;
+    cluster.nodes[0].kill();
+
+    std::fs::rename(Path::new(&store.location).join("bases"), store.folder.path().join("lost")).unwrap();
+    agent.wait_for_log("starting over").await;
+    backed_up_past(&cluster, now()).await;
+}
