@@ -134,6 +134,8 @@ pub struct ReplicaReport {
     pub term: u64,
     /// Committed and applied. A shard's load is how fast its writer's rises. For the directory, the map's version.
     pub position: Position,
+    /// The last transaction that its log no longer has.
+    pub trimmed: Position,
     /// From a writer only, once no change of members is under way or uncommitted: the voters. Otherwise empty.
     pub voters: Vec<ReplicaId>,
     /// From a shard's writer only.

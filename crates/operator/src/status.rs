@@ -74,6 +74,11 @@ impl Status {
         self.writing(shard.into()).map_or(&[], |(_, replica)| &replica.tick_troubles)
     }
 
+    /// A position after which each of its replicas still has the log.
+    pub fn trimmed(&self, shard: ShardId) -> Position {
+        self.replicas(shard).iter().map(|(_, replica)| replica.trimmed).max().unwrap_or_default()
+    }
+
     /// How many transactions its slowest replica is behind.
     pub fn lag(&self, shard: ShardId) -> u64 {
         let slowest = self.replicas(shard).iter().map(|(_, replica)| replica.position).min();
@@ -272,6 +277,7 @@ mod tests {
             game: Arc::default(),
         });
         let writer = |group| ReplicaReport {
+            trimmed: Position(0),
             group,
             role: Role::Writer,
             term: 1,

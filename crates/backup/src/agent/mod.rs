@@ -95,6 +95,13 @@ pub struct Confirmed {
     doubts: Vec<usize>,
 }
 
+/// What an agent passes on to the next one in its process.
+#[derive(Clone, Copy, Default)]
+pub struct Legacy {
+    newest: Option<Landmark>,
+    gap_count: u64,
+}
+
 /// Copies one cluster to one store, continuously.
 pub struct Agent {
     settings: Settings,
@@ -149,7 +156,8 @@ impl Agent {
     /// `resumption` must be for the world of `map`. `random` must differ from start to start.
     pub fn new(settings: Settings, map: Map, resumption: Resumption, now: Moment, random: u32) -> Self {
         let Resumption { next_segment, catalog, restorable } = resumption;
-        let lost_since = restorable.filter(|time| catalog.newest.is_some_and(|it| it.time != *time));
+        let lost = catalog.newest.filter(|newest| restorable != Some(newest.time));
+        let lost_since = lost.map(|newest| restorable.unwrap_or(oldest_kept(&newest, settings.keep)));
         let mut agent = Self {
             settings,
             map,
@@ -192,6 +200,19 @@ impl Agent {
             agent.seal(None);
         }
         agent
+    }
+
+    /// How the backup stood when this agent last stored a segment, for [`Agent::succeed`].
+    pub fn legacy(&self) -> Legacy {
+        Legacy { newest: self.stored.newest, gap_count: self.stored.gap_count }
+    }
+
+    /// Tells a new agent what the one before it had stored. A store that has been emptied no longer says what it has lost.
+    pub fn succeed(&mut self, earlier: Legacy) {
+        if let (None, Some(newest)) = (self.catalog.newest, earlier.newest) {
+            self.lost_since = Some(oldest_kept(&newest, self.settings.keep));
+            (self.catalog.gap_count, self.stored.gap_count) = (earlier.gap_count, earlier.gap_count);
+        }
     }
 
     /// The newest map that the agent has. The driver needs it for the nodes' addresses.
@@ -571,16 +592,15 @@ impl Agent {
         let (catalog, time) = (&mut self.catalog, point.time);
         let mut covered = catalog.newest.map_or(Duration::ZERO, |last| last.covered);
         let lost_since = self.lost_since.take();
-        match catalog.newest.map(|last| Landmark { time: lost_since.unwrap_or(last.time), ..last }) {
-            Some(last) if time - last.time > last.reach || lost_since.is_some() => {
-                rare!("backup: a gap was recorded");
-                let (from, to) = (crate::show_time(last.time), crate::show_time(time));
-                tracing::warn!("the backup has a gap: no moment between {from} and {to} can be restored");
-                catalog.gaps.push(Gap { from: last.time, to: time });
-                catalog.gap_count += 1;
-            }
-            Some(last) => covered += time - last.time,
-            None => {}
+        let after_gap = catalog.newest.filter(|last| time - last.time > last.reach).map(|last| last.time);
+        if let Some(from) = lost_since.or(after_gap) {
+            rare!("backup: a gap was recorded");
+            catalog.gaps.push(Gap { from, to: time });
+            catalog.gap_count += 1;
+            let (from, to) = (crate::show_time(from), crate::show_time(time));
+            tracing::warn!("the backup has a gap: no moment between {from} and {to} can be restored");
+        } else if let Some(last) = catalog.newest {
+            covered += time - last.time;
         }
         catalog.gaps.retain(|gap| time - gap.to <= self.settings.keep);
         catalog.gaps.drain(..catalog.gaps.len().saturating_sub(GAPS_LISTED));
@@ -607,6 +627,11 @@ impl Agent {
         self.sources.fill_with(Source::default);
         (self.log_bytes, self.new_base, self.survey, self.doubts_map) = (0, None, None, true);
     }
+}
+
+/// About when the oldest point was that a backup had, whose newest was this one.
+fn oldest_kept(newest: &Landmark, keep: Duration) -> Timestamp {
+    Timestamp(newest.time.0.saturating_sub(newest.covered.min(keep).as_micros() as u64))
 }
 
 /// Whether a log that ends at `now` has lost any of the tips that are known of it.

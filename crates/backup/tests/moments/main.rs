@@ -154,6 +154,20 @@ fn moments_whose_segments_the_store_has_lost_become_a_gap() {
 }
 
 #[test]
+fn the_loss_of_every_moment_becomes_a_gap() {
+    for lost in ["bases", ""] {
+        let mut rig = Rig::new();
+        let (oldest, legacy) = (rig.backup().verify().unwrap().moments[0], rig.agent.legacy());
+        rig.lose(lost);
+        rig.restart(0);
+        rig.agent.succeed(legacy);
+        rig.run(4);
+        let status = rig.agent.status();
+        assert_eq!((status.gap_count, status.gaps.first().map(|gap| gap.from)), (1, Some(oldest)));
+    }
+}
+
+#[test]
 fn a_restore_does_not_step_over_missing_segments() {
     let mut rig = Rig::new();
     let (early, reached) = (rig.names("log/000000000").len(), rig.agent.status().newest.unwrap());

@@ -39,6 +39,17 @@ fn a_short_period_without_moments_is_reported() {
     assert_ne!(outage(8, [1, 0]), (false, false), "neither restored nor reported");
 }
 
+/// backup-744 is open in this part: the agent looks only at what new moments rest on.
+#[test]
+#[should_panic(expected = "the loss goes unnoticed")]
+fn a_loss_is_noticed_although_new_snapshots_have_been_stored_since() {
+    let mut rig = Rig::new();
+    rig.lose("bases");
+    rig.run(12);
+    let is_intact = rig.backup().inspect(&mut Default::default()).unwrap();
+    assert!(!is_intact || rig.agent.status().gap_count > 0, "the loss goes unnoticed");
+}
+
 /// backup-11 is open in this part. A copy with the original's addresses and admin token gives the agent the same answers.
 #[test]
 #[should_panic(expected = "the copy has taken the backup")]

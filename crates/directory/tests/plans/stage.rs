@@ -147,6 +147,7 @@ impl Stage {
             let position = if let Group::Shard(shard) = group { self.positions.get(&shard) } else { None };
             let position = Position(position.copied().unwrap_or(0));
             let report = ReplicaReport {
+                trimmed: Default::default(),
                 group,
                 role: Role::Writer,
                 term: self.now.0,

@@ -290,6 +290,7 @@ impl Replica {
             role,
             term: self.raft.term,
             position,
+            trimmed: log.base().position,
             voters,
             dead_letters,
             stall,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
-use zonedb_backup::{Backup, Error, Inspection, Origin, Settings, Store};
+use zonedb_backup::{Backup, Error, Inspection, Legacy, Origin, Settings, Store};
 use zonedb_model::backup::BackupStatus;
 use zonedb_model::fencing::Branch;
 use zonedb_model::map::Map;
@@ -89,6 +89,7 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
         ..Settings::default()
     };
     let (memory, mut follower) = (Memory::default(), JoinSet::new());
+    let mut legacy = Legacy::default();
     follower.spawn(follow_nodes(operator.clone()));
     loop {
         let look = async {
@@ -122,8 +123,11 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
         let ended = match resumed.await {
             Ok(from) => {
                 tracing::info!(cluster = %map.world.history, "backing up to {}", args.to);
-                let driver = Driver::new(&args.access, store.clone(), settings.clone(), map, from);
-                drive(driver, branch, store.clone(), memory.clone(), args, monitor).await
+                let mut driver = Driver::new(&args.access, store.clone(), settings.clone(), map, from);
+                driver.agent.succeed(legacy);
+                let ended = drive(&mut driver, branch, store.clone(), memory.clone(), args, monitor).await;
+                legacy = driver.agent.legacy();
+                ended
             }
             Err(error) => Err(error),
         };
@@ -198,7 +202,7 @@ async fn stand_by(store: &Arc<dyn Store>, span: Duration) {
 
 /// Returns `Ok` if the store has lost something on which new restore points rest.
 async fn drive(
-    mut driver: Driver,
+    driver: &mut Driver,
     branch: Branch,
     store: Arc<dyn Store>,
     memory: Memory,
@@ -214,7 +218,7 @@ async fn drive(
             () = &mut upkeep => return Ok(()),
             _ = ticks.tick() => {
                 origins.send_replace(origin(&args.access, driver.agent.map(), branch));
-                publish_own(monitor, &driver);
+                publish_own(monitor, driver);
             }
         }
     }

@@ -91,7 +91,9 @@ impl Progress {
     async fn open(rows: &Path, operator: &Operator) -> Result<Option<Self>> {
         let (mut path, map) = (rows.as_os_str().to_owned(), operator.map().await?);
         path.push(".resume");
-        let (path, world) = (PathBuf::from(path), format!("world {} ", map.world.history.0));
+        // A staging copy has its original's id, and jobs of its own.
+        let history = operator.branch(&map).await?.history_for_clients(map.world.history);
+        let (path, world) = (PathBuf::from(path), format!("world {} ", history.0));
         let (subject, mut lines) = (format!("rows {} job ", sha256(rows)?), read_lines(&path)?);
         let mut job = LoadJob { is_held: true, ..LoadJob::new(&map) };
         let mut unfinished = lines.iter().find(|line| line.starts_with(&world));

@@ -3,12 +3,12 @@
 use super::log_json;
 use crate::access::Access;
 use anyhow::{Context, Result};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{ErrorKind, Write};
 use std::time::{Duration, Instant};
 use zonedb_model::schema::Schema;
 use zonedb_model::{Position, ShardId};
-use zonedb_operator::{TailFrom, Tailed};
+use zonedb_operator::{Error, TailFrom, Tailed};
 use zonedb_script::Signatures;
 
 /// The game is fetched again after this time, whether or not a name is lacking.
@@ -27,10 +27,10 @@ Each shard's lines are in order and have no gaps, through any failover. There is
 pub struct Args {
     /// The shards to print: zone (x, y) is shard y * columns + x [default: all]
     shards: Vec<u16>,
-    /// Start after this position, instead of at the beginning.
-    #[arg(long, default_value = "0", value_name = "POSITION")]
-    after: u64,
-    /// Start from a picture of each shard as it is now. An old log has been trimmed, so this is often the only way.
+    /// Start after this position, instead of at the oldest transaction that is kept.
+    #[arg(long, value_name = "POSITION")]
+    after: Option<u64>,
+    /// Start from a picture of each shard as it is now.
     #[arg(long, conflicts_with = "after")]
     picture: bool,
     /// Go on printing transactions as they commit.
@@ -61,7 +61,16 @@ async fn print(args: Args) -> Result<()> {
     if shards.is_empty() {
         shards.extend(status.map.shards());
     }
-    let from = if args.picture { TailFrom::Picture } else { TailFrom::After(Position(args.after)) };
+    // By shard: where the output goes on from.
+    let start = |shard: &ShardId| (*shard, args.after.map_or(status.trimmed(*shard), Position));
+    let (mut afters, mut begun) = (BTreeMap::from_iter(shards.iter().map(start)), BTreeSet::new());
+    let open = |afters: &BTreeMap<ShardId, Position>| {
+        let from = |after| if args.picture { TailFrom::Picture } else { TailFrom::After(after) };
+        operator.tail(Vec::from_iter(afters.iter().map(|(shard, after)| (*shard, from(*after)))))
+    };
+    if args.after.is_none() && !args.picture && afters.values().any(|after| *after > Position(0)) {
+        eprintln!("Older transactions have been trimmed, so this begins at the oldest that are kept.");
+    }
     let mut ends = BTreeMap::new();
     for &shard in &shards {
         let end = status.position(shard).with_context(|| {
@@ -70,16 +79,30 @@ async fn print(args: Args) -> Result<()> {
                 status.map.placements.len() - 1
             )
         })?;
-        ends.extend((args.picture || end.0 > args.after).then_some((shard, end)));
+        ends.extend((args.picture || end > afters[&shard]).then_some((shard, end)));
     }
 
-    let mut tail = operator.tail(shards.into_iter().map(|shard| (shard, from)));
+    let mut tail = open(&afters);
     let (mut game, mut looked) = (status.map.game.clone(), Instant::now());
     let mut signatures = Signatures::of(&game);
     let mut has_given_up = false;
     let mut out = std::io::BufWriter::new(std::io::stdout().lock());
     while args.follow || !ends.is_empty() {
-        let tailed = tail.next().await?;
+        let tailed = match tail.next().await {
+            // The log has been trimmed further since the nodes said where it begins.
+            Err(Error::Trimmed { shard, .. })
+                if args.after.is_none() && !args.picture && !begun.contains(&shard) =>
+            {
+                let status = operator.status().await?;
+                for (shard, after) in afters.iter_mut().filter(|(shard, _)| !begun.contains(*shard)) {
+                    *after = status.trimmed(*shard).max(*after);
+                }
+                ends.retain(|shard, end| *end > afters[shard]);
+                tail = open(&afters);
+                continue;
+            }
+            tailed => tailed?,
+        };
         let lacks_names = |schema: &Schema, signatures: &Signatures| match &tailed {
             Tailed::Batch { batch, .. } => !log_json::can_name(schema, signatures, batch),
             _ => false,
@@ -104,6 +127,8 @@ async fn print(args: Args) -> Result<()> {
         };
         lines.iter().try_for_each(|line| writeln!(out, "{line}"))?;
         out.flush()?;
+        afters.insert(shard, reached);
+        begun.insert(shard);
         if ends.get(&shard).is_some_and(|end| reached >= *end) {
             ends.remove(&shard);
         }

@@ -285,3 +285,12 @@ async fn a_log_that_is_being_followed_names_a_new_table_at_once() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_log_that_has_been_trimmed_is_printed_from_the_oldest_transaction_that_is_kept() {
+    let cluster = Cluster::start(crate::lost_files::shape()).await;
+    crate::lost_files::fill(&cluster, crate::lost_files::ROWS).await;
+    let output = cluster.cli(&["log", "0"]).await;
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && said.contains("the oldest that are kept"), "{said}");
+}

@@ -1,0 +1,23 @@
+# backup-743: `zonedb log` could not show the retained past
+
+**Status:** fixed
+
+## How it showed
+
+An independent tester of the operator's tools found it on real processes. Once a shard's log had been trimmed, the command failed and advised a picture, which has no past. The runbooks for an abusive player and a leaked secret rely on it.
+
+## Cause
+
+It began at position 0, and nothing said where a log begins.
+
+## Fix
+
+Each replica reports how far it has trimmed, and without `--after` the command begins there and says so. If the log is trimmed further before its first line, it asks again.
+
+## Test
+
+`a_log_that_has_been_trimmed_is_printed_from_the_oldest_transaction_that_is_kept`, in `crates/zonedb/tests/cluster/operating.rs`.
+
+## Cost
+
+A node's report has one more position for each replica. A script that must have a whole log or fail now needs `--after 0`.

@@ -1,0 +1,26 @@
+# backup-744: No gap was reported when the store lost every moment
+
+**Status:** partly fixed
+
+## How it showed
+
+An independent tester of the operator's tools found it on real processes. A snapshot of the only base was deleted. The agent started over, and `zonedb status` showed a current backup without gaps (B2).
+
+## Cause
+
+A gap for lost objects began at the newest moment that could still be restored, and there was none.
+
+## Fix
+
+The gap then begins at about the oldest moment that the backup had. An agent also tells the next one in its process what it had stored, so an emptied store gives a gap too.
+
+**Still open:** the agent inspects only what new moments rest on, once a minute. It misses a loss of older objects, and so one that is followed by new snapshots within that minute. Nor does it know of a store that was emptied while no agent ran.
+Listing every object each minute was rejected, since a week has 600,000 segments. `zonedb backup verify` finds lost objects, and prints the oldest moment.
+
+## Test
+
+`the_loss_of_every_moment_becomes_a_gap`, in `crates/backup/tests/moments`. `a_loss_is_noticed_although_new_snapshots_have_been_stored_since`, in `open_bugs.rs` there, is expected to fail.
+
+## Cost
+
+None.
