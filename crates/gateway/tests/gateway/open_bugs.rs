@@ -3,7 +3,6 @@
 use crate::logs::{at, text};
 use crate::resuming::*;
 use std::time::Duration;
-use zonedb_model::Frontier;
 
 /// queries-150, which is open. The zones' nodes have not been in touch since those of one zone started, not even
 /// through a gateway.
