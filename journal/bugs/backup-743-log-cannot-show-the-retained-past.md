@@ -20,4 +20,4 @@ Each replica reports how far it has trimmed, and without `--after` the command b
 
 ## Cost
 
-A node's report has one more position for each replica. A script that must have a whole log or fail now needs `--after 0`.
+A node's answer to an operator has one more position for each replica. Putting it in every report made idle groups send more than their bound. A script that must have a whole log or fail now needs `--after 0`.

@@ -112,6 +112,8 @@ pub struct NodeReport {
     pub replicas: Vec<ReplicaReport>,
     /// The identities and the zones that have lately cost it the most.
     pub heaviest: Vec<Consumer>,
+    /// Only for an operator: the last transaction that each shard's log no longer has.
+    pub trimmed: Vec<(ShardId, Position)>,
     /// What it last heard from the backup agent.
     pub backup: Option<Box<BackupReport>>,
 }
@@ -134,8 +136,6 @@ pub struct ReplicaReport {
     pub term: u64,
     /// Committed and applied. A shard's load is how fast its writer's rises. For the directory, the map's version.
     pub position: Position,
-    /// The last transaction that its log no longer has.
-    pub trimmed: Position,
     /// From a writer only, once no change of members is under way or uncommitted: the voters. Otherwise empty.
     pub voters: Vec<ReplicaId>,
     /// From a shard's writer only.

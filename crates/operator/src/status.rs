@@ -74,9 +74,12 @@ impl Status {
         self.writing(shard.into()).map_or(&[], |(_, replica)| &replica.tick_troubles)
     }
 
-    /// A position after which each of its replicas still has the log.
-    pub fn trimmed(&self, shard: ShardId) -> Position {
-        self.replicas(shard).iter().map(|(_, replica)| replica.trimmed).max().unwrap_or_default()
+    /// By shard: a position after which each of its replicas still has the log.
+    pub fn trimmed(&self) -> zonedb_model::Frontier {
+        let (mut trimmed, all) =
+            (zonedb_model::Frontier::default(), self.reports.values().flat_map(|it| &it.trimmed));
+        all.for_each(|(shard, position)| trimmed.raise(*shard, *position));
+        trimmed
     }
 
     /// How many transactions its slowest replica is behind.
@@ -277,7 +280,6 @@ mod tests {
             game: Arc::default(),
         });
         let writer = |group| ReplicaReport {
-            trimmed: Position(0),
             group,
             role: Role::Writer,
             term: 1,

@@ -132,6 +132,7 @@ impl Stage {
         let map = self.directory.map();
         let is_up = |node: &NodeId| !self.silent.contains(node);
         let blank = |id| NodeReport {
+            trimmed: Vec::new(),
             id,
             map_version: map.version,
             disk: self.disks.get(&id).copied().unwrap_or_default(),
@@ -147,7 +148,6 @@ impl Stage {
             let position = if let Group::Shard(shard) = group { self.positions.get(&shard) } else { None };
             let position = Position(position.copied().unwrap_or(0));
             let report = ReplicaReport {
-                trimmed: Default::default(),
                 group,
                 role: Role::Writer,
                 term: self.now.0,

@@ -433,7 +433,10 @@ impl Node {
             matches!(order, Order::Directory(DirectoryOrder::Join(id, _)) if from == Peer::Node(id));
         let response = match order {
             _ if !is_own_join && !matches!(from, Peer::Operator(_)) => return,
-            Order::Status => Response::Report(self.report()),
+            Order::Status => {
+                let trimmed = self.replicas.iter().filter_map(Replica::trimmed).collect();
+                Response::Report(NodeReport { trimmed, ..self.report() })
+            }
             Order::ReadShared(wanted) => Response::Shared(self.commons.shared_page(wanted)),
             Order::Introduce => Response::Introduced {
                 node: self.commons.me(),

@@ -290,7 +290,6 @@ impl Replica {
             role,
             term: self.raft.term,
             position,
-            trimmed: log.base().position,
             voters,
             dead_letters,
             stall,
@@ -319,6 +318,11 @@ impl Replica {
             Machine::Shard(shard) if shard.is_writer() => shard.dead_letter_count(),
             _ => 0,
         }
+    }
+
+    /// Its shard, and the last transaction that its log no longer has.
+    pub fn trimmed(&self) -> Option<(zonedb_model::ShardId, Position)> {
+        Some((self.shard()?.id(), self.log().base().position))
     }
 
     pub fn log_bytes(&self) -> usize {

@@ -61,8 +61,10 @@ async fn print(args: Args) -> Result<()> {
     if shards.is_empty() {
         shards.extend(status.map.shards());
     }
+    let trimmed = status.trimmed();
     // By shard: where the output goes on from.
-    let start = |shard: &ShardId| (*shard, args.after.map_or(status.trimmed(*shard), Position));
+    let start =
+        |shard: &ShardId| (*shard, args.after.map_or(trimmed.get(*shard).unwrap_or_default(), Position));
     let (mut afters, mut begun) = (BTreeMap::from_iter(shards.iter().map(start)), BTreeSet::new());
     let open = |afters: &BTreeMap<ShardId, Position>| {
         let from = |after| if args.picture { TailFrom::Picture } else { TailFrom::After(after) };
@@ -93,9 +95,9 @@ async fn print(args: Args) -> Result<()> {
             Err(Error::Trimmed { shard, .. })
                 if args.after.is_none() && !args.picture && !begun.contains(&shard) =>
             {
-                let status = operator.status().await?;
+                let trimmed = operator.status().await?.trimmed();
                 for (shard, after) in afters.iter_mut().filter(|(shard, _)| !begun.contains(*shard)) {
-                    *after = status.trimmed(*shard).max(*after);
+                    *after = trimmed.get(*shard).unwrap_or_default().max(*after);
                 }
                 ends.retain(|shard, end| *end > afters[shard]);
                 tail = open(&afters);
