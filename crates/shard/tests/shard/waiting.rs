@@ -4,9 +4,14 @@ use crate::completing::{begin, count, dead_letters, items_in, limits, number, wo
 use crate::game::player;
 use crate::leases::tell;
 use crate::world::{SHARDS, World, key_at, middle};
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::request::{Ask, Outcome};
-use zonedb_model::{GatewayId, Position, ShardId, Value};
+use zonedb_model::access::Claims;
+use zonedb_model::logic::{Entry, Host, Logic};
+use zonedb_model::request::{Ask, Call, Outcome, Presence};
+use zonedb_model::{Cells, GatewayId, Position, SessionId, ShardId, Value};
 use zonedb_shard::Limits;
 
 const A: ShardId = SHARDS[0];
@@ -159,13 +164,12 @@ fn a_reply_can_list_more_rows_than_a_call_can() {
 
 #[test]
 fn a_reply_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone() {
-    let tidy = "export const tidy = call(player, {}, (ctx) => { for (const { id } of ctx.all(item)) ctx.delete(item, id); });";
     for work in
         ["for (let n = 0; n < 400; n++);", "kept.push('x'.repeat(20000));", "ctx.send(player, 1, nothing);"]
     {
         let body =
             format!("const kept = []; for (const _ of ctx.ownedBy(item, ctx.key)) {{ {work} }} add(ctx, 1);");
-        let mut world = world(Limits::default(), &body, tidy);
+        let mut world = world(Limits::default(), &body, TIDY);
         let (key, giver) = stuff(&mut world, 5);
         for (name, to) in [("trade", giver), ("post", key_at(A, 50))] {
             begin(&mut world, A, key, name, &[number(to)]).unwrap();
@@ -209,7 +213,101 @@ fn a_timer_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone_and
     assert_eq!(count(&world, key), 1);
 }
 
-/// Bug logic-204 is open for hooks, and no step can complete while the rows are there.
+const TIDY: &str = "export const tidy = call(player, {}, (ctx) => { for (const { id } of ctx.all(item)) ctx.delete(item, id); });";
+
+/// Bug logic-204. The hooks append the digits 1 and 2 to the count, and `onConnect` takes its digit from a claim.
+#[test]
+fn a_connect_hook_that_others_rows_take_beyond_its_limits_runs_once_they_are_gone() {
+    let more = format!(
+        "{TIDY} import {{ claims }} from 'zonedb'; export const read = claims('digit');
+         const append = (ctx, digit) => add(ctx, 9 * ctx.get(player, ctx.key).count + digit);
+         export const hello = onConnect(player, (ctx) => {{ complete(ctx); append(ctx, ctx.claim('digit')); }});
+         export const bye = onDisconnect(player, (ctx) => append(ctx, 2));"
+    );
+    for has_left in [false, true] {
+        let mut world = world(Limits::default(), LISTING.trim_end_matches("add(ctx, 1);"), &more);
+        world.gateways = vec![GatewayId(1)];
+        let (key, _) = stuff(&mut world, 5);
+        let arrival = Presence {
+            row: player(key),
+            session: SessionId(1),
+            connection: 1,
+            gateway: GatewayId(1),
+            online: true,
+            game_version: 1,
+            claims: Some(Claims { values: vec![("digit".into(), "1".into())], ..Claims::default() }.into()),
+            ..Presence::default()
+        };
+        world.ask(A, Ask::Presence(arrival.clone())).unwrap();
+        // The player can make calls meanwhile.
+        let call = world.new_call(key, "move", &[middle(B)]);
+        world.send(&Call { arrival: Some(arrival.into()), ..call });
+        assert!(!has_left || tell(&mut world, key, 1, 1, false));
+        world.wait(3);
+        [B, B].into_iter().for_each(|zone| world.fail_over(zone));
+        world.wait(3);
+        assert_eq!(count(&world, key), 0, "`onDisconnect` came first");
+        world.call(key, "tidy", &[]).unwrap();
+        world.wait(35);
+        assert_eq!(count(&world, key), if has_left { 12 } else { 1 });
+    }
+}
+
+/// Bug logic-204. However many wait, a zone tries one a second.
+#[test]
+fn disconnect_hooks_that_others_rows_take_beyond_their_limits_run_once_they_are_gone() {
+    let more = format!("{TIDY} export const bye = onDisconnect(player, complete);");
+    let mut world = world(Limits::default(), &LISTING.replace("ownedBy(item, ctx.key)", "all(item)"), &more);
+    world.gateways = vec![GatewayId(1)];
+    let keys = [stuff(&mut world, 5).0, world.join(A, A)];
+    for online in [true, false] {
+        keys.into_iter().for_each(|key| assert!(tell(&mut world, key, 1, 1, online)));
+    }
+    let mut attempts_in = |seconds| {
+        world.wait(seconds);
+        world.zone(A).writer.take_lines().iter().filter(|line| line.contains("tried again")).count()
+    };
+    assert_eq!([attempts_in(30), attempts_in(1), attempts_in(1), attempts_in(1)], [2, 1, 1, 0]);
+    world.fail_over(A);
+    world.wait(2);
+    world.call(keys[0], "tidy", &[]).unwrap();
+    world.wait(70);
+    assert_eq!(keys.map(|key| count(&world, key)), [1, 1]);
+}
+
+/// Bug logic-204.
+#[test]
+fn a_repeating_timer_that_others_rows_take_beyond_its_limits_fires_late_and_keeps_its_times() {
+    let more = format!(
+        "{TIDY} export const pay = call(player, {{}}, (ctx) => ctx.setInterval(player, ctx.key, ring, 100000));"
+    );
+    let mut world = world(Limits::default(), LISTING, &more);
+    let (key, _) = stuff(&mut world, 5);
+    world.call(key, "pay", &[]).unwrap();
+    let count_after = |world: &mut World, seconds| {
+        world.wall = world.wall + Duration::from_secs(seconds);
+        world.settle();
+        count(world, key)
+    };
+    assert_eq!([100, 30].map(|seconds| count_after(&mut world, seconds)), [0, 0]);
+    // The timer moves while it is postponed.
+    world.call(key, "move", &[middle(B)]).unwrap();
+    world.call(key, "tidy", &[]).unwrap();
+    assert_eq!([30, 39, 1, 99, 1].map(|seconds| count_after(&mut world, seconds)), [1, 1, 2, 2, 3]);
+}
+
+/// The rest of bug logic-204, which is open: no step can complete while the rows are there.
+#[test]
+#[should_panic(expected = "the timer had no effect")]
+fn a_timer_fires_however_many_rows_others_have_added_to_its_search() {
+    let mut world = world(Limits::default(), LISTING, "");
+    let (key, _) = stuff(&mut world, 5);
+    world.call(key, "arm", &[]).unwrap();
+    world.wait(2);
+    assert_eq!(count(&world, key), 1, "the timer had no effect");
+}
+
+/// The same for a hook.
 #[test]
 #[should_panic(expected = "the hook had no effect")]
 fn a_hook_runs_however_many_rows_others_have_added_to_its_search() {
@@ -344,6 +442,10 @@ fn a_few_callers_cannot_take_all_the_room_for_dead_letters_by_sending_many_at_on
 fn world_without_room_aside() -> (World, u64) {
     let more = format!(
         "{WRITE} export const digit = handler({{ n: t.u8() }}, (ctx, {{ n }}) => add(ctx, 9 * ctx.get(player, ctx.key).count + n));
+         export const swell = handler({{}}, (ctx) => {{
+           for (let n = 0; n < 59; n++) ctx.send(player, ctx.key, nothing, {{ text: 'x'.repeat(60000) }});
+         }});
+         export const sow = call(player, {{}}, (ctx) => ctx.send(player, ctx.key, swell));
          export const dial = call(player, {{ to: t.key(), n: t.u8() }}, (ctx, {{ to, n }}) => ctx.send(player, to, digit, {{ n }}));"
     );
     let mut world = world(Limits { queue_bytes: 1 << 20, ..Limits::default() }, "", &more);
@@ -352,7 +454,7 @@ fn world_without_room_aside() -> (World, u64) {
     world.zone(A).writer.set_log_share(1);
     (1..=2).for_each(|n| _ = world.call(dialler, "dial", &[number(listener), number(n)]).unwrap());
     for guest in guests {
-        world.call(guest, "write", &[number(guest), number(60), number(60_000)]).unwrap();
+        world.call(guest, "sow", &[]).unwrap();
     }
     begin(&mut world, B, dialler, "dial", &[number(listener), number(3)]).unwrap();
     (world, listener)
@@ -380,6 +482,40 @@ fn a_callers_messages_keep_their_order_through_a_failover_without_room_to_set_mo
     assert_eq!(count(&world, listener), 123);
 }
 
+/// Bug promises-506, which is open: release 0.2 kept this order, and so let one caller hold up all the others (access-4).
+#[test]
+#[should_panic(expected = "the later message came first")]
+fn a_throttled_functions_messages_keep_their_order_among_callers() {
+    let more = "export const digit = handler({ n: t.u8() }, (ctx, { n }) => add(ctx, 9 * ctx.get(player, ctx.key).count + n));
+        export const dial = call(player, { to: t.key(), n: t.u8() }, (ctx, { to, n }) => ctx.send(player, to, digit, { n }));";
+    let mut world = world(Limits::default(), "", more);
+    let (first, second, listener) = (world.join(B, B), world.join(B, B), world.join(A, A));
+    let is_throttled = Rc::new(Cell::new(true));
+    let logic = std::mem::replace(&mut world.logic, Box::new(crate::game::Game));
+    world.logic = Box::new(Throttled(logic, is_throttled.clone()));
+    for (caller, n) in [(first, 1), (first, 2), (second, 3)] {
+        begin(&mut world, B, caller, "dial", &[number(listener), number(n)]).unwrap();
+    }
+    world.carry(B, A);
+    is_throttled.set(false);
+    world.wait(1);
+    assert!(count(&world, listener) > 100, "a message is missing");
+    assert_eq!(count(&world, listener), 123, "the later message came first");
+}
+
+/// A game whose handlers have to wait for as long as the flag is set.
+struct Throttled(Box<dyn Logic>, Rc<Cell<bool>>);
+
+impl Logic for Throttled {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+        self.0.run(entry, args, host)
+    }
+
+    fn must_wait(&self, entry: Entry) -> bool {
+        self.1.get() && matches!(entry, Entry::Handler(_))
+    }
+}
+
 /// The letters come back to their sender in `A`, which is full after the first round and passes them on to `B`.
 #[test]
 fn a_dead_letter_that_is_passed_on_is_kept_once_wherever_a_failover_falls() {
@@ -401,7 +537,45 @@ fn a_dead_letter_that_is_passed_on_is_kept_once_wherever_a_failover_falls() {
     }
 }
 
-/// Bug access-505, which is open.
+/// Bug access-505. The guests call in the zone that fills, or in another, and send at once or in many calls.
+#[test]
+fn calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside() {
+    for (zone, calls) in [(A, 1), (D, 1), (D, 30)] {
+        let mut world = world(Limits { queue_bytes: 1 << 20, ..Limits::default() }, "", WRITE);
+        let (writer, listener) = (world.join(B, B), world.join(A, A));
+        let guests = [(); 40].map(|()| world.join(zone, zone));
+        world.zone(A).writer.set_log_share(1);
+        world.call(writer, "write", &[number(listener), number(2), number(10)]).unwrap();
+        for guest in guests {
+            for _ in 0..calls {
+                _ = begin(
+                    &mut world,
+                    zone,
+                    guest,
+                    "write",
+                    &[number(listener), number(60 / calls), number(60_000)],
+                );
+                if zone != A {
+                    world.carry(zone, A);
+                    world.commit(A);
+                    world.carry_ack(A, zone);
+                }
+            }
+            world.tick(A);
+            // The nodes pass these on, but only after a while.
+            let burdens = Arc::new(world.zone(A).writer.burdens().into_iter().collect());
+            world.zones.iter_mut().for_each(|zone| zone.writer.set_burdens(&burdens));
+        }
+        begin(&mut world, B, writer, "write", &[number(listener), number(1), number(60_000)]).unwrap();
+        let honest = key_at(B, 70);
+        begin(&mut world, B, honest, "join", &[middle(A)]).unwrap();
+        world.carry(B, A);
+        world.commit(A);
+        assert_eq!(world.holder(player(honest)), Some(A), "the border is closed");
+    }
+}
+
+/// The rest of bug access-505, which is open: what handlers send is not rationed.
 #[test]
 #[should_panic(expected = "the border is closed")]
 fn callers_who_fill_the_room_for_messages_that_are_set_aside_close_no_border() {
