@@ -20,7 +20,8 @@ An older library's connection may break between that `Welcome` and the refusals,
 which every library repeats in its next `Hello`. Servers treat that mark like another history, and the edge takes it back with a `Game` after the `Ping`. This release's libraries take it off themselves.
 
 An older library whose process was paused for 10 s between its `Hello` and its reading of that `Welcome` could still ping first, and then send arguments with the old ids.
-So the edge now closes a binary client's connection directly after the `Welcome` to another history. Only a `Hello` with the mark shows that the client has read that, and so packs nothing more with the old ids.
+So if a binary client's `Hello` named another history, its `Ping` now closes the connection. Only a `Hello` with the mark shows that the client has read the `Welcome`, and so packs nothing more with the old ids.
+Closing directly after the `Welcome` was tried first. That also sent this release's libraries away, which the simulator reported as a breach of L4.
 A library sends all its waiting calls and subscriptions as soon as a connection opens, so on that next connection they come before any `Ping`, however it is paused.
 
 What is left: a library holds a call back while 1,024 earlier ones to its row await an answer. If it still has such a call on the second connection, and is paused there for 10 s, the `Ping` can come before that call. Upgrading the library closes this gap.
@@ -33,12 +34,12 @@ whose new ids give the same bytes. A call's number and birth do not tell them ap
 `arguments_of_another_history_are_refused_until_the_client_pings` (gateway), `a_move_does_not_carry_arguments_that_were_packed_for_another_history` (edge), and the scene "arguments keep their names in another history, or fail" in `clients/vectors.json`.
 
 `an_older_library_that_loses_its_connection_after_another_historys_welcome_is_still_refused` (edge) and `a_hello_that_repeats_the_mark_of_another_history_is_treated_alike` (gateway) cover the mark.
-`an_older_library_that_pings_before_it_reads_another_historys_welcome_is_still_refused` (edge) covers the pause. The edge's three tests of refusals now begin with a marked `Hello`, since no other connection lasts long enough for them.
+`an_older_library_that_pings_before_it_reads_another_historys_welcome_is_still_refused` (edge) covers the pause. The edge's three tests of refusals now begin with a marked `Hello`, since only there does a `Ping` end the refusals.
 `an_older_library_that_pings_before_it_sends_a_call_which_it_has_held_back_is_still_refused` shows what is left, and is expected to fail.
 
 ## Cost
 
-Meeting another world costs a client one more connection. JSON clients and older libraries must then make their subscriptions with arguments again, and older libraries' calls with arguments are refused for up to 10 s, and for 10 s more whenever their connection breaks before then. The mark is an addition to the client protocol.
+Meeting another world costs a client one more connection. JSON clients and older libraries must then make their subscriptions with arguments again, and older libraries' calls with arguments are refused for up to 20 s, and for 10 s more whenever their connection breaks before then. The mark is an addition to the client protocol.
 
 ## Review
 

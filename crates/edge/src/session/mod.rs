@@ -87,6 +87,8 @@ pub struct Session {
     foreign_ids: Option<ForeignIds>,
     /// The game whose version it was last told with [`Known::FOREIGN_IDS`], until that mark is taken back.
     marked_game: Option<(u64, Arc<Schema>)>,
+    /// Its `Hello` named another history, so only the mark in its next one will show that it has read this `Welcome`.
+    may_be_unaware: bool,
     /// When the client was welcomed, and the time that it was told then.
     welcomed: Option<(Moment, Timestamp)>,
     /// Refusals and failures, while they wait for the `Welcome`.
@@ -152,6 +154,7 @@ impl Session {
             known,
             foreign_ids: None,
             marked_game: None,
+            may_be_unaware: false,
             welcomed: None,
             early_replies: Vec::new(),
             is_stalled: false,
@@ -306,6 +309,9 @@ impl Session {
                 }
             }
             ClientMessage::Ping if out.now < self.next_ping || !self.is_welcomed() => {}
+            ClientMessage::Ping if self.may_be_unaware => {
+                return Err(Error::new(ErrorCode::Unavailable, "this is another world: connect again"));
+            }
             ClientMessage::Ping => {
                 self.foreign_ids = None;
                 if let Some((version, schema)) = self.marked_game.take() {
@@ -556,10 +562,7 @@ impl Session {
         if has_foreign_ids {
             self.refuse_foreign_ids(out)?;
         }
-        if self.marked_game.is_some() && !is_same_history {
-            // A `Ping` would not show that it has read this `Welcome`. The mark in its next `Hello` will.
-            return Err(Error::new(ErrorCode::Unavailable, "this is another world: connect again"));
-        }
+        self.may_be_unaware = self.marked_game.is_some() && !is_same_history;
         self.send_calls(out);
         Ok(())
     }
