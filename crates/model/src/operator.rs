@@ -115,7 +115,7 @@ pub struct NodeReport {
     /// The identities and the zones that have lately cost it the most.
     pub heaviest: Vec<Consumer>,
     /// Only for an operator: the last transaction that each shard's log no longer has.
-    pub trimmed: Vec<(ShardId, Position)>,
+    pub trimmed: Box<[(ShardId, Position)]>,
     /// What it last heard from the backup agent.
     pub backup: Option<Box<BackupReport>>,
 }

@@ -134,7 +134,7 @@ impl Stage {
         let map = self.directory.map();
         let is_up = |node: &NodeId| !self.silent.contains(node);
         let blank = |id| NodeReport {
-            trimmed: Vec::new(),
+            trimmed: Box::default(),
             id,
             map_version: map.version,
             has_wrong_clock: self.wrong_clocks.contains(&id),

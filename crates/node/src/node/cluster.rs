@@ -445,7 +445,7 @@ impl Node {
         let mut replicas: Vec<_> = self.replicas.iter().map(|replica| replica.report(node)).collect();
         replicas.sort_unstable_by_key(|replica| replica.group);
         NodeReport {
-            trimmed: Vec::new(),
+            trimmed: Box::default(),
             backup: self.backup_report().map(Box::new),
             heaviest: node.accounts.heaviest(),
             id: node.me(),
