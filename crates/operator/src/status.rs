@@ -74,6 +74,14 @@ impl Status {
         self.writing(shard.into()).map_or(&[], |(_, replica)| &replica.tick_troubles)
     }
 
+    /// By shard: a position after which each of its replicas still has the log.
+    pub fn trimmed(&self) -> zonedb_model::Frontier {
+        let (mut trimmed, all) =
+            (zonedb_model::Frontier::default(), self.reports.values().flat_map(|it| &it.trimmed));
+        all.for_each(|(shard, position)| trimmed.raise(*shard, *position));
+        trimmed
+    }
+
     /// How many transactions its slowest replica is behind.
     pub fn lag(&self, shard: ShardId) -> u64 {
         let slowest = self.replicas(shard).iter().map(|(_, replica)| replica.position).min();
@@ -225,7 +233,7 @@ impl Operator {
                     None => return Ok(status),
                     Some(why) => Error::TimedOut(why),
                 },
-                Err(error @ (Error::Unreachable(_) | Error::NotFounded(_))) => error,
+                Err(error @ (Error::Unreachable(_) | Error::NotFounded(_) | Error::MapLost(_))) => error,
                 Err(error) => return Err(error),
             };
             if started.elapsed() >= limit {

@@ -84,6 +84,8 @@ pub enum Effect {
 /// What a moment's surveys have found. It becomes a restore point once it has no doubts, and the next one's logs are copied.
 pub struct Confirmed {
     time: Timestamp,
+    /// The same time, by the steady clock.
+    ended: Moment,
     segment: u64,
     ends: Vec<Tip>,
     limits: Vec<Limit>,
@@ -91,6 +93,13 @@ pub struct Confirmed {
     game_version: u64,
     /// The shards whose writers were not heard from.
     doubts: Vec<usize>,
+}
+
+/// What an agent passes on to the next one in its process.
+#[derive(Clone, Copy, Default)]
+pub struct Legacy {
+    newest: Option<Landmark>,
+    gap_count: u64,
 }
 
 /// Copies one cluster to one store, continuously.
@@ -147,7 +156,8 @@ impl Agent {
     /// `resumption` must be for the world of `map`. `random` must differ from start to start.
     pub fn new(settings: Settings, map: Map, resumption: Resumption, now: Moment, random: u32) -> Self {
         let Resumption { next_segment, catalog, restorable } = resumption;
-        let lost_since = restorable.filter(|time| catalog.newest.is_some_and(|it| it.time != *time));
+        let lost = catalog.newest.filter(|newest| restorable != Some(newest.time));
+        let lost_since = lost.map(|newest| restorable.unwrap_or(oldest_kept(&newest, settings.keep)));
         let mut agent = Self {
             settings,
             map,
@@ -190,6 +200,19 @@ impl Agent {
             agent.seal(None);
         }
         agent
+    }
+
+    /// How the backup stood when this agent last stored a segment, for [`Agent::succeed`].
+    pub fn legacy(&self) -> Legacy {
+        Legacy { newest: self.stored.newest, gap_count: self.stored.gap_count }
+    }
+
+    /// Tells a new agent what the one before it had stored. A store that has been emptied no longer says what it has lost.
+    pub fn succeed(&mut self, earlier: Legacy) {
+        if let (None, Some(newest)) = (self.catalog.newest, earlier.newest) {
+            self.lost_since = Some(oldest_kept(&newest, self.settings.keep));
+            (self.catalog.gap_count, self.stored.gap_count) = (earlier.gap_count, earlier.gap_count);
+        }
     }
 
     /// The newest map that the agent has. The driver needs it for the nodes' addresses.
@@ -388,6 +411,7 @@ impl Agent {
         };
         self.survey = Some(OpenSurvey {
             ticket,
+            began: self.now,
             deadline: self.now + SURVEY_WITHIN,
             segment: self.next_segment,
             bases: self.catalog.bases.clone(),
@@ -429,6 +453,7 @@ impl Agent {
         let ends: Vec<_> = findings.iter().map(|finding| finding.committed).collect();
         let limits: Vec<_> = findings.iter().map(|finding| finding.limit).collect();
         let doubts = Vec::from_iter((0..findings.len()).filter(|index| !findings[*index].is_confirmed));
+        let (began, takeovers) = (survey.began, Vec::from_iter(findings.iter().map(|it| it.takeover)));
         // Replicas that are cut off from the rest may lack a log that the rest still have.
         for (source, finding) in self.sources.iter_mut().zip(findings).filter(|(_, it)| it.is_confirmed) {
             (source.holders, source.committed) = (finding.holders, finding.committed);
@@ -439,17 +464,29 @@ impl Agent {
         self.consider_base();
         let game_version = survey.greatest(|it| it.game_version);
         self.note_findings(survey, &ends, &limits, doubts);
-        self.resolve_doubts(&ends, &limits, game_version);
+        self.resolve_doubts(began, &limits, &takeovers, game_version);
     }
 
-    /// A shard that is confirmed where it was in doubt has committed nothing else meanwhile. The nodes that did not
-    /// answer may also have known of more shards, or of a later game.
-    fn resolve_doubts(&mut self, ends: &[Tip], limits: &[Limit], game_version: u64) {
+    /// A shard that is confirmed where it was in doubt has committed nothing else meanwhile. Nor has one whose writer took
+    /// over there after the moment. The nodes that did not answer may also have known of more shards, or of a later game.
+    fn resolve_doubts(
+        &mut self,
+        survey_began: Moment,
+        limits: &[Limit],
+        takeovers: &[Option<(Limit, Duration)>],
+        game_version: u64,
+    ) {
         for mut moment in self.doubtful.drain(..) {
-            let is_same_world = (moment.ends.len(), moment.game_version) == (ends.len(), game_version);
-            let has_stayed = |&index: &usize| is_same_world && moment.ends[index] == ends[index];
-            if moment.doubts.iter().all(has_stayed) {
-                moment.doubts.drain(..).for_each(|index| moment.limits[index] = limits[index]);
+            let is_same_world = (moment.ends.len(), moment.game_version) == (limits.len(), game_version);
+            let resolve = |&index: &usize| {
+                let takeovers = takeovers.get(index).filter(|_| is_same_world)?;
+                let later = takeovers.filter(|(_, age)| moment.ended + *age < survey_began).map(|it| it.0);
+                let mut known = later.into_iter().chain([limits[index]]);
+                Some((index, known.find(|it| Tip::new(it.position, it.stamp) == moment.ends[index])?))
+            };
+            if let Some(resolved) = moment.doubts.iter().map(resolve).collect::<Option<Vec<_>>>() {
+                resolved.into_iter().for_each(|(index, limit)| moment.limits[index] = limit);
+                moment.doubts.clear();
                 self.confirmed.push_back(moment);
             }
         }
@@ -474,13 +511,15 @@ impl Agent {
         if let Some(mut first) = survey.first.take() {
             first.doubts.extend(doubts);
             // The time is rounded up, and the next moment must have all that is committed until then.
-            self.next_survey = self.next_survey.max(self.now + (time - self.wall));
-            self.doubtful.push_back(Confirmed { time, limits, ..first });
+            let ended = self.now + (time - self.wall);
+            self.next_survey = self.next_survey.max(ended);
+            self.doubtful.push_back(Confirmed { time, ended, limits, ..first });
         } else if self.has_room() && !survey.bases.is_empty() {
             let (segment, game_version) = (survey.segment, survey.greatest(|it| it.game_version));
             let bases = survey.bases;
             self.begin_survey(Some(Confirmed {
                 time,
+                ended: self.now,
                 segment,
                 ends: ends.to_vec(),
                 limits,
@@ -553,16 +592,15 @@ impl Agent {
         let (catalog, time) = (&mut self.catalog, point.time);
         let mut covered = catalog.newest.map_or(Duration::ZERO, |last| last.covered);
         let lost_since = self.lost_since.take();
-        match catalog.newest.map(|last| Landmark { time: lost_since.unwrap_or(last.time), ..last }) {
-            Some(last) if time - last.time > last.reach || lost_since.is_some() => {
-                rare!("backup: a gap was recorded");
-                let (from, to) = (crate::show_time(last.time), crate::show_time(time));
-                tracing::warn!("the backup has a gap: no moment between {from} and {to} can be restored");
-                catalog.gaps.push(Gap { from: last.time, to: time });
-                catalog.gap_count += 1;
-            }
-            Some(last) => covered += time - last.time,
-            None => {}
+        let after_gap = catalog.newest.filter(|last| time - last.time > last.reach).map(|last| last.time);
+        if let Some(from) = lost_since.or(after_gap) {
+            rare!("backup: a gap was recorded");
+            catalog.gaps.push(Gap { from, to: time });
+            catalog.gap_count += 1;
+            let (from, to) = (crate::show_time(from), crate::show_time(time));
+            tracing::warn!("the backup has a gap: no moment between {from} and {to} can be restored");
+        } else if let Some(last) = catalog.newest {
+            covered += time - last.time;
         }
         catalog.gaps.retain(|gap| time - gap.to <= self.settings.keep);
         catalog.gaps.drain(..catalog.gaps.len().saturating_sub(GAPS_LISTED));
@@ -589,6 +627,11 @@ impl Agent {
         self.sources.fill_with(Source::default);
         (self.log_bytes, self.new_base, self.survey, self.doubts_map) = (0, None, None, true);
     }
+}
+
+/// About when the oldest point was that a backup had, whose newest was this one.
+fn oldest_kept(newest: &Landmark, keep: Duration) -> Timestamp {
+    Timestamp(newest.time.0.saturating_sub(newest.covered.min(keep).as_micros() as u64))
 }
 
 /// Whether a log that ends at `now` has lost any of the tips that are known of it.

@@ -213,7 +213,7 @@ impl Connection {
             }
             let sealer = Sealer {
                 keys: &cx.token_keys,
-                history: services.feeds.world().history,
+                history: cx.history(),
                 branch: cx.branch,
                 caller: self.caller,
             };
@@ -472,7 +472,7 @@ impl Connection {
             limits: cx.config.limits_of(self.is_guest),
             sealer: Sealer {
                 keys: &cx.token_keys,
-                history: feeds.world().history,
+                history: cx.history(),
                 branch: cx.branch,
                 caller: self.caller,
             },

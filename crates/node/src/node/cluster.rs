@@ -445,6 +445,7 @@ impl Node {
         let mut replicas: Vec<_> = self.replicas.iter().map(|replica| replica.report(node)).collect();
         replicas.sort_unstable_by_key(|replica| replica.group);
         NodeReport {
+            trimmed: Box::default(),
             backup: self.backup_report().map(Box::new),
             heaviest: node.accounts.heaviest(),
             id: node.me(),
@@ -533,12 +534,16 @@ impl Node {
             matches!(order, Order::Directory(DirectoryOrder::Join(id, _)) if from == Peer::Node(id));
         let response = match order {
             _ if !is_own_join && !matches!(from, Peer::Operator(_)) => return,
-            Order::Status => Response::Report(self.report()),
+            Order::Status => {
+                let trimmed = self.replicas.iter().filter_map(Replica::trimmed).collect();
+                Response::Report(NodeReport { trimmed, ..self.report() })
+            }
             Order::ReadShared(wanted) => Response::Shared(self.commons.shared_page(wanted)),
             Order::Introduce => Response::Introduced {
                 node: self.commons.me(),
                 member: self.member(),
                 map_version: self.commons.atlas.version(),
+                branch: self.commons.incarnations.branch(),
             },
             Order::Directory(DirectoryOrder::Publish { ref game, .. })
                 if self.commons.game.as_ref().is_none_or(|running| running.game != *game)

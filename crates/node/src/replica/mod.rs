@@ -320,6 +320,11 @@ impl Replica {
         }
     }
 
+    /// Its shard, and the last transaction that its log no longer has.
+    pub fn trimmed(&self) -> Option<(zonedb_model::ShardId, Position)> {
+        Some((self.shard()?.id(), self.log().base().position))
+    }
+
     pub fn log_bytes(&self) -> usize {
         self.log().bytes()
     }

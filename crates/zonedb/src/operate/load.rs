@@ -10,7 +10,7 @@ use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use zonedb_model::request::NewRow;
 use zonedb_model::schema::Schema;
-use zonedb_operator::{LoadJob, Operator};
+use zonedb_operator::{Error, LoadJob, Operator};
 use zonedb_protocol::json;
 
 const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
@@ -61,8 +61,14 @@ pub async fn run(args: Args) -> Result<()> {
         println!("Loaded {} rows.", loaded.context(INCOMPLETE)?.0);
         return Ok(());
     };
-    let advice = || format!("{INCOMPLETE}. Run this again with the same file, to load just the rest");
-    let (count, shards) = loaded.with_context(advice)?;
+    let advice = match loaded {
+        Err(Error::RowsRejected { .. }) => {
+            "This file fails in the same way until what is in its way has gone. Put the rows that are still missing, which \
+             `zonedb export` shows, in a new file, and load that"
+        }
+        _ => "Run this again with the same file, to load just the rest",
+    };
+    let (count, shards) = loaded.with_context(|| format!("{INCOMPLETE}. {advice}"))?;
     println!("Loaded {count} rows.");
     progress.finish()?;
     // A job that stays held takes a few bytes in each shard, and harms nothing.
@@ -85,7 +91,9 @@ impl Progress {
     async fn open(rows: &Path, operator: &Operator) -> Result<Option<Self>> {
         let (mut path, map) = (rows.as_os_str().to_owned(), operator.map().await?);
         path.push(".resume");
-        let (path, world) = (PathBuf::from(path), format!("world {} ", map.world.history.0));
+        // A staging copy has its original's id, and jobs of its own.
+        let history = operator.branch(&map).await?.history_for_clients(map.world.history);
+        let (path, world) = (PathBuf::from(path), format!("world {} ", history.0));
         let (subject, mut lines) = (format!("rows {} job ", sha256(rows)?), read_lines(&path)?);
         let mut job = LoadJob { is_held: true, ..LoadJob::new(&map) };
         let mut unfinished = lines.iter().find(|line| line.starts_with(&world));
