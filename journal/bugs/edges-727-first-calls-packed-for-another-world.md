@@ -20,6 +20,7 @@ It also closes a JSON client that sends something before its `Welcome` if the ed
 ## Test
 
 The four tests in `crates/edge/src/edge/tests/worlds.rs`. Each failed before the fix.
+`edges_are_told_the_history_that_a_staging_copy_welcomes_clients_to` (gateway) guards against a mistake in the first version of the fix, which told edges the original's history. No client of a copy could then have been moved.
 
 ## Cost
 

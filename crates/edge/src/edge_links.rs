@@ -140,12 +140,21 @@ impl EdgeLinks {
         }
     }
 
+    /// Tells the edges the history that the gateway's clients are welcomed to. Call it before the gateway is ready.
+    pub fn set_history(&mut self, history: HistoryId) {
+        if self.history.replace(history) != Some(history) {
+            self.broadcast(&Down::History(history));
+        }
+    }
+
+    /// The history that the edges have been told of.
+    pub fn history(&self) -> Option<HistoryId> {
+        self.history
+    }
+
     /// Tells the edges what has changed of the gateway's map, and whether it takes new clients.
     pub fn set_state(&mut self, map: Option<&Map>, is_ready: bool) {
         if let Some(map) = map.filter(|map| map.version != self.list.map_version) {
-            if self.history.replace(map.world.history).is_none() {
-                self.broadcast(&Down::History(map.world.history));
-            }
             let mut listed = map.gateways.clone();
             listed.retain(|_, entry| !entry.edge_address.is_empty());
             listed.insert(self.me.0, self.me.1.clone());

@@ -254,8 +254,10 @@ impl Gateways {
     /// Tells the driver of the newest game among the usable gateways, or among all if none is, unless it knows.
     /// The versions of the others may be of another cluster, which has been replaced.
     pub fn announce_game(&mut self, effects: &mut Vec<Effect>) {
-        let is_told =
-            |gateway: &Gateway| self.schema.as_ref().is_some_and(|it| Arc::ptr_eq(it, &gateway.schema));
+        let is_told = |gateway: &Gateway| {
+            self.history_of_schema == gateway.history
+                && self.schema.as_ref().is_some_and(|it| Arc::ptr_eq(it, &gateway.schema))
+        };
         let known = self.all.values().filter(|gateway| gateway.game_version > 0);
         let newest =
             known.max_by_key(|gateway| (gateway.is_usable(), gateway.game_version, is_told(gateway)));

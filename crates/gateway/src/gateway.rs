@@ -716,6 +716,9 @@ impl Gateway {
     pub fn carry_out(&mut self, edges: &mut EdgeLinks, mut send: impl FnMut(Peer, Message)) {
         // An edge must know that this gateway is not ready before it gets any client back.
         edges.set_may_delay(!self.cx.is_known_to_nodes() && self.cx.schema.presence.is_some());
+        if self.map().is_some() {
+            edges.set_history(self.cx.history());
+        }
         edges.set_state(self.map(), self.is_ready());
         for effect in &self.cx.effects.0 {
             if let Effect::Tell(id, _) = effect {

@@ -117,7 +117,7 @@ pub enum Down {
     Gateways(GatewayList),
     /// These clients' answers are piling up for want of room in the window. It is repeated at each check while that lasts.
     BackedUp(Vec<Route>),
-    /// The history of the gateway's world, which never changes. It is sent before the gateway takes any client.
+    /// The history that the gateway's clients are welcomed to. It is sent before the gateway takes any client.
     History(HistoryId),
     /// Stands for a `Message` with a frame. It has a tag of its own in a packet.
     #[serde(skip)]

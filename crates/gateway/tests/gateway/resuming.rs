@@ -299,6 +299,25 @@ fn a_token_of_another_copy_gets_one_reset_whatever_it_subscribes_to() {
     }
 }
 
+/// An edge closes a client rather than move it to a gateway of another history than that of its `Welcome`.
+#[test]
+fn edges_are_told_the_history_that_a_staging_copy_welcomes_clients_to() {
+    let mut world = watching(WEST, None, &[]);
+    world.rig.gateway.set_branch(Branch::default().next(1).of_copy());
+    world.rig.connect_session(2, 2, None);
+    let welcomed = world.rig.gateway.effects().find_map(|effect| match effect {
+        zonedb_gateway::Effect::Tell(_, ServerMessage::Welcome(it)) if it.caller == Key(2) => {
+            Some(it.history)
+        }
+        _ => None,
+    });
+    let mut edges =
+        zonedb_edge::EdgeLinks::new(zonedb_model::GatewayId(1), String::new().into(), Default::default());
+    world.rig.gateway.carry_out(&mut edges, |_, _| {});
+    assert_eq!(edges.history().unwrap(), welcomed.unwrap());
+    assert_ne!(welcomed, world.rig.gateway.map().map(|map| map.world.history));
+}
+
 #[test]
 fn a_token_outlasts_the_moves_of_its_whole_cluster() {
     let (unmoved, moved) = (Branch::default(), Branch::default().next(9));

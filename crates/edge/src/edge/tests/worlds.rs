@@ -28,6 +28,7 @@ fn publish(rig: &mut Rig, gateway: usize, game_version: u64) {
         game_version,
         game: Default::default(),
     };
+    rig.links[gateway].set_history(history);
     rig.links[gateway].set_state(Some(&map), true);
     rig.run(Duration::from_millis(5));
 }
