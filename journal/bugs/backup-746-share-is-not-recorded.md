@@ -1,6 +1,6 @@
 # backup-746: A `zonedb share` that takes effect while a node is cut off is never listed
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,11 +12,11 @@ An independent tester of the operator's tools found it on real processes. The ch
 
 ## Fix
 
-None has been tried. The command should record itself between the commit and that wait.
+The command records itself between the commit and that wait.
 
 ## Test
 
-`known-bugs/backup/share_is_not_recorded.py`, which is expected to fail.
+`a_change_is_listed_among_the_commands_while_a_node_still_lacks_it` in `crates/zonedb/tests/cluster/shared_tables.rs` fails without the fix. The script that first showed it on real processes now holds.
 
 ## Cost
 

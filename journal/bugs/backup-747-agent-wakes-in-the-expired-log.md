@@ -1,6 +1,6 @@
 # backup-747: An agent that wakes from a pause longer than `--keep` reports moments that cannot be restored
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,12 +12,14 @@ An agent learns that it has been superseded only when its next segment exists, a
 
 ## Fix
 
-None has been made. An agent could take a segment below `oldest` to mean that it is superseded. As it stands, that rule would stop every agent for good in a store that has lost its log and `newest` but kept `oldest`, so a new agent must first be made to begin beyond `oldest`.
+After an agent has stored a segment, it reads `oldest`, and a segment below that means that it has been superseded. `oldest` is written before anything is deleted, so this cannot be missed.
+
+That rule alone would stop every agent for good in a store that has lost its log and `newest` but kept `oldest`. Such a store was a bug already: a new agent began at segment 0, where no restore looks. A new agent now begins at `oldest` or later.
 
 ## Test
 
-`known-bugs/backup/paused_agent_writes_expired_segments.py`, which is expected to fail.
+`an_agent_that_wakes_after_its_next_segment_has_expired_is_superseded` and `an_agent_begins_beyond_what_has_expired_even_if_the_whole_log_is_lost` in `crates/backup/tests/moments/main.rs` both fail without the fix. The script that first showed it on real processes now holds.
 
 ## Cost
 
-None.
+Each segment takes one more read from the store, which is one a second by default. An agent whose store cannot be read stores no later segment until it can.

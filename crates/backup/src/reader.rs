@@ -42,6 +42,12 @@ fn fetch<T: DeserializeOwned>(store: &dyn Store, name: &str) -> Result<Found<(Hi
     }
 }
 
+/// The first segment that has not expired by now. It is recorded before any earlier one is deleted.
+pub(crate) fn first_unexpired(store: &dyn Store, cluster: HistoryId) -> Result<u64> {
+    let found = fetch::<u64>(store, format::OLDEST)?.ok();
+    Ok(found.filter(|(its, _)| *its == cluster).map_or(0, |(_, first)| first))
+}
+
 /// The number of the last segment that is present.
 fn last_listed(store: &dyn Store) -> Result<Option<u64>> {
     for group in store.list(format::LOG)?.iter().rev().filter(|name| number_in(name).is_some()) {
@@ -121,7 +127,8 @@ impl<'a> Backup<'a> {
             found => found.map(|()| it.time),
         })?;
         inspection.damaged.clear();
-        Ok(Resumption { next_segment: backup.last.map_or(0, |last| last + 1), catalog, restorable })
+        let next_segment = backup.last.map_or(0, |last| last + 1).max(backup.first);
+        Ok(Resumption { next_segment, catalog, restorable })
     }
 
     /// Whether the store still lists all that new restore points rest on. If not, a new agent puts that right.
@@ -159,7 +166,7 @@ impl<'a> Backup<'a> {
 
     /// The first segment that has not expired by now.
     pub(crate) fn first_unexpired(&self) -> Result<u64> {
-        Ok(self.read(format::OLDEST)?.unwrap_or(0))
+        first_unexpired(self.store, self.cluster)
     }
 
     /// The catalog of the last intact segment from `low` to `high`, with that segment's number.

@@ -17,7 +17,7 @@ const ATTEMPTS: usize = 8;
 
 /// What a change to the shared tables came to.
 pub struct Shared {
-    /// The version that has the change. Every node that answers has it too.
+    /// The version that has the change.
     pub version: Position,
     /// How many rows were created or changed.
     pub written: usize,
@@ -26,7 +26,7 @@ pub struct Shared {
 
 impl Operator {
     /// Makes each table of `contents` hold exactly its rows, in one version. Only the differences are sent, so this
-    /// may be done again safely.
+    /// may be done again safely. The nodes' copies follow: see [`Operator::wait_for_copies`].
     pub async fn share(&self, contents: &Contents) -> Result<Shared> {
         for _ in 0..ATTEMPTS {
             let Some((base, rows)) = self.try_read_shared().await? else { continue };
@@ -39,7 +39,6 @@ impl Operator {
             self.skip_keys(&map, map.world.grid.shared_shard(), created.collect()).await?;
             let parts = Upload::parts(zonedb_net::random(), base, &contents.tables, edits, PART_BYTES);
             if let Some(version) = self.upload(base, parts).await? {
-                self.wait_for_copies(version).await?;
                 return Ok(Shared { version, written, deleted });
             }
         }
@@ -98,7 +97,8 @@ impl Operator {
         Ok(Some(version))
     }
 
-    async fn wait_for_copies(&self, version: Position) -> Result<()> {
+    /// Waits until every node that answers has this version of the shared tables.
+    pub async fn wait_for_copies(&self, version: Position) -> Result<()> {
         let behind = |status: &Status| {
             let has_zones =
                 |node: &NodeId| status.map.nodes.get(node).is_some_and(|it| it.holds != Holds::Directory);

@@ -1,6 +1,7 @@
 //! An object on its way to the store. The driver encodes and stores it away from the agent's thread.
 
 use crate::format::{self, Base, GameRef, Segment};
+use crate::reader::first_unexpired;
 use crate::{Error, Result, Store};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -65,6 +66,10 @@ impl Upload {
                 let bytes = format::encode(&name, self.cluster, segment);
                 // An earlier attempt may have succeeded without saying so.
                 if !store.create(&name, bytes.clone())? && store.get(&name)?.as_ref() != Some(&bytes) {
+                    return Err(Error::Superseded);
+                }
+                // The name is also free if another agent has stored that segment, and has since deleted it as expired.
+                if *number < first_unexpired(store, self.cluster)? {
                     return Err(Error::Superseded);
                 }
                 put(format::NEWEST, format::encode(format::NEWEST, self.cluster, number))?;

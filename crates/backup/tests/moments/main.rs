@@ -639,3 +639,31 @@ fn the_outage_of_a_zone_whose_next_writer_is_busy_at_once_leaves_no_gap() {
         assert_eq!(open_bugs::outage(seconds, [0, 3]), (true, false));
     }
 }
+
+#[test]
+fn an_agent_that_wakes_after_its_next_segment_has_expired_is_superseded() {
+    let mut rig = Rig::new();
+    let held = loop {
+        if let Some(upload) = rig.step_withholding_segment() {
+            break upload;
+        }
+    };
+    rig.restart(5);
+    rig.run(30);
+    rig.backup().prune(3 * SECOND).unwrap();
+    let newest = rig.store.objects()["newest"].clone();
+    assert!(matches!(held.store(&rig.store), Err(Error::Superseded)));
+    assert_eq!(rig.store.objects()["newest"], newest);
+    check(&rig);
+}
+
+#[test]
+fn an_agent_begins_beyond_what_has_expired_even_if_the_whole_log_is_lost() {
+    let mut rig = Rig::new();
+    rig.run(30);
+    rig.backup().prune(3 * SECOND).unwrap();
+    ["log/", "bases/", "newest"].iter().for_each(|prefix| rig.lose(prefix));
+    rig.restart(1);
+    rig.run(8);
+    check(&rig);
+}

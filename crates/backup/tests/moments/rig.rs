@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_backup::{
-    Agent, Backup, Effect, Error, Inspection, MemoryStore, Restored, Settings, Store, Target,
+    Agent, Backup, Effect, Error, Inspection, MemoryStore, Restored, Settings, Store, Target, Upload,
 };
 use zonedb_model::backup::{
     BackupOrder, BackupResponse, LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, Tip,
@@ -233,6 +233,19 @@ impl Rig {
 
     /// The agent's requests are answered at once, and it looks at the answers in the next step.
     pub fn step(&mut self) {
+        if let Some(segment) = self.step_withholding_segment() {
+            self.store_now(segment);
+        }
+    }
+
+    fn store_now(&mut self, upload: Upload) {
+        upload.store(&self.store).unwrap();
+        self.agent.on_uploaded(upload);
+    }
+
+    /// The same, but a segment is returned instead of being stored. An agent has only one under way.
+    pub fn step_withholding_segment(&mut self) -> Option<Upload> {
+        let mut segment = None;
         (self.now, self.wall) = (self.now + STEP, self.wall + STEP);
         self.agent.poll(self.now, self.wall);
         for effect in self.agent.effects().collect::<Vec<_>>() {
@@ -241,12 +254,11 @@ impl Rig {
                     let answer = self.answer(message);
                     self.agent.on_message(self.now, Peer::Node(node), answer);
                 }
-                Effect::Upload(upload) => {
-                    upload.store(&self.store).unwrap();
-                    self.agent.on_uploaded(upload);
-                }
+                Effect::Upload(upload) if upload.is_segment() => assert!(segment.replace(upload).is_none()),
+                Effect::Upload(upload) => self.store_now(upload),
             }
         }
+        segment
     }
 
     fn answer(&mut self, message: Message) -> Message {

@@ -41,7 +41,8 @@ pub async fn share(operator: &Operator, file: &Path, text: &str, only_check: boo
     if only_check {
         return Ok(format!("{file} fits the running game."));
     }
-    Ok(match operator.share(&contents).await? {
+    let shared = operator.share(&contents).await?;
+    let report = match shared {
         Shared { version, written: 0, deleted: 0 } => {
             format!("The shared tables match {file} already, at version {version}.")
         }
@@ -50,5 +51,8 @@ pub async fn share(operator: &Operator, file: &Path, text: &str, only_check: boo
             super::commands::record(operator, "share", &details).await;
             format!("Shared {file} as version {version}: {written} rows written, and {deleted} deleted.")
         }
-    })
+    };
+    // The change is recorded first, since it is in effect even if this fails.
+    operator.wait_for_copies(shared.version).await?;
+    Ok(report)
 }

@@ -131,7 +131,8 @@ async fn prices_never_go_back_while_files_are_shared_and_servers_are_killed() {
         while stopped.try_recv().is_err() {
             price += 1;
             let contents = zonedb_protocol::json::shared_contents(&schema, &wares(1000, price, 300)).unwrap();
-            operator.share(&contents).await.unwrap();
+            let version = operator.share(&contents).await.unwrap().version;
+            operator.wait_for_copies(version).await.unwrap();
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         price
@@ -249,4 +250,20 @@ async fn fifty_megabytes_are_shared_under_calls_and_outlast_a_restart_of_everyth
     assert_eq!(eventually("a call to be served", async || survey(&bot, &ids).await).await, 2);
     println!("served {:?} after a restart of every node", started.elapsed());
     stage.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_is_listed_among_the_commands_while_a_node_still_lacks_it() {
+    let mut cluster = Cluster::start(Shape { game: Some(game()), gateways: 0, ..Shape::default() }).await;
+    let status = cluster.operator.status().await.unwrap();
+    let writers = [status.map.placement(status.map.shared_shard().unwrap()), &status.map.directory];
+    let cut_off = (0..3).find(|index| writers.iter().all(|it| node_index(it.writer) != *index)).unwrap();
+    cluster.nodes[cut_off].switch_now("isolate both").await;
+    let is_listed =
+        async || cluster.operator.commands().await.ok()?.into_iter().find(|it| it.name == "share");
+    tokio::select! {
+        _ = eventually("the record of the change", is_listed) => {}
+        // It gives up on the node after 30 s.
+        ended = share(&cluster, block("json")) => assert!(is_listed().await.is_some(), "{ended:?}"),
+    }
 }
