@@ -12,7 +12,7 @@ pub enum HandlerName {
     Current,
     /// The game also exports the handler under this newer name, for which the arguments are packed like this.
     Replaced(String, Cells),
-    /// The game has no such handler, or its newer name does not take these arguments.
+    /// The game has no such handler, or does not take these arguments under this name or its newer one.
     Gone,
 }
 

@@ -170,7 +170,8 @@ impl Logic for Runtime {
 
     fn handler_name(&self, name: &str, args: &Cells) -> HandlerName {
         let handlers = &self.bindings.handlers;
-        let Some(named) = handlers.iter().position(|handler| handler.params.title == name) else {
+        let Some(named) = handlers.iter().position(|it| it.params.title == name && it.params.admits(args))
+        else {
             return HandlerName::Gone;
         };
         let newer = handlers[..named].iter().find(|handler| handler.export == handlers[named].export);

@@ -12,6 +12,7 @@ use crate::mail::{Content, Envelope, Errand};
 use crate::papers::{Extras, Papers, Pointer, Trail};
 use crate::parked::weight;
 use crate::state::{Note, State};
+use crate::timers::Agenda;
 use crate::transaction::Transaction;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -47,7 +48,7 @@ impl From<Effects> for Plan {
 
 impl Plan {
     /// Whether carrying it out would leave the shard as it is, and send nothing.
-    pub fn changes_nothing(&self, state: &State) -> bool {
+    pub fn changes_nothing(&self, state: &State, agenda: &Agenda) -> bool {
         // No field is left out here, so that a new kind of effect cannot be forgotten and then dropped.
         let Effects { writes, timers, timer_requests: _, letters, events, minted, emptied: _, kick } =
             &self.effects;
@@ -58,7 +59,7 @@ impl Plan {
             && *minted == 0
             && kick.is_none()
             && writes.iter().all(|(id, cells)| state.rows.get(id) == cells.as_ref())
-            && timers.iter().all(|(&row, timers)| state.timers_of(row) == timers)
+            && timers.iter().all(|(&row, timers)| agenda.timers(state, row) == timers)
     }
 
     pub fn sends(&self) -> bool {

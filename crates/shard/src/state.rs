@@ -30,7 +30,8 @@ use zonedb_model::request::Outcome;
 use zonedb_model::shared::{RowEdit, Version};
 use zonedb_model::ticks::Interval;
 use zonedb_model::{
-    Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, SessionId, ShardId, Sieve, Stamp, Timestamp,
+    Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, SessionId, ShardId, Sieve, Stamp, TableId,
+    Timestamp,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -101,6 +102,9 @@ pub struct Books {
     /// For each of `ticks`, by its index: the periods of its earlier runs.
     #[serde(skip)]
     pub tick_pasts: FastMap<usize, Past>,
+    /// For each of `ticks`, by its index: the tables for whose rows it has ever run, each with its last interval there.
+    #[serde(skip)]
+    pub tick_tables: FastMap<(usize, TableId), Interval>,
     /// The jobs that are never dropped from `loads`, because they may yet be resumed.
     #[serde(skip)]
     pub held_jobs: FastMap<u64, ()>,
@@ -190,6 +194,7 @@ pub enum Note {
     Expected(Expected, Option<()>),
     /// The parked message to this row that has this many older ones.
     UnparkedAt(RowId, usize),
+    TickTable((usize, TableId), Option<Interval>),
 }
 
 /// How to take back one step. They are applied last first.
@@ -415,6 +420,7 @@ impl Books {
         notes.extend(self.staged.iter().map(|(index, part)| Note::Staged(*index, Some(part.clone()))));
         notes.extend(self.withheld.iter().map(|(owner, count)| Note::Withheld(*owner, Some(*count))));
         notes.extend(self.tick_pasts.iter().map(|(index, past)| Note::TickPast(*index, Some(past.clone()))));
+        notes.extend(self.tick_tables.iter().map(|(at, interval)| Note::TickTable(*at, Some(*interval))));
         notes.extend(self.detained.keys().map(|row| Note::Detained(*row, Some(()))));
         notes.extend(self.expected.keys().map(|it| Note::Expected(*it, Some(()))));
         notes.extend(self.held_jobs.keys().map(|job| Note::HeldJob(*job, Some(()))));
@@ -447,6 +453,7 @@ impl Books {
             Note::Expected(it, new) => Undo::Note(Note::Expected(it, put(&mut self.expected, it, new))),
             Note::EarlyReleased(row, slot) => self.release_early(row, slot)?,
             Note::TickPast(at, new) => Undo::Note(Note::TickPast(at, put(&mut self.tick_pasts, at, new))),
+            Note::TickTable(at, new) => Undo::Note(Note::TickTable(at, put(&mut self.tick_tables, at, new))),
             Note::TickPeriodOver(index, interval) => self.end_tick_period(index, interval)?,
             Note::HeldJob(job, new) => Undo::Note(Note::HeldJob(job, put(&mut self.held_jobs, job, new))),
             Note::VisitedByDeleted(shard, new) => {

@@ -3,6 +3,8 @@
 //! A departing row takes along, for each tick of its table, the periods in which it may have been run. The zone in which it
 //! arrives leaves it out in those. The entry is kept and travels with those of `ordering`. Once that zone's clock has
 //! left them all behind, they join the zone's own past, which stands in for the entry of every row that has none.
+//!
+//! That goes for every tick that has ever run for the table, since a later game may bring one back within the same period.
 
 use crate::limits::ROWS_PER_PRUNING;
 use crate::ordering::{Entry, Order, Slot};
@@ -50,10 +52,12 @@ impl State {
         if let Some(Entry::Turns(turns)) = self.order(row, Slot::Turns) { turns } else { &[] }
     }
 
-    /// Whether another zone may have run this tick for the row in this period.
+    /// Whether another zone may have run this tick for the row in the period that contains `wall`.
     #[inline]
-    pub fn had_turn_elsewhere(&self, row: RowId, tick: &str, period: Timestamp) -> bool {
-        self.turns(row).iter().any(|turn| turn.tick == tick && turn.past.has_any(period, period))
+    pub fn had_turn_elsewhere(&self, row: RowId, tick: &str, interval: Interval, wall: Timestamp) -> bool {
+        self.turns(row)
+            .iter()
+            .any(|turn| turn.tick == tick && turn.past.has(interval.period_at(wall), interval))
     }
 }
 
@@ -71,29 +75,34 @@ impl Transaction<'_> {
 
     /// Brings the turns among a departing row's entries up to date.
     pub fn add_turns(&self, row: RowId, order: &mut Order, schema: &Schema) {
-        let mut before =
+        let books = &self.state.books;
+        let mut turns =
             if let Some(Entry::Turns(turns)) = order.remove(&Slot::Turns) { turns } else { Vec::new() };
-        let mut turns = Vec::new();
-        for declared in schema.ticks() {
-            let Schedule::EveryRow(interval, table) = declared.schedule else { continue };
-            if table != row.table() {
-                continue;
-            }
-            // A row without an entry has been here for long, or was made here.
-            let (mut past, first) = match before.iter_mut().find(|turn| turn.tick == declared.name) {
-                Some(turn) => (std::mem::take(&mut turn.past), turn.first_here),
-                None => (Past::default(), Some(Timestamp(0))),
-            };
-            if let Some(first) = first {
-                past.merge(
-                    &self.state.books.past_of(&declared.name, interval, row),
-                    first,
+        let have_run =
+            books.ticks.iter().enumerate().filter_map(|(index, last)| {
+                Some((&last.name, *books.tick_tables.get(&(index, row.table()))?))
+            });
+        let declared = schema.ticks().filter_map(|tick| match tick.schedule {
+            Schedule::EveryRow(interval, table) if table == row.table() => Some((&tick.name, interval)),
+            _ => None,
+        });
+        for (tick, interval) in have_run.chain(declared) {
+            match turns.iter_mut().find(|turn| turn.tick == *tick) {
+                Some(turn) => turn.interval = interval,
+                // A row without an entry has been here for long, or was made here.
+                None => turns.push(Turn {
+                    tick: tick.clone(),
                     interval,
-                    self.wall,
-                );
+                    past: Past::default(),
+                    first_here: Some(Timestamp(0)),
+                }),
+            }
+        }
+        for Turn { tick, interval, past, first_here } in &mut turns {
+            if let Some(first) = first_here.take() {
+                past.merge(&books.past_of(tick, *interval, row), first, *interval, self.wall);
             }
             past.shorten(SPANS_MAX, self.wall);
-            turns.push(Turn { tick: declared.name.clone(), interval, past, first_here: None });
         }
         order.extend((!turns.is_empty()).then_some((Slot::Turns, Entry::Turns(turns))));
     }
@@ -106,13 +115,18 @@ impl Transaction<'_> {
         };
         let over: Vec<_> =
             state.books.orders.keys().copied().filter(is_over).take(ROWS_PER_PRUNING).collect();
-        let mut pasts = BTreeMap::new();
-        for turn in over.iter().filter(|row| state.rows.contains_key(row)).flat_map(|row| state.turns(*row)) {
+        let (mut pasts, mut tables) = (BTreeMap::new(), BTreeMap::new());
+        let staying = over.iter().filter(|row| state.rows.contains_key(row));
+        for (row, turn) in staying.flat_map(|row| state.turns(*row).iter().map(move |turn| (row, turn))) {
             let Some(index) = state.books.tick_index(&turn.tick) else { continue };
+            if !state.books.tick_tables.contains_key(&(index, row.table())) {
+                tables.insert((index, row.table()), turn.interval);
+            }
             let own = || state.books.tick_pasts.get(&index).cloned().unwrap_or_default();
             pasts.entry(index).or_insert_with(own).merge(&turn.past, Timestamp(0), turn.interval, self.wall);
         }
         pasts.into_iter().for_each(|(index, past)| self.note(Note::TickPast(index, Some(past))));
+        tables.into_iter().for_each(|(at, interval)| self.note(Note::TickTable(at, Some(interval))));
         over.into_iter().for_each(|row| self.note(Note::Order(row, Slot::Turns, None)));
     }
 }

@@ -39,7 +39,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// The last run of a tick that changed something.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LastRun {
-    name: String,
+    pub(crate) name: String,
     /// The start of its period.
     period: Timestamp,
     row: RowId,
@@ -271,7 +271,7 @@ impl Tick {
             if let Some(row) = self.next_row(state, context.wall).filter(is_here) {
                 // The clock may have been set back since the pass began, and no run comes before its period.
                 let wall = self.period.map_or(context.wall, |period| period.max(context.wall));
-                if !state.had_turn_elsewhere(row, &self.name, self.interval.period_at(wall)) {
+                if !state.had_turn_elsewhere(row, &self.name, self.interval, wall) {
                     let before = writer.tail.bytes();
                     Transaction::new(state, writer, wall).run_tick(context, self, row);
                     self.pace.charge(writer.tail.bytes() - before, context.wall);
@@ -360,7 +360,9 @@ impl Transaction<'_> {
         if plan.is_none() && Bug::EndTickAtException.is_planted() {
             *interval = Interval(1 << 40);
         }
-        let Some(plan) = plan.filter(|plan| !plan.changes_nothing(self.state)) else { return };
+        let Some(plan) = plan.filter(|plan| !plan.changes_nothing(self.state, &self.writer.agenda)) else {
+            return;
+        };
         let period = tick.period.expect("a pass has a period");
         if let Some(index) = pass.record {
             self.note(Note::TickContinued(index, row));
@@ -370,7 +372,12 @@ impl Transaction<'_> {
                 self.note(Note::TickPeriodOver(index, *interval));
             }
             self.note(Note::TickRan(LastRun { name: name.clone(), period, row }));
-            pass.record = self.state.books.ticks.iter().position(|last| last.name == *name);
+            pass.record = self.state.books.tick_index(name);
+            if let Some(at) = pass.record.zip(tick.table)
+                && self.state.books.tick_tables.get(&at) != Some(interval)
+            {
+                self.note(Note::TickTable(at, Some(*interval)));
+            }
         }
         self.take_turn(row, name, period);
         self.carry_out(plan, context.schema);

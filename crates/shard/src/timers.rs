@@ -306,7 +306,9 @@ impl Transaction<'_> {
                 insert_timer(&mut timers, timer.postponed(self.wall + REST_WHEN_SWAMPED));
                 return self.writer.agenda.replace_unlogged(self.state, row, timers);
             }
-            let Some((_, plan)) = result.filter(|(_, plan)| !plan.changes_nothing(self.state)) else {
+            let Some((_, plan)) =
+                result.filter(|(_, plan)| !plan.changes_nothing(self.state, &self.writer.agenda))
+            else {
                 return;
             };
             self.set_timers(row, self.writer.agenda.timers(self.state, row).to_vec());

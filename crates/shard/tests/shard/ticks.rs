@@ -553,3 +553,96 @@ fn a_row_is_not_run_twice_in_a_period_by_zones_whose_clocks_are_far_apart() {
         assert_eq!(periods.len() as u64, 60 + stay + if back > 100 { 100 } else { 100 - back });
     }
 }
+
+const WAGE: &str = "export const wage = everyRow(thing, 3600000, (ctx, { id }) => add(ctx, id, 1));";
+
+/// Publishes a game, and lets a second pass.
+fn publish(world: &mut World, source: &str) {
+    world.replace_game(&format!("{HEAD}{source}"));
+    world.wait(1);
+}
+
+#[test]
+fn a_row_that_moves_while_its_tick_is_gone_or_changed_is_not_run_again_in_the_same_period() {
+    const OTHER: &str = "export const other = table({ id: t.key(), count: t.int().default(0) });
+        export const fill = onZoneStart((ctx) => { ctx.insert(other, {}); });";
+    let meanwhile = [
+        "",
+        "export const wage = everyZone(1000, (ctx) => { ctx.insert(other, {}); });",
+        "export const wage = everyRow(other, 1000, (ctx, { id, count }) => ctx.update(other, id, { count: count + 1 }));",
+    ];
+    for (meanwhile, moves_first) in meanwhile.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = world(OTHER);
+        world.wall.0 = world.wall.0.next_multiple_of(3_600_000_000);
+        world.settle();
+        let key = world.join(A, A);
+        publish(&mut world, &format!("{OTHER}{WAGE}"));
+        if moves_first {
+            world.call(key, "move", &[middle(B)]).unwrap();
+        }
+        publish(&mut world, &format!("{OTHER}{meanwhile}"));
+        world.wait(5);
+        SHARDS.into_iter().for_each(|shard| world.fail_over(shard));
+        for zone in [SHARDS[2], SHARDS[3]] {
+            world.call(key, "move", &[middle(zone)]).unwrap();
+            world.keep_busy(zone, 300);
+        }
+        publish(&mut world, &format!("{OTHER}{WAGE}"));
+        let paid = |world: &World| int(&world.find(player(key)).unwrap().1, COUNT);
+        assert_eq!(paid(&world), 1, "with `{meanwhile}` meanwhile");
+        pass(&mut world, 3_600_000);
+        assert_eq!(paid(&world), 2);
+    }
+}
+
+#[test]
+fn a_row_that_has_moved_is_not_run_again_in_a_period_that_a_publish_has_lengthened() {
+    let mut world = world("");
+    world.wall.0 = world.wall.0.next_multiple_of(3_600_000_000) + 600_000_000;
+    let (walker, _) = (world.join(A, A), world.join(B, A));
+    publish(&mut world, &WAGE.replace("3600000", "60000"));
+    world.call(walker, "move", &[middle(B)]).unwrap();
+    publish(&mut world, WAGE);
+    assert_eq!([counts(&world, A), counts(&world, B)], [[1], [1]]);
+}
+
+#[test]
+fn runs_that_cancel_a_timer_which_is_not_set_write_nothing() {
+    let mut world = world(
+        "export const poison = handler({}, () => {});
+         export const each = everyRow(thing, 100, (ctx, { id }) => ctx.cancelTimer(thing, id, poison));
+         export const heal = handler({}, (ctx) => ctx.cancelTimer(thing, ctx.key, poison));
+         export const begin = call(thing, {}, (ctx) => ctx.setInterval(thing, ctx.key, heal, 100));
+         export const bite = call(thing, {}, (ctx) => ctx.setTimer(thing, ctx.key, poison, 60000));",
+    );
+    let key = world.join(A, A);
+    world.call(key, "begin", &[]).unwrap();
+    let logged_in_a_second = |world: &mut World| {
+        let before = world.zone(A).writer.position();
+        (0..10).for_each(|_| pass(world, 100));
+        world.zone(A).writer.position().0 - before.0
+    };
+    assert_eq!(logged_in_a_second(&mut world), 0);
+    world.call(key, "bite", &[]).unwrap();
+    assert_eq!(logged_in_a_second(&mut world), 1);
+}
+
+#[test]
+fn a_repeating_timer_whose_arguments_no_longer_fit_becomes_a_dead_letter() {
+    let game = |kind: &str, value: &str| {
+        format!(
+            "export const beat = handler({{ by: t.{kind}() }}, (ctx) => add(ctx, ctx.key, 1));
+             export const begin = call(thing, {{}}, (ctx) => ctx.setInterval(thing, ctx.key, beat, 1000, {{ by: {value} }}));"
+        )
+    };
+    let mut world = world(&game("string", "'one'"));
+    let key = world.join(A, A);
+    world.call(key, "begin", &[]).unwrap();
+    world.wait(1);
+    publish(&mut world, &game("int", "1"));
+    world.wait(3);
+    let wall = world.wall;
+    assert_eq!(world.zone(A).writer.next_deadline(wall), None, "it goes on failing");
+    assert_eq!(counts(&world, A), [1]);
+    assert_eq!(crate::completing::dead_letters(&world), 1);
+}
