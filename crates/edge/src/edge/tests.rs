@@ -460,6 +460,30 @@ fn a_call_that_is_refused_after_a_failover_still_gets_its_first_answer() {
     assert_eq!(rig.answers, [first]);
 }
 
+#[test]
+fn a_call_that_may_have_run_outlasts_a_gateway_that_refuses_it_without_a_welcome() {
+    let mut rig = Rig::new(3);
+    rig.welcome();
+    rig.call(1, Cells::default());
+    rig.edge.on_link_down(rig.now, GatewayId(rig.hellos[0].0 as u64));
+    rig.run(Duration::from_millis(5));
+    rig.call(2, Cells::default());
+    let (second, id, _) = *rig.hellos.last().unwrap();
+    let refusal = Answer::Refused(unavailable("the player's zone has stopped"));
+    for number in [1, 2] {
+        rig.links[second].tell(id, ServerMessage::Answer { number, answer: refusal.clone() });
+    }
+    rig.hand_over(Err(unavailable("it cannot welcome the client")));
+    assert_eq!(rig.answers, std::slice::from_ref(&refusal), "only the new call is answered");
+    rig.welcome();
+    let (third, id, _) = *rig.hellos.last().unwrap();
+    let (shard, position) = (zonedb_model::ShardId(0), Default::default());
+    let first = Answer::Committed { shard, position, value: Value::Null };
+    rig.links[third].tell(id, ServerMessage::Answer { number: 1, answer: first.clone() });
+    rig.run(Duration::from_millis(5));
+    assert_eq!(rig.answers, [refusal, first]);
+}
+
 /// A client's first call has been refused, after 1.5 s, by a gateway that could not run `onAdmit`. Returns that refusal too.
 fn turned_away_unadmitted() -> (Rig, Answer) {
     let mut rig = Rig::new(2);

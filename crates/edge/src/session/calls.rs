@@ -72,6 +72,12 @@ impl Calls {
         untried.map(|it| it.call.number)
     }
 
+    /// Whether this call is unanswered, and an earlier gateway may have run it.
+    pub fn may_have_run(&self, number: u64) -> bool {
+        let index = self.unanswered.binary_search_by_key(&number, |it| it.call.number);
+        index.is_ok_and(|index| self.unanswered[index].may_have_run) && !Bug::EdgePassesOnRefusal.is_planted()
+    }
+
     /// A call has been refused. Returns it if the gateway is now to be asked for its first answer.
     pub fn inquire_after(&mut self, number: u64) -> Option<Call> {
         let index = self.unanswered.binary_search_by_key(&number, |it| it.call.number).ok()?;

@@ -508,6 +508,13 @@ impl Session {
                 sender.send_in_turn(*route, &Up::Inquire(*route, call));
                 return Ok(());
             }
+            // Such a gateway is about to turn the client away. The next one, or the client's next connection, has the call.
+            ServerMessage::Answer { number, answer: Answer::Refused(_) }
+                if self.attachment.as_ref().is_some_and(|it| !it.is_welcomed)
+                    && self.calls.may_have_run(*number) =>
+            {
+                return Ok(());
+            }
             ServerMessage::Answer { number, answer } => {
                 let before = self.calls.bytes();
                 let Some(told) = self.calls.on_answer(*number, std::mem::replace(answer, Answer::Unknown))

@@ -30,7 +30,8 @@ pub struct Request {
     /// Without its arguments, which only a thread has the schema to pack.
     call: ServiceCall,
     args: Value,
-    reply: oneshot::Sender<Response>,
+    /// The thread that takes it up says here where its response will come. Until then, to drop it is to refuse it.
+    taken: oneshot::Sender<oneshot::Receiver<Response>>,
 }
 
 /// The route, and the requests that it takes.
@@ -50,9 +51,16 @@ async fn serve(
         Ok(request) => request,
         Err(error) => return respond(&Answer::Refused(error), &Schema::default()),
     };
-    let (reply, response) = oneshot::channel();
-    // If the process is ending, the request is dropped, and with it `reply`.
-    let _ = hub.send(Request { call, args, reply }.into()).await;
+    submit(&hub, call, args).await
+}
+
+async fn submit(hub: &mpsc::Sender<Box<Request>>, call: ServiceCall, args: Value) -> Response {
+    let (taken, response) = oneshot::channel();
+    let _ = hub.send(Request { call, args, taken }.into()).await;
+    let Ok(response) = response.await else {
+        let error = Error::new(ErrorCode::Unavailable, "this gateway is stopping");
+        return respond(&Answer::Refused(error), &Schema::default());
+    };
     response.await.unwrap_or_else(|_| respond(&Answer::Unknown, &Schema::default()))
 }
 
@@ -123,7 +131,9 @@ pub struct Pending {
 }
 
 impl Pending {
-    pub fn start(&mut self, now: Moment, core: &mut Gateway, Request { call, args, reply }: Request) {
+    pub fn start(&mut self, now: Moment, core: &mut Gateway, Request { call, args, taken }: Request) {
+        let (reply, response) = oneshot::channel();
+        let _ = taken.send(response);
         let (call, objection) = match json::call_arguments(schema_of(core), &call.name, &args) {
             Ok(args) => (ServiceCall { args, ..call }, None),
             Err(error) => match json::inquiry(schema_of(core), &call.name, &args) {
@@ -153,6 +163,24 @@ fn schema_of(core: &Gateway) -> Option<&Schema> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_request_that_a_stopping_gateway_drops_is_unknown_only_if_a_thread_had_taken_it_up() {
+        for (is_taken, status) in
+            [(false, StatusCode::SERVICE_UNAVAILABLE), (true, StatusCode::GATEWAY_TIMEOUT)]
+        {
+            let (hub, mut requests) = mpsc::channel::<Box<Request>>(1);
+            let (caller, claims, born, name, args) = Default::default();
+            let call = ServiceCall { caller, claims, session: SessionId(1), born, name, args };
+            let stop = async {
+                let request = requests.recv().await.unwrap();
+                if is_taken {
+                    request.taken.send(oneshot::channel().1).unwrap();
+                }
+            };
+            assert_eq!(tokio::join!(submit(&hub, call, Value::Null), stop).0.status(), status);
+        }
+    }
 
     #[test]
     fn only_a_uuid_of_version_7_has_a_time() {

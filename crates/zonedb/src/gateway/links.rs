@@ -63,6 +63,7 @@ pub struct Links {
     map_version: u64,
     branch: Branch,
     stop: Stop,
+    is_stopping: bool,
     switches: Switches,
     metrics: Metrics,
     next_publication: Moment,
@@ -90,6 +91,7 @@ impl Links {
             map_version: 0,
             branch: Branch::default(),
             stop,
+            is_stopping: false,
             switches,
             metrics,
             next_publication: Moment(0),
@@ -119,6 +121,7 @@ impl Links {
                 Event::Broken(_) => {}
                 Event::Refused(_, why @ Refusal::OtherBranch) => {
                     if self.expulsion.set(why).is_ok() {
+                        self.is_stopping = true;
                         workers.broadcast(|| Down::Stop);
                     }
                 }
@@ -201,11 +204,15 @@ impl workers::Hub for Links {
             biased;
             () = self.stop.requested() => {
                 tracing::info!("sending clients elsewhere, and stopping");
+                self.is_stopping = true;
                 workers.broadcast(|| Down::Stop);
             }
             switch = self.switches.next() => self.on_switch(switch, workers),
             Some(call) = self.http_calls.recv() => {
-                workers.send(zonedb_net::random() as usize % workers.len(), Down::HttpCall(call));
+                // A thread that has ended would leave it waiting until the last one has. To drop it refuses it.
+                if !self.is_stopping {
+                    workers.send(zonedb_net::random() as usize % workers.len(), Down::HttpCall(call));
+                }
             }
             () = self.net.receive(&mut self.events) => self.on_events(workers),
             () = self.edges.receive() => {}
