@@ -13,7 +13,7 @@ The row was still in transit, and the snapshot did not read the zone that it had
 ## Fix
 
 A snapshot's frame also reads the zones in which its client's calls may have sent rows (`stream/sources.rs`), until one such frame has seen all their rows arrive.
-A writer's reply says if its transaction sent none. After a reconnect the zones are those in the hello's `answered`, up to the connection's limit on followed rows.
+A writer's reply says if its transaction sent none. After a reconnect the zones are those in the hello's `answered` (see also [queries-823](queries-823-snapshot-reads-only-256-answering-zones.md)).
 
 The snapshot waits for such a zone if it has stopped, and the client is told that it is stalled. The first fix went without the zone after 1 s, and the snapshot could then lack the row.
 No gateway can avoid both. A client that reconnects brings only the shard and position of its answer. Those are the same whether the call sent a row or not, and until the row arrives only the stopped zone knows which.

@@ -171,6 +171,9 @@ impl Stream {
         request: &Request,
         workbench: &mut Workbench,
     ) -> Result<Option<Progress>, Lack> {
+        if request.with_snapshots && self.surveying.is_none() && self.goal.is_none() {
+            self.thin_sources(request.feeds, request.limits.anchors)?;
+        }
         let mut partial = self.surveying.take().map_or_else(
             || {
                 let capping = self.begin_capping(request.feeds, changes_max);

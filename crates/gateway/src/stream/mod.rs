@@ -165,12 +165,12 @@ fn anchors_of(queries: &[Query]) -> FastSet<RowId> {
 }
 
 impl Stream {
-    /// Its first snapshot reads up to `most_sources` of the shards that have answered the client before.
-    pub fn new(floors: Frontier, answered: Frontier, most_sources: usize) -> Self {
+    /// Its first snapshot reads the shards that have answered the client before.
+    pub fn new(floors: Frontier, answered: Frontier) -> Self {
         Self {
             claimed: floors.clone(),
             floors,
-            sources: answered.shards().take(most_sources).collect(),
+            sources: answered.shards().collect(),
             answered,
             ..Self::default()
         }

@@ -8,9 +8,11 @@
 //! A row for an owner elsewhere may go through further shards, of which the first hears nothing. So a snapshot of that
 //! owner's rows waits until the row has been found with its owner, and reads the shard in which that was.
 
-use super::Stream;
+use super::{Lack, Stream};
 use crate::feeds::{Feeds, Want};
+use crate::mirror::Mirror;
 use crate::plan::{Plan, Selection};
+use crate::work::Step;
 use zonedb_model::request::{Gift, RowsSent};
 use zonedb_model::{Frontier, Grid, Position, RowId, ShardId, Sieve, rare};
 
@@ -31,6 +33,15 @@ fn may_read_rows_of(plan: &Plan, owner: RowId) -> bool {
         Some(reference) => reference.owner == Some(owner.table()),
         None => selection.owner() == Some(owner),
     })
+}
+
+/// Whether all that a source had sent by its last answer has arrived at `position`. If so, `answered` takes its needs.
+fn settle(answered: &mut Frontier, mirror: &Mirror, position: Position) -> bool {
+    let has_arrived = !mirror.has_transit_at(position, answered.get(mirror.shard).unwrap_or(position));
+    if has_arrived {
+        mirror.needs().for_each(|other| answered.raise(other, mirror.need_at(position, other)));
+    }
+    has_arrived
 }
 
 impl Stream {
@@ -112,14 +123,36 @@ impl Stream {
         let answered = &mut self.answered;
         self.sources.retain(|&shard| {
             let left = end.get(shard).filter(|at| !next.contains(shard) && Some(*at) >= answered.get(shard));
-            let Some((mirror, position)) = feeds.mirror(shard).zip(left) else { return true };
-            let written = answered.get(shard).unwrap_or(position);
-            if mirror.has_transit_at(position, written) {
-                return true;
-            }
-            mirror.needs().for_each(|other| answered.raise(other, mirror.need_at(position, other)));
-            false
+            !feeds
+                .mirror(shard)
+                .zip(left)
+                .is_some_and(|(mirror, position)| settle(answered, mirror, position))
         });
+    }
+
+    /// Fails while a snapshot would have to read more than `most` sources, which a forged `Hello` can bring about.
+    /// Their mirrors are asked for in batches, and each source is forgotten once it has nothing in transit.
+    pub(super) fn thin_sources(&mut self, feeds: &Feeds, most: usize) -> Result<(), Lack> {
+        let grid = &feeds.world().grid;
+        if self.sources.len() <= most || self.wants_of_sources(grid).nth(most).is_none() {
+            return Ok(());
+        }
+        feeds.work.add(Step::Lookup, self.sources.len());
+        let Self { sources, answered, frontier, .. } = self;
+        sources.retain(|&shard| {
+            let is_level = |mirror: &&Mirror| Some(mirror.head()) >= answered.get(shard);
+            let mirror = feeds.mirror(shard).filter(is_level).filter(|_| !frontier.contains(shard));
+            !mirror.is_some_and(|mirror| settle(answered, mirror, mirror.head()))
+        });
+        let wants: Vec<_> = self.wants_of_sources(grid).take(most + 1).collect();
+        if wants.len() <= most {
+            return Ok(());
+        }
+        Err(if wants.iter().all(|want| feeds.has(want)) {
+            Lack::Progress(wants[0].shard)
+        } else {
+            Lack::Shards(wants)
+        })
     }
 
     /// The client has not asked for the snapshots of a reset, so a stopped source must not hold up those alone (L3).

@@ -38,6 +38,33 @@ fn no_snapshot_lacks_a_row_that_its_clients_call_has_sent_from_a_zone_that_then_
 }
 
 #[test]
+fn a_snapshot_has_a_row_that_was_sent_from_any_of_more_zones_than_a_connection_may_read_at_once() {
+    for senders in [&[MIDDLE][..], &[WEST], &[WEST, MIDDLE]] {
+        let mut world = World::new(GAME, |config| config.limits.anchors = 1);
+        world.insert(EAST, world.row("player", 1, &[("at", at(middle(EAST)))]));
+        world.subscribe("inbox", []);
+        world.pass(1);
+        let mut transits = Vec::new();
+        for &zone in senders {
+            let cells = [("at", at(middle(EAST))), ("text", text("mine"))];
+            transits.push(world.depart(zone, EAST, world.row("sign", 7 + u64::from(zone.0), &cells)));
+        }
+        world.rig.answered = [WEST, MIDDLE].map(|zone| world.head(zone)).into_iter().collect();
+        world.resume(world.token(), Frontier::default());
+        let before = snapshots(&world);
+        world.subscribe("near", [at(middle(EAST))]);
+        world.pass(1);
+        if senders.len() > 1 {
+            assert_eq!(snapshots(&world), before, "it reads more zones than its limit");
+            world.land(WEST, transits.remove(0));
+            world.pass(1);
+        }
+        assert_eq!(snapshots(&world), before + 1);
+        assert_eq!(world.heard(), vec!["mine"; senders.len()], "sent from {senders:?}");
+    }
+}
+
+#[test]
 fn a_reset_does_not_wait_for_a_stopped_zone_that_has_answered_its_client() {
     let mut world = watching(EAST, None, &["around"]);
     shout(&mut world, 10, "far away");
