@@ -25,3 +25,5 @@ The handshake between gateways has changed.
 ## Review
 
 An independent review read the handshake and `may_say`, and found no way to speak for another id: a message must name the process that its link has proved, and a dialler cannot be a gateway.
+
+The script that first showed the bug had stopped running, because it named version 8 of the handshake. With only that number changed, it finds the bug fixed. With the old number it still shows the bug on `501c02f`.

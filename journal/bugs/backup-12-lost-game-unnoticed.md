@@ -28,3 +28,5 @@ One more write with each set of snapshots. Each object in S3 is read back once. 
 ## Review
 
 An independent review damaged an object instead of deleting it, which the first fix did not notice for up to an hour.
+
+The script that first showed the bug could stop with an error, when a temporary file of the agent vanished from the folder that it was deleting. A copy that moves the folder out of the store in one step finds the backup mended, and still shows the bug on `501c02f`.
