@@ -1,14 +1,16 @@
 //! The long coincidences of faults that `--focus leases` lines up. A lease takes ten seconds to end, and a gateway fifteen
-//! to count as dead, so faults that are drawn one by one almost never meet those times.
+//! to count as dead, so faults that are drawn one by one almost never meet those times. `--focus long-outage` is here too.
 
 use crate::agenda::Host;
 use crate::dice::{Dice, millis};
-use crate::faults::{Mishap, What, links};
+use crate::faults::{Kind, Mishap, What, links};
 use crate::sim::Sim;
 use std::time::Duration;
 
 /// How far clocks jump in [`Episode::ClockJump`].
 pub const JUMP: Duration = millis(20_000);
+/// The longest timeout in the servers is the ten minutes for which a row remembers a session's calls.
+pub const LONG_OUTAGE: Duration = millis(620_000);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Episode {
@@ -20,6 +22,8 @@ pub enum Episode {
     ClockJump,
     /// A game that has only `onAdmit` gains the other hooks.
     FirstHooks,
+    /// One fault outlasts every timeout.
+    LongOutage,
 }
 
 impl Episode {
@@ -36,7 +40,25 @@ impl Sim {
             Episode::UnheardReturn => self.stage_unheard_return(start),
             Episode::ClockJump => self.stage_clock_jump(start),
             Episode::FirstHooks => self.schedule(start, What::Publish, Duration::ZERO),
+            Episode::LongOutage => self.stage_long_outage(start),
         }
+    }
+
+    fn stage_long_outage(&mut self, start: Duration) {
+        use Kind::*;
+        let what = match self.dice.roll(0..8) {
+            0 => return self.befall_all(start, Mishap::Away, LONG_OUTAGE),
+            // Some shards lose their majorities.
+            1 | 2 => {
+                let nodes = [0, 1].map(|machine| self.scenario.nodes_on(machine)).concat();
+                What::Crash { hosts: nodes.into_iter().map(Host::Node).collect(), silently: true }
+            }
+            _ => {
+                let kind = self.dice.pick(&[Crash, Blackout, Pause, FullDisk, Isolate, Partition, LoseMail]);
+                self.draw_what(kind)
+            }
+        };
+        self.schedule(start, what, LONG_OUTAGE);
     }
 
     fn befall_all(&mut self, after: Duration, mishap: Mishap, lasts: Duration) {

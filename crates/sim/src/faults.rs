@@ -210,7 +210,7 @@ impl Sim {
         self.agenda.add(self.now + after, Event::Strike(Box::new(Fault { what, lasts })));
     }
 
-    fn draw_what(&mut self, kind: Kind) -> What {
+    pub fn draw_what(&mut self, kind: Kind) -> What {
         let (servers, mut edges, dice) = (self.servers(), self.edge_hosts(), &mut self.dice);
         // Edges have a network of their own, which half of the others' faults leave alone.
         if dice.chance(0.5) {

@@ -182,13 +182,13 @@ impl Sim {
             return;
         }
         self.staging.transfers.remove(&ticket);
-        if self.staging.transfers.is_empty() && self.staging.next.is_empty() && self.dice.chance(0.5) {
-            // It keeps what was staged, unless it also loses its disk.
+        if self.staging.transfers.is_empty() && self.staging.next.is_empty() && self.dice.chance(0.75) {
+            // It keeps what was staged, unless it also loses its disk, as it does in half of all restores.
             let node = self.dice.roll(0..self.nodes.len());
             trace!(self, "Node({node}) restarts before the restored world is founded");
             self.harmed = Some(self.scenario.machines[node]);
             self.stop_node(node, self.now);
-            if self.dice.chance(0.5) {
+            if self.dice.chance(2.0 / 3.0) {
                 self.nodes[node].disk.harm(Harm::Wipe, &mut self.dice);
             }
         }

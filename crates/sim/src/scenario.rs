@@ -10,7 +10,7 @@ use crate::cpu::Cpu;
 use crate::dice::{Dice, millis};
 use crate::edge_faults::EdgeKind;
 use crate::edges::EdgeSetup;
-use crate::episodes::{Episode, JUMP};
+use crate::episodes::{Episode, JUMP, LONG_OUTAGE};
 use crate::faults::Kind;
 use crate::game::Edition;
 use crate::revisions::{GROWING, SEQUENCES};
@@ -59,6 +59,8 @@ pub enum Focus {
     PowerCuts,
     /// Faults are lined up with the times at which leases end, and few others strike. No seed draws this.
     Leases,
+    /// One fault lasts for over ten minutes, which is longer than any timeout in the servers. No seed draws this.
+    LongOutage,
 }
 
 #[derive(Clone, Debug)]
@@ -270,6 +272,7 @@ impl Scenario {
                 }
             }
             Focus::Leases => return self.into_episode(Episode::draw(dice)),
+            Focus::LongOutage => return self.into_long_outage(),
             Focus::Backup => self.faults.push((Kind::Publish, all_faults / 20 + 1)),
             Focus::Kicks => self.deeds.push((Deed::Expel, 1)),
             // A connection must stay open to show that it has missed its kick.
@@ -352,6 +355,21 @@ impl Scenario {
             stormy_for,
             fault_gap: stormy_for / 3,
             edge_fault_gap: stormy_for / 2,
+            ..self
+        }
+    }
+
+    /// A small world and a light load keep the run short. Other faults strike now and then.
+    fn into_long_outage(self) -> Self {
+        let stormy_for = LONG_OUTAGE + millis(10_000);
+        Self {
+            episode: Some(Episode::LongOutage),
+            grid: Grid { columns: 2, rows: 1, ..self.grid },
+            clients: 3,
+            deed_gap: millis(1_000),
+            stormy_for,
+            fault_gap: stormy_for / 10,
+            edge_fault_gap: stormy_for / 4,
             ..self
         }
     }

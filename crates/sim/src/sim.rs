@@ -196,17 +196,22 @@ impl Sim {
         self.agenda.add(self.now + ROUND_EVERY, Event::Round);
         self.agenda.add(self.now + self.dice.up_to(3 * ROUND_EVERY), Event::DrawFault);
         while self.phase != Phase::Over {
-            let (at, event) = self.agenda.pop();
-            self.now = at;
-            self.events += 1;
-            (at, discriminant(&event)).hash(&mut self.digest);
-            match self.backlog_for(&event) {
-                Some(backlog) => backlog.push(event),
-                None => self.handle(event),
-            }
-            if self.events > EVENT_LIMIT {
-                self.fail(format!("the run took more than {EVENT_LIMIT} events"));
-            }
+            self.step();
+        }
+    }
+
+    /// Handles the next event.
+    pub fn step(&mut self) {
+        let (at, event) = self.agenda.pop();
+        self.now = at;
+        self.events += 1;
+        (at, discriminant(&event)).hash(&mut self.digest);
+        match self.backlog_for(&event) {
+            Some(backlog) => backlog.push(event),
+            None => self.handle(event),
+        }
+        if self.events > EVENT_LIMIT {
+            self.fail(format!("the run took more than {EVENT_LIMIT} events"));
         }
     }
 

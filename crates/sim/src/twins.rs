@@ -13,7 +13,7 @@ use crate::sim::{NEVER, Process, Sim, trace};
 use std::time::Duration;
 use zonedb_model::fencing::Incarnation;
 use zonedb_model::{Message, Moment, Peer};
-use zonedb_node::{Effect, Fenced, Node, WriteId};
+use zonedb_node::{Effect, Fenced, LogView, Node, WriteId};
 
 /// How often a twin that is awake reads its messages. Its disk syncs in as long.
 const TURN: Duration = millis(4);
@@ -125,7 +125,13 @@ impl Sim {
         let Some(twin) = &mut self.twin else { return };
         twin.core.take_if(|core| self.now >= twin.killed_at || core.fenced().is_some());
         let Some(core) = &mut twin.core else { return trace!(self, "the twin has stopped") };
-        self.twin_led_at.extend(core.logs().filter(|log| log.is_leader).map(|log| (log.group, self.now)));
+        // A twin that only believes that it leads keeps no gateway from the group's real writer.
+        let is_deposed = |own: &LogView| {
+            let mut logs = self.nodes.iter().flat_map(|node| node.core.as_deref()).flat_map(Node::logs);
+            logs.any(|log| log.group == own.group && log.is_leader && log.term > own.term)
+        };
+        let led = core.logs().filter(|log| log.is_leader && !is_deposed(log));
+        self.twin_led_at.extend(led.map(|log| (log.group, self.now)));
         let now = twin.process.steady(self.now);
         twin.unsynced.take().into_iter().for_each(|write| core.on_synced(now, write));
         twin.inbox.drain(..).for_each(|(from, message)| core.on_message(now, from, message));
@@ -209,5 +215,21 @@ mod tests {
         }
         assert_eq!(sim.twin_led_at, groups.into_iter().map(|group| (group, woke)).collect());
         assert_eq!(sim.nodes[node].process.troubled_until, troubled_until);
+    }
+
+    #[test]
+    fn a_twin_that_wakes_after_its_groups_have_chosen_other_leaders_excuses_nothing() {
+        let mut sim = Sim::new(1, Options { focus: Some(Focus::TimedKicks), ..Options::default() });
+        sim.run();
+        let leads = |core: &Node| core.logs().any(|log| log.is_leader);
+        let node = sim.nodes.iter().position(|it| it.core.as_deref().is_some_and(leads)).unwrap();
+        let (frozen_for, reaches) = (millis(3_000), Vec::new());
+        let wakes_at = sim.now + frozen_for;
+        let replacement = Replacement { node, from_copy: true, elsewhere: false, frozen_for, reaches };
+        assert!(sim.replace(replacement, wakes_at + millis(500)));
+        while sim.now < wakes_at + millis(100) {
+            sim.step();
+        }
+        assert!(sim.twin_led_at.is_empty(), "{:?}", sim.twin_led_at);
     }
 }

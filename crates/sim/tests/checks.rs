@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_checker::{Detail, Event, Outage, Promise, Record, Rules, Setting, ShardLog, Transcript, check};
-use zonedb_model::log::{Batch, Change, Story, Transit, Txn};
+use zonedb_model::borders::Search;
+use zonedb_model::log::{Batch, Cause, Change, Story, TimerRequest, Transit, Txn};
 use zonedb_model::schema::Schema;
+use zonedb_model::ticks::{Interval, TickRun};
 use zonedb_model::*;
 use zonedb_protocol::*;
 use zonedb_script::Sources;
@@ -24,6 +26,10 @@ const ME: Key = Key(1);
 
 fn ms(count: u64) -> Moment {
     Moment(count * 1000)
+}
+
+fn wall(now: Moment) -> Timestamp {
+    Timestamp(EPOCH.0 + now.0)
 }
 
 fn schema_of(game: &str) -> Schema {
@@ -59,10 +65,19 @@ impl Scene {
     }
 
     fn commit(&mut self, now: Moment, zone: ShardId, change: Change) {
-        let (log, time) = (&mut self.0.logs[usize::from(zone.0)], Timestamp(EPOCH.0 + now.0));
-        let txn = Txn { stamp: Stamp(time.0), changes: [change].into_iter().collect(), ..Txn::default() };
-        let (txns, stories) =
-            (codec::encode(&txn).into(), codec::encode(&Story { time, ..Story::default() }).into());
+        self.log(now, zone, Some(change), Story { time: wall(now), ..Story::default() });
+    }
+
+    /// A transaction of the first zone that changes no row. Its writer's clock reads `clock`.
+    fn tell(&mut self, clock: Moment, story: Story) {
+        let now = ms(self.0.logs[0].batches.len() as u64 + 1);
+        self.log(now, ZONES[0], None, Story { time: wall(clock), ..story });
+    }
+
+    fn log(&mut self, now: Moment, zone: ShardId, change: Option<Change>, story: Story) {
+        let log = &mut self.0.logs[usize::from(zone.0)];
+        let txn = Txn { stamp: Stamp(wall(now).0), changes: change.into_iter().collect(), ..Txn::default() };
+        let (txns, stories) = (codec::encode(&txn).into(), codec::encode(&story).into());
         let first = Position(log.batches.len() as u64 + 1);
         log.batches.push(Batch { first, count: 1, stamp: txn.stamp, txns, stories, ..Batch::default() });
     }
@@ -112,6 +127,16 @@ impl Scene {
             Frame { reset, frontier: frontier.clone(), seal: seal.clone(), sections, ..Frame::default() };
         self.receive(now, ServerMessage::Frame(frame));
         Token { subscriptions: vec![subscription(query)], frontier, seal }
+    }
+
+    /// A frame at the heads of the first two zones.
+    fn frame(&mut self, now: Moment, fresh: bool, ops: &[Op]) {
+        let head = |zone: usize| (ZONES[zone], Position(self.0.logs[zone].batches.len() as u64));
+        let mut packed = Vec::new();
+        ops.iter().for_each(|op| op.pack(ColumnSet::ALL, &mut packed));
+        let sections = vec![Section { subscription: SubscriptionId(1), fresh, ops: Ops(packed.into()) }];
+        let frontier = Frontier::from_iter([0, 1].map(head));
+        self.receive(now, ServerMessage::Frame(Frame { frontier, sections, ..Frame::default() }));
     }
 
     fn subscribe(&mut self, query: &str) -> Token {
@@ -246,5 +271,141 @@ fn a3_allows_a_kick_a_second_and_more_only_during_an_outage() {
         }
         scene.be_sent_away(ends);
         assert_eq!(scene.breaks(Promise::A3), is_broken);
+    }
+}
+
+#[test]
+fn l3_does_not_excuse_a_frame_by_a_stopped_zone_that_its_column_named_only_after_it_was_overdue() {
+    for (names_it, is_late) in [(ms(3900), false), (ms(5000), true)] {
+        let (mut scene, friend) = (Scene::new(GAME), key_at_home_in(ZONES[2]));
+        let neighbour = key_at_home_in(ZONES[0]);
+        let [named, other] = [friend, neighbour].map(|key| Value::Int(key.0 as i64));
+        scene.commit(ms(2), ZONES[1], Change::Insert(player(friend, ZONES[1])));
+        scene.update(ms(3), 1, [Value::Null, other.clone()]);
+        scene.subscribe("friend");
+        scene.stop(ZONES[1]);
+        scene.commit(ms(1000), ZONES[0], Change::Insert(player(neighbour, ZONES[0])));
+        scene.update(names_it, 1, [other.clone(), named.clone()]);
+        scene.update(ms(8000), 1, [named, other]);
+        scene.snapshot(ms(9000), "friend", Some(Reset::Expired));
+        assert_eq!(scene.breaks(Promise::L3), is_late);
+    }
+}
+
+/// One frame passes three changes of a column, of which only the second drops the friend, and then the friend's creation.
+/// The client already had a transaction of the second zone with the logical timestamp `had`.
+fn frame_past_a_lapse(had: Moment, sends_the_change: bool) -> Scene {
+    let mut scene = Scene::new(&GAME.replace("t.key().optional()", "t.list(t.key()).optional()"));
+    let friend = player(key_at_home_in(ZONES[0]), ZONES[0]);
+    let (key, other) = (friend.id.key().0 as i64, key_at_home_in(ZONES[1]).0 as i64);
+    let list = |keys: &[i64]| Value::List(keys.iter().copied().map(Value::Int).collect());
+    scene.update(ms(2), 1, [Value::Null, list(&[key])]);
+    scene.commit(had, ZONES[1], Change::Insert(player(Key(2), ZONES[1])));
+    scene.connect(ms(500), None);
+    scene.send(ms(500), ClientMessage::Subscribe(subscription("friend")));
+    scene.frame(ms(510), true, &[]);
+    scene.update(ms(100), 1, [list(&[key]), list(&[key, other])]);
+    scene.update(ms(200), 1, [list(&[key, other]), list(&[other])]);
+    scene.update(ms(300), 1, [list(&[other]), list(&[key])]);
+    scene.commit(ms(400), ZONES[0], Change::Insert(friend.clone()));
+    let (at, id, cells) = (At { shard: ZONES[0], position: Position(6) }, friend.id, friend.cells.view());
+    let op = if sends_the_change { Op::Insert { at, id, cells } } else { Op::Enter { id, cells } };
+    scene.frame(ms(600), false, &[op]);
+    scene
+}
+
+#[test]
+fn s2_excuses_the_changes_of_a_lapsed_key_only_in_a_frame_that_was_forced_past_the_lapse() {
+    for (had, is_broken) in [(ms(3), true), (ms(150), true), (ms(250), false)] {
+        assert_eq!(frame_past_a_lapse(had, false).breaks(Promise::S2), is_broken, "{had:?}");
+    }
+}
+
+#[test]
+fn r7_is_broken_by_a_frame_that_sends_the_changes_of_a_lapsed_key() {
+    for sends_the_change in [true, false] {
+        assert_eq!(frame_past_a_lapse(ms(450), sends_the_change).breaks(Promise::R7), sends_the_change);
+    }
+}
+
+fn request(timer: TimerRequest) -> Story {
+    Story { timers: vec![(player(ME, ZONES[0]).id, timer)], ..Story::default() }
+}
+
+fn firing() -> Story {
+    Story { cause: Cause::Timer { row: player(ME, ZONES[0]).id, handler: "beat".into() }, ..Story::default() }
+}
+
+#[test]
+fn c9_lets_a_repeating_timer_go_back_only_as_far_as_the_clock_has() {
+    // The timer has fired for its time of 30 s.
+    for (rewinds, fires, is_broken) in
+        [(4500, 5000, false), (4500, 4600, true), (30_100, 5000, true), (29_500, 30_000, true)]
+    {
+        let mut scene = Scene::new(GAME);
+        scene.tell(
+            ms(0),
+            request(TimerRequest::Repeat { handler: "beat".into(), interval_micros: 1_000_000 }),
+        );
+        scene.tell(ms(30_000), firing());
+        scene.tell(ms(rewinds), request(TimerRequest::Rewind { handler: "beat".into() }));
+        scene.tell(ms(fires), firing());
+        assert_eq!(scene.breaks(Promise::C9), is_broken, "{rewinds} {fires}");
+    }
+}
+
+#[test]
+fn c9_is_broken_by_a_timer_that_fires_for_a_condemned_row() {
+    for is_condemned in [true, false] {
+        let mut scene = Scene::new(GAME);
+        scene.tell(ms(2), request(TimerRequest::Set { handler: "beat".into(), delay_micros: 1000 }));
+        if is_condemned {
+            scene.commit(ms(3), ZONES[0], Change::Condemn(player(ME, ZONES[0]).id));
+        }
+        scene.tell(ms(10), firing());
+        assert_eq!(scene.breaks(Promise::C9), is_condemned);
+    }
+}
+
+/// Whether these runs of a tick of one second break T1. Each has its row's key, the period that it claims, and its time.
+fn ticks_break_t1(runs: &[(u64, u64, u64)]) -> bool {
+    let (mut scene, interval) = (Scene::new(GAME), Interval(1000));
+    [2, 3]
+        .into_iter()
+        .for_each(|key| scene.commit(ms(key), ZONES[0], Change::Insert(player(Key(key), ZONES[0]))));
+    let first = interval.period_at(wall(ms(1000))).0 - EPOCH.0;
+    for &(key, period, time) in runs {
+        let (row, delay_micros) = (player(Key(key), ZONES[0]).id, ms(time - period).0);
+        let cause = Cause::Tick(TickRun { name: "grow".into(), row, interval, delay_micros });
+        scene.tell(Moment(first + ms(time).0), Story { cause, ..Story::default() });
+    }
+    scene.breaks(Promise::T1)
+}
+
+#[test]
+fn t1_lets_the_order_of_rows_begin_again_only_after_the_late_end_of_an_earlier_pass() {
+    assert!(!ticks_break_t1(&[(1, 0, 10), (2, 1000, 1010), (1, 1000, 1020)]));
+    assert!(ticks_break_t1(&[(2, 1000, 1010), (2, 1000, 1020)]), "a row ran twice in one period");
+    assert!(ticks_break_t1(&[(1, 0, 10), (3, 0, 20), (2, 0, 30)]), "one pass went backwards");
+}
+
+#[test]
+fn t1_is_broken_by_two_runs_that_claim_one_period() {
+    assert!(ticks_break_t1(&[(1, 0, 10), (1, 0, 1010)]));
+}
+
+#[test]
+fn t3_judges_a_search_although_a_row_outside_its_circle_is_in_two_starting_pictures() {
+    for (found, is_broken) in [(0, false), (7, true)] {
+        let (mut scene, far) = (Scene::new(GAME), player(Key(9), ZONES[2]));
+        // The row is bound for the third zone, and the searching zone still has it in transit too.
+        let on_its_way = |row, to| vec![Transit { row, to, seq: Seq(1) }];
+        scene.0.logs[0].start.outline.transits = on_its_way(player(Key(9), ZONES[1]), ZONES[1]);
+        scene.0.logs[1].start.outline.transits = on_its_way(far, ZONES[2]);
+        let centre = Point { x: 990, y: 500 };
+        let search = Search { table: TableId(0), centre, radius_mm: 50, reach_mm: 100, found };
+        let reads = Frontier::from_iter([(ZONES[1], Position(0))]);
+        scene.tell(ms(10), Story { reads, searches: vec![search], ..Story::default() });
+        assert_eq!(scene.breaks(Promise::T3), is_broken);
     }
 }

@@ -47,22 +47,22 @@ fn rows_in_view(transaction: &Transaction, search: &Search) -> Option<Vec<Row>> 
             .within(search.table, position, area, |index, _| _ = ids.insert(timeline.version(index).id));
     }
     let is_in_circle = |point| search.centre.distance_squared(point) <= (search.radius_mm as u64).pow(2);
-    let mut rows = Vec::new();
-    for id in ids.into_iter().filter(|id| own.resident(*id, before).is_none()) {
-        let versions = versions_read(&read, id);
-        if matches!(&versions[..], [one, other, ..] if one.stamp() == other.stamp()) {
-            // Both are from starting snapshots, which do not say which is the newer.
-            return None;
-        }
-        let Some(Held { timeline, version }) = versions.first() else { continue };
+    let is_found = |Held { timeline, version }: &Held| {
         let has_arrived = |(to, seq)| {
             read.iter()
                 .any(|(there, position)| there.shard == to && seq <= there.reached(timeline.shard, *position))
         };
-        if version.point().is_some_and(|point| in_reach.contains(point) && is_in_circle(point))
+        version.point().is_some_and(|point| in_reach.contains(point) && is_in_circle(point))
             && !version.bound().is_some_and(has_arrived)
-        {
-            rows.push(Row { id, cells: version.cells.clone() });
+    };
+    let mut rows = Vec::new();
+    for id in ids.into_iter().filter(|id| own.resident(*id, before).is_none()) {
+        let versions = versions_read(&read, id);
+        match versions.chunk_by(|one, other| one.stamp() == other.stamp()).next() {
+            Some([newest]) if is_found(newest) => rows.push(Row { id, cells: newest.version.cells.clone() }),
+            // They are from starting snapshots, which do not say which is the newer.
+            Some(tied) if tied.iter().any(is_found) => return None,
+            _ => {}
         }
     }
     Some(rows)

@@ -209,13 +209,14 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
     let is_cut = step.frame.reset.is_some()
         && (step.parts.iter().any(|part| part.watch.lenses().iter().any(|lens| lens.is_shared))
             || stream.gave_up_shared_at.is_some_and(|when| step.now <= when + patience));
-    let passed = LazyCell::new(|| shards_passed(step, from));
     let (mut not_ours, mut counted_to) = (Duration::ZERO, from);
     for &(since, until) in &stream.link_full {
         not_ours += until.min(step.now) - since.max(counted_to);
         counted_to = counted_to.max(until);
     }
     let overdue = from + patience + not_ours;
+    // A shard that the queries came to only when the frame was overdue did not make it so.
+    let passed = LazyCell::new(|| shards_passed(step, from, step.now.min(overdue + 2 * setting.clock_error)));
     let touches = |shard| {
         (of_shared || is_cut || shard != shared || needs_later_version(step, overdue))
             && (step.end.contains(shard) || stream.frontier.contains(shard) || passed.contains(&shard))
@@ -228,15 +229,15 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
     }
 }
 
-/// The shards that a stream's queries rested on at any time from `from` until this frame, by the logs alone: those that
+/// The shards that a stream's queries rested on at any time from `from` to `until`, by the logs alone: those that
 /// their areas overlapped, and those that their rows were in or bound for. A row's home counts only while it has no row.
-fn shards_passed(step: &Step, from: Moment) -> BTreeSet<ShardId> {
+fn shards_passed(step: &Step, from: Moment, until: Moment) -> BTreeSet<ShardId> {
     let (history, setting) = (step.stream.history, &step.stream.history.setting);
     let stamp_at = |when| {
         let stamps = history.timelines().map(|it| it.stamp(it.position_at(setting.surely_before(when))));
         stamps.max().unwrap_or_default()
     };
-    let (first, last) = (stamp_at(from), stamp_at(step.now));
+    let (first, last) = (stamp_at(from), stamp_at(until));
     let later = history.timelines().flat_map(|timeline| {
         let positions = timeline.position_by_stamp(first).next().0..=timeline.position_by_stamp(last).0;
         positions.map(|position| timeline.stamp(Position(position)))

@@ -7,17 +7,25 @@ use super::logs::Transaction;
 use crate::{Promise, Verdict};
 use std::ops::Range;
 use zonedb_model::log::Cause;
-use zonedb_model::ticks::TickRun;
+use zonedb_model::ticks::{Interval, TickRun};
 use zonedb_model::{FastMap, FastSet, RowId, Timestamp};
 
 /// What one shard's log has shown so far.
 #[derive(Default)]
 pub struct Runs {
-    /// For each tick: the period, the row and the interval of its last run, and whether that was of the period's second pass.
-    last: FastMap<String, (Timestamp, RowId, u64, bool)>,
+    last: FastMap<String, LastRun>,
     /// For each tick, interval and row: the spans of time that the periods of its runs cover.
     periods: FastMap<(String, u64, RowId), Vec<Range<Timestamp>>>,
     started: FastSet<String>,
+}
+
+#[derive(Clone, Copy)]
+struct LastRun {
+    period: Timestamp,
+    interval: Interval,
+    row: RowId,
+    /// The row of the period's first run.
+    first_row: RowId,
 }
 
 /// T1. A tick runs for a row of its shard, not before its period, and at most once in a period.
@@ -29,16 +37,14 @@ pub fn t1_ticks(transaction: &Transaction, runs: &mut Runs, verdict: &mut Verdic
     };
     let timeline = transaction.timeline;
     let period = Timestamp(transaction.story.time.0.saturating_sub(*delay_micros));
-    if interval.period_at(period) != period {
-        broken("ran for a time at which no period begins");
+    if interval.period_at(transaction.story.time) != period {
+        broken("claims another period than that in which it ran");
     }
     if *row != RowId::of_zone(timeline.shard)
         && timeline.resident(*row, transaction.position.previous()).is_none()
     {
         broken("ran for a row that its shard did not hold");
     }
-    // A run counts for the period in which the game saw it run, whichever period it claims.
-    let period = interval.period_at(transaction.story.time);
     let (spans, end) =
         (runs.periods.entry((name.clone(), interval.0, *row)).or_default(), period + interval.duration());
     if spans.iter().any(|span| span.contains(&period)) {
@@ -48,19 +54,19 @@ pub fn t1_ticks(transaction: &Transaction, runs: &mut Runs, verdict: &mut Verdic
         Some(span) if span.end == period => span.end = end,
         _ => spans.push(period..end),
     }
-    // A pass goes through the rows in order, and a period has at most the end of one and the beginning of the next.
-    // A period that is more than one interval back comes from a corrected clock.
-    let mut is_second = false;
-    if let Some(&(last_period, last_row, last_interval, was_second)) = runs.last.get(name) {
-        let begins_again = period == last_period && *row <= last_row;
-        // The spans above do not compare runs under different intervals.
-        let may_begin_again = !was_second && last_interval == interval.0;
-        if begins_again && !may_begin_again || period < last_period && last_period <= end {
+    // A pass goes through the rows in order. A period may have the end of one, and then the next up to the row at which
+    // that end began. A period that is more than one interval back comes from a corrected clock.
+    let last = runs.last.get(name).copied();
+    let first_row = last.filter(|last| last.period == period).map_or(*row, |last| last.first_row);
+    if let Some(last) = last {
+        let turn = |row: RowId| (row < first_row, row);
+        // The spans above do not compare runs under different intervals, so the order may not begin again with a new one.
+        let is_next = turn(last.row) < turn(*row) && (last.row < *row || last.interval == *interval);
+        if period == last.period && !is_next || period < last.period && last.period <= end {
             broken("ran twice in one period, or went back to an earlier one");
         }
-        is_second = begins_again || was_second && period == last_period;
     }
-    runs.last.insert(name.clone(), (period, *row, interval.0, is_second));
+    runs.last.insert(name.clone(), LastRun { period, interval: *interval, row: *row, first_row });
 }
 
 /// T2. A start hook succeeds at most once in a zone.

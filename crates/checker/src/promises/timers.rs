@@ -52,9 +52,10 @@ enum EventKind {
     },
     /// The row was deleted, which cancels all its timers.
     Deleted,
-    /// A repeating timer may go back to times that it has skipped.
+    /// A repeating timer may go back to the times that it has skipped, and that come after `time`.
     Rewound {
         handler: String,
+        time: Timestamp,
     },
 }
 
@@ -97,7 +98,7 @@ pub fn collect(transaction: &Transaction, events: &mut Vec<TimerEvent>) {
                 EventKind::Repeats { handler, due, interval_micros }
             }
             TimerRequest::Cancel { handler } => EventKind::Cancelled { handler },
-            TimerRequest::Rewind { handler } => EventKind::Rewound { handler },
+            TimerRequest::Rewind { handler } => EventKind::Rewound { handler, time: story.time },
             TimerRequest::CancelAll => EventKind::Deleted,
         };
         push(*row, kind);
@@ -168,9 +169,11 @@ fn c9_timers(life: &[TimerEvent], mut has_unknown_past: bool, verdict: &mut Verd
                     Pending::Repeating { due, interval_micros, first: due, fired: BTreeSet::new() },
                 )
             }
-            EventKind::Rewound { ref handler } => {
-                if let Some(Pending::Repeating { due, first, .. }) = timers.get_mut(handler.as_str()) {
-                    *due = *first;
+            EventKind::Rewound { ref handler, time } => {
+                if let Some(Pending::Repeating { due, interval_micros, first, .. }) =
+                    timers.get_mut(handler.as_str())
+                {
+                    *due = first_time_after(time, *first, *interval_micros).min(*due);
                 }
             }
             EventKind::Cancelled { ref handler } => _ = timers.insert(handler, Pending::Nothing),
@@ -182,7 +185,7 @@ fn c9_timers(life: &[TimerEvent], mut has_unknown_past: bool, verdict: &mut Verd
                         format!("fired {:?} early", due - time)
                     }
                     Some(Pending::Repeating { due, interval_micros, first, mut fired }) => {
-                        let due = Timestamp(time.0 + interval_micros - (time.0 - due.0) % interval_micros);
+                        let due = first_time_after(time, due, interval_micros);
                         let is_new = fired.insert(due);
                         timers.insert(handler, Pending::Repeating { due, interval_micros, first, fired });
                         if is_new {
@@ -205,6 +208,12 @@ fn c9_timers(life: &[TimerEvent], mut has_unknown_past: bool, verdict: &mut Verd
             );
         }
     }
+}
+
+/// The first time after `time` of a repeating timer whose times begin with `first`.
+fn first_time_after(time: Timestamp, first: Timestamp, interval_micros: u64) -> Timestamp {
+    let since = time.0.checked_sub(first.0);
+    since.map_or(first, |since| Timestamp(time.0 + interval_micros - since % interval_micros))
 }
 
 /// A row's timer for a handler that has had an event.
