@@ -92,6 +92,7 @@ nothing checked it, while the independent audit found one bug in leases after an
 | Shared tables, and streams that resume while their shard is stopped ([shared-tables.md](shared-tables.md)) | `sharing.rs` and `outages.rs`, with `--focus shared`, `stale-copies`, `shared-outage` and `lone-shared-outage` |
 | Disks that hang or fill up as a move commits, and power cuts after it ([changing-members.md](changing-members.md)) | `ambush.rs`, only with `--focus power-cuts` |
 | Late arrivals, old reports, jumps of the clock and first hooks, lined up with the ends of leases | `episodes.rs`, only with `--focus leases` |
+| One fault of 620 s, which outlasts every timeout in the servers but the day after which a wrong clock is believed. It has no planted bug | `episodes.rs`, only with `--focus long-outage` |
 | More sessions of one player than a row has leases | `--focus sessions` |
 | Timers, which the checker follows from what the game asked for and never from what a shard holds (C9) | `crates/checker/src/promises/timers.rs` |
 

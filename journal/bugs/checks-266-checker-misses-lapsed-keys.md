@@ -30,4 +30,5 @@ Each changes the column itself, so R7 withholds them from a connected client too
 
 One gap was found by reading. The new check excused a lapsed key whether or not the frame was forced, and `promises/pivots.rs` judges only a column's first change in a frame.
 A frame that wrongly passed three changes of one column, and dropped a key only at the second, could go unnoticed.
-A lapse is now excused only if its logical timestamp is no later than that of something which the client already had, since nothing else can force a frame past it. No test forges such a frame.
+A lapse is now excused only if its logical timestamp is no later than that of something which the client already had, since nothing else can force a frame past it.
+`s2_excuses_the_changes_of_a_lapsed_key_only_in_a_frame_that_was_forced_past_the_lapse` forges such a frame, and fails without that condition. `r7_is_broken_by_a_frame_that_sends_the_changes_of_a_lapsed_key` forges the opposite error.

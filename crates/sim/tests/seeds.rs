@@ -371,6 +371,11 @@ fn faults_that_are_lined_up_with_the_ends_of_leases_pass() {
 }
 
 #[test]
+fn outages_that_outlast_every_timeout_end_by_themselves() {
+    all_pass_with(Some(Focus::LongOutage), &Vec::from_iter(1..=16));
+}
+
+#[test]
 fn it_finds_a_late_arrival_that_keeps_a_player_online() {
     is_found_with(Some(Focus::Leases), Bug::TakeExpiredArrivals, &["has left, and is still online"]);
 }

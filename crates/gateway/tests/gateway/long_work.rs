@@ -569,3 +569,12 @@ fn a_survey_that_began_with_a_narrower_mirror_misses_no_change() {
         assert!(has_come, "the pebble was missed after {turns} turns");
     }
 }
+
+/// When each stream read every change of its zones, a gateway that had fallen behind in a crowd never caught up.
+#[test]
+fn a_stream_that_is_behind_does_not_read_the_changes_outside_its_area() {
+    let mut scene = Scene::with_sheep(2000);
+    scene.subscribe(4, "pen");
+    let work = scene.fall_behind(100);
+    assert!(work < Duration::from_millis(10), "{work:?}");
+}
