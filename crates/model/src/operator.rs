@@ -23,7 +23,7 @@ pub enum Order {
     /// Gives a node that has no map the cluster's first. Answered with `Done` if that node's map is, or follows,
     /// this one, and with `Failed` if it is of another history.
     Found(Box<Map>),
-    /// Any node answers `Introduced`, with or without a map.
+    /// Any node answers `Introduced`, with or without a map. One that has lost its cluster's map answers `Failed`.
     Introduce,
     /// Any node answers with its own `Report`, made afresh.
     Status,
@@ -70,6 +70,7 @@ pub enum Response {
         node: NodeId,
         member: Member,
         map_version: u64,
+        branch: crate::fencing::Branch,
     },
     Report(NodeReport),
     /// The groups that were waiting for those nodes.
@@ -105,12 +106,16 @@ pub struct NodeReport {
     pub is_damaged: bool,
     /// The map does not yet show the address, machine or `--hosts` that it was started with.
     pub is_joining: bool,
+    /// Most of the nodes that it hears agree on a time that is far from its own.
+    pub has_wrong_clock: bool,
     /// It has been told to stop, and is handing its writers over.
     pub stopping: bool,
     /// Every replica that it has.
     pub replicas: Vec<ReplicaReport>,
     /// The identities and the zones that have lately cost it the most.
     pub heaviest: Vec<Consumer>,
+    /// Only for an operator: the last transaction that each shard's log no longer has.
+    pub trimmed: Box<[(ShardId, Position)]>,
     /// What it last heard from the backup agent.
     pub backup: Option<Box<BackupReport>>,
 }

@@ -445,6 +445,7 @@ impl Node {
         let mut replicas: Vec<_> = self.replicas.iter().map(|replica| replica.report(node)).collect();
         replicas.sort_unstable_by_key(|replica| replica.group);
         NodeReport {
+            trimmed: Box::default(),
             backup: self.backup_report().map(Box::new),
             heaviest: node.accounts.heaviest(),
             id: node.me(),
@@ -453,6 +454,7 @@ impl Node {
             shared_version: node.shared.version(),
             disk: node.writes.condition(node.now),
             is_damaged: self.is_damaged,
+            has_wrong_clock: node.peers.is_clock_outvoted(node.now, node.wall),
             is_joining: self.map().is_some() && self.join_order().is_some(),
             stopping: self.stopping_since.is_some() && !node.writes.has_failed(),
             replicas,
@@ -532,12 +534,16 @@ impl Node {
             matches!(order, Order::Directory(DirectoryOrder::Join(id, _)) if from == Peer::Node(id));
         let response = match order {
             _ if !is_own_join && !matches!(from, Peer::Operator(_)) => return,
-            Order::Status => Response::Report(self.report()),
+            Order::Status => {
+                let trimmed = self.replicas.iter().filter_map(Replica::trimmed).collect();
+                Response::Report(NodeReport { trimmed, ..self.report() })
+            }
             Order::ReadShared(wanted) => Response::Shared(self.commons.shared_page(wanted)),
             Order::Introduce => Response::Introduced {
                 node: self.commons.me(),
                 member: self.member(),
                 map_version: self.commons.atlas.version(),
+                branch: self.commons.incarnations.branch(),
             },
             Order::Directory(DirectoryOrder::Publish { ref game, .. })
                 if self.commons.game.as_ref().is_none_or(|running| running.game != *game)

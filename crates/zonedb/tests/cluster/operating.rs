@@ -241,6 +241,17 @@ async fn dead_letters_are_counted_printed_and_cleared() {
 }
 
 #[tokio::test]
+async fn the_shared_shard_is_asked_for_its_dead_letters_too() {
+    let source = r#"import { shared, t } from "zonedb"; export const sale = shared({ id: t.key() });"#;
+    let game = zonedb_script::compile(&Sources::single(source), None).unwrap();
+    let cluster = Cluster::start(Shape { game: Some(game), gateways: 0, ..Shape::default() }).await;
+    assert_eq!(succeeds(&cluster, &["dead-letters", "4"]).await, "");
+    fails(&cluster, &["dead-letters", "5"], "shards 0 to 4").await;
+    let status: Json = serde_json::from_str(&succeeds(&cluster, &["status", "--json"]).await).unwrap();
+    assert_eq!(status["shared"]["dead_letters"], 0);
+}
+
+#[tokio::test]
 async fn a_log_that_is_being_followed_names_a_new_table_at_once() {
     let cluster = Cluster::start(Shape::default()).await;
     cluster.load_players([(Key(1), cluster.centre(ShardId(0)))]).await;
@@ -273,4 +284,13 @@ async fn a_log_that_is_being_followed_names_a_new_table_at_once() {
             format!("flag{version}")
         );
     }
+}
+
+#[tokio::test]
+async fn a_log_that_has_been_trimmed_is_printed_from_the_oldest_transaction_that_is_kept() {
+    let cluster = Cluster::start(crate::lost_files::shape()).await;
+    crate::lost_files::fill(&cluster, crate::lost_files::ROWS).await;
+    let output = cluster.cli(&["log", "0"]).await;
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && said.contains("the oldest that are kept"), "{said}");
 }
