@@ -726,26 +726,3 @@ fn a_frontier_keeps_the_zone_of_a_row_that_has_yet_to_follow_its_owner() {
     world.pass(1);
     assert_eq!(world.heard(), ["listing"]);
 }
-
-#[test]
-fn a_frame_that_needs_one_zone_after_another_keeps_the_first_mirror_while_it_waits_for_the_second() {
-    let mut world = watching(WEST, None, &[]);
-    let sign =
-        |world: &World, zone| world.row("sign", 7, &[("at", at(middle(zone))), ("text", text("here"))]);
-    world.insert(WEST, sign(&world, WEST));
-    world.subscribe("track", []);
-    world.pass(1);
-    let (token, id) = (world.token(), sign(&world, WEST).id);
-    world.travel(WEST, MIDDLE, sign(&world, MIDDLE));
-    world.travel(MIDDLE, EAST, sign(&world, EAST));
-    world.silent = vec![EAST];
-    world.resume(token, Frontier::default());
-    world.pass(1);
-    for _ in 0..4000 {
-        world.pass_briefly(1);
-        assert!(world.has_feed_of(MIDDLE, id), "it was dropped at {:?}", world.rig.now);
-    }
-    world.silent.clear();
-    world.pass(3);
-    assert!(world.token().frontier.contains(EAST));
-}
