@@ -8,22 +8,26 @@ Ten bugs in [the list](../bugs.md) named no test, or only a benchmark or a scrip
 
 ## Cause
 
-They were found by reading or under full load, and were fixed without a test.
+They were found by reading or under full load, and were fixed without a test. Some got one later, which the list did not name.
 
 ## Fix
 
-Five of them have tests, which are named below. Those tests were not run against the code from before their fixes. These five still have none:
+Nine of them have tests, which are named below. One still has none: a frame that needed several far zones could lose one mirror while it waited for the next.
 
-- A frame that needed several far zones could lose one mirror while it waited for the next.
-- Each stream scanned every change of its zones, so a gateway never caught up in a crowd.
-- A waiting stream's mirrors were dropped and fetched again, and a node fed only its lowest shards.
-- A failed gateway's clients stayed where they landed, and every gateway asked the same nodes for pictures.
-- A client that was catching up waited for the sweep each time that its socket drained.
+Two attempts at that test failed. A stream resumed after its player, or a row that it followed, had passed through one zone into a silent one. Both tests still passed when the gateway no longer kept the mirrors that a stream had asked for, so neither was kept.
 
 ## Test
 
-No test can show that a test is missing. These are the five:
+No test can show that a test is missing. These three were seen to fail when their fixes were taken out:
 
+- `a_stream_that_is_behind_does_not_read_the_changes_outside_its_area` (91 ms of counted work without the index of changes, and 1.6 ms with it)
+- `the_mirrors_that_have_come_outlast_the_wait_for_one_that_is_behind`
+- `a_client_that_is_catching_up_is_sent_more_as_soon_as_its_socket_has_room`
+
+These were not run against the code from before their fixes:
+
+- `a_crowds_pictures_of_some_zones_do_not_hold_up_one_of_another`, for the node that fed only its lowest shards. That was part of the bug of the dropped mirrors.
+- `those_whose_own_gateway_has_failed_go_to_its_nearest_neighbour_that_has_not`
 - `the_calls_behind_a_declined_one_are_not_sent_again_with_each_of_its_attempts`
 - `idle_gateways_do_not_all_turn_to_the_same_node`
 - `the_digest_of_queries_takes_the_key_to_compute`
