@@ -29,7 +29,7 @@ Each check was changed by the author of a fix, far enough to let the new behavio
 | L4: obituaries are passed over in the search for a player's shards | As strict | Only a row's home logs one, and the home always counts |
 | The test of [hooks-430](hooks-430-unadmitted-calls-are-not-refused.md) waits for 1.8 s, and no longer for 1.5 s | Needed by [hooks-570](hooks-570-edge-gives-up-after-one-slow-gateway.md) | The edge refuses after 1.75 s. The test allows 50 ms more, which is within the two seconds of C8, and also checks a held call |
 
-The simulator also had no fault that lasted for over 30 s. In `--focus long-outage` one lasts for 620 s, which is longer than a row remembers a session.
+The simulator also had no passing fault that lasted for over 30 s. In `--focus long-outage` one lasts for 620 s, which is longer than a row remembers a session.
 It is a crash of one machine, two or all, a pause, a full disk, a partition, lost mail, or the absence of every client.
 
 ## Test
