@@ -1,6 +1,6 @@
 # edges-21: Three armies on the march put gateways so far behind that they do not catch up, which release 0.1 survived
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed, and its likely cause
 
@@ -17,6 +17,22 @@ The fixes of edges-7, edges-8 and edges-9 were expected to end it, and have not.
 All six runs exited with 3, for L1 and S5. The newer commit made 74,000 to 77,000 commits a second, against 66,000 to 70,000, and met 4 to 6 of the 20 expectations, against 3 or 4.
 In its three runs, several of the same clients ended far behind, at about the same positions.
 
+Profiles then showed the causes of [edges-483](edges-483-world-falls-behind.md), and two more. Each soldier's query of its own items read every change of every item in its zones, and a march changes thousands of those a second.
+A history's index now has the owners. And each search and each seal asked of every row in transit whether it had arrived, which they now ask only of those in view.
+One army of 5,200 on two gateways fell 19 s behind without the index of owners, and kept up with it.
+
+The whole workload still breaks L1 and S5. On 32-core machines that ran nothing else, 22,524 bots found L1 broken with the fix of edges-483 alone (one run, on a host that withheld processor time), 10,404 and 11,258 with the index of owners, and 5,791 with all of it (one run).
+The runs of `501c02f` above had 6,623 and 8,276.
+
+**What is left** is capacity. A frame must end at each step of its player ([promises-1](promises-1-resume-hears-the-wrong-place.md)), so a gateway with 4,200 soldiers needs about 7,500 frames a second however late it is.
+Once it was behind, the slowest made 3,000 to 5,000, beside 8,000 calls a second, and no function had over 8% of its time. Release 0.1 could make fewer and longer frames.
+A full fix needs a frame in which a query is aimed anew between changes, with a reach that is kept up without a search, or else a gateway that refuses calls while its clients are behind. It does that only while its sweep is late.
+
 ## Test
 
-The workload `workloads/three_armies.toml` shows it. That needs a whole machine with 32 cores and 45 GB, so `./test` does not run it.
+`the_changes_of_other_owners_rows_are_not_read` in `crates/gateway/tests/gateway/long_work.rs` is the test of the index of owners.
+The workload `workloads/three_armies.toml` shows what is left. That needs a whole machine with 32 cores and 45 GB, so `./test` does not run it.
+
+## Cost
+
+The index takes 4 more bytes for each change that a gateway keeps.

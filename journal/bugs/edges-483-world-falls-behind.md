@@ -33,15 +33,30 @@ In single runs, `a726849` broke nothing and `ac86905` broke L1. That commit has 
 Frames end where they did before. Earlier attempts failed: the fix of queries-481, taking out the pivots of bounds, and taking out the new hand-overs. The index alone was not enough either.
 
 Shared tables, and rows that are followed by key, are still read from the past as edges-7 left them.
+A gateway that cannot afford one frame for each step of each of its players still falls behind, which is [edges-21](edges-21-three-armies-on-the-march-put-gateways-so.md).
+The town alone showed that on an overloaded machine. Its gateway had three quarters of a core, and did not make up a pause of 4 s while the calls went on.
 
 ## Test
 
 `a_search_tests_no_more_points_for_being_further_behind` and `the_rows_that_were_in_transit_are_found_without_a_look_at_all_that_have_left_since` in `crates/gateway/src/mirror/tests.rs`.
 `a_crowd_that_is_behind_gets_a_whole_slice_of_each_poll` and `a_client_that_is_behind_gets_several_short_frames_at_a_turn` in `crates/gateway/tests/gateway/waiting.rs`.
+`a_limit_is_filled_at_an_old_position_without_a_look_at_the_changes_elsewhere` in `crates/gateway/tests/gateway/long_work.rs`.
 `a_read_at_an_old_position_finds_what_it_found_when_that_was_the_head` checks the index's answers.
 The test of a client whose socket has room again now has a backlog of 400 changes, since its 40 fit in one turn.
 
-`target/release/zonedb-bench workloads/world.toml --gateways 9` then broke no promise on a 32-core machine that ran nothing else.
+`target/release/zonedb-bench workloads/world.toml --gateways 9` then ran three times each on `501c02f` and on `fc4a15a`, alternately on a 32-core machine that ran nothing else. No run broke a promise.
+
+| | `501c02f` | `fc4a15a` |
+|---|---|---|
+| Call to view, p50 in ms | 52, 45, 46 | 57, 49, 49 |
+| Call to view, p99 in ms | 113, 100, 106 | 181, 123, 119 |
+| The same in the town | 111, 100, 105 | 168, 119, 122 |
+| New subscription, p99 in ms | 163, 147, 153 | 256, 184, 177 |
+| Reconnects | 9,221, 6,922, 8,903 | 21,925, 12,131, 9,839 |
+| Share of calls that failed | 0, 0, 0 | 0.00019, 0, 0 |
+| Expectations met, of 14 | 11, 14, 12 | 8, 12, 12 |
+
+So the code is still slower than release 0.2. One run of an earlier version of the fix, on another such machine, broke no promise and had a p99 of 191 ms.
 
 ## Cost
 

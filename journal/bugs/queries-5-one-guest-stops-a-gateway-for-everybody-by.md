@@ -16,6 +16,8 @@ An owner's changes are read once and sorted by row (`ChangesByRow` in `stream/ow
 The bystander then waited 0.2 s.
 
 What is left: one query's pass over one owner's moving rows is still done in one turn. It is linear, and takes 27 ms of counted work for 60,000 rows, near the most that an owner may add itself. Its findings refer to the mirrors, so they cannot be kept for a later turn, and slicing it has not been tried. `the_rows_that_an_owner_carries_over_a_border_are_followed_in_slices` shows this, and is expected to fail.
+A later reading found no small way to slice it. Dividing the rows among turns would repeat the passes over the changes, each of which takes about as long as a turn may.
+So five passes and the section's list of changes would each need a cursor, and findings that name changes by number. That has not been built.
 
 ## Test
 
