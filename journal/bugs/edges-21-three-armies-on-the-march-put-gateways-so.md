@@ -36,3 +36,8 @@ The workload `workloads/three_armies.toml` shows what is left. That needs a whol
 ## Cost
 
 The index takes 4 more bytes for each change that a gateway keeps.
+
+## Review
+
+An independent tester attacked these changes together with the fix of edges-483. It found no wrong or missing row in 36 runs of a fuzzer with long absences, or in one check of a record.
+What it found about the cost of catching up is in the review of [edges-483](edges-483-world-falls-behind.md).

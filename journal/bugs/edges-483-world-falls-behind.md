@@ -26,13 +26,14 @@ In single runs, `a726849` broke nothing and `ac86905` broke L1. That commit has 
 
 ## Fix
 
-- A history lists its long-lived overwritten values by table, place and lifetime (`mirror/lifetimes.rs`), so a search or an owner's rows cost the same at any distance from the head. So do the rows in transit.
+- A history lists its long-lived overwritten values by table, place and lifetime (`mirror/lifetimes.rs`), so a search or an owner's rows cost the same at any distance from the head.
+  The rows in transit did so only while all of them took about equally long, until the fix of [edges-860](edges-860-one-slow-row-makes-catching-up-dear.md).
 - The queue always gets its whole slice. A turn makes further frames after one that was cut short, until half of its slice or 16 KiB is used.
 - The searches for a frame's end read fewer changes: the index alone shows that a frame is within its limit, and only the changes within a bound are read until the result is short of a row.
 
 Frames end where they did before. Earlier attempts failed: the fix of queries-481, taking out the pivots of bounds, and taking out the new hand-overs. The index alone was not enough either.
 
-Shared tables, and rows that are followed by key, are still read from the past as edges-7 left them.
+Shared tables are still read from the past as edges-7 left them. So were rows that are followed by key, until the fix of [edges-910](edges-910-rows-by-key-cost-more-further-behind.md).
 A gateway that cannot afford one frame for each step of each of its players still falls behind, which is [edges-21](edges-21-three-armies-on-the-march-put-gateways-so.md).
 The town alone showed that on an overloaded machine. Its gateway had three quarters of a core, and did not make up a pause of 4 s while the calls went on.
 
@@ -61,3 +62,9 @@ So the code is still slower than release 0.2. One run of an earlier version of t
 ## Cost
 
 A mirror keeps 32 bytes for each overwritten value that had outlasted 1,024 of its zone's changes. A client whose socket is full may be sent 16 KiB more before the gateway stops.
+
+## Review
+
+An independent tester attacked the fix. It found no wrong or missing row in 36 runs of a fuzzer with long absences, or in one check of a record.
+It found that one row which waits for a stopped zone still kept a crowd from catching up ([edges-860](edges-860-one-slow-row-makes-catching-up-dear.md), fixed).
+It also found two kinds of query that still cost more further behind: keys with a limit ([edges-910](edges-910-rows-by-key-cost-more-further-behind.md), fixed), and an area with an order and a limit ([edges-911](edges-911-limit-costs-more-further-behind.md), open).

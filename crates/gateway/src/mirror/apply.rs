@@ -1,6 +1,6 @@
 //! Takes a shard's transactions into its mirror.
 
-use super::{Buckets, Event, Kind, Mirror, NEVER, Packed, Version, key_of, owner_of};
+use super::{Buckets, Event, Kind, Mirror, NEVER, Packed, Version, class_of, key_of, owner_of};
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::log::{Batch, Change, LoneUpdate, Receipt, Transit, Txn};
 use zonedb_model::sifting::take_blanks;
@@ -153,7 +153,10 @@ impl Mirror {
         let (transit, since) = self.end_transit(transit);
         let number = self.trimmed_releases + self.released.len();
         self.release_numbers.insert(key_of(&transit), number);
-        self.released_by_owner.insert((owner_of(&transit), number));
+        let class = class_of(since, position);
+        self.released_by_class.resize_with(self.released_by_class.len().max(class + 1), Default::default);
+        self.released_by_class[class].push_back(number);
+        self.released_by_owner.insert((owner_of(&transit), class, number));
         while self.last_released.pop_back_if(|(other, _)| *other >= since).is_some() {}
         self.last_released.push_back((since, number));
         self.released.push_back((transit, since, position));

@@ -20,12 +20,22 @@ use zonedb_protocol::At;
 /// A read at an old position looks through this many of the changes that follow. For the values that were lost later it
 /// has an index, which therefore need not have those that lasted for fewer changes: nearly all, in a quiet zone.
 const READ_IN_ORDER: usize = 1024;
+/// Going back over one change of a row takes about as long as going forward over this many of other rows.
+const STEP_BACK: usize = 4 * BLOCK;
 
 #[derive(Clone)]
 pub struct Version {
     pub cells: Cells,
     /// The transaction that wrote it, or 0 if that was before the mirror was made.
     pub since: Position,
+}
+
+/// A row whose value at an old position is wanted.
+pub struct Sought<'a> {
+    pub id: RowId,
+    /// The position that wrote the earliest of its later values that is known, if the search can go back from there.
+    pub written: Option<Position>,
+    pub lost: Option<&'a Cells>,
 }
 
 /// In this order, so that sending an update reads only the first half.
@@ -337,20 +347,57 @@ impl History {
         self.marks_in_blocks(span, clue, move |block| self.losses.next(block, position))
     }
 
-    /// The same, and counts the work.
+    /// Finds the values that some rows had at `position` and have since lost. Their changes fit the clue.
+    ///
+    /// A pass forward soon finds a row that changes often, but may cover the whole history for one that seldom does.
+    /// Going back from change to change soon finds that one. So the two take turns, and do about the same work.
     #[inline]
-    pub fn counted_losses(
-        &self,
+    pub fn find_lost<'a>(
+        &'a self,
         position: Position,
         clue: Clue,
+        rows: &mut [Sought<'a>],
+        index_of: impl Fn(RowId) -> Option<usize>,
         work: &Work,
-    ) -> impl Iterator<Item = (&Mark, &Event)> {
-        let next = move |block| {
+    ) {
+        let Range { mut start, end } = self.span(position, self.head());
+        let (mut missing, mut stride) = (rows.len(), READ_IN_ORDER + rows.len() * STEP_BACK);
+        let next = |block| {
             work.add(Step::Change, 1);
             self.losses.next(block, position)
         };
-        self.marks_in_blocks(self.span(position, self.head()), clue, next)
-            .inspect(|_| work.add(Step::Point, 2))
+        while missing > 0 && start < end {
+            let Some(block) = next((self.trimmed_events + start) / BLOCK) else { return };
+            start = start.max((block * BLOCK).saturating_sub(self.trimmed_events));
+            let stop = end.min(start + stride);
+            for (mark, event) in self.marks_in_blocks(start..stop, clue, next) {
+                work.add(Step::Point, 2);
+                let Some(row) = index_of(mark.id).map(|index| &mut rows[index]) else { continue };
+                if let (None, Some(cells)) = (row.lost, event.lost_from(position)) {
+                    (row.lost, missing) = (Some(cells), missing - 1);
+                    if missing == 0 {
+                        return;
+                    }
+                }
+            }
+            (start, stride) = (stop, rows.len());
+            for row in rows.iter_mut().filter(|row| row.lost.is_none()) {
+                stride += STEP_BACK + self.step_back(position, row, work);
+                missing -= usize::from(row.lost.is_some());
+            }
+        }
+    }
+
+    /// Goes back over the transaction that wrote a row's value, and returns how many changes that has.
+    fn step_back<'a>(&'a self, position: Position, row: &mut Sought<'a>, work: &Work) -> usize {
+        let Some(written) = row.written.filter(|written| *written > position) else { return 0 };
+        let span = self.span(Position(written.0 - 1), written);
+        work.add(Step::Change, 4 + span.len() / BLOCK);
+        let mut marks = self.marks_in_blocks(span.clone(), Clue::Row(row.id), Some);
+        let first = marks.find(|(mark, _)| mark.id == row.id).map(|(_, event)| event);
+        row.lost = first.and_then(|event| event.lost_from(position));
+        row.written = first.and_then(|event| event.old.as_ref()).map(|old| old.since);
+        span.len()
     }
 
     /// `wanted` gives the first block to look in, from a block on.

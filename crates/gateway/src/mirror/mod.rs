@@ -26,6 +26,7 @@ pub use sorted::{Extent, SortedBy};
 
 use crate::work::{Step, Work};
 use buckets::Buckets;
+use history::Sought;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use timeline::Timeline;
@@ -65,9 +66,12 @@ pub struct Mirror {
     trimmed_releases: usize,
     /// The departure and the number of each of those that departed before all that were released after it.
     last_released: VecDeque<(Position, usize)>,
-    /// The keys of `departed` and the numbers of `released`, each after its row's owner. One owner may have very many.
+    /// The numbers of `released`, by the class of their time in transit. So a slow row is not listed among quick ones.
+    released_by_class: Vec<VecDeque<usize>>,
+    /// The keys of `departed`, and the classes and numbers of `released`, each after its row's owner. One owner may have
+    /// very many.
     departed_by_owner: BTreeSet<(Option<RowId>, TransitKey)>,
-    released_by_owner: BTreeSet<(Option<RowId>, usize)>,
+    released_by_owner: BTreeSet<(Option<RowId>, usize, usize)>,
     /// The deletions in other shards that it has heard of as the keys' home: when, of which row and from where.
     obituaries: VecDeque<(Position, RowId, ShardId)>,
     needs: Timeline,
@@ -83,6 +87,11 @@ fn key_of(transit: &Transit) -> TransitKey {
 
 fn owner_of(transit: &Transit) -> Option<RowId> {
     if let Place::With(owner) = transit.row.cells.place() { Some(owner) } else { None }
+}
+
+/// A row of class `n` was in transit for at most `4^n` positions, and for over a quarter of that.
+fn class_of(departure: Position, release: Position) -> usize {
+    (release.0 - departure.0).next_power_of_two().ilog2().div_ceil(2) as usize
 }
 
 /// Changes that no mirror has any more. Freeing millions takes long, so that is done a list at a time.
@@ -135,6 +144,7 @@ impl Mirror {
             release_numbers: BTreeMap::new(),
             trimmed_releases: 0,
             last_released: VecDeque::new(),
+            released_by_class: Vec::new(),
             departed_by_owner: BTreeSet::new(),
             released_by_owner: BTreeSet::new(),
             obituaries: VecDeque::new(),
@@ -159,9 +169,11 @@ impl Mirror {
         self.expected.retain(|(_, span)| span.end > position);
         self.needs.trim(position);
         self.received.trim(position);
-        while let Some((transit, ..)) = self.released.pop_front_if(|(_, _, release)| *release <= position) {
+        while let Some((transit, since, release)) = self.released.pop_front_if(|it| it.2 <= position) {
+            let class = class_of(since, release);
             self.release_numbers.remove(&key_of(&transit));
-            self.released_by_owner.remove(&(owner_of(&transit), self.trimmed_releases));
+            self.released_by_class[class].pop_front();
+            self.released_by_owner.remove(&(owner_of(&transit), class, self.trimmed_releases));
             self.last_released.pop_front_if(|(_, number)| *number == self.trimmed_releases);
             self.trimmed_releases += 1;
         }
@@ -190,9 +202,14 @@ impl Mirror {
 
     pub fn row_at(&self, position: Position, id: RowId, work: &Work) -> Option<&Cells> {
         self.unchanged_since(position, id).or_else(|| {
-            let marks = self.history.counted_losses(position, Clue::Row(id), work);
-            marks.filter(|(mark, _)| mark.id == id).find_map(|(_, event)| event.lost_from(position))
+            let mut sought = [self.sought(id)];
+            self.history.find_lost(position, Clue::Row(id), &mut sought, |it| (it == id).then_some(0), work);
+            sought[0].lost
         })
+    }
+
+    fn sought(&self, id: RowId) -> Sought<'_> {
+        Sought { id, written: self.rows.get(&id).map(|row| row.since), lost: None }
     }
 
     /// The values that these rows had at `position`, if they have changed since. It reads the past about once.
@@ -201,12 +218,11 @@ impl Mirror {
             return ids.iter().filter_map(|id| Some((*id, self.row_at(position, *id, work)?))).collect();
         }
         let tables = Vec::from_iter(BTreeSet::from_iter(ids.iter().map(|id| id.table())));
-        let marks = self.history.counted_losses(position, Clue::Tables(&tables), work);
-        let wanted = marks.filter(|(mark, _)| ids.contains(&mark.id));
-        wanted
-            .filter_map(|(mark, event)| Some((mark.id, event.lost_from(position)?)))
-            .take(ids.len())
-            .collect()
+        let mut sought = Vec::from_iter(ids.iter().map(|id| self.sought(*id)));
+        let indexes: FastMap<_, _> = sought.iter().enumerate().map(|(index, row)| (row.id, index)).collect();
+        let index_of = |id| indexes.get(&id).copied();
+        self.history.find_lost(position, Clue::Tables(&tables), &mut sought, index_of, work);
+        sought.into_iter().filter_map(|row| Some((row.id, row.lost?))).collect()
     }
 
     /// The rows of one table that have this owner now, in order, beginning with `first`.
@@ -314,29 +330,64 @@ impl Mirror {
         first..last.map_or(0, |last| self.last_released[last].1 + 1 - self.trimmed_releases).max(first)
     }
 
+    /// Each class that may have rows which were in transit at `position`, with the numbers among which those are.
+    #[inline]
+    fn classes_in_transit(&self, position: Position) -> impl Iterator<Item = (usize, Range<usize>)> {
+        let Range { start, end } = self.released_later(position, position);
+        let (start, end) = (self.trimmed_releases + start, self.trimmed_releases + end);
+        let classes = self.released_by_class.iter().enumerate().take_while(move |_| start < end);
+        classes.filter_map(move |(class, numbers)| {
+            let latest = Position(position.0.saturating_add(4u64.saturating_pow(class as u32)));
+            let is_soon =
+                |number: usize| number < end && self.released[number - self.trimmed_releases].2 <= latest;
+            let first = *numbers.get(numbers.partition_point(|number| *number < start))?;
+            is_soon(first)
+                .then(|| (class, first..numbers[numbers.partition_point(|it| is_soon(*it)) - 1] + 1))
+        })
+    }
+
+    /// Those among some of `departed` and of `released` that had departed by `position`. It counts the others as work.
+    #[inline]
+    fn departed_by<'a>(
+        &'a self,
+        position: Position,
+        departed: impl Iterator<Item = &'a (Transit, Position)>,
+        numbers: impl Iterator<Item = usize>,
+        work: &Work,
+    ) -> impl Iterator<Item = &'a Transit> {
+        let released = numbers.map(|number| &self.released[number - self.trimmed_releases]);
+        let all = departed.map(|(transit, since)| (transit, *since));
+        all.chain(released.map(|(transit, since, _)| (transit, *since))).filter_map(
+            move |(transit, since)| {
+                work.add(Step::Change, usize::from(since > position));
+                (since <= position).then_some(transit)
+            },
+        )
+    }
+
     /// The rows that had departed and were not yet released at `position`.
-    pub fn transits_at(&self, position: Position) -> impl Iterator<Item = &Transit> {
-        let released = self.released.range(self.released_later(position, position)).rev();
-        let all = self.departed.values().map(|(transit, since)| (transit, since));
-        let all = all.chain(released.map(|(transit, since, _)| (transit, since)));
-        all.filter(move |(_, since)| **since <= position).map(|(transit, _)| transit)
+    pub fn transits_at(&self, position: Position, work: &Work) -> impl Iterator<Item = &Transit> {
+        let numbers = self.classes_in_transit(position).flat_map(|(class, Range { start, end })| {
+            let numbers = &self.released_by_class[class];
+            let [first, last] = [start, end].map(|bound| numbers.partition_point(|number| *number < bound));
+            numbers.range(first..last).rev().copied()
+        });
+        self.departed_by(position, self.departed.values(), numbers, work)
     }
 
     /// Those of them that have this owner, or that have none.
-    pub fn transits_with(&self, position: Position, owner: Option<RowId>) -> impl Iterator<Item = &Transit> {
+    pub fn transits_with(
+        &self,
+        position: Position,
+        owner: Option<RowId>,
+        work: &Work,
+    ) -> impl Iterator<Item = &Transit> {
         let first = (RowId::default(), ShardId(0), Seq(0));
         let keys = self.departed_by_owner.range((owner, first)..).take_while(move |(it, _)| *it == owner);
-        let all = keys.map(|(_, key)| &self.departed[key]).map(|(transit, since)| (transit, since));
-        let Range { start, end } = self.released_later(position, position);
-        let key = |index| (owner, self.trimmed_releases + index);
-        let numbers = (start < end).then(|| self.released_by_owner.range(key(start)..key(end)));
-        let released = numbers
-            .into_iter()
-            .flatten()
-            .rev()
-            .map(|(_, number)| &self.released[number - self.trimmed_releases]);
-        let all = all.chain(released.map(|(transit, since, _)| (transit, since)));
-        all.filter(move |(_, since)| **since <= position).map(|(transit, _)| transit)
+        let numbers = self.classes_in_transit(position).flat_map(move |(class, Range { start, end })| {
+            self.released_by_owner.range((owner, class, start)..(owner, class, end)).rev().map(|it| it.2)
+        });
+        self.departed_by(position, keys.map(|(_, key)| &self.departed[key]), numbers, work)
     }
 
     /// Those of them that are of one row.

@@ -101,20 +101,23 @@ fn a_search_tests_no_more_points_for_being_further_behind() {
     assert!(tested[1] < 2 * tested[0], "{tested:?}");
 }
 
+fn transit(number: u64) -> Transit {
+    let row =
+        Row { id: RowId::new(TABLES[0], Key(number)), cells: Cells::numbered([Value::Row(owner(number))]) };
+    Transit { row, to: ShardId(1), seq: Seq(number) }
+}
+
+/// All the rows that were in transit, and those of one owner.
+fn in_transit(mirror: &Mirror, position: Position, work: &Work) -> [Vec<Seq>; 2] {
+    let all = Vec::from_iter(mirror.transits_at(position, work).map(|it| it.seq));
+    let owned = Vec::from_iter(mirror.transits_with(position, Some(owner(0)), work).map(|it| it.seq));
+    [all, owned].map(|mut list| (list.sort(), list).1)
+}
+
 #[test]
 fn the_rows_that_were_in_transit_are_found_without_a_look_at_all_that_have_left_since() {
     let (mut mirror, mut earlier) = (mirror(), Vec::new());
-    let transit = |number| {
-        let row = Row {
-            id: RowId::new(TABLES[0], Key(number)),
-            cells: Cells::numbered([Value::Row(owner(number))]),
-        };
-        Transit { row, to: ShardId(1), seq: Seq(number) }
-    };
-    let read = |mirror: &Mirror, position| {
-        let all = BTreeSet::from_iter(mirror.transits_at(position).map(|it| it.seq));
-        (all, BTreeSet::from_iter(mirror.transits_with(position, Some(owner(0))).map(|it| it.seq)))
-    };
+    let read = |mirror: &Mirror, position| in_transit(mirror, position, &Work::default());
     // Each takes up to 20 transactions, so they overtake each other.
     for now in 1..=2000u64 {
         let released = (now.saturating_sub(20).max(1)..now).filter(|it| it + 1 + scramble(*it) % 20 == now);
@@ -126,5 +129,83 @@ fn the_rows_that_were_in_transit_are_found_without_a_look_at_all_that_have_left_
     for (position, rows) in &earlier[499..] {
         assert_eq!(read(&mirror, *position), *rows);
         assert!(mirror.released_later(*position, *position).len() <= 40);
+    }
+}
+
+/// edges-860: a few rows wait for a stopped zone, while many others come and go.
+#[test]
+fn a_row_that_was_long_in_transit_does_not_make_a_read_look_at_all_that_left_meanwhile() {
+    let (mut mirror, mut earlier, mut due) = (mirror(), Vec::new(), BTreeMap::<u64, Vec<u64>>::new());
+    for now in 1..=5000u64 {
+        let wait = if now % 500 == 3 { 4990 - now } else { 1 + scramble(now) % 20 };
+        due.entry(now + wait).or_default().push(now);
+        let released = due.remove(&now).into_iter().flatten().map(|it| Change::Release(transit(it)));
+        commit(&mut mirror, released.chain([Change::Depart { transit: transit(now), old: None }]));
+        earlier.push((mirror.head(), in_transit(&mirror, mirror.head(), &Work::default())));
+    }
+    for oldest in [1, 2500, 4995] {
+        mirror.trim(Position(oldest), &mut Litter::new());
+        for (position, rows) in &earlier[oldest as usize - 1..] {
+            let work = Work::default();
+            assert_eq!(in_transit(&mirror, *position, &work), *rows);
+            assert!(work.spent() <= Step::Change.times(80), "{:?} at {position:?}", work.spent());
+            assert!(
+                position.0 > 4900 || !work.spent().is_zero(),
+                "the rows that were passed over are counted"
+            );
+        }
+    }
+}
+
+#[test]
+fn rows_that_are_read_by_key_at_an_old_position_have_the_values_that_they_had_then() {
+    let (mut mirror, mut earlier, work) = (mirror(), Vec::new(), Work::default());
+    let ids = Vec::from_iter((0..1000).step_by(7).map(|key| RowId::new(TABLES[key as usize % 2], Key(key))));
+    for number in 1..=30_000 {
+        let mut changes = vec![change(&mirror, number)];
+        // Some transactions change a row twice.
+        if let Change::Update { id, new, .. } = changes[0].clone()
+            && number % 3 == 0
+        {
+            changes.push(Change::Update { id, old: new, new: Cells::numbered([Value::Row(owner(number))]) });
+        }
+        commit(&mut mirror, changes);
+        if number % 397 == 0 {
+            let values = ids.iter().filter_map(|id| Some((*id, mirror.rows.get(id)?.cells.clone())));
+            earlier.push((mirror.head(), BTreeMap::from_iter(values)));
+        }
+    }
+    mirror.trim(earlier[10].0, &mut Litter::new());
+    for (position, values) in &earlier[10..] {
+        assert!(ids.iter().all(|id| mirror.row_at(*position, *id, &work) == values.get(id)));
+        for some in ids.chunks(20) {
+            let changed = some.iter().copied().filter(|id| mirror.unchanged_since(*position, *id).is_none());
+            let changed = FastSet::from_iter(changed);
+            let found = BTreeMap::from_iter(mirror.lost_values(*position, &changed, &work));
+            assert_eq!(found, changed.iter().filter_map(|id| Some((*id, values.get(id)?))).collect());
+        }
+    }
+}
+
+/// The work of reading `count` rows by key, `behind` changes before the head. In every 50 changes some row changes for
+/// the first time, so every part of the history has a value that a read may want. These rows do so at the very end.
+fn work_of_reading_calm_rows(count: u64, behind: u64) -> std::time::Duration {
+    let (mut mirror, work) = (mirror(), Work::default());
+    let (id, cells) = (|key| RowId::new(TABLES[0], Key(key)), Cells::numbered([Value::Row(owner(0))]));
+    commit(&mut mirror, (0..5000).map(|key| Change::Insert(Row { id: id(key), cells: cells.clone() })));
+    let others = (0..behind).map(|step| if step % 50 == 0 { 600 + step / 50 } else { 100 + step % 500 });
+    for key in others.chain(0..count) {
+        commit(&mut mirror, [Change::Update { id: id(key), old: cells.clone(), new: cells.clone() }]);
+    }
+    assert_eq!(mirror.lost_values(Position(1), &(0..count).map(id).collect(), &work).len() as u64, count);
+    work.spent()
+}
+
+/// edges-910.
+#[test]
+fn reading_rows_that_seldom_change_by_key_costs_no_more_for_being_further_behind() {
+    for count in [1, 20] {
+        let [near, far] = [10_000, 100_000].map(|behind| work_of_reading_calm_rows(count, behind));
+        assert!(far < 2 * near, "{near:?} and {far:?}");
     }
 }

@@ -153,13 +153,13 @@ impl<'a> Cut<'a> {
     /// The rows on their way from `source` to a shard of the cut, and not there yet.
     pub fn transits_from(&self, source: ShardId) -> impl Iterator<Item = &'a Transit> {
         let (mirror, position) = self.at(source);
-        mirror.transits_at(position).filter(move |transit| self.awaits(source, transit))
+        mirror.transits_at(position, self.work).filter(move |transit| self.awaits(source, transit))
     }
 
     /// Those of them that have this owner, or that have none.
     pub fn transits_with(&self, source: ShardId, owner: Option<RowId>) -> impl Iterator<Item = &'a Transit> {
         let (mirror, position) = self.at(source);
-        mirror.transits_with(position, owner).filter(move |transit| self.awaits(source, transit))
+        mirror.transits_with(position, owner, self.work).filter(move |transit| self.awaits(source, transit))
     }
 
     /// Those of them that have no owner, and whose points are wanted. Each comes with its point.
@@ -169,7 +169,7 @@ impl<'a> Cut<'a> {
         wanted: impl Fn(Point) -> bool,
     ) -> impl Iterator<Item = (&'a Transit, Point)> {
         let (mirror, position) = self.at(source);
-        let all = mirror.transits_with(position, None).inspect(|_| self.work.add(Step::Change, 1));
+        let all = mirror.transits_with(position, None, self.work).inspect(|_| self.work.add(Step::Change, 1));
         let placed = all.filter_map(|transit| Some((transit, point_of(Some(&transit.row.cells))?)));
         placed.filter(move |(transit, point)| wanted(*point) && self.awaits(source, transit))
     }

@@ -22,7 +22,7 @@ impl Stream {
         let may_have_strays = self.may_shrink && selections.any(|selection| selection.owner().is_some());
         let is_entangled = |shard, position| {
             let Some(mirror) = feeds.mirror(shard).filter(|_| !may_have_strays) else { return true };
-            let mut transits = mirror.transits_at(position);
+            let mut transits = mirror.transits_at(position, &feeds.work);
             transits.by_ref().take(TRANSITS_MAX).any(|transit| self.may_show(feeds, shard, transit))
                 || transits.next().is_some()
         };

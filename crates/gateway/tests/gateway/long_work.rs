@@ -25,6 +25,7 @@ export const roster = query({}, (q) => q.from(player).keys(q.row(club, q.caller)
 export const pen = query({}, (q) => q.from(sheep).within(3).of(player, q.caller));
 export const flock = query({}, (q) => q.from(sheep).where("colour", "==", 1).within(200).of(player, q.caller).nearest(5));
 export const first = query({}, (q) => q.from(sheep).within(20).of(player, q.caller).orderBy("id").limit(100));
+export const eldest = query({}, (q) => q.from(sheep).within(200).of(player, q.caller).orderBy("id").limit(5));
 export const herd = query({}, (q) => q.from(sheep).within(200).of(player, q.caller).nearest(200));
 export const bag = query({}, (q) => q.from(pebble).ownedBy(player, q.caller).orderBy("id").limit(20));
 export const search = query(each(() => t.u8().optional()), (q, args) =>
@@ -304,6 +305,33 @@ fn a_limit_is_filled_at_an_old_position_without_a_look_at_the_changes_elsewhere(
     scene.commit(ZONE, txns);
     let work = scene.catch_up(ZONE);
     assert!(work < Duration::from_millis(7), "{work:?}");
+}
+
+/// The bug edges-911 is open: a limit is filled from an index of the head, which lacks the rows that have changed since.
+#[test]
+#[should_panic(expected = "it cost more further behind")]
+fn a_limit_is_filled_at_the_same_cost_however_many_rows_have_changed_since() {
+    let work_of_first_frame = |changed: usize| {
+        let mut scene = Scene::with_sheep(20_000);
+        scene.subscribe(1, "eldest");
+        let step =
+            |Row { id, cells }: &Row| Change::Update { id: *id, old: cells.clone(), new: cells.clone() };
+        let is_near = |it: &&Row| matches!(it.cells.place(), Place::At(at) if at.distance_squared(MIDDLE) < 200_000u64.pow(2));
+        let sheep = &scene.world.rows[&ZONE][..changed];
+        let first = sheep.iter().find(is_near).unwrap();
+        let others = sheep.iter().rev().filter(|it| it.id != first.id).map(|it| txn([step(it)]));
+        let txns: Vec<_> = [txn([Change::Delete(first.clone())])].into_iter().chain(others).collect();
+        scene.micros_a_txn = 1000;
+        scene.commit(ZONE, txns);
+        scene.world.told.clear();
+        let before = scene.world.work();
+        while scene.frames().next().is_none() {
+            scene.world.play(1);
+        }
+        scene.world.work() - before
+    };
+    let [near, far] = [3000, 15_000].map(work_of_first_frame);
+    assert!(far < near * 2, "it cost more further behind: {near:?} and {far:?}");
 }
 
 /// An army that crosses borders changes thousands of owned rows a second, and each soldier watches its own (edges-21).
