@@ -22,6 +22,7 @@ Each check was changed by the author of a fix, far enough to let the new behavio
 | L3: the shards that a stream passed during its wait | Needed by [checks-6](checks-6-l3-saw-only-a-frames-ends.md), and narrowed | A shard that the queries came to only when the frame was overdue is no excuse |
 | L3: the shared shard's outage excuses a cut, or a later version | Needed, and as narrow as the exception in L3 | The stream must have the shared shard, and the version must have been used before the frame was overdue |
 | L3: a version whose time of use is unknown is an excuse | As strict | Only a starting picture has no time, and it is older than every wait in the record |
+| S6: a client that is ahead of a column may be reset | Needed by [queries-441](queries-441-forced-frame-skips-a-members-last-changes.md), and narrowed | It must also lack a change of what the column named. The audit's two checks of S6 do not yet ask for that |
 | B2: 2,002 ms in place of 1,002 ms | Needed, since a moment takes two surveys | It is only the outer bound. The cut must also have all that was committed before its first survey began, and before the previous moment, which is what B2 promises |
 | A node lost what a restore had staged in a quarter of the runs, and no longer in half | Loosened, and tightened | It loses it in half of the runs again. In another quarter it restarts and keeps it |
 | The shared shard's feeds are released when it has a majority again | As strict | The hold stands for a stopped shard ([checks-9](checks-9-simulator-silenced-a-running-shard.md)). Runs that are not timed still hold back the feeds of running shards |
@@ -41,6 +42,7 @@ These failed with the looser checks. All but the last are in `crates/sim/tests/c
 - `t1_is_broken_by_two_runs_that_claim_one_period`
 - `t3_judges_a_search_although_a_row_outside_its_circle_is_in_two_starting_pictures`
 - `l3_does_not_excuse_a_frame_by_a_stopped_zone_that_its_column_named_only_after_it_was_overdue`
+- `s6_allows_a_reset_of_a_client_that_is_ahead_of_a_column_only_if_it_would_miss_a_change`
 - `a_twin_that_wakes_after_its_groups_have_chosen_other_leaders_excuses_nothing`
 
 `c9_is_broken_by_a_timer_that_fires_for_a_condemned_row` shows that verdict, and [checks-266](checks-266-checker-misses-lapsed-keys.md) now has tests with forged frames.

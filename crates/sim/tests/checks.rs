@@ -409,3 +409,22 @@ fn t3_judges_a_search_although_a_row_outside_its_circle_is_in_two_starting_pictu
         assert_eq!(scene.breaks(Promise::T3), is_broken);
     }
 }
+
+#[test]
+fn s6_allows_a_reset_of_a_client_that_is_ahead_of_a_column_only_if_it_would_miss_a_change() {
+    for has_changed in [true, false] {
+        let (mut scene, friend) = (Scene::new(GAME), key_at_home_in(ZONES[0]));
+        let named = Value::Int(friend.0 as i64);
+        scene.update(ms(2), 1, [Value::Null, named.clone()]);
+        scene.commit(ms(450), ZONES[1], Change::Insert(player(Key(2), ZONES[1])));
+        scene.connect(ms(500), None);
+        scene.send(ms(500), ClientMessage::Subscribe(subscription("friend")));
+        scene.frame(ms(510), true, &[]);
+        if has_changed {
+            scene.commit(ms(100), ZONES[0], Change::Insert(player(friend, ZONES[0])));
+        }
+        scene.update(ms(200), 1, [named, Value::Null]);
+        scene.snapshot(ms(600), "friend", Some(Reset::Expired));
+        assert_eq!(scene.breaks(Promise::S6), !has_changed);
+    }
+}

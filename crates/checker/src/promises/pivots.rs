@@ -41,13 +41,20 @@ pub fn s2_as_aimed_then(step: &Step, verdict: &mut Verdict) {
 
 /// S6. Whether the client has had a later transaction than a change, which it lacks, of a column that aims it.
 /// Its next frame may then have to pass that change, and could not bring the last changes of what the column named.
+/// There must be some such change.
 pub fn is_ahead_of_a_column(step: &Step) -> bool {
     let stream = step.stream;
     let Some(from) = &stream.cut else { return false };
     let stamps = stream.seen.iter().filter_map(|(shard, at)| Some(stream.history.timeline(shard)?.stamp(at)));
     let latest = stamps.max().unwrap_or_default();
-    let mut aimed = stream.watches.values().flat_map(|(watch, aims)| watch.lenses().iter().zip(aims));
-    aimed.any(|(lens, aim)| {
+    let lacks_a_change = |(lens, aim): &(&Lens, &Aim)| {
+        from.shards().iter().any(|&(timeline, after)| {
+            let lacked = timeline.edits_between(after, after.max(timeline.position_by_stamp(latest)));
+            lacked.map(|index| timeline.edit(index)).any(|edit| sees(lens, aim, timeline, edit) != [false; 2])
+        })
+    };
+    let aimed = stream.watches.values().flat_map(|(watch, aims)| watch.lenses().iter().zip(aims));
+    aimed.filter(lacks_a_change).any(|(lens, aim)| {
         lens.columns_read(aim).any(|(id, column)| {
             let had = from.row(id);
             let named = had.map(|it| keys(column.read(&it.version.cells))).unwrap_or_default();
@@ -60,6 +67,14 @@ pub fn is_ahead_of_a_column(step: &Step) -> bool {
                     || deletion.is_some_and(|edit| it.timeline.stamp(edit.position) <= latest)
             })
         })
+    })
+}
+
+/// Whether an edit's old and new values are within an aim's scope, whatever a limit or a nearest K leaves of it.
+fn sees(lens: &Lens, aim: &Aim, timeline: &Timeline, edit: &Edit) -> [bool; 2] {
+    let [old, new] = edit.points();
+    [(edit.before(), old), (edit.after(), new)].map(|(version, point)| {
+        version.is_some_and(|version| lens.is_in_scope(aim, timeline.version(version), point))
     })
 }
 
@@ -139,14 +154,6 @@ impl<'h> Frame<'_, 'h> {
         pivot.into_iter().collect()
     }
 
-    /// Whether an edit's old and new values are within an aim's scope, whatever a limit or a nearest K leaves of it.
-    fn sees(&self, aim: &Aim, timeline: &Timeline, edit: &Edit) -> [bool; 2] {
-        let ([old, new], lens) = (edit.points(), self.lens);
-        [(edit.before(), old), (edit.after(), new)].map(|(version, point)| {
-            version.is_some_and(|version| lens.is_in_scope(aim, timeline.version(version), point))
-        })
-    }
-
     /// The first edit that is wrongly sent or left out, up to the stamp of the next pivot.
     fn flaw(&self, pivot: &Pivot, until: Stamp) -> Option<Violation> {
         let (history, seen) = (self.from.history, &self.step.stream.seen);
@@ -173,8 +180,9 @@ impl<'h> Frame<'_, 'h> {
         self.spans().find_map(|(timeline, after, last)| {
             let after = after.max(timeline.position_by_stamp(since));
             let edits = timeline.edits_between(after, last.min(timeline.position_by_stamp(until)));
-            let differs =
-                |edit: &&Edit| self.sees(self.aim, timeline, edit) != self.sees(&pivot.aim, timeline, edit);
+            let differs = |edit: &&Edit| {
+                sees(self.lens, self.aim, timeline, edit) != sees(self.lens, &pivot.aim, timeline, edit)
+            };
             let edit = edits.map(|index| timeline.edit(index)).find(differs)?;
             Some((timeline, edit, "a later change was matched as it was aimed before"))
         })
@@ -209,7 +217,7 @@ impl<'h> Frame<'_, 'h> {
         let after = timeline.position_by_stamp(since);
         let missed =
             timeline.edits_between(after, last.min(timeline.position_by_stamp(until))).find(|index| {
-                self.sees(&pivot.aim, timeline, timeline.edit(*index)) != [false; 2]
+                sees(self.lens, &pivot.aim, timeline, timeline.edit(*index)) != [false; 2]
                     && !self.is_owed(timeline, *index)
             });
         missed.map(|index| {
