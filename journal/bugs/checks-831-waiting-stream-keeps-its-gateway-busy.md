@@ -1,0 +1,26 @@
+# checks-831: A stream that waits for a stopped zone can keep its gateway's thread busy
+
+**Status:** open
+
+## How it showed
+
+An independent reviewer of the checks ran the simulator's new `--focus long-outage`. Seed 107 had not ended after several minutes of processor time, where a seed usually takes under four seconds.
+One client got a turn every microsecond while a zone was cut off, and no frame came of any. Nothing wrong was sent.
+
+## Cause
+
+The client's live queries and a new subscription both lack a mirror of the stopped zone, and the survey of its live queries takes longer than one slice.
+A turn first tries a frame with snapshots, which finds the lack. It then tries one without, whose survey runs out of time and asks for an urgent turn. That turn finishes the survey, finds the same lack, and begins another (`advance` in `crates/gateway/src/connection/frames.rs`).
+The simulator's slice was 2 µs. With a real slice it takes a client that follows many rows.
+
+## Fix
+
+None yet. One attempt skipped the second try in a turn whose first had only finished a survey without snapshots. Seed 107 then got from 19 s to 28 s of simulated time and slowed down again, for a reason that was not found. The attempt was taken out.
+
+## Test
+
+`a_stream_and_a_snapshot_that_both_wait_for_a_silent_zone_cost_little` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail. The wait costs 60 times as much work with the new subscription as without it.
+
+## Cost
+
+None.
