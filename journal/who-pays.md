@@ -23,7 +23,7 @@ and forgives one quota in the time for which outcomes are kept. So nobody is ref
 
 ## Not covered
 
-- Each identity has its own share, and one address may become 120 guests a minute. Some hundreds of guests together can fill a zone's room for messages that are set aside, and a few can if a handler sends megabytes for them (access-505).
+- Each identity has its own share, and one address may become 120 guests a minute. If a game lets one call send megabytes, a few dozen guests together can fill a zone's room for messages that are set aside, and a few can if a handler sends megabytes for them (access-505).
   Several thousand can use up its room for the dead letters of one handler.
 - A game that lets a player make any number of rows without an owner, each with a repeating timer, gives that player a share for each.
 - The accounts are not replicated. A new writer, or a node that has restarted, begins with none.

@@ -27,3 +27,7 @@ In `crates/script/tests/logic/driftmere.rs`: `a_few_players_cannot_fill_a_place_
 ## Cost
 
 A line beyond a player's 4 KiB reads all the zone's lines, and can be rejected because of what others have said.
+
+## Review
+
+Honest chat was checked on real processes after the free amount had been lowered to 4 KiB. Two guests filled a zone with 1.5 MiB. A third player could still have 40 lines of 100 bytes there at once, and its next was rejected as too loud. Newcomers' views worked.

@@ -1,6 +1,6 @@
 # access-505: Dozens of guests can fill a zone's room for messages that are set aside, and then slow its borders
 
-**Status:** partly fixed
+**Status:** open
 
 ## How it showed
 
@@ -13,22 +13,24 @@ A caller is refused only once its messages have been set aside, so each new gues
 
 ## Fix
 
-A zone that has used half its room tells all nodes so. Every zone then lets one caller's calls send 128 KiB in two seconds, and a caller who has more than that set aside in the crowded zone may send no more.
-The other half of the room then takes some hundreds of guests.
+One attempt was built and undone. A zone that had used half its room told all nodes so, and every zone then let one caller's calls send 128 KiB in two seconds. To fill the room by calls then took some hundreds of guests.
+But eighteen guests could now get honest large calls refused in the whole world, which was [access-852](access-852-crowded-zone-gets-calls-refused-everywhere.md). The attempt also did not limit what handlers send.
 
 These were considered too:
 
 - To run the message at once breaks its payer's order, which was access-504, and does not help if its function is throttled.
 - To send it back breaks the promise that a throttled function's messages are not dropped.
+- To allow each caller one call beyond that ration brings the bug back, since each guest needs only one.
+- To ration only the calls in the crowded zone still refuses honest players there, and the guests can send from next door.
 - More room only takes more guests, and more memory.
 
-What is left: those hundreds, and a game whose handlers send megabytes. A handler cannot be refused as a call can, and to fail it would send its message back because of what others have done.
+A new guest's first large call looks the same as an honest player's, so no rule that refuses only the guests has been found.
 
 ## Test
 
-In `crates/shard/tests/shard/waiting.rs`: `calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside`.
-`callers_who_fill_the_room_for_messages_that_are_set_aside_close_no_border` now fills the room through a handler, and is expected to fail.
+Two tests in `crates/shard/tests/shard/waiting.rs` are expected to fail. `calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside` fills the room by calls,
+and `callers_who_fill_the_room_for_messages_that_are_set_aside_close_no_border` fills it through a handler.
 
 ## Cost
 
-While one zone is crowded, an honest call that sends over 128 KiB is refused in every zone, since its sender cannot know where a message will end. Sixteen guests can bring that about in such a game.
+None.

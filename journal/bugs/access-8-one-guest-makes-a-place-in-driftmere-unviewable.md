@@ -33,3 +33,5 @@ The cluster's tests make large and lasting rows by talking. So that their worklo
 
 An independent review attacked each shipped game as a guest, on real processes. It found access-500 and access-501. No call took or changed what belongs to another player in Wolfmarch, Arena or Fireflies, and floods of calls there refused no bystander's.
 One guest can keep about 5,000 sparks in every Fireflies player's view. The harness's Driftmere without limits is as strict as before: the tests' workloads and assertions are unchanged, and it fails if the line that it removes is gone.
+
+The script that first showed the bug now gets no line said, because each of its lines asks for a `ttl` of thirty years. It therefore checks only that limit. With a `ttl` of 60 s, 16 of its 1,100 lines commit, and later players' views work.

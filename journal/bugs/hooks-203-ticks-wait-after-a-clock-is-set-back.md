@@ -39,3 +39,7 @@ While a node's clock is contradicted, the other nodes carry its writers' load. E
 A fault test that makes one node's clock jump now reaches a zone's logic only if other nodes' clocks are wrong too.
 C9 has an exception that release 0.2 lacked, and its row states it. For up to a day, a timer does not go by a jump that only its own node's clock has made. By that one clock it may then fire early or late.
 The fix stays because the old bug was worse: one wrong machine fired timers early by every other clock, and stopped its zones' ticks after its correction.
+
+## Review
+
+An independent tester attacked the fix on real processes, and found [hooks-853](hooks-853-wrong-clock-writes-while-a-node-is-away.md). With wrong clocks on two nodes of three, the right node gives up its writers, so timers fired early in 6 of 6 zones, against 4 of 6 before the fix.

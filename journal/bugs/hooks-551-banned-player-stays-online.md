@@ -36,3 +36,7 @@ On real processes, four banned players dialled for 35 s, up to 45 times a second
 ## Cost
 
 A gateway keeps about 40 bytes for each connection that waits for `onAdmit`.
+
+## Review
+
+An independent tester attacked the fix on real processes, while nodes were paused. Ninety players made 495 returns and 8,352 dials while banned. Nobody was seen off early or left online.

@@ -29,3 +29,7 @@ What is left is shown by `players_play_on_while_nodes_load_a_slow_game`, which i
 ## Cost
 
 A node keeps one more loaded game in memory after a publish that was refused, until the next. A slow game's first million steps are made twice, and its publish takes half a second more than the slowest node's load. Nodes have two new messages.
+
+## Review
+
+An independent tester attacked the fix on real processes, and found nothing. Games of 19 kinds loaded. Nine publishes of a slow game, eight of them with a node killed or paused, gave no wrong answer in 23,000 calls.

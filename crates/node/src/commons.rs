@@ -155,6 +155,11 @@ impl Commons {
         }
     }
 
+    /// Whether most nodes agree on a time that is far from that of `node`, which may be this one.
+    pub fn has_wrong_clock(&self, node: NodeId) -> bool {
+        self.peers.is_clock_outvoted(node, (self.now, self.wall))
+    }
+
     /// Takes a reading of the wall clock. A jump that most other nodes have not made is a fault, and is left out.
     pub fn set_wall(&mut self, reading: Timestamp) {
         self.jumps.observe(self.now, reading);

@@ -171,10 +171,16 @@ impl Peers {
         self.links.values().filter(|link| link.lag.is_some()).map(|link| link.reading)
     }
 
-    /// Whether most clocks, counting this node's and those of the nodes that are up, agree on another time than `wall`.
-    pub fn is_clock_outvoted(&self, now: Moment, wall: zonedb_model::Timestamp) -> bool {
-        let heard = self.links.values().filter(|link| link.lag.is_some() && !link.down);
-        zonedb_model::is_outvoted((now, wall), &heard.map(|link| link.reading).collect::<Vec<_>>())
+    /// Whether most clocks agree on another time than that of `node`, given this node's own reading. A node that is down
+    /// counts by its last reading, or else one absence among three nodes would leave a wrong clock uncontradicted.
+    pub fn is_clock_outvoted(&self, node: NodeId, own: (Moment, zonedb_model::Timestamp)) -> bool {
+        let heard = self.links.iter().filter(|(_, link)| link.lag.is_some());
+        let mut clocks: Vec<_> = heard.map(|(id, link)| (*id, link.reading)).collect();
+        clocks.push((self.me, Some(own)));
+        let judged = clocks.extract_if(.., |(id, _)| *id == node).last().and_then(|(_, reading)| reading);
+        let others: Vec<_> = clocks.into_iter().map(|(_, reading)| reading).collect();
+        // The readings are compared as of now, so that none of them lies in the future.
+        judged.is_some_and(|(then, wall)| zonedb_model::is_outvoted((own.0, wall + (own.0 - then)), &others))
     }
 
     /// A node that is not watched counts as up.

@@ -140,6 +140,9 @@ impl Status {
             NodeReport { id, disk: Disk::Hung, replicas, .. } if !replicas.is_empty() => {
                 Some(format!("node {id}'s disk has hung, and its replicas store nothing"))
             }
+            NodeReport { id, has_wrong_clock: true, .. } => {
+                Some(format!("node {id}'s clock is over ten seconds from that of most other nodes"))
+            }
             NodeReport { id, is_joining: true, .. } => {
                 Some(format!("the map does not have node {id}'s flags yet"))
             }
@@ -296,5 +299,9 @@ mod tests {
         };
         assert!(unreadiness(1).is_some_and(|why| why.contains("has not loaded version 2")));
         assert_eq!(unreadiness(2), None);
+
+        let report = NodeReport { id, game_version: 2, has_wrong_clock: true, ..NodeReport::default() };
+        let why = Status::new(map, [(id, report)].into(), None).unreadiness();
+        assert!(why.is_some_and(|why| why.contains("clock")));
     }
 }

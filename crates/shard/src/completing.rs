@@ -6,7 +6,7 @@
 //! - The limits on what a row owns and on the size of a transaction do not apply to it.
 //! - Where another run would fail for a full queue or for the rate of large moves, it is *blocked*. It then takes no effect, and is made again later.
 //! - Others can also add to the rows that its searches find. If it goes beyond the limits of a run after a large search,
-//!   it is *swamped*. It then waits too, until those rows or the game have changed.
+//!   it is *swamped*. Unless it is a connect hook, it then waits too, until those rows or the game have changed.
 //!
 //! What waits takes memory, and messages can multiply. So once a zone is full of waiting messages, those of the caller and
 //! handler that filled it become dead letters, whose own bound then stops them at their source.

@@ -12,8 +12,8 @@
 //! A player may still come back just after such a report. So the gateways are first warned of the player, and the hook
 //! runs only while each of them is known to hold back that player's `Welcome`.
 //!
-//! A hook that is swamped (see `completing`) rests, and is then tried again. Its row keeps a lease meanwhile. The player
-//! is served even while `onConnect` is owed, because its calls may be the only way to remove the rows.
+//! A disconnect hook that is swamped (see `completing`) rests, and is then tried again. Its row keeps a lease meanwhile.
+//! A connect hook cannot wait so. Its player's claims would go stale, and the disconnect hook would wait behind it.
 
 use crate::admission::{OldKick, PendingKick};
 use crate::draft::Scene;
@@ -26,9 +26,8 @@ use crate::stopwatch::{Reading, Stopwatch};
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::access::{Claims, Kick, KickId};
+use zonedb_model::access::{Kick, KickId};
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
 use zonedb_model::map::GATEWAY_TIMEOUT;
@@ -75,8 +74,6 @@ pub struct Leases {
     /// The latest news is last. It is empty only while there is a kick.
     pub held: Vec<Lease>,
     pub kick: Option<Box<PendingKick>>,
-    /// The connect hook has been swamped, and has yet to run with these claims. The row is not `online` until then.
-    pub owed: Option<Arc<Claims>>,
 }
 
 /// Older data has `(online, held)` here, which is encoded like the first two variants.
@@ -95,35 +92,27 @@ enum StoredLeases {
         held: Vec<Lease>,
         kick: Box<PendingKick>,
     },
-    Owed {
-        held: Vec<Lease>,
-        kick: Option<Box<PendingKick>>,
-        claims: Arc<Claims>,
-    },
 }
 
 impl From<StoredLeases> for Leases {
     fn from(stored: StoredLeases) -> Self {
-        let (online, held, kick, owed) = match stored {
-            StoredLeases::Offline(held) => (false, held, None, None),
-            StoredLeases::Online(held) => (true, held, None, None),
+        match stored {
+            StoredLeases::Offline(held) => Self { online: false, held, kick: None },
+            StoredLeases::Online(held) => Self { online: true, held, kick: None },
             StoredLeases::KickedAt { online, held, kick } => {
-                (online, held, Some(Box::new((*kick).into())), None)
+                Self { online, held, kick: Some(Box::new((*kick).into())) }
             }
-            StoredLeases::Kicked { online, held, kick } => (online, held, Some(kick), None),
-            StoredLeases::Owed { held, kick, claims } => (false, held, kick, Some(claims)),
-        };
-        Self { online, held, kick, owed }
+            StoredLeases::Kicked { online, held, kick } => Self { online, held, kick: Some(kick) },
+        }
     }
 }
 
 impl From<Leases> for StoredLeases {
-    fn from(Leases { online, held, kick, owed }: Leases) -> Self {
-        match (kick, owed) {
-            (kick, Some(claims)) => Self::Owed { held, kick, claims },
-            (Some(kick), None) => Self::Kicked { online, held, kick },
-            (None, None) if online => Self::Online(held),
-            (None, None) => Self::Offline(held),
+    fn from(Leases { online, held, kick }: Leases) -> Self {
+        match kick {
+            Some(kick) => Self::Kicked { online, held, kick },
+            None if online => Self::Online(held),
+            None => Self::Offline(held),
         }
     }
 }
@@ -158,14 +147,14 @@ pub struct Review<'a> {
     wall: Timestamp,
     pub steady: Reading,
     pub gateways: &'a dyn Gateways,
-    /// The row's hook has lately been swamped.
+    /// The row's disconnect hook has lately been swamped.
     is_resting: bool,
 }
 
 impl Leases {
-    /// Whether a call may run ahead of its caller's arrival: no hook has yet to be tried, now or in a moment.
+    /// Whether a call may run ahead of its caller's arrival: no hook is owed, and none is about to be.
     pub fn is_held(&self, has_hooks: bool) -> bool {
-        (self.online || self.owed.is_some() || !has_hooks) && !self.held.iter().all(Lease::has_lapsed)
+        (self.online || !has_hooks) && !self.held.iter().all(Lease::has_lapsed)
     }
 
     pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
@@ -187,7 +176,6 @@ impl Leases {
     fn needs_review(&self, row: RowId, review: Review) -> bool {
         self.kick.as_ref().is_some_and(|kick| kick.needs_review(review))
             || self.reviewed(row, review).is_some()
-            || self.owed.is_some() && !review.is_resting
     }
 
     /// Keeps the gateways warned for as long as the player seems to have gone. Returns whether some have yet to be.
@@ -213,7 +201,7 @@ impl Leases {
             rare!("shard: lease renewed for an unconfirmed connection");
             left.extend(over.pop().map(|lease| lease.renewed(review.wall)));
         }
-        if left.is_empty() && (self.owed.is_some() || self.online && review.is_resting) {
+        if left.is_empty() && self.online && review.is_resting {
             left.extend(over.pop());
             return (left != self.held).then_some(left);
         }
@@ -269,7 +257,7 @@ pub struct LeaseWatch {
     due: VecDeque<RowId>,
     /// Committed kicks that are to be sent again at once.
     pub repeated: Vec<Kick>,
-    /// The rows whose hooks have lately been swamped, and when.
+    /// The rows whose disconnect hooks have lately been swamped, and when.
     pub resting: BTreeMap<RowId, Timestamp>,
 }
 
@@ -328,7 +316,7 @@ impl Transaction<'_> {
         match self.run(context, entry, &Cells::default(), scene) {
             _ if self.is_blocked => None,
             Ok((_, plan)) => Some(plan),
-            Err(reason) if self.is_swamped => {
+            Err(reason) if self.is_swamped && entry == Entry::Disconnect => {
                 self.log_failure(entry, row, &format!("{reason}. It will be tried again"));
                 self.writer.lease_watch.resting.insert(row, self.wall);
                 None
@@ -340,32 +328,12 @@ impl Transaction<'_> {
         }
     }
 
-    /// Tries the connect hook again, if a row is owed it and has rested.
-    fn connect_late(mut self, context: &mut Context, row: RowId) {
-        let Some(leases) = self.state.books.leases.get(&row).filter(|it| it.owed.is_some()) else { return };
-        if self.writer.lease_watch.resting.contains_key(&row) || context.must_wait(self.state, Entry::Connect)
-        {
-            return;
-        }
-        let mut leases = Leases { online: context.greets(row), ..leases.clone() };
-        self.claims = leases.owed.take();
-        let Some(plan) = self.plan_hook(context, Entry::Connect, row) else {
-            self.writer.lease_watch.resting.insert(row, self.wall);
-            return;
-        };
-        let cause = if leases.online { Cause::Connect(row) } else { Cause::Upkeep };
-        self.note(Note::Leases(row, Some(leases)));
-        self.carry_out(plan, context.schema);
-        self.finish(cause);
-    }
-
     /// Makes no transaction if nothing has changed, if the row has moved on, or if its hook has to wait.
     fn review_leases(mut self, context: &mut Context, row: RowId, review: Review) {
         let leases = self.state.books.leases.get(&row);
         let Some(leases) = leases.filter(|it| it.needs_review(row, review)) else { return };
         let held = leases.reviewed(row, review).unwrap_or_else(|| leases.held.clone());
         let kick = leases.kick.clone().and_then(|kick| kick.reviewed(review));
-        let owed = leases.owed.clone();
         if let Some(pending) = kick.as_ref().filter(|kick| kick.is_undelivered(review.gateways)) {
             rare!("shard: a kick is repeated");
             // A dead gateway may be awaited for half a minute, and the log need not hear of each attempt.
@@ -378,8 +346,6 @@ impl Transaction<'_> {
                 return self.writer.lease_watch.repeated.push(pending.kick.clone());
             }
             self.writer.tail.announce_kick(pending.kick.clone());
-        } else if owed.is_some() && kick == leases.kick && held == leases.held {
-            return;
         }
         let (online, disconnects) = (leases.online && !held.is_empty(), leases.online && held.is_empty());
         let is_kept = !held.is_empty() || kick.is_some();
@@ -387,7 +353,7 @@ impl Transaction<'_> {
         if disconnects && hook.is_none() {
             return;
         }
-        self.note(Note::Leases(row, is_kept.then_some(Leases { online, held, kick, owed })));
+        self.note(Note::Leases(row, is_kept.then_some(Leases { online, held, kick })));
         if let Some(plan) = hook {
             rare!("shard: last lease expired");
             review.gateways.withdraw_warning(row);
@@ -417,7 +383,6 @@ pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Contex
         let may_run = |_: &mut RowId| !context.must_wait(state, Entry::Disconnect);
         let Some(row) = writer.lease_watch.due.pop_front_if(may_run) else { break };
         if !state.is_withheld(row) {
-            Transaction::new(state, writer, wall).connect_late(context, row);
             let review = writer.lease_watch.for_row(row, review);
             Transaction::new(state, writer, wall).review_leases(context, row, review);
         }

@@ -107,11 +107,6 @@ pub const HEAVY_TIME: Duration = Duration::from_millis(5);
 /// Of room that all share, one payer may take this part of what is still free.
 pub const ROOM_DIVISOR: usize = 64;
 
-/// While some zone has used half its room for messages that are set aside, a caller's calls in one zone may send this much
-/// in each period. A period is longer than it takes to hear that the caller is a burden.
-pub const RATION_BYTES: usize = 128 << 10;
-pub const RATION_PERIOD: Duration = Duration::from_secs(2);
-
 /// A search is large if its rows come to this much, each counted as an owned row is. That is 1,024 small rows.
 pub const LARGE_SEARCH_BYTES: usize = 512 << 10;
 

@@ -65,10 +65,6 @@ impl Plan {
         !self.effects.letters.is_empty()
     }
 
-    pub fn sent_bytes(&self) -> usize {
-        self.effects.letters.iter().map(weight).sum()
-    }
-
     pub fn has_asked(&self) -> bool {
         self.effects.has_asked()
     }
@@ -188,9 +184,10 @@ impl Transaction<'_> {
     fn is_queue_full(&self, to: ShardId, plan: &Plan) -> bool {
         let (queued, limit) = (self.state.queued_bytes(to), self.writer.limits.queue_bytes);
         let is_spared = || {
+            let sent: usize = plan.effects.letters.iter().map(weight).sum();
             let next = self.state.books.outbox.get(&to).into_iter().flat_map(|queue| queue.after(Seq(0)));
             let largest = next.take(CHORES_PER_TICK).map(Envelope::bytes).max().unwrap_or(0);
-            plan.moved_bytes + plan.sent_bytes() < BATCH_BYTES
+            plan.moved_bytes + sent < BATCH_BYTES
                 && largest > BATCH_BYTES.max(limit / 2)
                 && queued - largest < limit
         };

@@ -7,12 +7,12 @@
 //! server keep can make it a [`Burden`], and every zone then refuses the calls that would add to that.
 
 use crate::index::owner_of;
-use crate::limits::{GIFTS_FACTOR, HEAVY_TIME, RATION_BYTES, RATION_PERIOD, ROOM_DIVISOR};
+use crate::limits::{GIFTS_FACTOR, HEAVY_TIME, ROOM_DIVISOR};
 use crate::shard::Writer;
 use crate::state::State;
 use crate::timers::Timer;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_model::log::Letter;
 use zonedb_model::usage::{Cost, Ledger, WINDOW};
@@ -46,8 +46,6 @@ pub enum Burden {
     Outcomes(Key),
     /// This row has been given too much.
     Owner(RowId),
-    /// Many callers together have used half of a zone's room for messages that are set aside.
-    Crowd,
 }
 
 /// What callers have cost a shard beside the runs of their calls.
@@ -71,14 +69,12 @@ pub struct Payers {
     /// The rows that have been given too much here.
     pub full_owners: BTreeSet<RowId>,
     pub bill: Bill,
-    /// While messages are rationed: when the period began, and the bytes that each caller has sent in it.
-    rations: (Timestamp, BTreeMap<Key, usize>),
 }
 
 impl Default for Payers {
     fn default() -> Self {
-        let (ledger, clock, burdens, full_owners, bill, rations) = Default::default();
-        Self { ledger, clock, log_share: usize::MAX, burdens, full_owners, bill, rations }
+        let (ledger, clock, burdens, full_owners, bill) = Default::default();
+        Self { ledger, clock, log_share: usize::MAX, burdens, full_owners, bill }
     }
 }
 
@@ -109,13 +105,6 @@ impl Payers {
 
     pub fn prune(&mut self, wall: Timestamp) {
         self.ledger.prune(self.now(wall));
-        self.renew_rations(wall);
-    }
-
-    fn renew_rations(&mut self, wall: Timestamp) {
-        if !(self.rations.0..self.rations.0 + RATION_PERIOD).contains(&wall) {
-            self.rations = (wall, BTreeMap::new());
-        }
     }
 }
 
@@ -124,25 +113,7 @@ impl Writer {
     pub fn has_too_many_messages(&self, state: &State, caller: Key) -> bool {
         let delayed = &state.books.delayed;
         let room = self.limits.runaway_bytes().saturating_sub(delayed.bytes());
-        let share = if self.is_crowded(state) { RATION_BYTES } else { self.limits.queue_bytes };
-        delayed.bytes_of(Payer::Caller(caller)) > share.min(room / ROOM_DIVISOR)
-    }
-
-    fn is_crowded(&self, state: &State) -> bool {
-        state.books.delayed.bytes() >= self.limits.runaway_bytes() / 2
-    }
-
-    /// Whether a call may send so many bytes of messages, which are then counted. A caller is a burden only once its
-    /// messages have come, and a sender cannot know in which zone they will end. So one crowded zone rations them in all.
-    pub fn take_ration(&mut self, state: &State, caller: Key, bytes: usize, wall: Timestamp) -> bool {
-        if !self.is_crowded(state) && !self.payers.burdens.contains(&Burden::Crowd) {
-            return true;
-        }
-        self.payers.renew_rations(wall);
-        let sent = self.payers.rations.1.entry(caller).or_default();
-        let fits = *sent + bytes <= RATION_BYTES;
-        *sent += if fits { bytes } else { 0 };
-        fits
+        delayed.bytes_of(Payer::Caller(caller)) > self.limits.queue_bytes.min(room / ROOM_DIVISOR)
     }
 
     pub fn has_been_given_too_much(&self, state: &State, owner: RowId) -> bool {
@@ -158,7 +129,6 @@ impl Writer {
             Payer::Caller(key) if self.has_too_many_messages(state, key) => Some(Burden::Messages(key)),
             _ => None,
         });
-        let owners = self.payers.full_owners.iter().copied().map(Burden::Owner);
-        callers.chain(owners).chain(self.is_crowded(state).then_some(Burden::Crowd)).collect()
+        callers.chain(self.payers.full_owners.iter().copied().map(Burden::Owner)).collect()
     }
 }

@@ -109,29 +109,25 @@ impl Transaction<'_> {
         connection = old.map_or(connection, |old| old.connection.max(connection));
         let lease = Lease { session, connection, gateway, status: Status::Open };
         let is_new = old != Some(lease);
-        let connects = context.greets(row)
-            && leases.owed.is_none()
-            && (!leases.online || is_new && Bug::ConnectHookForEverySession.is_planted());
+        let connects =
+            context.greets(row) && (!leases.online || is_new && Bug::ConnectHookForEverySession.is_planted());
         if connects && context.must_wait(self.state, Entry::Connect) {
             return self.reply(Err(Decline::Early));
         }
         let hook = if connects { self.plan_hook(context, Entry::Connect, row) } else { None };
-        if connects && self.is_blocked {
+        if connects && hook.is_none() {
             let decline = if self.is_unserved { Decline::Early } else { Decline::Overloaded };
             return self.reply(Err(decline));
         }
         if is_new || connects {
             leases.held.push(lease);
-            if hook.is_some() {
-                leases.online = true;
-            } else if connects {
-                leases.owed = Some(news.claims.clone().unwrap_or_default());
-            }
+            leases.online |= connects;
             self.note(Note::Leases(row, Some(leases)));
         }
-        let Some(plan) = hook else { return self.answer(Cause::Upkeep, done) };
-        self.carry_out(plan, context.schema);
-        self.answer(Cause::Connect(row), done)
+        if let Some(plan) = hook {
+            self.carry_out(plan, context.schema);
+        }
+        self.answer(if connects { Cause::Connect(row) } else { Cause::Upkeep }, done)
     }
 
     fn close_lease(mut self, news: &Presence) -> Held {

@@ -135,12 +135,6 @@ impl Transaction<'_> {
                 rare!("shard: call declined for a full queue");
                 return self.reply(Err(Decline::Overloaded));
             }
-            Ok((_, plan))
-                if plan.sends()
-                    && !self.writer.take_ration(self.state, call.id.caller, plan.sent_bytes(), self.wall) =>
-            {
-                return self.reply(Err(Decline::Limit(Limit::WaitingMessages)));
-            }
             Ok((_, plan)) if !self.writer.move_budgets.spend(call.id.caller, plan.moved_bytes, self.wall) => {
                 rare!("shard: call declined for its caller's large moves");
                 return self.reply(Err(Decline::Limit(Limit::LargeMoves)));

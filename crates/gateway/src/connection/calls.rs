@@ -318,7 +318,7 @@ pub fn answer_to(result: Result<request::Answer, Refusal>) -> Option<Answer> {
                     "this player's calls have lately written too many bytes: wait, or send less"
                 }
                 Limit::WaitingMessages => {
-                    "too many messages, of this player or in all, have yet to be handled: wait, or send fewer"
+                    "too many messages of this player's earlier calls have yet to be handled: wait, or send fewer"
                 }
                 Limit::LargeMoves => {
                     "this player has lately moved too many bytes out of this zone: wait, or carry less"

@@ -454,7 +454,7 @@ impl Node {
             shared_version: node.shared.version(),
             disk: node.writes.condition(node.now),
             is_damaged: self.is_damaged,
-            has_wrong_clock: node.peers.is_clock_outvoted(node.now, node.wall),
+            has_wrong_clock: node.has_wrong_clock(node.me()),
             is_joining: self.map().is_some() && self.join_order().is_some(),
             stopping: self.stopping_since.is_some() && !node.writes.has_failed(),
             replicas,

@@ -18,7 +18,8 @@ const TURN: Duration = Duration::from_millis(60);
 /// How long a real election is given at first. It doubles with each that fails, since disks may be slow.
 const ELECTION: Duration = Duration::from_millis(150);
 const DOUBLINGS_MAX: u32 = 4;
-/// After a start, the writer that the map wants has this much head start. So has a well node over an unwell one.
+/// After a start, the writer that the map wants has this much head start. So has a well node over one that is
+/// unwell or has a wrong clock.
 const HEAD_START: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
@@ -88,7 +89,8 @@ impl Replica {
         voters.rotate_left(shift);
         voters.sort_by_key(|seat| seat.node != wanted);
         let place = voters.iter().position(|seat| seat.replica == self.id).unwrap_or(0) as u32;
-        let yields = node.health() >= Health::Unwell || !self.election.has_had_leader && place > 0;
+        let is_unfit = node.health() >= Health::Unwell || node.has_wrong_clock(node.me());
+        let yields = is_unfit || !self.election.has_had_leader && place > 0;
         TURN * place + if yields { HEAD_START } else { Duration::ZERO }
     }
 

@@ -51,7 +51,8 @@ impl Replica {
         let merit = |seat: &Seat| {
             let leaving = !placement.replicas.contains(&(seat.replica, seat.node));
             let spread = (seat.replica.0 + u64::from(self.group.0 / 2)) % 2;
-            (leaving, node.peers.health(seat.node), seat.node != placement.writer, spread)
+            let has_wrong_clock = node.has_wrong_clock(seat.node);
+            (leaving, has_wrong_clock, node.peers.health(seat.node), seat.node != placement.writer, spread)
         };
         let heir = voters.iter().copied().filter(|seat| self.is_fit(node, *seat)).min_by_key(merit);
         if heir.is_some_and(|heir| self.hand_over(node, heir)) {

@@ -2,6 +2,7 @@
 
 use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
 use std::time::Duration;
+use zonedb_model::operator::Role;
 use zonedb_model::request::{Answer, Ask, Call, Request};
 use zonedb_model::{CallId, Cells, Key, Message, RowId, SessionId, TableId, Timestamp};
 
@@ -157,6 +158,55 @@ fn a_tick_carries_on_after_one_node_has_started_with_a_fast_clock_and_kept_it_fo
     rig.run(ms(90_000));
     rig.hosts[wrong].clock_error = Duration::ZERO;
     assert_eq!(beats(&mut rig), 20, "the tick waits");
+}
+
+/// A follower has started with a clock that is an hour fast. Returns the writer, that follower and the other.
+fn ticking_beside_a_fast_clock(follower: usize) -> (Rig, [usize; 3]) {
+    let mut rig = ticking();
+    let cast = rig.cast();
+    let wrong = cast[follower];
+    rig.hosts[wrong].clock_error = ms(3_600_000);
+    rig.hosts[wrong].crash();
+    rig.restart(wrong);
+    rig.run(ms(20_000));
+    let [writer, ..] = rig.cast();
+    assert_ne!(writer, wrong);
+    (rig, [writer, wrong, 3 - writer - wrong])
+}
+
+/// Bug hooks-853. Had the node with the fast clock written the zone, the tick would wait for an hour.
+#[test]
+fn a_node_with_a_wrong_clock_does_not_write_while_another_is_away() {
+    for (follower, is_orderly) in [(1, false), (2, false), (1, true), (2, true)] {
+        let (mut rig, [writer, wrong, _]) = ticking_beside_a_fast_clock(follower);
+        if is_orderly {
+            let now = rig.now;
+            rig.hosts[writer].node.as_mut().unwrap().begin_shutdown(now);
+            rig.run(ms(2000));
+        }
+        rig.hosts[writer].crash();
+        for _ in 0..300 {
+            rig.run(ms(100));
+            assert_ne!(rig.role(wrong), Some(Role::Writer), "{follower} {is_orderly}");
+        }
+        rig.restart(writer);
+        rig.run(ms(20_000));
+        assert_eq!(beats(&mut rig), 20, "the tick waits");
+    }
+}
+
+/// The rest of bug hooks-853, which is open: only the survivor with the longer log can be elected.
+#[test]
+#[should_panic(expected = "it was elected")]
+fn a_node_with_a_wrong_clock_does_not_write_though_it_has_the_longest_log() {
+    let (mut rig, [writer, wrong, right]) = ticking_beside_a_fast_clock(1);
+    rig.lose(move |from, to, _| (from, to) == (writer, right));
+    rig.run(ms(150));
+    rig.hosts[writer].crash();
+    for _ in 0..300 {
+        rig.run(ms(10));
+        assert_ne!(rig.role(wrong), Some(Role::Writer), "it was elected");
+    }
 }
 
 /// Puts the clocks of the zone's writer and followers so many milliseconds ahead. Returns how far ahead the writer then

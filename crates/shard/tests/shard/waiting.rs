@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::access::Claims;
 use zonedb_model::logic::{Entry, Host, Logic};
-use zonedb_model::request::{Ask, Call, Outcome, Presence};
+use zonedb_model::request::{Ask, Outcome, Presence};
 use zonedb_model::{Cells, GatewayId, Position, SessionId, ShardId, Value};
 use zonedb_shard::Limits;
 
@@ -215,42 +215,66 @@ fn a_timer_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone_and
 
 const TIDY: &str = "export const tidy = call(player, {}, (ctx) => { for (const { id } of ctx.all(item)) ctx.delete(item, id); });";
 
-/// Bug logic-204. The hooks append the digits 1 and 2 to the count, and `onConnect` takes its digit from a claim.
-#[test]
-fn a_connect_hook_that_others_rows_take_beyond_its_limits_runs_once_they_are_gone() {
+/// A player whose `onConnect` is swamped. That hook appends its claim `digit` to the count, and `onDisconnect` appends 2.
+fn world_with_a_swamped_connect_hook() -> (World, u64) {
     let more = format!(
         "{TIDY} import {{ claims }} from 'zonedb'; export const read = claims('digit');
          const append = (ctx, digit) => add(ctx, 9 * ctx.get(player, ctx.key).count + digit);
          export const hello = onConnect(player, (ctx) => {{ complete(ctx); append(ctx, ctx.claim('digit')); }});
          export const bye = onDisconnect(player, (ctx) => append(ctx, 2));"
     );
-    for has_left in [false, true] {
-        let mut world = world(Limits::default(), LISTING.trim_end_matches("add(ctx, 1);"), &more);
-        world.gateways = vec![GatewayId(1)];
-        let (key, _) = stuff(&mut world, 5);
-        let arrival = Presence {
-            row: player(key),
-            session: SessionId(1),
-            connection: 1,
-            gateway: GatewayId(1),
-            online: true,
-            game_version: 1,
-            claims: Some(Claims { values: vec![("digit".into(), "1".into())], ..Claims::default() }.into()),
-            ..Presence::default()
-        };
-        world.ask(A, Ask::Presence(arrival.clone())).unwrap();
-        // The player can make calls meanwhile.
-        let call = world.new_call(key, "move", &[middle(B)]);
-        world.send(&Call { arrival: Some(arrival.into()), ..call });
-        assert!(!has_left || tell(&mut world, key, 1, 1, false));
-        world.wait(3);
-        [B, B].into_iter().for_each(|zone| world.fail_over(zone));
-        world.wait(3);
-        assert_eq!(count(&world, key), 0, "`onDisconnect` came first");
-        world.call(key, "tidy", &[]).unwrap();
-        world.wait(35);
-        assert_eq!(count(&world, key), if has_left { 12 } else { 1 });
-    }
+    let mut world = world(Limits::default(), LISTING.trim_end_matches("add(ctx, 1);"), &more);
+    world.gateways = vec![GatewayId(1)];
+    let (key, _) = stuff(&mut world, 5);
+    (world, key)
+}
+
+fn arrive(world: &mut World, key: u64, session: u64, digit: &str) {
+    let arrival = Presence {
+        row: player(key),
+        session: SessionId(session),
+        connection: 1,
+        gateway: GatewayId(1),
+        online: true,
+        game_version: 1,
+        claims: Some(Claims { values: vec![("digit".into(), digit.into())], ..Claims::default() }.into()),
+        ..Presence::default()
+    };
+    world.ask(A, Ask::Presence(arrival)).unwrap();
+}
+
+/// Bug hooks-851.
+#[test]
+fn a_player_whose_connect_hook_is_swamped_is_seen_off() {
+    let (mut world, key) = world_with_a_swamped_connect_hook();
+    arrive(&mut world, key, 1, "7");
+    assert!(tell(&mut world, key, 1, 1, false));
+    world.wait(5);
+    assert_eq!(count(&world, key), 2);
+}
+
+/// Bug access-850.
+#[test]
+fn a_swamped_connect_hook_keeps_no_claims_for_a_later_visit() {
+    let (mut world, key) = world_with_a_swamped_connect_hook();
+    arrive(&mut world, key, 1, "7");
+    assert!(tell(&mut world, key, 1, 1, false));
+    world.wait(15);
+    world.call(key, "tidy", &[]).unwrap();
+    arrive(&mut world, key, 2, "1");
+    world.wait(35);
+    assert_eq!(count(&world, key), 21);
+}
+
+/// Bug logic-204, which is open for `onConnect`.
+#[test]
+#[should_panic(expected = "the hook never ran")]
+fn a_connect_hook_that_others_rows_take_beyond_its_limits_runs_once_they_are_gone() {
+    let (mut world, key) = world_with_a_swamped_connect_hook();
+    arrive(&mut world, key, 1, "1");
+    world.call(key, "tidy", &[]).unwrap();
+    world.wait(35);
+    assert_eq!(count(&world, key), 1, "the hook never ran");
 }
 
 /// Bug logic-204. However many wait, a zone tries one a second.
@@ -537,8 +561,21 @@ fn a_dead_letter_that_is_passed_on_is_kept_once_wherever_a_failover_falls() {
     }
 }
 
-/// Bug access-505. The guests call in the zone that fills, or in another, and send at once or in many calls.
+/// Bug access-852.
 #[test]
+fn callers_who_crowd_a_zone_with_messages_get_no_other_callers_large_call_refused() {
+    let (mut world, _) = world_without_room_aside();
+    let honest = key_at(D, 70);
+    begin(&mut world, D, honest, "join", &[middle(D)]).unwrap();
+    world.tick(A);
+    let burdens = Arc::new(world.zone(A).writer.burdens().into_iter().collect());
+    world.zones.iter_mut().for_each(|zone| zone.writer.set_burdens(&burdens));
+    begin(&mut world, D, honest, "write", &[number(honest), number(3), number(60_000)]).unwrap();
+}
+
+/// Bug access-505, which is open. The guests call in the zone that fills, or in another, and send at once or in many calls.
+#[test]
+#[should_panic(expected = "the border is closed")]
 fn calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside() {
     for (zone, calls) in [(A, 1), (D, 1), (D, 30)] {
         let mut world = world(Limits { queue_bytes: 1 << 20, ..Limits::default() }, "", WRITE);
@@ -575,7 +612,7 @@ fn calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside() {
     }
 }
 
-/// The rest of bug access-505, which is open: what handlers send is not rationed.
+/// The same, where a handler sends the messages.
 #[test]
 #[should_panic(expected = "the border is closed")]
 fn callers_who_fill_the_room_for_messages_that_are_set_aside_close_no_border() {

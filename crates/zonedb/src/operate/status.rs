@@ -309,6 +309,7 @@ fn node(status: &Status, id: NodeId, zones: &[Zone]) -> Node {
         Some(NodeReport { disk: Disk::Hung, .. }) => "DISK HUNG",
         Some(NodeReport { is_damaged: true, .. }) => DAMAGED,
         Some(NodeReport { disk: Disk::Slow, .. }) => "DISK SLOW",
+        Some(NodeReport { has_wrong_clock: true, .. }) => "WRONG CLOCK",
         Some(NodeReport { stopping: true, .. }) => "stopping",
         Some(_) if member.draining => "draining",
         Some(_) => "up",
