@@ -6,6 +6,7 @@
 
 On the cores, with room for 64 MiB, twenty guests each made one call that sent 3.6 MB. Another caller's message then waited in the queue from a neighbour, and an honest player's row waited behind it.
 The usual room is 256 MiB, and a call can send 8 MiB, so it takes 32 guests at least. It also takes a game that lets a call send that much to a handler that is slow or writes much. No shipped game does.
+While the room is full, an honest caller who has any message set aside there is also refused its calls that send.
 
 ## Cause
 

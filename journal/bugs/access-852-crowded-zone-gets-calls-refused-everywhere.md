@@ -13,7 +13,8 @@ A fix of [access-505](access-505-guests-fill-the-room-for-messages-set-aside.md)
 
 ## Fix
 
-That fix was undone. It refused players who had caused nothing, and it took about half as many guests as the bug, which only delays one zone's borders.
+That fix was undone. It refused players who had nothing to do with the crowded zone, and it took about half as many guests as the bug.
+The bug harms only those who cross into that zone or have messages set aside there.
 
 ## Test
 
