@@ -18,7 +18,8 @@ Once a gateway has refused a birth, the three clients hold new calls back until 
 A gateway looks for the first answer of a call that may have been sent before, and refuses it for its birth only if it has none.
 
 **What is left** is the limit that the guarantees have always stated: a session whose call with such a birth has ended as unknown is refused until that time comes. That includes a call that was lost with its connection before it had run.
-An attempt at it may still be on its way, and could run after a call with an earlier birth (C5). Only a new session helps, and that gives up the order with that call, so it is left to the program.
+An attempt at it may still be on its way, and could run after a call with an earlier birth (C5). An independent tester found that this is the usual case for a busy client: after such a clock was corrected, all eight TypeScript clients that made about 60 calls a second or more were in it, and none of four that made 2.
+Only a new session helps, and that gives up the order with that call, so it is left to the program.
 
 ## Test
 

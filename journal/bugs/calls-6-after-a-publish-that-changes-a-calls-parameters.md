@@ -13,7 +13,7 @@ A gateway checked a call against the newest game before any shard had looked for
 ## Fix
 
 Such a call becomes an *inquiry*, which gets the first answer and never runs. The call is refused, with the same error as before, only if its row has no record of it.
-A schema keeps the address of each call that has been removed. Calls in JSON and over HTTP become inquiries too. Nothing is looked up before a world's second game, or on a session's first connection.
+A schema keeps the address of each call that has been removed. Calls in JSON and over HTTP become inquiries too. Nothing is looked up on a session's first connection ([calls-900](calls-900-first-connection-is-looked-up.md)), or for a call's name or arguments before a world's second game.
 
 ## Test
 

@@ -36,6 +36,11 @@ pub fn is_move(connection: u64) -> bool {
     connection % (1 << MOVE_BITS) > 1
 }
 
+/// Whether it is that of a session's first connection, which no edge has moved.
+pub fn is_first(connection: u64) -> bool {
+    connection == 1 || connection == 1 << MOVE_BITS | 1
+}
+
 /// Why a client is closed whose requests are for another world than its gateway's.
 pub fn another_world() -> Error {
     Error::new(ErrorCode::Unavailable, "this edge now serves another world")

@@ -62,7 +62,7 @@ impl Connection {
         let admitted = match self.admit(cx, services, &call) {
             Ok(row) => Ok((row, None)),
             // No call of a session's first connection has been sent before.
-            Err(error) if self.number == 1 => Err(error),
+            Err(error) if zonedb_edge::is_first(self.number) => Err(error),
             Err(error) => inquire(cx, self.caller, &mut call, error),
         };
         let (row, objection) = match admitted {

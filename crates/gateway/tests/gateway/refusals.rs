@@ -200,6 +200,21 @@ fn a_resent_call_that_was_born_by_a_clock_far_ahead_gets_its_first_answer_or_els
     assert!(has_commit(&told) && told.iter().any(is_refusal), "{told:?}");
 }
 
+#[test]
+fn nothing_is_looked_up_for_a_first_connection_until_its_edge_has_moved_it() {
+    for (connection, moves, may_have_run) in [(1, 1, false), (1, 2, true), (2, 1, true), (0, 0, true)] {
+        let mut rig = with_join();
+        // This is how an edge numbers it.
+        rig.connection = connection << 20 | moves;
+        let id = rig.connect(1, None);
+        let ClientMessage::Call(call) = join(1, Cells::default()) else { unreachable!() };
+        let born = Timestamp(0) + HOUR + HOUR;
+        rig.gateway.on_client(rig.now, id, ClientMessage::Call(Call { born, ..call }));
+        let told = rig.pass(Duration::from_millis(200), |_| Ok(first_answer()));
+        assert_eq!(has_commit(&told), may_have_run, "connection {connection}, attachment {moves}");
+    }
+}
+
 fn first_answer() -> request::Answer {
     request::Answer::Done {
         shard: ShardId(0),
