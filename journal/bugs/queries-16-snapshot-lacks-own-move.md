@@ -30,6 +30,7 @@ The wait is bounded by `a_stopped_zone_that_has_answered_a_client_does_not_keep_
 
 Availability. A client gets no new snapshot while a zone is stopped in which one of its calls may have sent rows. After a reconnect or a move between gateways, that is any zone that has ever answered it,
 until a snapshot on that connection has read the zone. Its calls and its other subscriptions go on. Answers that told the client whether they sent rows would narrow this, but need a new client protocol.
+That wait breaks L3, and is open as [queries-880](queries-880-snapshot-waits-for-a-zone-that-sent-nothing.md). The fix also caused queries-840, queries-841 and queries-843, which are fixed.
 
 The first snapshot after such an answer from a zone outside the frontier needs a mirror of that zone, with no rows. A reply grows by 1 byte.
 

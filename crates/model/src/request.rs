@@ -295,8 +295,9 @@ impl Reply {
 /// What the transaction of an answer has sent to other shards, which its client's snapshots must have (S5).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum RowsSent {
-    /// It has sent no row.
-    Nothing,
+    /// It has sent no row. A snapshot need not read its shard, but must not read others before these positions, at which
+    /// the rows that it wrote had left them.
+    Nothing(Frontier),
     /// It may have sent rows. This is all that is known of an exchange, and of a call that had run before.
     #[default]
     Any,

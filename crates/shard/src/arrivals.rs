@@ -4,16 +4,34 @@
 //! transit between two others. So the message that a step sends is parked until that step's rows have arrived. It then
 //! carries the positions of their arrivals, which the answer's transaction comes to need.
 //! It waits for a shard that has stopped too, since a snapshot could be made there before the rows have come.
+//! It also carries the positions at which the rows that the steps wrote had left other zones, since needs are not transitive.
 
 use crate::index::owner_of;
+use crate::moves::Plan;
 use crate::state::State;
 use crate::transaction::Transaction;
 use std::collections::BTreeSet;
 use zonedb_model::log::{Change, Letter};
 use zonedb_model::request::{Gift, RowsSent};
-use zonedb_model::{ShardId, rare};
+use zonedb_model::{RowId, ShardId, rare};
 
 impl Transaction<'_> {
+    /// Call before a client's plan is carried out. A snapshot that reads a shard from before one of these rows left it
+    /// would show the row as it was there.
+    pub fn note_trails(&mut self, plan: &Plan) {
+        plan.written().for_each(|(row, cells)| self.note_trail(row, cells.and_then(owner_of)));
+    }
+
+    /// A snapshot of an owner's rows reads the shard in which it sees the owner, so the owner's trail counts too.
+    pub fn note_trail(&mut self, row: RowId, owner: Option<RowId>) {
+        let owner_now = self.state.rows.get(&row).and_then(owner_of).filter(|it| Some(*it) != owner);
+        let rows = [Some(row), owner, owner_now].into_iter().flatten();
+        for trail in rows.filter_map(|row| self.state.books.trails.get(&row)) {
+            let others = trail.departures.iter().filter(|(shard, _)| *shard != self.state.id);
+            others.for_each(|(shard, position)| self.left.raise(shard, position));
+        }
+    }
+
     /// If this message must wait for rows that this transaction sends, returns it as it is to be parked.
     /// It needs no room, since there is at most one such message for each bundle in this shard's queues.
     pub fn behind_rows(&self, letter: &Letter) -> Option<Letter> {
@@ -40,7 +58,7 @@ impl Transaction<'_> {
         });
         let mut covered: BTreeSet<_> = departed.clone().map(|row| row.id).collect();
         if covered.is_empty() {
-            return RowsSent::Nothing;
+            return RowsSent::Nothing(self.left.clone());
         }
         let owned = departed.filter_map(|row| Some(Gift { row: row.id, owner: owner_of(&row.cells)? }));
         let gifts: Vec<_> = owned.filter(|gift| covered.insert(gift.owner)).collect();

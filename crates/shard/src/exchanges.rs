@@ -107,6 +107,9 @@ impl Transaction<'_> {
                 letter.handler
             ));
         }
+        if waiting.call.is_some() {
+            self.note_trails(&plan);
+        }
         self.carry_out(plan, context.schema);
         Ok((!has_asked).then_some(value))
     }

@@ -79,6 +79,12 @@ impl Plan {
             || self.departures.values().flatten().any(|it| it.id == row)
     }
 
+    /// The rows that it writes or sends, with the new cells of those that it does not delete.
+    pub fn written(&self) -> impl Iterator<Item = (RowId, Option<&Cells>)> {
+        let staying = self.effects.writes.iter().map(|(id, cells)| (*id, cells.as_ref()));
+        staying.chain(self.departures.values().flatten().map(|row| (row.id, Some(&row.cells))))
+    }
+
     /// If the run has asked: who waits for that request. The run leaves this empty.
     pub fn request(&mut self) -> Option<&mut Waiting> {
         self.effects.letters.iter_mut().find_map(|letter| match &mut letter.leg {

@@ -22,7 +22,7 @@ use zonedb_model::schema::{self, Schema};
 use zonedb_model::{Key, Position, RowId, Value, codec, rare};
 
 impl Transaction<'_> {
-    pub fn serve(self, context: &mut Context, request: &Request) -> Held {
+    pub fn serve(mut self, context: &mut Context, request: &Request) -> Held {
         let row = match &request.ask {
             Ask::Load(_) if self.state.deleted_owner().is_some() || self.state.is_applying_upload() => {
                 return self.reply(Err(Decline::Overloaded));
@@ -57,6 +57,9 @@ impl Transaction<'_> {
             | Ask::Upload(_)
             | Ask::AroundLoad(_)
             | Ask::DeadLetters { .. } => {
+                if matches!(request.ask, Ask::Landing(_)) {
+                    self.note_trail(row, None);
+                }
                 let exists = self.state.rows.contains_key(&row);
                 self.answer(Cause::Upkeep, Outcome::Committed(Value::Bool(exists)))
             }
@@ -172,6 +175,7 @@ impl Transaction<'_> {
         ));
         self.bill_record(call, held, is_absent);
         if let Some(plan) = plan {
+            self.note_trails(&plan);
             self.carry_out(plan, context.schema);
         }
         let (name, args) = (call.name.clone(), call.args.clone());

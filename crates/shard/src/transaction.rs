@@ -36,6 +36,8 @@ pub struct Transaction<'a> {
     pub timer_requests: Vec<(RowId, TimerRequest)>,
     /// For the story: the positions of the other shards that it has read.
     pub reads: Frontier,
+    /// For a call or a step of its exchange: where the rows that it writes have left other shards.
+    pub left: Frontier,
     searches: Vec<Search>,
     /// The version of the shared tables that it has used or made.
     pub shared_version: Option<Version>,
@@ -63,6 +65,7 @@ impl<'a> Transaction<'a> {
             sent: Vec::new(),
             timer_requests: Vec::new(),
             reads: Frontier::default(),
+            left: Frontier::default(),
             searches: Vec::new(),
             shared_version: None,
             payer: None,
@@ -272,7 +275,10 @@ impl<'a> Transaction<'a> {
         }));
     }
 
-    pub fn send(&mut self, letter: Letter, via: ShardId) {
+    pub fn send(&mut self, mut letter: Letter, via: ShardId) {
+        if let Some(waiting) = letter.leg.waiting_mut().filter(|waiting| waiting.call.is_some()) {
+            self.left.iter().for_each(|(shard, position)| waiting.steps.raise(shard, position));
+        }
         if let Some(letter) = self.behind_rows(&letter) {
             self.keep_parked(&letter);
             self.record_held(&letter);

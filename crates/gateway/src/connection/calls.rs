@@ -166,8 +166,7 @@ impl Connection {
                     _ => None,
                 };
                 self.searches_under_way -= 1;
-                self.is_urgent |= found.is_some();
-                self.stream.end_landing(row, found);
+                self.is_urgent |= self.stream.end_landing(row, found, finished.sent);
             }
             (Ask::Head(shard), Ok(request::Answer::Done { position, .. })) => {
                 self.is_urgent |= self.stream.end_doubt(shard, position);

@@ -268,7 +268,17 @@ impl Connection {
         services.feeds.work.add(Step::Search, rows.len());
         services.feeds.work.add(Step::Change, self.stream.anchor_count());
         rows.into_iter().for_each(|row| services.router.start(cx, self.client, row, Ask::Locate(row)));
-        for row in self.stream.take_landings(SEARCHES_AT_ONCE - self.searches_under_way) {
+        self.search_for_gifts(cx, services, SEARCHES_AT_ONCE - self.searches_under_way, true);
+    }
+
+    fn search_for_gifts(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+        most: usize,
+        are_awaited: bool,
+    ) {
+        for row in self.stream.take_landings(most, are_awaited) {
             self.searches_under_way += 1;
             services.feeds.work.add(Step::Search, 1);
             services.router.start(cx, self.client, row, Ask::Landing(row));
@@ -396,6 +406,13 @@ impl Connection {
         self.settle(cx, services);
         self.note_whether_astray(cx);
         self.attest_if_due(cx);
+        // Half of the searches are left for snapshots.
+        self.search_for_gifts(
+            cx,
+            services,
+            (SEARCHES_AT_ONCE / 2).saturating_sub(self.searches_under_way),
+            false,
+        );
         let (now, feeds) = (cx.now, &mut services.feeds);
         self.pace.next_upkeep = now + UPKEEP_EVERY;
         cx.jumps
@@ -421,6 +438,10 @@ impl Connection {
             self.stream
                 .zones_ahead(&grid)
                 .for_each(|shard| feeds.want(cx, Want { shard, since: None, sieve: Sieve::ALL }));
+        }
+        self.stream.settle_mirrored_sources(feeds);
+        if self.is_stalled() {
+            self.stream.put_reset_first();
         }
         self.stream.pass_over_sources(|shard| feeds.is_stalled(now, shard, STALLED_AFTER));
         if self.is_blocked {

@@ -204,7 +204,7 @@ impl Connection {
             }
             self.stream.remove(subscription.id);
             if let Some(plan) = plan {
-                self.stream.subscribe(subscription, plan);
+                self.stream.redefine(subscription, plan);
             }
             self.is_urgent = true;
         }

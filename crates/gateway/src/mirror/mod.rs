@@ -316,10 +316,7 @@ impl Mirror {
 
     /// The rows that had departed and were not yet released at `position`.
     pub fn transits_at(&self, position: Position) -> impl Iterator<Item = &Transit> {
-        let released = self.released.range(self.released_later(position, position)).rev();
-        let all = self.departed.values().map(|(transit, since)| (transit, since));
-        let all = all.chain(released.map(|(transit, since, _)| (transit, since)));
-        all.filter(move |(_, since)| **since <= position).map(|(transit, _)| transit)
+        self.transits_sent_by(position, position)
     }
 
     /// Those of them that have this owner, or that have none.
@@ -350,12 +347,12 @@ impl Mirror {
         all.filter(move |(_, since)| **since <= position).map(|(transit, _)| transit)
     }
 
-    /// Whether some row that had departed by `departed` was not yet released at `position`.
-    pub fn has_transit_at(&self, position: Position, departed: Position) -> bool {
+    /// The rows that had departed by `departed`, and were not yet released at `position`.
+    pub fn transits_sent_by(&self, position: Position, departed: Position) -> impl Iterator<Item = &Transit> {
         let released = self.released.range(self.released_later(position, departed)).rev();
-        let mut all =
-            self.departed.values().map(|(_, since)| since).chain(released.map(|(_, since, _)| since));
-        all.any(|since| *since <= departed)
+        let all = self.departed.values().map(|(transit, since)| (transit, since));
+        let all = all.chain(released.map(|(transit, since, _)| (transit, since)));
+        all.filter(move |(_, since)| **since <= departed).map(|(transit, _)| transit)
     }
 
     /// The large owners of which some rows had yet to arrive at `position`.

@@ -336,6 +336,11 @@ impl Stream {
             let seal = self.seal(request, workbench);
             Frame { reset, frontier: self.frontier.clone(), left, seal, sections, ended }
         });
+        if self.reset.is_none() {
+            for query in std::mem::take(&mut self.behind_reset) {
+                self.subscribe(query.subscription, query.plan);
+            }
+        }
         let is_cut_short = is_cut_short || has_snapshots && self.has_snapshots_ready();
         Progress { frame, is_cut_short, held_by, anchors_travelled, too_large }
     }

@@ -55,7 +55,6 @@ use follow::Anchor;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use zonedb_model::feed::Since;
-use zonedb_model::request::Gift;
 use zonedb_model::{FastSet, Frontier, Position, RowId, ShardId, Stamp, prefetch};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
@@ -73,14 +72,16 @@ pub struct Stream {
     /// Those of them that have stopped, and that a reset goes without.
     passed_over: Vec<ShardId>,
     /// The rows that those answers have sent to owners in other shards, oldest first.
-    gifts: Vec<(Gift, sources::Landing)>,
+    gifts: Vec<sources::Landing>,
     /// In the order of their ids.
     live: Vec<Query>,
     /// The rows that live queries follow, are owned by or are centred on, in order, as of the frontier.
     anchors: SmallVec<[Anchor; 1]>,
     /// Waiting for their snapshots.
     starting: Vec<Query>,
-    /// The search for each anchor of those.
+    /// Those that would hold up a reset. They start again after its frame.
+    behind_reset: Vec<Query>,
+    /// The search for each anchor of those that are starting.
     searches: BTreeMap<RowId, Search>,
     /// The search for each row that a column has come to name, until a frame makes it an anchor.
     named: BTreeMap<RowId, Search>,
@@ -181,12 +182,16 @@ impl Stream {
     }
 
     pub fn subscriptions(&self) -> impl Iterator<Item = (&Subscription, &Plan)> {
-        self.live.iter().chain(&self.starting).map(|query| (&query.subscription, &query.plan))
+        self.live
+            .iter()
+            .chain(&self.starting)
+            .chain(&self.behind_reset)
+            .map(|query| (&query.subscription, &query.plan))
     }
 
     /// The subscriptions that have had no snapshot yet.
     pub fn starting(&self) -> impl Iterator<Item = &Subscription> {
-        self.starting.iter().map(|query| &query.subscription)
+        self.starting.iter().chain(&self.behind_reset).map(|query| &query.subscription)
     }
 
     pub fn prefetch_queries(&self) {
@@ -246,8 +251,17 @@ impl Stream {
     }
 
     pub fn subscribe(&mut self, subscription: Subscription, plan: Plan) {
+        self.cut.retain(|id| *id != subscription.id);
         self.await_what_was_sent(&plan);
         self.start(subscription, plan);
+    }
+
+    /// Starts a subscription again under a new game. The client has not asked for the snapshot of one that is cut.
+    pub fn redefine(&mut self, subscription: Subscription, plan: Plan) {
+        match self.cut.contains(&subscription.id) {
+            true => self.start(subscription, plan),
+            false => self.subscribe(subscription, plan),
+        }
     }
 
     fn start(&mut self, subscription: Subscription, mut plan: Plan) {
@@ -293,7 +307,9 @@ impl Stream {
     fn take_query(&mut self, id: SubscriptionId) -> Option<Query> {
         let take =
             |queries: &mut Vec<Query>| queries.extract_if(.., |query| query.subscription.id == id).next();
-        let removed = take(&mut self.live).or_else(|| take(&mut self.starting))?;
+        let removed = take(&mut self.live)
+            .or_else(|| take(&mut self.starting))
+            .or_else(|| take(&mut self.behind_reset))?;
         self.surveying = None;
         if let Some(suspended) = &mut self.suspended {
             suspended.draft.remove(id);

@@ -317,7 +317,7 @@ impl Stream {
             rare!("gateway: a bad token");
             self.cut.extend(queries.iter().map(|(subscription, _)| subscription.id));
             queries.retain(|(subscription, plan)| admits(subscription, plan));
-            queries.into_iter().for_each(|(subscription, plan)| self.subscribe(subscription, plan));
+            queries.into_iter().for_each(|(subscription, plan)| self.start(subscription, plan));
             self.reset(Reset::BadToken);
             return if is_authentic { Resumed::ForOtherQueries } else { Resumed::Forged };
         };

@@ -2,9 +2,9 @@
 
 use crate::logs::{World, at, text};
 use crate::resuming::*;
-use zonedb_model::Frontier;
 use zonedb_model::log::Transit;
 use zonedb_model::request::{Gift, RowsSent};
+use zonedb_model::{Frontier, ShardId};
 use zonedb_protocol::{ClientMessage, Reset, ServerMessage, SubscriptionId, Token};
 
 fn snapshots(world: &World) -> usize {
@@ -90,4 +90,133 @@ fn a_gift_on_its_way_holds_up_only_the_snapshots_of_its_owners_rows() {
     world.subscribe("around", []);
     world.pass(1);
     assert_eq!(snapshots(&world), 1);
+}
+
+#[test]
+fn a_snapshot_does_not_read_a_zone_from_before_a_row_that_its_clients_call_has_deleted_left_it() {
+    let mut world = watching(WEST, None, &["around"]);
+    let wolf = world.row("sign", 7, &[("at", at(100)), ("text", text("wolf"))]);
+    world.insert(WEST, wolf.clone());
+    world.pass(1);
+    world.silent.push(WEST);
+    let transit = world.depart(WEST, MIDDLE, world.row("sign", 7, &[("at", at(middle(MIDDLE)))]));
+    world.rig.sent = RowsSent::Nothing([world.head(WEST)].into_iter().collect());
+    world.land(WEST, transit);
+    world.delete_unheard(wolf.id);
+    be_answered_in(&mut world, MIDDLE);
+    world.subscribe("near", [at(100)]);
+    world.pass(1);
+    world.silent.clear();
+    world.pass(1);
+    assert_eq!((snapshots(&world), world.heard()), (2, vec![]));
+}
+
+/// Stops a zone, lets the gateway drop its mirror, and asks for a snapshot of the east.
+#[track_caller]
+fn assert_snapshot_without(world: &mut World, zone: ShardId) {
+    world.stopped.push(zone);
+    world.pass(60);
+    let before = snapshots(world);
+    world.subscribe("near", [at(middle(EAST))]);
+    world.pass(3);
+    assert_eq!(snapshots(world), before + 1, "a stopped zone holds up the snapshot");
+}
+
+#[test]
+fn a_zone_that_a_frame_has_shown_the_player_to_have_left_holds_up_no_snapshot() {
+    let mut world = watching(WEST, None, &["around"]);
+    let transit = world.depart(WEST, EAST, world.row("player", 1, &[("at", at(middle(EAST)))]));
+    be_answered_in(&mut world, WEST);
+    // The gateway never hears of the release.
+    world.silent.push(WEST);
+    world.land(WEST, transit);
+    world.pass(1);
+    assert_snapshot_without(&mut world, WEST);
+}
+
+#[test]
+fn a_zone_that_has_released_its_rows_since_the_stream_left_it_holds_up_no_snapshot() {
+    let mut world = watching(WEST, None, &["around"]);
+    let transit = world.depart(WEST, MIDDLE, world.row("sign", 7, &[("at", at(middle(MIDDLE)))]));
+    be_answered_in(&mut world, WEST);
+    world.travel(WEST, EAST, world.row("player", 1, &[("at", at(middle(EAST)))]));
+    world.pass(1);
+    world.land(WEST, transit);
+    world.pass(1);
+    assert_snapshot_without(&mut world, WEST);
+}
+
+#[test]
+fn a_gift_that_landed_long_ago_holds_up_no_snapshot() {
+    let (mut world, transit) = give();
+    world.rig.sent = RowsSent::Nothing(Frontier::default());
+    world.land(WEST, transit);
+    world.travel(MIDDLE, EAST, world.row("sign", 7, &[]));
+    world.pass(3);
+    // It is handed on, and cannot be found.
+    world.depart(EAST, MIDDLE, world.row("sign", 7, &[("at", world.owner("player", 2))]));
+    world.subscribe("first", []);
+    world.pass(3);
+    assert_eq!(snapshots(&world), 1);
+}
+
+/// What is left of queries-842, which is open.
+#[test]
+#[should_panic(expected = "another guild's gift holds up the snapshot")]
+fn a_gift_on_its_way_holds_up_no_snapshot_of_a_column_that_names_another_owner() {
+    let guild = key_at_home_in(EAST);
+    let mut world = watching(EAST, Some(guild), &[]);
+    let line = world.row("line", 7, &[("of", world.owner("guild", guild + 1))]);
+    world.rig.sent =
+        RowsSent::Gifts(vec![Gift { row: line.id, owner: world.row("guild", guild + 1, &[]).id }]);
+    world.depart(WEST, MIDDLE, line);
+    be_answered_in(&mut world, WEST);
+    world.subscribe("lines", []);
+    world.pass(3);
+    assert_eq!(snapshots(&world), 1, "another guild's gift holds up the snapshot");
+}
+
+#[test]
+fn a_new_subscription_that_waits_for_a_stopped_zone_does_not_hold_up_a_reset() {
+    let mut world = watching(EAST, None, &["around"]);
+    world.depart(WEST, EAST, world.row("sign", 7, &[("at", at(1100)), ("text", text("mine"))]));
+    world.rig.answered = [world.head(WEST)].into_iter().collect();
+    world.stopped.push(WEST);
+    world.resume(Token { seal: "spoilt".into(), ..world.token() }, Frontier::default());
+    world.subscribe("near", [at(1100)]);
+    world.pass(4);
+    shout(&mut world, middle(EAST), "meanwhile");
+    world.pass(1);
+    assert_eq!((snapshots(&world), world.heard()), (1, vec!["meanwhile".into()]));
+    world.stopped.clear();
+    world.pass(3);
+    assert_eq!((snapshots(&world), world.heard()), (2, vec!["meanwhile".into(), "mine".into()]));
+}
+
+/// The player is in the east. It reconnects after the west, which has answered a call that sent nothing, has stopped.
+fn reconnect_after_a_stop() -> World {
+    let mut world = watching(EAST, None, &["inbox"]);
+    shout(&mut world, 10, "far away");
+    world.rig.sent = RowsSent::Nothing(Frontier::default());
+    be_answered_in(&mut world, WEST);
+    world.stopped.push(WEST);
+    world.rig.answered = [world.answer].into_iter().collect();
+    world.resume(world.token(), Frontier::default());
+    world
+}
+
+#[test]
+fn a_snapshot_of_a_shared_table_waits_for_no_zone_that_has_answered_its_client() {
+    let mut world = reconnect_after_a_stop();
+    world.insert(SHARED, world.row("ware", 1, &[("text", text("bread"))]));
+    world.subscribe("shop", []);
+    world.pass(3);
+    assert_eq!(world.heard(), ["bread"]);
+}
+
+/// queries-880, which is open.
+#[test]
+#[should_panic(expected = "a stopped zone holds up the snapshot")]
+fn after_a_reconnect_a_stopped_zone_in_which_a_call_sent_nothing_holds_up_no_snapshot() {
+    assert_snapshot_without(&mut reconnect_after_a_stop(), WEST);
 }

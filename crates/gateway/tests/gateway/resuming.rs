@@ -459,7 +459,7 @@ fn a_member_hears_nothing_while_its_gateway_cannot_tell_whether_it_still_is_one(
 fn a_stopped_zone_that_has_answered_a_client_does_not_keep_it_from_snapshots_of_others() {
     let mut world = watching(WEST, None, &[]);
     world.insert(EAST, world.row("sign", 7, &[("at", at(middle(EAST))), ("text", text("there"))]));
-    world.rig.sent = RowsSent::Nothing;
+    world.rig.sent = RowsSent::Nothing(Frontier::default());
     be_answered_in(&mut world, WEST);
     world.stopped.push(WEST);
     world.subscribe("near", [at(middle(EAST))]);

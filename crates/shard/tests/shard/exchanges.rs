@@ -4,6 +4,7 @@ use crate::game::{GOLD, MARKS, STARTING_GOLD, int, player};
 use crate::world::{SHARDS, World, key_at, middle};
 use std::time::Duration;
 use zonedb_model::leg::CallSite;
+use zonedb_model::log::Change;
 use zonedb_model::request::{Answer, Ask, Call, Decline, Outcome};
 use zonedb_model::{ShardId, Value};
 use zonedb_shard::Limits;
@@ -234,4 +235,18 @@ fn an_exchange_waits_for_a_row_that_it_has_sent_to_a_stopped_zone() {
     world.zone(B).writer.set_stopped([].into());
     world.settle();
     assert_answer_needs_arrival(&mut world, &begun, C);
+}
+
+#[test]
+fn the_transaction_of_an_answer_needs_the_departure_of_a_row_that_a_request_has_written() {
+    let mut world = World::default();
+    let (payer, payee) = (world.join(A, A), world.join(B, C));
+    world.call(payee, "move", &[middle(D)]).unwrap();
+    let departs = |change: &Change| matches!(change, Change::Depart { .. });
+    let left = world.history(C).iter().rposition(|(txn, _)| txn.changes.iter().any(departs)).unwrap();
+    let paid = begin(&mut world, A, payer, "pay", &[number(payee), Value::Int(30)]);
+    world.settle();
+    assert!(matches!(outcome_of(&mut world, &paid), Ok(Some(Outcome::Committed(_)))));
+    let (outline, ..) = world.zone(A).writer.picture(zonedb_model::Sieve::ALL);
+    assert_eq!(outline.needs.get(C), Some(zonedb_model::Position(left as u64 + 1)));
 }

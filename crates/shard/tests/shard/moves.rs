@@ -433,7 +433,7 @@ fn an_answer_names_its_gifts_and_none_has_landed_before_it_is_with_its_owner() {
         let ask = Ask::Call(world.new_call(giver, name, &[arg]));
         world.request(&Request { ticket: 0, shard: A, awaiting: None, ask }).sent
     };
-    assert_eq!(sent_by(&mut world, "move", middle(A)), RowsSent::Nothing);
+    assert_eq!(sent_by(&mut world, "move", middle(A)), RowsSent::Nothing(Default::default()));
     let gift = Gift { row: item, owner: player(taker) };
     assert_eq!(sent_by(&mut world, "pass", Value::Row(player(taker))), RowsSent::Gifts(vec![gift]));
     world.commit(A);
@@ -443,4 +443,17 @@ fn an_answer_names_its_gifts_and_none_has_landed_before_it_is_with_its_owner() {
     assert!(world.ask(C, Ask::Landing(item)).is_ok());
     make_item(&mut world, giver, Value::Row(player(giver)));
     assert_eq!(sent_by(&mut world, "move", middle(D)), RowsSent::Any);
+}
+
+#[test]
+fn an_answer_that_has_sent_nothing_says_where_the_rows_that_it_wrote_have_left() {
+    for name in ["mark", "quit"] {
+        let mut world = World::default();
+        let key = world.join(C, A);
+        world.call(key, "move", &[middle(B)]).unwrap();
+        let left = [A, C].map(|zone| (zone, last_departure(&mut world, zone).unwrap()));
+        let ask = Ask::Call(world.new_call(key, name, &[Value::Int(1)]));
+        let sent = world.request(&Request { ticket: 0, shard: B, awaiting: None, ask }).sent;
+        assert_eq!(sent, RowsSent::Nothing(left.into_iter().collect()));
+    }
 }
