@@ -12,6 +12,7 @@ use crate::mail::{Content, Envelope, Errand};
 use crate::papers::{Extras, Papers, Pointer, Trail};
 use crate::parked::weight;
 use crate::state::{Note, State};
+use crate::timers::Agenda;
 use crate::transaction::Transaction;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -47,7 +48,7 @@ impl From<Effects> for Plan {
 
 impl Plan {
     /// Whether carrying it out would leave the shard as it is, and send nothing.
-    pub fn changes_nothing(&self, state: &State) -> bool {
+    pub fn changes_nothing(&self, state: &State, agenda: &Agenda) -> bool {
         // No field is left out here, so that a new kind of effect cannot be forgotten and then dropped.
         let Effects { writes, timers, timer_requests: _, letters, events, minted, emptied: _, kick } =
             &self.effects;
@@ -58,15 +59,11 @@ impl Plan {
             && *minted == 0
             && kick.is_none()
             && writes.iter().all(|(id, cells)| state.rows.get(id) == cells.as_ref())
-            && timers.iter().all(|(&row, timers)| state.timers_of(row) == timers)
+            && timers.iter().all(|(&row, timers)| agenda.timers(state, row) == timers)
     }
 
     pub fn sends(&self) -> bool {
         !self.effects.letters.is_empty()
-    }
-
-    pub fn sent_bytes(&self) -> usize {
-        self.effects.letters.iter().map(weight).sum()
     }
 
     pub fn has_asked(&self) -> bool {
@@ -194,9 +191,10 @@ impl Transaction<'_> {
     fn is_queue_full(&self, to: ShardId, plan: &Plan) -> bool {
         let (queued, limit) = (self.state.queued_bytes(to), self.writer.limits.queue_bytes);
         let is_spared = || {
+            let sent: usize = plan.effects.letters.iter().map(weight).sum();
             let next = self.state.books.outbox.get(&to).into_iter().flat_map(|queue| queue.after(Seq(0)));
             let largest = next.take(CHORES_PER_TICK).map(Envelope::bytes).max().unwrap_or(0);
-            plan.moved_bytes + plan.sent_bytes() < BATCH_BYTES
+            plan.moved_bytes + sent < BATCH_BYTES
                 && largest > BATCH_BYTES.max(limit / 2)
                 && queued - largest < limit
         };

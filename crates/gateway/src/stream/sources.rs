@@ -9,7 +9,7 @@
 //! owner's rows waits until the row has been found with its owner, and reads no shard from before that.
 //! The search begins soon after the answer, so that it is over before a later stop.
 
-use super::{Query, Stream};
+use super::{Lack, Query, Stream};
 use crate::feeds::{Feeds, Want};
 use crate::mirror::Mirror;
 use crate::plan::{Plan, Selection};
@@ -171,6 +171,29 @@ impl Stream {
             self.surveying = None;
             self.drop_unused_anchors();
         }
+    }
+
+    /// Fails while a snapshot would have to read more than `most` sources, which a forged `Hello` can bring about.
+    /// Their mirrors are asked for in batches, and each source is forgotten once it has nothing in transit.
+    pub(super) fn thin_sources(&mut self, feeds: &Feeds, most: usize) -> Result<(), Lack> {
+        let grid = &feeds.world().grid;
+        if self.sources.len() <= most || self.wants_of_sources(grid).nth(most).is_none() {
+            return Ok(());
+        }
+        feeds.work.add(Step::Lookup, self.sources.len());
+        let frontier = self.frontier.clone();
+        self.settle_sources_at(feeds, &Frontier::default(), |mirror| {
+            (!frontier.contains(mirror.shard)).then(|| mirror.head())
+        });
+        let wants: Vec<_> = self.wants_of_sources(grid).take(most + 1).collect();
+        if wants.len() <= most {
+            return Ok(());
+        }
+        Err(if wants.iter().all(|want| feeds.has(want)) {
+            Lack::Progress(wants[0].shard)
+        } else {
+            Lack::Shards(wants)
+        })
     }
 
     /// The client has not asked for the snapshots of a reset, so a stopped source must not hold up those alone (L3).

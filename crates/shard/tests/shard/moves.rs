@@ -441,6 +441,9 @@ fn an_answer_names_its_gifts_and_none_has_landed_before_it_is_with_its_owner() {
     assert_eq!(world.ask(B, Ask::Landing(item)), Err(Decline::Early));
     world.settle();
     assert!(world.ask(C, Ask::Landing(item)).is_ok());
+    let left = [A, B].map(|zone| (zone, last_departure(&mut world, zone).unwrap()));
+    let landed = world.request(&Request { ticket: 0, shard: C, awaiting: None, ask: Ask::Landing(item) });
+    assert_eq!(landed.sent, RowsSent::Nothing(left.into_iter().collect()));
     make_item(&mut world, giver, Value::Row(player(giver)));
     assert_eq!(sent_by(&mut world, "move", middle(D)), RowsSent::Any);
 }
