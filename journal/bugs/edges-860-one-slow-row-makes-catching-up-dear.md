@@ -25,6 +25,9 @@ If very many rows wait for the stopped zone, a read still passes over those that
 
 `a_row_that_was_long_in_transit_does_not_make_a_read_look_at_all_that_left_meanwhile` in `crates/gateway/src/mirror/tests.rs`. With all rows in one class, a read counts 166 µs where the test allows 2 µs.
 
+The tester's script then ran once each on the code before and after the fix, side by side on a busy machine. Before, 1,150 streams were reset, and a player who had stayed fell 17 s behind.
+After, all caught up within 15 s, none was reset, and that player was 0.4 s behind at most.
+
 ## Cost
 
 16 more bytes for each row that has left a zone within the retention. A read at an old position makes one lookup for each class that has a candidate, where it made one in all.

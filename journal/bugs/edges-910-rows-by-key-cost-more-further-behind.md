@@ -22,6 +22,9 @@ The cost is that of the shorter way, so it can still grow with the distance, up 
 `reading_rows_that_seldom_change_by_key_costs_no_more_for_being_further_behind` in `crates/gateway/src/mirror/tests.rs`. Without the fix, ten times the distance cost ten times the work.
 `rows_that_are_read_by_key_at_an_old_position_have_the_values_that_they_had_then` checks the answers.
 
+The tester's script then ran once each on the code before and after the fix, side by side on a busy machine. The crowd caught up within 30 s before, and within 15 s after.
+An earlier pair of runs stopped before the absence, because the machine was too slow for the crowd to keep up.
+
 ## Cost
 
 A search that the pass forward wins can take about twice as long as it did, unless it ends within the first 1,024 changes. No memory is added, and no work for a commit.
