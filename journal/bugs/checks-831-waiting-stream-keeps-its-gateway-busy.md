@@ -1,6 +1,6 @@
 # checks-831: A stream that waits for a stopped zone can keep its gateway's thread busy
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -15,12 +15,17 @@ The simulator's slice was 2 µs. With a real slice it takes a client that follow
 
 ## Fix
 
-None yet. One attempt skipped the second try in a turn whose first had only finished a survey without snapshots. Seed 107 then got from 19 s to 28 s of simulated time and slowed down again, for a reason that was not found. The attempt was taken out.
+Each of the two tries is made once, however many turns it takes. A turn that goes on with the second try does not make the first again, and takes over what the first lacked.
+So a stream whose tries have both found a lack asks for no further turn. It is looked at again at the next sweep, like any other stream that waits.
+
+An earlier attempt skipped the second try in a turn whose first had only finished a survey without snapshots. Seed 107 then got from 19 s to 28 s of simulated time and slowed down again.
+The likely reason is that a survey which is still looking for its cap becomes one with snapshots if the first try goes on with it. That can no longer happen to the second try's survey.
 
 ## Test
 
-`a_stream_and_a_snapshot_that_both_wait_for_a_silent_zone_cost_little` in `crates/gateway/tests/gateway/open_bugs.rs`, which is expected to fail. The wait costs 60 times as much work with the new subscription as without it.
+`a_stream_and_a_snapshot_that_both_wait_for_a_silent_zone_cost_little` in `crates/gateway/tests/gateway/waiting.rs`. Without the fix, the wait costs 60 times as much work with the new subscription as without it.
+Seed 107 with `--focus long-outage` now passes.
 
 ## Cost
 
-None.
+None. A stream that waits still repeats its surveys once in each sweep.

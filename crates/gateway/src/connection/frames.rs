@@ -44,6 +44,8 @@ pub struct Pace {
     waiting: Option<(ShardId, Moment, Option<Position>)>,
     /// The mirrors that it has asked for meanwhile. Those that come first must outlast the wait for the rest.
     asked: BTreeMap<ShardId, Sieve>,
+    /// While the try without snapshots goes on over several turns: the shard, if any, that the try with them lacked.
+    first_try: Option<Option<ShardId>>,
     /// What the client was last told that it is waiting for.
     stalled: Vec<ShardId>,
 }
@@ -58,6 +60,7 @@ impl Pace {
             pins_history: false,
             waiting: None,
             asked: BTreeMap::new(),
+            first_try: None,
             stalled: Vec::new(),
         }
     }
@@ -202,10 +205,17 @@ impl Connection {
         let reset_waits = self.stream.reset_waits_for_shared(&services.feeds)
             && !Bug::ResetWithoutWaitingForSharedShard.is_planted();
         let mut goes_on = false;
-        // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs.
+        // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs. Each of the two tries
+        // is made once, however many turns it takes. If both find a lack, the stream asks for no further turn.
+        let is_under_way =
+            was_surveying && !self.stream.awaits_snapshots() || self.stream.draft_bytes().is_some();
+        let mut first_try = self.pace.first_try.take().filter(|_| is_under_way);
+        if let Some(lacked) = first_try {
+            (waiting_for, has_lacked) = (lacked.or(waiting_for), true);
+        }
         for with_snapshots in [true, false] {
             let is_possible = match with_snapshots {
-                true => self.stream.has_snapshots_ready(),
+                true => first_try.is_none() && self.stream.has_snapshots_ready(),
                 false => !self.stream.awaits_snapshots() || self.stream.draft_bytes().is_some(),
             };
             if !is_possible || reset_waits {
@@ -228,7 +238,10 @@ impl Connection {
             };
             match self.stream.advance(&request, &mut services.workbench) {
                 Ok(None) | Err(Lack::Time) => {
-                    self.is_urgent = true;
+                    (self.is_urgent, self.pace.first_try) = (true, first_try);
+                    if first_try.is_some() {
+                        return Ok(false);
+                    }
                     break;
                 }
                 Ok(Some(progress)) => {
@@ -245,6 +258,7 @@ impl Connection {
                         break;
                     }
                     waiting_for = self.mend(cx, services, lack).or(waiting_for);
+                    first_try = Some(waiting_for);
                 }
             }
         }

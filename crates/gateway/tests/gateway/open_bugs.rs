@@ -54,29 +54,3 @@ fn a_snapshot_has_a_gift_that_its_gateway_has_not_been_told_of() {
     world.pass(1);
     assert_eq!(world.heard(), ["gift"], "the snapshot lacks the write");
 }
-
-/// checks-831, which is open. The slice is so short that a survey of a few rows takes several turns.
-#[test]
-#[should_panic(expected = "it works while it waits")]
-fn a_stream_and_a_snapshot_that_both_wait_for_a_silent_zone_cost_little() {
-    let [alone, with_snapshot] = [false, true].map(|wants_snapshot| {
-        let mut world = crate::logs::World::new(GAME, |config| config.slice = Duration::from_micros(1));
-        let guild = key_at_home_in(WEST);
-        let member = [("at", at(middle(WEST))), ("guild", zonedb_model::Value::Int(guild as i64))];
-        world.insert(WEST, world.row("player", 1, &member));
-        found(&mut world, guild);
-        world.insert(WEST, world.row("sign", 7, &[("at", at(100)), ("text", text("here"))]));
-        ["inbox", "hall", "track"].into_iter().for_each(|query| world.subscribe(query, []));
-        world.pass(2);
-        world.silent.push(EAST);
-        world.travel(WEST, EAST, world.row("sign", 7, &[("at", at(middle(EAST)))]));
-        if wants_snapshot {
-            world.subscribe("near", [at(middle(EAST))]);
-        }
-        world.pass(2);
-        let before = Duration::from_nanos(world.rig.gateway.metrics().work_nanos);
-        world.pass(2);
-        Duration::from_nanos(world.rig.gateway.metrics().work_nanos) - before
-    });
-    assert!(with_snapshot < 10 * alone, "it works while it waits: {with_snapshot:?} and {alone:?}");
-}

@@ -1,5 +1,7 @@
 //! A stream that has to wait for its mirrors, or its socket.
 
+use crate::logs::{at, text};
+use crate::resuming::{EAST, GAME, WEST, found, key_at_home_in, middle};
 use crate::rig::Rig;
 use std::time::Duration;
 use zonedb_gateway::{ConnectionId, Effect};
@@ -202,4 +204,29 @@ fn a_client_that_is_catching_up_is_sent_more_as_soon_as_its_socket_has_room() {
     assert!(!has_frame(&mut rig));
     rig.gateway.on_drained(rig.now, client);
     assert!(has_frame(&mut rig));
+}
+
+/// checks-831. The slice is so short that a survey of a few rows takes several turns.
+#[test]
+fn a_stream_and_a_snapshot_that_both_wait_for_a_silent_zone_cost_little() {
+    let [alone, with_snapshot] = [false, true].map(|wants_snapshot| {
+        let mut world = crate::logs::World::new(GAME, |config| config.slice = Duration::from_micros(1));
+        let guild = key_at_home_in(WEST);
+        let member = [("at", at(middle(WEST))), ("guild", zonedb_model::Value::Int(guild as i64))];
+        world.insert(WEST, world.row("player", 1, &member));
+        found(&mut world, guild);
+        world.insert(WEST, world.row("sign", 7, &[("at", at(100)), ("text", text("here"))]));
+        ["inbox", "hall", "track"].into_iter().for_each(|query| world.subscribe(query, []));
+        world.pass(2);
+        world.silent.push(EAST);
+        world.travel(WEST, EAST, world.row("sign", 7, &[("at", at(middle(EAST)))]));
+        if wants_snapshot {
+            world.subscribe("near", [at(middle(EAST))]);
+        }
+        world.pass(2);
+        let before = Duration::from_nanos(world.rig.gateway.metrics().work_nanos);
+        world.pass(2);
+        Duration::from_nanos(world.rig.gateway.metrics().work_nanos) - before
+    });
+    assert!(with_snapshot < 10 * alone, "it works while it waits: {with_snapshot:?} and {alone:?}");
 }
