@@ -215,15 +215,15 @@ class Stream:
                 )
 
     def is_ahead_of_a_column(self):
-        """Whether the client has had a later transaction than a change, which it lacks, of a column that aims it (S6)."""
+        """Whether the client has had a later transaction than a change, which it lacks, of a column that aims it (S6).
+
+        It must also lack an earlier change of what the column stops naming.
+        """
         held, shards = self.held, self.history.shards
         latest = max((shards[shard].stamps[at] for shard, at in held.floors.items() if at <= shards[shard].end), default=0)
         end = {number: bisect.bisect(shard.stamps, latest) - 1 for number, shard in enumerate(shards)}
         selects = (select for id in held.results for select in self.query(id)[1] if select.path)
-        return any(
-            select.named(held.state) != select.named_throughout(self.history, held.state, held.frontier, end)
-            for select in selects
-        )
+        return any(select.has_last_changes(self.history, held.state, held.frontier, end) for select in selects)
 
     def reset(self, frame, time):
         self.seen[f"resets ({frame['reset']})"] += 1

@@ -428,3 +428,20 @@ fn s6_allows_a_reset_of_a_client_that_is_ahead_of_a_column_only_if_it_would_miss
         assert_eq!(scene.breaks(Promise::S6), !has_changed);
     }
 }
+
+#[test]
+fn s6_allows_a_reset_after_a_late_commit_only_if_a_zone_that_joins_has_lost_the_past() {
+    let zones = ZONES[1..].iter().copied();
+    let joins = zones.clone().find(|it| *it == GRID.home(ME)).unwrap_or(ZONES[1]);
+    for busy in zones {
+        let mut scene = Scene::new(GAME);
+        scene.subscribe("me");
+        // The player's step commits 69 s after it was made.
+        let transit = Transit { row: player(ME, joins), to: joins, seq: Seq(1) };
+        scene.commit(ms(1000), ZONES[0], Change::Depart { transit, old: Some(player(ME, ZONES[0]).cells) });
+        scene.0.logs[0].commit_times = vec![(Position(1), ms(1)), (Position(2), ms(70_000))];
+        scene.commit(ms(2000), busy, Change::Insert(player(key_at_home_in(busy), busy)));
+        scene.snapshot(ms(70_100), "me", Some(Reset::Expired));
+        assert_eq!(scene.breaks(Promise::S6), busy != joins);
+    }
+}

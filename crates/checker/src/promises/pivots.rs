@@ -4,10 +4,10 @@
 //! any change that a later aim would have matched otherwise, which is what this checks.
 
 use crate::stream::{Part, Step};
-use crate::truth::{Aim, Cut, Debt, Edit, Lens, Middle, Shape, Timeline};
+use crate::truth::{Aim, Cut, Debt, Edit, Lens, Middle, Shape, Timeline, Version};
 use crate::{Promise, Verdict, Violation};
 use std::collections::BTreeSet;
-use zonedb_model::{Position, RowId, Stamp, Value};
+use zonedb_model::{Position, RowId, ShardId, Stamp, Value};
 
 /// A change of a row that aims a query, and the aim from then on.
 struct Pivot<'h> {
@@ -68,6 +68,53 @@ pub fn is_ahead_of_a_column(step: &Step) -> bool {
             })
         })
     })
+}
+
+/// S6. The shards outside the client's frontier that its queries may touch between the logical timestamp `since` and
+/// this frame: those of their areas, and those that the rows which they follow pass through.
+pub fn shards_that_may_join(step: &Step, since: Stamp) -> BTreeSet<ShardId> {
+    let (stream, history) = (step.stream, step.stream.history);
+    let grid = &history.setting.grid;
+    let is_current = |timeline: &Timeline, version: &Version| {
+        let commits = &timeline.log.commit_times;
+        let made = version.made_by().map(|edit| timeline.edit(edit).position).unwrap_or_default();
+        let commit = commits.get(commits.partition_point(|(last, _)| *last < made));
+        version.ended_by().is_none_or(|edit| timeline.stamp(timeline.edit(edit).position) >= since)
+            && commit.is_none_or(|(_, committed)| *committed <= step.now)
+    };
+    let mut shards = BTreeSet::new();
+    for (lens, aim) in stream.watches.values().flat_map(|(watch, aims)| watch.lenses().iter().zip(aims)) {
+        let (mut rows, mut owners) = (BTreeSet::new(), BTreeSet::new());
+        let mut aims = vec![aim.clone()];
+        while let Some(aim) = aims.pop() {
+            let mut held = Vec::new();
+            for id in lens.anchors(&aim).filter(|id| rows.insert(*id)) {
+                shards.insert(grid.home(id.key()));
+                let is_read = lens.columns_read(&aim).any(|(row, _)| row == id);
+                for it in history.life(id).into_iter().filter(|it| is_current(it.timeline, it.version)) {
+                    held.push((it.timeline, it.version));
+                    if let Shape::Around { .. } = lens.shape {
+                        shards.extend(lens.centred_on(it.version.point()).area.zones(grid));
+                    }
+                    if is_read {
+                        let cut = history.cut(&history.frontier_by_stamp(it.stamp().max(since)));
+                        aims.extend(cut.map(|cut| lens.aim(&cut)));
+                    }
+                }
+            }
+            if let Shape::OwnedBy(owner) = *lens.shape(&aim)
+                && owners.insert(owner)
+            {
+                let owned = history.timelines().flat_map(|it| it.owned_by(owner).map(move |row| (it, row)));
+                held.extend(owned.filter(|(timeline, version)| is_current(timeline, version)));
+            }
+            for (timeline, version) in held {
+                shards.extend(version.bound().map(|(to, _)| to).into_iter().chain([timeline.shard]));
+            }
+        }
+    }
+    shards.retain(|shard| !stream.frontier.contains(*shard));
+    shards
 }
 
 /// Whether an edit's old and new values are within an aim's scope, whatever a limit or a nearest K leaves of it.

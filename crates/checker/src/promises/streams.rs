@@ -246,7 +246,8 @@ fn may_have_expired(step: &Step) -> bool {
         history.timeline(shard).filter(|it| had < it.last()).map(|it| it.stamp(had.next()))
     });
     lacked.min().is_some_and(|stamp| {
-        let mut others = history.timelines().filter(|it| !frontier.contains(it.shard));
+        let joining = pivots::shards_that_may_join(step, stamp);
+        let mut others = history.timelines().filter(|it| joining.contains(&it.shard));
         others.any(|it| is_old((it.shard, it.position_by_stamp(Stamp(stamp.0.saturating_sub(1))))))
     })
 }
