@@ -194,7 +194,7 @@ impl load::Driver for NodeDriver<'_> {
         let late = sim.now + 2 * sim.scenario.latency + CONGESTED_BEYOND;
         let is_congested = |gateway: &usize| {
             let link = sim.network.links.get(&(Host::Node(self.index), Host::Gateway(*gateway)));
-            link.is_some_and(|link| link.last_arrival > late)
+            link.is_some_and(|link| link.last_arrival > late || link.is_half_full(sim.now))
         };
         let congested = (0..sim.gateways.len()).filter(is_congested);
         let peers: FastSet<_> =

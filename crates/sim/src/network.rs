@@ -55,11 +55,19 @@ pub struct Link {
 }
 
 impl Link {
+    fn queued_bytes(&self, now: Moment) -> u64 {
+        (self.drained_at - now).as_micros() as u64 * BYTES_A_MICROSECOND
+    }
+
+    /// A real link reports congestion as soon as its socket leaves anything in the queue, which is much earlier.
+    pub fn is_half_full(&self, now: Moment) -> bool {
+        self.queued_bytes(now) >= QUEUE_BYTES_MAX as u64 / 2
+    }
+
     /// Queues a message as a real link does, and returns when it will have left. A real link drops a message
     /// that is too large, or that finds the queue full.
     fn queue(&mut self, now: Moment, bytes: usize) -> Option<Moment> {
-        let queued_bytes = (self.drained_at - now).as_micros() as u64 * BYTES_A_MICROSECOND;
-        if bytes > MESSAGE_BYTES_MAX || queued_bytes >= QUEUE_BYTES_MAX as u64 {
+        if bytes > MESSAGE_BYTES_MAX || self.queued_bytes(now) >= QUEUE_BYTES_MAX as u64 {
             return None;
         }
         self.drained_at =

@@ -553,3 +553,9 @@ fn it_finds_a_kick_that_is_not_repeated() {
 fn it_finds_a_kick_that_hits_a_player_who_has_come_back() {
     is_found_with(Some(Focus::Kicks), Bug::KickLaterConnections, &["no kick or ban concerned"]);
 }
+
+/// checks-920.
+#[test]
+fn pictures_that_are_larger_than_a_links_queue_arrive() {
+    all_pass_with(Some(Focus::Huge), &[1_030_615]);
+}

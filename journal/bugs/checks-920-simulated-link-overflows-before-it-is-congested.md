@@ -1,0 +1,25 @@
+# checks-920: A simulated link drops messages before it counts as congested
+
+**Status:** fixed
+
+## How it showed
+
+A run of new simulator seeds found it. Seed 1030615 with `--focus huge` broke L1: a client still had no snapshot 28 s after the last fault.
+Two threads of one gateway asked a node for pictures of the same zone, whose past had transactions of up to 22 MB. The ends of both were dropped, and both were asked for again twice a second.
+
+## Cause
+
+The fault is the simulator's. A node sends no part of a picture to a reader whose link is congested, and a real link is congested as soon as its socket leaves anything in the queue.
+A simulated link was congested only once it was 100 ms behind. That is 125 MB at its speed, and its queue drops messages from 64 MiB on.
+
+## Fix
+
+A simulated link is also congested while its queue is half full. That is still much later than a real one. The queue's limit and the check of L1 are unchanged.
+
+## Test
+
+`pictures_that_are_larger_than_a_links_queue_arrive` in `crates/sim/tests/seeds.rs` runs that seed. The case was not tried on real processes.
+
+## Cost
+
+None.
