@@ -38,5 +38,8 @@ An independent review of the first fix found the copies that it accepted.
 
 A second review reran the first case, which holds, and agrees that a copy with the same token at the same addresses cannot be told from the world.
 
+An independent tester reran the first case on real processes after the branch was added, and it holds. It found [backup-890](backup-890-damaged-origin-counts-as-none.md).
+
 **Still open:** a copy in a network of its own, at the live world's addresses and with its admin token, which no rule can refuse. For a backup of an earlier release the same addresses are enough.
-`a_copy_with_the_same_addresses_and_admin_token_cannot_claim_the_backup` is expected to fail.
+`a_copy_with_the_same_addresses_and_admin_token_cannot_claim_the_backup` and `a_copy_with_the_same_addresses_and_another_token_cannot_claim_a_backup_that_an_earlier_release_wrote` are expected to fail.
+Either could pass only if an agent also stopped for a live world that looks the same, until an operator had vouched for it.

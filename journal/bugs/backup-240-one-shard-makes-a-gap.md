@@ -20,6 +20,7 @@ A writer also tells the agent where it took over, and how long ago by its steady
 
 **Still open:** a shard whose next writer finds transactions that the agent had not seen committed leaves a gap, or a hole of under 10 s that is not reported as one. B2 needs to know, for each of those transactions, whether it committed before or after each moment.
 Only the writer of the time knew that. One that has crashed after committing leaves the same logs as one that has crashed just before, whose entries the next writer commits at the end of the outage. A moment in between must have them in the first case, and must not in the second.
+If every shard lacks a writer at once, even an idle world gets a gap. It is reported like any other.
 Reporting shorter holes was rejected, because `--at` would then refuse the seconds around every slow election.
 
 ## Test
@@ -29,3 +30,7 @@ Reporting shorter holes was rejected, because `--at` would then refuse the secon
 ## Cost
 
 After such an outage the agent stores one segment for each of those moments before the newest. A writer's answer to a survey is about 20 bytes longer.
+
+## Review
+
+An independent tester ran five outages on real processes, and the 39 moments that it checked met B2. It found that the documents omitted the outage of every shard at once.

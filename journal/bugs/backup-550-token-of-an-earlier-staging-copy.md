@@ -39,3 +39,5 @@ In a cluster that is a copy or has moved as a whole, each frame's seal is about 
 
 An independent review tried five kinds of query on the gateway's core, with an old copy that had also moved as a whole. Each got one reset, and its next token was taken.
 A token that names only empty logs gets no reset, which is harmless, because an empty log is the same in every copy.
+
+An independent tester refreshed a staging world twice on real processes, with killed processes and a wiped node. The fix held.

@@ -22,3 +22,7 @@ A shard's rejection is an error of its own, after which the command says to put 
 ## Cost
 
 None.
+
+## Review
+
+An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held.

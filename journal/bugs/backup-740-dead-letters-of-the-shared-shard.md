@@ -21,3 +21,7 @@ Both now include it. `zonedb status` also lists its failing repeating timers, an
 ## Cost
 
 `zonedb dead-letters` without arguments now needs a writer of the shared shard too. It asks that one last.
+
+## Review
+
+An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held.

@@ -22,3 +22,7 @@ The process asks for the map every second, whether it is working or standing by,
 ## Cost
 
 Each agent pings up to six nodes a second.
+
+## Review
+
+An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held.

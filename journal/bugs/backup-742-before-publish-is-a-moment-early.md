@@ -21,3 +21,7 @@ A restore first rebuilds that moment, and takes it if no shard in its cut has us
 ## Cost
 
 If the cut has used the new game, the world is rebuilt twice.
+
+## Review
+
+An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held. It also held through 24 quick publishes under load.

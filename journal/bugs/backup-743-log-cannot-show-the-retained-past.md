@@ -21,3 +21,7 @@ Each replica reports how far it has trimmed, and without `--after` the command b
 ## Cost
 
 A node's answer to an operator has one more position for each replica. Putting it in every report made idle groups send more than their bound. A script that must have a whole log or fail now needs `--after 0`.
+
+## Review
+
+An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held.

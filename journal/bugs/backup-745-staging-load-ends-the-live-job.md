@@ -21,3 +21,7 @@ They go by the history that clients are told, which is a copy's own since [backu
 ## Cost
 
 None.
+
+## Review
+
+An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held.

@@ -21,3 +21,7 @@ The command records itself between the commit and that wait.
 ## Cost
 
 None.
+
+## Review
+
+An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held.

@@ -23,3 +23,7 @@ That rule alone would stop every agent for good in a store that has lost its log
 ## Cost
 
 Each segment takes one more read from the store, which is one a second by default. An agent whose store cannot be read stores no later segment until it can.
+
+## Review
+
+An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held.

@@ -48,3 +48,6 @@ It found the two changed tests as strict as before, since the old ones expected 
 
 Another ran the TypeScript libraries of releases 0.1 and 0.2, through an edge and straight to a gateway, and cut their connections twice right after the other history's `Welcome`. It published a game, and behind the edge killed a gateway, while the mark stood.
 The old call never ran, the old subscription failed, and calls were served after the first `Ping`, also on a new connection. This release's library ran the call with the right names. The older C# and Rust libraries were only read.
+
+An independent tester attacked the last change on real processes, with the TypeScript libraries of releases 0.1 and 0.2, and the fix held.
+It found that three tests of the edge had come to start only from a marked `Hello`. They now start from an unmarked one too.

@@ -37,3 +37,5 @@ A writer may hold up to 1 GiB of a shard's log and as much again as its checkpoi
 ## Review
 
 An independent review confirmed the remainder on the cores, with a limit of 6 MiB, and changed the status. With a larger limit the same snapshot is finished.
+
+An independent tester only read the last change, and did not run it.

@@ -24,3 +24,7 @@ The message, which `zonedb found` and `zonedb restore` give too, says to start t
 ## Cost
 
 None.
+
+## Review
+
+An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held.

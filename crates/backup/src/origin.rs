@@ -37,7 +37,16 @@ impl Backup<'_> {
     /// Records where the backup is taken from. It fails if that may be a copy of the world that it was taken from so far.
     /// `own` is what this process last recorded, which it may replace with anything.
     pub fn claim(&self, origin: &Origin, own: &mut Option<Origin>) -> Result<()> {
-        let earlier = self.read::<Origin>(format::ORIGIN)?.ok();
+        let earlier = match self.read::<Origin>(format::ORIGIN)? {
+            Err(defect) if defect != format::Defect::Missing && own.is_none() => {
+                return Err(Error::Unusable(format!(
+                    "the backup's `{}` {defect}, so it is not known whether that place holds a backup of this world or of \
+                     one that this is a copy of. If it is the same world, delete that object",
+                    format::ORIGIN
+                )));
+            }
+            found => found.ok(),
+        };
         if let Some(what) = earlier.as_ref().filter(|_| earlier != *own).and_then(|it| origin.break_with(it))
         {
             return Err(Error::Unusable(format!(

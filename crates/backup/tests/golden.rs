@@ -65,6 +65,16 @@ fn a_copy_of_the_world_cannot_claim_a_backup_that_an_earlier_release_wrote() {
     assert!(claim(first));
 }
 
+/// backup-11 is open in this part. The backup names no admin token, and a copy at the world's own addresses has not moved.
+/// To pass this, an agent must ask for more than the nodes' branch before it continues such a backup.
+#[test]
+#[should_panic(expected = "the copy has taken the backup")]
+fn a_copy_with_the_same_addresses_and_another_token_cannot_claim_a_backup_that_an_earlier_release_wrote() {
+    let origin = Origin { tokens: [2].into(), nodes: ["node".to_owned()].into(), branch: Branch::default() };
+    let claimed = Backup::open(&of_format(1)).unwrap().claim(&origin, &mut None);
+    assert!(claimed.is_err(), "the copy has taken the backup");
+}
+
 #[test]
 fn format_2_is_restored() {
     check_contents(of_format(2));

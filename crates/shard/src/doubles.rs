@@ -2,8 +2,10 @@
 //!
 //! A shard that has forgotten sending a row has a second copy of it, and the two may meet. The zone then keeps the one
 //! that was called last, as a restore does (see `mend`). The rows that either copy owns stay with the key.
+//! Such a shard also mints keys again, so two rows with one minted key need not be copies. The one that comes then waits.
 
 use crate::index::owner_of;
+use crate::mail::{Content, Envelope};
 use crate::papers::Papers;
 use crate::shard::Writer;
 use crate::state::State;
@@ -18,6 +20,19 @@ pub fn is_known_to_have_gone_back(state: &mut State, writer: &mut Writer, wall: 
         writer.proof_of_term = Some(Transaction::new(state, writer, wall).finish(Cause::Upkeep));
     }
     writer.proof_of_term.is_some_and(|position| position <= writer.tail.committed())
+}
+
+/// Whether an envelope has a row whose minted key is here, on what may be another row. The two count as copies only if
+/// they are alike in every column, and belong to copies of one owner.
+pub fn has_key_of_another_row(state: &State, envelope: &Envelope) -> bool {
+    let Content::Bundle { rows, .. } = &*envelope.content else { return false };
+    let is_doubled = |id: RowId| state.rows.contains_key(&id) && envelope.row_ids().any(|sent| sent == id);
+    rows.iter().filter(|(_, papers)| papers.id.key().is_minted()).any(|(cells, papers)| {
+        state
+            .rows
+            .get(&papers.id)
+            .is_some_and(|here| here != cells || !owner_of(cells).is_some_and(is_doubled))
+    })
 }
 
 /// How the log says that a row which was here already has arrived. Readers that have seen its departure pass over an

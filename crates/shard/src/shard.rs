@@ -417,6 +417,10 @@ impl Shard {
             // Only lost transactions double a row. This copy is about to be purged.
             return Reception::Later;
         }
+        if crate::doubles::has_key_of_another_row(state, envelope) {
+            // The queue waits until the row that is here has left, or a restore has dropped one of the two.
+            return Reception::Later;
+        }
         let turn = match envelope.letter() {
             Some(_) if !has_started => Turn::Later,
             Some(letter) => writer.turn_of_letter(state, context, letter),

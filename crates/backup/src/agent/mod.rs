@@ -98,7 +98,7 @@ pub struct Confirmed {
 /// What an agent passes on to the next one in its process.
 #[derive(Clone, Copy, Default)]
 pub struct Legacy {
-    newest: Option<Landmark>,
+    oldest: Option<Timestamp>,
     gap_count: u64,
 }
 
@@ -157,7 +157,7 @@ impl Agent {
     pub fn new(settings: Settings, map: Map, resumption: Resumption, now: Moment, random: u32) -> Self {
         let Resumption { next_segment, catalog, restorable } = resumption;
         let lost = catalog.newest.filter(|newest| restorable != Some(newest.time));
-        let lost_since = lost.map(|newest| restorable.unwrap_or(oldest_kept(&newest, settings.keep)));
+        let lost_since = lost.and_then(|_| restorable.or(oldest_kept(&catalog, settings.keep)));
         let mut agent = Self {
             settings,
             map,
@@ -204,13 +204,13 @@ impl Agent {
 
     /// How the backup stood when this agent last stored a segment, for [`Agent::succeed`].
     pub fn legacy(&self) -> Legacy {
-        Legacy { newest: self.stored.newest, gap_count: self.stored.gap_count }
+        Legacy { oldest: oldest_kept(&self.stored, self.settings.keep), gap_count: self.stored.gap_count }
     }
 
     /// Tells a new agent what the one before it had stored. A store that has been emptied no longer says what it has lost.
     pub fn succeed(&mut self, earlier: Legacy) {
-        if let (None, Some(newest)) = (self.catalog.newest, earlier.newest) {
-            self.lost_since = Some(oldest_kept(&newest, self.settings.keep));
+        if let (None, Some(oldest)) = (self.catalog.newest, earlier.oldest) {
+            self.lost_since = Some(oldest);
             (self.catalog.gap_count, self.stored.gap_count) = (earlier.gap_count, earlier.gap_count);
         }
     }
@@ -629,9 +629,13 @@ impl Agent {
     }
 }
 
-/// About when the oldest point was that a backup had, whose newest was this one.
-fn oldest_kept(newest: &Landmark, keep: Duration) -> Timestamp {
-    Timestamp(newest.time.0.saturating_sub(newest.covered.min(keep).as_micros() as u64))
+/// About when the oldest point was that a backup had. The time in its gaps is not part of what it covered.
+fn oldest_kept(catalog: &Catalog, keep: Duration) -> Option<Timestamp> {
+    let newest = catalog.newest?;
+    let back = |time: Timestamp, by: Duration| Timestamp(time.0.saturating_sub(by.as_micros() as u64));
+    let past_gap =
+        |oldest, gap: &Gap| if gap.to >= oldest { back(oldest, gap.to - gap.from) } else { oldest };
+    Some(catalog.gaps.iter().rev().fold(back(newest.time, newest.covered.min(keep)), past_gap))
 }
 
 /// Whether a log that ends at `now` has lost any of the tips that are known of it.

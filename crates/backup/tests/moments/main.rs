@@ -168,6 +168,27 @@ fn the_loss_of_every_moment_becomes_a_gap() {
 }
 
 #[test]
+fn the_gap_of_a_total_loss_begins_at_the_oldest_moment_although_there_were_earlier_gaps() {
+    for lost in ["bases", ""] {
+        let mut rig = Rig::new();
+        rig.without_writer = Some(ShardId(1));
+        rig.run(20);
+        rig.without_writer = None;
+        rig.plant(key_at(1, 0), 1);
+        rig.take_over(1);
+        rig.run(4);
+        assert_eq!(rig.agent.status().gap_count, 1);
+        let (oldest, legacy) = (rig.backup().verify().unwrap().moments[0], rig.agent.legacy());
+        rig.lose(lost);
+        rig.restart(0);
+        rig.agent.succeed(legacy);
+        rig.run(4);
+        let status = rig.agent.status();
+        assert_eq!((status.gap_count, status.gaps.iter().map(|gap| gap.from).min()), (2, Some(oldest)));
+    }
+}
+
+#[test]
 fn a_restore_does_not_step_over_missing_segments() {
     let mut rig = Rig::new();
     let (early, reached) = (rig.names("log/000000000").len(), rig.agent.status().newest.unwrap());
@@ -341,6 +362,20 @@ fn a_copy_with_a_secret_of_its_own_cannot_claim_the_backup_whatever_its_token_an
     rig.lose("origin");
     assert!(claim(first.next(2).of_copy()) && claim(first.next(2).of_copy()));
     assert!(!claim(first.next(3).of_copy()), "a staging world has been refreshed");
+}
+
+/// The bug backup-890.
+#[test]
+fn a_damaged_origin_lets_no_agent_start_and_is_replaced_by_the_one_that_is_running() {
+    let origin =
+        |token| Origin { tokens: [token].into(), nodes: ["node".into()].into(), branch: Branch::default() };
+    let (rig, mut running) = (Rig::new(), None);
+    rig.backup().claim(&origin(1), &mut running).unwrap();
+    rig.store.objects().insert("origin".into(), b"damaged"[..].into());
+    let refusal = rig.backup().claim(&origin(2), &mut None).expect_err("the copy has taken the backup");
+    assert!(refusal.to_string().contains("`origin` is truncated or damaged"), "{refusal}");
+    rig.backup().claim(&origin(1), &mut running).unwrap();
+    rig.backup().claim(&origin(1), &mut None).unwrap();
 }
 
 /// What `zonedb restore` does.

@@ -50,14 +50,27 @@ fn a_loss_is_noticed_although_new_snapshots_have_been_stored_since() {
     assert!(!is_intact || rig.agent.status().gap_count > 0, "the loss goes unnoticed");
 }
 
-/// backup-11 is open in this part. A copy with the original's addresses and admin token gives the agent the same answers.
+/// backup-11 is open in this part. A copy with the original's addresses and admin token looks like the original
+/// after a loss of data.
 #[test]
 #[should_panic(expected = "the copy has taken the backup")]
 fn a_copy_with_the_same_addresses_and_admin_token_cannot_claim_the_backup() {
     let origin = Origin { tokens: [1].into(), nodes: ["node".to_owned()].into(), branch: Default::default() };
-    let (rig, of_copy) = (Rig::new(), origin.clone());
+    let (mut rig, live, staging) = (Rig::new(), key_at(1, 0), key_at(1, 1));
     rig.backup().claim(&origin, &mut None).unwrap();
-    assert!(rig.backup().claim(&of_copy, &mut None).is_err(), "the copy has taken the backup");
+    let copied = rig.shards[1].1.len();
+    rig.plant(live, 1);
+    rig.run(4);
+    assert_eq!(keys(&rig.restore(Target::Latest).unwrap()), [live]);
+
+    // From here on the nodes are the copy's. Only their logs differ from the original's.
+    rig.go_back(1, copied);
+    rig.plant(staging, 1);
+    if rig.backup().claim(&origin, &mut None).is_ok() {
+        rig.restart(0);
+        rig.run(20);
+    }
+    assert_eq!(keys(&rig.restore(Target::Latest).unwrap()), [live], "the copy has taken the backup");
 }
 
 /// backup-10 is open in this part: a line of restores that has used up its range goes on in that of another world.

@@ -248,7 +248,6 @@ fn a_guest_of_version_1_is_refused_with_a_code_that_it_knows() {
 
 #[test]
 fn a_move_does_not_carry_arguments_that_were_packed_for_another_history() {
-    let mut rig = Rig::knowing(2, MARKED, None);
     let ask = |rig: &mut Rig, number: u32| {
         let ((name, query, born), args) = (Default::default(), Cells::numbered([Value::Int(40)]));
         let call =
@@ -258,10 +257,15 @@ fn a_move_does_not_carry_arguments_that_were_packed_for_another_history() {
         rig.edge.on_client(rig.now, CLIENT, ClientMessage::Subscribe(subscription));
         rig.run(Duration::from_millis(5));
     };
-    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
-    ask(&mut rig, 1);
-    rig.welcome();
-    ask(&mut rig, 2);
+    let [_, mut rig] = [OTHER_HISTORY, MARKED].map(|known| {
+        let mut rig = Rig::knowing(2, known, None);
+        rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
+        ask(&mut rig, 1);
+        rig.welcome();
+        ask(&mut rig, 2);
+        assert!(matches!(rig.answers[..], [Answer::Refused(_), Answer::Refused(_)]), "{:?}", rig.answers);
+        rig
+    });
     rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
     ask(&mut rig, 3);
     rig.subscribed.clear();
@@ -276,21 +280,27 @@ fn a_move_does_not_resume_a_tokens_arguments_that_were_packed_for_another_histor
     let subscriptions =
         [(1, Cells::default()), (2, Cells::numbered([Value::Int(40)]))].map(subscription).into();
     let token = Token { subscriptions, frontier: Frontier::default(), seal: Bytes::new() };
-    let mut rig = Rig::knowing(1, MARKED, Some(token));
-    rig.welcome();
-    // The gateway's own word on that subscription is lost.
-    rig.break_link();
-    assert_eq!((rig.hellos.len(), rig.unsubscribed), (2, vec![SubscriptionId(2)]));
+    for known in [OTHER_HISTORY, MARKED] {
+        let mut rig = Rig::knowing(1, known, Some(token.clone()));
+        rig.welcome();
+        // The gateway's own word on that subscription is lost.
+        rig.break_link();
+        assert_eq!((rig.hellos.len(), rig.unsubscribed), (2, vec![SubscriptionId(2)]));
+    }
 }
 
 #[test]
 fn no_call_overtakes_one_that_was_refused_for_the_ids_of_another_history() {
-    let mut rig = Rig::knowing(1, MARKED, None);
-    rig.call(1, Cells::default());
-    rig.call(2, Cells::numbered([Value::Int(40)]));
-    rig.call(3, Cells::default());
-    rig.welcome();
-    rig.call(4, Cells::default());
+    let [_, mut rig] = [OTHER_HISTORY, MARKED].map(|known| {
+        let mut rig = Rig::knowing(1, known, None);
+        rig.call(1, Cells::default());
+        rig.call(2, Cells::numbered([Value::Int(40)]));
+        rig.call(3, Cells::default());
+        rig.welcome();
+        rig.call(4, Cells::default());
+        assert!(matches!(rig.answers[..], [Answer::Refused(_), Answer::Refused(_), Answer::Refused(_)]));
+        rig
+    });
     rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
     rig.call(5, Cells::default());
     assert!(matches!(rig.answers[..], [Answer::Refused(_), Answer::Refused(_), Answer::Refused(_)]));

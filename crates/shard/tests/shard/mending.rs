@@ -257,6 +257,44 @@ fn a_running_world_keeps_the_copy_of_a_doubled_player_that_was_played_with_the_r
     }
 }
 
+/// Zone A mints one key twice, for an item of each player. The first player then walks back in.
+fn meeting_of_two_rows_with_one_minted_key() -> (World, [u64; 2]) {
+    let mut world = World::default();
+    let (walker, bystander) = (world.join(B, B), world.join(A, A));
+    forget(&mut world, A, |world| {
+        world.call(walker, "move", &[middle(A)]).unwrap();
+        world.call(walker, "make", &[Value::Row(player(walker))]).unwrap();
+        world.call(walker, "move", &[middle(B)]).unwrap();
+    });
+    begin(&mut world, A, bystander, "make", &[Value::Row(player(bystander))]).unwrap();
+    (0..20).for_each(|_| _ = begin(&mut world, A, bystander, "mark", &[Value::Int(0)]).unwrap());
+    begin(&mut world, B, walker, "move", &[middle(A)]).unwrap();
+    for _ in 0..4 {
+        [A, B].into_iter().for_each(|zone| _ = world.commit(zone));
+        world.carry(B, A);
+    }
+    (world, [walker, bystander])
+}
+
+/// The bug backup-891.
+#[test]
+fn a_row_is_not_taken_for_a_copy_of_another_whose_key_was_minted_again() {
+    let (mut world, players) = meeting_of_two_rows_with_one_minted_key();
+    begin(&mut world, A, players[1], "move", &[middle(C)]).unwrap();
+    world.settle();
+    let items = world.rows().into_iter().filter(|(_, id, _)| id.table() == ITEM);
+    let mut zones = Vec::from_iter(items.map(|(shard, ..)| shard));
+    zones.sort();
+    assert_eq!(zones, [A, C], "each player must still have an item");
+}
+
+/// backup-241 is open in this part: a row waits at a zone that has another row with its minted key, and so does all behind it.
+#[test]
+#[should_panic(expected = "the world does not come to rest")]
+fn a_running_world_delivers_a_row_whose_key_was_minted_again() {
+    meeting_of_two_rows_with_one_minted_key().0.settle();
+}
+
 #[test]
 fn a_running_world_takes_back_a_row_whose_departure_it_has_lost() {
     let (mut world, key) = (World::default(), key_at(C, 0));
