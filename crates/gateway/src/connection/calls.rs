@@ -62,7 +62,7 @@ impl Connection {
         let admitted = match self.admit(cx, services, &call) {
             Ok(row) => Ok((row, None)),
             // No call of a session's first connection has been sent before.
-            Err(error) if self.number == 1 => Err(error),
+            Err(error) if zonedb_edge::is_first(self.number) => Err(error),
             Err(error) => inquire(cx, self.caller, &mut call, error),
         };
         let (row, objection) = match admitted {
@@ -166,8 +166,7 @@ impl Connection {
                     _ => None,
                 };
                 self.searches_under_way -= 1;
-                self.is_urgent |= found.is_some();
-                self.stream.end_landing(row, found);
+                self.is_urgent |= self.stream.end_landing(row, found, finished.sent);
             }
             (Ask::Head(shard), Ok(request::Answer::Done { position, .. })) => {
                 self.is_urgent |= self.stream.end_doubt(shard, position);
