@@ -270,7 +270,7 @@ fn meeting_of_two_rows_with_one_minted_key() -> (World, [u64; 2]) {
     (0..20).for_each(|_| _ = begin(&mut world, A, bystander, "mark", &[Value::Int(0)]).unwrap());
     begin(&mut world, B, walker, "move", &[middle(A)]).unwrap();
     for _ in 0..4 {
-        [A, B].into_iter().for_each(|zone| _ = world.commit(zone));
+        [A, B].into_iter().for_each(|zone| world.commit(zone));
         world.carry(B, A);
     }
     (world, [walker, bystander])
