@@ -24,3 +24,7 @@ To let each arrival replace the stored claims was considered. The hook could the
 ## Cost
 
 logic-204 is open again for `onConnect`.
+
+## Review
+
+An independent tester attacked the fix on real processes. The script that first showed the bug now passes.

@@ -23,3 +23,7 @@ The bug harms only those who cross into that zone or have messages set aside the
 ## Cost
 
 access-505 is open again.
+
+## Review
+
+An independent tester attacked the fix on real processes. The script that first showed the bug now passes.

@@ -43,3 +43,4 @@ The fix stays because the old bug was worse: one wrong machine fired timers earl
 ## Review
 
 An independent tester attacked the fix on real processes, and found [hooks-853](hooks-853-wrong-clock-writes-while-a-node-is-away.md). With wrong clocks on two nodes of three, the right node gives up its writers, so timers fired early in 6 of 6 zones, against 4 of 6 before the fix.
+A second attack found [hooks-932](hooks-932-corrected-clock-has-no-vote.md).

@@ -21,3 +21,8 @@ That part of the fix was undone, as [access-850](access-850-waiting-connect-hook
 ## Cost
 
 logic-204 is open again for `onConnect`.
+
+## Review
+
+An independent tester attacked the fix on real processes. The script that first showed the bug now passes.
+Sixty players with a waiting `onDisconnect` were each seen off exactly once through two failovers.

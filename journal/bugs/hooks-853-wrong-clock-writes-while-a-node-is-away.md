@@ -22,8 +22,13 @@ It then fires timers by its own clock until its writers have been moved. A node 
 ## Test
 
 In `crates/node/tests/node/clocks.rs`, `a_node_with_a_wrong_clock_does_not_write_while_another_is_away` fails without the fix, and `a_node_with_a_wrong_clock_does_not_write_though_it_has_the_longest_log` is expected to fail.
-The test of `Status::unreadiness` in `crates/operator/src/status.rs` covers `--check`.
+The test of `Status::trouble` in `crates/operator/src/status.rs` covers `--check`.
 
 ## Cost
 
 A failover that only such a node can win may take 400 ms longer. A script that waits for `zonedb status --check` now waits until the clock has been corrected.
+
+## Review
+
+An independent tester attacked the fix on real processes. The script that first showed the bug now passes. With clocks that were off by -4, 0 and +5 s, no node was shown as `WRONG CLOCK` through a rolling restart, pauses and a kill.
+The tester found one regression, [backup-931](backup-931-restore-waits-for-a-wrong-clock.md), and two gaps, [hooks-930](hooks-930-wrong-clock-is-handed-its-writers-back.md) and [hooks-932](hooks-932-corrected-clock-has-no-vote.md).

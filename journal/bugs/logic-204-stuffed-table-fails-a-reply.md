@@ -15,7 +15,7 @@ Each row that a search finds costs about fifty of a run's million steps, and oth
 In a completing step those rows cost a tenth. No budget is enough for every number of gifts, so a reply or a returned message that still goes beyond a limit of the run after a large search now waits, and is tried every 30 s.
 It completes once the rows are gone, or once a publish has brought a function that copes. A timer that does not repeat is set again for 30 s later, so that it holds up none of its row's other timers.
 
-A repeating timer is tried again after 30 s too, unless its next time comes sooner, and it keeps its times. `onDisconnect` is tried again after 30 s, at most one a second in a zone, and its row keeps a lease meanwhile.
+A repeating timer is tried again after 30 s too, unless its next time comes sooner, and it keeps its times. `onDisconnect` is tried again after 30 s, at most one a second in a zone, and its row keeps a lease meanwhile. First tries are not spaced out so, and a new writer tries each afresh.
 
 An attempt to let `onConnect` wait too, stored with its player's claims, was undone. It caused [access-850](access-850-waiting-connect-hook-keeps-old-roles.md) and [hooks-851](hooks-851-swamped-connect-hook-holds-up-the-disconnect-hook.md), which were worse.
 
@@ -40,3 +40,6 @@ A player whose `onDisconnect` waits stays online, and runs no `onConnect` if it 
 ## Review
 
 An independent tester attacked the fix on real processes, and found access-850 and hooks-851. Data folders of releases 0.1 and 0.2 opened with their leases intact.
+
+After the wait of `onConnect` had been undone, 60 players with a waiting `onDisconnect` were each seen off exactly once through two failovers.
+The tester counted 51 to 55 tries in 12 s after a failover, where the documents had said at most one a second. They were corrected.

@@ -1,7 +1,7 @@
 //! Tells by the steady clock whether the wall clock has jumped.
 //!
 //! A jump may be a fault or a correction, and only time can tell which. What would do lasting harm under a wrong clock
-//! therefore goes by the time as it was before the jump, until the new time has lasted for a day.
+//! therefore goes by the time as it was before the jump, until the new time has lasted for a day, or most other clocks bear it out.
 
 use crate::{Moment, Timestamp};
 use std::time::Duration;
@@ -56,6 +56,19 @@ impl JumpWatch {
         }
     }
 
+    /// Believes a jump that leads to the time which most clocks have kept, counting this one against them. Each other clock
+    /// is given by its last reading, or `None` if it is in doubt itself.
+    #[inline]
+    pub fn accept_correction(&mut self, own: Reading, others: impl Iterator<Item = Option<Reading>>) {
+        if self.doubted.is_none() {
+            return;
+        }
+        let bears_out = |other| agree(other, own) && !agree(self.believed, other);
+        if others.map(|other| if other.is_some_and(bears_out) { 1 } else { -1 }).sum::<i64>() > 1 {
+            *self = Self::new(own.0, own.1);
+        }
+    }
+
     /// The time, unless the wall clock is in doubt.
     pub fn undisputed_time(&self, now: Moment) -> Option<Timestamp> {
         self.doubted.is_none().then(|| carry_forward(self.believed, now))
@@ -99,6 +112,21 @@ mod tests {
             &[at(0), at(0), at(100)],
         ] {
             assert!(!is_wrong(others), "{others:?}");
+        }
+    }
+
+    #[test]
+    fn a_jump_is_believed_at_once_only_if_it_joins_most_other_clocks() {
+        let at = |seconds: u64| Some((Moment(0), Timestamp(0) + Duration::from_secs(seconds)));
+        let is_believed = |others: &[Option<Reading>]| {
+            let (mut watch, (now, wall)) = (JumpWatch::new(Moment(0), Timestamp(0)), at(15).unwrap());
+            watch.observe(now, wall);
+            watch.accept_correction((now, wall), others.iter().copied());
+            watch.undisputed_time(now).is_some()
+        };
+        assert!(is_believed(&[at(15), at(20)]) && is_believed(&[at(15), at(15), at(15), None]));
+        for others in [&[][..], &[at(15)], &[at(15), None], &[at(15), at(0)], &[at(8); 2], &[at(99); 2]] {
+            assert!(!is_believed(others), "{others:?}");
         }
     }
 

@@ -163,6 +163,7 @@ impl Commons {
     /// Takes a reading of the wall clock. A jump that most other nodes have not made is a fault, and is left out.
     pub fn set_wall(&mut self, reading: Timestamp) {
         self.jumps.observe(self.now, reading);
+        self.jumps.accept_correction((self.now, reading), self.peers.readings());
         (self.wall, self.lead_by_jump) = match self.jumps.time_kept_by(self.now, self.peers.readings()) {
             Some(kept) => (kept, Default::default()),
             None => (reading, self.jumps.lead()),

@@ -127,6 +127,17 @@ impl Status {
             .min_by_key(|report| report.silence)
     }
 
+    /// The first thing that an operator should put right, if there is one.
+    pub fn trouble(&self) -> Option<String> {
+        self.unreadiness().or_else(|| self.wrong_clock())
+    }
+
+    /// Names a node that has replicas and a wrong clock. The cluster is ready all the same, and waiting does not help.
+    pub fn wrong_clock(&self) -> Option<String> {
+        let id = self.reports.values().find(|it| it.has_wrong_clock && !it.replicas.is_empty())?.id;
+        Some(format!("node {id}'s clock is over ten seconds from that of most other nodes"))
+    }
+
     /// The first reason why the cluster is not as its map says, if there is one.
     pub fn unreadiness(&self) -> Option<String> {
         let node_trouble = |report: &NodeReport| match report {
@@ -139,9 +150,6 @@ impl Status {
             }
             NodeReport { id, disk: Disk::Hung, replicas, .. } if !replicas.is_empty() => {
                 Some(format!("node {id}'s disk has hung, and its replicas store nothing"))
-            }
-            NodeReport { id, has_wrong_clock: true, .. } => {
-                Some(format!("node {id}'s clock is over ten seconds from that of most other nodes"))
             }
             NodeReport { id, is_joining: true, .. } => {
                 Some(format!("the map does not have node {id}'s flags yet"))
@@ -266,8 +274,8 @@ mod tests {
     use zonedb_model::map::{Holds, Member, Placement, World};
     use zonedb_model::{Grid, HistoryId, ReplicaId};
 
-    #[test]
-    fn a_node_that_has_not_loaded_the_game_is_not_ready() {
+    /// A cluster of one node, which is ready unless `change` makes its report say otherwise.
+    fn one_node(change: impl FnOnce(&mut NodeReport)) -> Status {
         let (id, replica, grid) = (NodeId(1), ReplicaId(1), Grid { columns: 1, rows: 1, zone_mm: 1000 });
         let placement =
             Placement { replicas: vec![(replica, id)], leaving: vec![], writer: id, newest: replica };
@@ -292,16 +300,29 @@ mod tests {
             stall: None,
             tick_troubles: vec![],
         };
-        let unreadiness = |game_version| {
-            let replicas = vec![writer(Group::Directory), writer(ShardId(0).into())];
-            let report = NodeReport { id, game_version, replicas, ..NodeReport::default() };
-            Status::new(map.clone(), [(id, report)].into(), None).unreadiness()
-        };
+        let replicas = vec![writer(Group::Directory), writer(ShardId(0).into())];
+        let mut report = NodeReport { id, game_version: 2, replicas, ..NodeReport::default() };
+        change(&mut report);
+        Status::new(map, [(id, report)].into(), None)
+    }
+
+    #[test]
+    fn a_node_that_has_not_loaded_the_game_is_not_ready() {
+        let unreadiness = |game_version| one_node(|it| it.game_version = game_version).unreadiness();
         assert!(unreadiness(1).is_some_and(|why| why.contains("has not loaded version 2")));
         assert_eq!(unreadiness(2), None);
+    }
 
-        let report = NodeReport { id, game_version: 2, has_wrong_clock: true, ..NodeReport::default() };
-        let why = Status::new(map, [(id, report)].into(), None).unreadiness();
-        assert!(why.is_some_and(|why| why.contains("clock")));
+    /// Bug backup-931.
+    #[test]
+    fn a_wrong_clock_is_trouble_on_a_node_with_replicas_but_leaves_the_cluster_ready() {
+        let mut status = one_node(|it| it.has_wrong_clock = true);
+        assert_eq!(status.unreadiness(), None);
+        assert!(status.trouble().is_some_and(|why| why.contains("clock")));
+
+        status = one_node(|_| {});
+        let id = NodeId(2);
+        status.reports.insert(id, NodeReport { id, has_wrong_clock: true, ..NodeReport::default() });
+        assert_eq!(status.trouble(), None);
     }
 }

@@ -70,6 +70,10 @@ impl Replica {
         else {
             return false;
         };
+        // The directory may not yet know that its clock is wrong.
+        if node.has_wrong_clock(wanted) && !node.has_wrong_clock(node.me()) {
+            return false;
+        }
         if node.budgets.handovers > 0 && self.hand_over(node, heir) {
             rare!("node: a writer moved to where the map wants it");
             node.budgets.handovers -= 1;

@@ -236,3 +236,31 @@ fn a_node_follows_a_jump_of_its_clock_unless_most_others_have_kept_its_old_time(
     }
     assert_eq!(set_clocks(&mut rig, [60_000; 3]), 60);
 }
+
+/// Bug hooks-932.
+#[test]
+fn a_clock_that_has_been_corrected_helps_to_outvote_the_next_wrong_one() {
+    let (mut rig, [writer, wrong, _]) = ticking_beside_a_fast_clock(1);
+    assert_eq!(set_clocks(&mut rig, [0; 3]), 0);
+    assert_eq!(rig.cast()[0], writer);
+    assert_eq!(set_clocks(&mut rig, [60_000, 0, 0]), 0, "node {wrong} has no vote");
+}
+
+/// Bug hooks-930. The map goes on naming a node that is away only for a moment.
+#[test]
+fn a_node_that_restarts_at_once_with_a_wrong_clock_is_not_handed_its_writers_back() {
+    let mut rig = ticking();
+    let ([wrong, ..], now) = (rig.cast(), rig.now);
+    rig.hosts[wrong].node.as_mut().unwrap().begin_shutdown(now);
+    rig.run(ms(100));
+    assert_ne!(rig.role(wrong), Some(Role::Writer));
+    rig.hosts[wrong].clock_error = ms(3_600_000);
+    rig.hosts[wrong].crash();
+    rig.restart(wrong);
+    for _ in 0..1000 {
+        rig.run(ms(10));
+        assert_ne!(rig.role(wrong), Some(Role::Writer), "it was handed the zone");
+    }
+    rig.until("it is ready", ms(10_000), Rig::is_ready);
+    assert_eq!(beats(&mut rig), 20, "the tick waits");
+}

@@ -71,8 +71,12 @@ pub async fn run(args: Args) -> Result<()> {
         .await
         .context("the restored world was not founded, or not confirmed")?;
     let ready = operator.wait_ready(0, READY_WITHIN).await;
-    let map =
-        ready.context("the world is restored but not ready: does each node's --join name another?")?.map;
+    let status =
+        ready.context("the world is restored but not ready: does each node's --join name another?")?;
+    if let Some(why) = status.wrong_clock() {
+        eprintln!("warning: {why}");
+    }
+    let map = status.map;
     let details = format!("cluster {} as of {}, from {}", old.history, show_time(time), args.from);
     crate::operate::commands::record(&operator, "restore", &details).await;
     if args.json {

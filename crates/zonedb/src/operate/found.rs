@@ -45,8 +45,12 @@ pub async fn run(args: Args) -> Result<()> {
     };
     operator.found(zonedb_directory::found(world, founders).map_err(|why| anyhow!("{why}{advice}"))?).await?;
     let ready = operator.wait_ready(0, READY_WITHIN).await;
-    let map =
-        ready.context("the cluster is founded but not ready: does each node's --join name another?")?.map;
+    let status =
+        ready.context("the cluster is founded but not ready: does each node's --join name another?")?;
+    if let Some(why) = status.wrong_clock() {
+        eprintln!("warning: {why}");
+    }
+    let map = status.map;
     super::commands::record(
         &operator,
         "found",

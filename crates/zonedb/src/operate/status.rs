@@ -36,7 +36,7 @@ pub async fn run(args: Args) -> Result<()> {
     let summary = Summary::of(&status);
     let text = if args.json { serde_json::to_string(&summary)? } else { summary.text() };
     _ = writeln!(std::io::stdout(), "{text}");
-    let unready = status.unreadiness().filter(|_| args.check);
+    let unready = status.trouble().filter(|_| args.check);
     ensure!(unready.is_none(), "{}", unready.unwrap_or_default());
     Ok(())
 }

@@ -73,7 +73,7 @@ async fn status(State(console): State<Arc<Console>>) -> Reply {
     let mut reply = json!(Summary::of(&status));
     reply["zone_size"] = json!(f64::from(status.map.world.grid.zone_mm) / 1000.0);
     reply["tables"] = status.map.game.schema.tables.iter().map(|table| table.name.as_str()).collect();
-    reply["trouble"] = json!(status.unreadiness());
+    reply["trouble"] = json!(status.trouble());
     reply["may_kill"] = json!(console.dev_data.is_some());
     Ok(Json(reply))
 }
