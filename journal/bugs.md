@@ -67,7 +67,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [promises-2, queries-8, access-20](bugs/promises-2-readmitted-member-reads-between.md) | A member who is expelled and admitted again reads what was said in between | fixed |
 | [queries-2](bugs/queries-2-event-for-a-deleted-owner.md) | An event for a player whose row has just been deleted is never heard | fixed |
 | [queries-4](bugs/queries-4-reset-empties-shared-results.md) | A client that is cut while the shared shard is down loses the rows of its shared tables | fixed |
-| [queries-16](bugs/queries-16-snapshot-lacks-own-move.md) | A snapshot lacks a row that its client's call has sent to another zone | partly fixed |
+| [queries-16](bugs/queries-16-snapshot-lacks-own-move.md) | A snapshot lacks a row that its client's call has sent to another zone | fixed |
 | [calls-8](bugs/calls-8-snapshot-lacks-exchange.md) | A snapshot after an exchange's answer lacks what its request wrote | fixed |
 | [edges-5](bugs/edges-5-move-sets-a-stream-back.md) | A move between gateways with different signing secrets could set a stream back in time | fixed |
 | [backup-8](bugs/backup-8-reloaded-row-lost-from-view.md) | A deleted row that was loaded again vanished from a client's view | fixed |
@@ -117,26 +117,26 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-16](bugs/clients-16-unreadable-shared-tables.md) | An unreadable `shared-tables.json` was ignored | fixed |
 | [clients-21](bugs/clients-21-test-never-ends.md) | `zonedb test` never ended if a test looped | fixed |
 | [clients-26](bugs/clients-26-test-sees-real-clock.md) | A test's `new Date()` was the real time | fixed |
-| [backup-550](bugs/backup-550-token-of-an-earlier-staging-copy.md) | A client that outlives the refresh of a staging world keeps rows of the old copy | partly fixed |
-| [calls-440](bugs/calls-440-snapshot-lacks-row-that-request-sent.md) | A snapshot lacks a row that a request of its client's call has sent to a third zone | partly fixed |
+| [backup-550](bugs/backup-550-token-of-an-earlier-staging-copy.md) | A client that outlives the refresh of a staging world keeps rows of the old copy | fixed |
+| [calls-440](bugs/calls-440-snapshot-lacks-row-that-request-sent.md) | A snapshot lacks a row that a request of its client's call has sent to a third zone | fixed |
 | [clients-323](bugs/clients-323-late-until-passes.md) | `zonedb test` passed a test whose `world.until` began after its end | fixed |
 | [clients-324](bugs/clients-324-load-drops-a-map.md) | `world.load` took a `Map` for an empty struct | fixed |
 | [hooks-231](bugs/hooks-231-owed-hook-runs-after-the-return.md) | `onDisconnect` could run up to 2 s after its player had come back | fixed |
-| [hooks-551](bugs/hooks-551-banned-player-stays-online.md) | A banned player who keeps dialling is never seen off | open |
+| [hooks-551](bugs/hooks-551-banned-player-stays-online.md) | A banned player who keeps dialling is never seen off | fixed |
 | [logic-131](bugs/logic-131-subscribers-see-a-large-owners-steps.md) | Subscribers see the move or deletion of an owner of over 40 MiB in steps | fixed |
 | [logic-180](bugs/logic-180-search-finds-a-row-that-has-left.md) | `ctx.nearby` finds an older version of a row if the newer one is out of reach | fixed |
 | [logic-204](bugs/logic-204-stuffed-table-fails-a-reply.md) | A reply that lists a table which strangers have stuffed ends its exchange halfway | partly fixed |
 | [logic-322](bugs/logic-322-import-of-a-folder-finds-a-file.md) | An import of `./prices/` got `prices.ts` | fixed |
 | [promises-321](bugs/promises-321-unchanged-cells-are-sent.md) | Two kinds of write that change no column of a query are still sent as updates | fixed |
 | [queries-150](bugs/queries-150-access-ends-by-the-clocks.md) | If clocks disagree, a member hears its guild from before its admission or after its expulsion | partly fixed |
-| [queries-151](bugs/queries-151-joining-zone-has-lost-the-past.md) | A zone that has lost the past joins beyond a pivot, with no reset | partly fixed |
+| [queries-151](bugs/queries-151-joining-zone-has-lost-the-past.md) | A zone that has lost the past joins beyond a pivot, with no reset | fixed |
 | [queries-180](bugs/queries-180-frontier-lacks-the-deleting-zone.md) | A frontier lacks the zone that deleted a newly named row | fixed |
 | [queries-260](bugs/queries-260-zone-is-ahead-of-the-shared-table.md) | A frame shows a zone ahead of the shared version that it used, or part of one version | fixed |
 | [queries-261](bugs/queries-261-resume-skips-rows-that-made-the-cut.md) | A resume skips the changes of a row that came within a limit or a nearest K | partly fixed |
 | [queries-262](bugs/queries-262-large-reset-leaves-results-empty.md) | A reset leaves some results empty if the snapshots are too large together | fixed |
 | [queries-271](bugs/queries-271-zone-joins-beyond-a-step.md) | A zone joins a frame beyond a change that matched after the centre had moved | fixed |
-| [queries-441](bugs/queries-441-forced-frame-skips-a-members-last-changes.md) | A member misses its guild's last changes if a joining zone forces a frame past its expulsion | open |
-| [queries-530](bugs/queries-530-snapshot-lacks-gift-on-its-way.md) | A snapshot lacks a row that its client's call has given to an owner in another zone | open |
+| [queries-441](bugs/queries-441-forced-frame-skips-a-members-last-changes.md) | A member misses its guild's last changes if a joining zone forces a frame past its expulsion | fixed |
+| [queries-530](bugs/queries-530-snapshot-lacks-gift-on-its-way.md) | A snapshot lacks a row that its client's call has given to an owner in another zone | partly fixed |
 
 ## Security
 
@@ -184,9 +184,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | Bug | Subject | Status |
 |---|---|---|
 | [edges-7](bugs/edges-7-catching-up-is-quadratic.md) | A crowd never catches up after 20 s away | fixed |
-| [edges-8](bugs/edges-8-in-a-world-of-16-zones-or-fewer.md) | In a world of 16 zones or fewer, a gateway never gets its clients back, so a pause of 0.6 s overloads another for good | partly fixed |
-| [edges-9](bugs/edges-9-in-a-world-with-regions-an-overloaded-gateway.md) | In a world with regions, an overloaded gateway cannot hand clients back, because they are behind | partly fixed |
-| [edges-21](bugs/edges-21-three-armies-on-the-march-put-gateways-so.md) | Three armies on the march put gateways so far behind that they do not catch up, which release 0.1 survived | open |
+| [edges-8](bugs/edges-8-in-a-world-of-16-zones-or-fewer.md) | In a world of 16 zones or fewer, a gateway never gets its clients back, so a pause of 0.6 s overloads another for good | fixed |
+| [edges-9](bugs/edges-9-in-a-world-with-regions-an-overloaded-gateway.md) | In a world with regions, an overloaded gateway cannot hand clients back, because they are behind | fixed |
+| [edges-21](bugs/edges-21-three-armies-on-the-march-put-gateways-so.md) | Three armies on the march put gateways so far behind that they do not catch up, which release 0.1 survived | partly fixed |
 | [edges-13](bugs/edges-13-a-publish-that-redefines-a-query-closes-most.md) | A publish that redefines a query closes most of the connections that watch it, if their results are large | fixed |
 | [queries-11](bugs/queries-11-moving-rows-starve-stream.md) | A query of keys whose rows keep changing zones stops all its client's results | fixed |
 | [queries-12](bugs/queries-12-column-starves-stream.md) | A column that keeps naming new rows stops all its client's results | fixed |
@@ -237,11 +237,11 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [access-320](bugs/access-320-token-ahead-of-the-log-waits.md) | After a world is put back to a copy, a token that is ahead of the log gets no answer at an edge | fixed |
 | [calls-280](bugs/calls-280-given-row-circles-between-zones.md) | A row that is given to an owner in a stopped zone can circle between two healthy zones | fixed |
 | [calls-420](bugs/calls-420-early-message-waits-for-a-stopped-home.md) | A message that is sent just after its row's home has stopped waits for that home | open |
-| [calls-552](bugs/calls-552-overlapping-calls-keep-a-wrong-clock.md) | A client that has met a clock far ahead is refused until that time comes | open |
-| [edges-483](bugs/edges-483-world-falls-behind.md) | Gateways fall behind for good under the load of `world.toml`, which release 0.2 carried | open |
+| [calls-552](bugs/calls-552-overlapping-calls-keep-a-wrong-clock.md) | A client that has met a clock far ahead is refused until that time comes | partly fixed |
+| [edges-483](bugs/edges-483-world-falls-behind.md) | Gateways fall behind for good under the load of `world.toml`, which release 0.2 carried | fixed |
 | [hooks-203](bugs/hooks-203-ticks-wait-after-a-clock-is-set-back.md) | After a clock has been set back, ticks wait for as long as it went back | partly fixed |
 | [queries-263](bugs/queries-263-tracing-waits-for-an-unrelated-zone.md) | A stream waits for a stopped zone that none of its queries touches | fixed |
-| [queries-481](bugs/queries-481-pivots-need-too-many-frames.md) | The pivots of a nearest K or a limit can need more frames than a busy gateway makes | partly fixed |
+| [queries-481](bugs/queries-481-pivots-need-too-many-frames.md) | The pivots of a nearest K or a limit can need more frames than a busy gateway makes | fixed |
 
 ## Other broken promises
 
@@ -276,12 +276,12 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-28](bugs/clients-28-zonedb-generate-lang-csharp-writes-code-that-does.md) | `zonedb generate --lang csharp` wrote code that did not compile | fixed |
 | [clients-29](bugs/clients-29-the-tarballs-documents-link-to-files-that-it.md) | The tarball's documents linked to files that it did not have | fixed |
 | [backup-240](bugs/backup-240-one-shard-makes-a-gap.md) | One shard without a writer makes a gap in the backup of the whole world | partly fixed |
-| [backup-601](bugs/backup-601-a-load-that-meets-an-existing-row-advises-a-futile-retry.md) | A load that meets an existing row advises a retry that cannot succeed | open |
+| [backup-601](bugs/backup-601-a-load-that-meets-an-existing-row-advises-a-futile-retry.md) | A load that meets an existing row advises a retry that cannot succeed | fixed |
 | [calls-430](bugs/calls-430-resent-call-can-be-unknown.md) | A call that has run is answered `unknown` if its zone is stopped when its client sends it again, or its exchange takes over 30 s | open |
 | [edges-190](bugs/edges-190-new-signing-secret-resets-streams.md) | Streams are reset when they move between gateways that were started with different signing secrets first | fixed |
 | [promises-470](bugs/promises-470-w15-durability-needs-replicas.md) | C3 was promised whatever the number of replicas, and beside a replaced node (W15) | withdrawn |
-| [promises-506](bugs/promises-506-order-among-different-payers.md) | A throttled function's timers and messages no longer keep their order among different payers | withdrawn |
-| [storage-600](bugs/storage-600-status-advises-founding-a-cluster-that-lost-its-files.md) | When every node has lost its files, `zonedb status` advises founding a cluster | open |
+| [promises-506](bugs/promises-506-order-among-different-payers.md) | A throttled function's timers and messages no longer keep their order among different payers | open |
+| [storage-600](bugs/storage-600-status-advises-founding-a-cluster-that-lost-its-files.md) | When every node has lost its files, `zonedb status` advises founding a cluster | fixed |
 
 ## The project's own checks
 
@@ -374,3 +374,51 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [storage-221](bugs/storage-221-guide-puts-back-one-node.md) | The guide's way to put lost files back lost committed calls | fixed |
 | [storage-310](bugs/storage-310-older-copy-written-over-a-file.md) | An older copy that was written over a running node's files went unnoticed | fixed |
 | [storage-312](bugs/storage-312-status-advises-one-nodes-files.md) | A node's own message advises putting back the files of only one node | fixed |
+| [logic-701](bugs/logic-701-idle-run-that-cancels-is-logged.md) | A run that changes nothing is logged, if it cancels a timer that is not set | fixed |
+| [logic-702](bugs/logic-702-row-is-ticked-twice-after-a-rollback.md) | A row is ticked twice in one period if it crosses a border while a publish has taken the tick out | fixed |
+| [clients-720](bugs/clients-720-generate-aborts-on-an-inline-type.md) | `zonedb generate` aborted on a valid game | fixed |
+| [clients-721](bugs/clients-721-credential-renewed-in-the-first-welcome.md) | A guest's credential that was renewed in the first `Welcome` was not reported | fixed |
+| [calls-722, calls-700](bugs/calls-722-resent-call-without-its-role.md) | Until a game's second publish, a call that was sent again without its role did not get its first answer | fixed |
+| [edges-723](bugs/edges-723-long-tls-record-is-silence.md) | Over TLS, a client that sent a large call on a slow link lost its connection | fixed |
+| [clients-724](bugs/clients-724-sorted-by-the-next-game.md) | Between a publish and its reset, TypeScript's `sorted()` ordered the old result by the new query | fixed |
+| [clients-725](bugs/clients-725-guest-lost-when-guests-were-off.md) | A guest who was refused while guests were off came back as a new guest | fixed |
+| [clients-726](bugs/clients-726-ping-before-the-welcome.md) | A paused client of this release sent arguments under the wrong names in another world | fixed |
+| [edges-727](bugs/edges-727-first-calls-packed-for-another-world.md) | An edge that reached two worlds packed a JSON client's calls for one, and ran them in the other | fixed |
+| [backup-740](bugs/backup-740-dead-letters-of-the-shared-shard.md) | No command showed the shared shard's dead letters | fixed |
+| [backup-741](bugs/backup-741-agent-knows-only-replaced-nodes.md) | A standby agent never took over once the nodes that it first met had been replaced | fixed |
+| [backup-742](bugs/backup-742-before-publish-is-a-moment-early.md) | `--before-publish` gave the last moment but one | fixed |
+| [backup-743](bugs/backup-743-log-cannot-show-the-retained-past.md) | `zonedb log` could not show the retained past | fixed |
+| [backup-744](bugs/backup-744-loss-of-every-moment-is-no-gap.md) | No gap was reported when the store lost every moment | partly fixed |
+| [backup-745](bugs/backup-745-staging-load-ends-the-live-job.md) | A load into a staging copy made an interrupted load into the live world double its rows | fixed |
+| [backup-746](bugs/backup-746-share-is-not-recorded.md) | A `zonedb share` that takes effect while a node is cut off is never listed | fixed |
+| [backup-747](bugs/backup-747-agent-wakes-in-the-expired-log.md) | An agent that wakes from a pause longer than `--keep` reports moments that cannot be restored | fixed |
+| [promises-790](bugs/promises-790-branches-and-bytes-count-as-steps.md) | A run with far fewer than a million calls and turns of loops can be rejected for its steps | open |
+| [clients-810](bugs/clients-810-bad-token-charged-at-each-move.md) | The zones of a bad token were charged again at each move | fixed |
+| [clients-811](bugs/clients-811-clock-that-runs-ahead.md) | A client whose clock ran 30 s ahead on one connection was refused until it connected again | fixed |
+| [clients-812](bugs/clients-812-field-named-constructor.md) | A field named `constructor` got a misleading error | fixed |
+| [logic-820](bugs/logic-820-broken-repeating-timer-fails-for-ever.md) | A repeating timer whose arguments no longer fit its handler fails for ever | fixed |
+| [calls-821](bugs/calls-821-resent-call-is-unknown-without-a-welcome.md) | A call that has run is answered *unknown* if its next gateway refuses it without a `Welcome` | fixed |
+| [calls-822](bugs/calls-822-stopping-gateway-drops-http-calls.md) | A stopping gateway holds new calls over HTTP for seconds, and answers them *unknown* | fixed |
+| [queries-823](bugs/queries-823-snapshot-reads-only-256-answering-zones.md) | After a reconnect, a snapshot reads only 256 of the zones that have answered a guest | fixed |
+| [checks-830](bugs/checks-830-checks-looser-than-their-promises.md) | Some checks that were changed along with fixes excused more than those fixes needed | fixed |
+| [checks-831](bugs/checks-831-waiting-stream-keeps-its-gateway-busy.md) | A stream that waits for a stopped zone can keep its gateway's thread busy | fixed |
+| [queries-840](bugs/queries-840-snapshot-shows-a-deleted-newcomer.md) | A snapshot shows a row that its client's call has deleted, if the row had just come to the call's zone | fixed |
+| [queries-841](bugs/queries-841-zone-that-was-left-holds-up-snapshots.md) | No snapshot comes while a zone is stopped that the player passed through long ago | fixed |
+| [queries-842](bugs/queries-842-old-gift-holds-up-snapshots.md) | A gift that landed long ago holds up snapshots while the zone where that row now is has stopped | partly fixed |
+| [queries-843](bugs/queries-843-new-subscription-holds-up-a-reset.md) | All of a client's subscriptions stand still if it is reset while a new one waits for a stopped zone | fixed |
+| [calls-844](bugs/calls-844-snapshot-shows-a-row-that-a-request-deleted.md) | A snapshot shows a row that a request has deleted, if the row had just come to the request's zone | fixed |
+| [access-850](bugs/access-850-waiting-connect-hook-keeps-old-roles.md) | An `onConnect` that waits runs with the roles of an earlier JWT | fixed |
+| [hooks-851](bugs/hooks-851-swamped-connect-hook-holds-up-the-disconnect-hook.md) | A player whose `onConnect` is swamped is never seen off | fixed |
+| [access-852](bugs/access-852-crowded-zone-gets-calls-refused-everywhere.md) | Eighteen calls in one zone make every zone refuse honest large calls | fixed |
+| [hooks-853](bugs/hooks-853-wrong-clock-writes-while-a-node-is-away.md) | A node with a wrong clock is given writers again while another node is away | partly fixed |
+| [edges-860](bugs/edges-860-one-slow-row-makes-catching-up-dear.md) | After one row has waited for a stopped zone, a crowd that is behind never catches up | fixed |
+| [queries-880](bugs/queries-880-snapshot-waits-for-a-zone-that-sent-nothing.md) | A new subscription waits for a stopped zone that it does not read, although no row is on its way from there | open |
+| [backup-890](bugs/backup-890-damaged-origin-counts-as-none.md) | An `origin` that could not be read let a staging copy take the backup | fixed |
+| [backup-891](bugs/backup-891-key-minted-again-loses-a-row.md) | After a loss of transactions, a row was deleted because another had the same minted key | fixed |
+| [calls-900](bugs/calls-900-first-connection-is-looked-up.md) | A refused call that could not have run was looked up, and could end as unknown | fixed |
+| [edges-910](bugs/edges-910-rows-by-key-cost-more-further-behind.md) | A query by keys with a limit costs more the further behind its client is | fixed |
+| [edges-911](bugs/edges-911-limit-costs-more-further-behind.md) | An area with an order and a limit costs more the more rows have changed since its client's position | open |
+| [checks-920](bugs/checks-920-simulated-link-overflows-before-it-is-congested.md) | A simulated link drops messages before it counts as congested | fixed |
+| [hooks-930](bugs/hooks-930-wrong-clock-is-handed-its-writers-back.md) | A node that restarts quickly with a wrong clock is handed its writers back | fixed |
+| [backup-931](bugs/backup-931-restore-waits-for-a-wrong-clock.md) | `zonedb restore` and `zonedb found` wait for minutes and fail if one node's clock is wrong | fixed |
+| [hooks-932](bugs/hooks-932-corrected-clock-has-no-vote.md) | A node whose wrong clock has been corrected has no vote for a day | fixed |

@@ -33,3 +33,5 @@ An independent review ran the tests of the bench, of the TypeScript client and o
 
 Its script failed again in both runs on `8e76cc9`: the clients came back, but the crowd stayed 3 to 16 s behind. That ended with the fix of [edges-483](edges-483-world-falls-behind.md), whose tests are this bug's too.
 On a machine that ran nothing else, the gateways then had 53, 52 and 47 clients before the pause and 10 s after it, and the crowd had caught up.
+
+On `c845417`, on a nearly idle machine, the script that first showed it held in its one run: the crowd was not behind 10 s after the pause, and the gateways had their 59, 50 and 43 clients back. An independent tester saw it fail at load averages of 100 and more, where the gateways have no free cores.

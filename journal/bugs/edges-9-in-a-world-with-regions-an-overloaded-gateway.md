@@ -33,3 +33,5 @@ An independent review called hand-overs off at each moment of their wait, in `ca
 
 Its script failed again in both runs on `8e76cc9`: the clients came back, but the crowd stayed 3 to 16 s behind. That ended with the fix of [edges-483](edges-483-world-falls-behind.md), whose tests are this bug's too.
 On a machine that ran nothing else, the gateways then had 61, 61 and 62 clients 10 s after the pause, and the crowd had caught up.
+
+On `c845417`, on a nearly idle machine, the script that first showed it held in its one run: the crowd was 3 s behind after 10 s and had caught up after 20 s, with no connection lost. An independent tester saw it fail at load averages of 100 and more, where the gateways have no free cores.
