@@ -21,3 +21,7 @@ Each step of a call's exchange adds to its message the positions at which the ro
 ## Cost
 
 An exchange's messages, and the needs of its last zone, grow by a few bytes for each zone that those rows have been in.
+
+## Review
+
+An independent tester reran the script that first showed the bug on real processes, and it held. So did 643 snapshots of clients' own writes while nodes were killed.

@@ -29,3 +29,7 @@ Seed 107 with `--focus long-outage` now passes.
 ## Cost
 
 None. A stream that waits still repeats its surveys once in each sweep.
+
+## Review
+
+An independent tester had a client follow 3,800 rows and wait for a paused zone, on real processes. Its gateway used 2% of a core, against 89% before the fix.

@@ -13,7 +13,7 @@ A zone that does not know where an owner is sends its rows to the home of the ow
 ## Fix
 
 A writer's reply names the rows that its transaction has sent without their owners, one for each owner. A connection remembers the last 256 (`stream/sources.rs`).
-The gateway follows each of those rows until a writer says that it is with its owner (`Ask::Landing`). A snapshot that may be of such an owner's rows waits for that, and reads no zone from before it.
+The gateway follows each of those rows until a writer says that it is with its owner (`Ask::Landing`), and then looks for the owner itself ([queries-960](queries-960-snapshot-lacks-the-rest-of-a-gift.md)). A snapshot that may be of such an owner's rows waits for that, and reads no zone from before it.
 
 **What is left:** the gateway does not know of a gift that was made on an earlier connection, by a request, by a call whose first answer was lost, or before 256 later ones.
 We worked out three ways to close that, and built none. A search that follows the owner's pointers from its home misses a row once the home has heard of a later move.
@@ -28,5 +28,5 @@ The rest is shown by `a_snapshot_has_a_gift_that_its_gateway_has_not_been_told_o
 
 ## Cost
 
-Each gift takes one more request and one empty transaction. Such a snapshot waits while a zone on the row's way is stopped, and so do the client's other new subscriptions.
+Each gift takes up to two more requests and two empty transactions. Such a snapshot waits while a zone on the row's way is stopped, and so do the client's other new subscriptions.
 The fix caused [queries-842](queries-842-old-gift-holds-up-snapshots.md).

@@ -22,3 +22,7 @@ A zone that the gateway does not mirror is remembered until the next snapshot, w
 ## Cost
 
 A connection looks for the mirror of each zone that it remembers, every 400 ms.
+
+## Review
+
+An independent tester reran the script that first showed the bug on real processes, and it held.

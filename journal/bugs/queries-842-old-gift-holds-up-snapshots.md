@@ -14,9 +14,10 @@ The gateway looked for a gift only once a snapshot needed it, and then followed 
 ## Fix
 
 The gateway begins to look for a gift within 400 ms of the answer, up to 16 at a time for a connection. Once it is found, only positions are kept: that of the search, and those at which the row and its owner left other zones.
-A snapshot no longer reads the zone in which it was found.
+A snapshot no longer reads the zone in which it was found. This caused [queries-960 and queries-961](queries-960-snapshot-lacks-the-rest-of-a-gift.md), whose fix looks for the owner too.
 
 **What is left:** a gift that has not been found when a zone on its way stops still holds up a query that a column aims at another owner in the same table. So does one that was handed on to a stopped zone before the search began.
+If the row or its owner was deleted before it was found, the next snapshot also waits while that key's home is stopped.
 What a column names is known only within the snapshot's survey, so the wait would have to move there. We have not built that. We keep the fix of queries-530, because a wrong answer is worse than this wait.
 
 ## Test
@@ -26,4 +27,8 @@ The rest is shown by `a_gift_on_its_way_holds_up_no_snapshot_of_a_column_that_na
 
 ## Cost
 
-A call that gives rows to an owner in another zone now always costs one more request and one empty transaction for each such owner. It used to do so only before a snapshot.
+A call that gives rows to an owner in another zone now costs up to two more requests and two empty transactions for each such owner. It used to do so only before a snapshot.
+
+## Review
+
+An independent tester reran the script that first showed the bug on real processes, and it held. The tester found [queries-960 and queries-961](queries-960-snapshot-lacks-the-rest-of-a-gift.md), which this fix had caused and which are fixed.

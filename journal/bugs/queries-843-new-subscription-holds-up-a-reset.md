@@ -23,3 +23,7 @@ The snapshot of a redefined query also no longer waits for the client's gifts.
 ## Cost
 
 Such a reset comes about 2 s late.
+
+## Review
+
+An independent tester reran the script that first showed the bug on real processes, and it held. So did nine scenes of a reset beside a waiting subscription.

@@ -17,12 +17,14 @@ use std::sync::Arc;
 use zonedb_model::access::Claims;
 use zonedb_model::log::{Cause, Receipt};
 use zonedb_model::logic::{Entry, Host};
-use zonedb_model::request::{Answer, AroundLoad, Ask, Call, Decline, INQUIRY, Limit, Load, Outcome, Request};
+use zonedb_model::request::{
+    Answer, AroundLoad, Ask, Call, Decline, INQUIRY, Limit, Load, Outcome, Request, RowsSent,
+};
 use zonedb_model::schema::{self, Schema};
 use zonedb_model::{Key, Position, RowId, Value, codec, rare};
 
 impl Transaction<'_> {
-    pub fn serve(mut self, context: &mut Context, request: &Request) -> Held {
+    pub fn serve(self, context: &mut Context, request: &Request) -> Held {
         let row = match &request.ask {
             Ask::Load(_) if self.state.deleted_owner().is_some() || self.state.is_applying_upload() => {
                 return self.reply(Err(Decline::Overloaded));
@@ -48,8 +50,8 @@ impl Transaction<'_> {
             // It does not exist, but only its home may say so, and that has yet to hear of it.
             Ask::Locate(_) if self.state.may_be_condemned(row) => self.reply(Err(Decline::Early)),
             Ask::Landing(_) if self.owner_elsewhere(row).is_some() => self.reply(Err(Decline::Early)),
+            Ask::Landing(_) => self.landing(row),
             Ask::Locate(_)
-            | Ask::Landing(_)
             | Ask::Head(_)
             | Ask::SearchArchives(_)
             | Ask::Await { .. }
@@ -57,13 +59,18 @@ impl Transaction<'_> {
             | Ask::Upload(_)
             | Ask::AroundLoad(_)
             | Ask::DeadLetters { .. } => {
-                if matches!(request.ask, Ask::Landing(_)) {
-                    self.note_trail(row, None);
-                }
                 let exists = self.state.rows.contains_key(&row);
                 self.answer(Cause::Upkeep, Outcome::Committed(Value::Bool(exists)))
             }
         }
+    }
+
+    /// The trail of a deleted row may have been dropped. Snapshots must then read this shard, whose needs stand for it.
+    fn landing(mut self, row: RowId) -> Held {
+        self.note_trail(row, None);
+        let exists = self.state.rows.contains_key(&row);
+        let held = self.answer(Cause::Upkeep, Outcome::Committed(Value::Bool(exists)));
+        if exists { held } else { Held { sent: RowsSent::Any, ..held } }
     }
 
     pub fn answer(self, cause: Cause, outcome: Outcome) -> Held {

@@ -7,6 +7,7 @@
 //!
 //! A row for an owner elsewhere may go through further shards, of which the first hears nothing. So a snapshot of that
 //! owner's rows waits until the row has been found with its owner, and reads no shard from before that.
+//! One row stands for all of a gift, and may have left the owner again. So the owner is looked for next, in the same way.
 //! The search begins soon after the answer, so that it is over before a later stop.
 
 use super::{Lack, Query, Stream};
@@ -14,6 +15,7 @@ use crate::feeds::{Feeds, Want};
 use crate::mirror::Mirror;
 use crate::plan::{Plan, Selection};
 use crate::work::Step;
+use std::collections::BTreeSet;
 use zonedb_model::log::Transit;
 use zonedb_model::request::{Gift, RowsSent};
 use zonedb_model::{Frontier, Grid, Position, RowId, ShardId, Sieve, rare};
@@ -23,6 +25,7 @@ const GIFTS_KEPT: usize = 256;
 
 /// A gift that has not yet been found with its owner.
 pub struct Landing {
+    /// Once its row has been found, the owner takes that row's place here.
     gift: Gift,
     /// A snapshot waits for it.
     is_awaited: bool,
@@ -79,9 +82,12 @@ impl Stream {
     }
 
     /// Up to `most` of the gifts that the writers should now be asked about, among those that a snapshot waits for or
-    /// among the others.
+    /// among the others. A row has one request at a time, so that no reply ends a search which began after it was made.
     pub fn take_landings(&mut self, most: usize, are_awaited: bool) -> Vec<RowId> {
-        let wanted = self.gifts.iter_mut().filter(|it| it.is_awaited == are_awaited && !it.is_asked_for);
+        let mut asked: BTreeSet<_> =
+            self.gifts.iter().filter(|it| it.is_asked_for).map(|it| it.gift.row).collect();
+        let wanted =
+            self.gifts.iter_mut().filter(|it| it.is_awaited == are_awaited && asked.insert(it.gift.row));
         wanted.take(most).map(|landing| (landing.is_asked_for = true, landing.gift.row).1).collect()
     }
 
@@ -94,9 +100,18 @@ impl Stream {
             self.gifts[index].is_asked_for = false;
             return false;
         };
+        let Landing { gift: Gift { owner, .. }, is_awaited: was_awaited, .. } = self.gifts.remove(index);
+        if row != owner {
+            let gift = Gift { row: owner, owner };
+            match self.gifts.iter_mut().find(|it| it.gift == gift && !it.is_asked_for) {
+                Some(landing) => landing.is_awaited |= was_awaited,
+                None => {
+                    self.gifts.insert(index, Landing { gift, is_awaited: was_awaited, is_asked_for: false })
+                }
+            }
+        }
         self.note_answer(shard, position);
         self.note_sent(shard, sent, false);
-        let was_awaited = self.gifts.remove(index).is_awaited;
         if was_awaited {
             rare!("gateway: a snapshot has waited for a row to reach its owner");
         }

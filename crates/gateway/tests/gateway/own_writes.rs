@@ -109,6 +109,30 @@ fn a_snapshot_has_a_row_that_its_clients_call_has_sent_by_way_of_its_owners_home
 }
 
 #[test]
+fn a_snapshot_has_the_rest_of_a_gift_whose_owner_has_moved_and_passed_on_the_row_that_stands_for_it() {
+    let (guild, other) = (key_at_home_in(WEST), key_at_home_in(MIDDLE));
+    let mut world = watching(MIDDLE, Some(guild), &["lines"]);
+    found(&mut world, other);
+    let owner = world.row("guild", guild, &[("at", at(middle(EAST)))]);
+    world.silent.push(WEST);
+    let transit = world.depart(WEST, EAST, owner.clone());
+    world.rig.trails.insert(owner.id, [world.head(WEST)].into_iter().collect());
+    world.land(WEST, transit);
+    let lines = [7, 8].map(|key| world.row("line", key, &[("of", world.owner("guild", guild))]));
+    world.rig.sent = RowsSent::Gifts(vec![Gift { row: lines[0].id, owner: owner.id }]);
+    world.rig.trails.insert(lines[0].id, Frontier::default());
+    lines.into_iter().for_each(|line| world.travel(MIDDLE, EAST, line));
+    world.travel(EAST, MIDDLE, world.row("line", 7, &[("of", world.owner("guild", other))]));
+    be_answered_in(&mut world, MIDDLE);
+    world.subscribe("lines", []);
+    world.pass(1);
+    world.silent.clear();
+    world.pass(1);
+    let snapshot = world.frames().flat_map(|frame| &frame.sections).filter(|it| it.fresh).last().unwrap();
+    assert_eq!((snapshots(&world), snapshot.ops.iter().count()), (2, 1), "the snapshot lacks the write");
+}
+
+#[test]
 fn a_gift_on_its_way_holds_up_only_the_snapshots_of_its_owners_rows() {
     let (mut world, _) = give();
     world.subscribe("first", []);

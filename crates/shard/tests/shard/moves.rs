@@ -449,6 +449,18 @@ fn an_answer_names_its_gifts_and_none_has_landed_before_it_is_with_its_owner() {
 }
 
 #[test]
+fn the_landing_of_a_deleted_row_makes_snapshots_read_its_home() {
+    let mut world = World::default();
+    let key = world.join(C, A);
+    world.call(key, "quit", &[Value::Int(1)]).unwrap();
+    world.settle();
+    let held =
+        world.request(&Request { ticket: 0, shard: C, awaiting: None, ask: Ask::Landing(player(key)) });
+    assert!(held.result.is_ok());
+    assert_eq!(held.sent, RowsSent::Any);
+}
+
+#[test]
 fn an_answer_that_has_sent_nothing_says_where_the_rows_that_it_wrote_have_left() {
     for name in ["mark", "quit"] {
         let mut world = World::default();
