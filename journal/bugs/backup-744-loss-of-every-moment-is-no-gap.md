@@ -29,3 +29,5 @@ None.
 ## Review
 
 An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held.
+
+An independent tester removed a base, and separately emptied the store, after an earlier gap. Both new gaps began at the oldest moment.

@@ -22,3 +22,7 @@ An agent that starts stops with an error if the object is there and cannot be re
 ## Cost
 
 If the object is damaged while no agent runs, the live world's agent is refused too, until the operator deletes it. The error says so.
+
+## Review
+
+An independent tester damaged `origin`, `cluster` or `newest` in 20 ways, and each time the agent of a staging copy was refused. `zonedb backup verify` does not report a damaged `origin`. A store that has lost that object accepts any agent of its cluster.

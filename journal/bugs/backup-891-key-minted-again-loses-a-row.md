@@ -28,3 +28,7 @@ Rows with a key that the game has chosen still count as copies, since the game n
 
 A part of backup-241 is open again. True copies with a minted key also wait if they differ, have no owner, or travel apart from their owner.
 Each arriving row with a minted key costs one more look-up.
+
+## Review
+
+An independent tester saw the queue resume once the bystander had left, and both players keep their items.

@@ -22,3 +22,7 @@ A wrong clock is no longer part of readiness. `--check` and the console ask `Sta
 ## Cost
 
 A new node with a wrong clock fails `--check` only once it has been given a replica.
+
+## Review
+
+An independent tester saw `found` and `publish` succeed with clocks that were out by 3,600, 60, -10 and -30 s.

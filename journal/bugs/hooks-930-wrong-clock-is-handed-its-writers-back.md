@@ -22,3 +22,7 @@ The elections that [hooks-853](hooks-853-wrong-clock-writes-while-a-node-is-away
 ## Cost
 
 If the directory can name only such a node, as when the writer's node is draining and the third is down, the writer stays where it is until its replica is moved or the clock is corrected.
+
+## Review
+
+An independent tester drained nodes beside a wrong clock in clusters of 3, 4, 5 and 7 nodes. With three replicas no timer fired early.
