@@ -424,3 +424,4 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-932](bugs/hooks-932-corrected-clock-has-no-vote.md) | A node whose wrong clock has been corrected has no vote for a day | fixed |
 | [queries-960, queries-961](bugs/queries-960-snapshot-lacks-the-rest-of-a-gift.md) | A snapshot lacks its client's gift, if the row that stands for the gift has left its owner | fixed |
 | [hooks-990](bugs/hooks-990-jump-after-most-clocks-were-corrected.md) | After most nodes' clocks have been corrected, one node's jump fires timers early | open |
+| [queries-985](bugs/queries-985-gift-whose-first-row-is-deleted-on-the-way.md) | A snapshot lacks its client's gift, if the row that stands for it is deleted on the way | open |

@@ -15,7 +15,7 @@ A row that has been deleted, dropped or handed on says nothing of the gift's own
 
 ## Fix
 
-Once the gateway has found the row, it looks for the gift's owner in the same way (`end_landing` in `crates/gateway/src/stream/sources.rs`). The rest of the gift has reached him by then.
+Once the gateway has found the row, it looks for the gift's owner in the same way (`end_landing` in `crates/gateway/src/stream/sources.rs`). The rest of the gift has reached him by then, unless that row was deleted on the way ([queries-985](queries-985-gift-whose-first-row-is-deleted-on-the-way.md)).
 A snapshot reads neither his zone from before that answer, nor another from before he left it. A row has one search at a time, so an older reply cannot end a newer search.
 
 If the row or the owner has been deleted, its home may no longer know where it has been. The snapshot then reads that home, as it did before the fix of queries-842 (`landing` in `crates/shard/src/requests.rs`).
