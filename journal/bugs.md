@@ -425,3 +425,4 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-960, queries-961](bugs/queries-960-snapshot-lacks-the-rest-of-a-gift.md) | A snapshot lacks its client's gift, if the row that stands for the gift has left its owner | fixed |
 | [hooks-990](bugs/hooks-990-jump-after-most-clocks-were-corrected.md) | After most nodes' clocks have been corrected, one node's jump fires timers early | open |
 | [queries-985](bugs/queries-985-gift-whose-first-row-is-deleted-on-the-way.md) | A snapshot lacks its client's gift, if the row that stands for it is deleted on the way | open |
+| [promises-980](bugs/promises-980-reset-within-the-retention.md) | A client that is within the retention can be reset | withdrawn |

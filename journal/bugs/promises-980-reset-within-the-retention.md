@@ -1,0 +1,23 @@
+# promises-980: A client that is within the retention can be reset
+
+**Status:** withdrawn
+
+## How it showed
+
+An independent tester found it by comparing the guarantees with those of release 0.2, whose S6 cut only a client that is beyond the retention or whose query has been redefined. No run on real processes has met such a reset.
+
+## Cause
+
+It is the price of fixing [queries-441](queries-441-forced-frame-skips-a-members-last-changes.md). If a joining zone forces a frame past a change of the column that aims a query, the client cannot be sent what it is owed. It used to miss those changes in silence, and now gets a reset.
+
+## Fix
+
+None. That bug's file says why making the frame exact was rejected. S6 now states this cause.
+
+## Test
+
+The tests of [queries-441](queries-441-forced-frame-skips-a-members-last-changes.md) show the reset. They pass, so no test of this is expected to fail.
+
+## Cost
+
+Such a client gets a snapshot in place of its changes and events.
