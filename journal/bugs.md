@@ -241,7 +241,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [edges-483](bugs/edges-483-world-falls-behind.md) | Gateways fall behind for good under the load of `world.toml`, which release 0.2 carried | fixed |
 | [hooks-203](bugs/hooks-203-ticks-wait-after-a-clock-is-set-back.md) | After a clock has been set back, ticks wait for as long as it went back | partly fixed |
 | [queries-263](bugs/queries-263-tracing-waits-for-an-unrelated-zone.md) | A stream waits for a stopped zone that none of its queries touches | fixed |
-| [queries-481](bugs/queries-481-pivots-need-too-many-frames.md) | The pivots of a nearest K or a limit can need more frames than a busy gateway makes | fixed |
+| [queries-481](bugs/queries-481-pivots-need-too-many-frames.md) | The pivots of a nearest K or a limit can need more frames than a busy gateway makes | partly fixed |
 
 ## Other broken promises
 

@@ -1,6 +1,6 @@
 # queries-481: The pivots of a nearest K or a limit can need more frames than a busy gateway makes
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -21,7 +21,8 @@ Since the fix of [edges-483](edges-483-world-falls-behind.md), a turn makes seve
 ## Test
 
 In `crates/gateway/tests/gateway/frame_ends.rs`: `a_nearest_k_that_loses_a_row_fifty_times_a_second_needs_few_frames`. `five_quiet_nearest_ks_together_need_few_turns` allows ten turns for each second of changes.
-It replaces a test that allowed ten frames, on the ground that a turn made only one. Without the fix it takes 120 turns for 5 s.
+Without the fix it takes 120 turns for 5 s.
+It had replaced `five_quiet_nearest_ks_together_need_few_frames`, which allows ten frames a second. An independent review found that looser, so the older test is back, and is expected to fail.
 
 ## Cost
 

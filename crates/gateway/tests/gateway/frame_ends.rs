@@ -197,6 +197,35 @@ fn five_quiet_nearest_ks_together_need_few_turns() {
     assert!(turns <= 50, "five seconds took {turns} turns");
 }
 
+/// What is left of queries-481. Each query has under eight changes a second, so none is crowded.
+#[test]
+#[should_panic(expected = "five seconds took")]
+fn five_quiet_nearest_ks_together_need_few_frames() {
+    let mut world = watching(WEST, None, &[]);
+    let centres = [50, 130, 210, 290, 370];
+    for (key, centre) in (10..).step_by(2).zip(centres) {
+        sign(&mut world, key, at(centre + 1), "one");
+        sign(&mut world, key + 1, at(centre + 2), "other");
+        world.subscribe("closest", [at(centre)]);
+    }
+    world.pass(1);
+    let token = world.token();
+    world.pace = std::time::Duration::from_millis(26);
+    for round in 0..20 {
+        for (key, centre) in (10..).step_by(2).zip(centres) {
+            for (key, step) in [(key, 2 * round + 1), (key + 1, 2 * round + 2)] {
+                let place =
+                    Value::Point(zonedb_model::Point { x: (centre + 2) * 1000 + 100 * step, y: 1000 });
+                world.update(world.row("sign", key, &[("at", place)]));
+            }
+        }
+    }
+    world.resume(token, Frontier::default());
+    world.pass(10);
+    let frames = world.frames().filter(|frame| !frame.sections.is_empty()).count();
+    assert!(frames <= 50, "five seconds took {frames} frames");
+}
+
 /// The gateway either lags in the shared shard, or has no mirror of it at all.
 #[test]
 fn no_frame_shows_a_zone_that_has_used_a_version_before_it_shows_that_version() {
