@@ -426,3 +426,4 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-990](bugs/hooks-990-jump-after-most-clocks-were-corrected.md) | After most nodes' clocks have been corrected, one node's jump fires timers early | open |
 | [queries-985](bugs/queries-985-gift-whose-first-row-is-deleted-on-the-way.md) | A snapshot lacks its client's gift, if the row that stands for it is deleted on the way | open |
 | [promises-980](bugs/promises-980-reset-within-the-retention.md) | A client that is within the retention can be reset | withdrawn |
+| [checks-999](bugs/checks-999-ordered-messages-missing-from-a-record.md) | A test of ordered messages once found fewer taken than committed | open |
