@@ -136,7 +136,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-262](bugs/queries-262-large-reset-leaves-results-empty.md) | A reset leaves some results empty if the snapshots are too large together | fixed |
 | [queries-271](bugs/queries-271-zone-joins-beyond-a-step.md) | A zone joins a frame beyond a change that matched after the centre had moved | fixed |
 | [queries-441](bugs/queries-441-forced-frame-skips-a-members-last-changes.md) | A member misses its guild's last changes if a joining zone forces a frame past its expulsion | fixed |
-| [queries-530](bugs/queries-530-snapshot-lacks-gift-on-its-way.md) | A snapshot lacks a row that its client's call has given to an owner in another zone | partly fixed |
+| [queries-530](bugs/queries-530-snapshot-lacks-gift-on-its-way.md) | A snapshot lacks a row that its client's call has given to an owner in another zone | fixed |
 
 ## Security
 
@@ -289,8 +289,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 |---|---|---|
 | [checks-1](bugs/checks-1-refusals-count-as-prompt.md) | The check of L3 cannot fail for a call, because a refusal counts as a prompt answer | fixed |
 | [checks-10](bugs/checks-10-excuse-for-swaps-had-no-limit.md) | A zone was excused for giving up its majority at any time during an outage | fixed |
-| [checks-11](bugs/checks-11-dead-gateways-players-go-offline-later.md) | A dead gateway's players go offline later than they once did | open |
-| [checks-12](bugs/checks-12-fixed-bugs-without-tests.md) | Some early fixes have no test of their own | partly fixed |
+| [checks-11](bugs/checks-11-dead-gateways-players-go-offline-later.md) | A dead gateway's players go offline later than they once did | fixed |
+| [checks-12](bugs/checks-12-fixed-bugs-without-tests.md) | Some early fixes have no test of their own | fixed |
 | [checks-13](bugs/checks-13-audit-counted-connections-by-thread.md) | The audit allowed a guest four connections for each thread of a gateway | fixed |
 | [checks-15](bugs/checks-15-check-of-kicks-has-no-clock.md) | The check of A3 had no clock, and missed a kicked session that came back | fixed |
 | [checks-6](bugs/checks-6-l3-saw-only-a-frames-ends.md) | The check of L3 blamed streams that did touch a stopped shard | fixed |
@@ -404,26 +404,81 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [checks-831](bugs/checks-831-waiting-stream-keeps-its-gateway-busy.md) | A stream that waits for a stopped zone can keep its gateway's thread busy | fixed |
 | [queries-840](bugs/queries-840-snapshot-shows-a-deleted-newcomer.md) | A snapshot shows a row that its client's call has deleted, if the row had just come to the call's zone | fixed |
 | [queries-841](bugs/queries-841-zone-that-was-left-holds-up-snapshots.md) | No snapshot comes while a zone is stopped that the player passed through long ago | fixed |
-| [queries-842](bugs/queries-842-old-gift-holds-up-snapshots.md) | A gift that landed long ago holds up snapshots while the zone where that row now is has stopped | partly fixed |
+| [queries-842](bugs/queries-842-old-gift-holds-up-snapshots.md) | A gift that landed long ago holds up snapshots while the zone where that row now is has stopped | fixed |
 | [queries-843](bugs/queries-843-new-subscription-holds-up-a-reset.md) | All of a client's subscriptions stand still if it is reset while a new one waits for a stopped zone | fixed |
 | [calls-844](bugs/calls-844-snapshot-shows-a-row-that-a-request-deleted.md) | A snapshot shows a row that a request has deleted, if the row had just come to the request's zone | fixed |
 | [access-850](bugs/access-850-waiting-connect-hook-keeps-old-roles.md) | An `onConnect` that waits runs with the roles of an earlier JWT | fixed |
 | [hooks-851](bugs/hooks-851-swamped-connect-hook-holds-up-the-disconnect-hook.md) | A player whose `onConnect` is swamped is never seen off | fixed |
 | [access-852](bugs/access-852-crowded-zone-gets-calls-refused-everywhere.md) | Eighteen calls in one zone make every zone refuse honest large calls | fixed |
-| [hooks-853](bugs/hooks-853-wrong-clock-writes-while-a-node-is-away.md) | A node with a wrong clock is given writers again while another node is away | partly fixed |
+| [hooks-853](bugs/hooks-853-wrong-clock-writes-while-a-node-is-away.md) | A node with a wrong clock is given writers again while another node is away | fixed |
 | [edges-860](bugs/edges-860-one-slow-row-makes-catching-up-dear.md) | After one row has waited for a stopped zone, a crowd that is behind never catches up | fixed |
 | [queries-880](bugs/queries-880-snapshot-waits-for-a-zone-that-sent-nothing.md) | A new subscription waits for a stopped zone that it does not read, although no row is on its way from there | open |
 | [backup-890](bugs/backup-890-damaged-origin-counts-as-none.md) | An `origin` that could not be read let a staging copy take the backup | fixed |
 | [backup-891](bugs/backup-891-key-minted-again-loses-a-row.md) | After a loss of transactions, a row was deleted because another had the same minted key | fixed |
 | [calls-900](bugs/calls-900-first-connection-is-looked-up.md) | A refused call that could not have run was looked up, and could end as unknown | fixed |
 | [edges-910](bugs/edges-910-rows-by-key-cost-more-further-behind.md) | A query by keys with a limit costs more the further behind its client is | fixed |
-| [edges-911](bugs/edges-911-limit-costs-more-further-behind.md) | An area with an order and a limit costs more the more rows have changed since its client's position | open |
+| [edges-911](bugs/edges-911-limit-costs-more-further-behind.md) | An area with an order and a limit costs more the more rows have changed since its client's position | partly fixed |
 | [checks-920](bugs/checks-920-simulated-link-overflows-before-it-is-congested.md) | A simulated link drops messages before it counts as congested | fixed |
 | [hooks-930](bugs/hooks-930-wrong-clock-is-handed-its-writers-back.md) | A node that restarts quickly with a wrong clock is handed its writers back | fixed |
 | [backup-931](bugs/backup-931-restore-waits-for-a-wrong-clock.md) | `zonedb restore` and `zonedb found` wait for minutes and fail if one node's clock is wrong | fixed |
 | [hooks-932](bugs/hooks-932-corrected-clock-has-no-vote.md) | A node whose wrong clock has been corrected has no vote for a day | fixed |
 | [queries-960, queries-961](bugs/queries-960-snapshot-lacks-the-rest-of-a-gift.md) | A snapshot lacks its client's gift, if the row that stands for the gift has left its owner | fixed |
-| [hooks-990](bugs/hooks-990-jump-after-most-clocks-were-corrected.md) | After most nodes' clocks have been corrected, one node's jump fires timers early | open |
-| [queries-985](bugs/queries-985-gift-whose-first-row-is-deleted-on-the-way.md) | A snapshot lacks its client's gift, if the row that stands for it is deleted on the way | open |
+| [hooks-990](bugs/hooks-990-jump-after-most-clocks-were-corrected.md) | After most nodes' clocks have been corrected, one node's jump fires timers early | fixed |
+| [queries-985](bugs/queries-985-gift-whose-first-row-is-deleted-on-the-way.md) | A snapshot lacks its client's gift, if the row that stands for it is deleted on the way | fixed |
 | [promises-980](bugs/promises-980-reset-within-the-retention.md) | A client that is within the retention can be reset | withdrawn |
-| [checks-999](bugs/checks-999-ordered-messages-missing-from-a-record.md) | A test of ordered messages once found fewer taken than committed | open |
+| [checks-999](bugs/checks-999-ordered-messages-missing-from-a-record.md) | A test of ordered messages once found fewer taken than committed | fixed |
+| [calls-1000](bugs/calls-1000-search-misses-a-row-in-transit.md) | While its key's home is stopped, calls to a row that often crosses borders are refused | fixed |
+| [calls-1001](bugs/calls-1001-row-outruns-its-calls.md) | Calls and messages never catch a row that leaves each zone as soon as it arrives | open |
+| [access-1020](bugs/access-1020-lines-that-fade-at-once.md) | One player freezes the views near it in Driftmere, with lines that fade at once | partly fixed |
+| [access-1021](bugs/access-1021-chat-limit-makes-say-slow.md) | Dozens of players get others' short lines refused in Driftmere | partly fixed |
+| [access-1022](bugs/access-1022-reconnecting-renews-the-burst-of-calls.md) | A guest passes its limit on calls by reconnecting | fixed |
+| [logic-1040](bugs/logic-1040-a-row-that-is-found-gives-up-its-place.md) | A row that every search finds gives up its place, and its messages wait for its stopped home | fixed |
+| [replication-1041](bugs/replication-1041-snapshots-never-finish-over-a-slow-link.md) | Over a link of limited bandwidth a replica's snapshots never finish | fixed |
+| [backup-1042](bugs/backup-1042-restore-over-a-slow-link.md) | `zonedb restore` could not finish over a slow link | fixed |
+| [replication-1045](bugs/replication-1045-a-cut-link-between-two-writers-strands-rows.md) | One cut link between two zones' writers strands every row that crosses | partly fixed |
+| [replication-1046](bugs/replication-1046-replacing-two-machines-at-once.md) | The runbook for replacing a machine, used on two at once, loses committed calls | partly fixed |
+| [replication-1047](bugs/replication-1047-a-new-machine-at-a-drained-address.md) | A new machine at a drained node's address gets no share | fixed |
+| [edges-1120](bugs/edges-1120-idle-mirrors-pile-up.md) | One guest can make a gateway mirror the whole world, because idle mirrors are dropped too slowly | fixed |
+| [edges-1121](bugs/edges-1121-forged-hello-stalls-a-gateway.md) | A forged `Hello` that names every zone stalls a gateway, and its sender is not charged | fixed |
+| [edges-1122](bugs/edges-1122-queue-starves-on-a-late-gateway.md) | On a late gateway, part of a crowd falls ever further behind while the rest keep up | fixed |
+| [backup-1140](bugs/backup-1140-verify-ignores-damaged-origin.md) | `zonedb backup verify` passed a backup whose `origin` was damaged | fixed |
+| [replication-1160](bugs/replication-1160-shared-tables-never-copied-over-a-slow-link.md) | Over a slow link a node never gets its copy of the shared tables | fixed |
+| [replication-1161](bugs/replication-1161-border-snapshots-flood-a-slow-link.md) | Snapshots of the rows near borders flood a slow link for ever | fixed |
+| [checks-1180](bugs/checks-1180-test-counts-the-attacker-as-honest.md) | A test of endless scripts failed now and then, because it counted the attacker among the honest players | fixed |
+| [logic-1200](bugs/logic-1200-free-steps-let-guests-hold-a-node.md) | With no steps charged for bytes or the log, a few guests get bystanders' calls refused | fixed |
+| [logic-1201](bugs/logic-1201-tick-changed-tables-before-the-upgrade.md) | A row is ticked twice in one period if its tick went to another table before the upgrade | open |
+| [backup-1220](bugs/backup-1220-standby-exits-after-a-loss-of-data.md) | A standby agent exited when its own world accepted a loss of data | partly fixed |
+| [backup-1221](bugs/backup-1221-loss-before-a-start-over-is-no-gap.md) | No gap was reported for lost objects from before the agent started over | fixed |
+| [backup-1222](bugs/backup-1222-gap-for-a-lost-game-ends-early.md) | The gap for a lost game ended too early | fixed |
+| [calls-1240](bugs/calls-1240-zone-tick-outruns-calls.md) | Calls can miss a row that a zone's tick sends on as soon as it arrives | open |
+| [checks-1241](bugs/checks-1241-deposed-twin-counts-as-leader.md) | The simulator took a deposed twin for a leader while its group was between two others | fixed |
+| [replication-1260](bugs/replication-1260-a-directory-behind-its-nodes-map.md) | A directory that has lost commits makes changes that no node takes | partly fixed |
+| [backup-1280](bugs/backup-1280-waiting-agent-reports-nothing.md) | An agent that waited for a replica served no age, and told `zonedb status` nothing | fixed |
+| [backup-1281](bugs/backup-1281-search-reads-every-missing-segment.md) | A look for lost objects asked the store for every missing segment | fixed |
+| [calls-1300](bugs/calls-1300-exchanges-that-wait-for-gifts-take-all-room.md) | One caller's exchanges that wait for gifts take all of a zone's room for parked messages | fixed |
+| [calls-1301](bugs/calls-1301-acknowledgements-rescan-waiting-exchanges.md) | Every acknowledgement rescans all the exchanges that wait for gifts | fixed |
+| [queries-1302](bugs/queries-1302-later-subscription-delays-earlier-ones.md) | A new subscription makes earlier ones wait for later gifts | partly fixed |
+| [edges-1320](bugs/edges-1320-last-chance-is-cut-short.md) | An edge took a player from a working gateway back to the one that had kept it waiting | fixed |
+| [edges-1321](bugs/edges-1321-reconnect-that-cannot-help.md) | An edge closed a client every 20 s for a clock that was not wrong | fixed |
+| [calls-1460](bugs/calls-1460-pause-starves-a-message.md) | A row's message to itself does not run while the row is being called | fixed |
+| [calls-1461](bugs/calls-1461-pauses-add-up.md) | Pauses of a row add up, and delay timers that move nothing | fixed |
+| [calls-1462](bugs/calls-1462-pause-holds-off-timers.md) | A player who steps to and fro over a border keeps all its timers from firing | fixed |
+| [edges-1340](bugs/edges-1340-costly-crowd-gets-bystanders-refused.md) | A crowd with costly queries gets a gateway's bystanders delayed and refused | fixed |
+| [hooks-1360](bugs/hooks-1360-one-machine-outvotes-the-others.md) | One wrong machine with several nodes makes nodes with right clocks go by its time | fixed |
+| [hooks-1361](bugs/hooks-1361-old-readings-put-the-time-back.md) | With all clocks right, old readings put a node's time back, and timers fire early | fixed |
+| [hooks-1362](bugs/hooks-1362-last-wrong-clock-keeps-its-time.md) | After two of three clocks are corrected, the third keeps its wrong time and fires timers early | fixed |
+| [replication-1400](bugs/replication-1400-a-snapshot-is-joined-from-two-encodings.md) | A follower joins pieces of two encodings of a snapshot, and loses committed rows | fixed |
+| [replication-1401](bugs/replication-1401-a-detour-outlives-its-cut.md) | A detour outlives its cut, and strands rows if it is cut in its turn | fixed |
+| [replication-1480](bugs/replication-1480-one-override-undoes-another.md) | Giving up two former folders one at a time locks the operator out of the override | fixed |
+| [logic-1481](bugs/logic-1481-walker-ends-a-pass.md) | In an upgraded world, a player who walks in makes a zone drop the rest of a pass at its next failover | fixed |
+| [replication-1482](bugs/replication-1482-a-lost-map-that-comes-late.md) | A lost map that arrives after the override leaves two maps with one version | open |
+| [replication-1483](bugs/replication-1483-one-empty-replacement-and-one-old-copy.md) | One empty replacement and one from an old copy lose committed calls | open |
+| [calls-1520](bugs/calls-1520-waiting-exchanges-get-others-refused.md) | A few guests' exchanges that wait for gifts get honest callers refused between healthy zones | fixed |
+| [logic-1582](bugs/logic-1582-periods-of-deleted-rows-fill-memory.md) | In an upgraded world, zones keep a record of every deleted row that has crossed a border | fixed |
+| [logic-1583](bugs/logic-1583-walker-ends-an-unpublished-ticks-pass.md) | A player who walks while a tick is unpublished still ends that tick's pass | fixed |
+| [replication-1600](bugs/replication-1600-an-old-override-gives-up-later-folders.md) | An override from an earlier outage gives up former folders in a later one | open |
+| [hooks-1580](bugs/hooks-1580-suspension-is-taken-for-a-jump.md) | After a suspension, nodes with right clocks go by silent machines' old readings | partly fixed |
+| [hooks-1581](bugs/hooks-1581-slow-network-makes-a-clock-wrong.md) | A slow network makes a clock that is within the tolerance a `WRONG CLOCK` for good | fixed |
+| [queries-1640](bugs/queries-1640-a-frame-searches-for-ever.md) | A stream whose query reads a column through another row searches for ever, and sends no further frame | fixed |
+| [hooks-1680](bugs/hooks-1680-miscounted-suspension-passes-for-true-time.md) | A suspension that the operating system miscounts passes for true time, and timers fire early | open |
+| [replication-1700](bugs/replication-1700-a-damaged-timestamp-stops-a-writer.md) | A damaged logical timestamp from another server stops a zone's writer | fixed |

@@ -38,9 +38,11 @@ export const teleport = call(player, { to: t.point() }, (ctx, { to }) => {
 const LONGEST_TTL = 60;
 const CHAT_BYTES_EACH = 1 << 20;
 const LEAST_LINE_BYTES = 1 << 10;
-/** A player may always have this much chat in a zone, and more only while the zone's is under `CHAT_BYTES_A_ZONE`. */
+/** A player may always have this much chat in a zone. One who has signed in may have more while the zone's is under `CHAT_BYTES_A_ZONE`. */
 const CHAT_BYTES_FREE = 4 << 10;
 const CHAT_BYTES_A_ZONE = 3 << 19;
+/** Guests' keys begin here, as docs/protocol.md says. Anybody can make many guests, so they may say less. */
+const FIRST_GUEST = 2 ** 51 + 2 ** 50;
 
 const bytesOf = (lines: { payload: Uint8Array }[], least = 64) =>
   lines.reduce((sum, { payload }) => sum + Math.max(payload.length, least), 0);
@@ -49,6 +51,11 @@ const bytesOf = (lines: { payload: Uint8Array }[], least = 64) =>
 function limitChat(ctx: Context, payload: Uint8Array, ttl: number) {
   if (ttl > LONGEST_TTL) ctx.reject(`a line lasts at most ${LONGEST_TTL} seconds`);
   const own = [{ payload }, ...ctx.find(chat, "from", ctx.caller)];
+  if (ctx.caller >= FIRST_GUEST) {
+    // A line that faded at once would never be counted.
+    if (ttl < 1) ctx.reject("a guest's line lasts at least a second");
+    if (bytesOf(own) > CHAT_BYTES_FREE) ctx.reject("say less, or wait until some of your lines have faded");
+  }
   if (bytesOf(own, LEAST_LINE_BYTES) > CHAT_BYTES_EACH)
     ctx.reject("wait until some of your lines have faded");
   if (bytesOf(own) > CHAT_BYTES_FREE && bytesOf([{ payload }, ...ctx.all(chat)]) > CHAT_BYTES_A_ZONE)

@@ -14,7 +14,9 @@ The limit was for each player and zone, and nothing limited the sum.
 
 A player may always have 4 KiB of chat in a zone. It may have more only while the whole zone has under 1.5 MiB. The same twenty guests now leave about 7 MB, and the view works.
 
-What is left: about 640 guests at a corner can still exceed a guest's 16 MiB with their 4 KiB each, and so can one guest for a view of over ten zones. A view with `nearest` or without chat is not affected.
+Since [access-1021](access-1021-chat-limit-makes-say-slow.md), which this fix caused, only a player who has signed in may have more than 4 KiB.
+
+What is left: about 1,000 guests at a corner, or 640 signed-in players, can still exceed a guest's 16 MiB with their 4 KiB each, and so can one signed-in player for a view of over ten zones. A view with `nearest` or without chat is not affected.
 A limit on the zone's total for everybody was considered and not built. It would let the same guests silence every player, and each honest line would have to read all the others.
 
 One attempt let a line, with a chance that went by its size, read its zone's chat and delete the loudest players' lines beyond 1.5 MiB. That kept a view of 360 guests within 16 MiB, and silenced nobody.

@@ -17,7 +17,7 @@ The games bound these themselves, and the API is unchanged.
 - In Driftmere a line lasts at most 60 s, and one player's lines in a zone take at most 1 MiB, of which each counts as 1 KiB at least.
 - In Wolfmarch an offer names at most 20 items, and a guild is deleted 70 s after its last member has left.
 
-Arena and Fireflies already bound what they keep.
+Arena bounds what it keeps. A spark of Fireflies soon goes out, so only the limit on calls bounds those. Reconnecting used to get round that limit ([access-1022](access-1022-reconnecting-renews-the-burst-of-calls.md)).
 
 ## Test
 
@@ -32,6 +32,6 @@ The cluster's tests make large and lasting rows by talking. So that their worklo
 ## Review
 
 An independent review attacked each shipped game as a guest, on real processes. It found access-500 and access-501. No call took or changed what belongs to another player in Wolfmarch, Arena or Fireflies, and floods of calls there refused no bystander's.
-One guest can keep about 5,000 sparks in every Fireflies player's view. The harness's Driftmere without limits is as strict as before: the tests' workloads and assertions are unchanged, and it fails if the line that it removes is gone.
+One guest kept about 5,000 sparks in every Fireflies player's view, and a later tester's kept 14,000. The harness's Driftmere without limits is as strict as before: the tests' workloads and assertions are unchanged, and it fails if the line that it removes is gone.
 
 The script that first showed the bug now gets no line said, because each of its lines asks for a `ttl` of thirty years. It therefore checks only that limit. With a `ttl` of 60 s, 16 of its 1,100 lines commit, and later players' views work.

@@ -18,14 +18,15 @@ So the outage of an idle shard leaves no gap once it is over.
 
 A writer also tells the agent where it took over, and how long ago by its steady clock. If that is the position that was in doubt, the moments before the takeover are filled in, whatever the shard has committed since.
 
+Both arguments are about one shard at a time, so they now also serve when every shard lacks a writer, or no node answers. A survey without answers is taken to have the game that the agent knows, and is dropped if that has changed by the end of the outage.
+
 **Still open:** a shard whose next writer finds transactions that the agent had not seen committed leaves a gap, or a hole of under 10 s that is not reported as one. B2 needs to know, for each of those transactions, whether it committed before or after each moment.
 Only the writer of the time knew that. One that has crashed after committing leaves the same logs as one that has crashed just before, whose entries the next writer commits at the end of the outage. A moment in between must have them in the first case, and must not in the second.
-If every shard lacks a writer at once, even an idle world gets a gap. It is reported like any other.
 Reporting shorter holes was rejected, because `--at` would then refuse the seconds around every slow election.
 
 ## Test
 
-`the_outage_of_an_idle_zone_leaves_no_gap`, `the_outage_of_a_zone_whose_next_writer_is_busy_at_once_leaves_no_gap` and `an_outage_is_filled_in_only_up_to_the_time_when_a_writer_out_of_reach_took_over`, in `crates/backup/tests/moments`. `the_other_zones_are_backed_up_while_one_has_no_writer` and `a_short_period_without_moments_is_reported`, in `open_bugs.rs` there, have a zone that was in the midst of a commit, and are expected to fail.
+`the_outage_of_an_idle_zone_leaves_no_gap`, `the_outage_of_every_zone_of_an_idle_world_leaves_no_gap`, `the_outage_of_a_zone_whose_next_writer_is_busy_at_once_leaves_no_gap` and `an_outage_is_filled_in_only_up_to_the_time_when_a_writer_out_of_reach_took_over`, in `crates/backup/tests/moments`. `the_other_zones_are_backed_up_while_one_has_no_writer` and `a_short_period_without_moments_is_reported`, in `open_bugs.rs` there, have a zone that was in the midst of a commit, and are expected to fail.
 
 ## Cost
 
@@ -34,3 +35,6 @@ After such an outage the agent stores one segment for each of those moments befo
 ## Review
 
 An independent tester ran five outages on real processes, and the 39 moments that it checked met B2. It found that the documents omitted the outage of every shard at once.
+
+Another independent tester ran 12 outages of every shard of an idle world on real processes, and none left a gap. About 1,100 moments that it exported matched the 9,300 calls that it had recorded.
+It read the tests that the fix changed, and found each at least as strict as before.

@@ -28,6 +28,7 @@ That left three cases, which a later change closed.
 
 What the zone lost stays lost, and so does what was done only to the copy that is dropped. A key or an ordered message that waits for something lost still needs a restore, which sees all zones.
 New snapshots of a subscription can also stall after a loss, until the zone has regained the position that it had.
+If a gift was lost on its way, the giving zone never hears of its landing ([queries-530](queries-530-snapshot-lacks-gift-on-its-way.md)). The giver's session then gets no new snapshot of that owner's rows, and an exchange that made the gift never ends.
 No promise covers the time after two of a shard's three disks are lost.
 
 **Still open:** two rows with one minted key need not be copies ([backup-891](backup-891-key-minted-again-loses-a-row.md)). Unless they are alike and belong to copies of one owner, the one that comes waits until the other has left, and its queue waits with it.
@@ -38,7 +39,7 @@ In `crates/shard/tests/shard/mending.rs`: `a_running_world_delivers_messages_to_
 `a_running_world_takes_what_is_sent_under_used_numbers_once_and_in_order`, `a_running_world_delivers_what_is_behind_a_doubled_row`,
 `a_running_world_keeps_the_copy_of_a_doubled_player_that_was_played_with_the_rows_of_both` and `a_running_world_takes_back_a_row_whose_departure_it_has_lost`.
 In `crates/backup/tests/moments`: `no_moment_lacks_a_message_that_was_sent_and_acknowledged_under_a_used_number`.
-`a_running_world_delivers_a_row_whose_key_was_minted_again`, in `mending.rs`, is expected to fail.
+`a_running_world_delivers_a_row_whose_key_was_minted_again`, in `mending.rs`, is expected to fail. So is `a_running_world_leaves_nothing_waiting_for_a_gift_that_was_lost`, in `gifts.rs` beside it.
 
 Two tests changed with the behaviour. `a_deposed_writer_does_not_take_a_row_that_left_under_its_successor` allows the one empty transaction.
 `a_running_world_survives_the_meeting_of_two_copies_of_a_row` expects a restore to warn only if the copies have not yet met.

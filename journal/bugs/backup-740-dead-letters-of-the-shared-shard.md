@@ -18,6 +18,8 @@ Both now include it. `zonedb status` also lists its failing repeating timers, an
 
 `the_shared_shard_is_asked_for_its_dead_letters_too`, in `crates/zonedb/tests/cluster/operating.rs`.
 
+The test at first only named the shared shard, so it passed when the command without arguments left that shard out again. It now also checks that `--clear` goes through five shards, and was seen to fail with that part of the fix taken out.
+
 ## Cost
 
 `zonedb dead-letters` without arguments now needs a writer of the shared shard too. It asks that one last.

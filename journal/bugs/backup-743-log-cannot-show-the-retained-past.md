@@ -18,6 +18,8 @@ Each replica reports how far it has trimmed, and without `--after` the command b
 
 `a_log_that_has_been_trimmed_is_printed_from_the_oldest_transaction_that_is_kept`, in `crates/zonedb/tests/cluster/operating.rs`.
 
+With the fix taken out, the test failed with "shard 0 no longer keeps what follows position 0".
+
 ## Cost
 
 A node's answer to an operator has one more position for each replica. Putting it in every report made idle groups send more than their bound. A script that must have a whole log or fail now needs `--after 0`.

@@ -15,19 +15,26 @@ A gap for lost objects began at the newest moment that could still be restored, 
 The gap then begins at about the oldest moment that the backup had. The agent reckons that from the time that the backup covered and from its earlier gaps, which the first fix left out. Gaps that are no longer listed make it too late, and an earlier loss makes it too early.
 An agent also tells the next one in its process what it had stored, so an emptied store gives a gap too.
 
-**Still open:** the agent inspects only what new moments rest on, once a minute. It misses a loss of older objects, and so one that is followed by new snapshots within that minute. Nor does it know of a store that was emptied while no agent ran.
-Listing every object each minute was rejected, since a week has 600,000 segments. `zonedb backup verify` finds lost objects, and prints the oldest moment.
+The agent inspected only what new moments rest on, so it missed a loss of older objects, and one that was followed by new snapshots within the minute. Listing every object each minute was rejected, since a week has 600,000 segments.
+It now lists those of one older base each minute, from the newest to the oldest, and records the moments that lack any as a gap. A week of hourly bases takes about three hours.
+
+**Still open:** the agent does not know of a store that was emptied while no agent ran, since only the store says what it had. Nor does it read older objects, so it misses damage to them, and the loss of a game that no base ends with.
+A loss is not reported if its gap would be older than the retention or than the 16 gaps that are listed. `zonedb backup verify` finds lost and damaged objects, and prints the oldest moment.
 
 ## Test
 
-`the_loss_of_every_moment_becomes_a_gap` and `the_gap_of_a_total_loss_begins_at_the_oldest_moment_although_there_were_earlier_gaps`, in `crates/backup/tests/moments`. `a_loss_is_noticed_although_new_snapshots_have_been_stored_since`, in `open_bugs.rs` there, is expected to fail.
+`the_loss_of_every_moment_becomes_a_gap` and `the_gap_of_a_total_loss_begins_at_the_oldest_moment_although_there_were_earlier_gaps`, in `crates/backup/tests/moments`. For older objects there are `a_loss_is_noticed_although_new_snapshots_have_been_stored_since` and `the_gaps_for_lost_objects_hold_just_the_moments_that_cannot_be_restored_and_are_counted_once`.
+The simulator fails if the agent would find a loss in a sound store. `a_store_that_was_emptied_while_no_agent_ran_has_a_gap`, in `open_bugs.rs`, is expected to fail.
 
 ## Cost
 
-None.
+Each minute the agent reads up to about 20 segments more, to find the next base, and lists that base's folders.
 
 ## Review
 
 An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held.
 
 An independent tester removed a base, and separately emptied the store, after an earlier gap. Both new gaps began at the oldest moment.
+
+An independent tester of the search for older losses found [backup-1221](backup-1221-loss-before-a-start-over-is-no-gap.md), [backup-1222](backup-1222-gap-for-a-lost-game-ends-early.md) and [backup-1281](backup-1281-search-reads-every-missing-segment.md).
+It read the tests that the fix changed, and found each at least as strict as before.

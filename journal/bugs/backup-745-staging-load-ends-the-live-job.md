@@ -18,6 +18,8 @@ They go by the history that clients are told, which is a copy's own since [backu
 
 `a_load_into_a_staging_world_does_not_take_up_an_unfinished_load_into_the_live_one`, in `crates/zonedb/tests/cluster/fencing.rs`.
 
+With the fix taken out, the test failed because the staging load said that it was continuing an unfinished load.
+
 ## Cost
 
 None.

@@ -25,4 +25,4 @@ If the object is damaged while no agent runs, the live world's agent is refused 
 
 ## Review
 
-An independent tester damaged `origin`, `cluster` or `newest` in 20 ways, and each time the agent of a staging copy was refused. `zonedb backup verify` does not report a damaged `origin`. A store that has lost that object accepts any agent of its cluster.
+An independent tester damaged `origin`, `cluster` or `newest` in 20 ways, and each time the agent of a staging copy was refused. `zonedb backup verify` did not report a damaged `origin` ([backup-1140](backup-1140-verify-ignores-damaged-origin.md)). A store that has lost that object accepts any agent of its cluster.

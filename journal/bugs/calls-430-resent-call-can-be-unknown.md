@@ -23,6 +23,9 @@ One attempt had the gateway treat every call of a session's later connections as
 - A new call to a stopped zone would end *unknown* after 10 s on such a connection, where C8 has it refused within 2 s. Going by when a call was first sent would spare most new calls, but C8 holds for each attempt, and a stop of over 10 s would still end as *unknown*.
 - A client that makes 30 calls a second holds back its calls to a row once one of them has been unanswered for 34 s. So the longer wait would stop a player in a healthy zone (L3).
 
+A later reading considered having the gateway inquire after a refused call only if that was born before its connection began. It was not built, because a birth does not show that a call has been sent before.
+A client may send new calls ahead of the `Welcome`, and dates them by its last connection's clock. Such a call would end *unknown* where C8 has it refused. A gateway would also take up inquiries, which it does not refuse for load, just when all clients reconnect.
+
 ## Test
 
 In the gateway's tests, and expected to fail: `a_call_that_has_run_and_is_sent_again_while_its_zone_is_stopped_gets_its_first_answer_afterwards` and `a_call_gets_the_outcome_of_an_exchange_that_takes_forty_seconds`.

@@ -15,7 +15,7 @@ A snapshot reads the zone of the answer, but not the other zones of the exchange
 A step of a call's exchange that sends rows to other zones parks its request or reply until they have arrived (`crates/shard/src/arrivals.rs`). The message then carries the positions of the arrivals, and the transaction of the answer needs them. This holds after a reconnect, and for every client.
 
 The first fix did not wait for a zone that the directory said had stopped, or if there was no room to park the message. A snapshot that was made just as that zone came back could still lack the row.
-The message now always waits. A row that is given to an owner may have a second leg to go after that, which is [queries-530](queries-530-snapshot-lacks-gift-on-its-way.md).
+The message now always waits. A row that is given to an owner may have further legs to go after that, and since the fix of [queries-530](queries-530-snapshot-lacks-gift-on-its-way.md) the message waits for those too.
 
 ## Test
 
@@ -25,5 +25,5 @@ The second replaces a test of the opposite. The check of L3 now counts the zones
 ## Cost
 
 Such a step takes one more round trip between zones, and one or two more transactions. The exchange waits for as long as the rows' destination is stopped or out of reach, and its client is told *unknown* after 30 s.
-For a row that is given to an owner, that destination may be the owner's home. These messages can exceed the room for parked messages, by at most one for each bundle in the zone's queues.
+For a row that is given to an owner, that destination may be the owner's home. These messages take none of the shared room for parked messages, and are bounded for each caller instead ([calls-1300](calls-1300-exchanges-that-wait-for-gifts-take-all-room.md)).
 Logs have a new note, for a parked message that overtakes an older one.

@@ -21,6 +21,9 @@ A gateway looks for the first answer of a call that may have been sent before, a
 An attempt at it may still be on its way, and could run after a call with an earlier birth (C5). An independent tester found that this is the usual case for a busy client: after such a clock was corrected, all eight TypeScript clients that made about 60 calls a second or more were in it, and none of four that made 2.
 Only a new session helps, and that gives up the order with that call, so it is left to the program.
 
+Two further fixes were considered and not built. A client could drop the wrong birth after a delay, since a late attempt does harm only once the row has forgotten the session, ten minutes later. C5 would then rest on a bound on delays, and it rests on none now.
+Or each call could state the wrong birth beside its own, and the row keep the session until that time. Any client could then make a row keep its sessions for ever.
+
 ## Test
 
 `a_wrong_clock_is_left_behind_by_calls_that_overlap` in `crates/client/tests/core.rs`, a scene in `clients/vectors.json` for the other two clients, and `a_resent_call_that_was_born_by_a_clock_far_ahead_gets_its_first_answer_or_else_is_refused` in the gateway's tests.

@@ -1,6 +1,6 @@
 # checks-11: A dead gateway's players go offline later than they once did
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,8 +12,13 @@ Nodes wait for a silent gateway for `GATEWAY_TIMEOUT`, so that `onDisconnect` ne
 
 ## Fix
 
-None is known. After its last word to a node, a gateway may serve a player for 3 s, and its edge for 2 s more. The player is then owed its 10 s (G5), which makes 15 s.
+The bounds are now as narrow as the design allows, and the wait is as release 0.2 documented it. The first bound of 12 s cannot be met without breaking G5.
+
+A node cannot tell a dead gateway from one that is cut off. After its last word to a node, a gateway may serve a player for 3 s, and its edge for 2 s more. The player is then owed its 10 s (G5), which makes 15 s.
 To meet 12 s, gateway and edge together would have to give a player up after about 1 s of silence. A change of writer can take that long, and L4 gives an edge 1.2 s to find another gateway.
+
+Measured from the gateway's last report, a player who had left goes offline after 15 to 16 s, because a writer looks at leases once a second. One who was connected goes offline after 17.5 to 18.5 s.
+Its lease is timed from the first look after 1.5 s of silence, and lingers for a second in case news of it is late. The two raised bounds have come down from 17 s to 16 s and from 19 s to 17 s, and a new test holds both cases to these figures.
 
 **A failed attempt.** The nodes' wait was cut from 15 s to 10 s. The test of 12 s then passed, but a player can then be seen off after only about 7 s away. Five of the node's tests of leases failed, among them
 `a_report_that_has_grown_old_does_not_prove_that_a_player_is_still_away`, in which a player who had come back was seen off. That is worse than a late hook, so the change was undone.
@@ -22,8 +27,12 @@ To meet 12 s, gateway and edge together would have to give a player up after abo
 
 ## Test
 
-`the_players_of_a_dead_gateway_go_offline_within_twelve_seconds`, which is expected to fail.
+`the_wait_for_a_dead_gateway_is_no_shorter_and_no_longer_than_its_players_need`, in `crates/node/tests/node/leases.rs`. It replaces a test of the 12 s that was expected to fail, and that could have passed only by seeing players off early.
 
 ## Cost
 
-`onDisconnect` runs about 3 s later for the players of a gateway that has died.
+The price of the wait remains: `onDisconnect` runs about 3 s later for the players of a gateway that has died than it did before nodes waited. Release 0.2 had the same wait.
+
+## Review
+
+An independent review agreed with the removal of the expected failure. No promise of release 0.2 says 12 s, and meeting that bound would break G5. Both remaining bounds are tighter than they were.

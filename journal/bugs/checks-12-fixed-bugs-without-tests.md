@@ -1,6 +1,6 @@
 # checks-12: Some early fixes have no test of their own
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -12,14 +12,16 @@ They were found by reading or under full load, and were fixed without a test. So
 
 ## Fix
 
-Nine of them have tests, which are named below. One still has none: a frame that needed several far zones could lose one mirror while it waited for the next.
+All ten have tests, which are named below.
 
-Two attempts at that test failed. A stream resumed after its player, or a row that it followed, had passed through one zone into a silent one. Both tests still passed when the gateway no longer kept the mirrors that a stream had asked for, so neither was kept.
+The last to get one was a frame that needed several far zones, and could lose one mirror while it waited for the next. Two attempts at that test passed when the gateway no longer kept the mirrors that a stream had asked for.
+That is because two things now keep such a mirror, and either is enough: the connection keeps all that it has asked for, and a frame asks again for the shards that have joined it, which was the first fix.
 
 ## Test
 
-No test can show that a test is missing. These three were seen to fail when their fixes were taken out:
+No test can show that a test is missing. These four were seen to fail when their fixes were taken out:
 
+- `a_frame_that_needs_far_zones_one_after_another_keeps_the_first_while_it_waits_for_the_second` (with both of those taken out, as they were when the bug was found)
 - `a_stream_that_is_behind_does_not_read_the_changes_outside_its_area` (91 ms of counted work without the index of changes, and 1.6 ms with it)
 - `the_mirrors_that_have_come_outlast_the_wait_for_one_that_is_behind`
 - `a_client_that_is_catching_up_is_sent_more_as_soon_as_its_socket_has_room`

@@ -1,23 +1,34 @@
 # checks-999: A test of ordered messages once found fewer taken than committed
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
 `two_thousand_messages_keep_their_order_while_both_rows_move_and_a_node_dies` failed in one of four full runs, beside a dozen other clusters. Of 2,000 calls, the record had 1,398 ordered messages taken, which was fewer than had committed. The checker found no promise broken.
 
+With its nodes paused at random for 20 to 300 ms, the test failed in the same way in 3 of 12 runs. The missing messages were late, and neither lost nor stuck: in each of those runs, all 2,000 had been taken within another second.
+
 ## Cause
 
-It has not been traced. The test counts as soon as the checker is content, so messages that still follow their moving row would explain it. A loss or a slowdown has not been ruled out.
+The check of L1 went by when a message was last passed on. So one that was still following its row was never overdue, and nor would one have been that went round for ever.
+The test takes its count as soon as the checker is content, which was too early whenever messages had queued up behind their row.
 
 ## Fix
 
-None has been tried.
+A message is due by when it was first sent, if the record has that transaction. The check is stricter than it was, and the test is unchanged.
+Every test that ends with `Stage::finish` now waits for such messages. `a_call_sent_again_on_another_gateway_after_its_player_has_moved_runs_once` counts a gift in the same way, and was open to the same race.
 
 ## Test
 
-That test, in `crates/zonedb/tests/cluster/exchanges.rs`. It is unchanged and usually passes, so it is not marked as expected to fail.
+`l1_is_broken_by_a_message_that_is_still_being_passed_on_if_it_was_first_sent_before_it_was_due`, in `crates/sim/tests/checks.rs`. With the same pauses, the first test passed in 12 of 12 runs.
 
 ## Cost
 
 None.
+
+A queue behind a moving row is slow to clear, and was in release 0.2 too. Each move passes on all the messages that are still waiting, so the work grows with the square of their number.
+One call sent 2,000 ordered messages to a row that moved at every seventh, on six nodes of a busy machine. In six pairs of runs they took 2.6 to 6.2 s to arrive, against 2.3 to 6.3 s in release 0.2, with about the same processor time.
+
+## Review
+
+An independent review found the checker stricter than before, and ran 420 seeds and 13 runs of the two cluster tests that it affects. All passed.

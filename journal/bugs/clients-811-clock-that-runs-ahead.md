@@ -20,4 +20,4 @@ When an edge passes on such a refusal more than 20 s after the `Welcome`, it clo
 
 ## Cost
 
-The calls that show the drift are still refused, and a call that crosses the close may end as unknown. A client that is refused for [another reason](calls-552-overlapping-calls-keep-a-wrong-clock.md) connects again in vain, at most once in 20 s.
+The calls that show the drift are still refused, and a call that crosses the close may end as unknown. A client that is refused for [another reason](calls-552-overlapping-calls-keep-a-wrong-clock.md) at first connected again in vain, once in 20 s. That has been fixed ([edges-1321](edges-1321-reconnect-that-cannot-help.md)).

@@ -28,10 +28,15 @@ The runs of `501c02f` above had 6,623 and 8,276.
 Once it was behind, the slowest made 3,000 to 5,000, beside 8,000 calls a second, and no function had over 8% of its time. Release 0.1 could make fewer and longer frames.
 A full fix needs a frame in which a query is aimed anew between changes, with a reach that is kept up without a search, or else a gateway that refuses calls while its clients are behind. It does that only while its sweep is late.
 
+The fix of [edges-1122](edges-1122-queue-starves-on-a-late-gateway.md) gives clients that are behind longer turns, and that of [edges-1340](edges-1340-costly-crowd-gets-bystanders-refused.md) saves the frame that followed a step's frame. So a gateway carries a somewhat larger crowd.
+Beyond that, clients can still fall further behind until the overload ends, since they are given no time that would have calls refused.
+
 ## Test
 
 `the_changes_of_other_owners_rows_are_not_read` in `crates/gateway/tests/gateway/long_work.rs` is the test of the index of owners.
-The workload `workloads/three_armies.toml` shows what is left. That needs a whole machine with 32 cores and 45 GB, so `./test` does not run it.
+`a_gateway_that_can_afford_one_frame_a_turn_carries_a_crowd` in `crates/gateway/tests/gateway/crowds.rs` shows what is left, and is expected to fail. In 8 s its gateway refuses 340 calls, and a client falls over 3 s behind.
+If frames may pass their players' steps, the same gateway refuses none, and no client is over 0.5 s behind at the end.
+The workload `workloads/three_armies.toml` shows it at full size. That needs a whole machine with 32 cores and 45 GB, so `./test` does not run it.
 
 ## Cost
 

@@ -67,4 +67,4 @@ A mirror keeps 32 bytes for each overwritten value that had outlasted 1,024 of i
 
 An independent tester attacked the fix. It found no wrong or missing row in 36 runs of a fuzzer with long absences, or in one check of a record.
 It found that one row which waits for a stopped zone still kept a crowd from catching up ([edges-860](edges-860-one-slow-row-makes-catching-up-dear.md), fixed).
-It also found two kinds of query that still cost more further behind: keys with a limit ([edges-910](edges-910-rows-by-key-cost-more-further-behind.md), fixed), and an area with an order and a limit ([edges-911](edges-911-limit-costs-more-further-behind.md), open).
+It also found two kinds of query that still cost more further behind: keys with a limit ([edges-910](edges-910-rows-by-key-cost-more-further-behind.md), fixed), and an area with an order and a limit ([edges-911](edges-911-limit-costs-more-further-behind.md), partly fixed).

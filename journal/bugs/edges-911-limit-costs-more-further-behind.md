@@ -1,6 +1,6 @@
 # edges-911: An area with an order and a limit costs more the more rows have changed since its client's position
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -9,18 +9,27 @@ An independent tester of the fix of [edges-483](edges-483-world-falls-behind.md)
 ## Cause
 
 A limit is filled from a sorted index of the mirror's head (`Cursor::read` in `crates/gateway/src/stream/top.rs`). That is no use for a row that has changed since the frame's position.
-So each read looks up and discards such entries, and ranks the old value of every row in the area that has changed since. It does that again each time that it doubles its batch.
+So each read looks up and discards such entries, and ranks the old value of every row in the area that has changed since. It did that again for each batch of entries, so the cost was quadratic if many entries had to be passed over.
 The cost stops growing once all the table's rows in the zone have changed, and it is counted as work.
 
 ## Fix
 
-None has been built. A larger first batch would save the repetitions, but not the pass over the old values, and would cost more for the many clients that are only slightly behind.
+After a pass over the old values, the next one waits until the entries that have been read since have cost as much, or until enough rows are known to fill the limit. The matching rows that are found meanwhile are kept.
+So the cost is linear in the changes. With 4,000 and 32,000 changed rows and as many newer ones, a frame counted 2.9 and 44.7 ms, and now counts 1.5 and 12.1 ms.
+
+**What is left** is that each frame still passes over the old values at least once, and over the entries that are newer than its position.
 A full fix needs an index that keeps overwritten values in order of rank for the whole retention. That adds work and memory to each change of an ordered column, and could not be measured under load in time.
 
 ## Test
+
+`the_cost_of_filling_a_limit_is_linear_in_the_changes_since` in `crates/gateway/tests/gateway/long_work.rs` is the test of the fix.
 
 `a_limit_is_filled_at_the_same_cost_however_many_rows_have_changed_since` in `crates/gateway/tests/gateway/long_work.rs` is expected to fail. A frame counts 0.37 ms when 3,000 rows have changed since, and 1.97 ms when 15,000 have.
 
 ## Cost
 
-None.
+A frame that is written over several turns keeps up to a limit's worth of rows between them.
+
+## Review
+
+An independent tester checked filtered limits over up to 12,000 changing rows on real processes. In 21,294 frames and 628 resumes it found no wrong row and no reset.

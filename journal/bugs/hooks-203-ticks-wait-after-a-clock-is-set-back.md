@@ -16,11 +16,14 @@ A node ignores a jump of its wall clock by over 10 s, forward or back, while mos
 So one wrong machine no longer makes ticks wait, and no longer moves `ctx.now` or fires timers early.
 
 A node that *starts* with a wrong clock, or keeps one for over a day, has no old time to go by. It reports that most nodes agree on a time over 10 s from its own, and the directory then moves its writers to other replicas.
-It keeps its replicas, and writes only what no other node can. So ticks wait only for the few seconds in which it may have led them.
+It keeps its replicas, and writes only what no other node can. Since the second fix of [hooks-853](hooks-853-wrong-clock-writes-while-a-node-is-away.md) it goes by the majority's time when it does.
 
-**What is left** is a wrong time that no majority contradicts, as in a cluster on one machine, a zone with no other replica, and a jump of up to 10 s.
+**What is left** is a wrong time that no majority contradicts, as in a cluster on one machine, and a jump of up to 10 s.
 Once a zone has run ticks under such a clock, no fix is possible that keeps T1. Every period that the corrected clock shows has had its run. A further run must therefore repeat a period, or come before its period begins, or be given a `ctx.now` from the past, by which its timers would fire early.
 A zone also cannot tell a corrected clock from one that has just gone wrong. A wait is the least harm, since a repeated period pays out twice, so the fix of hooks-4 stays.
+
+A later attempt let a tick skip only the latest period in which it had run, so that its next run was never over one period away. The wait ended, and `no_period_runs_again_whichever_way_the_clock_jumps` failed, with the tests of rows that cross borders.
+Keeping a node's time from ever going back would end the wait too, but one moment of a clock a year ahead would then leave `ctx.now` wrong for a year.
 
 The wait covers only the periods that have run, and `zonedb status` lists it. Publishing the tick under a new name ends it at once.
 
@@ -37,7 +40,7 @@ In `crates/shard/tests/shard/ticks.rs`: `a_tick_carries_on_after_a_clock_that_wa
 If every node's clock is wrong by over 10 s, a correction takes effect only once half of the other nodes have had it too. Protocol between servers: one more flag in each packet between nodes.
 While a node's clock is contradicted, the other nodes carry its writers' load. Each node's report has one more flag.
 A fault test that makes one node's clock jump now reaches a zone's logic only if other nodes' clocks are wrong too.
-C9 has an exception that release 0.2 lacked, and its row states it. For up to a day, a timer does not go by a jump that only its own node's clock has made. By that one clock it may then fire early or late.
+C9 has an exception that release 0.2 lacked, and its row states it. A timer does not go by a jump that only its own node's clock has made. By that one clock it may then fire early or late.
 The fix stays because the old bug was worse: one wrong machine fired timers early by every other clock, and stopped its zones' ticks after its correction.
 
 ## Review

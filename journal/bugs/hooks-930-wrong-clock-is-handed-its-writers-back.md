@@ -13,7 +13,7 @@ A directory that has just changed its writer moves no other writer for 3 s, so t
 ## Fix
 
 A writer does not hand over for the map's sake to a node whose clock is outvoted, unless its own is too. A writer that is unwell, stopping or leaving its group still takes such an heir if it has no other.
-The elections that [hooks-853](hooks-853-wrong-clock-writes-while-a-node-is-away.md) leaves open are unchanged.
+Since the second fix of [hooks-853](hooks-853-wrong-clock-writes-while-a-node-is-away.md), such a node also goes by the time of the others when it does write.
 
 ## Test
 

@@ -14,7 +14,7 @@ A correction is a jump, and a node doubted every jump for a day. A clock that is
 ## Fix
 
 A node believes a jump at once if it leads from a time that most nodes contradict to the time that they keep. They must be a majority of all the nodes that it has heard and itself, without its own vote, and none of their clocks may be in doubt.
-A jump that all nodes make together is therefore still doubted for a day. That leaves [hooks-990](hooks-990-jump-after-most-clocks-were-corrected.md).
+A jump that all nodes make together is therefore still doubted for a day. That left [hooks-990](hooks-990-jump-after-most-clocks-were-corrected.md).
 
 ## Test
 

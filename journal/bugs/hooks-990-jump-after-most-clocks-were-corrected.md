@@ -1,6 +1,6 @@
 # hooks-990: After most nodes' clocks have been corrected, one node's jump fires timers early
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,12 +13,16 @@ A node believes a correction at once only if most nodes' clocks are not in doubt
 
 ## Fix
 
-None has been tried. A node that is in doubt could send its reading all the same, and remember the time from before its latest jump, so that the others can outvote that jump. That changes the packets between nodes.
+Which time a node goes by is now decided apart from which time it believes when it forgets sessions (`crates/model/src/agreed_time.rs`).
+Every packet carries what the sender's wall clock reads, in doubt or not. A node compares a jump with the time that it was last going by, and no longer with the one that it started with.
+It follows the jump once at least one other clock shows the new time, and as many show it as show the old. A node that *starts* with a wrong clock after such a correction takes the majority's time, as [hooks-853](hooks-853-wrong-clock-writes-while-a-node-is-away.md) describes.
 
 ## Test
 
-`known-bugs/hooks/jump_after_most_clocks_were_corrected.py`, which is expected to fail.
+`a_jump_is_left_out_after_most_clocks_have_been_corrected` in `crates/node/tests/node/clocks.rs` fails without the fix. It covers a jump and a restart.
+The tester's script now fires none of its 6 timers.
 
 ## Cost
 
-None.
+The packets' growth is counted under hooks-853. A jump that no other node makes is now left out for as long as other nodes are heard, and not only for a day.
+So if all clocks are wrong by different amounts, the first correction takes effect only with the second.

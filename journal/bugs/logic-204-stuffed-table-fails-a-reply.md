@@ -27,7 +27,7 @@ Gifts are now bounded, but at about 330,000 rows, which is far beyond any run.
 ## Test
 
 In `crates/shard/tests/shard/waiting.rs`: `a_reply_can_list_more_rows_than_a_call_can` and `a_reply_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone`. `a_reply_that_goes_beyond_its_limits_by_itself_fails` guards the other side,
-and `a_timer_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone_and_holds_up_no_other` covers timers. Two more tests with `others_rows` in their names cover `onDisconnect` and repeating timers. A third, for `onConnect`, is expected to fail.
+and `a_timer_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone_and_holds_up_no_other` covers timers. Two more tests with `others_rows` in their names cover `onDisconnect` and repeating timers. A third, `a_connect_hook_that_others_rows_take_beyond_its_limits_runs_once_they_are_gone`, is expected to fail.
 
 `a_hook_runs_however_many_rows_others_have_added_to_its_search` and `a_timer_fires_however_many_rows_others_have_added_to_its_search` are expected to fail.
 The second had been replaced by the test of a timer that waits, which is less strict, because it removes the rows first. It is back, without its check for a dead letter, which such a timer no longer becomes.

@@ -18,12 +18,19 @@ A zone records for which tables each tick has taken effect, and with which inter
 The next zone compares periods for such a row as it does for its own.
 
 A tick that is gone is never forgotten, because no time would be safe: T1 holds however far apart the zones' clocks are.
-Earlier releases made no such record. So a tick that has not taken effect in a zone since the upgrade is carried from there only while the game declares it, as it was under those releases.
+
+Earlier releases made no such record, so at first the bug remained for a tick that had not taken effect in a zone since the upgrade. They did record each tick's last run, with its row, and the zone now takes the table from that.
+It writes the record before a run for another table replaces that last run. The interval is not known, and is not needed to tell whether a period has been had.
 
 ## Test
 
-`a_row_that_moves_while_its_tick_is_gone_or_changed_is_not_run_again_in_the_same_period` and `a_row_that_has_moved_is_not_run_again_in_a_period_that_a_publish_has_lengthened`, in `crates/shard/tests/shard/ticks.rs`.
+`a_row_that_moves_while_its_tick_is_gone_or_changed_is_not_run_again_in_the_same_period`, `a_row_is_not_run_again_in_the_same_period_if_its_tick_last_ran_before_an_upgrade` and `a_row_that_has_moved_is_not_run_again_in_a_period_that_a_publish_has_lengthened`, in `crates/shard/tests/shard/ticks.rs`.
 
 ## Cost
 
 Logs and checkpoints have a new record. A tick that has been removed or renamed goes on costing what it did in each move of a row of its table: its name and about 25 to 130 bytes.
+If such a tick last ran before the upgrade, the next zone soon takes the row's period for its own, so all its rows skip that period should the tick come back within it.
+
+## Review
+
+An independent tester upgraded real processes from release 0.2 in five ways. Four held, and the fifth is [logic-1201](logic-1201-tick-changed-tables-before-the-upgrade.md), which is open.

@@ -13,8 +13,9 @@ This is what is left after [promises-6](promises-6-a-run-is-rejected-after-half-
 
 ## Fix
 
-None has been built. Without these charges, only the limit of 250 ms would end a long regular expression or a loop that is full of branches. Whether a call commits would then depend on how busy its machine is,
-and an endless function would hold its node for the whole 250 ms at each call. A lower price for each further branch would move the limit, and would not remove it.
+One attempt was built and undone. It charged no steps for branches, bytes or lines of the log, and left those to the limit of 250 ms. The test then passed.
+But an endless loop that logs or reads a large row then held its node for the whole 250 ms, where it had been rejected within 10 ms, so a few guests could get bystanders' calls refused.
+That was [logic-1200](logic-1200-free-steps-let-guests-hold-a-node.md), and is worse than a rejection of the caller's own call. A lower price for each further branch would move the limit, and would not remove it.
 
 ## Test
 

@@ -16,7 +16,7 @@ None. That bug's file says why making the frame exact was rejected. S6 now state
 
 ## Test
 
-The tests of [queries-441](queries-441-forced-frame-skips-a-members-last-changes.md) show the reset. They pass, so no test of this is expected to fail.
+`a_member_that_is_within_the_retention_is_not_reset_if_a_joining_zone_forces_a_long_frame`, in `crates/gateway/tests/gateway/frame_ends.rs`, asks for the promise of release 0.2 in the scene of [queries-441](queries-441-forced-frame-skips-a-members-last-changes.md). It is expected to fail.
 
 ## Cost
 

@@ -23,3 +23,4 @@ The snapshot's frame reads the rest.
 ## Cost
 
 Such a client's first snapshot after a reconnect takes longer, and waits if any of those zones has stopped. One forged `Hello` can make a gateway open a mirror without rows of every zone, and keep them until the snapshot, which used to take one `Hello` for each 256 zones.
+That could also stall a gateway, until the fix of [edges-1121](edges-1121-forged-hello-stalls-a-gateway.md).

@@ -1,6 +1,6 @@
 # queries-842: A gift that landed long ago holds up snapshots while the zone where that row now is has stopped
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -13,22 +13,25 @@ The gateway looked for a gift only once a snapshot needed it, and then followed 
 
 ## Fix
 
-The gateway begins to look for a gift within 400 ms of the answer, up to 16 at a time for a connection. Once it is found, only positions are kept: that of the search, and those at which the row and its owner left other zones.
-A snapshot no longer reads the zone in which it was found. This caused [queries-960 and queries-961](queries-960-snapshot-lacks-the-rest-of-a-gift.md), whose fix looks for the owner too.
+The gateway no longer looks for gifts. The giving zone logs each landing, and a snapshot's survey waits only for the gifts to the owners that its queries name at its frontier ([queries-530](queries-530-snapshot-lacks-gift-on-its-way.md)).
+What becomes of the row or its owner afterwards does not matter.
 
-**What is left:** a gift that has not been found when a zone on its way stops still holds up a query that a column aims at another owner in the same table. So does one that was handed on to a stopped zone before the search began.
-If the row or its owner was deleted before it was found, the next snapshot also waits while that key's home is stopped.
-What a column names is known only within the snapshot's survey, so the wait would have to move there. We have not built that. We keep the fix of queries-530, because a wrong answer is worse than this wait.
+The first fix began the search within 400 ms of the answer. That caused [queries-960 and queries-961](queries-960-snapshot-lacks-the-rest-of-a-gift.md), and left three waits.
+A gift on its way held up a query that a column aimed at another owner. So did one that was handed on to a stopped zone before the search began. And if the row or its owner was deleted at once, the next snapshot waited while that key's home was stopped.
 
 ## Test
 
-`a_gift_that_landed_long_ago_holds_up_no_snapshot` in `crates/gateway/tests/gateway/own_writes.rs`.
-The rest is shown by `a_gift_on_its_way_holds_up_no_snapshot_of_a_column_that_names_another_owner` beside it, which is expected to fail.
+`a_gift_that_landed_long_ago_holds_up_no_snapshot`, `a_gift_on_its_way_holds_up_no_snapshot_of_a_column_that_names_another_owner` and `a_gift_that_was_deleted_at_once_holds_up_no_snapshot_while_its_home_is_stopped`
+in `crates/gateway/tests/gateway/own_writes.rs`.
 
 ## Cost
 
-A call that gives rows to an owner in another zone now costs up to two more requests and two empty transactions for each such owner. It used to do so only before a snapshot.
+None beyond that of queries-530.
 
 ## Review
 
-An independent tester reran the script that first showed the bug on real processes, and it held. The tester found [queries-960 and queries-961](queries-960-snapshot-lacks-the-rest-of-a-gift.md), which this fix had caused and which are fixed.
+An independent tester of the first fix reran the script that first showed the bug on real processes, and it held. The tester found [queries-960 and queries-961](queries-960-snapshot-lacks-the-rest-of-a-gift.md), which this fix had caused and which are fixed.
+
+An independent tester attacked the present fix on real processes, and found no wrong answer. None of 7,065 snapshots lacked a gift through 17 kills of nodes, where 27 of 1,313 did with the earlier code.
+Every gift arrived once through an upgrade from 0.2, a kill of all servers and three restores, and 1,274 trades in Wolfmarch conserved all items.
+The regressions that the tester found are listed under [queries-530](queries-530-snapshot-lacks-gift-on-its-way.md#review).

@@ -21,6 +21,10 @@ We worked out two more, and built neither. To mirror every such zone at each rec
 The seal of a token could say which answers are known to have nothing in transit. But it would also have to carry the positions of [queries-840](queries-840-snapshot-shows-a-deleted-newcomer.md), so every frame would grow with the zones that a player has visited,
 and it would not cover the answers since the last frame. A full fix needs answers that tell the client both, which is a new client protocol.
 
+We then built a request by which any replica of a stopped zone says, from what it knows to be committed, that every row has arrived which the zone had sent by the client's answer. We took it out again, because it gained too little.
+A follower that has kept running already serves a picture without a writer, and the snapshot reads that. On real processes, with two of a zone's three nodes killed, a client that had moved to another gateway got its snapshot at once, with the request and without it.
+So the wait needs a zone with no such replica, or one whose replica lacks the answer's transaction. The request would have helped only where the last replica has restarted since the stop.
+
 ## Test
 
 `after_a_reconnect_a_stopped_zone_in_which_a_call_sent_nothing_holds_up_no_snapshot` in `crates/gateway/tests/gateway/own_writes.rs`, which is expected to fail.

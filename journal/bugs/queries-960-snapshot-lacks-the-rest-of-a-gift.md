@@ -10,24 +10,21 @@ With a delay of 800 ms from one zone to her gateway, 5 of 6 snapshots lacked the
 
 ## Cause
 
-One row stands for all the rows of a gift ([queries-530](queries-530-snapshot-lacks-gift-on-its-way.md)). The gateway kept only the positions at which that row, and the owner that it had by then, had left other zones.
+In the first fix of [queries-530](queries-530-snapshot-lacks-gift-on-its-way.md), one row stood for all the rows of a gift. The gateway kept only the positions at which that row, and the owner that it had by then, had left other zones.
 A row that has been deleted, dropped or handed on says nothing of the gift's owner. So the snapshot could read him as he was before the gift came.
 
 ## Fix
 
-Once the gateway has found the row, it looks for the gift's owner in the same way (`end_landing` in `crates/gateway/src/stream/sources.rs`). The rest of the gift has reached him by then, unless that row was deleted on the way ([queries-985](queries-985-gift-whose-first-row-is-deleted-on-the-way.md)).
-A snapshot reads neither his zone from before that answer, nor another from before he left it. A row has one search at a time, so an older reply cannot end a newer search.
+No row stands for a gift any more. The zone in which a gift comes to rest tells the giving zone, which then needs that arrival and the owner's departures from other zones ([queries-530](queries-530-snapshot-lacks-gift-on-its-way.md)).
+So a snapshot reads neither the owner's zone from before the gift came, nor another from before he left it.
 
-If the row or the owner has been deleted, its home may no longer know where it has been. The snapshot then reads that home, as it did before the fix of queries-842 (`landing` in `crates/shard/src/requests.rs`).
-
-We did not go back to reading the zone of every landing. By our reading, that misses an owner who has moved and then handed the row on to a third zone, because needs are not transitive.
+The first fix had the gateway look for the owner once it had found the row. That left [queries-985](queries-985-gift-whose-first-row-is-deleted-on-the-way.md), and made a snapshot wait for the home of a row that had been deleted.
 
 ## Test
 
-`a_snapshot_has_the_rest_of_a_gift_whose_owner_has_moved_and_passed_on_the_row_that_stands_for_it` in `crates/gateway/tests/gateway/own_writes.rs`, and
-`the_landing_of_a_deleted_row_makes_snapshots_read_its_home` in `crates/shard/tests/shard/moves.rs`.
+`a_snapshot_has_the_rest_of_a_gift_whose_owner_has_moved_and_passed_on_a_row_of_it` in `crates/gateway/tests/gateway/own_writes.rs`, and
+`a_gift_is_on_record_until_it_is_with_its_owner_whichever_writers_fail` and `a_gift_to_a_deleted_owner_lands_in_its_home_and_needs_the_deletion` in `crates/shard/tests/shard/gifts.rs`.
 
 ## Cost
 
-A gift takes up to two requests and two empty transactions, where it took one of each. With no snapshot waiting, the second comes up to 400 ms after the first.
-If the row or its owner was deleted before it was found, the client's next snapshot waits while that key's home is stopped. That wait breaks L3, and is open as part of queries-842.
+None beyond that of queries-530.

@@ -213,7 +213,7 @@ test("on a running cluster", async (t) => {
   });
 
   await t.test("a snapshot of 40 KB loads at 64 kbit/s", async (t) => {
-    const speaker = await dev.player();
+    const speaker = await dev.player({ token: tokenOf(16) });
     await speaker.call("join", { at: { x: 1, y: 1 } });
     await speaker.call("say", { payload: new Uint8Array(40_000), ttl: 60 });
     const client = await dev.player({ WebSocket: await slowWebSocket(t) });

@@ -53,7 +53,7 @@ pub const COMMANDS: &str = "commands";
 pub const RESTORES: &str = "restores";
 pub const GAMES: &str = "games";
 /// Object stores list this many names at a time.
-const SEGMENTS_A_GROUP: u64 = 1000;
+pub const SEGMENTS_A_GROUP: u64 = 1000;
 
 /// The folder that a segment is in.
 pub fn group_name(segment: u64) -> String {

@@ -3,11 +3,18 @@
 //! A copy runs at other addresses or with another admin token. The original, too, may change either, but a step at a time,
 //! and its agent keeps the record up to date. A change that no agent has followed is for an operator to judge.
 //! The nodes also know if they have all moved at once, and if their secret changed then.
+//!
+//! A copy may have the same token and addresses. So an agent that starts also compares the world's logs with the backup's, and
+//! does not put its own moments after those of a history that its world lacks.
 
-use crate::{Backup, Error, Result, format};
+use crate::agent::survey;
+use crate::format::{self, Catalog, Defect};
+use crate::{Backup, Error, Result};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use zonedb_model::backup::{Comparison, Tip};
 use zonedb_model::fencing::Branch;
+use zonedb_model::{NodeId, Position, ShardId};
 
 /// How an agent reaches its world.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,12 +40,79 @@ impl Origin {
     }
 }
 
+/// Where the stored logs end. A world that lacks one of these transactions is a copy, or has gone back.
+#[derive(Clone, Default)]
+pub struct LogEnds {
+    /// What to ask the nodes about.
+    pub tips: Vec<(ShardId, Tip)>,
+    /// The last segment in the store when these were read.
+    pub segment: Option<u64>,
+    is_of_earlier_release: bool,
+}
+
+impl LogEnds {
+    /// Fails if the answers show that the world lacks one of the transactions. Otherwise it returns a shard about which the
+    /// nodes must be asked again, if there is one. They must have been asked after the store was read.
+    ///
+    /// A log that has been trimmed beyond its tip passes, since that is usual when an agent has been away.
+    pub fn judge(&self, answers: BTreeMap<NodeId, Comparison>) -> Result<Option<ShardId>> {
+        let differing = BTreeSet::from_iter(answers.values().flat_map(|it| &it.differing).copied());
+        let surveys = answers.into_iter().map(|(node, it)| (node, it.survey)).collect();
+        let findings = survey::findings(&surveys, self.tips.last().map_or(0, |it| usize::from(it.0.0) + 1));
+        let unconfirmed = findings.iter().position(|it| !it.is_confirmed);
+        let gone = unconfirmed.filter(|index| survey::has_lost_shard(&surveys, *index, &findings));
+        let mut unknown = None;
+        for &(shard, tip) in &self.tips {
+            let index = usize::from(shard.0);
+            let is_behind = findings[index].committed.position < tip.position;
+            // Replicas that have no writer with a majority may only be late.
+            if differing.contains(&shard)
+                || is_behind && (findings[index].is_confirmed || gone == Some(index))
+            {
+                return Err(self.refusal(shard, tip.position));
+            }
+            unknown = unknown.or(is_behind.then_some(shard));
+        }
+        Ok(unknown)
+    }
+
+    fn refusal(&self, shard: ShardId, position: Position) -> Error {
+        let otherwise = match self.is_of_earlier_release {
+            true => String::new(),
+            false => format!(
+                ". To put this world's moments after the stored ones, which then expire, delete the backup's `{}`",
+                format::ORIGIN
+            ),
+        };
+        Error::Unusable(format!(
+            "that place holds a transaction that this world lacks, at position {position} of shard {shard}. This world \
+             seems to be a copy or to have lost data, or a copy has been backed up there: give it an empty folder or \
+             prefix{otherwise}"
+        ))
+    }
+}
+
 impl Backup<'_> {
+    /// What a world must have for its agent to continue this backup.
+    pub fn log_ends(&self) -> Result<LogEnds> {
+        let none = LogEnds { segment: self.last, ..LogEnds::default() };
+        self.catalog()?.map_or(Ok(none), |catalog| self.ends_in(&catalog))
+    }
+
+    /// There are none if an operator has vouched for the next world, by deleting the origin.
+    pub(crate) fn ends_in(&self, catalog: &Catalog) -> Result<LogEnds> {
+        let has_origin = self.store.get(format::ORIGIN)?.is_some();
+        let is_of_earlier_release = !has_origin && self.is_of_earlier_release()?;
+        let tips = (0..).map(ShardId).zip(&catalog.tips).filter_map(|(shard, tip)| Some((shard, (*tip)?)));
+        let counts = |(_, tip): &(_, Tip)| tip.position.0 > 0 && (has_origin || is_of_earlier_release);
+        Ok(LogEnds { tips: tips.filter(counts).collect(), segment: self.last, is_of_earlier_release })
+    }
+
     /// Records where the backup is taken from. It fails if that may be a copy of the world that it was taken from so far.
     /// `own` is what this process last recorded, which it may replace with anything.
     pub fn claim(&self, origin: &Origin, own: &mut Option<Origin>) -> Result<()> {
         let earlier = match self.read::<Origin>(format::ORIGIN)? {
-            Err(defect) if defect != format::Defect::Missing && own.is_none() => {
+            Err(defect) if defect != Defect::Missing && own.is_none() => {
                 return Err(Error::Unusable(format!(
                     "the backup's `{}` {defect}, so it is not known whether that place holds a backup of this world or of \
                      one that this is a copy of. If it is the same world, delete that object",

@@ -3,11 +3,12 @@
 use crate::format::{self, Catalog, Defect, Landmark, Segment, number_in, segment_name};
 use crate::needs::{self, succeeded};
 use crate::replay::{Culprit, Failure};
-use crate::{Error, Inspection, Result, Store};
+use crate::{Error, Inspection, LogEnds, Result, Settings, Store};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
+use zonedb_model::backup::BackupStatus;
 use zonedb_model::command::Command;
 use zonedb_model::map::World;
 use zonedb_model::{HistoryId, Timestamp};
@@ -30,6 +31,29 @@ pub struct Resumption {
     pub(crate) catalog: Catalog,
     /// The newest moment that can be restored. The catalog names a later one if the store has lost objects.
     pub(crate) restorable: Option<Timestamp>,
+    /// What the world must have for an agent to be started with this.
+    pub ends: LogEnds,
+}
+
+impl Resumption {
+    /// How the backup stands while `trouble` has kept an agent from starting for `waited`.
+    pub fn status(
+        &self,
+        settings: &Settings,
+        wall: Timestamp,
+        waited: Duration,
+        trouble: String,
+    ) -> BackupStatus {
+        BackupStatus {
+            location: settings.location.clone().unwrap_or_default(),
+            newest: self.restorable,
+            age: self.restorable.map_or(waited, |time| wall - time),
+            age_limit: settings.gap_min(),
+            gaps: self.catalog.gaps.clone(),
+            gap_count: self.catalog.gap_count,
+            trouble: Some(trouble),
+        }
+    }
 }
 
 /// An object's value, or what is wrong with the object.
@@ -118,6 +142,7 @@ impl<'a> Backup<'a> {
             )));
         }
         let mut catalog = backup.catalog()?.unwrap_or_else(|| Catalog::empty(world.clone()));
+        let ends = backup.ends_in(&catalog)?;
         if !backup.is_log_whole()? {
             catalog.break_log();
         }
@@ -128,7 +153,7 @@ impl<'a> Backup<'a> {
         })?;
         inspection.damaged.clear();
         let next_segment = backup.last.map_or(0, |last| last + 1).max(backup.first);
-        Ok(Resumption { next_segment, catalog, restorable })
+        Ok(Resumption { next_segment, catalog, restorable, ends })
     }
 
     /// Whether the store still lists all that new restore points rest on. If not, a new agent puts that right.
@@ -174,10 +199,27 @@ impl<'a> Backup<'a> {
         self.first_catalog((low..=high).rev())
     }
 
-    fn first_catalog(&self, numbers: impl Iterator<Item = u64>) -> Result<Option<(u64, Catalog)>> {
+    /// The catalog of the first of these segments that is intact. After one that is not, it reads only those that are listed,
+    /// so a long run of missing segments costs at most one listing for each group.
+    pub(crate) fn first_catalog(&self, numbers: impl Iterator<Item = u64>) -> Result<Option<(u64, Catalog)>> {
+        let listed = |folder: &str| -> Result<BTreeSet<u64>> {
+            Ok(self.store.list(folder)?.iter().filter_map(|name| number_in(name)).collect())
+        };
+        let (mut groups, mut segments) = (None::<BTreeSet<u64>>, BTreeSet::new());
         for number in numbers {
+            if let Some(unlisted) = &mut groups {
+                if unlisted.remove(&(number / format::SEGMENTS_A_GROUP)) {
+                    segments = listed(&format::group_name(number))?;
+                }
+                if !segments.contains(&number) {
+                    continue;
+                }
+            }
             if let Ok(segment) = self.read::<Segment>(&segment_name(number))? {
                 return Ok(Some((number, segment.catalog)));
+            }
+            if groups.is_none() {
+                groups = Some(listed(format::LOG)?);
             }
         }
         Ok(None)

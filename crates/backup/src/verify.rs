@@ -1,8 +1,8 @@
 //! Proving that every point in a backup can be restored, by restoring them all in one pass for each base.
 
-use crate::format::Landmark;
+use crate::format::{self, Defect, Landmark};
 use crate::replay::{Attempt, Culprit, Failure};
-use crate::{Backup, Error, Result, show_time};
+use crate::{Backup, Error, Origin, Result, show_time};
 use zonedb_model::Timestamp;
 use zonedb_model::backup::Gap;
 use zonedb_shard::Shard;
@@ -54,6 +54,14 @@ impl Backup<'_> {
         match self.commands() {
             Err(Error::Unusable(why)) => flaws.push(why),
             other => _ = other?,
+        }
+        // No restore needs it, but no agent starts while it is damaged. Earlier releases wrote none.
+        match self.read::<Origin>(format::ORIGIN)? {
+            Ok(_) | Err(Defect::Missing) => {}
+            Err(defect) => flaws.push(format!(
+                "the backup's `{}` {defect}, so no agent can start until a running one replaces it or you delete it",
+                format::ORIGIN
+            )),
         }
         flaws.dedup();
         if moments.is_empty() && flaws.is_empty() {

@@ -7,8 +7,9 @@ use std::path::Path;
 use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use std::time::Duration;
 use zonedb_backup::{Backup, Error, MemoryStore, Origin, Restored, Store, Target};
+use zonedb_model::backup::{Comparison, ReplicaSurvey, Survey};
 use zonedb_model::fencing::Branch;
-use zonedb_model::{Position, Timestamp};
+use zonedb_model::{NodeId, Position, Timestamp};
 use zonedb_shard::Shard;
 
 fn load(folder: &Path, prefix: &str, store: &MemoryStore) {
@@ -65,8 +66,30 @@ fn a_copy_of_the_world_cannot_claim_a_backup_that_an_earlier_release_wrote() {
     assert!(claim(first));
 }
 
+/// Bug backup-11. Such a backup has no origin, which must not be taken for an operator's consent.
+#[test]
+fn a_backup_that_an_earlier_release_wrote_is_continued_only_by_a_world_that_has_its_last_transactions() {
+    let store = of_format(1);
+    let ends = Backup::open(&store).unwrap().log_ends().unwrap();
+    let judge = |lacking: u64| {
+        let shards = restore(&store, Target::Latest).unwrap().shards;
+        let replica = |it: &Shard| ReplicaSurvey {
+            shard: it.id(),
+            term: 1,
+            committed: Position(it.position().0.saturating_sub(lacking)),
+            stamp: it.stamp(),
+            quorums: vec![vec![NodeId(1)]],
+            takeover: None,
+        };
+        let survey = Survey { replicas: shards.iter().map(replica).collect(), ..Survey::default() };
+        ends.judge([(NodeId(1), Comparison { survey, differing: Vec::new() })].into())
+    };
+    assert_eq!(judge(0), Ok(None));
+    assert!(!judge(1).expect_err("the copy has taken the backup").to_string().contains("origin"));
+}
+
 /// backup-11 is open in this part. The backup names no admin token, and a copy at the world's own addresses has not moved.
-/// To pass this, an agent must ask for more than the nodes' branch before it continues such a backup.
+/// If it was made after the backup's last transactions, its logs continue them too.
 #[test]
 #[should_panic(expected = "the copy has taken the backup")]
 fn a_copy_with_the_same_addresses_and_another_token_cannot_claim_a_backup_that_an_earlier_release_wrote() {

@@ -56,7 +56,7 @@ pub struct Balance {
     pub count: i32,
     /// One of the transactions that did so.
     pub at: (ShardId, Position),
-    /// It was last sent before `Setting::due`.
+    /// It was sent before `Setting::due`. A letter that is passed on goes by when it was first sent.
     pub overdue: bool,
 }
 

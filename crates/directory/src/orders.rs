@@ -42,8 +42,15 @@ pub fn join(map: &Map, node: NodeId, member: &Member) -> Verdict {
     if known.is_none() && map.nodes.len() >= NODES_MAX {
         return failed(format!("a cluster may have at most {NODES_MAX} nodes"));
     }
-    // A restart does not end a drain.
-    member_is(map, node, Member { draining: known.is_some_and(|known| known.draining), ..member.clone() })
+    // A restart does not end a drain. But another machine at the address of a node that has been emptied is a new node, which
+    // has that node's id only because ids come from addresses.
+    let is_new = |known: &Member| {
+        known.address == member.address
+            && known.machine != member.machine
+            && map.groups().all(|(_, placement)| placement.nodes().all(|other| other != node))
+    };
+    let draining = known.is_some_and(|known| known.draining && !is_new(known));
+    member_is(map, node, Member { draining, ..member.clone() })
 }
 
 pub fn publish(map: &Map, game: &Arc<Game>, replacing: u64) -> Verdict {

@@ -24,6 +24,11 @@ impl Allowance {
         self.earned <= now
     }
 
+    /// Undoes the taking of so many.
+    pub fn give_back(&mut self, count: usize) {
+        self.earned = Moment(self.earned.0.saturating_sub(self.each_micros * count as u64));
+    }
+
     /// All or none.
     pub fn take_many(&mut self, now: Moment, count: usize) -> bool {
         let earned = self.earned.max(now).0 + self.each_micros * count as u64;

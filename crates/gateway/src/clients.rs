@@ -20,6 +20,20 @@ const IDLE_TICK: Duration = Duration::from_millis(100);
 /// Places in the sweep.
 pub type Lane = std::ops::Range<usize>;
 
+/// What a connection's turn in the sweep may do.
+#[derive(Clone, Copy)]
+pub struct SweepTurn {
+    /// The turn of a connection that has a backlog, even if it waits in the queue, when the round has time for that.
+    /// It is an entitlement for each tick that a round now takes, up to a slice.
+    pub to_catch_up: Option<Duration>,
+    /// After a frame that was cut short, changes that are younger than this are left for the next round.
+    pub may_wait: Duration,
+}
+
+/// Longer turns are given only while the round is on course to end in this time, which is well before calls are refused.
+const CATCH_UP_ROUND: Duration = Duration::from_millis(600);
+/// Rounds that take longer than this make no more frames than it takes to keep each client within one round.
+const SPARING_ROUND: Duration = Duration::from_millis(300);
 /// A longer gap between two rounds means that there was nobody to serve.
 const LONGEST_ROUND: Duration = Duration::from_secs(10);
 /// How often the sweep is sorted again.
@@ -120,6 +134,25 @@ impl Clients {
     /// Whether the last round, or the one that is under way, has been busy for well over the longest tick.
     pub fn is_late(&self, now: Moment, config: &Config) -> bool {
         self.round_age(now).max(self.sweep.last_tour) > config.longest_tick + config.longest_tick / 8
+    }
+
+    /// What the turns of the next lane may do.
+    ///
+    /// A client needs a frame for each step of its player, however late its turn is. The queue has the least time for those
+    /// just when the sweep is late. Clients that were left to it would fall ever further behind, while the sweep spent its
+    /// time on the others.
+    pub fn next_turns(&self, now: Moment, config: &Config) -> SweepTurn {
+        let age = self.round_age(now);
+        let round = age.max(self.sweep.last_tour);
+        let ticks = round.div_duration_f64(config.longest_tick.max(Duration::from_millis(1)));
+        let places = self.order.len().max(1);
+        let done = ((self.sweep.lane + 1) * config.lane_connections).min(places);
+        let is_on_course = age < CATCH_UP_ROUND * done as u32 / places as u32;
+        SweepTurn {
+            to_catch_up: (ticks > 1.0 && is_on_course)
+                .then(|| config.entitlement.mul_f64(ticks).min(config.slice).max(config.entitlement)),
+            may_wait: if round > SPARING_ROUND { round } else { Duration::ZERO },
+        }
     }
 
     /// How long the round that is under way has taken.

@@ -29,6 +29,8 @@ pub struct Cluster {
     rounds: usize,
     next_round: Moment,
     next_map_request: Moment,
+    /// Part of a large message has come since the last round.
+    is_receiving: bool,
 }
 
 struct Link {
@@ -73,6 +75,7 @@ impl Cluster {
             rounds: usize::from(id.0 as u16),
             next_round: now,
             next_map_request: now,
+            is_receiving: false,
         }
     }
 
@@ -133,7 +136,7 @@ impl Cluster {
 
     /// The node cannot answer a ping until it has finished sending a large message.
     pub fn on_progress(&mut self, node: NodeId) {
-        self.silence = Silence::default();
+        (self.silence, self.is_receiving) = (Silence::default(), true);
         if let Some(link) = self.links.get_mut(&node) {
             link.silence = Silence::default();
         }
@@ -182,7 +185,9 @@ impl Cluster {
             link.silence.lengthen();
             effects.send(*node, Message::Ping);
         }
-        if self.silence.unanswered > 0 || self.links.is_empty() || self.map.is_none() {
+        // What comes before the first map is that map, and each request would queue another copy of its game.
+        let is_getting_map = std::mem::take(&mut self.is_receiving) && self.map.is_none();
+        if !is_getting_map && (self.silence.unanswered > 0 || self.links.is_empty() || self.map.is_none()) {
             self.look_further(now, effects);
         }
         if self.map.is_some() {
@@ -209,6 +214,20 @@ impl Cluster {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_gateway_does_not_ask_for_its_first_map_again_while_that_is_arriving() {
+        let mut cluster = Cluster::new(GatewayId(1), 3, Moment(0));
+        let asks = [0, 1, 2, 3].map(|round| {
+            let mut effects = Effects::default();
+            if let 1 | 2 = round {
+                cluster.on_progress(NodeId(0));
+            }
+            cluster.poll(Moment(0) + PING_EVERY * round, &mut effects);
+            effects.0.len()
+        });
+        assert_eq!(asks, [1, 0, 0, 1]);
+    }
 
     #[test]
     fn idle_gateways_do_not_all_turn_to_the_same_node() {

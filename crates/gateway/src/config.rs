@@ -34,7 +34,7 @@ pub struct Config {
     pub least_calls_a_second: u32,
     /// Long work, such as a snapshot, is done in slices of about this much, with live frames in between.
     pub slice: Duration,
-    /// The work to which each identity is entitled in one round of the sweep. Any more is done in spare time.
+    /// The work to which each identity is entitled in one tick of the sweep. Any more is done in spare time.
     pub entitlement: Duration,
     /// While the frames that are being written hold more memory than this, only the largest of them goes on.
     pub draft_bytes: usize,
@@ -96,6 +96,9 @@ pub struct Limits {
     pub unanswered_bytes: usize,
     /// Calls beyond this rate are refused, once a burst of `unanswered_calls` is used up.
     pub calls_a_second: u32,
+    /// How many connections the driver lets an identity have. However often it reconnects, it may make no more calls
+    /// than so many could.
+    pub connections: u32,
     /// An identity's subscriptions beyond this rate fail, once a burst of twice `subscriptions` is used up.
     pub subscriptions_a_second: u32,
     /// For all clients together. Further calls are refused.
@@ -113,6 +116,7 @@ impl Limits {
             anchors: 256,
             snapshot_bytes: 16 << 20,
             calls_a_second: 1000,
+            connections: 4,
             subscriptions_a_second: 10,
             ..Self::default()
         }
@@ -130,6 +134,7 @@ impl Default for Limits {
             unanswered_calls: 4096,
             unanswered_bytes: 4 << 20,
             calls_a_second: 20_000,
+            connections: 32,
             subscriptions_a_second: 100,
             all_unanswered_bytes: 128 << 20,
             changes_a_frame: 4096,

@@ -3,7 +3,7 @@
 //! All work is charged, in time and in bytes, to the identity and the zone that caused it. An identity's account
 //! outlives its connections. The rules that follow from the accounts are these:
 //!
-//! - Each identity is entitled to `Config::entitlement` in every round of the sweep, which is several ordinary frames.
+//! - Each identity is entitled to `Config::entitlement` in every tick of the sweep, which is several ordinary frames.
 //!   One that has lately taken more, and much more than is usual here, is *heavy*, and the sweep passes over it.
 //! - Heavy identities' turns wait in a queue, with the turns that are out of order anyway, such as snapshots and
 //!   resumes. The queue is served one slice at a time, lightest identity first. Heavy identities get the time that

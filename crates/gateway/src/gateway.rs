@@ -125,9 +125,9 @@ impl Gateway {
     /// Part of a large message has come from a node. Its pongs and its other feeds are queued behind that message.
     pub fn on_progress(&mut self, now: Moment, from: Peer) {
         self.cx.now = now;
-        if let (Peer::Node(node), Some(services)) = (from, &mut self.services) {
+        if let Peer::Node(node) = from {
             self.cx.cluster.on_progress(node);
-            services.feeds.on_progress(now, node);
+            self.services.iter_mut().for_each(|services| services.feeds.on_progress(now, node));
         }
     }
 
@@ -416,17 +416,20 @@ impl Gateway {
         let overdue: Vec<_> = std::iter::from_fn(|| self.cx.edges.next_overdue())
             .take(self.cx.config.lane_connections)
             .collect();
+        let turn = self.clients.next_turns(now, &self.cx.config);
         let lane =
             if overdue.is_empty() { self.clients.next_lane(now, version, &self.cx.config) } else { None };
         for client in overdue {
             self.with(client, |connection, cx, services| {
                 connection.is_postponed = false;
-                connection.on_sweep(cx, services)
+                connection.on_sweep(cx, services, turn)
             });
         }
         let mut longest_turn = Duration::ZERO;
         for place in lane.into_iter().flatten() {
-            longest_turn = longest_turn.max(self.with(self.clients.call_up(place), Connection::on_sweep));
+            let client = self.clients.call_up(place);
+            let took = self.with(client, |connection, cx, services| connection.on_sweep(cx, services, turn));
+            longest_turn = longest_turn.max(took);
         }
         let next_lane =
             if self.cx.edges.has_overdue() { Some(now) } else { self.clients.next_lane_at(version) };
@@ -702,6 +705,7 @@ impl Gateway {
             connection.settle(&self.cx, services);
         }
         connection.note_interrupted(&self.cx);
+        connection.give_back_calls(&self.cx);
         for presence in connection.departures(&self.cx) {
             let is_confirmed = connection.unconfirmed_row() != Some(presence.row);
             self.presences.leave(id, Departure { news: (connection.client, presence), is_confirmed });

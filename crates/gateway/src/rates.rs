@@ -1,6 +1,6 @@
 //! The rate limits of each identity, which hold for a whole gateway process.
 //!
-//! All the threads of a process use one table. Only subscriptions take its lock, so calls and frames pay nothing for it.
+//! All the threads of a process use one table. Subscriptions take its lock, and one call in `CALLS_AT_ONCE`.
 
 use crate::Limits;
 use crate::allowance::Allowance;
@@ -10,9 +10,12 @@ use zonedb_model::{FastMap, Key, Moment};
 use zonedb_protocol::Subscription;
 
 const PRUNE_EVERY: Duration = Duration::from_secs(1);
+/// A connection takes so many calls at a time from its identity's allowance, and gives back the rest when it closes.
+pub const CALLS_AT_ONCE: usize = 64;
 
 /// How fast an identity may ask for the things that cost nodes work too.
 pub struct Rates {
+    pub calls: Allowance,
     pub subscriptions: Allowance,
     pub anchors: Allowance,
     pub zones: Allowance,
@@ -24,6 +27,10 @@ pub struct Rates {
 impl Rates {
     fn new(limits: &Limits) -> Self {
         Self {
+            calls: Allowance::new(
+                limits.calls_a_second.saturating_mul(limits.connections),
+                (limits.unanswered_calls + CALLS_AT_ONCE) * limits.connections as usize,
+            ),
             subscriptions: Allowance::new(limits.subscriptions_a_second, 2 * limits.subscriptions),
             anchors: Allowance::new(limits.anchors as u32, 2 * limits.anchors),
             zones: Allowance::new(limits.zones as u32, 2 * limits.zones),
@@ -60,7 +67,7 @@ impl IdentityRates {
         if now >= table.next_pruning {
             table.next_pruning = now + PRUNE_EVERY;
             table.rates.retain(|_, it| {
-                [&it.subscriptions, &it.anchors, &it.zones].iter().any(|it| !it.is_full(now))
+                [&it.calls, &it.subscriptions, &it.anchors, &it.zones].iter().any(|it| !it.is_full(now))
             });
         }
     }

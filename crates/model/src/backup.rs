@@ -36,6 +36,8 @@ pub enum BackupOrder {
     Claim(HistoryId),
     /// The same as `Order::Found`, but it fails unless this restore still has the node, and has staged its replicas.
     Found(Box<crate::map::Map>),
+    /// Asks whether the logs pass through these tips. Answered with `Compared`.
+    Compare(Vec<(ShardId, Tip)>),
 }
 
 /// The answer to a [`BackupOrder`].
@@ -51,6 +53,17 @@ pub enum BackupResponse {
     Staged(u64),
     /// The node has all the bytes of the replica, and is storing them. Ask again soon.
     Storing,
+    /// How the node's logs stand to the tips.
+    Compared(Comparison),
+}
+
+/// How one node's logs stand to the tips of a backup.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Comparison {
+    /// How far its replicas have committed.
+    pub survey: Survey,
+    /// The shards that have committed another transaction at their tip's position, and have not yet trimmed it.
+    pub differing: Vec<ShardId>,
 }
 
 /// Where a copy of a shard's log ends.

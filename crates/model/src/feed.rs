@@ -3,7 +3,7 @@
 //! Any of these messages may be lost, repeated or late. Batches carry their positions, so the reader
 //! skips what it has and opens the feed again at a gap. `Renew` and `Sent` find a gap at the very end.
 
-use crate::log::{Batch, Expected, Transit};
+use crate::log::{Batch, Expected, Gift, Transit};
 use crate::{Frontier, NodeId, Position, Row, Seq, ShardId, Sieve, Stamp};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -91,7 +91,9 @@ pub struct Outline {
     pub position: Position,
     pub stamp: Stamp,
     pub transits: Vec<Transit>,
-    pub expected: Vec<Expected>,
+    pub expected: Box<[Expected]>,
+    /// Those that have not landed.
+    pub gifts: Box<[Gift]>,
     pub needs: Frontier,
     /// The last envelope taken from each source.
     pub received: Vec<(ShardId, Seq)>,

@@ -3,7 +3,7 @@
 //! A jump may be a fault or a correction, and only time can tell which. What would do lasting harm under a wrong clock
 //! therefore goes by the time as it was before the jump, until the new time has lasted for a day, or most other clocks bear it out.
 
-use crate::{Moment, Timestamp};
+use crate::{Moment, Stamp, Timestamp};
 use std::time::Duration;
 
 /// A smaller difference is no jump. The servers' clocks may differ by this much anyway.
@@ -11,7 +11,7 @@ const TOLERANCE: Duration = Duration::from_secs(10);
 const BELIEVED_AFTER: Duration = Duration::from_secs(86_400);
 
 /// A reading of both clocks.
-type Reading = (Moment, Timestamp);
+pub(crate) type Reading = (Moment, Timestamp);
 
 #[derive(Clone, Copy, Debug)]
 pub struct JumpWatch {
@@ -20,13 +20,24 @@ pub struct JumpWatch {
     doubted: Option<Reading>,
 }
 
-fn carry_forward((then, wall): Reading, now: Moment) -> Timestamp {
+pub(crate) fn carry_forward((then, wall): Reading, now: Moment) -> Timestamp {
     wall + (now - then)
 }
 
-fn agree(reading: Reading, (now, wall): Reading) -> bool {
+/// How far apart two clocks are. The second reading must not be the older one.
+pub(crate) fn distance(reading: Reading, (now, wall): Reading) -> Duration {
     let expected = carry_forward(reading, now);
-    (wall - expected).max(expected - wall) <= TOLERANCE
+    (wall - expected).max(expected - wall)
+}
+
+pub(crate) fn agree(reading: Reading, later: Reading) -> bool {
+    distance(reading, later) <= TOLERANCE
+}
+
+/// What to take another clock to show, whose reading `wall` may be up to `delay` old. That is `wall`, unless the delay alone
+/// could be why it seems too far behind `time`.
+pub fn allow_for_delay(wall: Timestamp, delay: Duration, time: Timestamp) -> Timestamp {
+    if time - wall > TOLERANCE && time - wall <= TOLERANCE + delay { wall + delay } else { wall }
 }
 
 /// Whether most clocks, counting `own`, agree on a time that `own` does not. A clock that is in doubt is `None`.
@@ -37,6 +48,41 @@ pub fn is_outvoted(own: Reading, others: &[Option<Reading>]) -> bool {
     let middle = (own.0, carry_forward(middle, own.0));
     let votes = sure.iter().filter(|other| agree(**other, middle) && !agree(**other, own)).count();
     2 * votes > others.len() + 1
+}
+
+/// Doubts a clock that starts over a day after the last transaction in its node's logs, as if it had jumped. The world may
+/// have been switched off for so long, or the clock may be wrong.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StartWatch {
+    /// The time of that transaction, as of the node's start.
+    logged: Option<Reading>,
+}
+
+impl StartWatch {
+    /// For each log that the node has recovered. The stamp of one that has no transaction is 0.
+    pub fn recall(&mut self, now: Moment, last: Stamp) {
+        if last > Stamp(0) {
+            self.logged = self.logged.max(Some((now, Timestamp(last.0))));
+        }
+    }
+
+    /// Ends the doubt after a day, or once another node has this time and does not doubt it.
+    pub fn review(&mut self, time: Reading, mut undoubted: impl Iterator<Item = Reading>) {
+        self.logged
+            .take_if(|(since, _)| time.0 - *since >= BELIEVED_AFTER || undoubted.any(|it| agree(it, time)));
+    }
+
+    /// The steady clock has stood still for `span`.
+    pub fn on_suspended(&mut self, span: Duration) {
+        self.logged = self.logged.map(|(then, wall)| (then, wall + span));
+    }
+
+    /// How far this time is ahead of the logs, if that is in doubt.
+    #[inline]
+    pub fn lead(&self, (now, wall): Reading) -> Duration {
+        let lead = self.logged.map(|logged| wall - carry_forward(logged, now));
+        lead.filter(|lead| *lead > BELIEVED_AFTER).unwrap_or_default()
+    }
 }
 
 impl JumpWatch {
@@ -69,28 +115,26 @@ impl JumpWatch {
         }
     }
 
+    /// The steady clock has stood still for `span`. So it is no jump that the wall clock has gained that much on it.
+    pub fn on_suspended(&mut self, span: Duration) {
+        self.believed.1 = self.believed.1 + span;
+        self.doubted = self.doubted.map(|(then, wall)| (then, wall + span));
+    }
+
     /// The time, unless the wall clock is in doubt.
     pub fn undisputed_time(&self, now: Moment) -> Option<Timestamp> {
         self.doubted.is_none().then(|| carry_forward(self.believed, now))
     }
 
-    /// The time as it was before the jump, if the wall clock is in doubt and most of these other clocks have kept that
-    /// time. Each is given by its last reading, or `None` if it is in doubt itself.
-    #[inline]
-    pub fn time_kept_by(
-        &self,
-        now: Moment,
-        others: impl Iterator<Item = Option<Reading>>,
-    ) -> Option<Timestamp> {
-        self.doubted?;
-        let votes = others.map(|other| if other.is_some_and(|it| agree(self.believed, it)) { 1 } else { -1 });
-        (votes.sum::<i64>() > 0).then(|| carry_forward(self.believed, now))
+    /// Whether this is the believed time.
+    pub fn believes(&self, time: Reading) -> bool {
+        agree(self.believed, time)
     }
 
-    /// How far the wall clock has jumped ahead of the believed time.
+    /// How far this time has jumped ahead of the believed time.
     #[inline]
-    pub fn lead(&self) -> Duration {
-        self.doubted.map_or(Duration::ZERO, |(then, wall)| wall - carry_forward(self.believed, then))
+    pub fn lead(&self, time: Reading) -> Duration {
+        if self.believes(time) { Duration::ZERO } else { time.1 - carry_forward(self.believed, time.0) }
     }
 }
 
@@ -131,12 +175,27 @@ mod tests {
     }
 
     #[test]
+    fn a_start_long_after_the_logs_end_is_doubted_for_a_day_or_until_another_node_has_that_time() {
+        let hours = |count: u64| Duration::from_secs(3600 * count);
+        let at = |now, wall| (Moment(0) + hours(now), Timestamp(0) + hours(wall));
+        let lead = |time, others: &[Reading]| {
+            let mut watch = StartWatch::default();
+            [5, 10, 0].into_iter().for_each(|last| watch.recall(Moment(0), Stamp(at(0, last).1.0)));
+            watch.review(time, others.iter().copied());
+            watch.lead(time).as_secs() / 3600
+        };
+        assert_eq!([at(0, 34), at(0, 35), at(23, 133), at(24, 134)].map(|it| lead(it, &[])), [0, 25, 100, 0]);
+        assert_eq!([at(0, 10), at(0, 110)].map(|other| lead(at(1, 111), &[other])), [100, 0]);
+    }
+
+    #[test]
     fn a_jump_is_doubted_until_it_is_undone_or_has_lasted_for_a_day() {
         let hours = |count: u64| Duration::from_secs(3600 * count);
         let mut watch = JumpWatch::new(Moment(0), Timestamp(0) + hours(100));
         let mut read = |now, wall| {
-            watch.observe(Moment(0) + hours(now), Timestamp(0) + hours(wall));
-            (watch.lead().as_secs() / 3600, watch.undisputed_time(Moment(0)).is_some())
+            let (now, wall) = (Moment(0) + hours(now), Timestamp(0) + hours(wall));
+            watch.observe(now, wall);
+            (watch.lead((now, wall)).as_secs() / 3600, watch.undisputed_time(Moment(0)).is_some())
         };
         assert_eq!([read(1, 106), read(2, 102), read(3, 50)], [(5, false), (0, true), (0, false)]);
         assert_eq!([read(4, 109), read(27, 139), read(50, 162)], [(5, false), (12, false), (12, false)]);

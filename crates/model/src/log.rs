@@ -8,7 +8,9 @@ use crate::codec::{self, Malformed, take_bytes, take_varint};
 use crate::leg::Leg;
 use crate::request::Outcome;
 use crate::ticks::TickRun;
-use crate::{CallId, Cells, CellsRef, Frontier, Position, Row, RowId, Seq, ShardId, Stamp, Timestamp};
+use crate::{
+    CallId, Cells, CellsRef, Frontier, Key, Position, Row, RowId, Seq, SessionId, ShardId, Stamp, Timestamp,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
@@ -49,7 +51,7 @@ impl Batch {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Txn {
     pub stamp: Stamp,
-    /// At most one for each row, but for releases.
+    /// At most one for each row, but for releases and gifts.
     pub changes: SmallVec<[Change; 1]>,
     /// The needs that this transaction raised.
     pub needs: Vec<Need>,
@@ -138,6 +140,10 @@ pub enum Change {
     Complete(Expected),
     /// The home of this key hears that the shard in `Txn::received` has deleted its row. It changes no row.
     Obituary(RowId),
+    /// This transaction sends rows to an owner in another shard, for a client's call. It changes no row by itself.
+    Give(Gift),
+    /// Those rows have reached their owner. From here on this shard needs their arrival, and the owner's departures.
+    Land(Gift),
 }
 
 impl Change {
@@ -149,6 +155,7 @@ impl Change {
             | Self::Emit(row)
             | Self::Purge(row) => row.id,
             Self::Expect(expected) | Self::Complete(expected) => expected.owner,
+            Self::Give(gift) | Self::Land(gift) => gift.owner,
             Self::Update { id, .. } | Self::Condemn(id) | Self::Obituary(id) => *id,
             Self::Depart { transit, .. } | Self::Release(transit) => transit.row.id,
         }
@@ -160,6 +167,19 @@ impl Change {
 pub struct Expected {
     pub owner: RowId,
     pub from: ShardId,
+}
+
+/// The rows that one transaction has sent to one owner, for a client's call or a step of its exchange. Their way may lead
+/// through further shards, and that client's snapshots of the owner's rows wait for them (S5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Gift {
+    pub caller: Key,
+    pub session: SessionId,
+    /// Of that transaction.
+    pub position: Position,
+    pub owner: RowId,
+    /// The first shard on their way.
+    pub via: ShardId,
 }
 
 /// A row on its way. All the rows of a bundle share one envelope.
@@ -392,7 +412,7 @@ pub enum Fate {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Key, TableId, Value};
+    use crate::{TableId, Value};
 
     #[test]
     fn stories_with_timers_are_read_among_stories_in_the_first_format() {

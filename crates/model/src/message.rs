@@ -49,7 +49,8 @@ pub enum Message {
     Writing(Vec<ShardId>),
     /// To every node, from a gateway or node whose usual way to these rows leads through a shard that does not answer.
     FindRows(Vec<RowId>),
-    /// A hint in answer to `FindRows`: requests for these rows would run in these shards, which the sender writes.
+    /// A hint in answer to `FindRows`: requests for these rows would run in these shards, which the sender writes,
+    /// or the rows are in transit from them.
     /// It is not sent empty.
     RowsFound(Vec<(RowId, ShardId)>),
     GatewayReport(GatewayReport),

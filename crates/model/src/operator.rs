@@ -185,6 +185,11 @@ pub enum StallCause {
     Unanswered,
     /// Too many of the followers' disks are nearly full or have hung.
     FollowersDisks,
+    /// Most of its replicas have started empty, and the rest may lack committed calls.
+    Replaced {
+        /// Those of their nodes that have been at another address, where their folders may still be.
+        nodes: Vec<NodeId>,
+    },
 }
 
 impl StallCause {
@@ -201,6 +206,7 @@ impl StallCause {
             Self::Timers => "timers",
             Self::Unanswered => "unanswered",
             Self::FollowersDisks => "followers_disks",
+            Self::Replaced { .. } => "replaced",
         }
     }
 }
@@ -212,6 +218,15 @@ impl fmt::Display for Stall {
             StallCause::Unreplicated { bytes, lacking } => {
                 let nodes = lacking.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
                 return write!(f, "an entry of {bytes} bytes has not reached the disks of nodes {nodes}");
+            }
+            StallCause::Replaced { nodes } => {
+                let nodes = nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(" ");
+                return write!(
+                    f,
+                    "most of its replicas have started empty, so the former folders of the replaced nodes ({nodes}) may have \
+                     the only copies of committed calls. Stop a replacement and start it with the former folder. If those are \
+                     lost, run `zonedb stop-waiting {nodes}`"
+                );
             }
             StallCause::DataLost => {
                 "every replica has lost its files, so stop all its nodes, and put back the files of every one before starting any"

@@ -36,7 +36,6 @@ impl Request {
             Ask::Presence(presence) => Some(presence.row.key()),
             Ask::Locate(_)
             | Ask::Head(_)
-            | Ask::Landing(_)
             | Ask::Load(_)
             | Ask::Upload(_)
             | Ask::AroundLoad(_)
@@ -71,8 +70,6 @@ pub enum Ask {
     AroundLoad(AroundLoad),
     /// Answered by a transaction of this shard that changes nothing, and so follows all that it had committed before.
     Head(ShardId),
-    /// The same as `Locate`, but it is `Early` while the row has yet to go on to its owner.
-    Landing(RowId),
 }
 
 impl Ask {
@@ -301,15 +298,6 @@ pub enum RowsSent {
     /// It may have sent rows. This is all that is known of an exchange, and of a call that had run before.
     #[default]
     Any,
-    /// It has sent rows, and some of them without their owners. There is one of those here for each such owner.
-    Gifts(Vec<Gift>),
-}
-
-/// A row on its way to its owner, which may lead through further shards.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Gift {
-    pub row: RowId,
-    pub owner: RowId,
 }
 
 /// Sent only once everything that it rests on has committed.
@@ -371,6 +359,6 @@ pub enum Limit {
     LargeMoves,
     /// It has lately added more than its share of bytes to the logs of this shard's node.
     LogBytes,
-    /// Too many of the messages that its calls have led to are still waiting.
+    /// Too many of the messages or gifts that its calls have led to are still waiting.
     WaitingMessages,
 }

@@ -162,6 +162,10 @@ pub enum CopyMessage {
     /// `life` differs with each start of the sender, whose copy may then be older than it was. No row of
     /// the copy was written by a game later than `game_version`.
     Page { ticket: u64, life: u64, game_version: u64, page: Page },
+    /// The page for this ticket has not come. The answer queues behind it, so it shows whether the page was lost.
+    PageLate { ticket: u64, tries: u8 },
+    /// Answers `PageLate`.
+    PageSent { ticket: u64, tries: u8 },
 }
 
 /// Asks for the rows that have changed since a version, in the order of their last changes.

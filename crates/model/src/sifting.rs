@@ -113,7 +113,8 @@ impl Sifted {
                     kept.changes.push(Change::Depart { transit: transit.clone(), old: None })
                 }
                 _ if passes
-                    || matches!(change, Change::Release(_) | Change::Expect(_) | Change::Complete(_)) =>
+                    || matches!(change, Change::Release(_) | Change::Expect(_) | Change::Complete(_))
+                    || matches!(change, Change::Give(_) | Change::Land(_)) =>
                 {
                     kept.changes.push(change.clone())
                 }

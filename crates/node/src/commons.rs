@@ -4,6 +4,7 @@ use crate::accounts::Accounts;
 use crate::api::{Config, Effect, Metrics};
 use crate::backfill::Backfills;
 use crate::burdens::Burdens;
+use crate::detours::Detours;
 use crate::disk::GroupId;
 use crate::gateways::GatewayReports;
 use crate::incarnations::Incarnations;
@@ -77,7 +78,9 @@ pub struct Commons {
     pub wall: Timestamp,
     pub random: SmallRng,
     jumps: zonedb_model::JumpWatch,
-    /// How far `wall` is ahead by a jump that is still in doubt.
+    pub start: zonedb_model::StartWatch,
+    agreed: zonedb_model::AgreedTime,
+    /// How far `wall` is ahead by a jump, or a start, that is still in doubt.
     pub lead_by_jump: std::time::Duration,
     /// `Peers::clock_lead`, as of the last tick.
     pub lead_over_peers: std::time::Duration,
@@ -96,6 +99,7 @@ pub struct Commons {
     pub loopback: Vec<Item>,
     /// Where each group's writer was last heard of.
     pub writers: FastMap<GroupId, NodeId>,
+    pub detours: Detours,
     /// The shards that this node has begun to write since the last poll.
     pub began_writing: Vec<ShardId>,
     pub accounts: Accounts,
@@ -120,17 +124,17 @@ impl Commons {
     }
 
     pub fn new(config: Config, atlas: Atlas, now: Moment, wall: Timestamp) -> Self {
-        let mut peers = Peers::new(config.id, now);
-        peers.badge.time = wall;
         Self {
             random: SmallRng::seed_from_u64(config.random_seed),
-            peers,
+            peers: Peers::new(config.id, now, wall),
             config,
             now,
             wall,
             atlas,
             map_reshaped: false,
             jumps: zonedb_model::JumpWatch::new(now, wall),
+            start: Default::default(),
+            agreed: zonedb_model::AgreedTime::new(now, wall),
             lead_by_jump: Default::default(),
             lead_over_peers: Default::default(),
             gateways: GatewayReports::new(now, wall),
@@ -142,6 +146,7 @@ impl Commons {
             effects: Vec::new(),
             loopback: Vec::new(),
             writers: FastMap::default(),
+            detours: Detours::default(),
             began_writing: Vec::new(),
             accounts: Accounts::default(),
             burdens: Burdens::default(),
@@ -155,21 +160,51 @@ impl Commons {
         }
     }
 
-    /// Whether most nodes agree on a time that is far from that of `node`, which may be this one.
+    /// Whether most machines agree on a time that is far from that of `node`, which may be this one. A jump that this node
+    /// merely leaves out does not count.
     pub fn has_wrong_clock(&self, node: NodeId) -> bool {
-        self.peers.is_clock_outvoted(node, (self.now, self.wall))
+        let time = (self.now, self.wall);
+        node == self.me() && self.agreed.is_overruled() && !self.jumps.believes(time)
+            || self.atlas.map().is_some_and(|map| self.peers.is_clock_outvoted(map, node, time))
     }
 
-    /// Takes a reading of the wall clock. A jump that most other nodes have not made is a fault, and is left out.
+    /// Whether it should write nothing yet, because it may be about to learn that its clock is wrong.
+    pub fn is_time_undecided(&self) -> bool {
+        self.agreed.is_undecided() && self.map().nodes.len() > 1
+    }
+
+    /// Takes a reading of the wall clock. The node goes by it unless the other nodes' clocks show it to be wrong.
     pub fn set_wall(&mut self, reading: Timestamp) {
+        self.peers.date_readings(self.wall);
         self.jumps.observe(self.now, reading);
         self.jumps.accept_correction((self.now, reading), self.peers.readings());
-        (self.wall, self.lead_by_jump) = match self.jumps.time_kept_by(self.now, self.peers.readings()) {
-            Some(kept) => (kept, Default::default()),
-            None => (reading, self.jumps.lead()),
-        };
-        self.peers.badge.time = Timestamp(self.wall.0.saturating_sub(self.lead_by_jump.as_micros() as u64));
-        self.peers.badge.has_jumped = self.jumps.undisputed_time(self.now).is_none();
+        let others = || Self::other_clocks(&self.peers, &self.atlas, self.config.id);
+        self.wall = self.agreed.read((self.now, reading), others);
+        let time = (self.now, self.wall);
+        self.lead_by_jump = self.jumps.lead(time).max(self.start.lead(time));
+        let badge = &mut self.peers.badge;
+        badge.time = Timestamp(self.wall.0.saturating_sub(self.lead_by_jump.as_micros() as u64));
+        (badge.wall, badge.is_confirmed) = (reading, self.agreed.is_own_confirmed());
+        badge.has_jumped = self.jumps.undisputed_time(self.now).is_none();
+    }
+
+    pub fn on_suspended(&mut self, span: Duration) {
+        self.peers.on_suspended(span);
+        self.jumps.on_suspended(span);
+        self.start.on_suspended(span);
+        self.agreed.on_suspended(span);
+    }
+
+    /// Compares its time with the other nodes' clocks, at each tick.
+    pub fn review_time(&mut self) {
+        let others = Self::other_clocks(&self.peers, &self.atlas, self.me());
+        self.agreed.review(self.peers.badge.has_jumped, &others);
+        self.start.review((self.now, self.wall), self.peers.undoubted_times());
+        self.lead_over_peers = self.peers.clock_lead();
+    }
+
+    fn other_clocks(peers: &Peers, atlas: &Atlas, me: NodeId) -> Vec<Option<zonedb_model::PeerClock>> {
+        atlas.map().map_or_else(Vec::new, |map| peers.wall_clocks(map, me, None))
     }
 
     /// The wall clock is carried forward until the next poll reads it again.

@@ -85,6 +85,11 @@ impl Hearing {
         self.memberships().flat_map(|members| members.voters.iter().chain(&members.nominee)).copied()
     }
 
+    /// Whether these replicas could have committed something without any other.
+    pub fn could_commit(&self, counts: impl Fn(Seat) -> bool) -> bool {
+        self.memberships().any(|members| members.has_majority(&counts))
+    }
+
     /// The listener's own testimony must have been added.
     pub fn is_enough(&self, outlook: &Outlook) -> bool {
         let Outlook { me, founders, mapped, is_retired, is_waived, is_beside } = *outlook;
@@ -141,7 +146,7 @@ mod tests {
         let knowing = |index, voters: [u64; 3], learners: &[u64]| {
             let (voters, learners) = (voters.map(seat).into(), learners.iter().copied().map(seat).collect());
             let settled = Members { index, voters, learners, ..Members::default() };
-            Testimony { term: 1, end: EntryId { term: 1, index }, settled, proposed: Vec::new() }
+            Testimony { term: 1, end: EntryId { term: 1, index }, settled, ..Testimony::default() }
         };
         let mut hearing = Hearing::default();
         hearing.add(seat(2), Testimony::default());
@@ -168,6 +173,7 @@ mod tests {
             end: EntryId { term: 1, index },
             settled: settled.clone(),
             proposed: proposed.iter().copied().cloned().collect(),
+            is_refilling: false,
         };
         let (old, swapped) = (members(10, [1, 2, 3], &[4]), members(16, [2, 3, 4], &[]));
         let new = members(17, [2, 3, 4], &[1]);
@@ -192,7 +198,7 @@ mod tests {
     fn knowing(index: u64, voters: [u64; 3], learners: &[u64]) -> Testimony {
         let (voters, learners) = (voters.map(seat).into(), learners.iter().copied().map(seat).collect());
         let settled = Members { index, voters, learners, ..Members::default() };
-        Testimony { term: 1, end: EntryId { term: 1, index }, settled, proposed: Vec::new() }
+        Testimony { term: 1, end: EntryId { term: 1, index }, settled, ..Testimony::default() }
     }
 
     fn is_enough_for(hearing: &Hearing, me: u64, retired: &[u64]) -> bool {

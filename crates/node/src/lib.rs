@@ -13,6 +13,7 @@ mod api;
 mod backfill;
 mod burdens;
 mod commons;
+mod detours;
 mod disk;
 mod gateways;
 pub mod hearing;

@@ -14,9 +14,11 @@
 use crate::api::Effect;
 use crate::stamp_clock::StampClock;
 use crate::wire::{Header, Health, Item};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::fencing::Incarnation;
-use zonedb_model::{FastMap, HistoryId, Message, Moment, NodeId, Peer, Stamp, codec, rare};
+use zonedb_model::map::Map;
+use zonedb_model::{FastMap, HistoryId, Message, Moment, NodeId, Peer, PeerClock, Stamp, codec, rare};
 
 /// A peer that was sent nothing for this long is sent a heartbeat at the next tick.
 const QUIET_MAX: Duration = Duration::from_millis(10);
@@ -34,6 +36,9 @@ const GRACE_LASTS: Duration = Duration::from_secs(30);
 const GAP_MAX: Duration = Duration::from_millis(75);
 /// Replicas say whom they share with about once a second.
 const SHARED_FOR: Duration = Duration::from_secs(3);
+/// A reading of a peer's wall clock is dropped unless it is known to be younger than this. One that was held up, by the
+/// network or by a pause of either node, makes that clock seem slow.
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 /// A packet is sent once it is this large.
 const PACKET_BYTES: usize = 256 << 10;
 
@@ -57,8 +62,11 @@ struct Link {
     incarnation: Incarnation,
     /// How far its wall clock was behind this node's in its last header.
     lag: Option<Duration>,
-    /// When that header came and what that clock read, unless it had jumped.
-    reading: Option<(Moment, zonedb_model::Timestamp)>,
+    /// When that header came, and its `time`.
+    time: Option<(Moment, zonedb_model::Timestamp)>,
+    /// The last reading of its wall clock that came within [`ROUND_TRIP_MAX`].
+    wall: Option<PeerClock>,
+    echo: u32,
     grace: Duration,
     grace_until: Moment,
     silent: bool,
@@ -69,7 +77,10 @@ struct Link {
 #[derive(Clone, Copy, Default)]
 pub struct Badge {
     pub time: zonedb_model::Timestamp,
+    pub wall: zonedb_model::Timestamp,
     pub has_jumped: bool,
+    pub is_confirmed: bool,
+    pub sent: u32,
     pub history: HistoryId,
     pub incarnation: Incarnation,
     pub map_version: u64,
@@ -83,6 +94,10 @@ pub struct Peers {
     pub clock: StampClock,
     links: FastMap<NodeId, Link>,
     urgent: Vec<NodeId>,
+    /// The headers that have come since the node last read its clocks.
+    undated: Vec<(NodeId, Header)>,
+    /// What `Header::sent` counts from. It differs from one start to the next, so that no old echo passes for a new one.
+    origin: u32,
     /// A clock that stands still while this node does.
     waking: Moment,
     last_input: Moment,
@@ -92,15 +107,51 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(me: NodeId, now: Moment) -> Self {
-        let (links, urgent, badge, clock) = Default::default();
-        let waking = Moment(0) + SHARED_FOR;
-        Self { me, badge, clock, links, urgent, waking, last_input: now, judge_at: waking, changed: false }
+    pub fn new(me: NodeId, now: Moment, wall: zonedb_model::Timestamp) -> Self {
+        let (links, urgent, undated, clock, changed) = Default::default();
+        let (waking, origin) = (Moment(0) + SHARED_FOR, (wall.0.wrapping_sub(now.0) / 1000) as u32);
+        let badge = Badge { time: wall, wall, sent: (wall.0 / 1000) as u32, ..Badge::default() };
+        Self {
+            me,
+            badge,
+            clock,
+            links,
+            urgent,
+            undated,
+            origin,
+            waking,
+            last_input: now,
+            judge_at: waking,
+            changed,
+        }
     }
 
     pub fn advance_clock(&mut self, now: Moment) {
         self.waking = self.waking + (now - self.last_input).min(GAP_MAX);
         self.last_input = now;
+        self.badge.sent = self.origin.wrapping_add((now.0 / 1000) as u32);
+    }
+
+    /// Takes up the peers' readings that have come. The node must have read both its clocks since they did.
+    pub fn date_readings(&mut self, time: zonedb_model::Timestamp) {
+        for (from, Header { wall, is_confirmed, has_jumped, sent, echo, .. }) in self.undated.drain(..) {
+            let Some(link) = self.links.get_mut(&from) else { continue };
+            link.echo = sent;
+            let round_trip = Duration::from_millis(self.badge.sent.wrapping_sub(echo).into());
+            if round_trip < ROUND_TRIP_MAX {
+                let wall = zonedb_model::allow_for_delay(wall, round_trip, time);
+                link.wall = Some(PeerClock { reading: (self.last_input, wall), is_confirmed, has_jumped });
+            }
+        }
+    }
+
+    /// The steady clock has stood still for `span`. That counts towards the age of each reading, and of each round trip.
+    pub fn on_suspended(&mut self, span: Duration) {
+        self.origin = self.origin.wrapping_add(span.as_millis() as u32);
+        for link in self.links.values_mut() {
+            link.time = link.time.map(|(then, time)| (then, time + span));
+            link.wall.iter_mut().for_each(|clock| clock.reading.1 = clock.reading.1 + span);
+        }
     }
 
     /// Watches `node` for a while. One that was not watched until now is given time to answer.
@@ -136,8 +187,8 @@ impl Peers {
             link.grace = Duration::ZERO;
         }
         link.mutual = link.mutual.max(Moment(now.0.saturating_sub(header.silence.as_micros() as u64)));
-        link.lag = Some(self.badge.time - header.time);
-        link.reading = (!header.has_jumped).then_some((self.last_input, header.time));
+        (link.time, link.lag) = (Some((self.last_input, header.time)), Some(self.badge.time - header.time));
+        self.undated.push((from, *header));
         link.health = header.health;
         self.changed |= std::mem::replace(&mut link.is_blocked, header.is_blocked) != header.is_blocked;
         if header.health != Health::Well {
@@ -166,19 +217,43 @@ impl Peers {
         lags[lags.len() / 2]
     }
 
-    /// The last reading of each wall clock that it has heard, or `None` for one that had jumped.
-    pub fn readings(&self) -> impl Iterator<Item = Option<(Moment, zonedb_model::Timestamp)>> {
-        self.links.values().filter(|link| link.lag.is_some()).map(|link| link.reading)
+    /// The latest reading from each machine that it is in touch with, or `None` for one that it has not heard. It leaves out
+    /// the machine of `judged`. A machine's nodes share its clock, so they have one vote, and none on each other.
+    pub fn wall_clocks(&self, map: &Map, judged: NodeId, own: Option<PeerClock>) -> Vec<Option<PeerClock>> {
+        let machine = |node| map.nodes.get(&node).map(|member| member.machine.as_str());
+        let mut latest = BTreeMap::<_, Option<PeerClock>>::new();
+        for (node, clock) in self.links.iter().map(|(node, link)| (*node, link.wall)).chain([(self.me, own)])
+        {
+            let Some(name) = machine(node) else { continue };
+            let slot = latest.entry(name).or_default();
+            if clock.map(|it| it.reading) > slot.map(|it| it.reading) {
+                *slot = clock;
+            }
+        }
+        latest
+            .into_iter()
+            .filter(|(name, _)| Some(*name) != machine(judged))
+            .map(|(_, clock)| clock)
+            .collect()
     }
 
-    /// Whether most clocks agree on another time than that of `node`, given this node's own reading. A node that is down
-    /// counts by its last reading, or else one absence among three nodes would leave a wrong clock uncontradicted.
-    pub fn is_clock_outvoted(&self, node: NodeId, own: (Moment, zonedb_model::Timestamp)) -> bool {
-        let heard = self.links.iter().filter(|(_, link)| link.lag.is_some());
-        let mut clocks: Vec<_> = heard.map(|(id, link)| (*id, link.reading)).collect();
-        clocks.push((self.me, Some(own)));
-        let judged = clocks.extract_if(.., |(id, _)| *id == node).last().and_then(|(_, reading)| reading);
-        let others: Vec<_> = clocks.into_iter().map(|(_, reading)| reading).collect();
+    /// The time of each node that it has heard, less any jump ahead which that node doubts.
+    pub fn undoubted_times(&self) -> impl Iterator<Item = (Moment, zonedb_model::Timestamp)> {
+        self.links.values().filter_map(|link| link.time)
+    }
+
+    /// The last reading of each wall clock that it has heard, or `None` for one that had jumped.
+    pub fn readings(&self) -> impl Iterator<Item = Option<(Moment, zonedb_model::Timestamp)>> {
+        self.links.values().filter(|link| link.lag.is_some()).map(|link| link.reading())
+    }
+
+    /// Whether most machines' clocks agree on another time than that of `node`, given this node's own reading. A node that is
+    /// down counts by its last reading, or else one absence among three nodes would leave a wrong clock uncontradicted.
+    pub fn is_clock_outvoted(&self, map: &Map, node: NodeId, own: (Moment, zonedb_model::Timestamp)) -> bool {
+        let judged = if node == self.me { Some(own) } else { self.links.get(&node).and_then(Link::reading) };
+        let clock = PeerClock { reading: own, is_confirmed: false, has_jumped: false };
+        let heard = self.wall_clocks(map, node, Some(clock)).into_iter().flatten();
+        let others: Vec<_> = heard.map(|clock| (!clock.has_jumped).then_some(clock.reading)).collect();
         // The readings are compared as of now, so that none of them lies in the future.
         judged.is_some_and(|(then, wall)| zonedb_model::is_outvoted((own.0, wall + (own.0 - then)), &others))
     }
@@ -186,6 +261,11 @@ impl Peers {
     /// A node that is not watched counts as up.
     pub fn is_up(&self, node: NodeId) -> bool {
         self.links.get(&node).is_none_or(|link| !link.down)
+    }
+
+    /// Whether something has come from `node` within `span`, and it is not down.
+    pub fn has_heard(&self, node: NodeId, span: Duration) -> bool {
+        self.links.get(&node).is_some_and(|link| !link.down && self.waking - link.heard < span)
     }
 
     /// Whether `node` has said that its disk takes no new entries.
@@ -288,6 +368,11 @@ impl Peers {
 }
 
 impl Link {
+    /// When its last header came and what its wall clock read, unless that had jumped.
+    fn reading(&self) -> Option<(Moment, zonedb_model::Timestamp)> {
+        self.wall.filter(|clock| !clock.has_jumped).map(|clock| clock.reading)
+    }
+
     fn hear(&mut self, now: Moment) {
         let silence = now - self.unheard_since();
         if self.silent && (SILENT_AFTER..FALSE_ALARM_MAX).contains(&silence) {
@@ -324,13 +409,28 @@ impl Link {
     }
 
     fn send(&mut self, to: NodeId, badge: Badge, now: Moment, clock: Stamp) -> Effect {
-        let Badge { time, has_jumped, history, incarnation, map_version, health, is_blocked } = badge;
+        let Badge {
+            time,
+            wall,
+            has_jumped,
+            is_confirmed,
+            sent,
+            history,
+            incarnation,
+            map_version,
+            health,
+            is_blocked,
+        } = badge;
         let mut packet = std::mem::take(&mut self.packet);
         packet.resize(packet.len().max(Header::BYTES), 0);
         let (silence, shares) = (now - self.heard, self.shared_until.max(self.keeps_time_until) > now);
         Header {
             time,
+            wall,
             has_jumped,
+            is_confirmed,
+            sent,
+            echo: self.echo,
             history,
             incarnation,
             map_version,

@@ -20,9 +20,11 @@ use zonedb_shard::SharedTables;
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// The same, while it knows that it is behind.
 const ASK_WHEN_BEHIND: Duration = Duration::from_millis(50);
-/// A page that has not come by then is asked for again. After `PAGE_TRIES` the node looks for another source.
+/// The node asks after a page that has not come by then, and asks for it again if it was lost. It looks for another
+/// source after `PAGE_TRIES` such waits in which it was lost or the source was silent, or after `PAGE_WAITS_MAX` in all.
 const PAGE_WITHIN: Duration = Duration::from_millis(400);
 const PAGE_TRIES: u8 = 4;
+const PAGE_WAITS_MAX: u8 = 75;
 /// Once a node has been behind for this long, its zones no longer wait for the copy as a whole.
 const ZONES_WAIT_FOR: Duration = Duration::from_secs(3);
 
@@ -55,6 +57,7 @@ struct Transfer {
     life: u64,
     draft: SharedTables,
     tries: u8,
+    waits: u8,
 }
 
 /// A request for a first page has the asker's version as its ticket, so that any node's answer can be taken.
@@ -149,11 +152,15 @@ impl Commons {
         if self.now < self.shared.ask_at {
             return;
         }
-        if self.shared.transfer.take_if(|transfer| transfer.tries >= PAGE_TRIES).is_some() {
+        if self.shared.transfer.take_if(|it| it.tries >= PAGE_TRIES || it.waits >= PAGE_WAITS_MAX).is_some() {
             rare!("node: the source of a copy of the shared tables fell silent");
         }
-        if self.shared.transfer.is_some() {
-            return self.ask_for_next_page();
+        if let Some(Transfer { source, ticket, tries, waits, .. }) = &mut self.shared.transfer {
+            *tries += u8::from(!self.peers.has_heard(*source, PAGE_WITHIN));
+            *waits += 1;
+            let (to, late) = (Peer::Node(*source), CopyMessage::PageLate { ticket: *ticket, tries: *tries });
+            self.shared.ask_at = self.now + PAGE_WITHIN;
+            return self.send(to, Message::Shared(late));
         }
         let others: Vec<_> = self.others_with_shards().collect();
         if let Some(source) = others.into_iter().choose(&mut self.random) {
@@ -176,6 +183,15 @@ impl Commons {
             // The node asks again, and by then it may have that game.
             CopyMessage::Page { game_version, .. } if game_version > self.game_version() => {}
             CopyMessage::Page { ticket, life, page, .. } => self.on_page(from, ticket, life, page),
+            CopyMessage::PageLate { ticket, tries } => {
+                self.send(Peer::Node(from), Message::Shared(CopyMessage::PageSent { ticket, tries }))
+            }
+            CopyMessage::PageSent { ticket, tries } => {
+                let transfer = self.shared.transfer.as_ref();
+                if transfer.is_some_and(|it| (it.source, it.ticket, it.tries) == (from, ticket, tries)) {
+                    self.ask_for_next_page();
+                }
+            }
         }
     }
 
@@ -195,7 +211,8 @@ impl Commons {
             transfer.draft.put(position, id, cells);
         }
         if page.next.is_some() {
-            (transfer.ticket, transfer.wanted.after, transfer.tries) = (self.random.random(), page.next, 0);
+            (transfer.ticket, transfer.wanted.after) = (self.random.random(), page.next);
+            (transfer.tries, transfer.waits) = (0, 0);
             self.shared.transfer = Some(transfer);
             return self.ask_for_next_page();
         }
@@ -218,7 +235,7 @@ impl Commons {
         let base = self.shared.copy.clone().filter(|_| have >= Some(page.horizon));
         let draft = base.unwrap_or_else(|| self.indexed(SharedTables::empty(page.horizon)));
         let wanted = PageRequest { have, after: None };
-        Some(Transfer { source, ticket, wanted, horizon: page.horizon, life, draft, tries: 0 })
+        Some(Transfer { source, ticket, wanted, horizon: page.horizon, life, draft, tries: 0, waits: 0 })
     }
 
     fn ask_for_first_page(&mut self, source: NodeId) {

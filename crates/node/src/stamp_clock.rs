@@ -7,6 +7,9 @@
 
 use zonedb_model::{Moment, Stamp, Timestamp};
 
+/// No clock gets this far, which is over 290,000 years. A later reading is damaged, and would leave no room to count on.
+const IMPOSSIBLE: Stamp = Stamp(1 << 63);
+
 #[derive(Default)]
 pub struct StampClock {
     /// What it read at some moment. It is `None` until the node has heard a reading or has begun to write.
@@ -26,7 +29,7 @@ impl StampClock {
     }
 
     pub fn hear(&mut self, reading: Stamp) {
-        if reading > Stamp(0) {
+        if reading > Stamp(0) && reading < IMPOSSIBLE {
             self.heard = self.heard.max(reading).max(self.logged);
         }
     }
@@ -34,7 +37,9 @@ impl StampClock {
     /// For a log that the node has recovered, or that a gateway has read. It does not start the clock, since it says
     /// nothing of the time since.
     pub fn recall(&mut self, logged: Stamp) {
-        self.logged = self.logged.max(Stamp(logged.0.saturating_add(1)));
+        if logged < IMPOSSIBLE {
+            self.logged = self.logged.max(Stamp(logged.0 + 1));
+        }
         self.hear(self.heard);
     }
 
@@ -50,5 +55,20 @@ impl StampClock {
             self.hear(Stamp(wall.0));
         }
         self.hear(last);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug replication-1700.
+    #[test]
+    fn a_reading_that_no_clock_can_have_reached_is_ignored() {
+        let mut clock = StampClock::default();
+        clock.hear(Stamp(7));
+        clock.recall(Stamp(u64::MAX));
+        clock.hear(Stamp(u64::MAX - 1));
+        assert_eq!(clock.read(Moment(0)), Stamp(7));
     }
 }

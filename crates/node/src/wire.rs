@@ -14,7 +14,7 @@ use zonedb_model::codec::{self, Malformed};
 use zonedb_model::fencing::{CrashVector, Incarnation};
 use zonedb_model::schema::Game;
 use zonedb_model::shared::Version;
-use zonedb_model::{HistoryId, NodeId, ReplicaId, ShardId, Stamp};
+use zonedb_model::{HistoryId, Moment, NodeId, ReplicaId, ShardId, Stamp};
 use zonedb_shard::{Ack, BorderUpdate, Envelope};
 
 /// How fit a node is to be a writer, best first.
@@ -37,10 +37,18 @@ pub struct Header {
     /// The sender's.
     pub incarnation: Incarnation,
     pub map_version: u64,
-    /// The sender's wall clock, less any jump ahead that it doubts.
+    /// The time that the sender goes by, less any jump ahead that it doubts.
     pub time: zonedb_model::Timestamp,
-    /// That clock has jumped, so it is no witness against another that has.
+    /// What the sender's wall clock reads, whether or not the sender goes by it.
+    pub wall: zonedb_model::Timestamp,
+    /// That clock has jumped, so it is no witness against one that has not.
     pub has_jumped: bool,
+    /// The sender goes by that clock, and other clocks have confirmed it.
+    pub is_confirmed: bool,
+    /// When it was sent, in milliseconds by a steady clock that only the sender can interpret.
+    pub sent: u32,
+    /// The last `sent` that the sender had from the receiver before it read `wall`. So that reading is no older than this.
+    pub echo: u32,
     /// How long the sender has not heard from the receiver. It is how a one-way cut is seen from both ends.
     pub silence: Duration,
     pub health: Health,
@@ -54,7 +62,7 @@ pub struct Header {
 
 impl Header {
     /// It has a fixed size, so that it can be filled in after the items.
-    pub const BYTES: usize = 56;
+    pub const BYTES: usize = 72;
 
     pub fn write(&self, mut out: &mut [u8]) {
         out.put_u64_le(self.history.0);
@@ -65,9 +73,13 @@ impl Header {
         out.put_u64_le(self.map_version);
         out.put_u64_le(self.clock.0);
         out.put_u64_le(self.time.0);
+        out.put_u64_le(self.wall.0);
+        out.put_u32_le(self.sent);
+        out.put_u32_le(self.echo);
         out.put_u16_le(self.silence.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u8(self.health as u8);
-        out.put_u8(u8::from(self.shares) | u8::from(self.is_blocked) << 1 | u8::from(self.has_jumped) << 2);
+        let of_clock = u8::from(self.has_jumped) << 2 | u8::from(self.is_confirmed) << 3;
+        out.put_u8(u8::from(self.shares) | u8::from(self.is_blocked) << 1 | of_clock);
     }
 
     /// Returns the items too.
@@ -85,11 +97,15 @@ impl Header {
             map_version: head.get_u64_le(),
             clock: Stamp(head.get_u64_le()),
             time: zonedb_model::Timestamp(head.get_u64_le()),
+            wall: zonedb_model::Timestamp(head.get_u64_le()),
+            sent: head.get_u32_le(),
+            echo: head.get_u32_le(),
             silence: Duration::from_millis(head.get_u16_le().into()),
             health: *healths.get(usize::from(head.get_u8())).ok_or(Malformed)?,
             shares: head[0] & 1 != 0,
             is_blocked: head[0] & 2 != 0,
             has_jumped: head[0] & 4 != 0,
+            is_confirmed: head[0] & 8 != 0,
         };
         Ok((header, items))
     }
@@ -143,6 +159,8 @@ pub enum Item {
     BorderWanted {
         from: ShardId,
         to: ShardId,
+        /// It has only heard nothing lately, so it needs none if updates are on their way.
+        is_for_silence: bool,
     },
     /// Those that the sender's shards have.
     Burdens(Vec<zonedb_shard::Burden>),
@@ -160,6 +178,17 @@ pub enum Item {
     Preload(Arc<Game>),
     /// The sender is still doing that.
     Preloading,
+    /// A courier's item, or an answer to one, that goes through a third node.
+    Relayed(Box<Relayed>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relayed {
+    pub origin: NodeId,
+    pub incarnation: Incarnation,
+    pub target: NodeId,
+    /// An encoded `Item`.
+    pub item: Bytes,
 }
 
 /// From one replica of a group to another.
@@ -230,9 +259,9 @@ pub enum Note {
         term: u64,
         base: EntryId,
     },
-    /// `index` names the snapshot, and is 0 for any that is no older than what the asker has `applied`.
+    /// The default `snapshot` stands for any that is no older than what the asker has `applied`.
     Fetch {
-        index: u64,
+        snapshot: SnapshotId,
         offset: u64,
         applied: u64,
         /// How many pieces to send.
@@ -250,6 +279,27 @@ pub enum Note {
         records: Vec<Bytes>,
         end: EntryId,
     },
+    /// The sender's inquiry waits for the former folders of these nodes. An operator may be unable to reach it, so the
+    /// receiver reports that, and passes on the override.
+    AwaitsFolders {
+        nonce: u64,
+        nodes: Vec<NodeId>,
+    },
+    /// Answers that, once an operator has given them up.
+    FoldersGivenUp {
+        nonce: u64,
+        nodes: Vec<NodeId>,
+    },
+
+    /// Pieces of the snapshot `index` have not come. The answer queues behind them, so it shows whether they were lost.
+    PiecesLate {
+        index: u64,
+        /// Names the `Fetch`.
+        asked: Moment,
+    },
+    PiecesSent {
+        asked: Moment,
+    },
 }
 
 /// What a replica tells one that has restarted. The default is "nothing".
@@ -260,11 +310,26 @@ pub struct Testimony {
     pub end: EntryId,
     pub settled: Members,
     pub proposed: Vec<Members>,
+    /// It started with nothing, and its log has not reached its floor yet.
+    pub is_refilling: bool,
+}
+
+/// Names a snapshot's bytes. The index alone does not, since the same state can be encoded with its rows in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotId {
+    pub index: u64,
+    pub checksum: u32,
+}
+
+impl SnapshotId {
+    pub fn of(index: u64, whole: &[u8]) -> Self {
+        Self { index, checksum: crc32fast::hash(whole) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Piece {
-    pub index: u64,
+    pub snapshot: SnapshotId,
     /// Where the receiver's log is to begin. It is older than the snapshot, so that it has a past to serve.
     pub base: Base,
     pub total: u64,

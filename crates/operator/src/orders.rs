@@ -6,15 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
+use zonedb_model::backup::{BackupOrder, BackupResponse, BackupStatus, Comparison, Tip};
 use zonedb_model::command::Command;
 use zonedb_model::fencing::Branch;
 use zonedb_model::map::{Group, Holds, Map, Member};
 use zonedb_model::operator::{DirectoryOrder, Order, Response};
 use zonedb_model::schema::Game;
-use zonedb_model::{FastSet, NodeId, Peer};
+use zonedb_model::{FastSet, NodeId, Peer, ShardId};
 
 /// An order that gets no answer for this long is sent again, perhaps to another node.
-const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 
 impl Operator {
     /// Every seed's id and flags, to found a cluster with. It fails if any of them is of a cluster already.
@@ -53,6 +54,28 @@ impl Operator {
             }
         }
         Err(Error::Unreachable(self.config.seeds.join(", ")))
+    }
+
+    /// How the logs of each node that answers within `limit` stand to the tips of a backup.
+    pub async fn compare_logs(
+        &self,
+        tips: &[(ShardId, Tip)],
+        limit: Duration,
+    ) -> Result<BTreeMap<NodeId, Comparison>> {
+        let (map, order) = (self.map().await?, Order::Backup(BackupOrder::Compare(tips.to_vec())));
+        let answers = self.order_each(map.nodes.keys().map(|node| (*node, order.clone())), limit).await;
+        let compared = |(node, answer)| match answer {
+            Some(Response::Backup(BackupResponse::Compared(it))) => Some((node, it)),
+            _ => None,
+        };
+        Ok(answers.into_iter().filter_map(compared).collect())
+    }
+
+    /// Tells the nodes that answer within `limit` how a backup stands, for `zonedb status` and their metrics.
+    pub async fn report_backup(&self, status: BackupStatus, limit: Duration) -> Result<()> {
+        let (map, order) = (self.map().await?, Order::Backup(BackupOrder::Survey(Some(status))));
+        self.order_each(map.nodes.keys().map(|node| (*node, order.clone())), limit).await;
+        Ok(())
     }
 
     /// Gives the first seed the cluster's first map. It fails if that seed is of another cluster already.
@@ -174,7 +197,8 @@ impl Operator {
         if let Some(stranger) = lost.iter().find(|node| !status.map.nodes.contains_key(node)) {
             return Err(Error::Failed(format!("there is no node {stranger}: `zonedb status` lists them")));
         }
-        if let Some(alive) = lost.iter().find(|node| status.reports.contains_key(node)) {
+        let is_alive = |node: &&NodeId| status.reports.contains_key(node) && !status.awaits_folder_of(**node);
+        if let Some(alive) = lost.iter().find(is_alive) {
             return Err(Error::Failed(format!(
                 "node {alive} answers, so it is not lost: mend its network, or stop it first"
             )));

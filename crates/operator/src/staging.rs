@@ -1,6 +1,6 @@
 //! Giving the nodes of a cluster that is about to be founded the states of their shards.
 
-use crate::orders::failure;
+use crate::orders::{ANSWER_WITHIN, failure};
 use crate::{Error, Operator, PATIENCE, RETRY_AFTER, Result};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use zonedb_model::backup::{BackupOrder, BackupResponse, Piece, StagedPiece};
 use zonedb_model::map::Map;
 use zonedb_model::operator::{Order, Response};
-use zonedb_model::{Position, ShardId, Stamp};
+use zonedb_model::{Peer, Position, ShardId, Stamp};
 
 const PIECE_BYTES: usize = 256 << 10;
 const REPLICAS_AT_ONCE: usize = 8;
@@ -97,33 +97,109 @@ impl Operator {
         Ok(has_sent)
     }
 
-    /// Begins with an empty piece, to ask what the node has. Returns whether it lacked anything.
-    async fn stage_replica(&self, seed: u16, mut staged: StagedPiece, image: Bytes) -> Result<bool> {
-        let (mut progressed, mut has_sent) = (Instant::now(), false);
-        while progressed.elapsed() < 4 * PATIENCE {
-            let offset =
-                match self.order_seed(seed, Order::Backup(BackupOrder::Stage(staged.clone()))).await? {
-                    Response::Backup(BackupResponse::Staged(bytes)) if bytes == staged.piece.total => {
-                        return Ok(has_sent);
-                    }
-                    Response::Backup(BackupResponse::Staged(bytes)) => bytes,
-                    Response::Backup(BackupResponse::Storing) => {
-                        sleep(RETRY_AFTER / 5).await;
-                        staged.piece.total
-                    }
-                    // It has restarted, and lacks the claim.
-                    Response::Waiting(_) => return Ok(true),
-                    other => return Err(failure(other)),
-                };
-            if offset > staged.piece.offset {
-                progressed = Instant::now();
+    async fn stage_replica(&self, seed: u16, staged: StagedPiece, image: Bytes) -> Result<bool> {
+        let send = |staged| async move {
+            self.hub.check_refusal()?;
+            Ok(self
+                .hub
+                .order(Peer::Seed(seed), Order::Backup(BackupOrder::Stage(staged)), ANSWER_WITHIN)
+                .await)
+        };
+        transfer(staged, image, &self.config.seeds[usize::from(seed)], send).await
+    }
+}
+
+/// Begins with an empty piece, to ask what the node has. Returns whether it lacked anything.
+async fn transfer<F: Future<Output = Result<Option<Response>>>>(
+    mut staged: StagedPiece,
+    image: Bytes,
+    address: &str,
+    send: impl Fn(StagedPiece) -> F,
+) -> Result<bool> {
+    let (mut progressed, mut answered, mut has_sent) = (Instant::now(), Instant::now(), false);
+    while progressed.elapsed() < 4 * PATIENCE {
+        let offset = match send(staged.clone()).await? {
+            Some(Response::Backup(BackupResponse::Staged(bytes))) if bytes == staged.piece.total => {
+                return Ok(has_sent);
             }
-            (staged.piece, has_sent) = (Piece::of(&image, offset, PIECE_BYTES), true);
+            Some(Response::Backup(BackupResponse::Staged(bytes))) => bytes,
+            Some(Response::Backup(BackupResponse::Storing)) => {
+                sleep(RETRY_AFTER / 5).await;
+                staged.piece.total
+            }
+            // It has restarted, and lacks the claim.
+            Some(Response::Waiting(_)) => return Ok(true),
+            Some(other) => return Err(failure(other)),
+            None if answered.elapsed() >= PATIENCE => return Err(Error::Unreachable(address.to_owned())),
+            // The piece may still be on a slow link, which a second copy would keep full. So this only asks what has come.
+            None => {
+                staged.piece.bytes.clear();
+                sleep(RETRY_AFTER).await;
+                continue;
+            }
+        };
+        answered = Instant::now();
+        if offset > staged.piece.offset {
+            progressed = answered;
         }
-        let address = &self.config.seeds[usize::from(seed)];
-        Err(Error::TimedOut(format!(
-            "the node at {address} does not store shard {}: is its disk full?",
-            staged.shard
-        )))
+        (staged.piece, has_sent) = (Piece::of(&image, offset, PIECE_BYTES), true);
+    }
+    Err(Error::TimedOut(format!(
+        "the node at {address} does not store shard {}: is its disk full?",
+        staged.shard
+    )))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::Cell;
+    use std::time::Duration;
+    use tokio::time::{sleep_until, timeout};
+
+    /// Sends five pieces over a link that takes `each` for one, and loses the message with this number. Returns how many it sent.
+    async fn pieces_sent(each: Duration, lost: usize) -> Result<usize> {
+        let image = Bytes::from(vec![0; 5 * PIECE_BYTES]);
+        let (free_at, held) = (Cell::new(Instant::now()), Cell::new(0));
+        let (messages, pieces) = (Cell::new(0), Cell::new(0));
+        let send = |StagedPiece { piece, .. }| {
+            let (is_lost, is_full) = (messages.replace(messages.get() + 1) == lost, !piece.bytes.is_empty());
+            pieces.set(pieces.get() + usize::from(is_full));
+            free_at.set(free_at.get().max(Instant::now()) + each * u32::from(is_full));
+            if !is_lost && piece.offset == held.get() {
+                held.set(held.get() + piece.bytes.len() as u64);
+            }
+            let (arrival, answer) = (free_at.get(), Response::Backup(BackupResponse::Staged(held.get())));
+            async move {
+                Ok(timeout(ANSWER_WITHIN, sleep_until(arrival))
+                    .await
+                    .ok()
+                    .filter(|()| !is_lost)
+                    .map(|()| answer))
+            }
+        };
+        let staged = StagedPiece {
+            history: zonedb_model::HistoryId(1),
+            shard: ShardId(0),
+            replicas: Vec::new(),
+            position: Position(0),
+            stamp: Stamp(0),
+            piece: Piece::of(&image, 0, 0),
+        };
+        transfer(staged, image, "node", send).await.map(|_| pieces.get())
+    }
+
+    /// Bug backup-1042.
+    #[tokio::test(start_paused = true)]
+    async fn a_piece_is_sent_again_if_it_is_lost_and_not_if_it_is_slow() {
+        for each in [Duration::ZERO, 2 * ANSWER_WITHIN, PATIENCE - ANSWER_WITHIN] {
+            assert_eq!(pieces_sent(each, usize::MAX).await.unwrap(), 5);
+            // The first message is an empty piece, and the second a full one.
+            assert_eq!(pieces_sent(each, 0).await.unwrap(), 5);
+            assert_eq!(pieces_sent(each, 1).await.unwrap(), 6);
+            // The third is the next piece over a fast link, and asks after the first piece over a slow one.
+            assert_eq!(pieces_sent(each, 2).await.unwrap(), if each.is_zero() { 6 } else { 5 });
+        }
+        assert!(matches!(pieces_sent(2 * PATIENCE, usize::MAX).await, Err(Error::Unreachable(_))));
     }
 }

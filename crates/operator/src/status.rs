@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use zonedb_model::backup::BackupReport;
 use zonedb_model::map::{Group, Map};
 use zonedb_model::operator::{
-    DirectoryOrder, Disk, NodeReport, Order, Overview, ReplicaReport, Response, Role, Stall,
+    DirectoryOrder, Disk, NodeReport, Order, Overview, ReplicaReport, Response, Role, Stall, StallCause,
 };
 use zonedb_model::ticks::TickTrouble;
 use zonedb_model::{FastMap, NodeId, Peer, Position, ShardId};
@@ -99,6 +99,12 @@ impl Status {
         let replicas = self.replicas(group).iter().map(|(_, replica)| replica);
         let latest = replicas.clone().map(|replica| replica.term).max()?;
         replicas.filter(|replica| replica.term == latest).find_map(|replica| replica.stall.as_ref())
+    }
+
+    /// Whether some group waits for the folder that this node had before it was replaced.
+    pub fn awaits_folder_of(&self, node: NodeId) -> bool {
+        let mut stalls = self.reports.values().flat_map(|report| &report.replicas).flat_map(|it| &it.stall);
+        stalls.any(|it| matches!(&it.cause, StallCause::Replaced { nodes } if nodes.contains(&node)))
     }
 
     /// Says how a group's replicas break the rules of placement, as the rest of a sentence whose subject is the group.

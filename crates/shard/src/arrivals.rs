@@ -3,6 +3,7 @@
 //! A snapshot reads the zone of the client's answer, and no other zone of the exchange. It would miss a row that is in
 //! transit between two others. So the message that a step sends is parked until that step's rows have arrived. It then
 //! carries the positions of their arrivals, which the answer's transaction comes to need.
+//! A row for an owner elsewhere counts as arrived once it is with that owner (see `gifts`).
 //! It waits for a shard that has stopped too, since a snapshot could be made there before the rows have come.
 //! It also carries the positions at which the rows that the steps wrote had left other zones, since needs are not transitive.
 
@@ -12,8 +13,8 @@ use crate::state::State;
 use crate::transaction::Transaction;
 use std::collections::BTreeSet;
 use zonedb_model::log::{Change, Letter};
-use zonedb_model::request::{Gift, RowsSent};
-use zonedb_model::{RowId, ShardId, rare};
+use zonedb_model::request::RowsSent;
+use zonedb_model::{Frontier, RowId, ShardId, rare};
 
 impl Transaction<'_> {
     /// Call before a client's plan is carried out. A snapshot that reads a shard from before one of these rows left it
@@ -23,7 +24,7 @@ impl Transaction<'_> {
     }
 
     /// A snapshot of an owner's rows reads the shard in which it sees the owner, so the owner's trail counts too.
-    pub fn note_trail(&mut self, row: RowId, owner: Option<RowId>) {
+    fn note_trail(&mut self, row: RowId, owner: Option<RowId>) {
         let owner_now = self.state.rows.get(&row).and_then(owner_of).filter(|it| Some(*it) != owner);
         let rows = [Some(row), owner, owner_now].into_iter().flatten();
         for trail in rows.filter_map(|row| self.state.books.trails.get(&row)) {
@@ -33,7 +34,7 @@ impl Transaction<'_> {
     }
 
     /// If this message must wait for rows that this transaction sends, returns it as it is to be parked.
-    /// It needs no room, since there is at most one such message for each bundle in this shard's queues.
+    /// It is parked whatever room there is. Its caller pays for it instead (see `UnderWay`).
     pub fn behind_rows(&self, letter: &Letter) -> Option<Letter> {
         letter.leg.waiting()?.call?;
         let destination = |change: &Change| match change {
@@ -50,19 +51,10 @@ impl Transaction<'_> {
         Some(letter)
     }
 
-    /// What this transaction has sent so far. The rows for one owner take one way together, so one stands for them all.
+    /// What this transaction has sent so far.
     pub fn rows_sent(&self) -> RowsSent {
-        let departed = self.txn.changes.iter().filter_map(|change| match change {
-            Change::Depart { transit, .. } => Some(&transit.row),
-            _ => None,
-        });
-        let mut covered: BTreeSet<_> = departed.clone().map(|row| row.id).collect();
-        if covered.is_empty() {
-            return RowsSent::Nothing(self.left.clone());
-        }
-        let owned = departed.filter_map(|row| Some(Gift { row: row.id, owner: owner_of(&row.cells)? }));
-        let gifts: Vec<_> = owned.filter(|gift| covered.insert(gift.owner)).collect();
-        if gifts.is_empty() { RowsSent::Any } else { RowsSent::Gifts(gifts) }
+        let has_sent = self.txn.changes.iter().any(|change| matches!(change, Change::Depart { .. }));
+        if has_sent { RowsSent::Any } else { RowsSent::Nothing(self.left.clone()) }
     }
 }
 
@@ -76,13 +68,20 @@ pub fn is_behind_rows(state: &State, letter: &Letter) -> bool {
     rows_to(letter).iter().any(|to| {
         let oldest = state.books.outbox.get(to).and_then(|queue| queue.front());
         oldest.is_some_and(|envelope| envelope.position <= letter.id.position)
+            || state.has_gift_from(letter.id.position)
     })
+}
+
+/// What the landings of the gifts need that this message has waited for, if there were any.
+pub fn landings_of<'s>(state: &'s State, letter: &Letter) -> Option<&'s Frontier> {
+    state.books.landings.get(&letter.id.position).filter(|_| !rows_to(letter).is_empty())
 }
 
 /// The message as it goes on. A release needs its arrival, so this shard's needs cover the rows that have arrived.
 pub fn after_rows(state: &State, letter: &Letter) -> Letter {
-    let mut letter = letter.clone();
+    let (landings, mut letter) = (landings_of(state, letter), letter.clone());
     if let Some(waiting) = letter.leg.waiting_mut() {
+        landings.into_iter().flat_map(Frontier::iter).for_each(|(shard, at)| waiting.steps.raise(shard, at));
         for to in std::mem::take(&mut waiting.rows_to) {
             state.needs.get(to).into_iter().for_each(|position| waiting.steps.raise(to, position));
         }

@@ -58,6 +58,16 @@ fn run_errands_and_timers(state: &mut State, writer: &mut Writer, context: &mut 
     }
 }
 
+/// Sends on the rows that the last arrival has brought for an owner who is elsewhere, if there are any.
+#[inline]
+pub fn chase_strays(state: &mut State, writer: &mut Writer, context: &mut Context) {
+    if let Some(errand) =
+        state.books.errands.front().filter(|it| matches!(***it, Errand::Chase { .. })).cloned()
+    {
+        Transaction::new(state, writer, context.wall).run_errand(context, &errand, Turn::Now);
+    }
+}
+
 /// Runs them in order, up to the first that has to wait or that fills a batch. Returns how many it ran.
 fn run_errands(state: &mut State, writer: &mut Writer, context: &mut Context) -> usize {
     for count in 0..CHORES_PER_TICK {
@@ -102,7 +112,9 @@ impl Transaction<'_> {
         self.note(Note::ErrandDone);
         let cause = match errand {
             Errand::Letter(letter) => self.deliver_in(turn, context, letter),
-            Errand::Chase { rows, origin } => self.send_on(context, self.plan_chase(rows, *origin), *origin),
+            Errand::Chase { rows, origin } => {
+                self.send_on(context, self.plan_chase(rows, *origin), origin.call())
+            }
             Errand::Follow { rows, to, origin } => {
                 self.send_on(context, self.plan_follow(rows, *to, *origin), *origin)
             }

@@ -5,7 +5,7 @@
 use crate::delays::Turn;
 use crate::draft::Scene;
 use crate::index::owner_of;
-use crate::mail::{Ack, Content, Envelope, Errand};
+use crate::mail::{Ack, Content, Envelope, Errand, Origin};
 use crate::moves::Plan;
 use crate::papers::{Papers, Pointer};
 use crate::payers::Payer;
@@ -18,7 +18,7 @@ use zonedb_model::leg::Leg;
 use zonedb_model::log::{Cause, Change, DeadLetter, Expected, Fate, Letter};
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
-use zonedb_model::{CallId, Cells, Row, RowId, ShardId, Timestamp, rare};
+use zonedb_model::{Cells, Row, RowId, ShardId, Timestamp, rare};
 
 impl Transaction<'_> {
     pub fn open(mut self, context: &mut Context, envelope: &Envelope, turn: Turn) {
@@ -64,6 +64,10 @@ impl Transaction<'_> {
                 self.keep_dead(letter, reason.clone());
                 Cause::Upkeep
             }
+            Content::Landed { position, owners, needs } => {
+                self.close_gifts(*position, owners, needs);
+                Cause::Upkeep
+            }
             Content::Came(owner) => {
                 self.stop_withholding(*owner);
                 Cause::Upkeep
@@ -82,7 +86,7 @@ impl Transaction<'_> {
             && self.may_hold(letter)
     }
 
-    fn arrive(&mut self, source: ShardId, rows: &[(Cells, Papers)], origin: Option<CallId>) -> Cause {
+    fn arrive(&mut self, source: ShardId, rows: &[(Cells, Papers)], origin: Origin) -> Cause {
         let mut notices = BTreeMap::<_, Vec<_>>::new();
         for (cells, papers) in rows {
             let id = papers.id;
@@ -104,12 +108,13 @@ impl Transaction<'_> {
             self.post(home, Content::Notices(rows));
         }
         let ids = rows.iter().map(|(_, papers)| papers.id);
+        self.report_landings(ids.clone(), origin);
         let strays: Vec<_> = ids.filter(|&id| self.owner_elsewhere(id).is_some()).collect();
         if !strays.is_empty() {
             rare!("shard: row arrived for an owner who is elsewhere");
-            self.note(Note::ErrandAdded(Arc::new(Errand::Chase { rows: strays, origin })));
+            self.note(Note::ErrandAddedFirst(Arc::new(Errand::Chase { rows: strays, origin })));
         }
-        Cause::Arrival { origin }
+        Cause::Arrival { origin: origin.call() }
     }
 
     /// Notices come by different queues, so in any order, and even after the row is home again or dead.
@@ -151,7 +156,7 @@ impl Transaction<'_> {
 
     /// Once too many are waiting, a message that can be sent back does not wait.
     pub fn may_hold(&self, letter: &Letter) -> bool {
-        letter.is_returning() || self.state.books.parked.bytes() < self.writer.limits.runaway_bytes()
+        letter.is_returning() || self.bytes_in_shared_room() < self.writer.limits.runaway_bytes()
     }
 
     /// Runs a message's handler, or the handler's `.returned()` if the message has come back.
@@ -227,7 +232,9 @@ pub fn acknowledge(state: &mut State, writer: &mut Writer, wall: Timestamp, ack:
         && ack.covers(envelope.seq, envelope.stamp)
     {
         let releases: Vec<_> = envelope.transits().map(Change::Release).collect();
+        let step = envelope.position;
         writer.tail.note(state, Note::Delivered(ack.from));
+        writer.detours.on_arrived(state, step);
         if !releases.is_empty() {
             let mut release = Transaction::new(state, writer, wall);
             release.follow(ack.stamp);
@@ -238,5 +245,4 @@ pub fn acknowledge(state: &mut State, writer: &mut Writer, wall: Timestamp, ack:
             release.finish(Cause::Release);
         }
     }
-    writer.detours.on_acknowledged(state, ack.from);
 }

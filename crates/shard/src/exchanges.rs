@@ -109,6 +109,7 @@ impl Transaction<'_> {
         }
         if waiting.call.is_some() {
             self.note_trails(&plan);
+            self.open_gifts(&mut plan);
         }
         self.carry_out(plan, context.schema);
         Ok((!has_asked).then_some(value))

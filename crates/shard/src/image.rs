@@ -53,7 +53,8 @@ impl Image {
         let mut expected: Vec<_> = state.books.expected.keys().copied().collect();
         expected.sort_unstable();
         Outline {
-            expected,
+            expected: expected.into(),
+            gifts: state.books.gifts.values().copied().collect(),
             position: state.position,
             stamp: state.stamp,
             transits,

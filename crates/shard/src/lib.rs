@@ -28,6 +28,7 @@ mod doubles;
 mod draft;
 mod events;
 mod exchanges;
+mod gifts;
 mod image;
 mod index;
 mod large_owners;

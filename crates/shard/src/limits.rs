@@ -102,6 +102,10 @@ pub const MOVE_BURST_BYTES: usize = 64 << 20;
 
 /// Once a row owns this many times `Limits::carried_bytes`, every zone refuses to give it more.
 pub const GIFTS_FACTOR: usize = 4;
+/// What the record of a gift counts as against its caller, until it has landed.
+pub const GIFT_BYTES: usize = 128;
+/// A caller may have this much waiting for rows to arrive, however much others have.
+pub const LEAST_UNDER_WAY_BYTES: usize = 16 << 10;
 /// A payer whose messages and timers have lately taken this long gives way to others when the node is short of time.
 pub const HEAVY_TIME: Duration = Duration::from_millis(5);
 /// Of room that all share, one payer may take this part of what is still free.

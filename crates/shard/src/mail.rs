@@ -11,8 +11,9 @@ use crate::papers::Papers;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use zonedb_model::leg::CallSite;
 use zonedb_model::log::{Letter, Transit};
-use zonedb_model::{CallId, Cells, Position, Row, RowId, Seq, ShardId, Stamp};
+use zonedb_model::{CallId, Cells, Frontier, Position, Row, RowId, Seq, ShardId, Stamp};
 
 /// One item of the numbered queue from one shard to another. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,10 +30,10 @@ pub struct Envelope {
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Content {
-    /// Rows on the move. `origin` is the call that set them moving.
+    /// Rows on the move.
     Bundle {
         rows: Vec<(Cells, Papers)>,
-        origin: Option<CallId>,
+        origin: Origin,
     },
     Letter(Letter),
     /// To their home: these rows arrived at the sender, after so many hops.
@@ -51,6 +52,38 @@ pub enum Content {
     RowsFollowed(RowId),
     /// To the shard that first sent it: this message has failed for this reason, in a shard that is full of dead letters.
     DeadLetter(Letter, String),
+    /// To the giver: the rows that its transaction at `position` gave to these owners have reached them. `needs` has that
+    /// arrival, and the owners' departures from other shards.
+    Landed {
+        position: Position,
+        owners: Vec<RowId>,
+        needs: Frontier,
+    },
+}
+
+/// What has set some rows moving. The first two variants are encoded as the `Option` that logs once had here.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Origin {
+    #[default]
+    None,
+    Call(CallId),
+    /// The call has made gifts in this transaction, whose shard is to hear when they land.
+    Gift(CallId, CallSite),
+}
+
+impl Origin {
+    pub fn call(self) -> Option<CallId> {
+        match self {
+            Self::None => None,
+            Self::Call(call) | Self::Gift(call, _) => Some(call),
+        }
+    }
+}
+
+impl From<Option<CallId>> for Origin {
+    fn from(call: Option<CallId>) -> Self {
+        call.map_or(Self::None, Self::Call)
+    }
 }
 
 impl Envelope {
@@ -133,10 +166,10 @@ pub enum Reception {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Errand {
     Letter(Letter),
-    /// These rows came for an owner who had gone.
+    /// These rows came for an owner who had gone. It goes before all other work (see `gifts`).
     Chase {
         rows: Vec<RowId>,
-        origin: Option<CallId>,
+        origin: Origin,
     },
     /// These rows were too many to be deleted along with their owner. Only earlier releases leave this.
     Delete {

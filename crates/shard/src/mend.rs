@@ -5,7 +5,7 @@
 //! for a position that never comes, and every key is in one place to which its home leads.
 
 use crate::index::owner_of;
-use crate::mail::{Ack, Content, Envelope, Errand};
+use crate::mail::{Ack, Content, Envelope, Errand, Origin};
 use crate::mend_letters;
 use crate::papers::{Papers, Pointer};
 use crate::state::State;
@@ -72,6 +72,8 @@ impl Shard {
             let latest = drop_earlier_copies(shards);
             point_to(shards, &latest);
             recount_withheld(shards);
+            // A gift or the news of its landing may have been lost, and nothing must wait for that.
+            shards.iter_mut().for_each(|shard| shard.state_to_restore().books.gifts.clear());
             mend_orders(shards, &latest);
             shards.iter_mut().for_each(|shard| chase_owners(shard.state_to_restore()));
         }
@@ -315,6 +317,6 @@ fn chase_owners(state: &mut State) {
     };
     let strays = Vec::from_iter(state.rows.iter().filter(is_stray).map(|(id, _)| *id));
     for rows in strays.chunks(STRAYS_A_STEP) {
-        state.books.errands.push(Arc::new(Errand::Chase { rows: rows.into(), origin: None }));
+        state.books.errands.push(Arc::new(Errand::Chase { rows: rows.into(), origin: Origin::None }));
     }
 }

@@ -8,7 +8,7 @@
 use crate::calls::Calls;
 use crate::draft::Effects;
 use crate::limits::{BATCH_BYTES, CHORES_PER_TICK};
-use crate::mail::{Content, Envelope, Errand};
+use crate::mail::{Content, Envelope, Errand, Origin};
 use crate::papers::{Extras, Papers, Pointer, Trail};
 use crate::parked::weight;
 use crate::state::{Note, State};
@@ -34,7 +34,7 @@ pub struct Plan {
     following: Vec<Errand>,
     /// The departing rows that are beyond their rate of large moves, with their destinations.
     pub detained: Vec<(RowId, ShardId)>,
-    origin: Option<CallId>,
+    pub origin: Origin,
     /// What the departures that the game asked for will add to the log.
     pub moved_bytes: usize,
 }
@@ -82,6 +82,11 @@ impl Plan {
         staying.chain(self.departures.values().flatten().map(|row| (row.id, Some(&row.cells))))
     }
 
+    /// The rows that it sends, each with its next shard.
+    pub fn departing(&self) -> impl Iterator<Item = (ShardId, &Row)> {
+        self.departures.iter().flat_map(|(to, rows)| rows.iter().map(|row| (*to, row)))
+    }
+
     /// If the run has asked: who waits for that request. The run leaves this empty.
     pub fn request(&mut self) -> Option<&mut Waiting> {
         self.effects.letters.iter_mut().find_map(|letter| match &mut letter.leg {
@@ -92,6 +97,12 @@ impl Plan {
 }
 
 impl State {
+    /// The envelope in which a key's papers have left this shard, until that has been acknowledged.
+    pub fn envelope_with(&self, row: RowId) -> Option<&Envelope> {
+        let pointer = self.books.pointers.get(&row)?;
+        self.books.outbox.get(&pointer.to)?.get(pointer.seq?)
+    }
+
     /// Where something for `row` should go from the shard that it starts in. It may be this one.
     pub fn first_hop(&self, row: RowId, wall: Timestamp) -> ShardId {
         let stale = |pointer: &Pointer| wall - pointer.since > POINTER_FRESH_FOR;
@@ -137,11 +148,11 @@ impl Transaction<'_> {
         // A move logs each row three times.
         let later = large_owners.keys().map(|&id| 3 * self.writer.indexes.bytes_owned_by(self.state, id));
         let moved_bytes = self.measure(&effects, &departures, is_completing)? + later.sum::<usize>();
-        Ok(Plan { effects, departures, following, detained: Vec::new(), origin, moved_bytes })
+        Ok(Plan { effects, departures, following, detained: Vec::new(), origin: origin.into(), moved_bytes })
     }
 
     /// Plans to send rows on after their owners, by the pointers however old, or they could go in circles.
-    pub fn plan_chase(&self, rows: &[RowId], origin: Option<CallId>) -> Plan {
+    pub fn plan_chase(&self, rows: &[RowId], origin: Origin) -> Plan {
         let mut departures = BTreeMap::<_, Vec<_>>::new();
         for &id in rows {
             if let Some(to) = self.owner_elsewhere(id) {
@@ -155,7 +166,11 @@ impl Transaction<'_> {
     pub fn plan_follow(&self, rows: &[RowId], to: ShardId, origin: Option<CallId>) -> Plan {
         let here = |&id: &RowId| Some(Row { id, cells: self.state.rows.get(&id)?.clone() });
         let rows = Some(rows.iter().filter_map(here).collect::<Vec<_>>()).filter(|rows| !rows.is_empty());
-        Plan { departures: rows.map(|rows| (to, rows)).into_iter().collect(), origin, ..Plan::default() }
+        Plan {
+            departures: rows.map(|rows| (to, rows)).into_iter().collect(),
+            origin: origin.into(),
+            ..Plan::default()
+        }
     }
 
     /// If this row is here and its owner is not: where to look for the owner. A row whose owner does not

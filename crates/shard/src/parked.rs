@@ -11,11 +11,12 @@
 //! and between its rounds if it is going to and fro between two shards that do not know where its row is.
 //! One of a call's exchange waits here for the rows that were sent with it (see `arrivals`).
 
-use crate::arrivals::{after_rows, is_behind_rows, rows_to};
+use crate::arrivals::{after_rows, is_behind_rows, landings_of, rows_to};
 use crate::dead_letters::{Source, source};
 use crate::delays::Turn;
+use crate::gifts::UnderWay;
 use crate::large_owners::release_detained;
-use crate::limits::{CHORES_PER_TICK, PARKED_ROWS, ROOM_DIVISOR};
+use crate::limits::{CHORES_PER_TICK, GIFT_BYTES, PARKED_ROWS, ROOM_DIVISOR};
 use crate::shard::{Context, Writer};
 use crate::state::{Note, State};
 use crate::transaction::Transaction;
@@ -24,7 +25,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::log::{Cause, Fate, Letter};
-use zonedb_model::{RowId, ShardId, Timestamp, rare};
+use zonedb_model::{Position, RowId, ShardId, Timestamp, rare};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// A swamped run has used a whole budget, so its row's messages are tried this seldom.
@@ -46,10 +47,6 @@ pub struct Parked {
 impl Parked {
     pub fn is_empty(&self) -> bool {
         self.letters.is_empty()
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.bytes
     }
 
     /// Whether this row's messages take fewer bytes than these. It stops counting there.
@@ -103,27 +100,37 @@ pub struct Detours {
     /// The rows whose messages can go on, each with the shard in which it was found, if it was.
     ready: BTreeMap<RowId, Option<ShardId>>,
     last_review: Timestamp,
-    /// While room is scarce: how many reviews have had each row searched for.
+    /// While room is scarce: how many reviews have had each row searched for since it was last found.
     searches: BTreeMap<RowId, usize>,
     /// The rows for which a run has lately been swamped or unserved, and when.
     resting: BTreeMap<RowId, Timestamp>,
     /// The bytes of the parked messages.
     by_source: BTreeMap<Source, usize>,
-    /// For each shard, the addressees of the messages that wait for rows to arrive there, with how many each has.
-    behind_rows: BTreeMap<ShardId, BTreeMap<RowId, usize>>,
+    /// The addressees of the messages that wait for rows to arrive, with how many each has.
+    behind_rows: BTreeMap<RowId, usize>,
+    /// The bytes of those messages. They take none of the room that the others share.
+    bytes_behind_rows: usize,
+    /// The addressees of the same messages, by the positions of the steps that sent them.
+    steps: BTreeMap<Position, RowId>,
+    /// What those messages, and the gifts that have not landed, take for each caller.
+    pub under_way: UnderWay,
 }
 
 impl Detours {
     pub fn of(state: &State) -> Self {
         let mut detours = Self::default();
         state.books.parked.letters.values().flatten().for_each(|letter| detours.count(letter));
+        state.books.gifts.values().for_each(|gift| detours.under_way.add(Some(gift.caller), GIFT_BYTES));
         detours
     }
 
     fn count(&mut self, letter: &Letter) {
         *self.by_source.entry(source(letter)).or_default() += weight(letter);
-        for &to in rows_to(letter) {
-            *self.behind_rows.entry(to).or_default().entry(letter.addressee()).or_default() += 1;
+        if !rows_to(letter).is_empty() {
+            *self.behind_rows.entry(letter.addressee()).or_default() += 1;
+            self.bytes_behind_rows += weight(letter);
+            self.under_way.add(letter.origin.map(|call| call.caller), weight(letter));
+            self.steps.insert(letter.id.position, letter.addressee());
         }
     }
 
@@ -131,16 +138,24 @@ impl Detours {
         let source = source(letter);
         let bytes = self.by_source.remove(&source).expect("the letter was counted") - weight(letter);
         self.by_source.extend((bytes > 0).then_some((source, bytes)));
-        for &to in rows_to(letter) {
-            let (rows, row) = (self.behind_rows.entry(to).or_default(), letter.addressee());
+        if !rows_to(letter).is_empty() {
+            self.bytes_behind_rows -= weight(letter);
+            self.under_way.remove(letter.origin.map(|call| call.caller), weight(letter));
+            let (rows, row) = (&mut self.behind_rows, letter.addressee());
             let count = rows.remove(&row).expect("the letter was counted") - 1;
             rows.extend((count > 0).then_some((row, count)));
+            self.steps.remove(&letter.id.position);
         }
     }
 
     /// The bytes of the parked messages that have this one's caller and handler.
     fn bytes_like(&self, letter: &Letter) -> usize {
         self.by_source.get(&source(letter)).copied().unwrap_or(0)
+    }
+
+    /// How many rows have parked messages, and none that waits for rows to arrive.
+    fn rows_in_shared_room(&self, parked: &Parked) -> usize {
+        parked.letters.len() - self.behind_rows.len()
     }
 
     fn want(&mut self, letter: &Letter) {
@@ -160,13 +175,13 @@ impl Detours {
         }
     }
 
-    /// Has the messages looked at again that wait for rows to arrive in this shard.
-    pub fn on_acknowledged(&mut self, state: &State, by: ShardId) {
-        for &row in self.behind_rows.get(&by).into_iter().flat_map(BTreeMap::keys) {
-            if self.has_way(state, row) {
-                self.ready.entry(row).or_default();
-            }
+    /// Has the message looked at again that waits for the rows of the step at `position`. Returns whether there is one.
+    pub fn on_arrived(&mut self, state: &State, position: Position) -> bool {
+        let Some(&row) = self.steps.get(&position) else { return false };
+        if !state.has_gift_from(position) && self.has_way(state, row) {
+            self.ready.entry(row).or_default();
         }
+        true
     }
 
     /// Has every parked message looked at again at once.
@@ -183,7 +198,10 @@ impl Detours {
     /// Takes the answer to a search.
     pub fn on_found(&mut self, parked: &Parked, found: &[(RowId, ShardId)]) {
         let awaited = found.iter().filter(|(row, _)| parked.letters.contains_key(row));
-        self.ready.extend(awaited.map(|&(row, shard)| (row, Some(shard))));
+        for &(row, shard) in awaited {
+            self.ready.insert(row, Some(shard));
+            self.searches.remove(&row);
+        }
     }
 
     /// When there is next something to do for parked messages. It is at once if the clock has been set back.
@@ -219,12 +237,17 @@ impl Transaction<'_> {
     /// for rows that have, since the messages that fill it are for rows that no search finds.
     pub fn has_room_to_park(&self, letter: &Letter) -> bool {
         let (parked, limit) = (&self.state.books.parked, self.writer.limits.queue_bytes);
-        let has_place =
-            parked.letters.len() < PARKED_ROWS || parked.letters.contains_key(&letter.addressee());
-        let room = limit.saturating_mul(4).saturating_sub(parked.bytes);
-        let row_share = limit.saturating_mul(2).saturating_sub(parked.bytes) / ROOM_DIVISOR;
-        has_place && (parked.bytes < limit || parked.has_less_for(letter.addressee(), row_share))
+        let (rows, bytes) = (self.writer.detours.rows_in_shared_room(parked), self.bytes_in_shared_room());
+        let has_place = rows < PARKED_ROWS || parked.letters.contains_key(&letter.addressee());
+        let room = limit.saturating_mul(4).saturating_sub(bytes);
+        let row_share = limit.saturating_mul(2).saturating_sub(bytes) / ROOM_DIVISOR;
+        has_place && (bytes < limit || parked.has_less_for(letter.addressee(), row_share))
             || self.writer.detours.bytes_like(letter) < room / ROOM_DIVISOR
+    }
+
+    /// The bytes of the parked messages, apart from those that wait for rows to arrive.
+    pub fn bytes_in_shared_room(&self) -> usize {
+        self.state.books.parked.bytes - self.writer.detours.bytes_behind_rows
     }
 
     pub fn keep_parked(&mut self, letter: &Letter) {
@@ -235,7 +258,7 @@ impl Transaction<'_> {
     /// Whether the shard is full of parked messages, of which over a thousandth have this one's caller and handler.
     pub fn is_crowded_by(&self, letter: &Letter) -> bool {
         let (limit, by_source) = (self.writer.limits.runaway_bytes(), &self.writer.detours.by_source);
-        self.state.books.parked.bytes >= limit
+        self.bytes_in_shared_room() >= limit
             && by_source.get(&source(letter)).is_some_and(|bytes| *bytes > limit / 1000)
     }
 
@@ -271,6 +294,9 @@ impl Transaction<'_> {
                 Cause::Message { letter: letter.clone(), fate: Fate::Forwarded }
             }
         };
+        if landings_of(self.state, letter).is_some() {
+            self.note(Note::Landings(letter.id.position, None));
+        }
         self.finish(cause);
     }
 }
@@ -289,8 +315,11 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
         detours.wanted_first.clear();
         detours.resting.retain(|_, since| (*since..*since + REST_WHEN_SWAMPED).contains(&wall));
         let (parked, searches) = (&state.books.parked, std::mem::take(&mut detours.searches));
-        let is_scarce = parked.letters.len() > PARKED_ROWS / 2;
+        let is_scarce = detours.rows_in_shared_room(parked) > PARKED_ROWS / 2;
         for (&row, letters) in &parked.letters {
+            if letters.iter().all(|letter| is_behind_rows(state, letter)) {
+                continue;
+            }
             match state.route(row) {
                 Some(via) if detours.is_stopped(via) => {
                     let count = searches.get(&row).map_or(1, |count| count + 1);

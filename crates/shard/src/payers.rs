@@ -40,7 +40,7 @@ impl Payer {
 /// Someone who has taken too much of a server's memory. It is only a hint, so a wrong one costs a refusal at most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Burden {
-    /// Too many of this caller's messages have been set aside.
+    /// Too many of this caller's messages have been set aside, or too many of its gifts are on their way.
     Messages(Key),
     /// Too much is kept of this caller's calls.
     Outcomes(Key),
@@ -114,6 +114,12 @@ impl Writer {
         let delayed = &state.books.delayed;
         let room = self.limits.runaway_bytes().saturating_sub(delayed.bytes());
         delayed.bytes_of(Payer::Caller(caller)) > self.limits.queue_bytes.min(room / ROOM_DIVISOR)
+            || self.has_too_many_gifts(caller)
+    }
+
+    /// Whether this caller's calls may make no gifts here for now.
+    pub fn has_too_many_gifts(&self, caller: Key) -> bool {
+        self.detours.under_way.is_too_much_for(caller, &self.limits)
     }
 
     pub fn has_been_given_too_much(&self, state: &State, owner: RowId) -> bool {
@@ -129,6 +135,10 @@ impl Writer {
             Payer::Caller(key) if self.has_too_many_messages(state, key) => Some(Burden::Messages(key)),
             _ => None,
         });
-        callers.chain(self.payers.full_owners.iter().copied().map(Burden::Owner)).collect()
+        let givers = self.detours.under_way.callers().filter(|key| self.has_too_many_gifts(*key));
+        callers
+            .chain(givers.map(Burden::Messages))
+            .chain(self.payers.full_owners.iter().copied().map(Burden::Owner))
+            .collect()
     }
 }

@@ -17,9 +17,7 @@ use std::sync::Arc;
 use zonedb_model::access::Claims;
 use zonedb_model::log::{Cause, Receipt};
 use zonedb_model::logic::{Entry, Host};
-use zonedb_model::request::{
-    Answer, AroundLoad, Ask, Call, Decline, INQUIRY, Limit, Load, Outcome, Request, RowsSent,
-};
+use zonedb_model::request::{Answer, AroundLoad, Ask, Call, Decline, INQUIRY, Limit, Load, Outcome, Request};
 use zonedb_model::schema::{self, Schema};
 use zonedb_model::{Key, Position, RowId, Value, codec, rare};
 
@@ -37,7 +35,7 @@ impl Transaction<'_> {
             Ask::Await { site, .. } => return self.serve_await(site.position),
             Ask::Head(_) => return self.answer(Cause::Upkeep, Outcome::Committed(Value::Null)),
             Ask::Call(call) => call.row,
-            Ask::Locate(row) | Ask::Landing(row) => *row,
+            Ask::Locate(row) => *row,
             Ask::Presence(presence) => presence.row,
         };
         if let Some(decline) = self.redirect(row, request.awaiting) {
@@ -49,8 +47,6 @@ impl Transaction<'_> {
             Ask::Presence(presence) => self.presence(context, presence),
             // It does not exist, but only its home may say so, and that has yet to hear of it.
             Ask::Locate(_) if self.state.may_be_condemned(row) => self.reply(Err(Decline::Early)),
-            Ask::Landing(_) if self.owner_elsewhere(row).is_some() => self.reply(Err(Decline::Early)),
-            Ask::Landing(_) => self.landing(row),
             Ask::Locate(_)
             | Ask::Head(_)
             | Ask::SearchArchives(_)
@@ -63,14 +59,6 @@ impl Transaction<'_> {
                 self.answer(Cause::Upkeep, Outcome::Committed(Value::Bool(exists)))
             }
         }
-    }
-
-    /// The trail of a deleted row may have been dropped. Snapshots must then read this shard, whose needs stand for it.
-    fn landing(mut self, row: RowId) -> Held {
-        self.note_trail(row, None);
-        let exists = self.state.rows.contains_key(&row);
-        let held = self.answer(Cause::Upkeep, Outcome::Committed(Value::Bool(exists)));
-        if exists { held } else { Held { sent: RowsSent::Any, ..held } }
     }
 
     pub fn answer(self, cause: Cause, outcome: Outcome) -> Held {
@@ -86,14 +74,13 @@ impl Transaction<'_> {
 
     /// The decline, if this shard does not speak for the row.
     fn redirect(&self, row: RowId, awaiting: Option<Receipt>) -> Option<Held> {
-        let (state, books) = (&*self.state, &self.state.books);
+        let state = &*self.state;
         let shard = state.route(row)?;
         if awaiting.is_some_and(|receipt| state.received(receipt.from) < receipt.seq) {
             rare!("shard: request ahead of its row");
             return Some(Held::new(Position(0), Err(Decline::NotArrived)));
         }
-        let seq = books.pointers.get(&row).and_then(|pointer| pointer.seq);
-        let envelope = seq.and_then(|seq| books.outbox.get(&shard)?.get(seq));
+        let envelope = state.envelope_with(row);
         let awaiting = envelope.map(|envelope| Receipt { from: state.id, seq: envelope.seq });
         // Until the departure commits, that envelope might never be sent, and its number go to another.
         let until = envelope.map_or(Position(0), |envelope| envelope.position);
@@ -141,6 +128,9 @@ impl Transaction<'_> {
             Ok((_, plan)) if plan.sends() && self.may_not_send(call.id.caller) => {
                 return self.reply(Err(Decline::Limit(Limit::WaitingMessages)));
             }
+            Ok((_, plan)) if self.writer.has_too_many_gifts(call.id.caller) && !plan.gifts().is_empty() => {
+                return self.reply(Err(Decline::Limit(Limit::WaitingMessages)));
+            }
             Ok((_, plan)) if self.overloads(&plan) => {
                 rare!("shard: call declined for a full queue");
                 return self.reply(Err(Decline::Overloaded));
@@ -175,8 +165,9 @@ impl Transaction<'_> {
             Called { caller: id.caller, session: id.session, born: call.born, keep_from, ran },
         ));
         self.bill_record(call, held, is_absent);
-        if let Some(plan) = plan {
+        if let Some(mut plan) = plan {
             self.note_trails(&plan);
+            self.open_gifts(&mut plan);
             self.carry_out(plan, context.schema);
         }
         let (name, args) = (call.name.clone(), call.args.clone());
@@ -275,8 +266,7 @@ impl Transaction<'_> {
     /// wherever it goes, so it is given a trail that covers those of all deleted rows.
     fn revive_trails(&mut self, load: &Load) {
         let (id, minted) = (self.state.id, self.state.books.minted);
-        let mut departures = self.state.needs.clone();
-        departures.retain(|shard| self.state.books.visited_by_deleted.contains_key(&shard));
+        let departures = self.state.trails_of_deleted();
         if departures.is_empty() {
             return;
         }

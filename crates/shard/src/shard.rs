@@ -215,11 +215,14 @@ impl Shard {
         self.writer.as_ref().map_or(self.state.position, |writer| writer.tail.committed())
     }
 
-    /// Whether the row is here, or has this home and does not exist. It counts transactions that have not
-    /// committed, so it is good only as a hint.
-    pub fn speaks_for(&self, row: RowId) -> bool {
+    /// Whether the row is here, or is in transit from here to a shard that has not stopped, or has this home and does
+    /// not exist. It counts transactions that have not committed, so it is good only as a hint.
+    pub fn leads_to(&self, row: RowId) -> bool {
         let state = &self.state;
+        // A shard that has stopped may have sent the row on without acknowledging it.
+        let is_stopped = |to| self.writer.as_ref().is_some_and(|writer| writer.detours.is_stopped(to));
         state.rows.contains_key(&row)
+            || state.envelope_with(row).is_some_and(|envelope| !is_stopped(envelope.to))
             || state.is_home_of(row) && !state.books.pointers.contains_key(&row) && !state.is_shared()
     }
 
@@ -576,6 +579,11 @@ impl Shard {
         writer.borders.iter_mut().for_each(|borders| borders.send_snapshot(to, state));
     }
 
+    /// Writer: whether a neighbour is being sent updates, so that it will notice any gap itself.
+    pub fn is_updating_neighbour(&mut self, to: ShardId) -> bool {
+        self.writing().1.borders.as_ref().is_some_and(|borders| borders.is_updating(to))
+    }
+
     /// Writer: what has committed near its borders since the last updates. Heartbeats are taken `even_if_empty`.
     #[inline]
     pub fn take_border_updates(&mut self, even_if_empty: bool) -> Vec<BorderUpdate> {
@@ -590,7 +598,7 @@ impl Shard {
         borders.as_mut().map_or(BorderReception::Ignored, |borders| borders.receive(update, *followed_game))
     }
 
-    /// Writer: drops its copies of a neighbour's rows, which have grown too old.
+    /// Writer: hides its copies of a neighbour's rows, which have grown too old, until an update comes.
     pub fn forget_neighbour(&mut self, neighbour: ShardId) {
         self.writing().1.borders.iter_mut().for_each(|borders| borders.forget(neighbour));
     }
@@ -618,7 +626,8 @@ impl Shard {
         self.state.inbox.get(&source).copied().filter(|ack| ack.position <= self.committed())
     }
 
-    /// Comes before every input that may run the game's logic, so that a zone's start hooks are the first to run.
+    /// Comes before every input that may run the game's logic, so that a zone's start hooks are the first to run,
+    /// and that nothing runs on a row which has yet to reach its owner.
     /// Returns false if that logic must wait: for a later game, or for a start hook to have its turn.
     #[inline]
     fn enter_game(&mut self, context: &mut Context) -> bool {
@@ -631,6 +640,7 @@ impl Shard {
         self.meet_game(context.game_version);
         self.follow_game(context.game_version, context.schema);
         let (state, writer) = self.writing();
+        chores::chase_strays(state, writer, context);
         !writer.ticks.is_starting(context.wall) || run_start_hooks(state, writer, context)
     }
 

@@ -19,13 +19,15 @@ use crate::tick_past::Past;
 use crate::ticks::LastRun;
 use crate::timers::Timer;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::Hash;
 use std::mem::replace;
 use std::sync::Arc;
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::log::{Batch, Change, DeadLetter, Expected, Letter, LetterId, LoneUpdate, Receipt, Txn};
+use zonedb_model::log::{
+    Batch, Change, DeadLetter, Expected, Gift, Letter, LetterId, LoneUpdate, Receipt, Txn,
+};
 use zonedb_model::request::Outcome;
 use zonedb_model::shared::{RowEdit, Version};
 use zonedb_model::ticks::Interval;
@@ -120,6 +122,12 @@ pub struct Books {
     /// The large owners whose rows are on their way here.
     #[serde(skip)]
     pub expected: FastMap<Expected, ()>,
+    /// The gifts that were made here and have not landed, by their positions and owners.
+    #[serde(skip)]
+    pub gifts: BTreeMap<(Position, RowId), Gift>,
+    /// For the steps of exchanges whose messages are parked, by their positions: what their gifts' landings need.
+    #[serde(skip)]
+    pub landings: FastMap<Position, Frontier>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -195,6 +203,8 @@ pub enum Note {
     /// The parked message to this row that has this many older ones.
     UnparkedAt(RowId, usize),
     TickTable((usize, TableId), Option<Interval>),
+    Gift((Position, RowId), Option<Gift>),
+    Landings(Position, Option<Frontier>),
 }
 
 /// How to take back one step. They are applied last first.
@@ -246,7 +256,7 @@ impl State {
     }
 
     /// A copy of just what a reader with this sieve sees. Of the books, that is the rows in transit, the expected
-    /// owners, and the errands, which say which rows are condemned.
+    /// owners, the gifts, and the errands, which say which rows are condemned.
     pub fn visible(&self, sieve: Sieve) -> Self {
         let passing = self
             .rows
@@ -261,6 +271,7 @@ impl State {
                 outbox: self.books.outbox.clone(),
                 errands: self.books.errands.clone(),
                 expected: self.books.expected.clone(),
+                gifts: self.books.gifts.clone(),
                 ..Books::default()
             },
             ..*self
@@ -340,7 +351,7 @@ impl State {
                 Change::Delete(row) | Change::Purge(row) => self.rows.remove(&row.id).is_some(),
                 Change::Depart { transit, old } => self.rows.remove(&transit.row.id) == old,
                 Change::Condemn(id) => self.rows.contains_key(&id),
-                Change::Expect(_) | Change::Complete(_) => true,
+                Change::Expect(_) | Change::Complete(_) | Change::Give(_) | Change::Land(_) => true,
                 Change::Release(_) | Change::Emit(_) | Change::Obituary(_) => true,
             };
             if !fitted {
@@ -423,6 +434,8 @@ impl Books {
         notes.extend(self.tick_tables.iter().map(|(at, interval)| Note::TickTable(*at, Some(*interval))));
         notes.extend(self.detained.keys().map(|row| Note::Detained(*row, Some(()))));
         notes.extend(self.expected.keys().map(|it| Note::Expected(*it, Some(()))));
+        notes.extend(self.gifts.iter().map(|(at, gift)| Note::Gift(*at, Some(*gift))));
+        notes.extend(self.landings.iter().map(|(at, needs)| Note::Landings(*at, Some(needs.clone()))));
         notes.extend(self.held_jobs.keys().map(|job| Note::HeldJob(*job, Some(()))));
         notes.extend(self.visited_by_deleted.keys().map(|shard| Note::VisitedByDeleted(*shard, Some(()))));
         notes.extend(self.delayed.letters().cloned().map(Note::Delayed));
@@ -451,6 +464,9 @@ impl Books {
             Note::Withheld(row, new) => Undo::Note(Note::Withheld(row, put(&mut self.withheld, row, new))),
             Note::Detained(row, new) => Undo::Note(Note::Detained(row, put(&mut self.detained, row, new))),
             Note::Expected(it, new) => Undo::Note(Note::Expected(it, put(&mut self.expected, it, new))),
+            Note::Gift(at, Some(gift)) => Undo::Note(Note::Gift(at, self.gifts.insert(at, gift))),
+            Note::Gift(at, None) => Undo::Note(Note::Gift(at, self.gifts.remove(&at))),
+            Note::Landings(at, new) => Undo::Note(Note::Landings(at, put(&mut self.landings, at, new))),
             Note::EarlyReleased(row, slot) => self.release_early(row, slot)?,
             Note::TickPast(at, new) => Undo::Note(Note::TickPast(at, put(&mut self.tick_pasts, at, new))),
             Note::TickTable(at, new) => Undo::Note(Note::TickTable(at, put(&mut self.tick_tables, at, new))),

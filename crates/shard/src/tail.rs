@@ -164,7 +164,7 @@ impl Tail {
             Undo::ErrandAdded | Undo::ErrandAddedFirst | Undo::ErrandDone(_) | Undo::EarlyReleased(..) => {
                 true
             }
-            Undo::Note(note) => matches!(note, Note::Expected(..)),
+            Undo::Note(note) => matches!(note, Note::Expected(..) | Note::Gift(..)),
             other => matches!(other, Undo::Need(..) | Undo::Inbox(..) | Undo::Posted(_) | Undo::Delivered(_)),
         };
         self.undos.iter().rev().filter(is_visible).for_each(|undo| state.undo(undo.clone()));

@@ -17,6 +17,7 @@ use crate::shared::SharedTables;
 use crate::state::{Books, Note, State, Undo};
 use crate::tick_pace::Pace;
 use crate::tick_past::Past;
+use crate::tick_turns::UNKNOWN_INTERVAL;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -371,6 +372,13 @@ impl Transaction<'_> {
             if let Some(index) = self.state.books.ticks.iter().position(is_over) {
                 self.note(Note::TickPeriodOver(index, *interval));
             }
+            if let Some(index) = self.state.books.tick_index(name) {
+                // An earlier release may have made the last run, which is then the only record of its table.
+                let table = self.state.books.ticks[index].row.table();
+                if self.state.books.has_unrecorded_table(index, table) {
+                    self.note(Note::TickTable((index, table), Some(UNKNOWN_INTERVAL)));
+                }
+            }
             self.note(Note::TickRan(LastRun { name: name.clone(), period, row }));
             pass.record = self.state.books.tick_index(name);
             if let Some(at) = pass.record.zip(tick.table)
@@ -400,6 +408,13 @@ impl Books {
     /// Where a tick is in `ticks`, if it has ever taken effect here.
     pub(crate) fn tick_index(&self, name: &str) -> Option<usize> {
         self.ticks.iter().position(|last| last.name == name)
+    }
+
+    /// Whether the last run of the tick at this index was for a row of a table that `tick_tables` lacks. Earlier releases
+    /// did not keep that record.
+    pub(crate) fn has_unrecorded_table(&self, index: usize, table: TableId) -> bool {
+        let row = self.ticks[index].row;
+        row.table() == table && !row.is_zone() && !self.tick_tables.contains_key(&(index, table))
     }
 
     /// The periods in which a run of this tick for this row may have taken effect here.

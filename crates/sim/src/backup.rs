@@ -4,11 +4,13 @@
 
 use crate::agenda::{Event, Host};
 use crate::dice::millis;
-use crate::network::node_index;
+use crate::network::{node_id, node_index};
 use crate::sim::{EPOCH, NEVER, Sim, trace};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_backup::{Agent, Backup, Effect, Error, MemoryStore, Settings, Upload};
+use zonedb_backup::{
+    Agent, Backup, Effect, Error, Inspection, LogEnds, MemoryStore, Origin, Settings, Upload,
+};
 use zonedb_model::backup::BackupOrder;
 use zonedb_model::operator::Order;
 use zonedb_model::{Message, Moment, Peer, Timestamp};
@@ -33,6 +35,7 @@ pub struct SimBackup {
     /// The agent and this node cannot reach each other until then.
     cut_off: (Moment, usize),
     keep: Duration,
+    inspection: Inspection,
     /// When each survey began.
     surveys: Vec<Timestamp>,
 }
@@ -65,6 +68,7 @@ impl Sim {
             && let Ok(mut stored) = Backup::open(&self.backup.store)
         {
             stored.prune(self.backup.keep).expect("the store in memory does not fail");
+            assert_eq!(stored.find_loss(&mut self.backup.inspection), Ok(None), "the store loses nothing");
         }
     }
 
@@ -90,6 +94,7 @@ impl Sim {
         let Some(map) = self.newest_map().cloned() else { return };
         let resumption =
             Backup::resume(&self.backup.store, &map.world).expect("the backup is of this cluster");
+        self.check_logs_continue(&resumption.ends);
         let (usual, dice) = (Settings::default(), &mut self.dice);
         let settings = Settings {
             location: Some("the store".into()),
@@ -103,6 +108,18 @@ impl Sim {
         self.backup.agent =
             Some(Box::new(Agent::new(settings, map, resumption, self.now, dice.bits() as u32)));
         self.poll_agent();
+    }
+
+    /// No fault here loses a committed transaction, so an agent must never be refused for that.
+    fn check_logs_continue(&self, ends: &LogEnds) {
+        let origin = Origin { tokens: [0].into(), nodes: [String::new()].into(), branch: Default::default() };
+        Backup::open(&self.backup.store)
+            .and_then(|it| it.claim(&origin, &mut None))
+            .expect("it is the same origin");
+        let running =
+            self.nodes.iter().enumerate().filter_map(|(index, it)| Some((index, it.core.as_ref()?)));
+        let answers = running.map(|(index, core)| (node_id(index), core.compare_logs(&ends.tips)));
+        ends.judge(answers.collect()).expect("the world has all that was backed up");
     }
 
     fn is_cut_off_from(&self, node: Peer) -> bool {

@@ -130,6 +130,7 @@ impl Network {
                     Item::Border(BorderUpdate { from, .. }) | Item::BorderWanted { from, .. } => {
                         now < lost_until && from == unlucky
                     }
+                    Item::Relayed(_) => now < lost_until,
                     Item::Redirect { .. }
                     | Item::WriterWanted { .. }
                     | Item::WriterFound { .. }

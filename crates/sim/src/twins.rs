@@ -10,10 +10,11 @@ use crate::disk::Harm;
 use crate::faults::{What, links};
 use crate::network::{node_id, node_index};
 use crate::sim::{NEVER, Process, Sim, trace};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_model::fencing::Incarnation;
 use zonedb_model::{Message, Moment, Peer};
-use zonedb_node::{Effect, Fenced, LogView, Node, WriteId};
+use zonedb_node::{Effect, Fenced, GroupId, LogView, Node, WriteId};
 
 /// How often a twin that is awake reads its messages. Its disk syncs in as long.
 const TURN: Duration = millis(4);
@@ -44,6 +45,8 @@ pub struct Twin {
     reaches: Vec<usize>,
     inbox: Vec<(Peer, Message)>,
     unsynced: Option<WriteId>,
+    /// The groups and terms that it has led, and that a later leader has ended. That one need not be leading still.
+    deposed: BTreeSet<(GroupId, u64)>,
 }
 
 impl Sim {
@@ -102,6 +105,7 @@ impl Sim {
             reaches,
             inbox: Vec::new(),
             unsynced: node.disk.writes.back().map(|write| write.id),
+            deposed: BTreeSet::new(),
         });
         node.moves += usize::from(elsewhere);
         node.disk.take_copy();
@@ -130,7 +134,10 @@ impl Sim {
             let mut logs = self.nodes.iter().flat_map(|node| node.core.as_deref()).flat_map(Node::logs);
             logs.any(|log| log.group == own.group && log.is_leader && log.term > own.term)
         };
-        let led = core.logs().filter(|log| log.is_leader && !is_deposed(log));
+        twin.deposed.extend(
+            core.logs().filter(|log| log.is_leader && is_deposed(log)).map(|log| (log.group, log.term)),
+        );
+        let led = core.logs().filter(|log| log.is_leader && !twin.deposed.contains(&(log.group, log.term)));
         self.twin_led_at.extend(led.map(|log| (log.group, self.now)));
         let now = twin.process.steady(self.now);
         twin.unsynced.take().into_iter().for_each(|write| core.on_synced(now, write));
@@ -208,6 +215,7 @@ mod tests {
             reaches: Vec::new(),
             inbox: Vec::new(),
             unsynced: None,
+            deposed: BTreeSet::new(),
         });
         for now in [woke, woke + millis(1_000)] {
             sim.now = now;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use zonedb_checker::{Detail, Event, Outage, Promise, Record, Rules, Setting, ShardLog, Transcript, check};
 use zonedb_model::borders::Search;
-use zonedb_model::log::{Batch, Cause, Change, Story, TimerRequest, Transit, Txn};
+use zonedb_model::log::{
+    Batch, Cause, Change, Fate, Letter, LetterId, Sent, Story, TimerRequest, Transit, Txn,
+};
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{Interval, TickRun};
 use zonedb_model::*;
@@ -192,6 +194,28 @@ fn l3_excuses_a_stream_whose_row_left_for_a_stopped_zone_though_the_next_frame_i
         scene.commit(ms(1001), ZONES[0], Change::Depart { transit, old: Some(player(ME, ZONES[0]).cells) });
         scene.snapshot(ms(9000), "me", Some(Reset::Expired));
         assert_eq!(scene.breaks(Promise::L3), is_late);
+    }
+}
+
+/// Bug checks-999.
+#[test]
+fn l1_is_broken_by_a_message_that_is_still_being_passed_on_if_it_was_first_sent_before_it_was_due() {
+    for (first_sent, is_taken, is_broken) in [(1000, false, true), (1000, true, false), (6000, false, false)]
+    {
+        let (mut scene, row) = (Scene::new(GAME), player(ME, ZONES[0]).id);
+        scene.0.setting.due = Some(ms(5000));
+        let id = LetterId { shard: ZONES[0], position: Position(2), index: 0 };
+        let (handler, args) = ("note".into(), Cells::default());
+        let letter = Letter { id, from: row, to: row, handler, args, origin: None, leg: leg::Leg::Sent };
+        let sending =
+            || Story { sent: vec![Sent { letter: letter.clone(), via: ZONES[0] }], ..Story::default() };
+        let cause = |fate| Cause::Message { letter: letter.clone(), fate };
+        scene.tell(ms(first_sent), sending());
+        scene.tell(ms(7000), Story { cause: cause(Fate::Forwarded), ..sending() });
+        if is_taken {
+            scene.tell(ms(8000), Story { cause: cause(Fate::Handled), ..Story::default() });
+        }
+        assert_eq!(scene.breaks(Promise::L1), is_broken);
     }
 }
 

@@ -40,12 +40,13 @@ fn replicas_that_are_always_on_the_move_survive_ambushes() {
 
 #[test]
 fn power_cuts_and_full_disks_that_are_aimed_at_moves_pass() {
-    let summary = all_pass_with(Some(Focus::PowerCuts), &Vec::from_iter(1..=100));
+    // About one seed in twenty-five takes the first path, so a hundred can miss it by chance. Each path is due once a hundred.
+    let summary = all_pass_with(Some(Focus::PowerCuts), &Vec::from_iter(1..=400));
     for path in [
         "node: a start went by the map's word that a move had ended",
         "node: a stopped replica's last entries were copied",
     ] {
-        assert!(summary.rare[path].0 > 0, "{summary}");
+        assert!(summary.rare[path].0 >= 4, "{summary}");
     }
 }
 

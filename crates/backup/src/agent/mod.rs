@@ -5,15 +5,15 @@
 
 mod bases;
 mod logs;
-mod survey;
+pub(crate) mod survey;
 #[cfg(test)]
 mod tests;
 mod upload;
 
 pub use upload::Upload;
 
-use crate::Resumption;
 use crate::format::{Base, Catalog, GameRef, Landmark, Limit, Point, Segment};
+use crate::{Loss, Resumption};
 use bases::NewBase;
 use bytes::Bytes;
 use logs::{LogRead, Source};
@@ -58,6 +58,12 @@ pub struct Settings {
     pub keep: Duration,
     /// The agent stops reading while this many bytes wait for the store.
     pub buffer_bytes: usize,
+}
+
+impl Settings {
+    pub(crate) fn gap_min(&self) -> Duration {
+        GAP_MIN.max(3 * self.interval)
+    }
 }
 
 impl Default for Settings {
@@ -155,7 +161,7 @@ pub struct Agent {
 impl Agent {
     /// `resumption` must be for the world of `map`. `random` must differ from start to start.
     pub fn new(settings: Settings, map: Map, resumption: Resumption, now: Moment, random: u32) -> Self {
-        let Resumption { next_segment, catalog, restorable } = resumption;
+        let Resumption { next_segment, catalog, restorable, .. } = resumption;
         let lost = catalog.newest.filter(|newest| restorable != Some(newest.time));
         let lost_since = lost.and_then(|_| restorable.or(oldest_kept(&catalog, settings.keep)));
         let mut agent = Self {
@@ -215,6 +221,33 @@ impl Agent {
         }
     }
 
+    /// Records older points that have gone from the store as a gap, unless that has been done. It replaces the gaps
+    /// that it overlaps.
+    pub fn note_loss(&mut self, Loss { before, after, catalog: then }: Loss) {
+        let (catalog, keep) = (&mut self.catalog, self.settings.keep);
+        let covered = |catalog: &Catalog| catalog.newest.map_or(Duration::ZERO, |it| it.covered);
+        let kept_then = keep.saturating_sub(covered(catalog).saturating_sub(covered(&then)));
+        let Some(from) = before.or(oldest_kept(&then, kept_then)).filter(|from| *from < after) else {
+            return;
+        };
+        let is_listed = catalog.gaps.iter().any(|gap| gap.from <= from && gap.to >= after);
+        // A gap that would not stay on the list would be counted each time that it is found.
+        let is_too_old =
+            self.wall - after > keep || catalog.gaps.len() >= GAPS_LISTED && after <= catalog.gaps[0].to;
+        if is_listed || is_too_old || self.lost_since.is_some() {
+            return;
+        }
+        let overlapping = catalog.gaps.extract_if(.., |gap| gap.from < after && gap.to > from);
+        let join = |all: Gap, gap: Gap| Gap { from: all.from.min(gap.from), to: all.to.max(gap.to) };
+        let joined = overlapping.fold(Gap { from, to: after }, join);
+        catalog.gaps.insert(catalog.gaps.partition_point(|gap| gap.to <= joined.to), joined);
+        catalog.gap_count += 1;
+        let (from, to) = (crate::show_time(from), crate::show_time(after));
+        tracing::error!(
+            "objects have gone from the store: no moment between {from} and {to} can be restored"
+        );
+    }
+
     /// The newest map that the agent has. The driver needs it for the nodes' addresses.
     pub fn map(&self) -> &Map {
         &self.map
@@ -239,7 +272,7 @@ impl Agent {
                 }
                 BackupResponse::Logs(pages) => self.on_logs(node, ticket, pages),
                 BackupResponse::Snapshot(page) => self.on_snapshot(ticket, page),
-                BackupResponse::Staged(_) | BackupResponse::Storing => {}
+                BackupResponse::Staged(_) | BackupResponse::Storing | BackupResponse::Compared(_) => {}
             },
             _ => {}
         }
@@ -315,17 +348,14 @@ impl Agent {
                 .map(|(stored, all)| format!("the first snapshots are being stored ({stored} of {all})")))
             .or((self.segments.len() > 2).then(|| "the store is slow".to_owned()));
         let (gaps, gap_count) = (self.stored.gaps.clone(), self.stored.gap_count);
-        let (location, age_limit) = (self.settings.location.clone().unwrap_or_default(), self.gap_min());
+        let (location, age_limit) =
+            (self.settings.location.clone().unwrap_or_default(), self.settings.gap_min());
         BackupStatus { location, newest, age, age_limit, gaps, gap_count, trouble }
     }
 
     /// How many bytes are waiting for the store.
     pub fn buffered_bytes(&self) -> usize {
         self.unstored_bytes + self.log_bytes
-    }
-
-    fn gap_min(&self) -> Duration {
-        GAP_MIN.max(3 * self.settings.interval)
     }
 
     fn has_room(&self) -> bool {
@@ -429,7 +459,7 @@ impl Agent {
         if !std::mem::take(&mut survey.has_news) && !is_over {
             return;
         }
-        let findings = survey.findings(self.sources.len());
+        let findings = survey::findings(&survey.answers, self.sources.len());
         let unconfirmed = findings.iter().position(|finding| !finding.is_confirmed);
         if unconfirmed.is_some() && !is_over {
             return;
@@ -440,7 +470,7 @@ impl Agent {
         self.ask_for_map(&survey);
         self.ask_for_commands(&survey);
         self.grow_to(findings.len());
-        if unconfirmed.is_some_and(|shard| survey.has_lost_shard(shard, &findings)) {
+        if unconfirmed.is_some_and(|shard| survey::has_lost_shard(&survey.answers, shard, &findings)) {
             self.catalog.tips.pop();
             self.sources.pop();
             return self.start_over("the cluster has gone back to before its shared shard".into());
@@ -499,7 +529,7 @@ impl Agent {
                 std::cmp::max_by_key(ends[index], self.sources[index].committed, |tip| tip.position);
         }
         let has_gone_back = known.iter().zip(&survey.known).any(|(now, before)| is_undone(now, before));
-        if !has_gone_back && doubts.len() < known.len() {
+        if !has_gone_back {
             self.note_findings(survey, &known, limits, doubts);
         }
         self.doubtful.drain(..self.doubtful.len().saturating_sub(DOUBTFUL_MAX));
@@ -515,7 +545,9 @@ impl Agent {
             self.next_survey = self.next_survey.max(ended);
             self.doubtful.push_back(Confirmed { time, ended, limits, ..first });
         } else if self.has_room() && !survey.bases.is_empty() {
-            let (segment, game_version) = (survey.segment, survey.greatest(|it| it.game_version));
+            // If no node has answered, the moment is kept only if the game turns out to be the one that the agent knows.
+            let heard = survey.answers.values().map(|it| it.game_version).max();
+            let (segment, game_version) = (survey.segment, heard.unwrap_or(self.map.game_version));
             let bases = survey.bases;
             self.begin_survey(Some(Confirmed {
                 time,
@@ -588,7 +620,7 @@ impl Agent {
     }
 
     fn note_point(&mut self, point: &Point) {
-        let reach = self.gap_min();
+        let reach = self.settings.gap_min();
         let (catalog, time) = (&mut self.catalog, point.time);
         let mut covered = catalog.newest.map_or(Duration::ZERO, |last| last.covered);
         let lost_since = self.lost_since.take();

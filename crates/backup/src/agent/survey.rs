@@ -48,34 +48,31 @@ pub struct Finding {
 }
 
 impl OpenSurvey {
-    /// By shard, for at least `shard_count` shards.
-    pub fn findings(&self, shard_count: usize) -> Vec<Finding> {
-        let known = self.answers.values().map(|answer| answer.shard_count.min(ShardId::LIMIT + 1));
-        let mut replicas = vec![Vec::new(); known.fold(shard_count, usize::max)];
-        for (node, answer) in &self.answers {
-            for replica in &answer.replicas {
-                replicas
-                    .get_mut(usize::from(replica.shard.0))
-                    .into_iter()
-                    .for_each(|it| it.push((*node, replica)));
-            }
-        }
-        replicas.into_iter().enumerate().map(|(shard, replicas)| judge(shard, replicas)).collect()
-    }
-
-    /// Whether `shard`, which is the first that is not confirmed, is the last one and is known to no node.
-    pub fn has_lost_shard(&self, shard: usize, findings: &[Finding]) -> bool {
-        let on_maps = self.answers.values().map(|answer| answer.shard_count).max();
-        shard > 0
-            && on_maps == Some(shard)
-            && findings.len() == shard + 1
-            && findings[shard].holders.is_empty()
-    }
-
     /// The greatest value that any answer has.
     pub fn greatest(&self, field: impl Fn(&Survey) -> u64) -> u64 {
         self.answers.values().map(field).max().unwrap_or(0)
     }
+}
+
+/// By shard, for at least `shard_count` shards.
+pub fn findings(answers: &BTreeMap<NodeId, Survey>, shard_count: usize) -> Vec<Finding> {
+    let known = answers.values().map(|answer| answer.shard_count.min(ShardId::LIMIT + 1));
+    let mut replicas = vec![Vec::new(); known.fold(shard_count, usize::max)];
+    for (node, answer) in answers {
+        for replica in &answer.replicas {
+            replicas
+                .get_mut(usize::from(replica.shard.0))
+                .into_iter()
+                .for_each(|it| it.push((*node, replica)));
+        }
+    }
+    replicas.into_iter().enumerate().map(|(shard, replicas)| judge(shard, replicas)).collect()
+}
+
+/// Whether `shard`, which is the first that is not confirmed, is the last one and is known to no node.
+pub fn has_lost_shard(answers: &BTreeMap<NodeId, Survey>, shard: usize, findings: &[Finding]) -> bool {
+    let on_maps = answers.values().map(|answer| answer.shard_count).max();
+    shard > 0 && on_maps == Some(shard) && findings.len() == shard + 1 && findings[shard].holders.is_empty()
 }
 
 fn judge(shard: usize, mut replicas: Vec<(NodeId, &ReplicaSurvey)>) -> Finding {

@@ -3,10 +3,15 @@
 mod open_bugs;
 mod rig;
 
+use bytes::Bytes;
 use rig::{GRID, Rig, SECOND, key_at, keys};
-use zonedb_backup::{Error, Inspection, Origin, Restored, Target};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use zonedb_backup::{
+    Backup, Error, Inspection, MemoryStore, Origin, Restored, Standby, Store, Target, Verdict,
+};
+use zonedb_model::backup::{Comparison, Gap, Tip};
 use zonedb_model::fencing::Branch;
-use zonedb_model::{Key, ShardId, Timestamp};
+use zonedb_model::{Key, NodeId, Position, ShardId, Stamp, Timestamp};
 use zonedb_shard::Shard;
 
 /// Restores every moment that a verification lists. The newest is recent, and is the one that the status names.
@@ -188,6 +193,197 @@ fn the_gap_of_a_total_loss_begins_at_the_oldest_moment_although_there_were_earli
     }
 }
 
+/// Looks at every base several times, as `zonedb backup run` does.
+fn look_for_losses(rig: &mut Rig) {
+    let mut inspection = Inspection::default();
+    for _ in 0..40 {
+        let loss = rig.backup().find_loss(&mut inspection).unwrap();
+        loss.into_iter().for_each(|loss| rig.agent.note_loss(loss));
+        rig.run(1);
+    }
+}
+
+fn gaps_after_looking(rig: &mut Rig) -> Vec<Gap> {
+    look_for_losses(rig);
+    let status = rig.agent.status();
+    assert_eq!(status.gap_count, status.gaps.len() as u64);
+    status.gaps
+}
+
+/// Bug backup-744.
+#[test]
+fn a_loss_is_noticed_although_new_snapshots_have_been_stored_since() {
+    let mut rig = Rig::new();
+    let oldest = rig.backup().verify().unwrap().moments[0];
+    rig.lose("bases");
+    rig.run(12);
+    assert_eq!(Vec::from_iter(gaps_after_looking(&mut rig).iter().map(|gap| gap.from)), [oldest]);
+}
+
+/// Bug backup-744. Each segment is lost in turn, and then each base by itself and with the next.
+#[test]
+fn the_gaps_for_lost_objects_hold_just_the_moments_that_cannot_be_restored_and_are_counted_once() {
+    let aged = || {
+        let mut rig = Rig::new();
+        rig.run(30);
+        rig
+    };
+    let (segments, bases) = (aged().names("log/000000000"), aged().names("bases"));
+    let losses = segments[..20].chunks(1).chain(bases[..4].chunks(1)).chain(bases[..4].windows(2));
+    for lost in losses.chain([&segments[..12], &segments[6..18], &[]]) {
+        let mut rig = aged();
+        let moments = rig.backup().verify().unwrap().moments;
+        lost.iter().for_each(|name| rig.lose(name));
+        let gaps = gaps_after_looking(&mut rig);
+        assert!(gaps.len() <= 1, "{lost:?}: {gaps:?}");
+        for time in moments {
+            let is_restored = rig.restore(Target::At(time)).is_ok_and(|it| it.time == time);
+            // A gap with no moment before it begins at about the oldest that was lost.
+            let is_in_gap =
+                gaps.iter().any(|gap| time < gap.to && (gap.from < time || gap.from == time && !is_restored));
+            assert_ne!(is_restored, is_in_gap, "{lost:?}: {time:?} and {gaps:?}");
+        }
+    }
+}
+
+/// Loses these objects. Then one gap must be counted, which holds just those of `moments` that can no longer be restored.
+fn check_loss_is_reported(rig: &mut Rig, lost: &[String]) {
+    let (moments, count) = (rig.backup().verify().unwrap().moments, rig.agent.status().gap_count);
+    lost.iter().for_each(|name| rig.lose(name));
+    look_for_losses(rig);
+    let status = rig.agent.status();
+    assert_eq!((status.gaps.len(), status.gap_count), (1, count + 1), "{lost:?}: {status:?}");
+    let Gap { from, to } = status.gaps[0];
+    for time in moments {
+        let is_restored = rig.restore(Target::At(time)).is_ok_and(|it| it.time == time);
+        let is_in_gap = time < to && (from < time || from == time && !is_restored);
+        assert_ne!(is_restored, is_in_gap, "{lost:?}: {time:?} and {status:?}");
+    }
+}
+
+/// Bug backup-1221. In an idle world the first segment of the new base has a point, so none is left that names a lost one.
+#[test]
+fn the_loss_of_what_was_stored_before_the_agent_started_over_widens_the_gap_of_that_outage() {
+    for (is_idle, kept) in [(false, 0), (false, 2), (true, 0), (true, 2)] {
+        let mut rig = Rig::new();
+        rig.plant(key_at(0, 0), 0);
+        rig.run(10);
+        let earlier = rig.names("log/000000000");
+        rig.go_back(0, 0);
+        rig.restart(20);
+        for n in 0..12 {
+            if !is_idle {
+                rig.plant(key_at(1, n), 1);
+            }
+            rig.run(1);
+        }
+        check_loss_is_reported(&mut rig, &earlier[kept..]);
+    }
+}
+
+/// Bug backup-1222.
+#[test]
+fn the_gap_for_a_lost_game_lasts_until_the_next_was_published() {
+    for seconds in 8..14 {
+        let mut rig = Rig::new();
+        rig.run(seconds);
+        let games = rig.names("games");
+        rig.publish();
+        rig.run(12);
+        check_loss_is_reported(&mut rig, &games);
+    }
+}
+
+/// Counts the reads and listings of a store.
+struct Counting<'a>(&'a MemoryStore, AtomicUsize);
+
+impl Store for Counting<'_> {
+    fn get(&self, name: &str) -> Result<Option<Bytes>, Error> {
+        self.1.fetch_add(1, Relaxed);
+        self.0.get(name)
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<String>, Error> {
+        self.1.fetch_add(1, Relaxed);
+        self.0.list(folder)
+    }
+
+    fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        self.0.put(name, bytes)
+    }
+
+    fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Error> {
+        self.0.create(name, bytes)
+    }
+
+    fn delete(&self, names: Vec<String>) -> Result<(), Error> {
+        self.0.delete(names)
+    }
+}
+
+/// Bug backup-1281.
+#[test]
+fn a_look_for_losses_does_not_ask_for_each_of_a_long_run_of_missing_segments() {
+    let mut rig = Rig::new();
+    rig.settings.snapshot_every = 1000 * SECOND;
+    rig.restart(0);
+    rig.run(3200);
+    let lost = "log/000000000/000000000500".to_owned().."log/000000002/000000002500".to_owned();
+    rig.store.objects().retain(|name, _| !lost.contains(name));
+    let store = Counting(&rig.store, AtomicUsize::new(0));
+    assert!(Backup::open(&store).unwrap().find_loss(&mut Inspection::default()).unwrap().is_some());
+    assert!(store.1.load(Relaxed) < 300, "{:?}", store.1);
+}
+
+#[test]
+fn neither_what_has_expired_nor_a_loss_that_has_been_reported_becomes_another_gap() {
+    let mut rig = Rig::new();
+    rig.run(30);
+    rig.backup().prune(12 * SECOND).unwrap();
+    assert_eq!(gaps_after_looking(&mut rig), []);
+    rig.lose(rig.names("log/000000000").last().unwrap());
+    rig.lose("bases");
+    rig.restart(0);
+    assert_eq!(gaps_after_looking(&mut rig).len(), 1);
+}
+
+/// Bug backup-240. Either the nodes answer and have no writer, or none answers.
+#[test]
+fn the_outage_of_every_zone_of_an_idle_world_leaves_no_gap() {
+    for (is_silent, is_idle) in [(false, true), (true, true), (false, false), (true, false)] {
+        let mut rig = Rig::new();
+        rig.plant(key_at(0, 0), 0);
+        rig.run(2);
+        (rig.without_writers, rig.is_silent) = (true, is_silent);
+        rig.run(20);
+        let during = before(rig.wall, 5 * SECOND);
+        if !is_idle {
+            rig.plant(key_at(1, 0), 1);
+        }
+        (0..2).for_each(|zone| rig.take_over(zone));
+        (rig.without_writers, rig.is_silent) = (false, false);
+        rig.run(5);
+        check(&rig);
+        let restored = rig.restore(Target::At(during)).ok().map(|it| keys(&it));
+        assert_eq!(
+            (restored, rig.agent.status().gap_count == 0),
+            (is_idle.then(|| vec![key_at(0, 0)]), is_idle)
+        );
+    }
+}
+
+#[test]
+fn an_outage_in_which_a_game_was_published_out_of_reach_is_not_filled_in() {
+    let mut rig = Rig::new();
+    rig.is_silent = true;
+    rig.run(3);
+    rig.publish();
+    rig.run(17);
+    rig.is_silent = false;
+    rig.run(5);
+    assert!(refusal(&rig, Target::At(before(rig.wall, 10 * SECOND))).contains("in a gap"));
+}
+
 #[test]
 fn a_restore_does_not_step_over_missing_segments() {
     let mut rig = Rig::new();
@@ -362,6 +558,131 @@ fn a_copy_with_a_secret_of_its_own_cannot_claim_the_backup_whatever_its_token_an
     rig.lose("origin");
     assert!(claim(first.next(2).of_copy()) && claim(first.next(2).of_copy()));
     assert!(!claim(first.next(3).of_copy()), "a staging world has been refreshed");
+}
+
+/// Bug backup-11. The copy is behind the backup, at its end, or beyond it.
+#[test]
+fn a_copy_with_the_same_addresses_and_admin_token_cannot_claim_the_backup() {
+    for (rows, has_trimmed) in [(0, false), (0, true), (1, false), (3, false)] {
+        assert!(
+            open_bugs::backup_withstands_copy(rows, has_trimmed),
+            "a copy with {rows} rows has taken the backup"
+        );
+    }
+}
+
+#[test]
+fn a_world_that_has_gone_back_unseen_changes_nothing_in_its_backup_until_the_origin_is_deleted() {
+    let mut rig = Rig::new();
+    rig.start_process().unwrap();
+    rig.plant(key_at(0, 0), 0);
+    rig.run(4);
+    rig.go_back(0, 0);
+    let objects = rig.store.objects().clone();
+    let refusal = rig.start_process().unwrap_err().to_string();
+    assert!(refusal.contains("of shard 0") && refusal.contains("delete the backup's `origin`"), "{refusal}");
+    assert!(*rig.store.objects() == objects);
+    rig.lose("origin");
+    assert_eq!(rig.start_process(), Ok(None));
+    rig.run(4);
+    assert_eq!((keys(&check(&rig)), rig.start_process()), (vec![], Ok(None)));
+}
+
+/// A standby asks after its world's logs, and then compares them with the backup's.
+fn look(rig: &Rig, standby: &mut Standby) -> Verdict {
+    standby.follow(rig.compare(standby.seen()));
+    let ends = rig.backup().log_ends().unwrap();
+    standby.judge(&ends, rig.compare(&ends.tips))
+}
+
+/// Bug backup-1220. The active agent has gone with the data.
+#[test]
+fn a_standby_that_has_seen_its_world_lose_data_may_take_over_and_is_then_wary_again() {
+    let (mut rig, mut standby) = (Rig::new(), Standby::after_running());
+    rig.start_process().unwrap();
+    rig.plant(key_at(0, 0), 0);
+    rig.run(4);
+    assert_eq!(look(&rig, &mut standby), Verdict::Passed);
+    rig.go_back(0, 0);
+    rig.without_writer = Some(ShardId(0));
+    assert_eq!(look(&rig, &mut standby), Verdict::Unknown(ShardId(0)));
+    rig.without_writer = None;
+    assert!(matches!(look(&rig, &mut Standby::default()), Verdict::Refused(_)));
+    assert_eq!([(); 2].map(|()| look(&rig, &mut standby)), [Verdict::Passed, Verdict::Passed]);
+    rig.restart(0);
+    rig.run(4);
+    assert_eq!(look(&rig, &mut standby), Verdict::Passed);
+    rig.plant(key_at(0, 1), 0);
+    rig.run(4);
+    rig.go_back(0, 0);
+    assert!(matches!(look(&rig, &mut standby), Verdict::Refused(_)));
+}
+
+/// What remains of bug backup-1220. The world loses only what it committed after the standby's last look, and the active
+/// agent goes with it. That looks just like a copy whose original has written to the backup.
+#[test]
+#[should_panic(expected = "no agent takes over")]
+fn a_standby_takes_over_after_a_loss_of_data_that_it_has_not_seen() {
+    let (mut rig, mut standby) = (Rig::new(), Standby::after_running());
+    rig.start_process().unwrap();
+    assert_eq!(look(&rig, &mut standby), Verdict::Passed);
+    rig.plant(key_at(0, 0), 0);
+    rig.run(4);
+    rig.go_back(0, 0);
+    assert!((0..10).any(|_| look(&rig, &mut standby) == Verdict::Passed), "no agent takes over");
+}
+
+/// Bug backup-11. The standby's own world never had the stored transaction.
+#[test]
+fn a_standby_stays_refused_although_its_world_overtakes_the_backup_and_trims_its_logs() {
+    let (mut rig, mut standby) = (Rig::new(), Standby::after_running());
+    rig.start_process().unwrap();
+    assert_eq!(look(&rig, &mut standby), Verdict::Passed);
+    rig.plant(key_at(0, 0), 0);
+    rig.run(4);
+    rig.go_back(0, 0);
+    assert!(matches!(look(&rig, &mut standby), Verdict::Refused(_)));
+    (1..4).for_each(|n| rig.plant(key_at(0, n), 0));
+    rig.has_trimmed = true;
+    assert!(matches!(look(&rig, &mut standby), Verdict::Refused(_)));
+    rig.lose("origin");
+    assert_eq!(look(&rig, &mut standby), Verdict::Passed);
+}
+
+#[test]
+fn an_agent_needs_no_writer_to_start_and_waits_if_it_hears_only_from_a_replica_that_is_behind() {
+    let mut rig = Rig::new();
+    rig.start_process().unwrap();
+    rig.plant(key_at(1, 0), 1);
+    rig.run(4);
+    rig.without_writer = Some(ShardId(1));
+    assert_eq!(rig.start_process(), Ok(None));
+    rig.go_back(1, 0);
+    assert_eq!(rig.start_process(), Ok(Some(ShardId(1))));
+}
+
+#[test]
+fn a_world_that_lacks_the_shared_shard_is_refused_only_if_the_backup_has_transactions_of_that() {
+    let mut rig = Rig::of((0..3).map(|id| Shard::new(ShardId(id), GRID)).collect());
+    rig.start_process().unwrap();
+    let mut ends = rig.backup().log_ends().unwrap();
+    rig.shards.pop();
+    let answers = || [(NodeId(1), Comparison { survey: rig.survey(), differing: Vec::new() })].into();
+    assert_eq!(ends.judge(answers()), Ok(None));
+    ends.tips.push((ShardId(2), Tip::new(Position(1), Stamp(1))));
+    assert!(ends.judge(answers()).is_err());
+}
+
+/// Bug backup-1140.
+#[test]
+fn a_verification_reports_a_damaged_origin() {
+    let mut rig = Rig::new();
+    rig.start_process().unwrap();
+    rig.backup().verify().unwrap();
+    rig.store.objects().get_mut("origin").unwrap().truncate(30);
+    let why = rig.backup().verify().expect_err("the damage goes unnoticed").to_string();
+    assert!(why.contains("`origin` is truncated or damaged") && why.contains("The newest moment"), "{why}");
+    rig.restore(Target::Latest).unwrap();
 }
 
 /// The bug backup-890.

@@ -2,7 +2,7 @@
 
 use crate::rig::{Rig, SECOND, key_at, keys};
 use crate::{before, restore_with_keys};
-use zonedb_backup::{Origin, Target};
+use zonedb_backup::Target;
 use zonedb_model::ShardId;
 
 /// Zone 1 has no writer for so many seconds, in the first of which zone 0 makes a row. Returns whether the last of those
@@ -39,25 +39,22 @@ fn a_short_period_without_moments_is_reported() {
     assert_ne!(outage(8, [1, 0]), (false, false), "neither restored nor reported");
 }
 
-/// backup-744 is open in this part: the agent looks only at what new moments rest on.
+/// backup-744 is open in this part: only the store knows what it had, unless an agent is running.
 #[test]
 #[should_panic(expected = "the loss goes unnoticed")]
-fn a_loss_is_noticed_although_new_snapshots_have_been_stored_since() {
+fn a_store_that_was_emptied_while_no_agent_ran_has_a_gap() {
     let mut rig = Rig::new();
-    rig.lose("bases");
-    rig.run(12);
-    let is_intact = rig.backup().inspect(&mut Default::default()).unwrap();
-    assert!(!is_intact || rig.agent.status().gap_count > 0, "the loss goes unnoticed");
+    rig.lose("");
+    rig.restart(0);
+    rig.run(4);
+    assert!(rig.agent.status().gap_count > 0, "the loss goes unnoticed");
 }
 
-/// backup-11 is open in this part. A copy with the original's addresses and admin token looks like the original
-/// after a loss of data.
-#[test]
-#[should_panic(expected = "the copy has taken the backup")]
-fn a_copy_with_the_same_addresses_and_admin_token_cannot_claim_the_backup() {
-    let origin = Origin { tokens: [1].into(), nodes: ["node".to_owned()].into(), branch: Default::default() };
-    let (mut rig, live, staging) = (Rig::new(), key_at(1, 0), key_at(1, 1));
-    rig.backup().claim(&origin, &mut None).unwrap();
+/// The agent of a copy with the original's addresses and admin token is started, after the original has made one row and the
+/// copy so many. Returns whether the newest moment is still the original's.
+pub fn backup_withstands_copy(rows: usize, has_trimmed: bool) -> bool {
+    let (mut rig, live) = (Rig::new(), key_at(1, 0));
+    rig.start_process().unwrap();
     let copied = rig.shards[1].1.len();
     rig.plant(live, 1);
     rig.run(4);
@@ -65,12 +62,20 @@ fn a_copy_with_the_same_addresses_and_admin_token_cannot_claim_the_backup() {
 
     // From here on the nodes are the copy's. Only their logs differ from the original's.
     rig.go_back(1, copied);
-    rig.plant(staging, 1);
-    if rig.backup().claim(&origin, &mut None).is_ok() {
-        rig.restart(0);
+    (1..=rows).for_each(|n| rig.plant(key_at(1, n), 1));
+    rig.has_trimmed = has_trimmed;
+    if rig.start_process().is_ok() {
         rig.run(20);
     }
-    assert_eq!(keys(&rig.restore(Target::Latest).unwrap()), [live], "the copy has taken the backup");
+    keys(&rig.restore(Target::Latest).unwrap()) == [live]
+}
+
+/// backup-11 is open in this part. A copy that has overtaken the backup and trimmed its logs looks like the original after
+/// its agent has been away.
+#[test]
+#[should_panic(expected = "the copy has taken the backup")]
+fn a_copy_that_has_overtaken_the_backup_and_trimmed_its_logs_cannot_claim_it() {
+    assert!(backup_withstands_copy(3, true), "the copy has taken the backup");
 }
 
 /// backup-10 is open in this part: a line of restores that has used up its range goes on in that of another world.

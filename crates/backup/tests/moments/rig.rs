@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_backup::{
-    Agent, Backup, Effect, Error, Inspection, MemoryStore, Restored, Settings, Store, Target, Upload,
+    Agent, Backup, Effect, Error, Inspection, MemoryStore, Origin, Restored, Settings, Store, Target, Upload,
 };
 use zonedb_model::backup::{
-    BackupOrder, BackupResponse, LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, Tip,
+    BackupOrder, BackupResponse, Comparison, LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, Tip,
 };
 use zonedb_model::log::Batch;
 use zonedb_model::logic::{Entry, Host, Logic};
@@ -70,10 +70,16 @@ pub struct Rig {
     pub shards: Vec<(Shard, Vec<Batch>)>,
     /// No replica of this shard says that it is the writer.
     pub without_writer: Option<ShardId>,
+    /// Nor does that of any other.
+    pub without_writers: bool,
+    /// The node answers nothing.
+    pub is_silent: bool,
     /// By shard: where and when its writer has taken over, if it is not the first.
     pub takeovers: BTreeMap<ShardId, (Position, Stamp, Moment)>,
     /// The node answers surveys, but gives out no log.
     pub withholds_logs: bool,
+    /// The node cannot compare its logs with the backup's, because it has trimmed them.
+    pub has_trimmed: bool,
     /// What the next survey says of one shard, as if its node had answered before the others.
     pub early_answer: Option<ReplicaSurvey>,
 }
@@ -113,8 +119,11 @@ impl Rig {
             wall: Timestamp(1 << 50),
             shards,
             without_writer: None,
+            without_writers: false,
+            is_silent: false,
             takeovers: BTreeMap::new(),
             withholds_logs: false,
+            has_trimmed: false,
             early_answer: None,
         };
         rig.shards.iter_mut().for_each(|(shard, _)| shard.lead(Limits::default(), 0));
@@ -126,6 +135,30 @@ impl Rig {
     pub fn restart(&mut self, seconds: u32) {
         (self.now, self.wall) = (self.now + seconds * SECOND, self.wall + seconds * SECOND);
         self.resume(&mut Inspection::default());
+    }
+
+    /// What `zonedb backup run` does, always with the same token and addresses. It starts no agent, and returns a shard, if it
+    /// would wait for that one.
+    pub fn start_process(&mut self) -> Result<Option<ShardId>, Error> {
+        let ends = Backup::resume(&self.store, &self.map.world)?.ends;
+        let unknown = ends.judge(self.compare(&ends.tips))?;
+        if unknown.is_none() {
+            let (tokens, nodes) = ([1].into(), ["node".to_owned()].into());
+            self.backup().claim(&Origin { tokens, nodes, branch: Default::default() }, &mut None)?;
+            self.restart(0);
+        }
+        Ok(unknown)
+    }
+
+    /// What the node says when it is asked whether its logs pass through these tips.
+    pub fn compare(&self, tips: &[(ShardId, Tip)]) -> BTreeMap<NodeId, Comparison> {
+        let differs = |(shard, tip): &&(ShardId, Tip)| {
+            let log = self.shards.get(usize::from(shard.0)).map_or(&[][..], |it| &it.1);
+            let there = log.iter().find(|batch| batch.last() >= tip.position);
+            !self.has_trimmed && there.is_some_and(|it| Tip::new(it.last(), it.stamp) != *tip)
+        };
+        let differing = tips.iter().filter(differs).map(|it| it.0).collect();
+        [(NODE, Comparison { survey: self.survey(), differing })].into()
     }
 
     pub fn resume(&mut self, inspection: &mut Inspection) {
@@ -250,6 +283,7 @@ impl Rig {
         self.agent.poll(self.now, self.wall);
         for effect in self.agent.effects().collect::<Vec<_>>() {
             match effect {
+                Effect::Send(..) if self.is_silent => {}
                 Effect::Send(node, message) => {
                     let answer = self.answer(message);
                     self.agent.on_message(self.now, Peer::Node(node), answer);
@@ -298,7 +332,9 @@ impl Rig {
             term: 1,
             committed: it.position(),
             stamp: it.stamp(),
-            quorums: Vec::from_iter((self.without_writer != Some(it.id())).then(|| vec![NODE])),
+            quorums: Vec::from_iter(
+                (!self.without_writers && self.without_writer != Some(it.id())).then(|| vec![NODE]),
+            ),
             takeover: self
                 .takeovers
                 .get(&it.id())

@@ -257,7 +257,7 @@ fn fits(transaction: &Transaction, change: &Change) -> Result<(), (RowId, &'stat
             let is_gone = transaction.before(*id).is_none();
             (*id, is_gone && last.last().is_none_or(|version| version.cells == *cells), here)
         }
-        Change::Expect(_) | Change::Complete(_) => return Ok(()),
+        Change::Expect(_) | Change::Complete(_) | Change::Give(_) | Change::Land(_) => return Ok(()),
         Change::Update { id, old, new } => {
             let named = old.view().columns() | new.view().columns();
             (*id, transaction.before(*id).is_some_and(|cells| cells.view().only(named) == *old), here)

@@ -7,8 +7,8 @@ use crate::driftmere::Driftmere;
 use crate::ledger::{Balance, Consignment, Content};
 use crate::truth::{Held, History, Timeline, digest};
 use crate::{Promise, Verdict};
-use zonedb_model::log::{Cause, Change, Fate, Letter, Receipt};
-use zonedb_model::{Cells, FastSet, Position, RowId, Seq, ShardId};
+use zonedb_model::log::{Cause, Change, Fate, Letter, LetterId, Receipt};
+use zonedb_model::{Cells, FastSet, Frontier, Position, RowId, Seq, ShardId, Timestamp};
 use zonedb_protocol::At;
 
 /// Enters what a shard held at its start and at its end.
@@ -57,6 +57,11 @@ pub fn c7_across_shards(transaction: &Transaction, verdict: &mut Verdict) {
     if txn.stamp <= timeline.stamp(position.previous()) {
         verdict.add(transaction.breaks(Promise::C7, "its stamp does not rise"));
     }
+    if timeline.unpaired_gifts.binary_search(position).is_ok() {
+        verdict.add(
+            transaction.breaks(Promise::C7, "it logs a gift twice, or lands one that is not on its way"),
+        );
+    }
     enter_moves(transaction, verdict);
     let gold_posted = enter_letters(transaction, verdict);
     let Some(game) = transaction.game else { return };
@@ -85,7 +90,7 @@ fn enter_moves(transaction: &Transaction, verdict: &mut Verdict) {
             (Change::Arrive(row), None) => (row, here, here, Seq(0), -1),
             _ => continue,
         };
-        enter(transaction, of_row(from, to, seq, row.id, &row.cells), count, verdict);
+        enter(transaction, of_row(from, to, seq, row.id, &row.cells), count, None, verdict);
         let (gold, items) = transaction.game.map_or((0, 0), |game| game.worth(row.id, &row.cells));
         verdict.gold.under_way += gold * i64::from(count);
         verdict.items.under_way += items * i64::from(count);
@@ -110,9 +115,11 @@ fn enter_letters(transaction: &Transaction, verdict: &mut Verdict) -> i64 {
     let gold_in = |letter| transaction.game.map_or(0, |game| game.gold_in(letter));
     let (mut under_way, mut dead, mut passed_on) = (0, 0, Vec::new());
     for sent in &transaction.story.sent {
-        enter(transaction, of_letter(here, sent.via, &sent.letter), 1, verdict);
+        let LetterId { shard, position, .. } = sent.letter.id;
+        let first_sent = transaction.history.time(At { shard, position });
+        enter(transaction, of_letter(here, sent.via, &sent.letter), 1, first_sent, verdict);
         under_way += gold_in(&sent.letter);
-        if (sent.letter.id.shard, sent.letter.id.position) == (here, transaction.position) {
+        if (shard, position) == (here, transaction.position) {
             verdict.counts.letters += 1;
         } else {
             passed_on.push(&sent.letter);
@@ -121,11 +128,18 @@ fn enter_letters(transaction: &Transaction, verdict: &mut Verdict) -> i64 {
     let mut to_pass_on = None;
     if let Cause::Message { letter, fate } = &transaction.story.cause {
         let from = transaction.txn.received.map_or(here, |receipt| receipt.from);
-        enter(transaction, of_letter(from, here, letter), -1, verdict);
+        enter(transaction, of_letter(from, here, letter), -1, None, verdict);
         under_way -= gold_in(letter);
         match fate {
             Fate::Handled => {}
-            Fate::Forwarded => to_pass_on = Some(as_forwarded(letter, passed_on.first().copied())),
+            Fate::Forwarded => {
+                let (timeline, step) = (transaction.timeline, letter.id.position);
+                let has_given = step <= timeline.base || timeline.gifts.binary_search(&step).is_ok();
+                let mut needs =
+                    timeline.needs_after_rows.get(&transaction.position).cloned().unwrap_or_default();
+                needs.raise(here, transaction.position);
+                to_pass_on = Some(as_forwarded(letter, passed_on.first().copied(), has_given, &needs));
+            }
             Fate::Returned { reason } => {
                 to_pass_on = letter.leg.after_failure(reason).map(|leg| Letter { leg, ..letter.clone() });
             }
@@ -142,22 +156,34 @@ fn enter_letters(transaction: &Transaction, verdict: &mut Verdict) -> i64 {
     under_way + dead
 }
 
-/// A message that has waited for rows goes on with a step in each shard that they went to. Nothing else of it may change.
-fn as_forwarded(taken: &Letter, passed_on: Option<&Letter>) -> Letter {
+/// A message that has waited for rows goes on with a step in each shard that they went to. If they were gifts, it
+/// also has steps for their landings. None of these is beyond what the shard `needs`, and nothing else of it may change.
+fn as_forwarded(taken: &Letter, passed_on: Option<&Letter>, has_given: bool, needs: &Frontier) -> Letter {
     let mut letter = taken.clone();
     if let Some((waiting, passed_on)) =
         letter.leg.waiting_mut().zip(passed_on.and_then(|it| it.leg.waiting()))
     {
-        for to in std::mem::take(&mut waiting.rows_to) {
-            passed_on.steps.get(to).into_iter().for_each(|position| waiting.steps.raise(to, position));
+        let rows_to = std::mem::take(&mut waiting.rows_to);
+        for (shard, position) in passed_on.steps.iter() {
+            let may_rise = rows_to.contains(&shard) || has_given && !rows_to.is_empty();
+            if may_rise && Some(position) <= needs.get(shard) {
+                waiting.steps.raise(shard, position);
+            }
         }
     }
     letter
 }
 
-fn enter(transaction: &Transaction, consignment: Consignment, count: i32, verdict: &mut Verdict) {
-    let overdue = count < 0
-        || progress::due(&transaction.history.setting).is_some_and(|due| transaction.story.time <= due);
+/// A letter is due by when it was `first_sent`, if that is known. Otherwise one that is always passed on would never be late.
+fn enter(
+    transaction: &Transaction,
+    consignment: Consignment,
+    count: i32,
+    first_sent: Option<Timestamp>,
+    verdict: &mut Verdict,
+) {
+    let sent = first_sent.into_iter().fold(transaction.story.time, Timestamp::min);
+    let overdue = count < 0 || progress::due(&transaction.history.setting).is_some_and(|due| sent <= due);
     verdict.ledger.enter(
         consignment,
         Balance { count, at: (transaction.timeline.shard, transaction.position), overdue },
@@ -202,6 +228,36 @@ pub fn c7_all_is_accounted_for(verdict: &mut Verdict) {
     for (name, stock) in [("gold", verdict.gold), ("items", verdict.items)] {
         if !stock.is_conserved() {
             verdict.add(Promise::C7.broken(format!("the world's {name} does not add up: {stock:?}")));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_model::leg::{Leg, Waiting};
+
+    #[test]
+    fn a_message_that_has_waited_for_a_gift_gains_no_step_beyond_what_its_shard_needs() {
+        let frontier = |all: &[(u16, u64)]| all.iter().map(|it| (ShardId(it.0), Position(it.1))).collect();
+        let letter = |steps, rows_to| Letter {
+            id: LetterId { shard: ShardId(0), position: Position(1), index: 0 },
+            from: RowId::default(),
+            to: RowId::default(),
+            handler: String::new(),
+            args: Cells::default(),
+            origin: None,
+            leg: Leg::Request(Box::new(Waiting { call: None, requests: Vec::new(), steps, rows_to })),
+        };
+        let (taken, needs) = (letter(frontier(&[]), vec![ShardId(1)]), frontier(&[(1, 5), (2, 7)]));
+        let is_accepted = |steps, has_given| {
+            let passed_on = letter(frontier(steps), Vec::new());
+            as_forwarded(&taken, Some(&passed_on), has_given, &needs) == passed_on
+        };
+        assert!(is_accepted(&[(1, 5)], false) && is_accepted(&[(1, 5), (2, 7)], true));
+        assert!(!is_accepted(&[(1, 5), (2, 7)], false));
+        for steps in [&[(1, 6)][..], &[(1, 5), (2, 8)], &[(1, 5), (3, 1)]] {
+            assert!(!is_accepted(steps, true), "{steps:?}");
         }
     }
 }

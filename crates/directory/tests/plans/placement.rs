@@ -182,6 +182,23 @@ fn a_drained_node_is_emptied_unless_too_few_would_be_left() {
     assert_eq!(writers(stage.map()).into_values().collect::<Vec<_>>(), [0, 12, 12, 12]);
 }
 
+/// Bug replication-1047.
+#[test]
+fn another_machine_at_the_address_of_a_drained_node_gets_a_share_once_the_drain_has_ended() {
+    let mut stage = Stage::new(6, 6, 4);
+    stage.order(DirectoryOrder::Drain { node: NodeId(1), draining: true });
+    stage.join(member(1, 5));
+    stage.settle();
+    stage.join(member(1, 5));
+    assert!(
+        stage.map().nodes[&NodeId(1)].draining,
+        "neither a new name during the drain nor a restart ends it"
+    );
+    stage.join(member(1, 6));
+    stage.settle();
+    assert_eq!(range(writers(stage.map())), (9, 9));
+}
+
 #[test]
 fn writers_leave_a_sick_disk_and_come_back() {
     let mut stage = Stage::new(6, 6, 4);

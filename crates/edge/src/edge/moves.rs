@@ -118,7 +118,10 @@ impl Edge {
                     rare!("edge: a client is moved off a gateway that has not welcomed it");
                     self.metrics.failovers += 1;
                     self.detach(slot, u64::MAX);
-                    self.sessions.get(slot).into_iter().for_each(|session| session.note_declined(id));
+                    let may_delay = self.gateways.get(id).is_some_and(|gateway| gateway.may_delay);
+                    let session = self.sessions.get(slot).expect("it was attached");
+                    session.note_declined(id);
+                    session.waited_at = Some((id, may_delay));
                     self.attach(slot, other, false);
                 }
                 None => self.awaiting_welcome.push((slot, id, route)),
@@ -128,13 +131,23 @@ impl Edge {
 
     /// The gateway that is likeliest to welcome a client at once, other than the `slow` one that has it. The threads of
     /// one process tend to be slow together.
+    ///
+    /// A move starts the wait afresh. So the client does not go back to the process that has just kept it waiting,
+    /// unless that had announced a delay and has taken it back.
     fn pick_last_chance(&mut self, slot: Slot, slow: GatewayId) -> Option<GatewayId> {
         let session = self.sessions.get(slot)?;
         let is_fresh =
             |id| id != slow && session.asked_at(id).is_none_or(|at| self.now - at >= ASK_AGAIN_AFTER);
+        let has_had_its_turn = |id: GatewayId, may_delay: bool| {
+            session.waited_at.is_some_and(|(left, had_announced)| {
+                let is_same = id == left || id.process() == left.process() && id.process() != slow.process();
+                is_same && (may_delay || !had_announced)
+            })
+        };
         let pick = |(accepts_delay, accepts_sibling): (bool, bool)| {
             self.gateways.pick(session.affinity(), None, |id, gateway| {
                 is_fresh(id)
+                    && !has_had_its_turn(id, gateway.may_delay)
                     && (accepts_delay || !gateway.may_delay)
                     && (accepts_sibling || id.process() != slow.process())
             })

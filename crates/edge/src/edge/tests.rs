@@ -106,10 +106,21 @@ impl Rig {
     }
 
     fn call(&mut self, number: u64, args: Cells) {
-        let (name, born) = Default::default();
-        let call = zonedb_protocol::Call { number, name, args, settled_below: 1, born };
+        self.call_born(number, args, Timestamp::default());
+    }
+
+    fn call_born(&mut self, number: u64, args: Cells, born: Timestamp) {
+        let call = zonedb_protocol::Call { number, name: Default::default(), args, settled_below: 1, born };
         self.edge.on_client(self.now, CLIENT, ClientMessage::Call(call));
         self.run(Duration::from_millis(5));
+    }
+
+    /// Has the client's first gateway refuse a call for its birth, and returns whether the client is closed.
+    fn refuse_birth(&mut self, number: u64) -> bool {
+        let answer = Answer::Refused(Error::new(ErrorCode::Clock, "ahead"));
+        self.links[0].tell(self.hellos[0].1, ServerMessage::Answer { number, answer });
+        self.run(Duration::from_millis(5));
+        self.closed.is_some()
     }
 
     /// Lets time pass, with one round trip in each millisecond.
@@ -221,17 +232,48 @@ fn a_guest_whose_next_gateway_renews_its_credential_is_asked_to_connect_again_bu
 fn a_client_whose_clock_has_run_ahead_is_closed_once_its_calls_are_answered() {
     let mut rig = Rig::new(1);
     rig.welcome();
-    let refuse = |rig: &mut Rig, number| {
-        let (answer, (_, id, _)) = (Answer::Refused(Error::new(ErrorCode::Clock, "ahead")), rig.hellos[0]);
-        rig.links[0].tell(id, ServerMessage::Answer { number, answer });
-        rig.run(Duration::from_millis(5));
-        (rig.answers.len(), rig.closed.is_some())
+    let call = |rig: &mut Rig, number| {
+        rig.call_born(number, Cells::default(), Timestamp(rig.now.0) + Duration::from_secs(31))
     };
-    rig.call(1, Cells::default());
+    let refuse = |rig: &mut Rig, number| {
+        let is_closed = rig.refuse_birth(number);
+        (rig.answers.len(), is_closed)
+    };
+    call(&mut rig, 1);
     assert_eq!(refuse(&mut rig, 1), (1, false), "it has only just been told the time");
     rig.run(Duration::from_secs(40));
-    (2..=3).for_each(|number| rig.call(number, Cells::default()));
+    (2..=3).for_each(|number| call(&mut rig, number));
     assert_eq!([refuse(&mut rig, 2), refuse(&mut rig, 3)], [(2, false), (3, true)]);
+}
+
+/// The bug edges-1321. Such a client passes on the birth of an earlier call, whatever time it is told.
+#[test]
+fn a_client_whose_births_are_ahead_but_do_not_come_from_its_clock_keeps_its_connection() {
+    let mut rig = Rig::new(1);
+    rig.welcome();
+    let hour = Timestamp(0) + Duration::from_secs(3600);
+    // It sends three calls again, and the answer to the last is held up.
+    (1..=3).for_each(|it| rig.call_born(it, Cells::default(), hour + Duration::from_secs(it)));
+    assert!(!rig.refuse_birth(1) && !rig.refuse_birth(2));
+    rig.run(Duration::from_secs(25));
+    assert!(!rig.refuse_birth(3));
+    for number in 4..8 {
+        rig.call_born(number, Cells::default(), hour + Duration::from_secs(3));
+        assert!(!rig.refuse_birth(number));
+    }
+}
+
+#[test]
+fn a_late_refusal_of_an_old_birth_does_not_close_a_client_whose_clock_is_right() {
+    let mut rig = Rig::new(1);
+    rig.welcome();
+    rig.call_born(1, Cells::default(), Timestamp(0) + Duration::from_secs(35));
+    rig.run(Duration::from_secs(40));
+    for number in 2..=3 {
+        rig.call_born(number, Cells::default(), Timestamp(rig.now.0));
+        rig.links[0].tell(rig.hellos[0].1, ServerMessage::Answer { number, answer: Answer::Unknown });
+    }
+    assert!(!rig.refuse_birth(1));
 }
 
 #[test]
@@ -634,6 +676,41 @@ fn a_player_whose_new_gateway_does_not_welcome_it_is_tried_on_another_before_it_
     let (slow, _) = rig.hand_over(Err(unavailable("it is stopping")));
     rig.run(Duration::from_millis(1700));
     assert_eq!((rig.hellos.len(), rig.hellos.last().unwrap().0 == slow), (3, false));
+    rig.welcome();
+    rig.run(Duration::from_secs(5));
+    assert_eq!(rig.closed, None);
+}
+
+/// The bug edges-1320. The second gateway needs 300 ms, as it does while the player's zone changes its writer.
+#[test]
+fn a_player_s_last_chance_is_not_cut_short_for_the_gateway_that_has_kept_it_waiting() {
+    for may_delay in [false, true] {
+        let mut rig = Rig::with_hooks(2);
+        rig.links.iter_mut().for_each(|links| links.set_may_delay(may_delay));
+        rig.hand_over(Ok(1 - rig.hellos[0].0));
+        while rig.hellos.len() < 3 {
+            rig.run(Duration::from_millis(1));
+            assert_eq!(rig.closed, None);
+        }
+        rig.run(Duration::from_millis(300));
+        assert_eq!(rig.hellos.len(), 3);
+        rig.welcome();
+        rig.run(Duration::from_secs(5));
+        assert_eq!(rig.closed, None);
+    }
+}
+
+#[test]
+fn a_player_goes_back_to_a_gateway_that_has_kept_it_waiting_if_that_one_has_since_become_known_to_the_nodes()
+{
+    let mut rig = Rig::with_hooks(2);
+    rig.links.iter_mut().for_each(|links| links.set_may_delay(true));
+    let (slow, _) = rig.hand_over(Ok(1 - rig.hellos[0].0));
+    rig.run(Duration::from_millis(1700));
+    assert_eq!(rig.hellos.len(), 3);
+    rig.links[slow].set_may_delay(false);
+    rig.run(Duration::from_millis(170));
+    assert_eq!((rig.hellos.len(), rig.hellos.last().unwrap().0), (4, slow));
     rig.welcome();
     rig.run(Duration::from_secs(5));
     assert_eq!(rig.closed, None);

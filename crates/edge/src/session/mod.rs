@@ -65,6 +65,8 @@ pub struct Session {
     asked: Vec<Moment>,
     /// How often it has gone back to one of those, and been turned away again.
     pub returns: u32,
+    /// The gateway that it was last taken from for want of a `Welcome`, and whether that one had announced a delay.
+    pub waited_at: Option<(GatewayId, bool)>,
     /// When it was last attached to a gateway.
     pub attached_at: Moment,
     /// When the client last sent anything.
@@ -103,12 +105,35 @@ pub struct Session {
     may_be_unaware: bool,
     /// When the client was welcomed, and the time that it was told then.
     welcomed: Option<(Moment, Timestamp)>,
+    births: Births,
     /// Refusals and failures, while they wait for the `Welcome`.
     early_replies: Vec<ServerMessage>,
     is_stalled: bool,
     next_ping: Moment,
     stream: Stream,
     calls: Calls,
+}
+
+/// Where the births of a client's calls come from, judged by those that it makes long after its `Welcome`.
+///
+/// Births from its own clock rise. One that it must pass on from an earlier call (C5) does not, and no `Welcome` changes it.
+#[derive(Clone, Copy)]
+enum Births {
+    Unseen,
+    /// They have not risen yet, and this is the last.
+    Level(Timestamp),
+    /// The client has dated its calls by its own clock since the one with this number.
+    RisingFrom(u64),
+}
+
+impl Births {
+    fn note(&mut self, call: &Call) {
+        *self = match *self {
+            Self::RisingFrom(_) => return,
+            Self::Level(last) if call.born > last => Self::RisingFrom(call.number),
+            Self::Level(_) | Self::Unseen => Self::Level(call.born),
+        };
+    }
 }
 
 pub struct Attachment {
@@ -153,6 +178,7 @@ impl Session {
             declined_by: Vec::new(),
             asked: Vec::new(),
             returns: 0,
+            waited_at: None,
             attached_at: Moment(0),
             heard: Moment(0),
             is_blocked: false,
@@ -175,6 +201,7 @@ impl Session {
             marked_game: None,
             may_be_unaware: false,
             welcomed: None,
+            births: Births::Unseen,
             early_replies: Vec::new(),
             is_stalled: false,
             next_ping: Moment(0),
@@ -391,6 +418,9 @@ impl Session {
 
     fn on_call(&mut self, call: Call, out: &mut Output) -> Result<(), Error> {
         self.calls.check_number(&call)?;
+        if self.welcomed.is_some_and(|(at, _)| out.now - at > CLOCKS_DIFFER_BY) {
+            self.births.note(&call);
+        }
         let refusal = if let Some(error) =
             self.foreign_ids.as_mut().and_then(|ids| ids.refuse_call(&call.args))
         {
@@ -529,8 +559,9 @@ impl Session {
                 *out.unanswered_bytes -= before - self.calls.bytes();
                 let is_clock_wrong = matches!(&told, Answer::Refused(why) if why.code == ErrorCode::Clock);
                 *answer = told;
+                let number = *number;
                 self.reply(message, out)?;
-                return if is_clock_wrong { self.check_drift(out.now) } else { Ok(()) };
+                return if is_clock_wrong { self.check_drift(number) } else { Ok(()) };
             }
             ServerMessage::Game { version, schema } => {
                 self.client.version.admit(schema)?;
@@ -567,10 +598,10 @@ impl Session {
         Ok(())
     }
 
-    /// A call was born too far ahead. The client's clock may have run fast since its `Welcome`, and only another sets it.
+    /// A call was born too far ahead. If the client's clock dated it, that has run fast, and only another `Welcome` sets it.
     /// It is closed only with no call unanswered, because one that is sent again and refused ends as unknown.
-    fn check_drift(&self, now: Moment) -> Result<(), Error> {
-        match self.welcomed.is_some_and(|(at, _)| now - at > CLOCKS_DIFFER_BY) && self.calls.bytes() == 0 {
+    fn check_drift(&self, number: u64) -> Result<(), Error> {
+        match matches!(self.births, Births::RisingFrom(first) if first <= number) && self.calls.bytes() == 0 {
             true => Err(Error::new(ErrorCode::Unavailable, "this client's clock is ahead: connect again")),
             false => Ok(()),
         }
@@ -584,6 +615,7 @@ impl Session {
         out: &mut Output,
     ) -> Result<(), Error> {
         self.client.version.admit(&schema)?;
+        self.waited_at = None;
         // A gateway may welcome a client and only then find that it cannot make its frames.
         if self.stream.is_empty() {
             self.forget_declines();

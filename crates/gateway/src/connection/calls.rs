@@ -4,6 +4,7 @@ use super::{Connection, Farewell, SEARCHES_AT_ONCE};
 use crate::Limits;
 use crate::allowance::Allowance;
 use crate::context::{Context, Services};
+use crate::rates::CALLS_AT_ONCE;
 use crate::router::{Finished, Refusal};
 use crate::work::Step;
 use std::time::Duration;
@@ -23,6 +24,8 @@ pub struct Calls {
     unanswered: usize,
     unanswered_bytes: usize,
     allowance: Allowance,
+    /// What it has taken from its identity's allowance, and has yet to use.
+    reserved: usize,
     /// Those that wait for the connection's next turn.
     answers: Vec<(u64, Answer)>,
 }
@@ -30,7 +33,14 @@ pub struct Calls {
 impl Calls {
     pub fn new(limits: &Limits) -> Self {
         let allowance = Allowance::new(limits.calls_a_second, limits.unanswered_calls);
-        Self { last_number: 0, unanswered: 0, unanswered_bytes: 0, allowance, answers: Vec::new() }
+        Self {
+            last_number: 0,
+            unanswered: 0,
+            unanswered_bytes: 0,
+            allowance,
+            reserved: 0,
+            answers: Vec::new(),
+        }
     }
 }
 
@@ -42,6 +52,13 @@ impl Connection {
     /// The number of the last call that this connection has taken up, or 0.
     pub fn last_call(&self) -> u64 {
         self.calls.last_number
+    }
+
+    /// The connection is closing.
+    pub fn give_back_calls(&self, cx: &Context) {
+        if self.calls.reserved > 0 {
+            self.with_rates(cx, |rates| rates.calls.give_back(self.calls.reserved));
+        }
     }
 
     pub(super) fn call(
@@ -127,6 +144,13 @@ impl Connection {
         {
             return Err(Error::new(ErrorCode::Limit, "this connection is sending too many calls"));
         }
+        if self.calls.reserved == 0 {
+            if !self.with_rates(cx, |rates| rates.calls.take_many(cx.now, CALLS_AT_ONCE)) {
+                return Err(Error::new(ErrorCode::Limit, "this player is sending too many calls"));
+            }
+            self.calls.reserved = CALLS_AT_ONCE;
+        }
+        self.calls.reserved -= 1;
         // The client goes by the time that it was welcomed with, or by a better one.
         let wall = cx.wall.max(self.client_time(cx.now));
         check_call(cx, services, (self.caller, self.access.claims(), limits), wall, call)
@@ -159,14 +183,6 @@ impl Connection {
                 self.is_urgent |=
                     found.is_some() && self.searches_under_way.is_multiple_of(SEARCHES_AT_ONCE / 2);
                 self.stream.end_search(row, found);
-            }
-            (Ask::Landing(row), result) => {
-                let found = match result {
-                    Ok(request::Answer::Done { shard, position, .. }) => Some((shard, position)),
-                    _ => None,
-                };
-                self.searches_under_way -= 1;
-                self.is_urgent |= self.stream.end_landing(row, found, finished.sent);
             }
             (Ask::Head(shard), Ok(request::Answer::Done { position, .. })) => {
                 self.is_urgent |= self.stream.end_doubt(shard, position);
@@ -319,7 +335,7 @@ pub fn answer_to(result: Result<request::Answer, Refusal>) -> Option<Answer> {
                     "this player's calls have lately written too many bytes: wait, or send less"
                 }
                 Limit::WaitingMessages => {
-                    "too many messages of this player's earlier calls have yet to be handled: wait, or send fewer"
+                    "too many messages or gifts of this player's earlier calls are still on their way: wait, or send fewer"
                 }
                 Limit::LargeMoves => {
                     "this player has lately moved too many bytes out of this zone: wait, or carry less"

@@ -1,6 +1,7 @@
 //! A connection's turn: its next frame if there can be one, and otherwise whatever would make one possible.
 
 use super::{Connection, Farewell, SEARCHES_AT_ONCE};
+use crate::clients::SweepTurn;
 use crate::context::{Context, Services};
 use crate::feeds::{Feeds, Want};
 use crate::stream::{Lack, Progress, Request, Sealer};
@@ -38,10 +39,15 @@ pub struct Pace {
     is_ahead_of_client: bool,
     /// Its last frame had no room for all that there was, or it was blocked at its last turn.
     is_owed_turn: bool,
+    /// The same, but it lasts until a frame has brought the client up to date. A client whose frames are merely costly has
+    /// none, since one frame catches it up however late it comes.
+    has_backlog: bool,
     /// From a snapshot until the client has caught up with what happened while it was being sent.
     pins_history: bool,
     /// The shard that a frame is waiting for, since when, and how far its mirror was then.
     waiting: Option<(ShardId, Moment, Option<Position>)>,
+    /// That shard, if the wait is for a gift that set out for it. The shard's progress then ends nothing.
+    gift_via: Option<ShardId>,
     /// The mirrors that it has asked for meanwhile. Those that come first must outlast the wait for the rest.
     asked: BTreeMap<ShardId, Sieve>,
     /// While the try without snapshots goes on over several turns: the shard, if any, that the try with them lacked.
@@ -57,8 +63,10 @@ impl Pace {
             next_upkeep: now + UPKEEP_EVERY,
             is_ahead_of_client: false,
             is_owed_turn: false,
+            has_backlog: false,
             pins_history: false,
             waiting: None,
+            gift_via: None,
             asked: BTreeMap::new(),
             first_try: None,
             stalled: Vec::new(),
@@ -103,9 +111,14 @@ impl Connection {
         }
     }
 
-    /// The sweep has come to this connection. It has its turn now, unless it is in the queue or belongs there.
-    /// A frame that takes more than its entitlement is finished from the queue. On `Err` it is to be closed.
-    pub fn on_sweep(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
+    /// The sweep has come to this connection. It has its turn now, unless it belongs in the queue, or is there
+    /// and can be left to it. A frame that takes more than the turn is finished from the queue. On `Err` it is to be closed.
+    pub fn on_sweep(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+        turn: SweepTurn,
+    ) -> Result<(), Farewell> {
         if !self.is_welcomed() {
             return self.welcome_if_due(cx, services);
         }
@@ -116,11 +129,24 @@ impl Connection {
         if (self.bill.is_heavy || self.stream.is_starting()) && !self.is_blocked {
             self.is_urgent |= !self.stream.is_current(&services.feeds);
         }
-        if self.is_urgent {
-            self.keep_alive(cx);
-            return Ok(());
+        let longer_turn = turn.to_catch_up.filter(|_| self.pace.has_backlog);
+        if !self.is_urgent {
+            return self.serve(cx, services, longer_turn.unwrap_or(cx.config.entitlement), turn.may_wait);
         }
-        self.serve(cx, services, cx.config.entitlement)
+        // Only the queue bounds the memory of long drafts.
+        let is_short = self.stream.draft_bytes().is_none_or(|bytes| bytes as u64 <= BYTES_A_TURN);
+        if let Some(work) = longer_turn
+            && is_short
+            && !self.bill.is_heavy
+            && !self.stream.is_starting()
+        {
+            self.is_urgent = false;
+            self.serve(cx, services, work, turn.may_wait)?;
+            // It keeps its place in the queue.
+            self.is_urgent = true;
+        }
+        self.keep_alive(cx);
+        Ok(())
     }
 
     /// The connection has come to the front of the queue. On `Err` it is to be closed.
@@ -133,7 +159,7 @@ impl Connection {
             self.is_urgent = true;
             return Ok(());
         }
-        self.serve(cx, services, cx.config.slice)
+        self.serve(cx, services, cx.config.slice, Duration::ZERO)
     }
 
     fn keep_house(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
@@ -144,9 +170,15 @@ impl Connection {
         self.leave_if_overdue(cx, services)
     }
 
-    fn serve(&mut self, cx: &mut Context, services: &mut Services, slice: Duration) -> Result<(), Farewell> {
+    fn serve(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+        slice: Duration,
+        may_wait: Duration,
+    ) -> Result<(), Farewell> {
         if self.is_blocked {
-            self.pace.is_owed_turn = true;
+            (self.pace.is_owed_turn, self.pace.has_backlog) = (true, true);
             return Ok(());
         }
         let may_be_long =
@@ -163,10 +195,17 @@ impl Connection {
         if is_owed || !self.stream.is_current(&services.feeds) {
             // The frames that follow one that was cut short find its rows in the cache, and share its packet.
             let full_at = cx.metrics.frame_bytes + BYTES_A_TURN;
-            while self.advance(cx, services, slice, is_beat_due(&self.pace, cx.now))?
-                && services.feeds.work.spent() < slice / 2
-                && cx.metrics.frame_bytes < full_at
-            {
+            while self.advance(cx, services, slice, is_beat_due(&self.pace, cx.now))? {
+                // The next round's first frame takes the rest along, which saves a frame.
+                if !may_wait.is_zero()
+                    && self.oldest_unsent(&services.feeds).is_some_and(|oldest| cx.now - oldest < may_wait)
+                {
+                    self.is_urgent = false;
+                    break;
+                }
+                if services.feeds.work.spent() >= slice / 2 || cx.metrics.frame_bytes >= full_at {
+                    break;
+                }
                 self.is_urgent = false;
             }
         }
@@ -268,6 +307,7 @@ impl Connection {
         }
         if !has_lacked {
             self.pace.asked.clear();
+            self.pace.gift_via = None;
         }
         let head = |shard| services.feeds.mirror(shard).map(|mirror| mirror.head());
         let waiting = self.pace.waiting.filter(|(shard, _, _)| Some(*shard) == waiting_for);
@@ -282,21 +322,6 @@ impl Connection {
         services.feeds.work.add(Step::Search, rows.len());
         services.feeds.work.add(Step::Change, self.stream.anchor_count());
         rows.into_iter().for_each(|row| services.router.start(cx, self.client, row, Ask::Locate(row)));
-        self.search_for_gifts(cx, services, SEARCHES_AT_ONCE - self.searches_under_way, true);
-    }
-
-    fn search_for_gifts(
-        &mut self,
-        cx: &mut Context,
-        services: &mut Services,
-        most: usize,
-        are_awaited: bool,
-    ) {
-        for row in self.stream.take_landings(most, are_awaited) {
-            self.searches_under_way += 1;
-            services.feeds.work.add(Step::Search, 1);
-            services.router.start(cx, self.client, row, Ask::Landing(row));
-        }
     }
 
     fn deliver(
@@ -310,7 +335,7 @@ impl Connection {
         let age = oldest.map_or(Duration::ZERO, |oldest| cx.now - oldest);
         self.pace.pins_history &= age > services.feeds.world().retention / 2;
         self.pace.is_ahead_of_client = frame.is_none();
-        self.pace.is_owed_turn = is_cut_short;
+        (self.pace.is_owed_turn, self.pace.has_backlog) = (is_cut_short, is_cut_short);
         self.is_urgent |= is_cut_short;
         if anchors_travelled {
             self.stream.anchors().for_each(|(row, shard)| services.router.learn(cx.now, row, shard));
@@ -356,6 +381,10 @@ impl Connection {
             Lack::Progress(shard) => {
                 feeds.keep(cx.now, shard, Sieve::default());
                 return Some(shard);
+            }
+            Lack::Gift(via) => {
+                self.pace.gift_via = Some(via);
+                return Some(via);
             }
             Lack::Past(shard, since) if feeds.want_past(cx, shard, since) => return Some(shard),
             Lack::Past(..) | Lack::Order => {
@@ -420,13 +449,6 @@ impl Connection {
         self.settle(cx, services);
         self.note_whether_astray(cx);
         self.attest_if_due(cx);
-        // Half of the searches are left for snapshots.
-        self.search_for_gifts(
-            cx,
-            services,
-            (SEARCHES_AT_ONCE / 2).saturating_sub(self.searches_under_way),
-            false,
-        );
         let (now, feeds) = (cx.now, &mut services.feeds);
         self.pace.next_upkeep = now + UPKEEP_EVERY;
         cx.jumps
@@ -467,7 +489,9 @@ impl Connection {
         let leaderless =
             self.stream.frontier().shards().filter(|shard| feeds.is_stalled(now, *shard, STALLED_AFTER));
         let mut stalled: Vec<_> = leaderless.chain(searched).collect();
-        if let Some((shard, since, head)) = self.pace.waiting {
+        if let Some((via, since, _)) = self.pace.waiting.filter(|it| Some(it.0) == self.pace.gift_via) {
+            stalled.extend((now - since > STALLED_AFTER).then_some(via));
+        } else if let Some((shard, since, head)) = self.pace.waiting {
             let mirrored = feeds.mirror(shard).map(|mirror| mirror.head());
             let is_healthy = mirrored.is_some() && !feeds.is_stalled(now, shard, Duration::ZERO);
             if let Some(mirrored) = mirrored.filter(|_| is_healthy && now - self.connected.0 > STALLED_AFTER)

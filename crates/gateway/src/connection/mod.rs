@@ -120,7 +120,11 @@ impl Connection {
             confirmed_at: Moment(0),
             leased: SmallVec::new(),
             leased_at: cx.now,
-            stream: Stream::new(trusted(&hello.floors), trusted(&hello.answered)),
+            stream: Stream::new(
+                (admitted.caller, hello.session),
+                trusted(&hello.floors),
+                trusted(&hello.answered),
+            ),
             connected: (cx.now, wall),
             calls: calls::Calls::new(limits),
             pace: frames::Pace::new(cx.now),

@@ -81,7 +81,7 @@ impl Connection {
         }
     }
 
-    fn with_rates<T>(&self, cx: &Context, work: impl FnOnce(&mut Rates) -> T) -> T {
+    pub(super) fn with_rates<T>(&self, cx: &Context, work: impl FnOnce(&mut Rates) -> T) -> T {
         cx.config.rates.with(self.caller, cx.config.limits_of(self.is_guest), work)
     }
 

@@ -23,6 +23,8 @@ use zonedb_model::{Message, Moment, NodeId, Position, ShardId, Sieve};
 const LINGER: Duration = Duration::from_secs(15);
 /// One far from the gateway's region was most likely for a teleport, whose player has been handed on.
 const LINGER_FAR: Duration = Duration::from_secs(1);
+/// Each upkeep drops one in this many of the idle mirrors, and at least one.
+const DROPPED_ONE_IN: usize = 16;
 
 /// A mirror that a stream needs: through which sieve and, if it is new, from how far back.
 #[derive(Clone, Copy, Debug)]
@@ -207,7 +209,7 @@ impl Feeds {
     /// Call every few tens of milliseconds. Streams say what they want about once a `round` of the sweep.
     pub fn upkeep(&mut self, cx: &mut Context, round: Duration) {
         let now = cx.now;
-        let mut idle = None;
+        let mut idle = Vec::new();
         for &shard in &self.supplied {
             let supply = self.supplies[usize::from(shard.0)].as_mut().expect("it is supplied");
             let linger = 2 * round
@@ -216,13 +218,14 @@ impl Feeds {
                 } else {
                     LINGER_FAR
                 };
-            idle = idle.or((now - supply.wanted > linger).then_some(shard));
+            idle.extend((now - supply.wanted > linger).then_some(shard));
             supply.readings().for_each(|reading| reading.tend(cx));
             supply.trim(now, self.world.retention, &mut cx.litter);
             supply.narrow(cx, linger);
         }
-        // Only one: freeing a mirror takes a millisecond or more, and many tend to fall idle together.
-        if let Some(shard) = idle {
+        // Freeing a mirror takes a millisecond or more, and many tend to fall idle together. But at any fixed pace, one
+        // client could open them faster than they are dropped.
+        for &shard in &idle[..idle.len().div_ceil(DROPPED_ONE_IN)] {
             self.supplied.remove(&shard);
             self.supplies[usize::from(shard.0)].take().expect("it was supplied").close(cx);
         }

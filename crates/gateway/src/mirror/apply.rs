@@ -64,6 +64,14 @@ impl Mirror {
                     open.for_each(|(_, span)| span.end = at.position);
                     continue;
                 }
+                Change::Give(gift) => {
+                    self.gifts.open(gift);
+                    continue;
+                }
+                Change::Land(gift) => {
+                    self.gifts.land(gift, at.position);
+                    continue;
+                }
                 Change::Arrive(row) => {
                     let from = txn.received.expect("an arrival comes in an envelope").from;
                     (row.id, Kind::Arrive { from }, Some(row.cells))

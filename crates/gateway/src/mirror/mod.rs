@@ -7,6 +7,7 @@
 
 mod apply;
 mod buckets;
+mod gifts;
 mod history;
 mod index;
 mod lifetimes;
@@ -46,6 +47,7 @@ pub struct Mirror {
     /// The rows that it is sure to have. It may have been made with more.
     pub sieve: Sieve,
     pub history: History,
+    pub gifts: gifts::Gifts,
     area: Rect,
     rows: FastMap<RowId, Version>,
     /// By table.
@@ -132,6 +134,7 @@ impl Mirror {
             shard,
             sieve,
             history: History::new(area, position, stamp),
+            gifts: Default::default(),
             area,
             rows: FastMap::default(),
             placed: Vec::new(),
@@ -167,6 +170,7 @@ impl Mirror {
     pub fn trim(&mut self, position: Position, litter: &mut Litter) {
         self.history.trim(position, litter);
         self.expected.retain(|(_, span)| span.end > position);
+        self.gifts.trim(position);
         self.needs.trim(position);
         self.received.trim(position);
         while let Some((transit, since, release)) = self.released.pop_front_if(|it| it.2 <= position) {

@@ -71,6 +71,7 @@ impl Picture {
         let oldest = Position(outline.position.0.checked_sub(count).ok_or(Malformed)?);
         mirror.history = History::new(mirror.area, oldest, outline.stamp_before_past);
         mirror.expected.extend(outline.expected.iter().map(|expected| (*expected, BEFORE..NEVER)));
+        outline.gifts.into_iter().for_each(|gift| mirror.gifts.open(gift));
         outline.transits.into_iter().for_each(|transit| mirror.depart(transit, BEFORE));
         Ok(Development {
             mirror,
@@ -178,6 +179,8 @@ impl Mirror {
             Change::Condemn(id) => self.put(id, condemned.remove(&id)),
             Change::Expect(expected) => self.expected.retain(|(other, _)| *other != expected),
             Change::Complete(expected) => self.expected.push((expected, BEFORE..NEVER)),
+            Change::Give(gift) => self.gifts.forget(&gift),
+            Change::Land(gift) => self.gifts.open(gift),
             Change::Release(transit) => self.depart(transit, BEFORE),
             Change::Emit(_) | Change::Obituary(_) => {}
         }

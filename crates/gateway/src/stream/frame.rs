@@ -318,7 +318,8 @@ impl Stream {
         if has_snapshots {
             let has_section =
                 |query: &mut Query| sections.iter().any(|it| it.subscription == query.subscription.id);
-            self.live.extend(self.starting.extract_if(.., has_section));
+            let started = self.starting.extract_if(.., has_section);
+            self.live.extend(started.map(|query| super::Query { answered: None, ..query }));
             self.live.sort_by_key(|query| query.subscription.id);
         }
         if !(next.0.is_empty() && cutoffs.is_empty() && self.named.is_empty()) {
@@ -372,6 +373,7 @@ impl Stream {
         let (awaited, anchors) = (is_cut_short || self.has_snapshots_ready(), &self.anchors);
         self.named
             .retain(|row, _| awaited && anchors.binary_search_by_key(row, |anchor| anchor.row).is_err());
+        self.has_old_names = !self.named.is_empty();
     }
 }
 

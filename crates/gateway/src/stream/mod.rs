@@ -54,8 +54,9 @@ use area::Reach;
 use follow::Anchor;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use zonedb_model::feed::Since;
-use zonedb_model::{FastSet, Frontier, Position, RowId, ShardId, Stamp, prefetch};
+use zonedb_model::{FastSet, Frontier, Key, Position, RowId, SessionId, ShardId, Stamp, prefetch};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 #[derive(Default)]
@@ -71,8 +72,10 @@ pub struct Stream {
     sources: Vec<ShardId>,
     /// Those of them that have stopped, and that a reset goes without.
     passed_over: Vec<ShardId>,
-    /// The rows that those answers have sent to owners in other shards, oldest first.
-    gifts: Vec<sources::Landing>,
+    /// `answered`, as it was when the client last asked for a snapshot.
+    answered_when_asked: Option<Arc<Frontier>>,
+    /// Whose gifts its snapshots wait for.
+    client: (Key, SessionId),
     /// In the order of their ids.
     live: Vec<Query>,
     /// The rows that live queries follow, are owned by or are centred on, in order, as of the frontier.
@@ -85,6 +88,8 @@ pub struct Stream {
     searches: BTreeMap<RowId, Search>,
     /// The search for each row that a column has come to name, until a frame makes it an anchor.
     named: BTreeMap<RowId, Search>,
+    /// Whether some of those were wanted for an earlier frame, and have not been looked through since.
+    has_old_names: bool,
     ended: Vec<SubscriptionId>,
     reset: Option<Reset>,
     /// The subscriptions whose results that reset will drop.
@@ -124,6 +129,8 @@ pub struct Query {
     plan: Plan,
     /// One for each selection: how far a nearest K reaches, if it has K rows.
     reaches: SmallVec<[Option<Reach>; 2]>,
+    /// Until its snapshot: how far the client had been answered when it asked. It waits for no later gifts.
+    answered: Option<Arc<Frontier>>,
 }
 
 enum Search {
@@ -145,6 +152,8 @@ pub enum Lack {
     Shards(Vec<Want>),
     /// This mirror has not got far enough.
     Progress(ShardId),
+    /// A gift that set out for this shard has not reached an owner whose rows the client has asked for.
+    Gift(ShardId),
     /// This mirror does not reach far enough back.
     Past(ShardId, Since),
     /// History no longer reaches to where this row was found.
@@ -167,8 +176,9 @@ fn anchors_of(queries: &[Query]) -> FastSet<RowId> {
 
 impl Stream {
     /// Its first snapshot reads the shards that have answered the client before.
-    pub fn new(floors: Frontier, answered: Frontier) -> Self {
+    pub fn new(client: (Key, SessionId), floors: Frontier, answered: Frontier) -> Self {
         Self {
+            client,
             claimed: floors.clone(),
             floors,
             sources: answered.shards().collect(),
@@ -252,7 +262,7 @@ impl Stream {
 
     pub fn subscribe(&mut self, subscription: Subscription, plan: Plan) {
         self.cut.retain(|id| *id != subscription.id);
-        self.await_what_was_sent(&plan);
+        self.await_what_was_sent();
         self.start(subscription, plan);
     }
 
@@ -276,7 +286,7 @@ impl Stream {
             };
         }
         let reaches = plan.selections.iter().map(|_| None).collect();
-        self.starting.push(Query { subscription, plan, reaches });
+        self.starting.push(Query { subscription, plan, reaches, answered: self.answered_when_asked.clone() });
     }
 
     /// The next frame says that it has ended.
@@ -322,7 +332,6 @@ impl Stream {
         let (live, starting) = (anchors_of(&self.live), anchors_of(&self.starting));
         self.anchors.retain(|anchor| live.contains(&anchor.row));
         self.searches.retain(|row, _| starting.contains(row));
-        self.stop_awaiting_unread_gifts();
     }
 
     /// Whether the survey for its next frame is waiting for another turn.
@@ -380,7 +389,6 @@ impl Stream {
             .chain(&self.named)
             .filter(|(_, search)| !matches!(search, Search::Found { .. }))
             .map(|(row, _)| *row)
-            .chain(self.awaited_gifts())
     }
 
     /// Whether some subscription is waiting for its snapshot.
@@ -396,7 +404,6 @@ impl Stream {
     pub fn has_snapshots_ready(&self) -> bool {
         !self.starting.is_empty()
             && self.searches.values().all(|search| matches!(search, Search::Found { .. }))
-            && self.awaited_gifts().next().is_none()
     }
 
     /// Whether it can have no frame without snapshots.

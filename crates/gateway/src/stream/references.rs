@@ -154,7 +154,8 @@ impl Stream {
     /// Searches for the rows of a `Lack::Rows` and then for `later` ones, as far as `may_search` allows for each new one.
     pub fn want_rows(&mut self, rows: &[RowId], later: &[RowId], mut may_search: impl FnMut() -> bool) {
         // A survey without snapshots does not know of the rows that those wait for.
-        if !self.has_snapshots_ready() {
+        // And one frame may need other rows as each further shard joins it, so rows are forgotten only once a frame.
+        if !self.has_snapshots_ready() && std::mem::take(&mut self.has_old_names) {
             let wanted: FastSet<_> = rows.iter().chain(later).collect();
             self.named.retain(|row, _| wanted.contains(row));
         }

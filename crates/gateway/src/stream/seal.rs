@@ -331,7 +331,7 @@ impl Stream {
                 .iter()
                 .map(|selection| selection.nearest().and_then(|_| reaches.next()?))
                 .collect();
-            self.live.push(Query { subscription, plan, reaches });
+            self.live.push(Query { subscription, plan, reaches, answered: None });
         }
         if Bug::ResumeOffByOne.is_planted() {
             self.frontier = self.frontier.iter().map(|(shard, position)| (shard, position.next())).collect();

@@ -5,40 +5,23 @@
 //! and a consistent frontier has what that shard has heard of.
 //! It waits for that shard if it has stopped, since nobody else can tell what it has sent.
 //!
-//! A row for an owner elsewhere may go through further shards, of which the first hears nothing. So a snapshot of that
-//! owner's rows waits until the row has been found with its owner, and reads no shard from before that.
-//! One row stands for all of a gift, and may have left the owner again. So the owner is looked for next, in the same way.
-//! The search begins soon after the answer, so that it is over before a later stop.
+//! A row for an owner elsewhere may go through further shards. The shard of the answer logs such a gift, and later its
+//! landing, which needs the arrival. So a snapshot of that owner's rows waits until it can read that shard from there on.
 
+use super::cut::Cut;
+use super::references::NextPlans;
 use super::{Lack, Query, Stream};
 use crate::feeds::{Feeds, Want};
 use crate::mirror::Mirror;
-use crate::plan::{Plan, Selection};
 use crate::work::Step;
-use std::collections::BTreeSet;
+use std::sync::Arc;
 use zonedb_model::log::Transit;
-use zonedb_model::request::{Gift, RowsSent};
-use zonedb_model::{Frontier, Grid, Position, RowId, ShardId, Sieve, rare};
+use zonedb_model::request::RowsSent;
+use zonedb_model::{Frontier, Grid, Position, ShardId, Sieve, rare};
 
-/// A stream remembers this many gifts, and as many more that a snapshot waits for.
-const GIFTS_KEPT: usize = 256;
-
-/// A gift that has not yet been found with its owner.
-pub struct Landing {
-    /// Once its row has been found, the owner takes that row's place here.
-    gift: Gift,
-    /// A snapshot waits for it.
-    is_awaited: bool,
-    is_asked_for: bool,
-}
-
-/// Whether a query may be one of this owner's rows. What a column names is not known before its snapshot.
-fn may_read_rows_of(plan: &Plan, owner: RowId) -> bool {
-    plan.selections.iter().any(|selection: &Selection| match &selection.reference {
-        Some(reference) => reference.owner == Some(owner.table()),
-        None => selection.owner() == Some(owner),
-    })
-}
+/// No further source is forgotten at a time once this many of their needs have been noted. A forged `Hello` may name every
+/// zone, and each may need every other.
+const NEEDS_AT_ONCE: usize = 8192;
 
 impl Stream {
     /// Takes what a call's transaction has sent. If it `has_asked`, the answer to its exchange stands for its shard.
@@ -49,73 +32,39 @@ impl Stream {
         if !has_asked && !self.sources.contains(&shard) {
             self.sources.push(shard);
         }
-        if let RowsSent::Gifts(gifts) = sent {
-            let new = |gift| Landing { gift, is_awaited: false, is_asked_for: false };
-            self.gifts.extend(gifts.into_iter().map(new));
-            let room = GIFTS_KEPT + self.awaited_gifts().count().min(GIFTS_KEPT);
-            let mut excess = self.gifts.len().saturating_sub(room);
-            self.gifts.retain(|landing| {
-                let is_dropped = excess > 0 && !landing.is_awaited && !landing.is_asked_for;
-                excess -= usize::from(is_dropped);
-                !is_dropped
-            });
-        }
     }
 
-    /// Call when the client asks for a snapshot of this query. It does not wait for the gifts of later answers.
-    pub(super) fn await_what_was_sent(&mut self, plan: &Plan) {
+    /// Call when the client asks for a snapshot. It does not wait for the gifts of later answers.
+    pub(super) fn await_what_was_sent(&mut self) {
         self.passed_over.clear();
-        for landing in &mut self.gifts {
-            landing.is_awaited |= may_read_rows_of(plan, landing.gift.owner);
+        if self.answered_when_asked.as_deref() != Some(&self.answered) {
+            self.answered_when_asked = Some(Arc::new(self.answered.clone()));
         }
     }
 
-    pub(super) fn stop_awaiting_unread_gifts(&mut self) {
-        for Landing { gift, is_awaited, .. } in self.gifts.iter_mut().filter(|it| it.is_awaited) {
-            let mut asked = self.starting.iter().filter(|query| !self.cut.contains(&query.subscription.id));
-            *is_awaited = asked.any(|query| may_read_rows_of(&query.plan, gift.owner));
+    /// Fails if the client has asked for the rows of an owner, and a gift of its own has not reached that owner by `end`.
+    pub(super) fn check_gifts(&self, end: &Cut, next: &NextPlans) -> Result<(), Lack> {
+        let asked = self.starting.iter().filter(|query| !self.cut.contains(&query.subscription.id));
+        let mut owners = Vec::new();
+        for (query, answered) in asked.filter_map(|query| Some((query, query.answered.as_deref()?))) {
+            owners.extend(next.of(query).selections.iter().filter_map(|it| Some((it.owner()?, answered))));
         }
-    }
-
-    pub(super) fn awaited_gifts(&self) -> impl Iterator<Item = RowId> {
-        self.gifts.iter().filter(|landing| landing.is_awaited).map(|landing| landing.gift.row)
-    }
-
-    /// Up to `most` of the gifts that the writers should now be asked about, among those that a snapshot waits for or
-    /// among the others. A row has one request at a time, so that no reply ends a search which began after it was made.
-    pub fn take_landings(&mut self, most: usize, are_awaited: bool) -> Vec<RowId> {
-        let mut asked: BTreeSet<_> =
-            self.gifts.iter().filter(|it| it.is_asked_for).map(|it| it.gift.row).collect();
-        let wanted =
-            self.gifts.iter_mut().filter(|it| it.is_awaited == are_awaited && asked.insert(it.gift.row));
-        wanted.take(most).map(|landing| (landing.is_asked_for = true, landing.gift.row).1).collect()
-    }
-
-    /// `found` is where the row was with its owner, or `None` if the search failed. Returns whether a snapshot was
-    /// waiting for this.
-    pub fn end_landing(&mut self, row: RowId, found: Option<(ShardId, Position)>, sent: RowsSent) -> bool {
-        let is_asked_for = |landing: &Landing| landing.gift.row == row && landing.is_asked_for;
-        let Some(index) = self.gifts.iter().position(is_asked_for) else { return false };
-        let Some((shard, position)) = found else {
-            self.gifts[index].is_asked_for = false;
-            return false;
-        };
-        let Landing { gift: Gift { owner, .. }, is_awaited: was_awaited, .. } = self.gifts.remove(index);
-        if row != owner {
-            let gift = Gift { row: owner, owner };
-            match self.gifts.iter_mut().find(|it| it.gift == gift && !it.is_asked_for) {
-                Some(landing) => landing.is_awaited |= was_awaited,
-                None => {
-                    self.gifts.insert(index, Landing { gift, is_awaited: was_awaited, is_asked_for: false })
+        owners.sort_unstable_by_key(|(owner, _)| *owner);
+        for (mirror, position) in end.iter().filter(|_| !owners.is_empty()) {
+            let Some(made) = self.answered_when_asked.as_ref().and_then(|it| it.get(mirror.shard)) else {
+                continue;
+            };
+            for gift in mirror.gifts.under_way(self.client, made, position) {
+                end.work.add(Step::Change, 1);
+                let first = owners.partition_point(|(owner, _)| *owner < gift.owner);
+                let mut readers = owners[first..].iter().take_while(|(owner, _)| *owner == gift.owner);
+                if readers.any(|(_, answered)| answered.get(mirror.shard) >= Some(gift.position)) {
+                    rare!("gateway: a snapshot waits for a row to reach its owner");
+                    return Err(Lack::Gift(gift.via));
                 }
             }
         }
-        self.note_answer(shard, position);
-        self.note_sent(shard, sent, false);
-        if was_awaited {
-            rare!("gateway: a snapshot has waited for a row to reach its owner");
-        }
-        was_awaited
+        Ok(())
     }
 
     /// Those that the next snapshots must read. No call sends a row to a shared table.
@@ -149,16 +98,19 @@ impl Stream {
         }
     }
 
-    /// A row has arrived if its source has released it, or if its destination has it by `end`. Those arrivals, and what
-    /// the source needs, are then all that later snapshots have to pass.
+    /// A row has arrived if its source has released it, or if its destination has it by `end`. A gift must have landed too.
+    /// Those arrivals, and what the source needs, are then all that later snapshots have to pass.
     fn settle_sources_at(&mut self, feeds: &Feeds, end: &Frontier, at: impl Fn(&Mirror) -> Option<Position>) {
-        let answered = &mut self.answered;
+        let (answered, client, mut noted) = (&mut self.answered, self.client, 0);
         self.sources.retain(|&shard| {
-            let Some(mirror) = feeds.mirror(shard) else { return true };
+            let Some(mirror) = feeds.mirror(shard).filter(|_| noted < NEEDS_AT_ONCE) else { return true };
             let Some(position) = at(mirror).filter(|it| Some(*it) >= answered.get(shard)) else {
                 return true;
             };
             let written = answered.get(shard).unwrap_or(position);
+            if mirror.gifts.under_way(client, written, position).next().is_some() {
+                return true;
+            }
             let mut arrivals = Frontier::default();
             for Transit { to, seq, .. } in mirror.transits_sent_by(position, written) {
                 let has_it =
@@ -168,8 +120,10 @@ impl Stream {
             }
             let needs = mirror.needs().map(|other| (other, mirror.need_at(position, other)));
             needs.chain(arrivals.iter()).for_each(|(other, position)| answered.raise(other, position));
+            noted += mirror.needs().len();
             false
         });
+        feeds.work.add(Step::Change, noted);
     }
 
     /// Call while the stream is stalled. The subscriptions that the client has asked for may have to wait for a stopped

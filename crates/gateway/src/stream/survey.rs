@@ -234,6 +234,9 @@ impl Stream {
             survey.next = self.resolve_references(queries.clone(), survey, &mut attempt.traced, request)?;
         }
         let next = std::mem::take(&mut survey.next);
+        if with_snapshots {
+            self.check_gifts(&survey.end, &next)?;
+        }
         self.follow_owners(survey, &next, &mut attempt.owners, request)?;
         let is_settled = survey.anchors == self.anchors
             && !attempt.owners.are_touched

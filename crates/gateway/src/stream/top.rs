@@ -15,6 +15,7 @@ use crate::plan::{IndexRange, Limit, Scope, Selection};
 use crate::work::Step;
 use smallvec::SmallVec;
 use std::borrow::Cow;
+use std::collections::BinaryHeap;
 use std::ops::{Bound, ControlFlow, RangeBounds};
 use zonedb_model::order::Rank;
 use zonedb_model::{Cells, FastSet, Grid, RowId, ShardId, rare};
@@ -51,12 +52,20 @@ struct Cursor {
     after: Option<Rank>,
     /// How many entries to take from each index next. It doubles while filters reject them.
     batch: usize,
+    /// How many more entries to take before the next pass over the rows that the indexes lack. Each such pass reads all
+    /// of those, so one for each batch would make the cost quadratic in the changes since the cut.
+    before_next_pass: usize,
+    /// The next pass does not wait beyond this rank, up to which the last one saw a whole limit of further rows.
+    enough_by: Option<Rank>,
+    /// If entries have been taken since the last pass: the last of them, and the matching rows among them.
+    ahead: Option<Rank>,
+    unvisited: Vec<(Rank, Cells, ShardId)>,
 }
 
 impl Top {
     /// Writes a whole result.
     pub fn snapshot(limit: &Limit, region: Region) -> Self {
-        let cursor = Cursor { after: None, batch: limit.count };
+        let cursor = Cursor::new(None, limit);
         Self { phase: Phase::Entering(limit.count), had: None, region, cursor, cutoff: None }
     }
 
@@ -105,7 +114,7 @@ impl Top {
                 let after = cutoff.clone().filter(|_| !has_turned);
                 let has_surplus =
                     after.as_ref().is_some_and(|after| limit.cutoff.as_ref().is_none_or(|old| after < old));
-                (self.phase, self.cursor) = (Phase::Leaving, Cursor { after, batch: limit.count });
+                (self.phase, self.cursor) = (Phase::Leaving, Cursor::new(after, limit));
                 !has_turned && !has_surplus
             }
             (Phase::Leaving, Some(had)) => {
@@ -143,17 +152,28 @@ fn is_in_scope(lens: Lens, id: RowId, cells: &Cells) -> bool {
 }
 
 impl Cursor {
+    fn new(after: Option<Rank>, limit: &Limit) -> Self {
+        Self {
+            after,
+            batch: limit.count,
+            before_next_pass: 0,
+            enough_by: None,
+            ahead: None,
+            unvisited: Vec::new(),
+        }
+    }
+
     /// Visits, in order, the next rows of the true state at `cut` that are in the lens's scope and pass its filters, up to
     /// the rank `until`. Each comes with the shard that has it. It looks at no more than about `rows` rows, and returns
     /// whether it has reached the end or was told to stop.
-    fn read<'a>(
+    fn read(
         &mut self,
         lens: Lens,
-        cut: &Cut<'a>,
+        cut: &Cut,
         until: Option<&Rank>,
         grid: &Grid,
         rows: usize,
-        mut visit: impl FnMut(&Rank, &'a Cells, ShardId) -> ControlFlow<()>,
+        mut visit: impl FnMut(&Rank, &Cells, ShardId) -> ControlFlow<()>,
     ) -> bool {
         let selection = lens.selection;
         let limit = selection.limit.as_ref().expect("the selection has a limit");
@@ -191,11 +211,25 @@ impl Cursor {
             self.after.as_ref().is_none_or(|after| rank > after)
                 && [end.as_ref(), until].into_iter().flatten().all(|last| rank <= last)
         };
+        let matches = |(rank, cells, _): &(Rank, &Cells, ShardId)| {
+            is_in_scope(lens, rank.id, cells) && selection.passes_filters(rank.id, cells)
+        };
         let mut found = Vec::new();
         for (rank, mirror, position) in taken.into_iter().filter(|(rank, ..)| is_next(rank)) {
             cut.work.add(Step::Lookup, 1);
-            found.extend(mirror.unchanged_since(position, rank.id).map(|cells| (rank, cells, mirror.shard)));
+            self.before_next_pass = self.before_next_pass.saturating_sub(1);
+            let row = mirror.unchanged_since(position, rank.id).map(|cells| (rank, cells, mirror.shard));
+            found.extend(row.filter(matches));
         }
+        self.batch = count.saturating_mul(2);
+        let may_have_enough = self.unvisited.len() + found.len() >= limit.count
+            || self.enough_by.is_some() && end >= self.enough_by;
+        if end.is_some() && self.before_next_pass > 0 && !may_have_enough {
+            self.unvisited.extend(found.into_iter().map(|(rank, cells, shard)| (rank, cells.clone(), shard)));
+            self.ahead = end;
+            return false;
+        }
+
         // The indexes lack the values that rows had at the cut and have since lost, and the rows in transit.
         let changed = indexes().flat_map(|((mirror, position), range)| {
             let table = range.by.table;
@@ -215,18 +249,35 @@ impl Cursor {
             let transits = cut.transits_with(source, selection.owner());
             transits.map(move |transit| (transit.row.id, &transit.row.cells, source))
         });
+        let (mut passed, mut further) = (0, BinaryHeap::new());
         for (id, cells, shard) in changed.chain(moving).filter(|(id, ..)| selection.reads(*id)) {
-            cut.work.add(Step::Change, 2);
-            found.extend(Some((limit.rank(id, cells), cells, shard)).filter(|(rank, ..)| is_next(rank)));
+            passed += 2;
+            let row = (limit.rank(id, cells), cells, shard);
+            if is_next(&row.0) {
+                found.extend(Some(row).filter(matches));
+            } else if end.as_ref().is_some_and(|end| row.0 > *end)
+                && (further.len() < limit.count || Some(&row.0) < further.peek())
+                && matches(&row)
+            {
+                further.push(row.0);
+                if further.len() > limit.count {
+                    further.pop();
+                }
+            }
         }
+        cut.work.add(Step::Change, passed);
 
-        found.retain(|(rank, cells, _)| {
-            is_in_scope(lens, rank.id, cells) && selection.passes_filters(rank.id, cells)
-        });
+        // A row that has changed since it was taken from an index is found twice.
+        let earlier = std::mem::take(&mut self.unvisited);
+        found.extend(earlier.iter().map(|(rank, cells, shard)| (rank.clone(), cells, *shard)));
         found.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        found.dedup_by(|a, b| a.0 == b.0);
         let is_stopped =
             found.iter().try_for_each(|(rank, cells, shard)| visit(rank, cells, *shard)).is_break();
-        (self.after, self.batch) = (end, count.saturating_mul(2));
+        (self.after, self.ahead) = (end, None);
+        self.enough_by = further.peek().filter(|_| further.len() == limit.count).cloned();
+        // As many as take about as long as this pass has.
+        self.before_next_pass = passed * Step::Change as usize / Step::Lookup as usize;
         is_stopped || self.after.is_none()
     }
 
@@ -236,7 +287,7 @@ impl Cursor {
         range: &'r IndexRange,
         until: Option<&'r Rank>,
     ) -> (Bound<&'r Rank>, Bound<&'r Rank>) {
-        let start = match &self.after {
+        let start = match self.ahead.as_ref().or(self.after.as_ref()) {
             Some(after) if *after >= range.first => Bound::Excluded(after),
             _ => Bound::Included(&range.first),
         };

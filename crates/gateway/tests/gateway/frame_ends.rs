@@ -291,8 +291,7 @@ fn a_reset_leaves_no_result_empty_however_large_they_are_together() {
 }
 
 /// The client has had the east up to a transaction that needs the expulsion, by way of the middle.
-#[test]
-fn a_member_does_not_miss_its_guilds_last_words_in_silence_if_a_joining_zone_forces_a_long_frame() {
+fn after_a_joining_zone_has_forced_a_long_frame() -> World {
     let guild = key_at_home_in(WEST);
     let mut world = watching(WEST, Some(guild), &["around", "hall"]);
     world.subscribe("near", [at(middle(EAST))]);
@@ -308,8 +307,23 @@ fn a_member_does_not_miss_its_guilds_last_words_in_silence_if_a_joining_zone_for
     assert_eq!(world.heard(), ["far"]);
     world.silent.clear();
     world.pass(3);
+    world
+}
+
+#[test]
+fn a_member_does_not_miss_its_guilds_last_words_in_silence_if_a_joining_zone_forces_a_long_frame() {
+    let world = after_a_joining_zone_has_forced_a_long_frame();
     let was_reset = world.frames().any(|frame| frame.reset.is_some());
     assert!(was_reset || world.heard() == ["far", "in time"], "it was skipped in silence");
+}
+
+/// Bug promises-980. This is S6 as release 0.2 stated it.
+#[test]
+#[should_panic(expected = "a client within the retention was reset")]
+fn a_member_that_is_within_the_retention_is_not_reset_if_a_joining_zone_forces_a_long_frame() {
+    let world = after_a_joining_zone_has_forced_a_long_frame();
+    assert!(world.frames().all(|frame| frame.reset.is_none()), "a client within the retention was reset");
+    assert_eq!(world.heard(), ["far", "in time"]);
 }
 
 #[test]
@@ -335,4 +349,33 @@ fn a_gateway_tells_the_nodes_the_latest_timestamp_that_it_has_seen() {
     join(&mut world, None);
     world.pass(1);
     assert!(world.rig.latest_stamp.0 > 100_000_000);
+}
+
+/// The frame first needs the old ally. That one's zone joins it at the client's floor, by which time there is a new ally.
+#[test]
+fn a_frame_that_needs_other_rows_once_a_zone_has_joined_it_does_not_search_for_ever() {
+    let game = GAME
+        .replace("guild = table({ id: t.key(),", "guild = table({ id: t.key(), ally: t.key().optional(),")
+        + "export const allied = query({}, (q) =>
+            q.from(decree).ownedBy(guild, q.row(guild, q.row(player, q.caller).guild).ally));";
+    let mut world = World::new(&game, |_| {});
+    let [own, old_ally, new_ally] = [WEST, MIDDLE, EAST].map(key_at_home_in);
+    world.insert(WEST, world.row("player", 1, &[("at", at(middle(WEST)))]));
+    [own, old_ally, new_ally].into_iter().for_each(|guild| found(&mut world, guild));
+    let ally = |world: &mut World, key: u64| {
+        world.update(world.row("guild", own, &[("ally", Value::Int(key as i64))]));
+    };
+    ally(&mut world, old_ally);
+    world.subscribe("allied", []);
+    world.pass(1);
+    let token = world.token();
+    join(&mut world, Some(own));
+    ally(&mut world, new_ally);
+    world.hear_from(MIDDLE, WEST);
+    world.resume(token, [world.head(MIDDLE)].into_iter().collect());
+    world.pass(3);
+    decree(&mut world, EAST, new_ally, "welcome");
+    world.pass(3);
+    assert_eq!(world.heard(), ["welcome"], "the stream is stuck");
+    assert!(world.frames().all(|frame| frame.reset.is_none()));
 }

@@ -392,6 +392,59 @@ fn the_heaviest_caller_is_refused_first_as_the_room_for_calls_runs_out() {
     assert_eq!(refusals(&mut world, 2, 10), 0);
 }
 
+/// Makes so many calls on a connection, numbered from `first`, and returns how many of them were taken.
+fn calls_taken(world: &mut World, client: ConnectionId, first: u64, calls: u64) -> u64 {
+    let before = world.rig.gateway.metrics().refusals;
+    for number in first..first + calls {
+        let (name, args, born) = ("join".into(), Cells::default(), Timestamp(world.rig.now.0));
+        let call = Call { number, name, args, settled_below: 1, born };
+        world.rig.gateway.on_client(world.rig.now, client, ClientMessage::Call(call));
+    }
+    calls - (world.rig.gateway.metrics().refusals - before)
+}
+
+/// Bug access-1022. The first rounds are what an honest client may do: send a whole burst again after it has been moved.
+#[test]
+fn a_guest_that_reconnects_has_no_more_calls_than_its_four_connections_would() {
+    let mut world = World::new(1, |_| {});
+    world.rig.are_guests = true;
+    let taken = [(); 8].map(|()| {
+        let client = world.rig.connect(10, None);
+        let taken = calls_taken(&mut world, client, 1, 4096);
+        world.rig.gateway.on_disconnect(world.rig.now, client);
+        taken
+    });
+    assert_eq!(taken, [4096, 4096, 4096, 4096, 256, 0, 0, 0]);
+    let other = world.rig.connect(11, None);
+    assert_eq!(calls_taken(&mut world, other, 1, 4096), 4096);
+}
+
+#[test]
+fn a_guest_that_reconnects_often_loses_none_of_its_calls() {
+    let mut world = World::new(1, |_| {});
+    world.rig.are_guests = true;
+    for _ in 0..1000 {
+        let client = world.rig.connect(10, None);
+        assert_eq!(calls_taken(&mut world, client, 1, 1), 1);
+        world.rig.gateway.on_disconnect(world.rig.now, client);
+    }
+}
+
+#[test]
+fn each_of_a_guests_four_connections_has_its_whole_burst_and_rate() {
+    let mut world = World::new(1, |config| config.guest_limits.unanswered_calls = 100);
+    world.rig.are_guests = true;
+    let clients = [10, 11, 12, 13].map(|session| world.rig.connect_session(10, session, None));
+    let outcome = Outcome::Committed(Value::Bool(true));
+    let done = Answer::Done { shard: ShardId(0), position: Position(0), outcome };
+    let mut first = 1;
+    for (calls, pause) in std::iter::once((100, 20)).chain([(10, 10); 1000]) {
+        clients.iter().for_each(|client| assert_eq!(calls_taken(&mut world, *client, first, calls), calls));
+        world.rig.pass(Duration::from_millis(pause), |_| Ok(done.clone()));
+        first += calls;
+    }
+}
+
 #[test]
 fn an_identitys_rate_limits_outlast_its_connection() {
     let mut world = World::new(2, |_| {});
@@ -494,4 +547,63 @@ fn each_of_a_players_sessions_may_repeat_its_subscriptions_after_a_move() {
     }
     world.play(1);
     assert!(!world.told.iter().any(|it| matches!(it, ServerMessage::SubscriptionFailed { .. })));
+}
+
+/// edges-1120. Idle mirrors were dropped at 20 a second, and a guest may ask for 64.
+#[test]
+fn a_guest_that_watches_one_part_of_the_world_after_another_does_not_leave_ever_more_mirrors_behind() {
+    let mut world = World::new(2000, |_| {});
+    world.rig.are_guests = true;
+    let client = world.rig.connect(10, None);
+    let mut mirrors = Vec::new();
+    for second in 0..40 {
+        let corners = [(48 * second, 0), (48 * second + 48, 512_000)];
+        let args = Cells::numbered(corners.map(|(zone, y)| Value::Point(Point { x: zone * 512_000, y })));
+        let subscription = Subscription { args, ..city(1 + second as u32, 0) };
+        world.subscribe(client, subscription.clone());
+        world.play(1000);
+        world.rig.gateway.on_client(world.rig.now, client, ClientMessage::Unsubscribe(subscription.id));
+        mirrors.push(world.rig.gateway.metrics().mirrors);
+    }
+    assert!(mirrors[20] > 700 && mirrors[39] < mirrors[20] + 48, "{mirrors:?}");
+}
+
+/// edges-1120. Such a gateway may mirror every zone, and keeps each mirror for 15 s after its last reader.
+#[test]
+fn a_guest_keeps_a_bounded_number_of_mirrors_on_a_gateway_without_a_region_and_holds_up_nobody() {
+    let mut world = World::new(2000, |config| config.steers = false);
+    world.rig.are_guests = true;
+    let (client, mut most) = (world.rig.connect(10, None), 0);
+    for second in 0..30 {
+        let corners = [(64 * second, 0), (64 * second + 63, 512_000)];
+        let args = Cells::numbered(corners.map(|(zone, y)| Value::Point(Point { x: zone * 512_000, y })));
+        let subscription = Subscription { args, ..city(1 + second as u32, 0) };
+        world.subscribe(client, subscription.clone());
+        world.play(1000);
+        world.rig.gateway.on_client(world.rig.now, client, ClientMessage::Unsubscribe(subscription.id));
+        most = most.max(world.rig.gateway.metrics().mirrors);
+    }
+    assert!((15 * 63..=18 * 64).contains(&most), "it kept {most} mirrors");
+    world.play(20_000);
+    assert_eq!(world.rig.gateway.metrics().mirrors, 1);
+    let (unseen, _) = world.worst;
+    assert!(unseen <= 5, "{unseen} changes waited");
+}
+
+/// edges-1121. The second time, the gateway has all the mirrors already.
+#[test]
+fn a_hello_that_names_every_zone_is_charged_for_what_they_all_need_and_is_worked_off_in_slices() {
+    const ZONES: u16 = 600;
+    let mut world = World::new(ZONES, |config| config.guest_limits.anchors = 16);
+    (world.is_entangled, world.rig.are_guests) = (true, true);
+    for id in [1, 2] {
+        world.rig.answered = (1..ZONES).map(|zone| (ShardId(zone), Position(0))).collect();
+        let (client, before) = (world.rig.connect_session(10, 10 + u64::from(id), Some(1)), world.work());
+        world.subscribe(client, city(id, 0));
+        world.play_until_snapshot(id);
+        let needs = u32::from(ZONES - 17) * u32::from(ZONES - 1);
+        let work = world.work() - before;
+        assert!(work > Duration::from_nanos(25) * needs, "it was charged only {work:?}");
+    }
+    world.assert_honest_client_was_served();
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_gateway::{Config, ConnectionId};
 use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest, Outline, Part, Since, Start};
-use zonedb_model::log::{Batch, Change, Expected, Need, Receipt, Transit, Txn};
+use zonedb_model::log::{Batch, Change, Expected, Gift, Need, Receipt, Transit, Txn};
 use zonedb_model::request::{Answer, Ask, Decline, Outcome};
 use zonedb_model::schema::Schema;
 use zonedb_model::sifting::{Digest, Sifted};
@@ -202,7 +202,7 @@ impl World {
 
     /// The shard begins to expect the rows of a large owner, or has them all.
     pub fn set_expected(&mut self, shard: ShardId, expected: Expected, is_expected: bool) {
-        self.log(shard).outline.expected = Vec::from_iter(is_expected.then_some(expected));
+        self.log(shard).outline.expected = Box::from_iter(is_expected.then_some(expected));
         let change = if is_expected { Change::Expect(expected) } else { Change::Complete(expected) };
         self.commit(shard, Some(change), None);
     }
@@ -226,6 +226,24 @@ impl World {
         log.outline.transits.push(transit.clone());
         self.commit(from, Some(Change::Depart { transit: transit.clone(), old }), None);
         transit
+    }
+
+    /// The same, for a row that a call of the client's gives to its owner.
+    pub fn give(&mut self, from: ShardId, via: ShardId, row: Row) -> (Gift, Transit) {
+        let Place::With(owner) = row.cells.place() else { panic!("a gift has an owner") };
+        let transit = self.depart(from, via, row);
+        let Log { txns, outline, .. } = self.log(from);
+        let gift = Gift { caller: Key(1), session: SessionId(1), position: outline.position, owner, via };
+        txns.last_mut().unwrap().changes.push(Change::Give(gift));
+        outline.gifts = outline.gifts.iter().copied().chain([gift]).collect();
+        (gift, transit)
+    }
+
+    /// The giving shard hears that a gift has landed, and comes to need the head of another.
+    pub fn hear_of_landing(&mut self, shard: ShardId, gift: Gift, needed: ShardId) {
+        let gifts = &mut self.log(shard).outline.gifts;
+        *gifts = gifts.iter().copied().filter(|other| *other != gift).collect();
+        self.commit(shard, Some(Change::Land(gift)), Some((needed, None)));
     }
 
     pub fn travel(&mut self, from: ShardId, to: ShardId, row: Row) {
@@ -341,14 +359,7 @@ impl World {
 }
 
 fn serve(logs: &[Log], answer: (ShardId, Position), ask: &Ask) -> Result<Answer, Decline> {
-    if let Ask::Landing(row) = ask {
-        let is_with_owner = |log: &Log| match log.rows.get(row).map(Cells::place) {
-            Some(Place::With(owner)) => log.rows.contains_key(&owner),
-            place => place.is_some(),
-        };
-        logs.iter().find(|log| is_with_owner(log)).ok_or(Decline::Early)?;
-    }
-    let (Ask::Locate(row) | Ask::Landing(row)) = ask else {
+    let Ask::Locate(row) = ask else {
         return Ok(Answer::Done {
             shard: answer.0,
             position: answer.1,

@@ -7,7 +7,7 @@ use zonedb_gateway::ConnectionId;
 use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
 use zonedb_model::log::{Batch, Change, Need, Receipt, Transit, Txn};
 use zonedb_model::*;
-use zonedb_protocol::{Reset, ServerMessage, Subscription, SubscriptionId, Token};
+use zonedb_protocol::{Op, Reset, ServerMessage, Subscription, SubscriptionId, Token};
 use zonedb_script::Sources;
 
 const GAME: &str = r#"
@@ -26,6 +26,7 @@ export const pen = query({}, (q) => q.from(sheep).within(3).of(player, q.caller)
 export const flock = query({}, (q) => q.from(sheep).where("colour", "==", 1).within(200).of(player, q.caller).nearest(5));
 export const first = query({}, (q) => q.from(sheep).within(20).of(player, q.caller).orderBy("id").limit(100));
 export const eldest = query({}, (q) => q.from(sheep).within(200).of(player, q.caller).orderBy("id").limit(5));
+export const latest = query({}, (q) => q.from(sheep).within(200).of(player, q.caller).orderBy("id", "desc").limit(5));
 export const herd = query({}, (q) => q.from(sheep).within(200).of(player, q.caller).nearest(200));
 export const bag = query({}, (q) => q.from(pebble).ownedBy(player, q.caller).orderBy("id").limit(20));
 export const search = query(each(() => t.u8().optional()), (q, args) =>
@@ -307,7 +308,47 @@ fn a_limit_is_filled_at_an_old_position_without_a_look_at_the_changes_elsewhere(
     assert!(work < Duration::from_millis(7), "{work:?}");
 }
 
-/// The bug edges-911 is open: a limit is filled from an index of the head, which lacks the rows that have changed since.
+/// The latest sheep in view is deleted, and then `count` others change while as many are born far away. The five that
+/// are left in the result go on changing while the frame is written. Returns the work of that frame.
+fn refill_behind_newer_rows(count: usize) -> Duration {
+    let mut scene = Scene::with_sheep(40_000);
+    scene.subscribe(1, "latest");
+    let step =
+        |Row { id, cells }: &Row| txn([Change::Update { id: *id, old: cells.clone(), new: cells.clone() }]);
+    let is_near = |it: &&Row| matches!(it.cells.place(), Place::At(at) if at.distance_squared(MIDDLE) < 200_000u64.pow(2));
+    let sheep = &scene.world.rows[&ZONE][..40_000];
+    let latest = Vec::from_iter(sheep.iter().rev().filter(is_near).take(6).cloned());
+    let far = Value::Point(Point { x: 513_000, y: 1000 });
+    let birth = |key| txn([Change::Insert(row(scene.id("sheep", key), far.clone()))]);
+    let others = sheep[..count].iter().zip(50_000..).flat_map(|(it, key)| [step(it), birth(key)]);
+    let txns = Vec::from_iter([txn([Change::Delete(latest[0].clone())])].into_iter().chain(others));
+    scene.micros_a_txn = 1000;
+    scene.commit(ZONE, txns);
+    scene.world.told.clear();
+    let before = scene.world.work();
+    while scene.frames().next().is_none() {
+        scene.world.play(1);
+        scene.commit(ZONE, [step(&latest[1 + scene.log.len() % 5])]);
+    }
+    let ops = scene.frames().next().unwrap().sections[0].ops.iter();
+    let ops = Vec::from_iter(ops.map(|op| match op.unwrap() {
+        Op::Remove { id, .. } => ("remove", id),
+        Op::Enter { id, .. } => ("enter", id),
+        other => panic!("{other:?}"),
+    }));
+    assert_eq!(ops, [("remove", latest[0].id), ("enter", latest[5].id)]);
+    scene.world.work() - before
+}
+
+/// edges-911. The index has many newer rows to pass over, and each batch of them used to be merged with all old values.
+#[test]
+fn the_cost_of_filling_a_limit_is_linear_in_the_changes_since() {
+    let [near, far] = [4000, 32_000].map(refill_behind_newer_rows);
+    assert!(far < near * 10, "{near:?} and {far:?}");
+}
+
+/// The bug edges-911 is open in part: a limit is filled from an index of the head, which lacks the rows that have
+/// changed since.
 #[test]
 #[should_panic(expected = "it cost more further behind")]
 fn a_limit_is_filled_at_the_same_cost_however_many_rows_have_changed_since() {

@@ -37,20 +37,3 @@ fn a_resume_has_the_changes_of_a_row_that_became_the_nearest_in_a_crowd() {
     });
     assert_eq!(heard.len(), 41, "a change was skipped");
 }
-
-/// What is left of queries-530. The gateway is not told of the gift: it was made on an earlier connection, by a request,
-/// or by a call that had to be sent again. It goes by way of the player's home in the middle.
-#[test]
-#[should_panic(expected = "the snapshot lacks the write")]
-fn a_snapshot_has_a_gift_that_its_gateway_has_not_been_told_of() {
-    let mut world = watching(EAST, None, &[]);
-    world.depart(
-        WEST,
-        MIDDLE,
-        world.row("sign", 7, &[("at", world.owner("player", 1)), ("text", text("gift"))]),
-    );
-    be_answered_in(&mut world, WEST);
-    world.subscribe("first", []);
-    world.pass(1);
-    assert_eq!(world.heard(), ["gift"], "the snapshot lacks the write");
-}

@@ -2,10 +2,10 @@
 
 use crate::logs::{World, at, text};
 use crate::resuming::*;
-use zonedb_model::log::Transit;
-use zonedb_model::request::{Gift, RowsSent};
-use zonedb_model::{Frontier, ShardId};
-use zonedb_protocol::{ClientMessage, Reset, ServerMessage, SubscriptionId, Token};
+use zonedb_model::log::{Gift, Transit};
+use zonedb_model::request::RowsSent;
+use zonedb_model::{Cells, Frontier, ShardId, Timestamp};
+use zonedb_protocol::{Call, ClientMessage, Reset, ServerMessage, SubscriptionId, Token};
 
 fn snapshots(world: &World) -> usize {
     world.frames().flat_map(|frame| &frame.sections).filter(|section| section.fresh).count()
@@ -76,71 +76,194 @@ fn a_reset_does_not_wait_for_a_stopped_zone_that_has_answered_its_client() {
 }
 
 /// The player is in the east. Its call in the west has given it a sign, which goes by way of the middle.
-fn give() -> (World, Transit) {
-    let mut world = watching(EAST, None, &[]);
+fn give(queries: &[&str]) -> (World, Gift, Transit) {
+    let mut world = watching(EAST, None, queries);
     let sign = world.row("sign", 7, &[("at", world.owner("player", 1)), ("text", text("gift"))]);
-    world.rig.sent = RowsSent::Gifts(vec![Gift { row: sign.id, owner: world.row("player", 1, &[]).id }]);
-    let transit = world.depart(WEST, MIDDLE, sign);
+    let (gift, transit) = world.give(WEST, MIDDLE, sign);
     be_answered_in(&mut world, WEST);
-    (world, transit)
+    (world, gift, transit)
+}
+
+/// Takes that sign from the middle to the player.
+fn finish_giving(world: &mut World, gift: Gift) {
+    world.travel(MIDDLE, EAST, world.row("sign", 7, &[]));
+    world.hear_of_landing(WEST, gift, EAST);
+}
+
+fn rows_of_last_snapshot(world: &World) -> usize {
+    world.frames().flat_map(|frame| &frame.sections).filter(|it| it.fresh).last().unwrap().ops.iter().count()
 }
 
 #[test]
 fn a_snapshot_has_a_row_that_its_clients_call_has_sent_by_way_of_its_owners_home() {
-    let (mut world, transit) = give();
+    let (mut world, gift, transit) = give(&[]);
     let pass = |world: &mut World| {
         world.pass(3);
         assert_eq!(snapshots(world), 0, "the snapshot lacks the write");
     };
     world.subscribe("first", []);
     pass(&mut world);
-    assert!(world.told.iter().any(|it| matches!(it, ServerMessage::Stalled(zones) if !zones.is_empty())));
+    assert!(world.told.contains(&ServerMessage::Stalled(vec![MIDDLE])));
     world.land(WEST, transit);
     pass(&mut world);
     let transit = world.depart(MIDDLE, EAST, world.row("sign", 7, &[]));
     pass(&mut world);
     world.silent.push(EAST);
     world.land(MIDDLE, transit);
+    world.hear_of_landing(WEST, gift, EAST);
     pass(&mut world);
     world.silent.clear();
     world.pass(1);
-    let snapshot = world.frames().flat_map(|frame| &frame.sections).find(|section| section.fresh).unwrap();
-    assert_eq!(snapshot.ops.iter().count(), 1);
+    assert_eq!(rows_of_last_snapshot(&world), 1);
+}
+
+/// A call that is sent again is answered in the same way as the first time, so the gateway knows no more of that.
+#[test]
+fn a_snapshot_has_a_gift_that_its_gateway_has_not_been_told_of() {
+    for (extra_past, is_sifted) in [(0, false), (9, false), (9, true)] {
+        let (mut world, gift, transit) = give(&["inbox"]);
+        world.land(WEST, transit);
+        (world.log(WEST).extra_past, world.log(WEST).is_sifted) = (extra_past, is_sifted);
+        world.rig.answered = [world.answer].into_iter().collect();
+        world.resume(world.token(), Frontier::default());
+        // This has the west mirrored, with no row in transit.
+        world.subscribe("near", [at(100)]);
+        world.pass(3);
+        world.send(ClientMessage::Unsubscribe(SubscriptionId(2)));
+        world.pass(1);
+        world.subscribe("first", []);
+        world.pass(3);
+        assert_eq!(snapshots(&world), 1, "the snapshot lacks the write");
+        finish_giving(&mut world, gift);
+        world.pass(1);
+        assert_eq!((snapshots(&world), rows_of_last_snapshot(&world)), (2, 1));
+    }
 }
 
 #[test]
-fn a_snapshot_has_the_rest_of_a_gift_whose_owner_has_moved_and_passed_on_the_row_that_stands_for_it() {
+fn a_snapshot_has_the_rest_of_a_gift_whose_owner_has_moved_and_passed_on_a_row_of_it() {
     let (guild, other) = (key_at_home_in(WEST), key_at_home_in(MIDDLE));
     let mut world = watching(MIDDLE, Some(guild), &["lines"]);
     found(&mut world, other);
-    let owner = world.row("guild", guild, &[("at", at(middle(EAST)))]);
     world.silent.push(WEST);
-    let transit = world.depart(WEST, EAST, owner.clone());
-    world.rig.trails.insert(owner.id, [world.head(WEST)].into_iter().collect());
-    world.land(WEST, transit);
-    let lines = [7, 8].map(|key| world.row("line", key, &[("of", world.owner("guild", guild))]));
-    world.rig.sent = RowsSent::Gifts(vec![Gift { row: lines[0].id, owner: owner.id }]);
-    world.rig.trails.insert(lines[0].id, Frontier::default());
-    lines.into_iter().for_each(|line| world.travel(MIDDLE, EAST, line));
+    world.travel(WEST, EAST, world.row("guild", guild, &[("at", at(middle(EAST)))]));
+    let [first, second] = [7, 8].map(|key| world.row("line", key, &[("of", world.owner("guild", guild))]));
+    let (gift, transit) = world.give(MIDDLE, EAST, first);
+    world.land(MIDDLE, transit);
+    world.travel(MIDDLE, EAST, second);
     world.travel(EAST, MIDDLE, world.row("line", 7, &[("of", world.owner("guild", other))]));
-    be_answered_in(&mut world, MIDDLE);
+    // The landing needs the owner's departure.
+    world.hear_of_landing(MIDDLE, gift, WEST);
+    be_answered_at(&mut world, (MIDDLE, gift.position));
     world.subscribe("lines", []);
     world.pass(1);
     world.silent.clear();
     world.pass(1);
-    let snapshot = world.frames().flat_map(|frame| &frame.sections).filter(|it| it.fresh).last().unwrap();
-    assert_eq!((snapshots(&world), snapshot.ops.iter().count()), (2, 1), "the snapshot lacks the write");
+    assert_eq!((snapshots(&world), rows_of_last_snapshot(&world)), (2, 1), "the snapshot lacks the write");
 }
 
 #[test]
 fn a_gift_on_its_way_holds_up_only_the_snapshots_of_its_owners_rows() {
-    let (mut world, _) = give();
+    let (mut world, ..) = give(&[]);
     world.subscribe("first", []);
     world.pass(1);
     world.send(ClientMessage::Unsubscribe(SubscriptionId(1)));
     world.subscribe("around", []);
     world.pass(1);
     assert_eq!(snapshots(&world), 1);
+}
+
+#[test]
+fn a_gift_on_its_way_holds_up_no_reset_and_no_other_subscription() {
+    let (mut world, gift, transit) = give(&["around"]);
+    world.land(WEST, transit);
+    world.rig.answered = [world.answer].into_iter().collect();
+    world.resume(Token { seal: "spoilt".into(), ..world.token() }, Frontier::default());
+    world.subscribe("first", []);
+    world.pass(4);
+    shout(&mut world, middle(EAST), "meanwhile");
+    world.pass(1);
+    assert_eq!((snapshots(&world), world.heard()), (1, vec!["meanwhile".into()]));
+    finish_giving(&mut world, gift);
+    world.pass(1);
+    assert_eq!((snapshots(&world), rows_of_last_snapshot(&world)), (2, 1));
+}
+
+#[test]
+fn a_snapshot_does_not_wait_for_a_gift_that_was_answered_after_it_was_asked_for() {
+    let (mut world, gift, transit) = give(&[]);
+    world.subscribe("first", []);
+    world.land(WEST, transit);
+    world.give(WEST, MIDDLE, world.row("sign", 8, &[("at", world.owner("player", 1))]));
+    world.answer = world.head(WEST);
+    let born = Timestamp(world.rig.now.0);
+    let call = Call { number: 2, name: "act".into(), args: Cells::default(), settled_below: 2, born };
+    world.send(ClientMessage::Call(call));
+    world.pass(1);
+    finish_giving(&mut world, gift);
+    world.pass(1);
+    assert_eq!(snapshots(&world), 1);
+}
+
+/// Bug queries-1302.
+#[test]
+fn a_later_subscription_makes_no_earlier_one_wait_for_later_gifts() {
+    for (query, expected) in [("around", 2), ("first", 0)] {
+        let (mut world, gift, transit) = give(&[]);
+        world.subscribe("first", []);
+        world.land(WEST, transit);
+        world.give(WEST, MIDDLE, world.row("sign", 8, &[("at", world.owner("player", 1))]));
+        world.answer = world.head(WEST);
+        let born = Timestamp(world.rig.now.0);
+        let call = Call { number: 2, name: "act".into(), args: Cells::default(), settled_below: 2, born };
+        world.send(ClientMessage::Call(call));
+        world.pass(1);
+        // One of the same owner's rows must have the later gift, and the two snapshots share a frame.
+        world.subscribe(query, []);
+        world.pass(1);
+        assert_eq!(snapshots(&world), 0, "the snapshot lacks the write");
+        finish_giving(&mut world, gift);
+        world.pass(1);
+        assert_eq!(snapshots(&world), expected);
+    }
+}
+
+/// What remains of bug queries-1302. Each gift lands a second after it was made, by when the client has made the next.
+#[test]
+#[should_panic(expected = "the first subscription had no snapshot until its client paused")]
+fn a_subscription_gets_its_snapshot_while_its_client_keeps_giving_and_subscribing_to_that_owner() {
+    let (mut world, mut gift, mut transit) = give(&[]);
+    let has_snapshot = |world: &World| {
+        world.frames().flat_map(|it| &it.sections).any(|it| it.fresh && it.subscription == SubscriptionId(1))
+    };
+    let land = |world: &mut World, gift: Gift, transit: Transit| {
+        let row = transit.row.clone();
+        world.land(WEST, transit);
+        world.travel(MIDDLE, EAST, row);
+        world.hear_of_landing(WEST, gift, EAST);
+        world.pass_briefly(50);
+    };
+    world.subscribe("first", []);
+    for number in 2..32 {
+        let next =
+            world.give(WEST, MIDDLE, world.row("sign", 7 + number, &[("at", world.owner("player", 1))]));
+        world.answer = world.head(WEST);
+        let born = Timestamp(world.rig.now.0);
+        let call = Call { number, name: "act".into(), args: Cells::default(), settled_below: number, born };
+        world.send(ClientMessage::Call(call));
+        world.pass_briefly(25);
+        if number > 2 {
+            world.send(ClientMessage::Unsubscribe(SubscriptionId(number as u32 - 1)));
+        }
+        world.subscribe("first", []);
+        world.pass_briefly(25);
+        land(&mut world, gift, transit);
+        (gift, transit) = next;
+    }
+    let had_snapshot = has_snapshot(&world);
+    land(&mut world, gift, transit);
+    assert!(has_snapshot(&world), "it has none even after a pause");
+    assert!(had_snapshot, "the first subscription had no snapshot until its client paused");
 }
 
 #[test]
@@ -199,10 +322,9 @@ fn a_zone_that_has_released_its_rows_since_the_stream_left_it_holds_up_no_snapsh
 
 #[test]
 fn a_gift_that_landed_long_ago_holds_up_no_snapshot() {
-    let (mut world, transit) = give();
-    world.rig.sent = RowsSent::Nothing(Frontier::default());
+    let (mut world, gift, transit) = give(&[]);
     world.land(WEST, transit);
-    world.travel(MIDDLE, EAST, world.row("sign", 7, &[]));
+    finish_giving(&mut world, gift);
     world.pass(3);
     // It is handed on, and cannot be found.
     world.depart(EAST, MIDDLE, world.row("sign", 7, &[("at", world.owner("player", 2))]));
@@ -211,20 +333,29 @@ fn a_gift_that_landed_long_ago_holds_up_no_snapshot() {
     assert_eq!(snapshots(&world), 1);
 }
 
-/// What is left of queries-842, which is open.
 #[test]
-#[should_panic(expected = "another guild's gift holds up the snapshot")]
+fn a_gift_that_was_deleted_at_once_holds_up_no_snapshot_while_its_home_is_stopped() {
+    let mut world = watching(EAST, None, &[]);
+    let sign = world.row("sign", key_at_home_in(MIDDLE), &[("at", world.owner("player", 1))]);
+    let (gift, transit) = world.give(WEST, EAST, sign.clone());
+    world.land(WEST, transit);
+    world.hear_of_landing(WEST, gift, EAST);
+    world.delete(sign.id);
+    be_answered_at(&mut world, (WEST, gift.position));
+    assert_snapshot_without(&mut world, MIDDLE);
+}
+
+#[test]
 fn a_gift_on_its_way_holds_up_no_snapshot_of_a_column_that_names_another_owner() {
     let guild = key_at_home_in(EAST);
-    let mut world = watching(EAST, Some(guild), &[]);
-    let line = world.row("line", 7, &[("of", world.owner("guild", guild + 1))]);
-    world.rig.sent =
-        RowsSent::Gifts(vec![Gift { row: line.id, owner: world.row("guild", guild + 1, &[]).id }]);
-    world.depart(WEST, MIDDLE, line);
-    be_answered_in(&mut world, WEST);
-    world.subscribe("lines", []);
-    world.pass(3);
-    assert_eq!(snapshots(&world), 1, "another guild's gift holds up the snapshot");
+    for (taker, expected) in [(guild + 1, 1), (guild, 0)] {
+        let mut world = watching(EAST, Some(guild), &[]);
+        world.give(WEST, MIDDLE, world.row("line", 7, &[("of", world.owner("guild", taker))]));
+        be_answered_in(&mut world, WEST);
+        world.subscribe("lines", []);
+        world.pass(3);
+        assert_eq!(snapshots(&world), expected, "with a gift for the guild {taker}");
+    }
 }
 
 #[test]

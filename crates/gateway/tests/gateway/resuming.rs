@@ -351,7 +351,11 @@ fn a_reset_waits_for_the_rows_of_shared_tables_that_it_would_take_away() {
 
 /// The client makes a call, which is answered with the last position of this shard.
 pub fn be_answered_in(world: &mut World, shard: ShardId) {
-    world.answer = world.head(shard);
+    be_answered_at(world, world.head(shard));
+}
+
+pub fn be_answered_at(world: &mut World, answer: (ShardId, Position)) {
+    world.answer = answer;
     let born = Timestamp(world.rig.now.0);
     let call = Call { number: 1, name: "act".into(), args: Cells::default(), settled_below: 1, born };
     world.send(ClientMessage::Call(call));

@@ -23,8 +23,6 @@ pub struct Rig {
     pub latency: Duration,
     /// What it says that calls have sent.
     pub sent: request::RowsSent,
-    /// Where rows have left other zones. The reply to such a row's `Landing` has that in place of `sent`.
-    pub trails: std::collections::BTreeMap<zonedb_model::RowId, zonedb_model::Frontier>,
     /// The last logical timestamp that the gateway has told the node.
     pub latest_stamp: Stamp,
     replies: VecDeque<(Moment, Reply)>,
@@ -83,7 +81,6 @@ impl Rig {
             now: Moment(0),
             latency,
             sent: request::RowsSent::Any,
-            trails: Default::default(),
             latest_stamp: Stamp(0),
             replies: VecDeque::new(),
             feed_requests: Vec::new(),
@@ -186,12 +183,7 @@ impl Rig {
                         let reply = Reply {
                             ticket: request.ticket,
                             result: serve(&request.ask),
-                            sent: match &request.ask {
-                                request::Ask::Landing(row) if self.trails.contains_key(row) => {
-                                    request::RowsSent::Nothing(self.trails[row].clone())
-                                }
-                                _ => self.sent.clone(),
-                            },
+                            sent: self.sent.clone(),
                         };
                         self.replies.push_back((self.now + self.latency, reply));
                     }

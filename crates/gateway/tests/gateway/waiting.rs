@@ -1,6 +1,6 @@
 //! A stream that has to wait for its mirrors, or its socket.
 
-use crate::logs::{at, text};
+use crate::logs::{World, at, text};
 use crate::resuming::{EAST, GAME, WEST, found, key_at_home_in, middle};
 use crate::rig::Rig;
 use std::time::Duration;
@@ -50,6 +50,35 @@ fn the_mirrors_that_have_come_outlast_the_wait_for_one_that_is_behind() {
     let batch = Batch { first: Position(1), count: 1, stamp: Stamp(1), txns, ..Batch::default() };
     rig.hear(Message::FeedEvent(FeedEvent::Batch { feed: behind, batch, game_version: 1 }));
     assert_eq!(pass(&mut rig, 1), (vec![], true));
+}
+
+/// The gateway learns of the second zone only from the first one's mirror. It once dropped that mirror as idle meanwhile,
+/// and then the second while it fetched the first again.
+#[test]
+fn a_frame_that_needs_far_zones_one_after_another_keeps_the_first_while_it_waits_for_the_second() {
+    let mut world = World::new(GAME, |_| {});
+    let sign =
+        [WEST, EAST].map(|zone| world.row("sign", 7, &[("at", at(middle(zone))), ("text", text("here"))]));
+    let [found, moved] = sign;
+    let id = found.id;
+    world.insert(WEST, found);
+    world.silent = vec![WEST, EAST];
+    world.subscribe("track", []);
+    world.pass_briefly(20);
+    assert!(world.has_feed_of(WEST, id) && !world.has_feed_of(EAST, id));
+
+    world.travel(WEST, EAST, moved);
+    world.silent = vec![EAST];
+    for _ in 0..4000 {
+        world.pass_briefly(1);
+        assert!(world.has_feed_of(WEST, id), "it has dropped the first mirror");
+    }
+    assert!(world.has_feed_of(EAST, id) && world.heard().is_empty());
+
+    // No further picture of the first zone would come.
+    world.silent = vec![WEST];
+    world.pass(1);
+    assert_eq!(world.heard(), ["here"]);
 }
 
 /// The client would lack that game's columns, and have no names for its variants (R1).

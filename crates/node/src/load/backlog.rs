@@ -84,7 +84,7 @@ enum Caller {
 impl Caller {
     fn of(from: Peer, request: &Request) -> Self {
         match request.ask {
-            Ask::Locate(row) | Ask::Landing(row) => Self::Lookup(row),
+            Ask::Locate(row) => Self::Lookup(row),
             Ask::Head(_) => Self::Lookup(RowId::default()),
             _ => request.identity().map_or(Self::Operator(from), Self::Identity),
         }
@@ -268,7 +268,6 @@ fn size(request: &Request) -> usize {
             }
             Ask::Locate(_)
             | Ask::Head(_)
-            | Ask::Landing(_)
             | Ask::AroundLoad(_)
             | Ask::SearchArchives(_)
             | Ask::Await { .. }

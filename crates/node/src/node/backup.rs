@@ -3,12 +3,12 @@
 use super::Node;
 use crate::disk::GroupId;
 use crate::replica::Replica;
-use zonedb_model::Moment;
 use zonedb_model::backup::{
-    BackupOrder, BackupReport, BackupResponse, BackupStatus, LogPage, SnapshotPage, Survey,
+    BackupOrder, BackupReport, BackupResponse, BackupStatus, Comparison, LogPage, SnapshotPage, Survey, Tip,
 };
 use zonedb_model::command::Command;
 use zonedb_model::operator::Response;
+use zonedb_model::{Moment, ShardId};
 
 /// An answer holds at most this many times `Limits::piece_bytes`, or one batch if that is more.
 const PIECES_AN_ANSWER: usize = 4;
@@ -60,7 +60,17 @@ impl Node {
             BackupOrder::Stage(piece) => return self.stage(piece),
             BackupOrder::Claim(history) => return self.on_claim(history),
             BackupOrder::Found(map) => return self.found_restored(*map),
+            BackupOrder::Compare(tips) => BackupResponse::Compared(self.compare_logs(&tips)),
         })
+    }
+
+    /// How this node's logs stand to the tips of a backup.
+    pub fn compare_logs(&self, tips: &[(ShardId, Tip)]) -> Comparison {
+        let differs = |(shard, tip): &&(ShardId, Tip)| {
+            let replica = Self::group_of(*shard).and_then(|group| self.replicas.get(group));
+            replica.is_some_and(|it| it.differs_from(*tip))
+        };
+        Comparison { survey: self.survey(), differing: tips.iter().filter(differs).map(|it| it.0).collect() }
     }
 
     fn commands(&self) -> &[Command] {

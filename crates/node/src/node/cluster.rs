@@ -301,6 +301,7 @@ impl Node {
             match (on_map && !is_foreign).then(recover) {
                 Some(Ok(replica)) => {
                     self.commons.peers.clock.recall(replica.last_stamp());
+                    self.commons.start.recall(self.commons.now, replica.last_stamp());
                     self.replicas.insert(group, replica);
                 }
                 None if is_foreign => Replica::erase(&mut self.commons, group),

@@ -246,6 +246,12 @@ impl Node {
         self.stopped
     }
 
+    /// The machine has been suspended for `span`, which the steady clock has not counted. Say so before the first `poll`
+    /// with a wall clock that has.
+    pub fn on_suspended(&mut self, span: std::time::Duration) {
+        self.commons.on_suspended(span);
+    }
+
     /// Does what is due, and returns when it next has something to do.
     pub fn poll(&mut self, now: Moment, wall: Timestamp) -> Moment {
         self.commons.set_time(now);
@@ -361,7 +367,7 @@ impl Node {
         if let Some(node) = self.commons.writer_of(GroupId::DIRECTORY) {
             self.commons.peers.keep_time_with(node);
         }
-        self.commons.lead_over_peers = self.commons.peers.clock_lead();
+        self.commons.review_time();
         self.commons.peers.tick(&mut self.commons.effects);
         self.probe();
         if self.identity.is_held() || self.map().is_none() {

@@ -6,7 +6,7 @@ use crate::disk::GroupId;
 use crate::members::Seat;
 use crate::parcel::Detail;
 use crate::replica::{Replica, Versions};
-use crate::wire::{Header, Item, Note};
+use crate::wire::{Header, Item, Note, Relayed};
 use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest};
 use zonedb_model::request::{Ask, Decline, Reply, Request};
 use zonedb_model::usage::Cost;
@@ -161,8 +161,40 @@ impl Node {
                 if matches!(&item, Item::Note { vector, .. } if !self.merge(from, vector)) {
                     return;
                 }
+                if matches!(item, Item::WriterFound { .. } | Item::Redirect { .. }) {
+                    self.commons.detours.end(from);
+                }
+                self.note_way(from, from, &item);
                 self.on_item(from, item);
             }
+        }
+    }
+
+    /// Answers to a courier go back the way that its last item came.
+    fn note_way(&mut self, origin: NodeId, neighbour: NodeId, item: &Item) {
+        if matches!(item, Item::Envelopes { .. } | Item::WriterWanted { .. }) {
+            self.commons.detours.note_way(origin, neighbour);
+        }
+    }
+
+    fn on_relayed(&mut self, sender: NodeId, relayed: Box<Relayed>) {
+        let Relayed { origin, incarnation, target, .. } = *relayed;
+        if target != self.commons.me() {
+            if origin == sender {
+                self.commons.post(target, Item::Relayed(relayed));
+            }
+        } else if origin != target
+            && Some(incarnation) >= self.commons.incarnations.of(origin)
+            && let Ok(
+                item @ (Item::Envelopes { .. }
+                | Item::WriterWanted { .. }
+                | Item::WriterFound { .. }
+                | Item::Redirect { .. }
+                | Item::Ack(_)),
+            ) = codec::decode(&relayed.item)
+        {
+            self.note_way(origin, sender, &item);
+            self.on_item(origin, item);
         }
     }
 
@@ -195,6 +227,7 @@ impl Node {
                 )
             }
             Item::Preload(game) => self.preload(sender, &game),
+            Item::Relayed(relayed) => self.on_relayed(sender, relayed),
             Item::Preloading => self.on_preloading(),
             Item::Burdens(burdens) => self.commons.burdens.hear(self.commons.now, &burdens),
             Item::Ack(ack) if exist(ack.from, ack.to) => {
@@ -216,9 +249,9 @@ impl Node {
                     replica.on_border_update(&mut self.commons, sender, update);
                 }
             }
-            Item::BorderWanted { from, to } if exist(from, to) => {
+            Item::BorderWanted { from, to, is_for_silence } if exist(from, to) => {
                 if let Some(replica) = self.replicas.get_mut(to.into()) {
-                    replica.on_border_wanted(&mut self.commons, sender, from);
+                    replica.on_border_wanted(&mut self.commons, sender, from, is_for_silence);
                 }
             }
             Item::Redirect { from, to, writer } if exist(from, to) => {
@@ -256,7 +289,7 @@ impl Node {
             None => Item::Redirect { from, to, writer: self.hint(to.into()) },
             Some(Err(_)) => return,
         };
-        self.commons.post(sender, answer);
+        self.commons.post_back(sender, answer);
     }
 
     fn on_envelopes(
@@ -280,6 +313,6 @@ impl Node {
             None => self.hint(to.into()),
             Some(_) => return,
         };
-        self.commons.post(sender, Item::Redirect { from, to, writer });
+        self.commons.post_back(sender, Item::Redirect { from, to, writer });
     }
 }

@@ -99,8 +99,11 @@ impl Replica {
                     .expect("a committed batch follows on from the one before it");
                 return batch.count as usize;
             }
-            (Payload::Founding(state), Machine::Directory(directory @ None)) => {
-                *directory = Some(Box::new(Directory::restore(state).expect("a committed map can be read")));
+            (Payload::Founding(state), Machine::Directory(directory)) => {
+                let founded = Directory::restore(state).expect("a committed map can be read");
+                if directory.as_ref().is_none_or(|it| it.map().version < founded.map().version) {
+                    *directory = Some(Box::new(founded));
+                }
             }
             (Payload::Command(command), Machine::Directory(Some(directory))) => {
                 if let Some(delta) = directory.apply(command) {

@@ -69,6 +69,15 @@ impl Replica {
         Some((survey, shard.game_version(), shard.minted()))
     }
 
+    /// Whether this replica has committed another transaction at the position of `tip`. It cannot tell once it has trimmed that.
+    pub fn differs_from(&self, tip: Tip) -> bool {
+        let (log, committed) = (self.log(), self.raft.raft_log.committed);
+        let before = log.base_at(committed.min(log.first_not(|slot| slot.position <= tip.position) - 1));
+        self.standing.is_trusted()
+            && self.committed_base().position >= tip.position
+            && before.is_some_and(|it| it.position <= tip.position && Tip::new(it.position, it.stamp) != tip)
+    }
+
     /// The committed batches after `tip`. It takes their size from `budget`, and stops when that is used up.
     pub fn read_log(&self, mut tip: Tip, budget: &mut usize) -> LogPage {
         let log = self.log();

@@ -2,7 +2,8 @@
 //!
 //! Nothing is acknowledged or sent again. A writer sends each neighbour its changes as they commit, and an empty update
 //! as a heartbeat. A writer that finds a gap asks for a snapshot. One that hears nothing asks all the neighbour's replicas,
-//! which is also how two writers find each other.
+//! which is also how two writers find each other. That brings no snapshot from a writer that is sending it updates already:
+//! those may only be late, and on a slow link each snapshot would cause the silence that asks for the next.
 
 use super::{Replica, on_grid};
 use crate::commons::Commons;
@@ -57,7 +58,10 @@ impl Replica {
             }
             if link.updated.is_none_or(|updated| node.now - updated >= LOOK_AFTER) {
                 for replica in node.placement(other.into()).nodes().collect::<Vec<_>>() {
-                    node.post(replica, Item::BorderWanted { from: shard.id(), to: other });
+                    node.post(
+                        replica,
+                        Item::BorderWanted { from: shard.id(), to: other, is_for_silence: true },
+                    );
                 }
             }
         }
@@ -92,20 +96,28 @@ impl Replica {
                 let link = writer.neighbours.links.entry(from).or_default();
                 (link.node, link.updated) = (Some(sender), Some(node.now));
             }
-            BorderReception::Gap => node.post(sender, Item::BorderWanted { from: to, to: from }),
+            BorderReception::Gap => {
+                node.post(sender, Item::BorderWanted { from: to, to: from, is_for_silence: false })
+            }
             BorderReception::Ignored => {}
         }
     }
 
     /// The writer of the zone `from`, which is on the node `sender`, asks for a snapshot.
-    pub fn on_border_wanted(&mut self, node: &mut Commons, sender: NodeId, from: ShardId) {
+    pub fn on_border_wanted(
+        &mut self,
+        node: &mut Commons,
+        sender: NodeId,
+        from: ShardId,
+        is_for_silence: bool,
+    ) {
         let is_stalled = self.is_stalled(node.now);
         let Some(writer) = self.writer.as_mut().filter(|_| !is_stalled) else { return };
         let (shard, link) = (self.machine.shard(), writer.neighbours.links.entry(from).or_default());
         if link.node.replace(sender) != Some(sender) {
             // A new writer sends nothing until it is asked.
-            node.post(sender, Item::BorderWanted { from: shard.id(), to: from });
-        } else if node.now < link.snapshot_at {
+            node.post(sender, Item::BorderWanted { from: shard.id(), to: from, is_for_silence: false });
+        } else if node.now < link.snapshot_at || is_for_silence && shard.is_updating_neighbour(from) {
             return;
         }
         link.snapshot_at = node.now + SNAPSHOT_GAP;

@@ -20,7 +20,7 @@ const UNDER_WAY_MAX: usize = 16;
 /// A checkpoint must let the log drop at least this fraction of its own size.
 const WORTH: usize = 8;
 /// How much longer than the retention entries are kept for a follower or a reader that is catching up.
-const GRACE: Duration = Duration::from_secs(30);
+pub const GRACE: Duration = Duration::from_secs(30);
 
 pub struct Checkpoints {
     /// The last entry in the durable checkpoint.

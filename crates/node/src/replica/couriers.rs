@@ -23,6 +23,8 @@ const ELECTION_WAIT: Duration = Duration::from_millis(40);
 /// A courier pauses for this part of the time for which it has been asking, and for `PAUSE_MAX` at most.
 const PAUSE_DIVISOR: u32 = 16;
 const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// A follower that names a writer which has not answered for this long has not just missed its death.
+const DETOUR_AFTER: Duration = Duration::from_millis(500);
 /// A shard whose writer has not been found for this long counts as stopped, whether or not the directory can say so.
 const STOPPED_AFTER: Duration = Duration::from_secs(3);
 
@@ -37,6 +39,8 @@ pub struct Courier {
     resend_at: Moment,
     /// Since when it has been asking for the writer. Its window is empty meanwhile.
     asking_since: Option<Moment>,
+    /// The writer that followers have named meanwhile, and since when.
+    named: Option<(NodeId, Moment)>,
 }
 
 impl Courier {
@@ -58,7 +62,14 @@ impl Replica {
     pub(super) fn dispatch(&mut self, node: &mut Commons, to: ShardId) {
         let (Some(writer), Some(via)) = (&mut self.writer, node.writer_of(to.into())) else { return };
         let resend_at = node.now + RESEND_AFTER;
-        let new = || Courier { via, window: VecDeque::new(), window_bytes: 0, resend_at, asking_since: None };
+        let new = || Courier {
+            via,
+            window: VecDeque::new(),
+            window_bytes: 0,
+            resend_at,
+            asking_since: None,
+            named: None,
+        };
         let courier = writer.couriers.entry(to).or_insert_with(new);
         if courier.asking_since.is_some() {
             return;
@@ -75,7 +86,7 @@ impl Replica {
         }
         if !envelopes.is_empty() {
             courier.resend_at = courier.resend_at.max(node.now + courier.transfer_time());
-            node.post(
+            node.post_out(
                 courier.via,
                 Item::Envelopes {
                     from: shard.id(),
@@ -95,7 +106,8 @@ impl Replica {
         let Some(writer) = &mut self.writer else { return };
         let from = self.machine.shard().id();
         for (&to, courier) in writer.couriers.iter_mut() {
-            let (is_due, is_silent) = (node.now >= courier.resend_at, node.peers.is_silent(courier.via));
+            let (is_due, is_silent) =
+                (node.now >= courier.resend_at, node.peers.is_silent(node.first_hop(courier.via)));
             if is_due || is_silent {
                 node.guess_again(to.into(), courier.via);
             }
@@ -110,8 +122,9 @@ impl Replica {
                 window_bytes: 0,
                 resend_at: node.now + RESEND_AFTER.max(courier.pause(node.now)),
                 asking_since: courier.asking_since.or(Some(node.now)),
+                named: courier.named,
             };
-            node.post(via, Item::WriterWanted { from, to });
+            node.post_both_ways(via, Item::WriterWanted { from, to });
         }
         self.review_unreached(node);
     }
@@ -138,6 +151,7 @@ impl Replica {
         if let Some(courier) = courier.filter(|courier| courier.asking_since.is_some()) {
             rare!("node: envelopes were sent again");
             (courier.via, courier.asking_since, courier.resend_at) = (sender, None, node.now + RESEND_AFTER);
+            courier.named = None;
             self.dispatch(node, to);
             self.review_unreached(node);
         }
@@ -154,6 +168,16 @@ impl Replica {
                 if named.is_some() { Duration::ZERO } else { ELECTION_WAIT }.max(courier.pause(node.now));
             courier.resend_at = courier.resend_at.min(node.now + wait);
             node.writers.extend(named.map(|writer| (to.into(), writer)));
+            let same = courier.named.filter(|(writer, _)| named.is_none_or(|named| named == *writer));
+            courier.named = same.or(named.map(|writer| (writer, node.now)));
+            if let Some((writer, since)) = courier.named.filter(|_| named.is_some())
+                && courier.asking_since.is_some()
+                && node.now - since >= DETOUR_AFTER
+                && ![from, writer].contains(&node.me())
+            {
+                rare!("node: envelopes go round a broken link");
+                node.detours.take(node.now, writer, from);
+            }
         }
     }
 
@@ -175,7 +199,7 @@ impl Replica {
 
     pub(super) fn send_ack(node: &mut Commons, ack: Ack) {
         if let Some(writer) = node.writer_of(ack.to.into()) {
-            node.post(writer, Item::Ack(ack));
+            node.post_back(writer, Item::Ack(ack));
         }
     }
 }

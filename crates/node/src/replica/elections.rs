@@ -66,7 +66,11 @@ impl Replica {
         if self.raft.leader_id != INVALID_ID || !self.may_lead() {
             return;
         }
-        let at = self.election.campaign_at.unwrap_or_else(|| node.now + self.turn(node));
+        let mut at = self.election.campaign_at.unwrap_or_else(|| node.now + self.turn(node));
+        // A starting replica has heard the clocks of all its voters, but fewer than three can outvote none.
+        if node.now >= at && self.log().members().voters.len() < 3 && node.is_time_undecided() {
+            at = node.now + node.jitter(TURN);
+        }
         self.election.campaign_at = Some(at);
         let reachable = self.log().members().has_majority(|seat| node.peers.is_up(seat.node));
         // Raft requires a new leader's log to be durable.

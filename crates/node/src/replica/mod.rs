@@ -131,6 +131,8 @@ impl Replica {
             Note::TailWanted { after } => self.on_tail_wanted(node, from, after),
             _ if node.health() == Health::Gone => {}
             Note::Testimony { nonce, testimony } => self.on_testimony(node, from, nonce, *testimony),
+            Note::AwaitsFolders { nonce, nodes } => self.on_awaits_folders(node, from, nonce, nodes),
+            Note::FoldersGivenUp { nonce, nodes } => self.on_folders_given_up(node, nonce, &nodes),
             _ if !self.standing.is_trusted() => {}
             Note::Append { term, after, commit, records } => {
                 self.on_append(node, from, term, after, commit, records);
@@ -148,10 +150,12 @@ impl Replica {
             Note::Ballot { term, trial, granted, .. } => self.on_ballot(node, from, term, trial, granted),
             Note::TakeOver { term } => self.on_take_over(node, term),
             Note::Offer { term, base } => self.on_offer(node, from, term, base),
-            Note::Fetch { index, offset, applied, count } => {
-                self.on_fetch(node, from, (index, offset), applied, count)
+            Note::Fetch { snapshot, offset, applied, count } => {
+                self.on_fetch(node, from, (snapshot, offset), applied, count)
             }
             Note::Piece(piece) => self.on_piece(node, from, *piece),
+            Note::PiecesLate { index, asked } => self.on_pieces_late(node, from, index, asked),
+            Note::PiecesSent { asked } => self.on_pieces_sent(node, from, asked),
             Note::Tail { after, records, end } => self.on_tail(node, from, after, records, end),
         }
     }

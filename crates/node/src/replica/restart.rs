@@ -19,6 +19,9 @@
 //! The process that a starting one replaces may only be frozen. Each answer therefore also promises to ignore every
 //! earlier process with the asker's node id (`incarnations.rs`).
 //!
+//! If a majority has come back empty, the rest may lack committed calls. After lost disks there is nothing better to go on
+//! from. But a node that was replaced may have left its folder intact, so the group then waits for that or for the override.
+//!
 //! Whether it has heard enough is decided in `hearing.rs`.
 
 use super::{RETRY_AFTER, Replica};
@@ -30,7 +33,9 @@ use crate::record::{self, Payload};
 use crate::wire::{Note, Testimony};
 use raft::eraftpb::Entry;
 use rand::Rng;
+use std::collections::BTreeSet;
 use std::time::Duration;
+use zonedb_model::fencing::Incarnation;
 use zonedb_model::{Moment, NodeId, rare};
 
 /// A vote for no replica, which uses up a term's.
@@ -47,13 +52,19 @@ pub struct Standing {
     floor: Option<EntryId>,
     inquiry: Option<Inquiry>,
     concluded: Moment,
-    /// The nodes that an operator has said not to wait for.
-    waived: Vec<NodeId>,
+    /// The nodes that an operator has said not to wait for, in all orders since it last had a leader.
+    waived: BTreeSet<NodeId>,
+    /// It had nothing when an inquiry ended, and has not been seen at its floor since.
+    is_refilling: bool,
+    /// The nodes whose former folders another replica waits for, and until when to believe that.
+    others_await: (Vec<NodeId>, Moment),
 }
 
 struct Inquiry {
     nonce: u64,
     hearing: Hearing,
+    /// The witnesses whose latest answer was that they have nothing, or are refilling.
+    empty: BTreeSet<Seat>,
     /// The voters that the map named while these witnesses were heard.
     mapped: Vec<Seat>,
     ask_at: Moment,
@@ -68,7 +79,9 @@ impl Standing {
             floor: None,
             inquiry: Some(inquiry),
             concluded: node.now,
-            waived: Vec::new(),
+            waived: BTreeSet::new(),
+            is_refilling: false,
+            others_await: Default::default(),
         }
     }
 
@@ -86,6 +99,7 @@ impl Inquiry {
         Self {
             nonce: node.random.random(),
             hearing: Hearing::default(),
+            empty: BTreeSet::new(),
             mapped: Vec::new(),
             ask_at: node.now,
             asked_all: node.now,
@@ -97,6 +111,11 @@ impl Inquiry {
     fn hear(&mut self, witness: Seat, nonce: u64, testimony: Testimony) -> bool {
         if nonce != self.nonce {
             return false;
+        }
+        if testimony.end.index == 0 || testimony.is_refilling {
+            self.empty.insert(witness);
+        } else {
+            self.empty.remove(&witness);
         }
         let known = self.hearing.sum().settled.index.max(FOUNDED_AT);
         self.hearing.add(witness, testimony);
@@ -122,11 +141,17 @@ fn is_beside(node: &Commons, seat: Seat) -> bool {
     node.map().nodes.get(&seat.node).is_some_and(|member| member.machine == node.config.machine)
 }
 
+fn is_at_listed_address(node: &Commons, seat: Seat) -> bool {
+    let listed = node.map().nodes.get(&seat.node).map(|member| Incarnation::hash(&member.address));
+    node.incarnations.of(seat.node).is_some_and(|it| Some(it.address) == listed)
+}
+
 impl Replica {
     fn testimony(&self) -> Testimony {
         let log = self.log();
         let (settled, proposed) = (log.settled_members().clone(), log.proposed_members().to_vec());
-        Testimony { term: self.raft.term, end: log.end(), settled, proposed }
+        let is_refilling = self.standing.is_refilling && !self.standing.admits(log.end());
+        Testimony { term: self.raft.term, end: log.end(), settled, proposed, is_refilling }
     }
 
     /// Whether the receiver must first learn which processes this node ignores. These notes pass that knowledge to
@@ -158,7 +183,7 @@ impl Replica {
         self.withdraw(node);
         self.stand_down(node);
         self.discard_held();
-        self.standing = Standing::suspect(node);
+        self.standing = Standing { is_refilling: self.standing.is_refilling, ..Standing::suspect(node) };
     }
 
     pub(super) fn on_inquiry(&mut self, node: &mut Commons, from: Seat, nonce: u64) {
@@ -180,6 +205,7 @@ impl Replica {
     }
 
     pub(super) fn tend_inquiry(&mut self, node: &mut Commons) {
+        self.standing.is_refilling &= !self.standing.admits(self.log().end());
         if self.leader().is_some() {
             self.standing.inquiry = None;
             self.standing.waived.clear();
@@ -214,11 +240,14 @@ impl Replica {
             inquiry.asked_all = node.now;
         }
         witnesses.retain(|seat| seat.replica != self.id && (asks_again || !inquiry.hearing.has_heard(*seat)));
-        let nonce = inquiry.nonce;
+        let (nonce, awaited) = (inquiry.nonce, self.awaited_folders(node));
         for witness in witnesses {
             node.peers.share_with(witness.node);
             if node.peers.is_up(witness.node) || node.peers.has_stopped(witness.node) {
                 self.tell(node, witness, Note::Inquiry { nonce });
+                if !awaited.is_empty() {
+                    self.tell(node, witness, Note::AwaitsFolders { nonce, nodes: awaited.clone() });
+                }
             }
         }
     }
@@ -237,7 +266,7 @@ impl Replica {
             is_waived: &|seat| self.standing.waived.contains(&seat.node),
             is_beside: &|seat| is_beside(node, seat),
         };
-        if inquiry.hearing.is_enough(&outlook) {
+        if inquiry.hearing.is_enough(&outlook) && self.awaited_folders(node).is_empty() {
             let hearing = self.standing.inquiry.take().expect("it was there just now").hearing;
             let sum = hearing.sum();
             let first = sum.proposed.iter().find(|members| members.index == FOUNDED_AT);
@@ -260,6 +289,7 @@ impl Replica {
         }
         // Even the vote on its disk is not given again: a process that replaced this disk may have voted otherwise.
         self.raft.vote = NOBODY;
+        self.standing.is_refilling |= self.log().end().index == 0;
         // Entry 1 is the same wherever it is made, so each founder makes its own.
         if let Some(founders) = founders.filter(|_| self.log().end().index == 0) {
             let data = record::encode(1, &Payload::Members(founders));
@@ -318,21 +348,70 @@ impl Replica {
         })
     }
 
-    /// The operator's override. Returns whether this replica was waiting for any of `nodes`.
+    /// The replaced nodes whose former folders may have the only copies of committed calls. It is enough that the empty
+    /// replicas wait, since they are a majority. It names them all until all are given up, because an operator may
+    /// name a live node only while it is awaited.
+    fn awaited_folders(&self, node: &Commons) -> Vec<NodeId> {
+        let Some(Inquiry { hearing, empty, .. }) = &self.standing.inquiry else { return Vec::new() };
+        let is_empty = |seat| empty.contains(&seat);
+        let is_founding = hearing.sum().end.index <= FOUNDED_AT && self.may_be_new(node);
+        if is_founding || !is_empty(self.seat(node)) || !hearing.could_commit(is_empty) {
+            return Vec::new();
+        }
+        // Only the directory can list a new address, so it must not wait where no override could reach it.
+        if self.group.shard().is_none() && !hearing.voters().any(|seat| is_at_listed_address(node, seat)) {
+            return Vec::new();
+        }
+        let nodes =
+            BTreeSet::from_iter(hearing.voters().filter(|seat| is_empty(*seat)).map(|seat| seat.node));
+        let replaced = Vec::from_iter(nodes.into_iter().filter(|it| node.incarnations.was_taken_over(*it)));
+        if self.has_waived(&replaced) { Vec::new() } else { replaced }
+    }
+
+    fn has_waived(&self, nodes: &[NodeId]) -> bool {
+        nodes.iter().all(|it| self.standing.waived.contains(it))
+    }
+
+    /// The same, or else what another replica has lately said that it waits for.
+    pub(super) fn folders_awaited_by_any(&self, node: &Commons) -> Vec<NodeId> {
+        let (own, (others, until)) = (self.awaited_folders(node), &self.standing.others_await);
+        if own.is_empty() && node.now < *until && self.leader().is_none() { others.clone() } else { own }
+    }
+
+    pub(super) fn on_awaits_folders(
+        &mut self,
+        node: &mut Commons,
+        from: Seat,
+        nonce: u64,
+        nodes: Vec<NodeId>,
+    ) {
+        if self.has_waived(&nodes) {
+            self.tell(node, from, Note::FoldersGivenUp { nonce, nodes });
+        } else {
+            self.standing.others_await = (nodes, node.now + 3 * INQUIRE_AGAIN);
+        }
+    }
+
+    pub(super) fn on_folders_given_up(&mut self, node: &mut Commons, nonce: u64, nodes: &[NodeId]) {
+        if self.standing.inquiry.as_ref().is_some_and(|inquiry| inquiry.nonce == nonce) {
+            self.stop_waiting_for(node, nodes);
+        }
+    }
+
+    /// The operator's override. Returns whether this replica was waiting for any of `nodes`, and awaits no other's folder.
     pub fn stop_waiting_for(&mut self, node: &mut Commons, nodes: &[NodeId]) -> bool {
-        let Some(inquiry) = &self.standing.inquiry else { return false };
         let placed = node.placement(self.group).replicas.iter().map(Seat::from);
         let placed = placed.chain(self.mapped_voters(node));
-        let awaited = |seat: &Seat| nodes.contains(&seat.node) && !inquiry.hearing.has_heard(*seat);
-        let waived: Vec<NodeId> =
-            inquiry.hearing.voters().chain(placed).filter(awaited).map(|seat| seat.node).collect();
-        if waived.is_empty() {
+        let awaits_answer = self.standing.inquiry.as_ref().is_some_and(|Inquiry { hearing, .. }| {
+            hearing.voters().chain(placed).any(|seat| nodes.contains(&seat.node) && !hearing.has_heard(seat))
+        });
+        if !awaits_answer && !self.folders_awaited_by_any(node).iter().any(|it| nodes.contains(it)) {
             return false;
         }
         tracing::warn!(group = %self.group, ?nodes, "overridden: what only these nodes had synced may be lost");
-        self.standing.waived = nodes.to_vec();
+        self.standing.waived.extend(nodes);
         self.try_to_conclude(node);
-        true
+        self.has_waived(&self.folders_awaited_by_any(node))
     }
 }
 
@@ -348,12 +427,12 @@ mod tests {
     fn knowing(index: u64, voters: [u64; 3], learners: &[u64], end: (u64, u64)) -> Testimony {
         let (voters, learners) = (voters.map(seat).into(), learners.iter().copied().map(seat).collect());
         let settled = Members { index, voters, learners, ..Members::default() };
-        Testimony { term: end.0, end: EntryId { term: end.0, index: end.1 }, settled, proposed: Vec::new() }
+        Testimony { term: end.0, end: EntryId { term: end.0, index: end.1 }, settled, ..Testimony::default() }
     }
 
     fn inquiry() -> Inquiry {
-        let (hearing, mapped) = Default::default();
-        Inquiry { nonce: 8, hearing, mapped, ask_at: Moment(0), asked_all: Moment(0) }
+        let (hearing, empty, mapped) = Default::default();
+        Inquiry { nonce: 8, hearing, empty, mapped, ask_at: Moment(0), asked_all: Moment(0) }
     }
 
     #[test]

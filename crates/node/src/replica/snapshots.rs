@@ -3,22 +3,28 @@
 //! The follower pulls a fresh checkpoint from the leader, a few pieces at a time, and stores it as its own. It then
 //! starts its log where the *leader's* log starts, not where the checkpoint ends, and is sent the entries between
 //! as any others. It does not apply those, but it can serve them, so a resume finds its past on every replica.
+//!
+//! On a slow link a piece may be long on its way, and a second copy would only hold up the next. So the follower asks
+//! again only once a small note has gone there and back behind it, which shows that it was lost.
 
+use super::checkpoints::GRACE;
 use super::{RETRY_AFTER, Replica, consensus};
 use crate::commons::Commons;
 use crate::disk::{CheckpointJob, DiskOp};
 use crate::log::{Base, EntryId, Log};
 use crate::machine::{Cover, Machine};
 use crate::members::Seat;
-use crate::wire::{Note, Piece};
+use crate::wire::{Note, Piece, SnapshotId};
 use bytes::Bytes;
 use std::time::Duration;
 use zonedb_model::{Moment, rare};
 
 /// The most snapshots that a node fetches at once. They share as many pieces on their way.
 const FETCHING_MAX: usize = 16;
-/// Either end gives up after this long without a piece.
+/// The leader drops a snapshot that nobody has asked about for this long. A follower gives up after as long without a leader.
 const IDLE_MAX: Duration = Duration::from_secs(3);
+/// It also gives up after this many requests in a row have brought nothing, which takes that long at least.
+const MISSES_MAX: u8 = 15;
 
 #[derive(Default)]
 pub struct Snapshots {
@@ -29,22 +35,26 @@ pub struct Snapshots {
 }
 
 struct Outgoing {
-    index: u64,
+    id: SnapshotId,
     bytes: Bytes,
     used: Moment,
 }
 
 enum Incoming {
-    /// `index` is 0 until the first piece has come.
+    /// `id` is the default until the first piece has come.
     Fetching {
         from: Seat,
-        index: u64,
+        id: SnapshotId,
         bytes: Vec<u8>,
         /// How many pieces it last asked for, and how many of those have yet to come.
         count: usize,
         awaited: usize,
         asked: Moment,
+        /// When a piece last came, and how many requests have brought none since.
         heard: Moment,
+        misses: u8,
+        /// When it last said that pieces were late.
+        inquired: Moment,
     },
     Storing {
         cover: Cover,
@@ -68,12 +78,12 @@ impl Replica {
         &mut self,
         node: &mut Commons,
         from: Seat,
-        (index, offset): (u64, u64),
+        (wanted, offset): (SnapshotId, u64),
         applied: u64,
         count: u8,
     ) {
         let base = self.log().base();
-        self.snapshots.outgoing.take_if(|outgoing| outgoing.index < base.id.index.max(applied));
+        self.snapshots.outgoing.take_if(|outgoing| outgoing.id.index < base.id.index.max(applied));
         let Some(outgoing) = &mut self.snapshots.outgoing else {
             if self.leading.is_some() {
                 self.snapshots.asker = Some(from);
@@ -82,24 +92,34 @@ impl Replica {
             return;
         };
         outgoing.used = node.now;
-        if index == outgoing.index {
+        if wanted == outgoing.id {
             self.leading.iter_mut().for_each(|leading| leading.note_advance(from.replica.0, node.now));
         }
         let total = outgoing.bytes.len();
-        let start = if index == outgoing.index { offset.min(total as u64) as usize } else { 0 };
-        let (index, whole, size) = (outgoing.index, outgoing.bytes.clone(), node.config.limits.piece_bytes);
+        let start = if wanted == outgoing.id { offset.min(total as u64) as usize } else { 0 };
+        let (snapshot, whole, size) = (outgoing.id, outgoing.bytes.clone(), node.config.limits.piece_bytes);
         for start in (start..total.max(start + 1)).step_by(size).take(FETCHING_MAX.min(count.into())) {
             let bytes = whole.slice(start..total.min(start + size));
             node.metrics.snapshots_sent += u64::from(start + bytes.len() == total);
-            let piece = Piece { index, base, total: total as u64, offset: start as u64, bytes };
+            let piece = Piece { snapshot, base, total: total as u64, offset: start as u64, bytes };
             self.tell(node, from, Note::Piece(Box::new(piece)));
         }
     }
 
+    pub(super) fn on_pieces_late(&mut self, node: &mut Commons, from: Seat, index: u64, asked: Moment) {
+        if let Some(outgoing) =
+            self.snapshots.outgoing.as_mut().filter(|it| [0, it.id.index].contains(&index))
+        {
+            outgoing.used = node.now;
+        }
+        self.tell(node, from, Note::PiecesSent { asked });
+    }
+
     pub(super) fn offer_checkpoint(&mut self, node: &mut Commons, index: u64, bytes: Bytes) {
         if let Some(asker) = self.snapshots.asker.take() {
-            self.snapshots.outgoing = Some(Outgoing { index, bytes, used: node.now });
-            self.on_fetch(node, asker, (0, 0), 0, 1);
+            self.snapshots.outgoing =
+                Some(Outgoing { id: SnapshotId::of(index, &bytes), bytes, used: node.now });
+            self.on_fetch(node, asker, (SnapshotId::default(), 0), 0, 1);
         }
     }
 
@@ -122,26 +142,28 @@ impl Replica {
             let (asked, heard) = (node.now, node.now);
             self.snapshots.incoming = Some(Incoming::Fetching {
                 from,
-                index: 0,
+                id: SnapshotId::default(),
                 bytes: Vec::new(),
                 count: 0,
                 awaited: 0,
                 asked,
                 heard,
+                misses: 0,
+                inquired: asked,
             });
             self.fetch(node, 1);
         }
     }
 
     fn fetch(&mut self, node: &mut Commons, pieces: usize) {
-        if let Some(Incoming::Fetching { from, index, bytes, count, awaited, asked, .. }) =
+        if let Some(Incoming::Fetching { from, id, bytes, count, awaited, asked, .. }) =
             &mut self.snapshots.incoming
         {
             (*count, *awaited, *asked) = (pieces, pieces, node.now);
             let (from, note) = (
                 *from,
                 Note::Fetch {
-                    index: *index,
+                    snapshot: *id,
                     offset: bytes.len() as u64,
                     applied: self.applied,
                     count: pieces as u8,
@@ -152,11 +174,29 @@ impl Replica {
     }
 
     pub(super) fn tend_fetch(&mut self, node: &mut Commons) {
-        let Some(Incoming::Fetching { from, asked, heard, .. }) = self.snapshots.incoming else { return };
-        if self.leader() != Some(from) || node.now - heard > IDLE_MAX {
+        let (leader, leaderless) = (self.leader(), self.leaderless_for(node.now));
+        let Some(Incoming::Fetching { from, id, asked, heard, misses, ref mut inquired, .. }) =
+            self.snapshots.incoming
+        else {
+            return;
+        };
+        // One piece may hold up the heartbeats for so long that the leader seems silent.
+        let has_gone = leader.map_or(leaderless > IDLE_MAX, |leader| leader != from);
+        if has_gone || misses >= MISSES_MAX || node.now - heard > GRACE {
             rare!("node: a snapshot was abandoned");
             self.stop_fetching(node);
-        } else if node.now - asked.max(heard) >= RETRY_AFTER {
+        } else if node.now - asked.max(heard).max(*inquired) >= RETRY_AFTER {
+            *inquired = node.now;
+            self.tell(node, from, Note::PiecesLate { index: id.index, asked });
+        }
+    }
+
+    /// If this is about its last request, what has not come of that was lost, or never sent.
+    pub(super) fn on_pieces_sent(&mut self, node: &mut Commons, sender: Seat, about: Moment) {
+        if let Some(Incoming::Fetching { from, asked, misses, .. }) = &mut self.snapshots.incoming
+            && (sender, about) == (*from, *asked)
+        {
+            *misses = misses.saturating_add(1);
             self.fetch(node, 1);
         }
     }
@@ -167,19 +207,19 @@ impl Replica {
     }
 
     pub(super) fn on_piece(&mut self, node: &mut Commons, sender: Seat, piece: Piece) {
-        let Some(Incoming::Fetching { from, index, bytes, count, awaited, asked, heard }) =
+        let Some(Incoming::Fetching { from, id, bytes, count, awaited, asked, heard, misses, .. }) =
             &mut self.snapshots.incoming
         else {
             return;
         };
-        if sender == *from && piece.offset == 0 && piece.index > *index {
-            (*index, *bytes) = (piece.index, Vec::new());
+        if sender == *from && piece.offset == 0 && piece.snapshot != *id && piece.snapshot.index >= id.index {
+            (*id, *bytes) = (piece.snapshot, Vec::new());
         }
-        if (sender, piece.index, piece.offset) != (*from, *index, bytes.len() as u64) {
+        if (sender, piece.snapshot, piece.offset) != (*from, *id, bytes.len() as u64) {
             return;
         }
         bytes.extend_from_slice(&piece.bytes);
-        (*heard, *awaited) = (node.now, awaited.saturating_sub(1));
+        (*heard, *misses, *awaited) = (node.now, 0, awaited.saturating_sub(1));
         if (bytes.len() as u64) < piece.total {
             if *awaited == 0 {
                 // Other messages wait behind the pieces, so a slow link gets fewer.
@@ -189,6 +229,11 @@ impl Replica {
             return;
         }
         let bytes = Bytes::from(std::mem::take(bytes));
+        if SnapshotId::of(id.index, &bytes) != *id {
+            tracing::warn!(group = %self.group, "a snapshot arrived damaged, and will be fetched again");
+            self.stop_fetching(node);
+            return;
+        }
         match Machine::restore(self.group, node.map().world.grid, &bytes) {
             // An older checkpoint must not replace one that the log has been trimmed to.
             Ok((cover, machine))

@@ -143,11 +143,11 @@ impl Replica {
         }
     }
 
-    /// Those of `rows` whose requests would run in its shard, if it is that shard's writer and can commit.
+    /// Those of `rows` whose requests would run in its shard or be led on from there, if it is that shard's writer and can commit.
     pub fn find_rows(&self, now: Moment, rows: &[RowId]) -> Vec<(RowId, ShardId)> {
         match &self.machine {
             Machine::Shard(shard) if self.writer.is_some() && !self.is_stalled(now) => {
-                rows.iter().filter(|row| shard.speaks_for(**row)).map(|row| (*row, shard.id())).collect()
+                rows.iter().filter(|row| shard.leads_to(**row)).map(|row| (*row, shard.id())).collect()
             }
             _ => Vec::new(),
         }

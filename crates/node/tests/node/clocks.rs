@@ -2,7 +2,7 @@
 
 use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
 use std::time::Duration;
-use zonedb_model::operator::Role;
+use zonedb_model::operator::{Order, Response, Role};
 use zonedb_model::request::{Answer, Ask, Call, Request};
 use zonedb_model::{CallId, Cells, Key, Message, RowId, SessionId, TableId, Timestamp};
 
@@ -15,18 +15,28 @@ struct Forgetful {
 }
 
 impl Forgetful {
-    /// The nodes start with clocks that are this far ahead.
+    /// The nodes have had clocks that are this far ahead for all that their logs hold.
     fn new(clock_error: Duration) -> Self {
         let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
         rig.players.active = false;
+        let mut world = Self { rig, players: 1000 };
+        world.restart_with(clock_error);
+        world.call(Timestamp(1_800_000_000_000_000 + world.rig.now.0) + clock_error);
+        world.restart_with(clock_error);
+        world
+    }
+
+    fn restart_with(&mut self, clock_error: Duration) {
+        let rig = &mut self.rig;
         for host in &mut rig.hosts {
             let limits = &mut host.config.limits.shard;
             (limits.session_life, limits.pointer_life, host.clock_error) = (ms(2000), ms(2000), clock_error);
             host.crash();
         }
+        // Packets that are on their way would carry the old logical time over.
+        rig.run(ms(100));
         (0..rig.hosts.len()).for_each(|host| rig.restart(host));
         rig.until("it is ready", ms(10_000), Rig::is_ready);
-        Self { rig, players: 1000 }
     }
 
     /// Sets every clock, and has a new player make a call every 200 ms for ten seconds. Returns the answers.
@@ -90,10 +100,36 @@ fn so_does_one_whose_writer_alone_has_started_with_such_a_clock() {
     world.check_that_new_players_are_served();
 }
 
-/// The bug hooks-9 is only partly fixed: nodes believe a clock that most of them start with.
+#[test]
+fn so_does_one_whose_nodes_have_all_started_with_such_a_clock() {
+    let mut world = Forgetful::new(Duration::ZERO);
+    world.restart_with(YEAR);
+    world.live_with(YEAR);
+    world.check_that_new_players_are_served();
+}
+
+#[test]
+fn a_node_whose_logs_are_old_forgets_sessions_as_usual_if_another_does_not_doubt_the_time() {
+    let mut world = Forgetful::new(Duration::ZERO);
+    let [writer, _, running] = world.rig.cast();
+    for host in &mut world.rig.hosts {
+        host.clock_error = YEAR;
+        host.crash();
+    }
+    // A node with no logs has no doubt, like one that has been running.
+    world.rig.hosts[running].disk.groups.clear();
+    (0..3).for_each(|host| world.rig.restart(host));
+    world.rig.until("it is ready", ms(10_000), Rig::is_ready);
+    assert_eq!(world.rig.cast()[0], writer);
+    let began = Timestamp(1_800_000_000_000_000 + world.rig.now.0) + YEAR;
+    world.live_with(YEAR);
+    assert_eq!(world.call(began), Answer::Unknown, "nothing is forgotten");
+}
+
+/// The bug hooks-9 is only partly fixed: nodes believe a clock that their logs bear out, as after a second start with it.
 #[test]
 #[should_panic(expected = "new players are locked out")]
-fn so_does_one_whose_nodes_have_all_started_with_such_a_clock() {
+fn a_zone_serves_new_players_after_its_nodes_have_started_twice_with_a_clock_a_year_ahead() {
     let mut world = Forgetful::new(YEAR);
     world.live_with(YEAR);
     world.check_that_new_players_are_served();
@@ -195,29 +231,300 @@ fn a_node_with_a_wrong_clock_does_not_write_while_another_is_away() {
     }
 }
 
-/// The rest of bug hooks-853, which is open: only the survivor with the longer log can be elected.
+/// Runs the cluster, and checks that no node writes the zone by a time that is over a second ahead. Returns whether `host`
+/// has written it.
+fn writes_on_time(rig: &mut Rig, host: usize, millis: u64) -> bool {
+    let mut has_written = false;
+    for _ in 0..millis / 10 {
+        rig.run(ms(10));
+        for writer in rig.nodes_that_are(Role::Writer) {
+            assert_eq!(seconds_ahead(rig, writer), 0, "it writes by a wrong time");
+            has_written |= writer == host;
+        }
+    }
+    has_written
+}
+
+/// Bug hooks-853. Only the survivor with the longer log can be elected.
 #[test]
-#[should_panic(expected = "it was elected")]
-fn a_node_with_a_wrong_clock_does_not_write_though_it_has_the_longest_log() {
+fn a_node_with_a_wrong_clock_that_is_elected_for_its_log_goes_by_the_time_of_the_others() {
     let (mut rig, [writer, wrong, right]) = ticking_beside_a_fast_clock(1);
     rig.lose(move |from, to, _| (from, to) == (writer, right));
     rig.run(ms(150));
     rig.hosts[writer].crash();
-    for _ in 0..300 {
-        rig.run(ms(10));
-        assert_ne!(rig.role(wrong), Some(Role::Writer), "it was elected");
+    assert!(writes_on_time(&mut rig, wrong, 3000));
+    assert_eq!(beats(&mut rig), 20, "the tick waits");
+}
+
+/// Bug hooks-853.
+#[test]
+fn so_does_one_that_has_a_zone_s_only_replica() {
+    for columns in 1..=3 {
+        let mut rig = Rig::new(Shape { replicas: 1, columns, ..Shape::default() });
+        rig.run(ms(1000));
+        let wrong = rig.nodes_that_are(Role::Writer)[0];
+        rig.hosts[wrong].crash();
+        rig.hosts[wrong].clock_error = ms(3_600_000);
+        rig.restart(wrong);
+        assert!(writes_on_time(&mut rig, wrong, 3000));
     }
+}
+
+/// All nodes stop, and the zone's writer starts again with a clock that is an hour fast. One other node starts with it, and
+/// the third so much later.
+fn start_all_with_one_fast_clock(delay_millis: u64) {
+    let mut rig = ticking();
+    let [wrong, right, late] = rig.cast();
+    rig.hosts.iter_mut().for_each(|host| host.crash());
+    rig.hosts[wrong].clock_error = ms(3_600_000);
+    [wrong, right].into_iter().for_each(|host| rig.restart(host));
+    writes_on_time(&mut rig, wrong, delay_millis);
+    rig.restart(late);
+    writes_on_time(&mut rig, wrong, 10_000);
+    assert_eq!(beats(&mut rig), 20, "the tick waits");
+}
+
+/// Bug hooks-853.
+#[test]
+fn no_zone_is_written_by_a_wrong_clock_when_all_nodes_start() {
+    [0, 300, 20_000].into_iter().for_each(start_all_with_one_fast_clock);
+}
+
+/// Bug hooks-853. The writer's time was confirmed by clocks that were as wrong as its own.
+#[test]
+fn a_node_gives_up_its_time_once_most_others_have_started_with_another() {
+    let mut rig = ticking();
+    set_clocks(&mut rig, [60_000; 3]);
+    rig.hosts.iter_mut().for_each(|host| host.crash());
+    (0..3).for_each(|host| rig.restart(host));
+    rig.until("it is ready", ms(10_000), Rig::is_ready);
+    for host in [1, 2] {
+        rig.hosts[host].crash();
+        rig.hosts[host].clock_error = Duration::ZERO;
+        rig.restart(host);
+        rig.run(ms(4000));
+    }
+    assert_eq!([0, 1, 2].map(|host| seconds_ahead(&mut rig, host)), [0; 3]);
+}
+
+/// Bug hooks-990.
+#[test]
+fn a_jump_is_left_out_after_most_clocks_have_been_corrected() {
+    for restarts in [false, true] {
+        let mut rig = ticking();
+        assert_eq!(set_clocks(&mut rig, [60_000; 3]), 60);
+        rig.hosts.iter_mut().for_each(|host| host.crash());
+        (0..3).for_each(|host| rig.restart(host));
+        rig.until("it is ready", ms(10_000), Rig::is_ready);
+        assert_eq!(set_clocks(&mut rig, [0; 3]), 0);
+        let [wrong, ..] = rig.cast();
+        rig.hosts[wrong].clock_error = ms(3_600_000);
+        if restarts {
+            rig.hosts[wrong].crash();
+            rig.restart(wrong);
+        }
+        writes_on_time(&mut rig, wrong, 10_000);
+        assert_ne!(rig.cast()[0], wrong, "its clock was not reported");
+    }
+}
+
+/// Bug hooks-1362.
+#[test]
+fn a_node_gives_up_its_time_once_most_others_have_been_corrected() {
+    let mut rig = ticking();
+    set_clocks(&mut rig, [60_000; 3]);
+    rig.hosts.iter_mut().for_each(|host| host.crash());
+    (0..3).for_each(|host| rig.restart(host));
+    rig.until("it is ready", ms(10_000), Rig::is_ready);
+    rig.hosts[1..].iter_mut().for_each(|host| host.clock_error = Duration::ZERO);
+    rig.run(ms(3500));
+    keep_the_right_time(&mut rig, &[0, 1, 2], 2000);
+    let Response::Report(report) = rig.order(0, Order::Status) else { panic!("no report") };
+    assert!(report.has_wrong_clock);
+}
+
+/// Runs the cluster, and checks that these nodes go by the right time throughout.
+#[track_caller]
+fn keep_the_right_time(rig: &mut Rig, hosts: &[usize], millis: u64) {
+    for _ in 0..millis / 50 {
+        rig.run(ms(50));
+        for &host in hosts {
+            assert_eq!(seconds_ahead(rig, host), 0, "node {host} goes by a wrong time");
+        }
+    }
+}
+
+/// Bug hooks-1361. The last packets that a node has from the others have waited for it throughout its pause.
+#[test]
+fn a_node_keeps_its_time_after_a_pause_in_which_the_others_fell_silent() {
+    for has_just_started in [false, true] {
+        let mut rig = ticking();
+        if has_just_started {
+            rig.hosts[0].crash();
+            rig.restart(0);
+        }
+        rig.hosts[0].paused = true;
+        rig.run(ms(100));
+        rig.hosts.iter_mut().for_each(|host| host.paused = true);
+        rig.run(ms(15_000));
+        rig.hosts[0].paused = false;
+        keep_the_right_time(&mut rig, &[0], 6000);
+    }
+}
+
+/// A minority of the machines is suspended for 40 s, and the others fall silent. The rig has one steady clock, so the
+/// time passes on the wall clocks alone. The first node's own clock is `error` ahead throughout.
+fn suspend_while_most_fall_silent(nodes: u32, error: Duration, is_told: bool) {
+    let mut rig = Rig::new(Shape { nodes, columns: 8, ..Shape::default() });
+    rig.players.active = false;
+    rig.hosts[0].clock_error = error;
+    rig.run(ms(1000));
+    let minority = nodes as usize / 2;
+    // Packets wait for them throughout.
+    rig.hosts[..minority].iter_mut().for_each(|host| host.paused = true);
+    rig.run(ms(100));
+    rig.hosts[minority..].iter_mut().for_each(|host| host.crash());
+    for host in &mut rig.hosts[..minority] {
+        (host.paused, host.clock_error) = (false, host.clock_error + ms(40_000));
+        if is_told {
+            host.node.as_mut().unwrap().on_suspended(ms(40_000));
+        }
+    }
+    for _ in 0..120 {
+        rig.run(ms(50));
+        for host in 0..minority {
+            assert!((39..=40).contains(&seconds_ahead(&mut rig, host)), "it goes by a wrong time");
+        }
+    }
+    let Response::Report(report) = rig.order(0, Order::Status) else { panic!("no report") };
+    assert!(!report.has_wrong_clock);
+}
+
+/// Bug hooks-1580.
+#[test]
+fn a_node_keeps_its_time_after_a_suspension_in_which_most_others_fell_silent() {
+    for (nodes, error) in [(5, Duration::ZERO), (3, Duration::ZERO), (3, YEAR)] {
+        suspend_while_most_fall_silent(nodes, error, true);
+    }
+}
+
+/// The bug hooks-1580 is only partly fixed: a suspension that the operating system does not count is taken for a jump.
+#[test]
+#[should_panic(expected = "it goes by a wrong time")]
+fn so_does_one_that_is_not_told_of_the_suspension() {
+    suspend_while_most_fall_silent(5, Duration::ZERO, false);
+}
+
+/// One of three machines is down, and the wall clock of another is an hour ahead from one moment to the next.
+fn leap_an_hour(is_counted_as_a_suspension: bool) {
+    let mut rig = Rig::new(Shape { columns: 8, ..Shape::default() });
+    rig.players.active = false;
+    rig.run(ms(1000));
+    rig.hosts[2].crash();
+    rig.hosts[0].clock_error = ms(3_600_000);
+    if is_counted_as_a_suspension {
+        rig.hosts[0].node.as_mut().unwrap().on_suspended(ms(3_600_000));
+    }
+    rig.run(ms(6000));
+    assert_eq!(seconds_ahead(&mut rig, 0), 0, "it goes by a wrong time");
+}
+
+#[test]
+fn a_node_leaves_out_a_jump_of_its_clock_while_another_machine_is_down() {
+    leap_an_hour(false);
+}
+
+/// Bug hooks-1680, which is open.
+#[test]
+#[should_panic(expected = "it goes by a wrong time")]
+fn so_does_one_whose_operating_system_counts_that_jump_as_a_suspension() {
+    leap_an_hour(true);
+}
+
+/// Bug hooks-1361. Packets keep coming, but each of them is old.
+#[test]
+fn nodes_keep_their_time_while_the_network_holds_every_packet_up() {
+    let mut rig = ticking();
+    rig.delay = ms(12_000);
+    keep_the_right_time(&mut rig, &[0, 1, 2], 30_000);
+}
+
+/// Bug hooks-1581. The delay makes the other clocks seem over 10 s behind in both cases, but only in one are they.
+#[test]
+fn a_slow_network_does_not_make_a_clock_within_the_tolerance_wrong() {
+    for (error, is_wrong) in [(9500, false), (10_900, true)] {
+        for starts_meanwhile in [false, true] {
+            let mut rig = ticking();
+            let usual = rig.delay;
+            rig.hosts[0].crash();
+            rig.hosts[0].clock_error = ms(error);
+            if starts_meanwhile {
+                rig.delay = ms(800);
+            }
+            rig.restart(0);
+            rig.run(ms(3000));
+            rig.delay = ms(800);
+            rig.run(ms(8000));
+            rig.delay = usual;
+            rig.run(ms(8000));
+            let Response::Report(report) = rig.order(0, Order::Status) else { panic!("no report") };
+            let found = (report.has_wrong_clock, seconds_ahead(&mut rig, 0));
+            assert_eq!(found, (is_wrong, if is_wrong { 0 } else { 9 }), "{error} {starts_meanwhile}");
+        }
+    }
+}
+
+/// Bug hooks-1360.
+#[test]
+fn the_nodes_of_one_machine_do_not_outvote_a_node_that_starts_with_them() {
+    let mut rig = Rig::new(Shape { nodes: 4, together: 2, columns: 4, ..Shape::default() });
+    rig.players.active = false;
+    rig.hosts.iter_mut().for_each(|host| host.crash());
+    rig.run(ms(100));
+    rig.hosts[..2].iter_mut().for_each(|host| host.clock_error = ms(3_600_000));
+    (0..3).for_each(|host| rig.restart(host));
+    keep_the_right_time(&mut rig, &[2], 3000);
+    rig.restart(3);
+    keep_the_right_time(&mut rig, &[2, 3], 1000);
+    keep_the_right_time(&mut rig, &[0, 1, 2, 3], 5000);
+}
+
+/// Bug hooks-1360.
+#[test]
+fn a_machine_with_most_of_the_nodes_has_one_vote() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new(Shape { nodes: 6, together: 4, columns: 8, ..Shape::default() });
+        rig.players.active = false;
+        for host in 0..4 {
+            rig.hosts[host].clock_error = ms(3_600_000);
+            if restarts {
+                rig.hosts[host].crash();
+                rig.restart(host);
+            }
+        }
+        keep_the_right_time(&mut rig, &[4, 5], 1000);
+        keep_the_right_time(&mut rig, &[0, 1, 2, 3, 4, 5], 5000);
+        for host in 0..6 {
+            let Response::Report(report) = rig.order(host, Order::Status) else { panic!("no report") };
+            assert_eq!(report.has_wrong_clock, restarts && host < 4, "node {host}");
+        }
+    }
+}
+
+/// How far ahead a node takes the time to be. It is negative if the node is behind.
+fn seconds_ahead(rig: &mut Rig, host: usize) -> i64 {
+    let answers = rig.ask_as(GATEWAY, host, Message::PresenceReport(Default::default()));
+    let Some(Message::PresenceAck(ack)) = answers.last() else { panic!("no answer") };
+    (ack.node_time.0 as i64 - (1_800_000_000_000_000 + rig.now.0) as i64) / 1_000_000
 }
 
 /// Puts the clocks of the zone's writer and followers so many milliseconds ahead. Returns how far ahead the writer then
 /// takes the time to be, in seconds.
-fn set_clocks(rig: &mut Rig, errors: [u64; 3]) -> u64 {
+fn set_clocks(rig: &mut Rig, errors: [u64; 3]) -> i64 {
     let cast = rig.cast();
     cast.into_iter().zip(errors).for_each(|(host, error)| rig.hosts[host].clock_error = ms(error));
     rig.run(ms(500));
-    let answers = rig.ask_as(GATEWAY, cast[0], Message::PresenceReport(Default::default()));
-    let Some(Message::PresenceAck(ack)) = answers.last() else { panic!("no answer") };
-    (ack.node_time - Timestamp(1_800_000_000_000_000 + rig.now.0)).as_secs()
+    seconds_ahead(rig, cast[0])
 }
 
 #[test]

@@ -7,7 +7,8 @@ use crate::rig::{Rig, Shape, ZONE, ms};
 use std::cell::Cell;
 use std::rc::Rc;
 use zonedb_model::fencing::{Branch, Fencing, Incarnation};
-use zonedb_model::operator::Role;
+use zonedb_model::map::{Delta, Group, MapUpdate};
+use zonedb_model::operator::{Order, Response, Role, StallCause};
 use zonedb_model::{Message, NodeId, Peer};
 use zonedb_node::wire::Note;
 use zonedb_node::{Fenced, Node, Recovered};
@@ -334,4 +335,311 @@ fn a_machine_that_ran_the_last_release_only_by_itself_does_not_oust_its_replacem
     (rig.hosts[0].disk, rig.hosts[0].config.address) = (old, former);
     rig.restart(0);
     rig.until("the old machine stops", ms(5000), |rig| core(rig, 0).fenced() == Some(Fenced::Superseded));
+}
+
+/// Only the two nodes that it returns have the latest calls, and both are down. Their disks come with them.
+fn with_two_away_and_the_third_behind() -> (Rig, [(usize, Recovered); 2]) {
+    let mut rig = one_zone();
+    let [writer, follower, behind] = rig.cast();
+    rig.hosts[behind].deaf = true;
+    rig.run(ms(2000));
+    let away = [writer, follower].map(|node| {
+        rig.hosts[node].crash();
+        (node, rig.hosts[node].disk.clone())
+    });
+    rig.run(ms(100));
+    rig.hosts[behind].deaf = false;
+    (rig, away)
+}
+
+fn start_elsewhere(rig: &mut Rig, node: usize, disk: Recovered) {
+    (rig.hosts[node].disk, rig.hosts[node].config.address) = (disk, format!("elsewhere-{node}:7400"));
+    rig.restart(node);
+}
+
+/// What only the nodes that are away had is given up, so the history that was read so far is no longer the one.
+fn give_up_the_history(rig: &mut Rig) {
+    (rig.players.active, rig.audited) = (false, false);
+    rig.players.give_up();
+}
+
+fn assert_waits_for_folders(rig: &mut Rig, replaced: &[usize]) -> Vec<NodeId> {
+    rig.run(ms(15_000));
+    assert_eq!(rig.nodes_that_are(Role::Writer), [0; 0], "the shard has gone on without committed calls");
+    let mut nodes = Vec::from_iter(replaced.iter().map(|node| NodeId(*node as u32)));
+    nodes.sort_unstable();
+    for replica in (0..3).map(|node| rig.replica(node, ZONE).unwrap()) {
+        assert_eq!(replica.stall.map(|it| it.cause), Some(StallCause::Replaced { nodes: nodes.clone() }));
+    }
+    nodes
+}
+
+/// Bug replication-1046.
+#[test]
+fn two_empty_replacements_wait_until_a_former_folder_is_back() {
+    for back in 0..2 {
+        let (mut rig, away) = with_two_away_and_the_third_behind();
+        let replaced = [away[0].0, away[1].0];
+        replaced.into_iter().for_each(|node| start_elsewhere(&mut rig, node, Recovered::default()));
+        assert_waits_for_folders(&mut rig, &replaced);
+        (0..3).for_each(|node| rig.restart(node));
+        assert_waits_for_folders(&mut rig, &replaced);
+
+        let (node, folder) = away[back].clone();
+        start_elsewhere(&mut rig, node, folder);
+        rig.finish();
+    }
+}
+
+#[test]
+fn an_empty_replacement_and_a_lost_disk_wait_for_the_former_folder() {
+    let (mut rig, [(replaced, folder), (wiped, _)]) = with_two_away_and_the_third_behind();
+    start_elsewhere(&mut rig, replaced, Recovered::default());
+    rig.hosts[wiped].disk = Recovered::default();
+    rig.restart(wiped);
+    assert_waits_for_folders(&mut rig, &[replaced]);
+    start_elsewhere(&mut rig, replaced, folder);
+    rig.finish();
+}
+
+/// Returns the writer, which alone has the whole log, and a replacement that has only its first record. The third is behind.
+fn with_a_replacement_that_has_only_the_start_of_the_log() -> (Rig, usize, usize) {
+    let mut rig = one_zone();
+    let [writer, follower, behind] = rig.cast();
+    let is_late = |note: &Note| matches!(note, Note::Append { after, .. } if after.index > 0);
+    rig.lose(move |_, to, note| to == behind && is_late(note));
+    rig.run(ms(2000));
+    rig.hosts[follower].crash();
+    let start = Rc::new(Cell::new(None));
+    let seen = start.clone();
+    rig.lose(move |_, to, note| {
+        if let Note::Append { term, after, commit, records } = note
+            && to == follower
+            && after.index == 0
+            && !records.is_empty()
+        {
+            let (term, after, commit, records) = (*term, *after, *commit, records[..1].to_vec());
+            seen.set(Some(Note::Append { term, after, commit, records }));
+        }
+        matches!(note, Note::Append { records, .. } if !records.is_empty())
+    });
+    start_elsewhere(&mut rig, follower, Recovered::default());
+    rig.until("the log is sent", ms(10_000), |_| start.take().map(|it| start.set(Some(it))).is_some());
+    rig.deliver_late(writer, follower, start.take().unwrap());
+    rig.run(ms(50));
+    assert_eq!(rig.hosts[follower].disk.groups[&ZONE.into()].records.len(), 1);
+    (rig, writer, follower)
+}
+
+#[test]
+fn a_replacement_that_has_only_the_start_of_the_log_counts_as_empty() {
+    let (mut rig, writer, follower) = with_a_replacement_that_has_only_the_start_of_the_log();
+    rig.hosts[writer].crash();
+    let folder = rig.hosts[writer].disk.clone();
+    rig.run(ms(100));
+    rig.lose_nothing();
+    start_elsewhere(&mut rig, writer, Recovered::default());
+    assert_waits_for_folders(&mut rig, &[writer, follower]);
+    start_elsewhere(&mut rig, writer, folder);
+    rig.finish();
+}
+
+#[test]
+fn an_operator_can_give_up_the_former_folders() {
+    let (mut rig, [(one, _), (other, _)]) = with_two_away_and_the_third_behind();
+    give_up_the_history(&mut rig);
+    [one, other].into_iter().for_each(|node| start_elsewhere(&mut rig, node, Recovered::default()));
+    let without = assert_waits_for_folders(&mut rig, &[one, other]);
+    // The directory waits too, so an operator can reach only the node that has stayed.
+    let stayed = 3 - one - other;
+    let Response::Overridden(groups) = rig.order(stayed, Order::Override { without }) else {
+        panic!("it is refused")
+    };
+    assert!(groups.contains(&ZONE.into()) && groups.contains(&Group::Directory));
+    rig.until("they are ready", ms(5000), Rig::is_ready);
+}
+
+/// Bug replication-1480. An operator may name a live node only while some replica reports that it waits for its folder.
+#[test]
+fn an_operator_can_give_up_the_former_folders_one_at_a_time() {
+    for reaches_all in [false, true] {
+        let (mut rig, [(one, _), (other, _)]) = with_two_away_and_the_third_behind();
+        give_up_the_history(&mut rig);
+        [one, other].into_iter().for_each(|node| start_elsewhere(&mut rig, node, Recovered::default()));
+        let reached = Vec::from_iter((0..3).filter(|node| reaches_all || ![one, other].contains(node)));
+        let mut have_stopped = Vec::new();
+        for named in [one, other] {
+            assert_waits_for_folders(&mut rig, &[one, other]);
+            have_stopped.push(reached.iter().fold(false, |any, node| {
+                let order = Order::Override { without: vec![NodeId(named as u32)] };
+                matches!(rig.order(*node, order), Response::Overridden(groups) if !groups.is_empty()) || any
+            }));
+        }
+        rig.until("they are ready", ms(5000), Rig::is_ready);
+        assert_eq!(have_stopped, [false, true]);
+    }
+}
+
+/// Bug replication-1600. The order was about other processes, and came before these calls.
+#[test]
+#[should_panic(expected = "the shard has gone on without committed calls")]
+fn an_override_of_an_earlier_outage_gives_up_no_folder_in_a_later_one() {
+    let mut rig = one_zone();
+    let [writer, follower, behind] = rig.cast();
+    rig.hosts[behind].deaf = true;
+    rig.hosts[behind].crash();
+    rig.restart(behind);
+    rig.run(ms(1000));
+    rig.order(behind, Order::Override { without: vec![NodeId(writer as u32), NodeId(follower as u32)] });
+    rig.players.active = true;
+    let before = rig.players.acknowledged.len();
+    rig.until("calls commit", ms(5000), |rig| rig.players.acknowledged.len() > before + 20);
+    give_up_the_history(&mut rig);
+    [writer, follower].into_iter().for_each(|node| start_elsewhere(&mut rig, node, Recovered::default()));
+    rig.hosts[behind].deaf = false;
+    assert_waits_for_folders(&mut rig, &[writer, follower]);
+}
+
+/// Bug replication-1260.
+#[test]
+fn a_directory_that_has_lost_commits_goes_on_from_its_nodes_map() {
+    let (mut rig, [(one, _), (other, _)]) = with_two_away_and_the_third_behind();
+    give_up_the_history(&mut rig);
+    let stayed = 3 - one - other;
+    let mut lost = core(&rig, stayed).map().unwrap().clone();
+    lost.version += 100;
+    rig.ask_as(Peer::Node(NodeId(one as u32)), stayed, Message::Map(MapUpdate::Whole(Box::new(lost))));
+    [one, other].into_iter().for_each(|node| start_elsewhere(&mut rig, node, Recovered::default()));
+    let without = assert_waits_for_folders(&mut rig, &[one, other]);
+    rig.order(stayed, Order::Override { without });
+    rig.until("the replacements are listed", ms(10_000), |rig| {
+        let nodes = &core(rig, stayed).map().unwrap().nodes;
+        nodes.values().filter(|it| it.address.starts_with("elsewhere")).count() == 2
+    });
+}
+
+/// Bug replication-1482. The nodes that have taken the directory's new changes are sent only the lost ones with higher
+/// numbers, while a node that was away has the whole lost map.
+#[test]
+#[should_panic(expected = "two maps have one version")]
+fn nodes_agree_on_the_map_if_a_lost_one_comes_after_the_override() {
+    let (mut rig, [(one, _), (other, _)]) = with_two_away_and_the_third_behind();
+    give_up_the_history(&mut rig);
+    let stayed = 3 - one - other;
+    let mut lost = core(&rig, stayed).map().unwrap().clone();
+    let (history, versions) = (lost.world.history, lost.version + 1..=lost.version + 12);
+    let changes = Vec::from_iter(versions.map(|version| Delta { history, version, edits: Vec::new() }));
+    changes.iter().for_each(|change| assert!(lost.apply(change)));
+    let replacements = |rig: &Rig, node| {
+        let nodes = &core(rig, node).map().unwrap().nodes;
+        nodes.values().filter(|it| it.address.starts_with("elsewhere")).count()
+    };
+    [one, other].into_iter().for_each(|node| start_elsewhere(&mut rig, node, Recovered::default()));
+    let without = assert_waits_for_folders(&mut rig, &[one, other]);
+    rig.order(stayed, Order::Override { without });
+    rig.until("the replacements are listed", ms(10_000), |rig| replacements(rig, stayed) == 2);
+    rig.run(ms(5000));
+
+    let sender = Peer::Node(NodeId(stayed as u32));
+    for node in [one, other] {
+        rig.ask_as(sender, node, Message::Map(MapUpdate::Deltas(changes.clone())));
+    }
+    rig.ask_as(Peer::Node(NodeId(one as u32)), stayed, Message::Map(MapUpdate::Whole(Box::new(lost))));
+    rig.run(ms(15_000));
+    let versions = [stayed, one].map(|node| core(&rig, node).map().unwrap().version);
+    assert_eq!(versions[0], versions[1]);
+    assert_eq!([stayed, one].map(|node| replacements(&rig, node)), [2, 2], "two maps have one version");
+}
+
+/// Otherwise no node would ever be listed where an operator could reach it.
+#[test]
+fn the_directory_does_not_wait_for_former_folders_if_all_its_nodes_have_moved() {
+    let (mut rig, [(one, _), (other, _)]) = with_two_away_and_the_third_behind();
+    give_up_the_history(&mut rig);
+    let third = 3 - one - other;
+    let folder = rig.hosts[third].disk.clone();
+    start_elsewhere(&mut rig, third, folder);
+    [one, other].into_iter().for_each(|node| start_elsewhere(&mut rig, node, Recovered::default()));
+    rig.until("all are listed", ms(15_000), |rig| {
+        core(rig, third).map().unwrap().nodes.values().all(|it| it.address.starts_with("elsewhere"))
+    });
+    assert_eq!(rig.nodes_that_are(Role::Writer), [0; 0]);
+}
+
+#[test]
+fn two_disks_that_are_lost_in_place_are_filled_from_the_third() {
+    let mut rig = one_zone();
+    let [_, one, other] = rig.cast();
+    for node in [one, other] {
+        rig.hosts[node].disk = Recovered::default();
+        rig.restart(node);
+    }
+    rig.finish();
+}
+
+/// What remains of bug replication-1046. These look just like two nodes that have moved with their folders.
+#[test]
+#[should_panic(expected = "the shard has gone on without committed calls")]
+fn two_replacements_with_old_copies_of_their_folders_wait() {
+    let mut rig = one_zone();
+    let [writer, follower, behind] = rig.cast();
+    give_up_the_history(&mut rig);
+    rig.run(ms(500));
+    let copies = [writer, follower].map(|node| (node, rig.hosts[node].disk.clone()));
+    (rig.hosts[behind].deaf, rig.players.active) = (true, true);
+    let before = rig.players.acknowledged.len();
+    rig.until("calls commit", ms(5000), |rig| rig.players.acknowledged.len() > before + 20);
+    give_up_the_history(&mut rig);
+    copies.into_iter().for_each(|(node, copy)| start_elsewhere(&mut rig, node, copy));
+    rig.hosts[behind].deaf = false;
+    assert_waits_for_folders(&mut rig, &[writer, follower]);
+}
+
+/// Bug replication-1483. This looks just like an empty replacement beside one whose former folder is back.
+#[test]
+#[should_panic(expected = "the shard has gone on without committed calls")]
+fn an_empty_replacement_and_one_with_an_old_copy_of_its_folder_wait() {
+    let mut rig = one_zone();
+    let [writer, follower, behind] = rig.cast();
+    give_up_the_history(&mut rig);
+    rig.run(ms(500));
+    let copy = rig.hosts[follower].disk.clone();
+    (rig.hosts[behind].deaf, rig.players.active) = (true, true);
+    let before = rig.players.acknowledged.len();
+    rig.until("calls commit", ms(5000), |rig| rig.players.acknowledged.len() > before + 20);
+    give_up_the_history(&mut rig);
+    start_elsewhere(&mut rig, writer, Recovered::default());
+    start_elsewhere(&mut rig, follower, copy);
+    rig.hosts[behind].deaf = false;
+    assert_waits_for_folders(&mut rig, &[writer, follower]);
+}
+
+/// What remains of bug replication-1046. After its restart, the replacement no longer knows that it began empty.
+#[test]
+#[should_panic(expected = "the shard has gone on without committed calls")]
+fn a_replacement_that_has_only_the_start_of_the_log_counts_as_empty_after_a_restart() {
+    let (mut rig, writer, follower) = with_a_replacement_that_has_only_the_start_of_the_log();
+    assert!(!rig.players.acknowledged.is_empty());
+    give_up_the_history(&mut rig);
+    rig.restart(follower);
+    rig.run(ms(100));
+    assert_eq!(rig.hosts[follower].disk.groups[&ZONE.into()].records.len(), 1);
+    rig.hosts[writer].crash();
+    rig.run(ms(100));
+    rig.lose_nothing();
+    start_elsewhere(&mut rig, writer, Recovered::default());
+    assert_waits_for_folders(&mut rig, &[writer, follower]);
+}
+
+/// What remains of bug replication-1046. These look just like two lost disks.
+#[test]
+#[should_panic(expected = "the shard has gone on without committed calls")]
+fn two_empty_replacements_at_the_old_addresses_wait() {
+    let (mut rig, [(one, _), (other, _)]) = with_two_away_and_the_third_behind();
+    give_up_the_history(&mut rig);
+    for node in [one, other] {
+        rig.hosts[node].disk = Recovered::default();
+        rig.restart(node);
+    }
+    assert_waits_for_folders(&mut rig, &[one, other]);
 }

@@ -135,7 +135,7 @@ fn but_no_other() {
 #[test]
 fn a_gateway_that_has_died_is_waited_for_only_until_its_players_have_been_away_for_a_lease() {
     let mut rig = Parting::new().rig;
-    assert!(rig.until("the lease ends", ms(17_000), |rig| rig.auditor.has_seen_off(row_of(1))) > ms(14_000));
+    assert!(rig.until("the lease ends", ms(16_000), |rig| rig.auditor.has_seen_off(row_of(1))) > ms(14_000));
 }
 
 /// The gateway is not on the map, so its reports were all that the nodes knew of it.
@@ -146,7 +146,7 @@ fn a_restart_does_not_shorten_the_wait_for_a_silent_gateway() {
     rig.run(ms(200));
     rig.hosts.iter_mut().for_each(|host| host.crash());
     (0..rig.hosts.len()).for_each(|host| rig.restart(host));
-    assert!(rig.until("the lease ends", ms(19_000), |rig| rig.auditor.has_seen_off(row_of(2))) > ms(15_000));
+    assert!(rig.until("the lease ends", ms(17_000), |rig| rig.auditor.has_seen_off(row_of(2))) > ms(15_000));
 }
 
 /// The gateway may have died before its first report, or the row may have come from a node that hears it.
@@ -444,11 +444,26 @@ fn but_not_because_the_directory_s_answers_are_late() {
     assert!(!apart.stays_for(ms(0)));
 }
 
-/// The bug checks-11 is open: this took at most 12 s until nodes began to wait for a silent gateway. That wait keeps
-/// `onDisconnect` from running early, so it must not simply be cut.
+/// Bug checks-11. A node cannot tell a dead gateway from one that is cut off, which serves a player for 3 s more, and its
+/// edge for a further 2 s. The player is then owed its 10 s. A writer looks at leases every second, so the gateway dies
+/// at each quarter of that second.
 #[test]
-#[should_panic(expected = "not within 12s: the lease ends")]
-fn the_players_of_a_dead_gateway_go_offline_within_twelve_seconds() {
-    let mut rig = Parting::new().rig;
-    rig.until("the lease ends", ms(12_000), |rig| rig.auditor.has_seen_off(row_of(1)));
+fn the_wait_for_a_dead_gateway_is_no_shorter_and_no_longer_than_its_players_need() {
+    const REPORT_EVERY: Duration = Duration::from_millis(250);
+    for reports in 8..12 {
+        let mut parting = Parting::new();
+        let mut request = presence(2, true);
+        request.ask.arrival_mut().unwrap().gateway = GatewayId(2);
+        parting.rig.ask(parting.writer, Message::Request(request));
+        // Player 1 may have come back through the gateway that dies, and player 2 is known to be there.
+        assert!(parting.stays_for(REPORT_EVERY * reports, &[1]));
+        let (mut rig, mut silence) = (parting.rig, REPORT_EVERY);
+        rig.run(ms(15_000) - silence);
+        assert!([1, 2].iter().all(|player| !rig.auditor.has_seen_off(row_of(*player))));
+        silence = ms(15_000);
+        // The next look finds that the gateway is dead.
+        silence += rig.until("a closed lease ends", ms(1100), |rig| rig.auditor.has_seen_off(row_of(1)));
+        // An open lease is timed from the look after 1.5 s of silence, and lingers for a second once it has lapsed.
+        rig.until("an open lease ends", ms(18_600) - silence, |rig| rig.auditor.has_seen_off(row_of(2)));
+    }
 }

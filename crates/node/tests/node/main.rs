@@ -17,6 +17,7 @@ mod repair;
 mod restarts;
 mod restoring;
 mod rig;
+mod slow_links;
 mod slow_scripts;
 mod stalls;
 mod stamps;

@@ -175,7 +175,11 @@ fn a_follower_is_not_sent_a_snapshot_that_is_older_than_its_checkpoint() {
     let [writer, other, follower] = rig.cast();
     let mut old_log = rig.hosts[follower].disk.groups[&ZONE.into()].clone();
     rig.run(ms(8000));
-    rig.deliver_late(other, writer, Note::Fetch { index: 0, offset: 0, applied: 0, count: 1 });
+    rig.deliver_late(
+        other,
+        writer,
+        Note::Fetch { snapshot: Default::default(), offset: 0, applied: 0, count: 1 },
+    );
     rig.run(ms(200));
 
     rig.hosts[follower].node.as_mut().unwrap().on_checkpoint_damaged(rig.now, ZONE.into());

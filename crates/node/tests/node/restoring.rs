@@ -2,7 +2,7 @@
 
 use crate::rig::{Rig, Shape, ZONE, ms};
 use bytes::Bytes;
-use zonedb_model::backup::{BackupOrder, BackupResponse, Piece, StagedPiece};
+use zonedb_model::backup::{BackupOrder, BackupResponse, Piece, StagedPiece, Tip};
 use zonedb_model::map::Map;
 use zonedb_model::operator::{Order, Response, Role};
 use zonedb_model::{HistoryId, Position, ShardId, Stamp};
@@ -193,4 +193,33 @@ fn a_wiped_replica_of_a_restored_shared_shard_gets_the_restored_state() {
         let shard = Shard::restore(id, grid, &image).unwrap();
         assert_eq!((shard.minted(), shard.key_limit()), (1000, Some(2000)));
     }
+}
+
+/// Bug backup-11.
+#[test]
+fn a_node_says_that_its_log_differs_only_where_it_has_another_transaction() {
+    let mut rig = Rig::new(Shape { columns: 1, retention: ms(1000), ..Shape::default() });
+    let committed = |rig: &Rig| {
+        let survey = rig.hosts[0].node.as_ref().unwrap().compare_logs(&[]).survey;
+        survey.replicas.iter().find(|it| it.shard == ZONE).map(|it| (it.committed, it.stamp)).unwrap()
+    };
+    let differs = |rig: &mut Rig, position, stamp| {
+        let order = Order::Backup(BackupOrder::Compare(vec![(ZONE, Tip::new(position, stamp))]));
+        let Response::Backup(BackupResponse::Compared(found)) = rig.order(0, order) else { panic!() };
+        found.differing == [ZONE]
+    };
+    rig.run(ms(200));
+    let (position, stamp) = committed(&rig);
+    let other = Stamp(stamp.0 + 1);
+    for _ in 0..2 {
+        assert!(!differs(&mut rig, position, stamp) && differs(&mut rig, position, other));
+        assert!(!differs(&mut rig, Position(position.0 + 1_000_000), other), "it may only be late");
+        rig.run(ms(200));
+    }
+    assert!(committed(&rig).0 > position);
+    rig.until("the log is trimmed", ms(120_000), |rig| {
+        let Response::Report(report) = rig.order(0, Order::Status) else { panic!() };
+        report.trimmed.iter().any(|(shard, trimmed)| *shard == ZONE && *trimmed > position)
+    });
+    assert!(!differs(&mut rig, position, stamp) && !differs(&mut rig, position, other));
 }

@@ -122,6 +122,51 @@ fn middle(shard: ShardId) -> Value {
     Value::Point(Point { x: i32::from(shard.0) * 64_000 + 32_000, y: 32_000 })
 }
 
+/// Bug replication-1045. Both zones commit, so neither gets another writer.
+#[test]
+fn messages_go_round_a_cut_link_between_two_writers() {
+    for (out, back) in [(true, true), (true, false), (false, true)] {
+        let mut story = Story::new("");
+        let [here, home] = [story.here, story.doomed].map(|zone| story.map.placement(zone).writer);
+        story.rig.cuts.extend(out.then_some((here, home)).into_iter().chain(back.then_some((home, here))));
+        assert_eq!(story.write_to_bob(), 1, "the message waits for the link");
+        // The follower that passes them on may die too.
+        let followers = Vec::from_iter(story.map.placement(story.doomed).nodes().filter(|it| *it != home));
+        for (count, follower) in (2..).zip(followers) {
+            story.rig.hosts[follower.0 as usize].crash();
+            assert_eq!(story.write_to_bob(), count);
+            story.rig.restart(follower.0 as usize);
+            story.rig.run(ms(2000));
+        }
+    }
+}
+
+/// Bug replication-1401. Either follower may be the one that passes the first message on.
+#[test]
+fn messages_go_back_to_a_mended_link_when_their_detour_is_cut() {
+    for first in 0..2 {
+        let mut story = Story::new("");
+        let [here, home] = [story.here, story.doomed].map(|zone| story.map.placement(zone).writer);
+        let followers = Vec::from_iter(story.map.placement(story.doomed).nodes().filter(|it| *it != home));
+        let (relay, other) = (followers[first], followers[1 - first]);
+        story.rig.cuts.extend([(here, home), (home, here)]);
+        assert_eq!(story.write_to_bob(), 1);
+        story.rig.cuts.clear();
+        story.rig.cuts.extend([(relay, home), (home, relay), (here, other), (other, here)]);
+        assert_eq!(story.write_to_bob(), 2, "the message waits for the detour to expire");
+    }
+}
+
+/// What remains of bug replication-1045. The two writers share no group, so every shard stays whole.
+#[test]
+#[should_panic(expected = "the message waits for the links")]
+fn messages_go_round_cut_links_to_every_replica_of_their_destination() {
+    let mut story = Story::new("");
+    let here = story.map.placement(story.here).writer;
+    story.rig.cuts.extend(story.map.placement(story.doomed).nodes().map(|node| (here, node)));
+    assert_eq!(story.write_to_bob(), 1, "the message waits for the links");
+}
+
 #[test]
 fn what_waits_for_a_stopped_zone_is_not_sent_again_until_that_zone_is_back() {
     let mut story = Story::new("");

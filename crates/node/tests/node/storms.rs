@@ -27,7 +27,7 @@ fn storm(seed: u64) {
     let (nodes, repair_after) =
         (3 + seed as u32 % 3, ms(if seed.is_multiple_of(2) { 3000 } else { 600_000 }));
     let mut rig =
-        Rig::new(Shape { seed, nodes, replicas: 3, columns: 3, retention: ms(seed % 5 * 400), repair_after });
+        Rig::new(Shape { seed, nodes, retention: ms(seed % 5 * 400), repair_after, ..Shape::default() });
     (rig.loss, rig.jitter) =
         ([0.0, 0.01, 0.1][seed as usize / 3 % 3], ms([0, 20, 200, 5][seed as usize / 9 % 4]));
     let mut copies: Vec<Recovered> = rig.hosts.iter().map(|host| host.disk.clone()).collect();

@@ -209,6 +209,20 @@ fn a_run_has_its_turns_however_many_branches_each_has() {
         .unwrap();
 }
 
+/// Bug logic-1200. The steps must end such a loop long before the limit of time would.
+#[test]
+fn an_endless_loop_that_logs_or_reads_a_large_row_is_ended_by_its_steps() {
+    for (turn, turns) in [("ctx.log(n);", 2000), ("ctx.get(hero, id);", 1000)] {
+        let mut world = World::new(&format!(
+            "export const long = call(hero, {{}}, (ctx) => {{
+              const id = ctx.insert(hero, {{ at: {{ x: 1, y: 1 }}, name: 'x'.repeat(60_000) }});
+              for (let n = 0; n < {turns}; n++) {turn}
+            }});"
+        ));
+        assert_says(world.call("long", []), &["too many steps"]);
+    }
+}
+
 #[test]
 fn a_run_has_the_steps_to_write_8_mib_and_to_read_it() {
     let mut world = World::new(

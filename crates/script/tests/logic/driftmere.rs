@@ -154,6 +154,69 @@ fn seven_hundred_players_cannot_fill_a_place_with_chat() {
     assert!(4 * chat_of(700) < 16 << 20, "too much chat");
 }
 
+const GUEST: Key = Key(3 << 50);
+
+fn world_of(caller: Key) -> World {
+    let mut world = World::of(&zonedb_script::driftmere());
+    world.zone.caller = Some(caller);
+    world.call("join", [at(0)]).unwrap();
+    world
+}
+
+/// The bytes that one caller can make everybody nearby download in a second, in 100 calls with each of some sizes and lifetimes.
+fn bytes_said_in_a_second(caller: Key) -> usize {
+    let (mut world, mut said) = (world_of(caller), 0);
+    for (size, ttl) in [(60_000, 0.0), (4000, 0.0), (60_000, 1.0), (4000, 1.0)] {
+        for _ in 0..100 {
+            if world.call("say", [Value::Bytes(vec![0; size]), Value::Float(ttl)]).is_ok() {
+                said += size;
+                world.zone.rows.retain(|id, _| ttl > 0.0 || id.table() != TableId(4));
+            }
+        }
+    }
+    said
+}
+
+/// Bug access-1020.
+#[test]
+fn a_guest_cannot_flood_others_with_lines_that_fade_at_once() {
+    assert_eq!(bytes_said_in_a_second(GUEST), 4000);
+}
+
+/// The rest of bug access-1020, which is open.
+#[test]
+#[should_panic(expected = "a flood of chat")]
+fn a_signed_in_player_cannot_flood_others_with_lines_that_fade_at_once() {
+    assert!(bytes_said_in_a_second(Key(1)) < 256 << 10, "a flood of chat");
+}
+
+/// Whether any of a caller's 100 short lines read the 3,000 lines of others, which makes `say` slow for everybody.
+fn reads_all_chat(caller: Key) -> bool {
+    let mut world = world_of(caller);
+    for key in 1000..4000 {
+        let line = Cells::numbered([at(0), Value::Int(2), Value::Bytes(vec![0; 600])]);
+        world.zone.rows.insert(RowId::new(TableId(4), Key(key << 20)), line);
+    }
+    let answers: Vec<_> =
+        (0..100).map(|_| world.call("say", [Value::Bytes(vec![0]), Value::Float(60.0)])).collect();
+    assert!(answers[..64].iter().all(Result::is_ok));
+    // Only a run that has added up the zone's chat can say this.
+    answers.into_iter().filter_map(Result::err).any(|reason| reason.contains("too loud"))
+}
+
+/// Bug access-1021.
+#[test]
+fn no_line_of_a_guest_reads_all_the_chat() {
+    assert!(!reads_all_chat(GUEST));
+}
+
+/// The rest of bug access-1021, which is open.
+#[test]
+#[should_panic(expected = "all the chat was read")]
+fn no_line_of_a_signed_in_player_reads_all_the_chat() {
+    assert!(!reads_all_chat(Key(1)), "all the chat was read");
+}
+
 #[test]
 fn only_the_inventory_shows_gold() {
     for query in zonedb_script::driftmere().schema.queries {

@@ -10,6 +10,8 @@ use zonedb_model::{
 #[derive(Clone, Default)]
 pub struct Zone {
     pub rows: BTreeMap<RowId, Cells>,
+    /// Who calls, if not player 1.
+    pub caller: Option<Key>,
     pub row: RowId,
     pub sent: Vec<(RowId, String, Cells)>,
     pub timers: BTreeMap<(RowId, String), Duration>,
@@ -36,7 +38,7 @@ impl Zone {
 
 impl Host for Zone {
     fn caller(&self) -> Option<Key> {
-        self.read(Some(Key(1)))
+        self.read(self.caller.or(Some(Key(1))))
     }
 
     fn row(&self) -> RowId {

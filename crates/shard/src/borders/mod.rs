@@ -51,6 +51,8 @@ struct Neighbour {
     area: Rect,
     /// Its rows, and the position of its log that they are from.
     copies: Option<(Position, Copies)>,
+    /// The copies that have grown too old to be read. An update that was only late follows on from them.
+    lapsed: Option<(Position, Copies)>,
     outbound: Outbound,
 }
 
@@ -63,8 +65,13 @@ impl Borders {
             return before.filter(|it| it.reaches == reaches);
         }
         let adjacent = grid.shards_in(grid.area(state.id).grown(1)).filter(|id| *id != state.id);
-        let neighbour =
-            |id| Neighbour { id, area: grid.area(id), copies: None, outbound: Outbound::default() };
+        let neighbour = |id| Neighbour {
+            id,
+            area: grid.area(id),
+            copies: None,
+            lapsed: None,
+            outbound: Outbound::default(),
+        };
         let neighbours = adjacent.map(neighbour).collect();
         let mut borders =
             Self { reaches, neighbours, shown: FastMap::default(), departed: Copies::default() };
@@ -103,7 +110,7 @@ impl Borders {
                 Change::Condemn(id) if self.reach(id.table()).is_some() => {
                     self.show(state.position, Slot { id: *id, transit: None }, None, 1)
                 }
-                Change::Obituary(_) => {}
+                Change::Obituary(_) | Change::Give(_) | Change::Land(_) => {}
                 _ => self.show_resident(state, change.row()),
             }
         }
@@ -157,6 +164,11 @@ impl Borders {
         }
     }
 
+    /// Whether this neighbour is being sent updates.
+    pub fn is_updating(&self, to: ShardId) -> bool {
+        self.neighbours.iter().any(|it| it.id == to && !it.outbound.is_idle())
+    }
+
     /// The updates that have committed. With `even_if_empty`, each neighbour that has had its snapshot gets one.
     pub fn take_updates(
         &mut self,
@@ -186,9 +198,12 @@ impl Borders {
     pub fn receive(&mut self, update: BorderUpdate, game_version: u64) -> BorderReception {
         let is_readable = update.reaches == self.reaches && update.game_version <= game_version;
         let neighbour = self.neighbours.iter_mut().find(|it| it.id == update.from);
-        let Some(Neighbour { copies, .. }) = neighbour.filter(|_| is_readable) else {
+        let Some(Neighbour { copies, lapsed, .. }) = neighbour.filter(|_| is_readable) else {
             return BorderReception::Ignored;
         };
+        if let Some(old) = lapsed.take().filter(|(position, _)| update.after == Some(*position)) {
+            *copies = Some(old);
+        }
         // What is at a committed position never changes, so it does not matter which writer sent the last update.
         let have = copies.as_ref().map(|(position, _)| *position);
         if have > Some(update.position) {
@@ -211,9 +226,11 @@ impl Borders {
         BorderReception::Taken
     }
 
-    /// Drops the copies of a neighbour's rows.
+    /// Stops reading the copies of a neighbour's rows.
     pub fn forget(&mut self, from: ShardId) {
-        self.neighbours.iter_mut().filter(|it| it.id == from).for_each(|it| it.copies = None);
+        for neighbour in self.neighbours.iter_mut().filter(|it| it.id == from && it.copies.is_some()) {
+            neighbour.lapsed = neighbour.copies.take();
+        }
     }
 }
 

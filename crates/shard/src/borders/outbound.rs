@@ -64,6 +64,10 @@ impl Outbound {
         Self { stage: Stage::Snapshot(position), edits, receipts: VecDeque::new() }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.stage == Stage::Idle
+    }
+
     pub fn push_receipt(&mut self, position: Position, from: ShardId, seq: Seq) {
         if self.stage != Stage::Idle {
             self.receipts.push_back((position, (from, seq)));

@@ -386,7 +386,7 @@ fn the_destination_of_a_large_owner_names_its_source_until_all_its_rows_have_com
         (0..2).for_each(|_| world.fail_over(B));
         let is_whole = shown(&mut world, B, ITEM) == 200;
         assert_eq!(
-            world.zone(B).writer.picture(Sieve::ALL).0.expected,
+            world.zone(B).writer.picture(Sieve::ALL).0.expected.into_vec(),
             Vec::from_iter((!is_whole).then_some(expected))
         );
         world.tick(A);

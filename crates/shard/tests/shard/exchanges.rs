@@ -23,13 +23,13 @@ fn gold(world: &World, key: u64) -> i64 {
 }
 
 /// Makes a call in the shard that holds its row, and lets nothing follow from it yet.
-fn begin(world: &mut World, shard: ShardId, key: u64, name: &str, args: &[Value]) -> (Call, Answer) {
+pub fn begin(world: &mut World, shard: ShardId, key: u64, name: &str, args: &[Value]) -> (Call, Answer) {
     let call = world.new_call(key, name, args);
     let answer = world.ask(shard, Ask::Call(call.clone())).unwrap();
     (call, answer)
 }
 
-fn outcome_of(world: &mut World, (call, pending): &(Call, Answer)) -> Result<Option<Outcome>, Decline> {
+pub fn outcome_of(world: &mut World, (call, pending): &(Call, Answer)) -> Result<Option<Outcome>, Decline> {
     let &Answer::Done { shard, position, outcome: Outcome::Pending } = pending else { panic!("{pending:?}") };
     Ok(match world.ask(shard, Ask::Await { call: call.id, site: CallSite { shard, position } })? {
         Answer::Done { outcome, .. } => Some(outcome),
@@ -180,7 +180,7 @@ fn builders() -> (World, u64, u64) {
 }
 
 /// Lets all happen that needs no more than these shards. No time passes.
-fn settle_among(world: &mut World, shards: &[ShardId]) {
+pub fn settle_among(world: &mut World, shards: &[ShardId]) {
     for &from in shards.iter().cycle().take(10 * shards.len()) {
         world.tick(from);
         world.commit(from);

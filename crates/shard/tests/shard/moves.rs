@@ -4,7 +4,7 @@ use crate::game::{GOLD, ITEM, MARKS, STARTING_GOLD, int, player};
 use crate::world::{GRID, SHARDS, World, key_at, middle};
 use std::time::Duration;
 use zonedb_model::log::{Cause, Change, Fate, Receipt};
-use zonedb_model::request::{Answer, Ask, Decline, Gift, Outcome, Request, RowsSent};
+use zonedb_model::request::{Answer, Ask, Decline, Outcome, Request, RowsSent};
 use zonedb_model::{Key, Position, RowId, Seq, ShardId, Value};
 use zonedb_shard::{Limits, Shard};
 
@@ -417,6 +417,29 @@ fn rows_that_no_search_finds_make_room_for_others() {
     send_past_lost_rows(4096, 1, 35);
 }
 
+/// Bug logic-1040. Each review finds a new message parked for the row.
+#[test]
+fn a_row_that_every_search_finds_keeps_its_place_among_many_that_none_does() {
+    let mut world = World::new(Limits { queue_bytes: 1 << 20, ..Limits::default() });
+    let (giver, taker) = (world.join(A, A), world.join(D, B));
+    world.zone(A).writer.set_stopped([D].into());
+    let give = |world: &mut World, to: u64, amount| {
+        let call = world.new_call(giver, "give", &[Value::Int(to as i64), Value::Int(amount)]);
+        let call = zonedb_model::request::Call { settled_below: call.id.number, ..call };
+        world.ask(A, Ask::Call(call)).unwrap();
+    };
+    let lost = (1_000_000..).filter(|&key| GRID.home(Key(key)) == D).take(2500);
+    lost.for_each(|to| give(&mut world, to, 0));
+    for _ in 0..70 {
+        give(&mut world, taker, 1);
+        world.wall = world.wall + Duration::from_millis(500);
+        world.tick(A);
+        world.zone(A).writer.on_rows_found(&[(player(taker), B)]);
+        run_healthy_zones(&mut world);
+    }
+    assert_eq!(int(&world.find(player(taker)).unwrap().1, GOLD), STARTING_GOLD + 70);
+}
+
 /// This is what remains of the bug logic-22, which is open.
 #[test]
 #[should_panic(expected = "the gift waits for the stopped home")]
@@ -425,39 +448,17 @@ fn a_caller_whose_messages_wait_for_thousands_of_rows_can_still_send_round_a_sto
 }
 
 #[test]
-fn an_answer_names_its_gifts_and_none_has_landed_before_it_is_with_its_owner() {
+fn an_answer_says_whether_its_call_has_sent_rows() {
     let mut world = World::default();
     let (giver, taker) = (world.join(A, A), world.join(B, C));
-    let item = make_item(&mut world, giver, Value::Row(player(giver)));
-    let sent_by = |world: &mut World, name: &str, arg: Value| {
+    make_item(&mut world, giver, Value::Row(player(giver)));
+    let mut sent_by = |name: &str, arg: Value| {
         let ask = Ask::Call(world.new_call(giver, name, &[arg]));
         world.request(&Request { ticket: 0, shard: A, awaiting: None, ask }).sent
     };
-    assert_eq!(sent_by(&mut world, "move", middle(A)), RowsSent::Nothing(Default::default()));
-    let gift = Gift { row: item, owner: player(taker) };
-    assert_eq!(sent_by(&mut world, "pass", Value::Row(player(taker))), RowsSent::Gifts(vec![gift]));
-    world.commit(A);
-    world.carry(A, B);
-    assert_eq!(world.ask(B, Ask::Landing(item)), Err(Decline::Early));
-    world.settle();
-    assert!(world.ask(C, Ask::Landing(item)).is_ok());
-    let left = [A, B].map(|zone| (zone, last_departure(&mut world, zone).unwrap()));
-    let landed = world.request(&Request { ticket: 0, shard: C, awaiting: None, ask: Ask::Landing(item) });
-    assert_eq!(landed.sent, RowsSent::Nothing(left.into_iter().collect()));
-    make_item(&mut world, giver, Value::Row(player(giver)));
-    assert_eq!(sent_by(&mut world, "move", middle(D)), RowsSent::Any);
-}
-
-#[test]
-fn the_landing_of_a_deleted_row_makes_snapshots_read_its_home() {
-    let mut world = World::default();
-    let key = world.join(C, A);
-    world.call(key, "quit", &[Value::Int(1)]).unwrap();
-    world.settle();
-    let held =
-        world.request(&Request { ticket: 0, shard: C, awaiting: None, ask: Ask::Landing(player(key)) });
-    assert!(held.result.is_ok());
-    assert_eq!(held.sent, RowsSent::Any);
+    assert_eq!(sent_by("move", middle(A)), RowsSent::Nothing(Default::default()));
+    assert_eq!(sent_by("pass", Value::Row(player(taker))), RowsSent::Any);
+    assert_eq!(sent_by("move", middle(D)), RowsSent::Any);
 }
 
 #[test]

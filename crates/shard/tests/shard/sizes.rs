@@ -78,8 +78,9 @@ fn no_transaction_grows_with_what_gifts_have_made_a_row_own() {
     assert_eq!(items_in(&world, B), 0);
     for (txn, story) in [A, B].into_iter().flat_map(|zone| world.history(zone)) {
         // A deletion names all the rows at once, as its errands do, but has none of their values.
-        let count =
-            txn.changes.iter().filter(|it| !matches!(it, zonedb_model::log::Change::Condemn(_))).count();
+        // The record of a gift has none either.
+        use zonedb_model::log::Change::{Condemn, Give};
+        let count = txn.changes.iter().filter(|it| !matches!(it, Condemn(_) | Give(_))).count();
         assert!(count <= 10, "{:?} made {count} changes", story.cause);
         assert!(zonedb_model::codec::encode(&txn).len() <= 2 * 16_000, "{:?} is too large", story.cause);
     }

@@ -1,11 +1,13 @@
 //! Ticks, repeating timers and start hooks, in games that the real script engine runs.
 
 use crate::game::{int, player};
-use crate::world::{SHARDS, World, key_at, middle};
+use crate::world::{GRID, SHARDS, World, key_at, middle};
 use std::time::Duration;
 use zonedb_model::log::{Cause, Fate};
 use zonedb_model::request::Ask;
-use zonedb_model::{ColumnId, Position, ShardId, Value};
+use zonedb_model::ticks::Interval;
+use zonedb_model::{ColumnId, Position, ShardId, Value, codec};
+use zonedb_shard::Shard;
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -593,6 +595,96 @@ fn a_row_that_moves_while_its_tick_is_gone_or_changed_is_not_run_again_in_the_sa
         pass(&mut world, 3_600_000);
         assert_eq!(paid(&world), 2);
     }
+}
+
+/// Restarts a zone without the records of `WAGE` that release 0.2 did not keep. It has run for a table at each of these intervals.
+fn upgrade(world: &mut World, shard: ShardId, intervals: &[Interval]) {
+    let mut checkpoint = world.zone(shard).follower.image().encode().to_vec();
+    let tables = intervals.iter().map(|it| codec::encode(&((0_usize, player(1).table()), Some(*it))).len());
+    // They are the last notes, and one byte before each says which kind of note it is.
+    checkpoint.truncate(checkpoint.len() - tables.map(|bytes| bytes + 1).sum::<usize>());
+    world.start_from(Shard::restore(shard, GRID, &checkpoint).unwrap());
+}
+
+#[test]
+fn a_row_is_not_run_again_in_the_same_period_if_its_tick_last_ran_before_an_upgrade() {
+    // Only the first zone has such rows, so no other has a period of its own in which to skip the row.
+    const OTHER: &str = "export const other = table({ id: t.key(), count: t.int().default(0) });
+        export const fill = onZoneStart((ctx) => { if (ctx.zone.column === 0) ctx.insert(other, {}); });";
+    for meanwhile in [
+        "",
+        "export const wage = everyZone(1000, (ctx) => { if (ctx.all(other).length) ctx.insert(other, {}); });",
+        "export const wage = everyRow(other, 1000, (ctx, { id, count }) => ctx.update(other, id, { count: count + 1 }));",
+    ] {
+        let mut world = world(OTHER);
+        world.settle();
+        let key = world.join(A, A);
+        publish(&mut world, &format!("{OTHER}{WAGE}"));
+        upgrade(&mut world, A, &[Interval(3_600_000)]);
+        publish(&mut world, &format!("{OTHER}{meanwhile}"));
+        world.wait(5);
+        for zone in [B, SHARDS[2]] {
+            world.call(key, "move", &[middle(zone)]).unwrap();
+            world.keep_busy(zone, 300);
+        }
+        publish(&mut world, &format!("{OTHER}{WAGE}"));
+        let paid = |world: &World| int(&world.find(player(key)).unwrap().1, COUNT);
+        assert_eq!(paid(&world), 1, "with `{meanwhile}` meanwhile");
+        pass(&mut world, 3_600_000);
+        assert_eq!(paid(&world), 2);
+    }
+}
+
+/// Bug logic-1201, which is open.
+#[test]
+#[should_panic(expected = "paid twice")]
+fn a_row_is_not_run_again_in_the_same_period_if_its_tick_went_to_another_table_before_an_upgrade() {
+    const OTHER: &str = "export const other = table({ id: t.key(), count: t.int().default(0) });
+        export const fill = onZoneStart((ctx) => { if (ctx.zone.column === 0) ctx.insert(other, {}); });";
+    let (hour, second) = (Interval(3_600_000), Interval(1000));
+    for (elsewhere, intervals) in [
+        (
+            "export const wage = everyRow(other, 1000, (ctx, { id, count }) => ctx.update(other, id, { count: count + 1 }));",
+            &[hour, second][..],
+        ),
+        (
+            "export const wage = everyZone(1000, (ctx) => { if (ctx.all(other).length) ctx.insert(other, {}); });",
+            &[hour],
+        ),
+    ] {
+        let mut world = world(OTHER);
+        world.settle();
+        let key = world.join(A, A);
+        publish(&mut world, &format!("{OTHER}{WAGE}"));
+        publish(&mut world, &format!("{OTHER}{elsewhere}"));
+        world.wait(5);
+        upgrade(&mut world, A, intervals);
+        publish(&mut world, OTHER);
+        world.call(key, "move", &[middle(B)]).unwrap();
+        world.keep_busy(B, 300);
+        publish(&mut world, &format!("{OTHER}{WAGE}"));
+        assert_eq!(int(&world.find(player(key)).unwrap().1, COUNT), 1, "paid twice after `{elsewhere}`");
+    }
+}
+
+/// Bug logic-1481. The second house stands for those that a pass has not reached when its writer fails.
+#[test]
+fn a_row_that_walks_in_after_an_upgrade_does_not_end_the_pass_of_another_tables_tick() {
+    let houses = "export const house = table({ id: t.key(), at: t.position(), count: t.int().default(0) });
+        export const build = call(thing, { at: t.point() }, (ctx, { at }) => ctx.insert(house, { at }));";
+    let rent = "export const rent = everyRow(house, 3_600_000, (ctx, { id, count }) => ctx.update(house, id, { count: count + 1 }));";
+    let mut world = world(houses);
+    let (walker, builder) = (world.join(A, A), world.join(B, B));
+    world.call(walker, "build", &[middle(A)]).unwrap();
+    world.call(builder, "build", &[middle(B)]).unwrap();
+    publish(&mut world, &format!("{houses}{rent}"));
+    upgrade(&mut world, A, &[Interval(3_600_000)]);
+    world.call(walker, "move", &[middle(B)]).unwrap();
+    world.call(builder, "build", &[middle(B)]).unwrap();
+    world.keep_busy(B, 60);
+    world.fail_over(B);
+    world.wait(1);
+    assert_eq!(counts(&world, B).iter().sum::<i64>(), 2);
 }
 
 #[test]

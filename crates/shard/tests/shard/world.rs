@@ -324,7 +324,7 @@ impl World {
         warnings
     }
 
-    fn start_from(&mut self, follower: Shard) {
+    pub fn start_from(&mut self, follower: Shard) {
         let mut writer = reloaded(&follower);
         writer.lead(self.limits, 0);
         let zone = self.zone(follower.id());

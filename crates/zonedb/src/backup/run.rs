@@ -3,20 +3,25 @@
 use super::driver::Driver;
 use super::{LOCATIONS, blocking, store};
 use crate::access::{Access, fingerprint};
+use crate::clock::Clock;
 use crate::monitor::Monitor;
 use crate::secrets::Uses;
 use crate::signals::Stop;
 use anyhow::{Context, Result, ensure};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, interval, sleep};
-use zonedb_backup::{Backup, Error, Inspection, Legacy, Origin, Settings, Store};
-use zonedb_model::backup::BackupStatus;
+use tokio::time::{Instant, interval, sleep, sleep_until};
+use zonedb_backup::{
+    Backup, Error, Inspection, Legacy, LogEnds, Loss, Origin, Resumption, Settings, Standby, Store, Verdict,
+};
+use zonedb_model::backup::{BackupStatus, Comparison, Tip};
 use zonedb_model::fencing::Branch;
-use zonedb_model::map::Map;
+use zonedb_model::map::{Map, World};
+use zonedb_model::{NodeId, ShardId};
 use zonedb_operator::Operator;
 
 const AGE: &str = "backup_age_seconds";
@@ -26,9 +31,15 @@ const METRICS_EVERY: Duration = Duration::from_millis(250);
 const UPKEEP_EVERY: Duration = Duration::from_secs(60);
 /// An agent that has lost a race takes over once the other has stored nothing for this many intervals.
 const STANDBY_INTERVALS: u32 = 4;
+/// How often an agent that stands by compares its world's logs with what the other stores.
+const COMPARE_EVERY: Duration = Duration::from_secs(10);
 
 /// What outlasts each agent of this process: the origin that it last recorded, and what it has found in the store.
 type Memory = Arc<Mutex<(Option<Origin>, Inspection)>>;
+
+/// What the nodes are asked about when their logs are compared, and what they answer.
+type Tips = Vec<(ShardId, Tip)>;
+type Answers = BTreeMap<NodeId, Comparison>;
 
 #[derive(clap::Args)]
 #[command(after_help = LOCATIONS)]
@@ -89,8 +100,12 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
         ..Settings::default()
     };
     let (memory, mut follower) = (Memory::default(), JoinSet::new());
-    let mut legacy = Legacy::default();
+    let (mut legacy, mut standby) = (Legacy::default(), Standby::default());
     follower.spawn(follow_nodes(operator.clone()));
+    let ask = |tips: Tips| {
+        let operator = &operator;
+        async move { operator.compare_logs(&tips, RETRY_AFTER).await.unwrap_or_default() }
+    };
     loop {
         let look = async {
             let map = operator.map().await?;
@@ -111,22 +126,25 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
             "--interval must be from 10 ms to {:?}, which is half of the time for which nodes keep their logs",
             retention / 2
         );
-        let (opened, world, origin) = (store.clone(), map.world.clone(), origin(&args.access, &map, branch));
-        let remembered = memory.clone();
-        let resume = move || {
-            let (claimed, inspection) = &mut *remembered.lock().expect("no holder of this lock panics");
-            Backup::check_location(&*opened)?;
-            let from = Backup::resume_after(&*opened, &world, inspection)?;
-            Backup::open(&*opened)?.claim(&origin, claimed).map(|()| from)
+        let (world, origin) = (map.world.clone(), origin(&args.access, &map, branch));
+        let taken_up = async {
+            let from = resume(&store, &memory, world, monitor).await?;
+            let comparing = compare(&ask, &store, &mut standby, &from.ends, |waited, trouble| {
+                let status = from.status(&settings, Clock::start().wall(), waited, trouble);
+                publish_status(monitor, &status);
+                let operator = &operator;
+                async move { _ = operator.report_backup(status, RETRY_AFTER).await }
+            });
+            while_waiting(monitor, "comparing the cluster's logs with the backup", comparing).await?;
+            claim(&store, &memory, origin, monitor).await.map(|()| from)
         };
-        let resumed = while_waiting(monitor, "opening the store", blocking(resume));
-        let ended = match resumed.await {
+        let ended = match taken_up.await {
             Ok(from) => {
                 tracing::info!(cluster = %map.world.history, "backing up to {}", args.to);
                 let mut driver = Driver::new(&args.access, store.clone(), settings.clone(), map, from);
                 driver.agent.succeed(legacy);
                 let ended = drive(&mut driver, branch, store.clone(), memory.clone(), args, monitor).await;
-                legacy = driver.agent.legacy();
+                (legacy, standby) = (driver.agent.legacy(), Standby::after_running());
                 ended
             }
             Err(error) => Err(error),
@@ -138,13 +156,116 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
             Err(error @ Error::Superseded) => {
                 tracing::warn!("{error}: standing by until it stops");
                 let span = STANDBY_INTERVALS * args.interval.max(RETRY_AFTER);
-                while_waiting(monitor, "standing by for another agent", stand_by(&store, span)).await;
+                let waiting = async {
+                    tokio::select! {
+                        () = stand_by(&store, span) => Ok(()),
+                        error = watch_history(&ask, &store, &mut standby) => Err(error),
+                    }
+                };
+                let waited = while_waiting(monitor, "standing by for another agent", waiting).await;
+                waited.with_context(|| format!("cannot back up to {}", args.to))?;
                 continue;
             }
             Err(error @ Error::Store(_)) => tracing::warn!("{error}"),
             Err(error) => return Err(error).with_context(|| format!("cannot back up to {}", args.to)),
         }
         sleep(RETRY_AFTER).await;
+    }
+}
+
+/// Finds where to continue the backup. It changes nothing in one that is of another world.
+async fn resume(
+    store: &Arc<dyn Store>,
+    memory: &Memory,
+    world: World,
+    monitor: &Monitor,
+) -> Result<Resumption, Error> {
+    let (store, memory) = (store.clone(), memory.clone());
+    let resume = move || {
+        let (_, inspection) = &mut *memory.lock().expect("no holder of this lock panics");
+        Backup::check_location(&*store)?;
+        Backup::resume_after(&*store, &world, inspection)
+    };
+    while_waiting(monitor, "opening the store", blocking(resume)).await
+}
+
+async fn claim(
+    store: &Arc<dyn Store>,
+    memory: &Memory,
+    origin: Origin,
+    monitor: &Monitor,
+) -> Result<(), Error> {
+    let (store, memory) = (store.clone(), memory.clone());
+    let claim = move || {
+        let (claimed, _) = &mut *memory.lock().expect("no holder of this lock panics");
+        Backup::open(&*store)?.claim(&origin, claimed)
+    };
+    while_waiting(monitor, "opening the store", blocking(claim)).await
+}
+
+async fn log_ends(store: &Arc<dyn Store>) -> Option<LogEnds> {
+    let store = store.clone();
+    blocking(move || Backup::open(&*store)?.log_ends()).await.ok()
+}
+
+/// Asks the nodes until the world may continue the backup, or another agent does. Meanwhile it reports for how long it has
+/// waited, and why.
+///
+/// A refusal ends it only if the backup has never been this world's. Otherwise the world may have lost data, and another
+/// agent that has seen that may be storing new snapshots.
+async fn compare<A: Future<Output = Answers>, R: Future<Output = ()>>(
+    ask: &impl Fn(Tips) -> A,
+    store: &Arc<dyn Store>,
+    standby: &mut Standby,
+    first: &LogEnds,
+    report: impl Fn(Duration, String) -> R,
+) -> Result<(), Error> {
+    let (began, mut ends, mut logged) = (Instant::now(), first.clone(), String::new());
+    loop {
+        let answers = if ends.tips.is_empty() { Answers::new() } else { ask(ends.tips.clone()).await };
+        let trouble = match standby.judge(&ends, answers) {
+            Verdict::Passed => return Ok(()),
+            Verdict::Refused(error) if !standby.has_passed() => return Err(error),
+            Verdict::Refused(error) => error.to_string(),
+            Verdict::Unknown(shard) => {
+                format!("waiting for a replica of shard {shard} that has reached the end of the backup")
+            }
+        };
+        if std::mem::replace(&mut logged, trouble.clone()) != trouble {
+            tracing::warn!("{trouble}");
+        }
+        report(began.elapsed(), trouble).await;
+        sleep(RETRY_AFTER / 2).await;
+        standby.follow(ask(standby.seen().to_vec()).await);
+        ends = log_ends(store).await.unwrap_or(ends);
+        if ends.segment != first.segment {
+            return Err(Error::Superseded);
+        }
+    }
+}
+
+/// Returns if the agent that is writing turns out to have another world, for which this one must not stand by in silence.
+/// One refusal does not show that, because an agent of this world takes a while to follow a loss of data.
+async fn watch_history<A: Future<Output = Answers>>(
+    ask: &impl Fn(Tips) -> A,
+    store: &Arc<dyn Store>,
+    standby: &mut Standby,
+) -> Error {
+    let mut refused_at = None;
+    loop {
+        // A process that began to stand by before it had an answer learns soon whether the backup is its world's.
+        let due = Instant::now() + if standby.has_passed() { COMPARE_EVERY } else { RETRY_AFTER / 4 };
+        while Instant::now() < due {
+            standby.follow(ask(standby.seen().to_vec()).await);
+            sleep_until(due.min(Instant::now() + RETRY_AFTER)).await;
+        }
+        let Some(ends) = log_ends(store).await else { continue };
+        match standby.judge(&ends, ask(ends.tips.clone()).await) {
+            Verdict::Refused(error) if refused_at.is_some_and(|it| it != ends.segment) => return error,
+            Verdict::Refused(_) => refused_at = Some(ends.segment),
+            Verdict::Passed => refused_at = None,
+            Verdict::Unknown(_) => {}
+        }
     }
 }
 
@@ -173,7 +294,7 @@ fn origin(access: &Access, map: &Map, branch: Branch) -> Origin {
     }
 }
 
-/// Keeps the process healthy, and not ready, until `work` is done. It does not know the backup's age meanwhile.
+/// Keeps the process healthy, and not ready, until `work` is done. It serves no age meanwhile, unless `work` does.
 async fn while_waiting<T>(monitor: &Monitor, why: &'static str, work: impl Future<Output = T>) -> T {
     monitor.forget_gauge(AGE);
     let (mut work, mut ticks) = (std::pin::pin!(work), interval(METRICS_EVERY));
@@ -210,12 +331,14 @@ async fn drive(
     monitor: &Monitor,
 ) -> Result<(), Error> {
     let (origins, latest) = watch::channel(origin(&args.access, driver.agent.map(), branch));
+    let (found, mut losses) = mpsc::unbounded_channel();
     let (mut upkeep, mut ticks) =
-        (std::pin::pin!(keep_tidy(store, memory, args.keep, latest)), interval(METRICS_EVERY));
+        (std::pin::pin!(keep_tidy(store, memory, args.keep, latest, found)), interval(METRICS_EVERY));
     loop {
         tokio::select! {
             result = driver.turn() => result?,
             () = &mut upkeep => return Ok(()),
+            Some(loss) = losses.recv() => driver.agent.note_loss(loss),
             _ = ticks.tick() => {
                 origins.send_replace(origin(&args.access, driver.agent.map(), branch));
                 publish_own(monitor, driver);
@@ -224,17 +347,28 @@ async fn drive(
     }
 }
 
-/// Deletes what expires, and keeps the backup's origin up to date, for as long as the newest base and its log are intact.
-async fn keep_tidy(store: Arc<dyn Store>, memory: Memory, keep: Duration, origins: watch::Receiver<Origin>) {
+/// Deletes what expires, keeps the backup's origin up to date and looks for losses, for as long as the newest base and its log are intact.
+async fn keep_tidy(
+    store: Arc<dyn Store>,
+    memory: Memory,
+    keep: Duration,
+    origins: watch::Receiver<Origin>,
+    losses: mpsc::UnboundedSender<Loss>,
+) {
     loop {
         sleep((keep / 4).clamp(RETRY_AFTER, UPKEEP_EVERY)).await;
         let (store, memory, origin) = (store.clone(), memory.clone(), origins.borrow().clone());
+        let losses = losses.clone();
         let tidy = move || {
             let (claimed, inspection) = &mut *memory.lock().expect("no holder of this lock panics");
             let mut backup = Backup::open(&*store)?;
             backup.claim(&origin, claimed)?;
             backup.prune(keep)?;
-            backup.inspect(inspection)
+            let is_intact = backup.inspect(inspection)?;
+            if is_intact && let Some(loss) = backup.find_loss(inspection)? {
+                _ = losses.send(loss);
+            }
+            Ok(is_intact)
         };
         match blocking(tidy).await {
             Ok(true) => {}
@@ -272,8 +406,8 @@ pub fn publish_status(monitor: &Monitor, status: &BackupStatus) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tokio::time::timeout;
     use zonedb_backup::MemoryStore;
-    use zonedb_model::map::World;
     use zonedb_model::{Grid, HistoryId};
 
     #[tokio::test(start_paused = true)]
@@ -298,5 +432,74 @@ mod tests {
                 stopped.elapsed()
             );
         }
+    }
+
+    /// A backup that has transactions.
+    fn golden() -> Arc<dyn Store> {
+        let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../backup/tests/golden/format-2");
+        let segments = std::fs::read_dir(folder.join("log/000000000")).unwrap();
+        let segments = segments.map(|it| format!("log/000000000/{}", it.unwrap().file_name().display()));
+        let copy = MemoryStore::default();
+        for name in segments.chain(["cluster", "origin"].map(String::from)) {
+            copy.put(&name, std::fs::read(folder.join(&name)).unwrap().into()).unwrap();
+        }
+        Arc::new(copy)
+    }
+
+    /// A world that has other transactions than the backup, and of which nothing else is known.
+    async fn ask_other_world(tips: Tips) -> Answers {
+        let differing = tips.iter().map(|it| it.0).collect();
+        [(NodeId(1), Comparison { survey: Default::default(), differing })].into()
+    }
+
+    fn add_segment(store: &Arc<dyn Store>) {
+        let next = Backup::open(&**store).unwrap().last_segment().unwrap() + 1;
+        store.put(&format!("log/000000000/{next:012}"), Default::default()).unwrap();
+    }
+
+    /// Bugs backup-11 and backup-1220.
+    #[tokio::test(start_paused = true)]
+    async fn a_standby_stops_only_if_another_agent_goes_on_storing_what_its_world_lacks() {
+        let (store, mut standby) = (golden(), Standby::after_running());
+        let mut watching = std::pin::pin!(watch_history(&ask_other_world, &store, &mut standby));
+        assert!(timeout(5 * COMPARE_EVERY, &mut watching).await.is_err());
+        add_segment(&store);
+        let error = timeout(2 * COMPARE_EVERY, watching).await.expect("it stands by in silence");
+        assert!(error.to_string().contains("this world lacks"), "{error}");
+    }
+
+    /// Bug backup-1220.
+    #[tokio::test(start_paused = true)]
+    async fn a_standby_that_is_refused_says_so_and_waits_for_the_other_agent_and_a_new_process_stops() {
+        let (store, said) = (golden(), Mutex::new(String::new()));
+        let ends = log_ends(&store).await.unwrap();
+        let report = |_, trouble| {
+            *said.lock().unwrap() = trouble;
+            std::future::ready(())
+        };
+        let (mut new, mut standby) = (Standby::default(), Standby::after_running());
+        let refused = compare(&ask_other_world, &store, &mut new, &ends, report).await;
+        assert!(matches!(refused, Err(Error::Unusable(_))), "{refused:?}");
+
+        let mut comparing = std::pin::pin!(compare(&ask_other_world, &store, &mut standby, &ends, report));
+        assert!(timeout(5 * COMPARE_EVERY, &mut comparing).await.is_err());
+        assert!(said.lock().unwrap().contains("this world lacks"));
+        add_segment(&store);
+        assert_eq!(comparing.await, Err(Error::Superseded));
+    }
+
+    /// What remains of bug backup-1220. The world has just lost data, and its active agent has yet to store anything since.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the new process has exited")]
+    async fn a_process_that_starts_during_a_loss_of_data_stands_by_for_the_agent_that_follows_the_loss() {
+        let (store, mut new) = (golden(), Standby::default());
+        let ends = log_ends(&store).await.unwrap();
+        let comparing = compare(&ask_other_world, &store, &mut new, &ends, |_, _| std::future::ready(()));
+        let active = async {
+            sleep(2 * RETRY_AFTER).await;
+            add_segment(&store);
+        };
+        let (outcome, ()) = tokio::join!(comparing, active);
+        assert_eq!(outcome, Err(Error::Superseded), "the new process has exited");
     }
 }

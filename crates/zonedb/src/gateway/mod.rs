@@ -106,6 +106,8 @@ pub async fn run(args: Args) -> Result<()> {
     let file = access.secrets_file.current();
     // TLS tickets keep their keys until the process ends.
     let secret = &args.sign_in.signing_secrets(&file, access.secrets(&file))?[0];
+    let connections =
+        [false, true].map(|is_guest| args.sign_in.most_connections(is_guest).clamp(1, 1 << 16) as u32);
     let sign_in = SignIn::new(args.sign_in, &file, access.secrets(&file))?;
     let edge_links = zonedb_net::EdgeLinks {
         gateway_secret: rotating_gateway_secret(access.clone()),
@@ -131,6 +133,7 @@ pub async fn run(args: Args) -> Result<()> {
     config.limits.zones = args.query_zones.unwrap_or(config.limits.zones);
     config.guest_limits.zones =
         args.guest_zones.unwrap_or(config.guest_limits.zones).min(config.limits.zones);
+    [config.limits.connections, config.guest_limits.connections] = connections;
     config.answers_wait = args.answers_wait;
     config.steers = args.steer == "on";
     let worker = |(thread, inlet)| Worker {

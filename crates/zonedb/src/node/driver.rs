@@ -62,6 +62,8 @@ pub struct Driver {
     /// The log is being written again. The scrubber forgets its damage as soon as its files are closed.
     is_repairing_log: bool,
     clock: Clock,
+    /// How much of [`Clock::suspended`] the core has been told of, or came before its start.
+    suspended: Duration,
     monitor: Monitor,
     sync_seconds: Histogram,
     welcome: Welcome,
@@ -137,6 +139,7 @@ impl Driver {
             scrubber,
             is_repairing_log: false,
             clock,
+            suspended: Duration::ZERO,
             sync_seconds: monitor.latency("sync_seconds", "Writing and syncing one batch of the log"),
             monitor,
             welcome: Welcome::default(),
@@ -393,6 +396,7 @@ impl Driver {
         {
             tracing::warn!("the disk works again");
             self.node = new_core(&self.config, recovered, self.clock);
+            self.suspended = self.clock.suspended();
             (self.storage, self.is_repairing_log) = (Storage::Working(disk), false);
         }
     }
@@ -544,7 +548,12 @@ impl load::Driver for Driver {
     }
 
     fn wall(&mut self) -> Timestamp {
-        self.clock.wall()
+        // In this order, the core knows of every suspension that the wall clock shows.
+        let (wall, suspended) = (self.clock.wall(), self.clock.suspended());
+        if suspended > self.suspended {
+            self.node.on_suspended(suspended - std::mem::replace(&mut self.suspended, suspended));
+        }
+        wall
     }
 
     fn carry_out_effects(&mut self) {

@@ -54,8 +54,10 @@ impl Fence {
         }
         match why {
             Fenced::Superseded => anyhow!(
-                "another process has taken over node {node}, so this one has stopped and the data in {folder} is \
-                 out of date. To use this machine again, empty that folder and give the node an --id of its own"
+                "another process has taken over node {node}, so this one has stopped. Keep {folder} until \
+                 `zonedb status --check` passes, since a shard may be waiting for it. Keep it longer if two machines \
+                 were replaced at once: it may have the last copy of some calls. Otherwise, to use this machine again, \
+                 empty that folder and give the node an --id of its own"
             ),
             Fenced::InUse => anyhow!(
                 "node {node} is running in another process, so this one has stopped. To add a node, give it an \

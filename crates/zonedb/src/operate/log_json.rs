@@ -75,7 +75,7 @@ pub fn can_name(schema: &Schema, signatures: &Signatures, batch: &Batch) -> bool
                 Change::Condemn(_) | Change::Expect(_) | Change::Complete(_) => &Cells::default(),
                 Change::Update { new, .. } => new,
                 Change::Depart { transit, .. } | Change::Release(transit) => &transit.row.cells,
-                Change::Obituary(_) => return true,
+                Change::Obituary(_) | Change::Give(_) | Change::Land(_) => return true,
             };
             let has_all = |fields: &[Field]| {
                 let knows = |field: &Field, value: &_| !field.kind.is_compound() || field.admits(value);
@@ -95,7 +95,7 @@ pub fn dead_letter(schema: &Schema, shard: ShardId, dead: &DeadLetter) -> Json {
 
 fn change(schema: &Schema, change: &Change) -> Option<Json> {
     let (op, body) = match change {
-        Change::Obituary(_) => return None,
+        Change::Obituary(_) | Change::Give(_) | Change::Land(_) => return None,
         Change::Insert(it) => ("insert", row(schema, it.id, &it.cells)),
         Change::Emit(it) => ("event", row(schema, it.id, &it.cells)),
         Change::Delete(it) | Change::Purge(it) => ("delete", row(schema, it.id, &it.cells)),

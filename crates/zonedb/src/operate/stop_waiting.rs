@@ -2,7 +2,7 @@
 
 use crate::access::Access;
 use anyhow::{Result, bail};
-use zonedb_model::operator::Role;
+use zonedb_model::operator::{ReplicaReport, Role, StallCause};
 
 const RISK: &str = "\
 A replica that restarts cannot tell whether its disk is current, so it asks every other voter before it takes part.
@@ -13,7 +13,7 @@ moving may be lost or doubled. If the lost nodes can be started again with their
 #[derive(clap::Args)]
 #[command(after_help = RISK)]
 pub struct Args {
-    /// The nodes that are gone for good: ids, addresses or machines' names.
+    /// The nodes that are gone for good, or whose former folders are: ids, addresses or machines' names.
     #[arg(required = true)]
     lost: Vec<String>,
     /// Do it. Without this, it only says what is waiting.
@@ -34,8 +34,12 @@ pub async fn run(args: Args) -> Result<()> {
         .concat();
     if !args.accept_data_loss {
         let waiting = status.map.groups().filter(|(group, placement)| {
+            let waits = |replica: &ReplicaReport| {
+                let cause = replica.stall.as_ref().map(|stall| &stall.cause);
+                replica.role == Role::Starting || matches!(cause, Some(StallCause::Replaced { .. }))
+            };
             placement.nodes().any(|node| lost.contains(&node))
-                && status.replicas(*group).iter().any(|(_, replica)| replica.role == Role::Starting)
+                && status.replicas(*group).iter().any(|(_, replica)| waits(replica))
         });
         let (waiting, stopped) = waiting.fold((0, 0), |(waiting, stopped), (group, _)| {
             (waiting + 1, stopped + usize::from(status.writer(group).is_none()))
@@ -48,7 +52,7 @@ pub async fn run(args: Args) -> Result<()> {
     let groups = operator.stop_waiting_for(lost).await?;
     super::commands::record(&operator, "stop-waiting", &format!("for {}", args.lost.join(", "))).await;
     println!(
-        "{} groups have stopped waiting. Erase the lost nodes' folders before they ever start again.",
+        "{} groups have stopped waiting. Erase the folders that you have given up before they ever start again.",
         groups.len()
     );
     Ok(())

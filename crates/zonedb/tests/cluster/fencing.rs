@@ -519,3 +519,27 @@ async fn a_gateway_that_is_left_running_through_a_refresh_of_a_staging_world_sto
     staging.wait_ready().await;
     walk(&staging.client(Key(1)).await, 23..=24).await;
 }
+
+/// Bug replication-1046.
+#[tokio::test]
+async fn a_shard_with_two_empty_replacements_goes_on_when_the_risk_is_accepted() {
+    let (mut cluster, client) = one_zone().await;
+    walk(&client, 1..=3).await;
+    let replaced = [1, 2];
+    for node in replaced {
+        cluster.nodes[node].kill();
+        cluster.nodes[node] = elsewhere(&cluster, &cluster.nodes[node]);
+    }
+    replaced.into_iter().for_each(|node| cluster.nodes[node].start());
+    let is_reported = async || {
+        let status = cluster.operator.status().await.ok()?;
+        let says_why =
+            |group| status.stall(group).is_some_and(|it| it.to_string().contains("zonedb stop-waiting"));
+        [Group::Shard(SHARD), Group::Directory].into_iter().all(says_why).then_some(())
+    };
+    eventually("the wait to be reported", is_reported).await;
+    let [one, other] = replaced.map(|node| node_id(node).to_string());
+    let accepted = cluster.cli(&["stop-waiting", &one, &other, "--accept-data-loss"]).await;
+    assert!(accepted.status.success(), "{accepted:?}");
+    cluster.wait_ready().await;
+}

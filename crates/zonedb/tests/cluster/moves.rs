@@ -149,6 +149,7 @@ async fn changes(cluster: &Cluster, shard: ShardId) -> Vec<&'static str> {
     let name = |change| match change {
         Change::Emit(_) => "event",
         Change::Obituary(_) => "obituary",
+        Change::Give(_) | Change::Land(_) => "gift",
         Change::Insert(_) => "insert",
         Change::Update { .. } => "update",
         Change::Delete(_) => "delete",

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use zonedb_client::{Client, Error, json};
 use zonedb_model::log::{Cause, Fate};
 use zonedb_model::{Key, ShardId};
+use zonedb_protocol::ErrorCode;
 use zonedb_script::Sources;
 
 const GAME: &str = r#"import { call, handler, t, table } from "zonedb";
@@ -71,7 +72,12 @@ async fn elections(cluster: &Cluster) -> f64 {
 #[tokio::test]
 async fn hundreds_of_endless_timers_messages_and_calls_hold_up_nothing_else_and_none_is_lost() {
     let (cluster, players) = world().await;
-    let (owner, culprit) = (players[0].0, &players[0].1);
+    // The culprit shares its zone with the first of the honest players.
+    let is_at_home = |key: &Key| cluster.shape.grid.home(*key) == ShardId(0);
+    let owner = (players[0].0.0 + 1..).map(Key).find(is_at_home).unwrap();
+    let (culprit, (x, y)) = (cluster.client(owner).await, cluster.centre(ShardId(0)).metres());
+    let join = async || culprit.call("join", json!({ "at": { "x": x, "y": y } })).await.ok();
+    eventually("the culprit to join", join).await;
     let (attacker, is_over) = (cluster.client(owner).await, Arc::new(AtomicBool::new(false)));
     let writer = &cluster.nodes[cluster.writer(ShardId(0)).await];
     let before = elections(&cluster).await;
@@ -84,6 +90,11 @@ async fn hundreds_of_endless_timers_messages_and_calls_hold_up_nothing_else_and_
             for (key, client) in &players {
                 let answer = client.call("good", json!({})).await;
                 assert!(answer.is_ok(), "player {key}: {answer:?}");
+            }
+            // A node that is short of time turns away those who are over their share, and nobody else.
+            match culprit.call("good", json!({})).await {
+                Err(Error::Refused(why)) if why.code == ErrorCode::Overloaded => {}
+                answer => assert!(answer.is_ok(), "the culprit: {answer:?}"),
             }
         }
     };

@@ -140,6 +140,7 @@ pub struct Timeline {
     pub conclusions: Vec<Conclusion>,
     /// For each call that has asked, the messages of its exchange that this shard sent: the next shard, and the addressee.
     /// A shard to which a step sent rows counts as a next shard of that step's message, which waits for them (S5).
+    /// In the same way, the owner to which a step gave rows counts as an addressee.
     pub exchange_hops: FastMap<CallId, Vec<(ShardId, RowId)>>,
     /// The ordered messages that ran or were sent back: the sender, the receiver, and where that happened.
     pub ordered_taken: Vec<(RowId, RowId, LetterId, Position)>,
@@ -147,6 +148,12 @@ pub struct Timeline {
     pub shared_versions: Vec<(Position, Position)>,
     /// The transactions that wrote rows for an operator.
     pub loads: Vec<Position>,
+    /// Those that made gifts.
+    pub gifts: Vec<Position>,
+    /// Those that logged a gift twice, or the landing of one that was not on its way.
+    pub unpaired_gifts: Vec<Position>,
+    /// For each that took a message which had waited for rows: the needs that the log had stated by then.
+    pub needs_after_rows: FastMap<Position, zonedb_model::Frontier>,
     /// For each transaction. Times are raised so that they never go back.
     stamps_and_times: Vec<(Stamp, Timestamp)>,
     by_row: Vec<(RowId, u32)>,

@@ -4,10 +4,11 @@ use super::{
     Conclusion, Edit, Hook, Kind, NO_INDEX, NO_POINT, Plots, Run, Timeline, Version, digest, transactions,
 };
 use crate::ShardLog;
+use std::collections::BTreeSet;
 use zonedb_model::leg::Leg;
-use zonedb_model::log::{Cause, Change, Fate, Receipt, Sent, Story, Transit, Txn};
+use zonedb_model::log::{Cause, Change, Fate, Gift, Receipt, Sent, Story, Transit, Txn};
 use zonedb_model::request::Outcome;
-use zonedb_model::{Cells, ColumnSet, FastMap, Grid, Place, Position, Row, RowId, Seq, ShardId};
+use zonedb_model::{Cells, ColumnSet, FastMap, Frontier, Grid, Place, Position, Row, RowId, Seq, ShardId};
 
 const NEVER: Position = Position(u64::MAX);
 
@@ -15,7 +16,9 @@ impl Timeline {
     pub fn replay(log: &ShardLog, grid: &Grid) -> (Self, Vec<Run>) {
         let outline = &log.start.outline;
         let timeline = Self { shard: log.shard, base: outline.position, log: log.clone(), ..Self::default() };
-        let mut replay = Replay { timeline, resident: FastMap::default(), runs: Vec::new() };
+        let (needs, open_gifts) = (outline.needs.clone(), outline.gifts.iter().copied().collect());
+        let mut replay =
+            Replay { timeline, resident: FastMap::default(), runs: Vec::new(), needs, open_gifts };
         replay.begin(log);
         for (position, txn, story) in transactions(log) {
             let version = story.reads.get(grid.shared_shard());
@@ -36,8 +39,11 @@ impl Timeline {
             {
                 self.exchange_hops.entry(call).or_default().push((*via, letter.addressee()));
                 for change in txn.changes.iter().filter(|_| letter.leg.waiting().is_some()) {
-                    let Change::Depart { transit, .. } = change else { continue };
-                    self.exchange_hops.entry(call).or_default().push((transit.to, letter.addressee()));
+                    self.exchange_hops.entry(call).or_default().push(match change {
+                        Change::Depart { transit, .. } => (transit.to, letter.addressee()),
+                        Change::Give(gift) => (gift.via, gift.owner),
+                        _ => continue,
+                    });
                 }
             }
             if let (Leg::Conclusion(_, outcome), Some(call)) = (&letter.leg, letter.origin) {
@@ -57,6 +63,9 @@ struct Replay {
     timeline: Timeline,
     resident: FastMap<RowId, u32>,
     runs: Vec<Run>,
+    /// As the log has stated them so far.
+    needs: Frontier,
+    open_gifts: BTreeSet<Gift>,
 }
 
 impl Replay {
@@ -86,6 +95,12 @@ impl Replay {
             timeline.letters_sent.entry((sent.letter.id, sent.via)).or_default().push(position);
         }
         timeline.note_exchanges(position, &txn, &story);
+        txn.needs.iter().for_each(|need| self.needs.raise(need.shard, need.now));
+        if let Cause::Message { letter, .. } = &story.cause
+            && letter.leg.waiting().is_some_and(|waiting| !waiting.rows_to.is_empty())
+        {
+            timeline.needs_after_rows.insert(position, self.needs.clone());
+        }
         match (story.cause, txn.received) {
             (Cause::Call { id: call, row, name, args, outcome }, _) => {
                 let (at, asked) = (timeline.at(position), digest(&(name, args)));
@@ -125,6 +140,13 @@ impl Replay {
             }
             Change::Release(transit) => self.release(position, &transit),
             Change::Emit(event) => self.emit(position, event),
+            Change::Give(gift) => {
+                self.timeline.gifts.push(position);
+                self.timeline.unpaired_gifts.extend((!self.open_gifts.insert(gift)).then_some(position));
+            }
+            Change::Land(gift) => {
+                self.timeline.unpaired_gifts.extend((!self.open_gifts.remove(&gift)).then_some(position));
+            }
             Change::Obituary(_) => {}
         }
     }

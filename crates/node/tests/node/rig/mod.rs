@@ -40,6 +40,8 @@ pub fn open(feed: FeedId, start: Start) -> Message {
 pub struct Shape {
     pub seed: u64,
     pub nodes: u32,
+    /// So many of the first nodes share a machine.
+    pub together: usize,
     pub replicas: u8,
     pub columns: u16,
     pub retention: Duration,
@@ -48,7 +50,8 @@ pub struct Shape {
 
 impl Default for Shape {
     fn default() -> Self {
-        Self { seed: 1, nodes: 3, replicas: 3, columns: 3, retention: ms(60_000), repair_after: ms(600_000) }
+        let (retention, repair_after) = (ms(60_000), ms(600_000));
+        Self { seed: 1, nodes: 3, together: 1, replicas: 3, columns: 3, retention, repair_after }
     }
 }
 
@@ -65,6 +68,14 @@ pub struct Rig {
     pub loss: f64,
     /// Delays are drawn from up to this, so messages overtake each other.
     pub jitter: Duration,
+    /// Every message takes this much longer.
+    pub delay: Duration,
+    /// The senders and receivers between which nothing gets through.
+    pub cuts: Vec<(NodeId, NodeId)>,
+    /// What a link between two nodes carries each way. Messages wait their turn, and none is dropped.
+    pub bytes_a_second: Option<u64>,
+    /// When each such link will have carried all that it has been given.
+    busy_until: BTreeMap<(Peer, NodeId), Moment>,
     censor: Option<Censor>,
     pub audited: bool,
     pub bytes_between_nodes: usize,
@@ -99,6 +110,10 @@ impl Rig {
             random: SmallRng::seed_from_u64(shape.seed),
             loss: 0.0,
             jitter: Duration::ZERO,
+            delay: Duration::ZERO,
+            cuts: Vec::new(),
+            bytes_a_second: None,
+            busy_until: BTreeMap::new(),
             censor: None,
             audited: true,
             bytes_between_nodes: 0,
@@ -109,7 +124,9 @@ impl Rig {
             network: BTreeMap::new(),
             messages: 0,
         };
-        (0..shape.nodes).for_each(|_| _ = rig.add_node());
+        for node in 0..shape.nodes as usize {
+            rig.add_node_beside(if node < shape.together { 0 } else { node });
+        }
         let member =
             |config: &Config| (config.id, Member::new(&config.address, &config.machine, config.holds));
         let world =
@@ -176,6 +193,7 @@ impl Rig {
         let mut packet = vec![0; Header::BYTES];
         Header {
             time: zonedb_model::Timestamp(u64::MAX),
+            wall: zonedb_model::Timestamp(1_800_000_000_000_000 + self.now.0),
             history,
             incarnation,
             map_version: 1,
@@ -184,6 +202,9 @@ impl Rig {
             shares: true,
             is_blocked: false,
             has_jumped: false,
+            is_confirmed: false,
+            sent: 0,
+            echo: 0,
             clock: zonedb_model::Stamp(0),
         }
         .write(&mut packet);
@@ -244,6 +265,7 @@ impl Rig {
             (AUDITOR, Message::FeedEvent(event)) if self.audited => self.auditor.on_event(from, event),
             (TEST | GATEWAY, message) => self.received.push(message),
             _ if self.hosts[from.0 as usize].mute => {}
+            (Peer::Node(to), _) if self.cuts.contains(&(from, to)) => {}
             (PLAYERS, Message::Reply(reply)) => self.players.on_reply(self.now, reply),
             (Peer::Seed(seed), message) => self.transmit(Peer::Node(from), NodeId(seed.into()), message),
             (Peer::Node(to), Message::Replication(packet)) if let Some(censor) = &mut self.censor => {
@@ -269,8 +291,38 @@ impl Rig {
 
     fn transmit(&mut self, from: Peer, to: NodeId, message: Message) {
         self.messages += 1;
-        let delay = self.jitter.mul_f64(self.random.random::<f64>().powi(4));
-        self.network.insert((self.now + delay, self.messages), (from, to, message));
+        let delay = self.delay + self.jitter.mul_f64(self.random.random::<f64>().powi(4));
+        let mut sent = self.now;
+        if let (Some(rate), Peer::Node(_)) = (self.bytes_a_second, from) {
+            let busy_until = self.busy_until.entry((from, to)).or_default();
+            let (start, size) = (self.now.max(*busy_until), codec::encode(&message).len() as u64);
+            let arrival = |bytes: u64| start + Duration::from_micros(bytes * 1_000_000 / rate);
+            (sent, *busy_until) = (arrival(size), arrival(size));
+            // As the driver does, the receiver is told that a large message is still arriving.
+            for bytes in (128 << 10..size).step_by(16 << 10) {
+                self.network.insert((arrival(bytes), self.messages), (from, to, Message::Busy));
+            }
+        }
+        self.network.insert((sent + delay, self.messages), (from, to, message));
+    }
+
+    /// Other traffic takes every link for so long, and each receiver sees it arriving.
+    pub fn occupy_links(&mut self, span: Duration) {
+        let nodes = (0..self.hosts.len() as u32).map(NodeId);
+        for (from, to) in nodes.clone().flat_map(|from| nodes.clone().map(move |to| (from, to))) {
+            self.busy_until.insert((Peer::Node(from), to), self.now + span);
+        }
+        for _ in 0..span.as_millis() {
+            for (from, to) in self.busy_until.keys() {
+                self.hosts[to.0 as usize].inbox.push((*from, Message::Busy));
+            }
+            self.step();
+        }
+    }
+
+    /// How long a message would now wait on the busiest link.
+    pub fn backlog(&self) -> Duration {
+        self.busy_until.values().map(|until| *until - self.now).max().unwrap_or_default()
     }
 
     /// Hands a node a message at once, whatever cuts there are, and returns all that it sends in answer.

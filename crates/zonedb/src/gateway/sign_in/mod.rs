@@ -131,6 +131,13 @@ struct Basis {
     signed_by: Option<KeyId>,
 }
 
+impl Args {
+    /// How many connections one identity may have.
+    pub fn most_connections(&self, is_guest: bool) -> usize {
+        self.connections_each.min(if is_guest { GUEST_CONNECTIONS } else { usize::MAX })
+    }
+}
+
 /// What a change of keys means for the open connections.
 #[derive(Default)]
 pub struct Outdated {
@@ -302,8 +309,7 @@ impl SignIn {
         let is_replaced = |&(_, session, number): &_| session == hello.session && number < hello.connection;
         let first_to_go = connections.iter().position(is_replaced).unwrap_or(0);
         connections.push(((self.worker, id), hello.session, hello.connection));
-        let most =
-            self.shared.args.connections_each.min(if is_guest { GUEST_CONNECTIONS } else { usize::MAX });
+        let most = self.shared.args.most_connections(is_guest);
         (connections.len() > most).then(|| connections.remove(first_to_go).0)
     }
 

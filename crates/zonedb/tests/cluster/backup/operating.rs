@@ -229,6 +229,96 @@ async fn the_agent_of_a_copy_of_the_world_is_refused_the_backup_of_the_original(
     assert!(!stranger.wait().await.success());
 }
 
+/// Bug backup-11. The copy takes the original's place, as it could in a network of its own.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_agent_of_a_copy_with_the_same_addresses_and_token_is_refused_the_backup_of_the_original() {
+    let mut cluster = Cluster::start(Shape { nodes: 1, replicas: 1, gateways: 0, ..Shape::default() }).await;
+    let store = Store::in_folder();
+    let (copy, mut agent) = (store.folder.path().join("copy"), store.agent(&cluster));
+    cluster.nodes[0].kill();
+    crate::disks::copy_folder(&cluster.nodes[0].data, &copy);
+    cluster.nodes[0].start();
+    cluster.wait_ready().await;
+    cluster.load_players([(Key(1), cluster.centre(ShardId(0)))]).await;
+    agent.start();
+    backed_up_past(&cluster, now() + Duration::from_secs(1)).await;
+    agent.kill();
+
+    cluster.nodes[0].kill();
+    cluster.nodes[0].set("--data", copy.display());
+    cluster.nodes[0].start();
+    agent.start();
+    agent.wait_for_log("a transaction that this world lacks").await;
+    assert!(!agent.wait().await.success());
+}
+
+/// Two agents of a world of one node. The first is active, and the second stands by.
+async fn active_and_standby(cluster: &Cluster, store: &Store) -> [Process; 2] {
+    let mut agents = [(); 2].map(|()| store.agent(cluster));
+    agents[0].start();
+    backed_up_past(cluster, now()).await;
+    agents[1].start();
+    let stands_by =
+        async |agent: &Process| agent.get("/ready").await.filter(|it| it.1.contains("standing by"));
+    let standby = async || stands_by(&agents[0]).await.map(|_| 0).or(stands_by(&agents[1]).await.map(|_| 1));
+    let index = eventually("an agent to stand by", standby).await;
+    agents.swap(index, 1);
+    agents
+}
+
+/// Bug backup-1220. The active agent is paused, so that the standby meets the loss first.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_agent_outlasts_a_loss_of_data_in_its_own_world() {
+    let mut cluster = Cluster::start(Shape { nodes: 1, replicas: 1, gateways: 0, ..Shape::default() }).await;
+    let store = Store::in_folder();
+    let copy = store.folder.path().join("copy");
+    cluster.nodes[0].kill();
+    crate::disks::copy_folder(&cluster.nodes[0].data, &copy);
+    cluster.nodes[0].start();
+    cluster.wait_ready().await;
+    cluster.load_players([(Key(1), cluster.centre(ShardId(0)))]).await;
+    let [mut active, standby] = active_and_standby(&cluster, &store).await;
+    backed_up_past(&cluster, now() + Duration::from_secs(1)).await;
+
+    active.pause();
+    cluster.nodes[0].kill();
+    cluster.nodes[0].set("--data", copy.display());
+    cluster.nodes[0].start();
+    let has_noticed = || ["starting over", "this world lacks"].iter().any(|it| standby.log().contains(it));
+    eventually("the standby to notice", async || has_noticed().then_some(())).await;
+    active.resume();
+    backed_up_past(&cluster, now()).await;
+    active.kill();
+    backed_up_past(&cluster, now()).await;
+}
+
+/// Bug backup-1280.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_that_waits_for_a_replica_serves_the_age_and_tells_the_status_why() {
+    let mut cluster = Cluster::start(Shape { gateways: 0, ..Shape::default() }).await;
+    let store = Store::in_folder();
+    let mut agent = store.agent(&cluster);
+    cluster.nodes[0].kill();
+    cluster.load_players([(Key(1), cluster.centre(ShardId(0)))]).await;
+    agent.start();
+    let loaded = now();
+    let has_it = async || {
+        let output = store.cli(None, &["backup", "verify", "--json"]).await;
+        let verified: serde_json::Value = serde_json::from_slice(&output.stdout).ok()?;
+        (parse_time(verified["moments"].as_array()?.last()?) > loaded).then_some(())
+    };
+    eventually("a moment", has_it).await;
+    agent.kill();
+
+    cluster.nodes.iter_mut().skip(1).for_each(Process::kill);
+    cluster.nodes[0].start();
+    agent.start();
+    eventually("the agent's metric", async || agent.metric("backup_age_seconds").await).await;
+    let says_why =
+        async || status_text(&cluster).await.contains("waiting for a replica of shard").then_some(());
+    eventually("the status", says_why).await;
+}
+
 /// A standby agent takes over in the same way.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_agent_starts_over_after_every_node_that_it_first_met_has_been_replaced() {

@@ -210,7 +210,8 @@ impl Stage {
             .await;
     }
 
-    /// Lets go of all that is held, waits for every stream to converge, and checks every promise.
+    /// Lets go of all that is held, waits for every stream to converge and for the messages that have been sent to be
+    /// taken, and checks every promise.
     pub async fn finish(&self) -> Counts {
         self.finish_with_record().await.1.counts
     }

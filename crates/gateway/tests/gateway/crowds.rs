@@ -1,0 +1,322 @@
+//! A crowd that walks about on a gateway which has little or no time to spare. The clock advances by the work that the
+//! gateway counts, so the tests do not depend on the machine.
+
+use crate::isolation::row;
+use crate::rig::Rig;
+use std::time::Duration;
+use zonedb_gateway::{ConnectionId, Effect};
+use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
+use zonedb_model::log::{Batch, Change, Txn};
+use zonedb_model::request::{Answer, Ask, Outcome, Reply, RowsSent};
+use zonedb_model::*;
+use zonedb_protocol::{Call, ClientMessage, ServerMessage, Subscription, SubscriptionId};
+use zonedb_script::Sources;
+
+const GAME: &str = r#"
+import { call, query, t, table } from "zonedb";
+export const player = table({ id: t.key(), at: t.position() });
+export const tree = table({ id: t.key(), at: t.position() });
+export const rock = table({ id: t.key(), at: t.position(), price: t.u32(), ore: t.u32() });
+export const step = call(player, {}, () => {});
+export const others = query({}, (q) => q.from(player).within(144).of(player, q.caller).nearest(150));
+export const trees = query({}, (q) => q.from(tree).within(100).of(player, q.caller));
+export const beside = query({}, (q) => q.from(player).within(1).of(player, q.caller));
+export const cheapest = query({}, (q) =>
+  q.from(rock).where("ore", ">", 0).within(500).of(player, q.caller).orderBy("price").limit(3));
+"#;
+const ZONE: ShardId = ShardId(0);
+const PLAYERS: u64 = 500;
+const TREES: u64 = 9000;
+/// Each player calls `step` this often.
+const STEP_EVERY: Duration = Duration::from_millis(600);
+/// The first so many rocks have no ore, and the few after them have.
+const BARE_ROCKS: u64 = 1200;
+const ROCKS: u64 = BARE_ROCKS + 6;
+/// In a crowd of miners, one player in this many is a bystander.
+const BYSTANDER_ONE_IN: u64 = 50;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    /// Everyone walks, and sees the players and trees around.
+    Walkers,
+    /// Bystanders walk and see next to nothing. The others watch the cheapest rocks that have ore. One of those loses
+    /// and regains its ore with two bystanders' steps, and a query that loses it passes over all the bare rocks. Miners who
+    /// walk also see the players around, so each of their steps takes a frame.
+    Miners { walk: bool },
+}
+
+impl Kind {
+    fn queries(self, player: u64) -> &'static [&'static str] {
+        match self {
+            Self::Walkers => &["others", "trees"],
+            _ if player.is_multiple_of(BYSTANDER_ONE_IN) => &["beside"],
+            Self::Miners { walk: false } => &["cheapest"],
+            Self::Miners { walk: true } => &["cheapest", "others"],
+        }
+    }
+
+    fn walks(self, player: u64) -> bool {
+        self != Self::Miners { walk: false } || player.is_multiple_of(BYSTANDER_ONE_IN)
+    }
+}
+
+fn rock_cells(price: u64, has_ore: bool) -> Cells {
+    let at = Point { x: 250_000 + price as i32, y: 250_000 };
+    Cells::numbered([Value::Point(at), Value::Int(price as i64), Value::Int(has_ore.into())])
+}
+
+struct Crowd {
+    kind: Kind,
+    rig: Rig,
+    feed: Option<FeedId>,
+    players: Vec<Row>,
+    trees: Vec<Row>,
+    rocks: Vec<Row>,
+    /// For each player who has connected, the position of its last frame.
+    seen: Vec<Position>,
+    /// When each of the zone's transactions was made.
+    made: Vec<Moment>,
+    /// For each player, the positions of its steps that its frames have not passed.
+    steps: Vec<Vec<Position>>,
+    calls: u64,
+    refusals: u64,
+    /// The longest that a bystander's step has waited for its frame.
+    bystanders_delay: Duration,
+}
+
+impl Crowd {
+    fn new() -> Self {
+        Self::of(Kind::Walkers)
+    }
+
+    fn of(kind: Kind) -> Self {
+        let schema = zonedb_script::compile(&Sources::single(GAME), None).unwrap().schema;
+        let scatter = |table, count| {
+            let id = |key| RowId::new(schema.table_named(table).unwrap().id, Key(key));
+            let at = |key: u64| Point {
+                x: (10_000 + key * key * 7919 % 490_001) as i32,
+                y: (10_000 + key * 104_729 % 490_001) as i32,
+            };
+            Vec::from_iter((0..count).map(|key| row(id(key), Value::Point(at(key)))))
+        };
+        let (players, trees) = (scatter("player", PLAYERS), scatter("tree", TREES));
+        let rock = |key| Row {
+            id: RowId::new(schema.table_named("rock").unwrap().id, Key(key)),
+            cells: rock_cells(key, key >= BARE_ROCKS),
+        };
+        let rocks = if kind == Kind::Walkers { Vec::new() } else { (0..ROCKS).map(rock).collect() };
+        let rig = Rig::new(schema, |_| {});
+        let mut crowd = Self {
+            kind,
+            rig,
+            feed: None,
+            players,
+            trees,
+            rocks,
+            seen: Vec::new(),
+            made: Vec::new(),
+            calls: 0,
+            refusals: 0,
+            bystanders_delay: Duration::ZERO,
+            steps: vec![Vec::new(); PLAYERS as usize],
+        };
+        for _ in 0..PLAYERS {
+            crowd.connect();
+            crowd.play(Duration::from_millis(1), 1);
+        }
+        crowd
+    }
+
+    fn connect(&mut self) {
+        let client = self.rig.connect(self.seen.len() as u64, None);
+        self.seen.push(self.head());
+        for (id, query) in (1..).zip(self.kind.queries(client.0).iter().copied()) {
+            let subscription =
+                Subscription { id: SubscriptionId(id), query: query.into(), args: Cells::default() };
+            self.rig.gateway.on_client(self.rig.now, client, ClientMessage::Subscribe(subscription));
+        }
+    }
+
+    fn head(&self) -> Position {
+        Position(self.made.len() as u64)
+    }
+
+    /// Plays on a machine that takes `slowness` times as long as the gateway counts.
+    fn play(&mut self, span: Duration, slowness: u32) {
+        let end = self.rig.now + span;
+        while self.rig.now < end {
+            let (now, before) = (self.rig.now, self.rig.gateway.metrics().work_nanos);
+            self.rig.hear(Message::Pong { map_version: 1 });
+            self.make_calls();
+            let due = self.rig.gateway.poll(now);
+            self.carry_out();
+            let work = Duration::from_nanos(self.rig.gateway.metrics().work_nanos - before) * slowness;
+            self.rig.gateway.on_worked(work);
+            self.rig.now =
+                (now + work.max(Duration::from_micros(1))).max(due.min(now + Duration::from_millis(1)));
+        }
+    }
+
+    /// The players call in turn.
+    fn make_calls(&mut self) {
+        let now = self.rig.now;
+        while self.calls < now.0 * PLAYERS / STEP_EVERY.as_micros() as u64 {
+            let (client, number) = (ConnectionId(self.calls % PLAYERS), self.calls / PLAYERS + 1);
+            let (name, args, born) = ("step".into(), Cells::default(), Timestamp(now.0));
+            let call = Call { number, name, args, settled_below: number, born };
+            if self.kind.walks(client.0) {
+                self.rig.gateway.on_client(now, client, ClientMessage::Call(call));
+            }
+            self.calls += 1;
+        }
+    }
+
+    /// Plays the node and the clients.
+    fn carry_out(&mut self) {
+        for effect in Vec::from_iter(self.rig.gateway.effects()) {
+            match effect {
+                Effect::Send(_, Message::Request(request)) => {
+                    if let Ask::Call(call) = &request.ask {
+                        self.commit_step(call.row.key().0 as usize);
+                    }
+                    let outcome = Outcome::Committed(Value::Bool(true));
+                    let result = Ok(Answer::Done { shard: ZONE, position: self.head(), outcome });
+                    let sent = RowsSent::Nothing(Frontier::default());
+                    self.rig.hear(Message::Reply(Reply { ticket: request.ticket, result, sent }));
+                }
+                Effect::Send(_, Message::FeedRequest(FeedRequest::Open { feed, .. })) => {
+                    self.send_picture(feed)
+                }
+                Effect::Send(_, Message::FeedRequest(FeedRequest::Renew(feeds))) => {
+                    let sent = feeds.into_iter().map(|feed| (feed, None)).collect();
+                    self.rig.hear(Message::FeedEvent(FeedEvent::Sent(sent)));
+                }
+                Effect::Tell(client, ServerMessage::Frame(frame)) => {
+                    assert!(frame.reset.is_none());
+                    let seen = &mut self.seen[client.0 as usize];
+                    *seen = frame.frontier.get(ZONE).unwrap_or(*seen);
+                    for step in self.steps[client.0 as usize].extract_if(.., |step| step <= seen) {
+                        if client.0.is_multiple_of(BYSTANDER_ONE_IN) {
+                            let delay = self.rig.now - self.made[step.0 as usize - 1];
+                            self.bystanders_delay = self.bystanders_delay.max(delay);
+                        }
+                    }
+                }
+                Effect::Tell(
+                    _,
+                    ServerMessage::Answer { answer: zonedb_protocol::Answer::Refused(_), .. },
+                ) => self.refusals += 1,
+                _ => {}
+            }
+        }
+    }
+
+    fn send_picture(&mut self, feed: FeedId) {
+        let outline = Outline { position: self.head(), stamp: self.stamp(), ..Outline::default() };
+        let rows = [&self.players[..], &self.trees, &self.rocks].concat();
+        for (index, part) in (0..).zip([Part::Rows(rows), Part::End(outline)]) {
+            self.rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index, part, game_version: 1 }));
+        }
+        self.feed = Some(feed);
+    }
+
+    fn stamp(&self) -> Stamp {
+        Stamp(self.made.last().map_or(0, |made| made.0) + self.head().0)
+    }
+
+    /// A player goes to and fro between two points that are 2 m apart.
+    fn commit_step(&mut self, player: usize) {
+        let Row { id, cells } = &mut self.players[player];
+        let Place::At(from) = cells.place() else { unreachable!() };
+        let new = Cells::numbered([Value::Point(Point { x: from.x ^ 2048, ..from })]);
+        let update = |id: &RowId, cells: &mut Cells, new: Cells| Change::Update {
+            id: *id,
+            old: std::mem::replace(cells, new.clone()),
+            new,
+        };
+        let mut changes = vec![update(id, cells, new)];
+        if let Some(Row { id, cells }) =
+            self.rocks.get_mut(BARE_ROCKS as usize).filter(|_| (player as u64).is_multiple_of(PLAYERS / 2))
+        {
+            changes.push(update(id, cells, rock_cells(BARE_ROCKS, player != 0)));
+        }
+        let changes = changes.into_iter().collect();
+        self.made.push(self.rig.now);
+        self.steps[player].push(Position(self.made.len() as u64));
+        let (first, stamp) = (self.head(), self.stamp());
+        let txns = codec::encode(&Txn { stamp, changes, ..Txn::default() }).into();
+        let batch = Batch { first, count: 1, stamp, txns, ..Batch::default() };
+        if let Some(feed) = self.feed {
+            self.rig.hear(Message::FeedEvent(FeedEvent::Batch { feed, batch, game_version: 1 }));
+        }
+    }
+
+    /// The age of the oldest transaction that some player's frames have not passed.
+    fn longest_delay(&self) -> Duration {
+        let oldest = self.seen.iter().min().and_then(|seen| self.made.get(seen.0 as usize));
+        oldest.map_or(Duration::ZERO, |made| self.rig.now - *made)
+    }
+}
+
+/// edges-1122. The turns of those in the thick of the crowd were too short for their steps, so they were left to the queue.
+#[test]
+fn no_part_of_a_crowd_falls_ever_further_behind_on_an_overloaded_gateway() {
+    let mut crowd = Crowd::new();
+    crowd.play(Duration::from_secs(10), 42);
+    assert!(crowd.longest_delay() < Duration::from_secs(2), "{:?}", crowd.longest_delay());
+    assert_eq!(crowd.refusals, 0);
+}
+
+/// edges-1122. They waited in the queue, while the sweep spent the gateway's time on the others.
+#[test]
+fn those_who_have_been_away_catch_up_on_a_gateway_that_has_no_time_to_spare() {
+    let mut crowd = Crowd::new();
+    let half = || (0..PLAYERS).step_by(2).map(ConnectionId);
+    half().for_each(|client| crowd.rig.gateway.on_blocked(client));
+    crowd.play(Duration::from_secs(4), 34);
+    half().for_each(|client| crowd.rig.gateway.on_drained(crowd.rig.now, client));
+    crowd.play(Duration::from_secs(12), 34);
+    assert!(crowd.longest_delay() < Duration::from_secs(2), "{:?}", crowd.longest_delay());
+    assert_eq!(crowd.refusals, 0);
+}
+
+#[test]
+fn a_gateway_that_can_just_afford_a_crowds_steps_keeps_up_and_refuses_no_call() {
+    let mut crowd = Crowd::new();
+    crowd.play(Duration::from_secs(6), 28);
+    assert!(crowd.longest_delay() < Duration::from_secs(1) && crowd.refusals == 0);
+}
+
+/// edges-1340. The miners' turns grew with the round, and the round with their turns.
+#[test]
+fn a_crowd_with_costly_queries_leaves_bystanders_a_quick_sweep() {
+    let mut crowd = Crowd::of(Kind::Miners { walk: false });
+    crowd.play(Duration::from_secs(8), 8);
+    assert!(crowd.bystanders_delay < Duration::from_millis(300), "{:?}", crowd.bystanders_delay);
+    assert!(crowd.steps[0].len() <= 1 && crowd.refusals == 0);
+}
+
+/// edges-1340. A slice for each of these miners would take 2 s a round.
+#[test]
+fn longer_turns_get_no_call_refused() {
+    for walk in [false, true] {
+        let mut crowd = Crowd::of(Kind::Miners { walk });
+        crowd.play(Duration::from_secs(8), 16);
+        assert_eq!(crowd.refusals, 0, "walk: {walk}");
+        assert!(crowd.bystanders_delay < Duration::from_secs(2), "{:?}", crowd.bystanders_delay);
+    }
+}
+
+/// The bug edges-21 is open in part: each step of a player takes a frame, however late the gateway is. This machine would
+/// carry the crowd if one frame could pass several steps.
+#[test]
+#[should_panic(expected = "it cannot carry the crowd")]
+fn a_gateway_that_can_afford_one_frame_a_turn_carries_a_crowd() {
+    let mut crowd = Crowd::new();
+    crowd.play(Duration::from_secs(8), 44);
+    let (delay, refusals) = (crowd.longest_delay(), crowd.refusals);
+    assert!(
+        delay < Duration::from_secs(2) && refusals == 0,
+        "it cannot carry the crowd: {delay:?}, {refusals} refusals"
+    );
+}

@@ -1,0 +1,215 @@
+//! What chases a row that leaves each zone as soon as it has arrived.
+
+use crate::game::{int, player};
+use crate::world::{SHARDS, World, middle};
+use std::sync::Arc;
+use std::time::Duration;
+use zonedb_model::log::Change;
+use zonedb_model::request::{Answer, Ask, Decline, Outcome};
+use zonedb_model::{ColumnId, ShardId, Value};
+
+const A: ShardId = SHARDS[0];
+const B: ShardId = SHARDS[1];
+const C: ShardId = SHARDS[2];
+const STEPS: ColumnId = ColumnId(1);
+const HITS: ColumnId = ColumnId(2);
+/// How long a commit takes.
+const ROUND: Duration = Duration::from_millis(20);
+
+/// A runner goes to and fro between the first two zones, which are one metre wide.
+const HEAD: &str = r#"import { call, everyRow, everyZone, handler, t, table } from "zonedb";
+export const thing = table({ id: t.key(), at: t.position(), steps: t.int().default(0), hits: t.int().default(0) });
+export const item = table({ id: t.key(), at: t.owner(thing) });
+export const join = call(thing, { at: t.point() }, (ctx, { at }) => { ctx.insert(thing, { id: ctx.caller, at }); });
+const step = (ctx, { id, at, steps }) => ctx.update(thing, id, { at: { x: 2 - at.x, y: at.y }, steps: steps + 1 });
+const count = (ctx) => ctx.update(thing, ctx.key, { hits: ctx.get(thing, ctx.key).hits + 1 });
+export const hit = call(thing, {}, count), got = handler({}, count);
+export const mail = call(thing, { to: t.key() }, (ctx, { to }) => ctx.send(thing, to, got, {}));
+export const give = call(thing, { to: t.key() }, (ctx, { to }) => { ctx.insert(item, { at: { owner: to } }); });
+"#;
+const BY_INTERVAL: &str = "export const run = handler({}, (ctx) => step(ctx, ctx.get(thing, ctx.key)));
+export const start = call(thing, {}, (ctx) => ctx.setInterval(thing, ctx.key, run, 16, {}));";
+const BY_TIMERS: &str = "const again = (ctx) => ctx.setTimer(thing, ctx.key, run, 1, {});
+export const run = handler({}, (ctx) => { step(ctx, ctx.get(thing, ctx.key)); again(ctx); });
+export const start = call(thing, {}, again);";
+const BY_MESSAGES: &str = "const again = (ctx) => ctx.send(thing, ctx.key, run, {});
+export const run = handler({}, (ctx) => { step(ctx, ctx.get(thing, ctx.key)); again(ctx); });
+export const start = call(thing, {}, again);";
+const BY_ORDERED_MESSAGES: &str = "const again = (ctx) => ctx.send(thing, ctx.key, run, {});
+export const run = handler({}, (ctx) => { step(ctx, ctx.get(thing, ctx.key)); again(ctx); }).ordered();
+export const start = call(thing, {}, again);";
+const BY_ROW_TICK: &str =
+    "export const run = everyRow(thing, 20, (ctx, row) => { if (row.steps) step(ctx, row); });
+export const start = call(thing, {}, (ctx) => step(ctx, ctx.get(thing, ctx.key)));";
+const BY_ZONE_TICK: &str =
+    "export const run = everyZone(20, (ctx) => { for (const row of ctx.all(thing)) if (row.steps) step(ctx, row); });
+export const start = call(thing, {}, (ctx) => step(ctx, ctx.get(thing, ctx.key)));";
+const BY_ITSELF: [&str; 5] = [BY_INTERVAL, BY_TIMERS, BY_MESSAGES, BY_ORDERED_MESSAGES, BY_ROW_TICK];
+
+struct Race {
+    world: World,
+    runner: u64,
+    /// It stands still in a third zone.
+    sender: u64,
+}
+
+impl Race {
+    fn new(source: &str) -> Self {
+        let mut world = World::running(&format!("{HEAD}{source}"));
+        let (runner, sender) = (world.join(A, A), world.join(C, C));
+        let mut race = Self { world, runner, sender };
+        race.call(A, runner, "start", &[]).unwrap();
+        race.run(10);
+        race
+    }
+
+    fn call(&mut self, zone: ShardId, key: u64, name: &str, args: &[Value]) -> Result<Answer, Decline> {
+        let call = self.world.new_call(key, name, args);
+        self.world.ask(zone, Ask::Call(call))
+    }
+
+    /// In a round, every zone takes what the others committed in the last, and then runs what is due.
+    fn run(&mut self, rounds: usize) {
+        let (world, pairs) = (&mut self.world, SHARDS.map(|from| SHARDS.map(|to| (from, to))).concat());
+        for _ in 0..rounds {
+            world.wall = world.wall + ROUND;
+            pairs.iter().for_each(|&(from, to)| world.carry_ack(from, to));
+            pairs.iter().for_each(|&(from, to)| world.carry(from, to));
+            SHARDS.into_iter().for_each(|zone| world.tick(zone));
+            SHARDS.into_iter().for_each(|zone| world.commit(zone));
+        }
+    }
+
+    /// The value of a column at the runner's latest departure.
+    fn count(&mut self, column: ColumnId) -> i64 {
+        let history = [A, B].map(|zone| self.world.history(zone)).concat();
+        let departed = history.iter().flat_map(|(txn, _)| &txn.changes).filter_map(|change| match change {
+            Change::Depart { transit, .. } => Some(&transit.row),
+            _ => None,
+        });
+        let counts = departed.filter(|row| row.id == player(self.runner)).map(|row| int(&row.cells, column));
+        counts.max().unwrap_or(0)
+    }
+
+    /// Asks as a gateway does, with a round between attempts, for as long as a gateway would.
+    fn is_caught_by(&mut self, ask: Ask) -> bool {
+        let mut zone = A;
+        for _ in 0..75 {
+            match self.world.ask(zone, ask.clone()) {
+                Err(Decline::Elsewhere { shard, .. }) => zone = shard,
+                result => return result.is_ok(),
+            }
+            self.run(1);
+        }
+        false
+    }
+
+    fn is_caught_by_a_call(&mut self) -> bool {
+        let call = self.world.new_call(self.runner, "hit", &[]);
+        self.is_caught_by(Ask::Call(call))
+    }
+
+    /// Sends one in each of two rounds, so that one at least misses the runner.
+    fn send_twice(&mut self, name: &str) {
+        for _ in 0..2 {
+            let answer = self.call(C, self.sender, name, &[Value::Int(self.runner as i64)]);
+            assert!(matches!(answer, Ok(Answer::Done { outcome: Outcome::Committed(_), .. })), "{answer:?}");
+            self.run(1);
+        }
+        self.run(75);
+    }
+}
+
+#[test]
+#[should_panic(expected = "calls-1001")]
+fn a_call_catches_a_row_that_moves_on_at_once() {
+    for source in BY_ITSELF {
+        let mut race = Race::new(source);
+        assert!(race.is_caught_by_a_call(), "calls-1001: {source}");
+        race.run(75);
+        assert_eq!(race.count(HITS), 1, "{source}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "calls-1001")]
+fn a_new_subscription_finds_a_row_that_moves_on_at_once() {
+    for source in BY_ITSELF {
+        let mut race = Race::new(source);
+        assert!(race.is_caught_by(Ask::Locate(player(race.runner))), "calls-1001: {source}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "calls-1001")]
+fn messages_catch_a_row_that_moves_on_at_once() {
+    for source in BY_ITSELF {
+        let mut race = Race::new(source);
+        race.send_twice("mail");
+        assert_eq!(race.count(HITS), 2, "calls-1001: {source}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "calls-1001")]
+fn gifts_catch_an_owner_that_moves_on_at_once() {
+    for source in BY_ITSELF {
+        let mut race = Race::new(source);
+        race.send_twice("give");
+        let changes = race.world.history(C).into_iter().flat_map(|(txn, _)| txn.changes);
+        let landed = changes.filter(|change| matches!(change, Change::Land(_)));
+        assert_eq!(landed.count(), 2, "calls-1001: {source}");
+    }
+}
+
+#[test]
+fn a_row_is_not_slowed_by_what_has_chased_it() {
+    for source in [BY_INTERVAL, BY_TIMERS, BY_MESSAGES, BY_ROW_TICK] {
+        let mut race = Race::new(source);
+        race.send_twice("mail");
+        let before = race.count(STEPS);
+        race.run(20);
+        assert_eq!(race.count(STEPS), before + 20, "{source}");
+    }
+}
+
+/// Bug calls-1462.
+#[test]
+fn a_player_who_steps_to_and_fro_over_a_border_does_not_hold_off_a_timer_that_would_move_it() {
+    let mut race = Race::new(
+        "export const hop = call(thing, {}, (ctx) => step(ctx, ctx.get(thing, ctx.key)));
+        export const run = handler({}, (ctx) => { count(ctx); step(ctx, ctx.get(thing, ctx.key)); });
+        export const start = call(thing, {}, (ctx) => ctx.setTimer(thing, ctx.key, run, 400, {}));",
+    );
+    // The timer is due in the tenth round. Of each round's calls, one finds the row, and the others miss it.
+    for _ in 0..13 {
+        for zone in [A, B, A, B] {
+            let _ = race.call(zone, race.runner, "hop", &[]);
+        }
+        race.run(1);
+    }
+    assert_eq!(race.count(HITS), 1);
+}
+
+#[test]
+#[should_panic(expected = "calls-1240")]
+fn a_call_catches_a_row_that_a_tick_of_the_zone_moves_on_at_once() {
+    assert!(Race::new(BY_ZONE_TICK).is_caught_by_a_call(), "calls-1240: the call never met its row");
+}
+
+#[test]
+fn a_search_finds_a_row_in_transit_unless_its_destination_has_stopped() {
+    let mut world = World::default();
+    let key = world.join(C, A);
+    let finders = |world: &mut World| {
+        Vec::from_iter(SHARDS.into_iter().filter(|it| world.zone(*it).writer.leads_to(player(key))))
+    };
+    let call = world.new_call(key, "move", &[middle(B)]);
+    world.ask(A, Ask::Call(call)).unwrap();
+    assert_eq!(finders(&mut world), [A]);
+    world.zone(A).writer.set_stopped(Arc::new([B]));
+    assert_eq!(finders(&mut world), []);
+    world.zone(A).writer.set_stopped(Arc::new([]));
+    world.settle();
+    assert_eq!(finders(&mut world), [B]);
+}

@@ -1,0 +1,24 @@
+# logic-1582: In an upgraded world, zones keep a record of every deleted row that has crossed a border
+
+**Status:** fixed
+
+## How it showed
+
+An independent tester found it on real processes, while attacking a first fix of [logic-1481](logic-1481-walker-ends-a-pass.md). No release had it.
+A world with four daily `everyZone` ticks was upgraded from release 0.2. After 162,000 rows had crossed a border and been deleted, its nodes held 235 MB and rising, against a steady 76 MB.
+
+## Cause
+
+An attempt to fix [logic-1201](logic-1201-tick-changed-tables-before-the-upgrade.md) had every row carry the periods of every tick that release 0.2 had run. With the ticks' own intervals, each such record was kept for a day.
+
+## Fix
+
+Both changes were undone, and logic-1201 is open again.
+
+## Test
+
+It has no test of its own. `a_row_that_walks_in_after_an_upgrade_does_not_end_the_pass_of_another_tables_tick` guards against the first of the two changes.
+
+## Cost
+
+See logic-1201.

@@ -1,0 +1,40 @@
+# replication-1046: The runbook for replacing a machine, used on two at once, loses committed calls
+
+**Status:** partly fixed
+
+## How it showed
+
+An independent tester found it on real processes. One of three nodes was cut off while 20 calls committed. The other two froze, and both were replaced with `--id` and an empty folder. `zonedb status --check` passed, and the calls were gone. The old nodes then stopped with an error that said to empty their folders, which had the only copies.
+
+## Cause
+
+The two empty replicas heard each other and the third, and took their floor from the third. After two lost disks there is nothing better to do. But a replaced machine may have its disk intact, and the runbook said without any limit that no committed call is lost.
+
+## Fix
+
+An empty replica now waits if the empty voters are a majority and the id of one of them has ever been taken over from another address. Its incarnation shows that, so the wait outlasts restarts and nothing new is stored. A replica that started empty counts as empty until it reaches its floor. The rule only adds a wait, so it cannot make the rule for restarts unsafe. Two disks that are lost on nodes which have never moved are filled from the third, as before.
+
+The wait ends when a replacement is started with its former folder, or when `zonedb stop-waiting` names the replaced nodes. `zonedb status` says both. The old node's error says to keep its folder.
+
+Our first attempt let the directory go on, since only it can list the replacements' addresses for an operator. On real processes it lost a publish, and the zone whose folder had come back then waited for a game that the map lacked. So the directory waits too, and the replica that has stayed reports the wait and passes on the override. The directory goes on only if none of its voters is at its listed address, since no override could then reach it. That work also showed [replication-1260](replication-1260-a-directory-behind-its-nodes-map.md).
+
+**What remains.** These cases still go on without a word, and the runbook says so.
+
+- Both replacements start from old copies of their folders. If the third replica has heard nothing since the copies were made, no running process has anything that tells this from two nodes that have moved with their folders, which must work.
+- One replacement starts empty and the other from an old copy ([replication-1483](replication-1483-one-empty-replacement-and-one-old-copy.md), which has its own test).
+- Both replacements start empty at the old addresses. That looks just like two lost disks.
+- A replacement restarts when it has only a part of the log, and the second machine is replaced before it has the rest.
+
+## Test
+
+The tests are in `crates/node/tests/node/fencing.rs`. `two_empty_replacements_wait_until_a_former_folder_is_back` is the tester's case, with a restart of every node during the wait. The tests after it cover a replacement beside a lost disk, a replacement that is half filled, the override, a directory whose nodes have all moved, and two disks that are lost in place. `a_shard_with_two_empty_replacements_goes_on_when_the_risk_is_accepted` runs the override on real processes.
+
+Three tests are expected to fail, one for each other case that remains: `two_replacements_with_old_copies_of_their_folders_wait`, `two_empty_replacements_at_the_old_addresses_wait` and `a_replacement_that_has_only_the_start_of_the_log_counts_as_empty_after_a_restart`.
+
+## Cost
+
+After two machines have really been lost, their replacements at new addresses need the override. So do two lost or damaged disks if one of their nodes has ever moved, or was converted from release 0.1 by release 0.2.0. Nodes have two new messages, and an answer to a starting replica has one more byte.
+
+## Review
+
+An independent tester reran the first case on real processes, and it held. Returning one former folder under load lost nothing with three replicas, with five, and on a world that was upgraded from release 0.1. The override ended the wait in clusters of 3, 5 and 6 nodes. No needless wait came after an upgrade or on a site that had moved. The tester found one regression, [replication-1480](replication-1480-one-override-undoes-another.md), which is fixed, and one more case that remains, [replication-1483](replication-1483-one-empty-replacement-and-one-old-copy.md).

@@ -1,0 +1,31 @@
+# replication-1482: A lost map that arrives after the override leaves two maps with one version
+
+**Status:** open
+
+## How it showed
+
+An independent tester of the fix for [replication-1260](replication-1260-a-directory-behind-its-nodes-map.md) found it on real processes, in 8 runs of 8. In a cluster of six nodes, one of the directory's replicas was cut off while the map changed 12 times. The other two died and were replaced at new addresses. The three remaining nodes had the newer map, and were paused until 5 s after `zonedb stop-waiting`. From then on `zonedb status` said that the directory was down, and showed the replacements as silent at their old addresses. Restarts did not help. If the three nodes woke before the override, the cluster recovered.
+
+## Cause
+
+The directory goes on from its older map, and lists the replacements under version numbers that the lost changes also have. A change names only its version, not the map that it follows. So when the other nodes return, the directory's nodes fetch just the lost changes with higher numbers, and apply them to their own map.
+
+We asked each node for its map. All six had version 13. The directory's three had the new addresses and a writer, and the other three had the old addresses. No node fetches a version that it already has, so they never agree. By the code, the directory's map also lacks whatever the first lost changes did, which could be a publish or a move of a replica.
+
+## Fix
+
+There is none yet. We tried having the directory's writer take its node's map whenever that is ahead, and not only when it is elected. The tester's case still failed in 2 runs of 2, because that map is already the mixed one.
+
+We decided against raising the version, either after the override or when the writer takes its node's map. Every node would then take a map that lacks some committed changes. If one of those moved a replica, a healthy shard would be given a placement that it has left, and we could not show that this is safe.
+
+What is left to try is a change of format. Each change would name a hash of the changes before it, and a node would fetch the whole map when that does not fit. The writer could then go on from the true lost map, which worked in a trial on the cores when that map arrived whole. Two maps that reach the same version independently need the hash in the nodes' reports too.
+
+The runbook now says to bring every other node up before the override. If that was missed, restart each replacement in turn with its folder and a new `--machine` name. That lists its address again, and it brought the directory back for all nodes in 3 runs of 3. It does not mend any other difference between the maps.
+
+## Test
+
+`nodes_agree_on_the_map_if_a_lost_one_comes_after_the_override`, in `crates/node/tests/node/fencing.rs`, is expected to fail.
+
+## Cost
+
+None, since the code has not changed.
