@@ -5,10 +5,11 @@ use nix::sys::signal::Signal;
 use nix::unistd::Pid;
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpSocket;
 
 pub fn zonedb() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_zonedb"));
@@ -20,22 +21,61 @@ pub fn zonedb() -> Command {
 
 /// A free port that no other test will choose, even while its server is down: they all hold the UDP
 /// port of the same number. It is below those that the system gives to outgoing connections.
+/// The port after it is reserved with it, because `zonedb dev` puts its second gateway there.
 pub struct Port {
     pub address: SocketAddr,
-    _held: UdpSocket,
+    _held: [UdpSocket; 2],
 }
 
 impl Port {
     pub fn reserve() -> Self {
         loop {
-            let address = (Ipv4Addr::LOCALHOST, 10_000 + (zonedb_net::random() % 10_000) as u16).into();
-            if let Ok(held) = UdpSocket::bind(address)
-                && TcpListener::bind(address).is_ok()
-            {
-                return Self { address, _held: held };
+            if let Some(port) = Self::reserve_at(10_000 + (zonedb_net::random() % 10_000) as u16) {
+                return port;
             }
         }
     }
+
+    fn reserve_at(number: u16) -> Option<Self> {
+        let addresses = [number, number + 1].map(|number| SocketAddr::from((Ipv4Addr::LOCALHOST, number)));
+        let held = [UdpSocket::bind(addresses[0]).ok()?, UdpSocket::bind(addresses[1]).ok()?];
+        let are_free = addresses.into_iter().all(|address| probe(address).is_ok());
+        are_free.then_some(Self { address: addresses[0], _held: held })
+    }
+}
+
+/// Fails if something listens at `address`. It must not listen itself: a process that another test is starting
+/// holds a copy of every socket until its `exec`, and a listener's copy would keep the port from its server.
+fn probe(address: SocketAddr) -> std::io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
+}
+
+/// Bug checks-1900.
+#[tokio::test]
+async fn a_node_can_listen_on_its_ports_while_a_copy_of_their_probes_is_open() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut node = Process::new("node", "node".to_owned(), folder.path());
+    let _copies = [node.address, node.http].map(|address| probe(address).unwrap());
+    node.set("--join", node.address);
+    node.set("--secret", super::SECRET);
+    node.set("--admin-token", super::ADMIN_TOKEN);
+    node.start();
+    let answers = async || {
+        assert_eq!(node.exit_status(), None, "{}", node.log());
+        node.log().contains("listening on").then_some(())
+    };
+    eventually("the node to listen", answers).await;
+    eventually("the probe to find the node", async || probe(node.address).err()).await;
+}
+
+/// Bug checks-1900.
+#[test]
+fn the_port_of_the_second_gateway_of_dev_is_given_to_no_other_test() {
+    let port = Port::reserve();
+    assert!(Port::reserve_at(port.address.port() + 1).is_none());
 }
 
 pub struct Process {

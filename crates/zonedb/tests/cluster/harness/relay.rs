@@ -78,13 +78,7 @@ impl Relays {
         let relays = self.clone();
         tokio::spawn(async move {
             let behind = behind;
-            // Another test that is starting a process may still hold the socket by which the port was tried.
-            let listener = loop {
-                match TcpListener::bind(front).await {
-                    Ok(listener) => break listener,
-                    Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
-                }
-            };
+            let listener = TcpListener::bind(front).await.unwrap();
             while let Ok((dialler, _)) = listener.accept().await {
                 tokio::spawn(relays.clone().join(dialler, behind.address));
             }
