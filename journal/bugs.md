@@ -477,9 +477,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [logic-1582](bugs/logic-1582-periods-of-deleted-rows-fill-memory.md) | In an upgraded world, zones keep a record of every deleted row that has crossed a border | fixed |
 | [logic-1583](bugs/logic-1583-walker-ends-an-unpublished-ticks-pass.md) | A player who walks while a tick is unpublished still ends that tick's pass | fixed |
 | [replication-1600](bugs/replication-1600-an-old-override-gives-up-later-folders.md) | An override from an earlier outage gives up former folders in a later one | open |
-| [hooks-1580](bugs/hooks-1580-suspension-is-taken-for-a-jump.md) | After a suspension, nodes with right clocks go by silent machines' old readings | partly fixed |
+| [hooks-1580](bugs/hooks-1580-suspension-is-taken-for-a-jump.md) | After a suspension, nodes with right clocks go by silent machines' old readings | fixed |
 | [hooks-1581](bugs/hooks-1581-slow-network-makes-a-clock-wrong.md) | A slow network makes a clock that is within the tolerance a `WRONG CLOCK` for good | fixed |
 | [queries-1640](bugs/queries-1640-a-frame-searches-for-ever.md) | A stream whose query reads a column through another row searches for ever, and sends no further frame | fixed |
-| [hooks-1680](bugs/hooks-1680-miscounted-suspension-passes-for-true-time.md) | A suspension that the operating system miscounts passes for true time, and timers fire early | open |
+| [hooks-1680](bugs/hooks-1680-miscounted-suspension-passes-for-true-time.md) | A suspension that the operating system miscounts passes for true time, and timers fire early | fixed |
 | [replication-1700](bugs/replication-1700-a-damaged-timestamp-stops-a-writer.md) | A damaged logical timestamp from another server stops a zone's writer | fixed |
 | [checks-1900](bugs/checks-1900-a-tests-port-is-in-use.md) | A server in a test cannot listen on the port that was reserved for it | fixed |

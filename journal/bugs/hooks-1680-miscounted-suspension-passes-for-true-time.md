@@ -1,6 +1,6 @@
 # hooks-1680: A suspension that the operating system miscounts passes for true time, and timers fire early
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -14,13 +14,24 @@ Release 0.2 fires timers early after any such jump.
 
 ## Fix
 
-None has been tried yet. After a long suspension, a node could drop its peers' readings and decide on the time as it does at a start.
-The fix of hooks-1580 is kept, because that bug needed no wrong clock at all, and so was worse.
+After a counted suspension of over 10 s, a node drops its readings of other clocks, no longer counts its time as confirmed, and decides as it does at a start. It takes the time of most clocks, or else that of a confirmed one.
+Unlike a node that starts, it never goes on by its own clock alone. It begins no transaction until other machines have been heard, by the rule in [hooks-1580](hooks-1580-suspension-is-taken-for-a-jump.md), which also has a table of the cases.
+A node that hears nobody has the same input after a suspension of an hour as after one of 5 s that was counted as an hour, so to wait is all that is right in both.
+
+We rejected taking the counted span back if another clock shows the old time. After a long suspension that is also miscounted, no clock shows either time.
+
+Two limits follow from C9 itself. A node whose time no other clock has confirmed or overruled, as in a cluster on one machine, has only its own clock. And a span that is wrong by up to 10 s is within the tolerance.
 
 ## Test
 
-`so_does_one_whose_operating_system_counts_that_jump_as_a_suspension`, in `crates/node/tests/node/clocks.rs`, is expected to fail. `a_node_leaves_out_a_jump_of_its_clock_while_another_machine_is_down` is its control.
+In `crates/node/tests/node/clocks.rs`, `so_does_one_whose_operating_system_counts_that_jump_as_a_suspension` was expected to fail, and now passes with the same body.
+`a_node_that_wakes_with_a_wrong_clock_writes_by_the_time_of_the_one_machine_that_it_hears` and `nor_does_one_that_is_told_of_a_suspension_rightly_or_wrongly` fail without the fix too.
+`after_a_long_suspension_a_node_decides_as_at_a_start_but_never_by_its_own_clock_alone` in `crates/model/src/agreed_time.rs` covers the choice of time.
+
+On real processes, with a preloaded library, machines woke an hour ahead after 5 s or 20 s: one of three with another down, one with a zone's only replica, and two of five with three down.
+From 4 to 9 timers fired early in each case before the fix, and none after it.
 
 ## Cost
 
-None.
+Availability: after a suspension of over 10 s, a node's zones wait for a round trip. If most machines are down they wait until enough are back, also when the suspension was counted rightly, in which case they used to go on.
+A machine that was down at the suspension no longer counts by its last reading, as after a restart.

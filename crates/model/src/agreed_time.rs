@@ -6,8 +6,12 @@
 //! - Its clock has jumped, and the other clocks favour the new time at least as much as the old.
 //! - No other clocks have confirmed its time yet, as when it has just started, and they show another.
 //! - Most clocks have shown another time for [`OUTVOTED_FOR`].
+//!
+//! When its clock *leaps* ahead, by a jump or a long suspension, a node cannot tell whether that time has really passed. Nor
+//! can earlier readings tell it, since its steady clock may have stood still. So it is *unsure*, and must write nothing,
+//! until it has heard other clocks again.
 
-use crate::jumps::{Reading, agree, carry_forward, distance};
+use crate::jumps::{Reading, TOLERANCE, agree, carry_forward, distance};
 use crate::{Moment, Timestamp};
 use std::time::Duration;
 
@@ -16,6 +20,8 @@ const OUTVOTED_FOR: Duration = Duration::from_secs(3);
 const FRESH_FOR: Duration = Duration::from_secs(1);
 /// How long after its start a node waits for other clocks to confirm or overrule its own.
 const UNDECIDED_MAX: Duration = Duration::from_secs(1);
+/// A smaller gain of the wall clock on the steady clock, from one reading to the next, is no leap.
+const LEAP_MIN: Duration = Duration::from_secs(1);
 
 /// The last that a node has heard of another machine's wall clock. The reading must not have been held up on its way.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +44,8 @@ pub struct AgreedTime {
     /// `kept` is only that of most of the clocks heard so far.
     is_guessed: bool,
     outvoted_since: Option<Moment>,
+    /// When its clock last leapt, for as long as the node is unsure.
+    leapt_at: Option<Moment>,
 }
 
 /// The time on which most clocks agree, counting `own` and those that have no vote. One clock alone is no majority.
@@ -57,7 +65,14 @@ fn majority(own: Reading, others: impl Iterator<Item = Option<Reading>>) -> Opti
 impl AgreedTime {
     pub fn new(now: Moment, wall: Timestamp) -> Self {
         let own = (now, wall);
-        Self { started: now, own, kept: own, is_confirmed: false, is_guessed: false, outvoted_since: None }
+        let (is_confirmed, is_guessed, outvoted_since, leapt_at) = Default::default();
+        Self { started: now, own, kept: own, is_confirmed, is_guessed, outvoted_since, leapt_at }
+    }
+
+    /// Call it before `read`. If it returns true, the clock has leapt, and no reading may be taken up that is older.
+    #[inline]
+    pub fn notice_jump(&mut self, own: Reading) -> bool {
+        own.1 - carry_forward(self.own, own.0) > LEAP_MIN && !agree(self.kept, own) && self.leap(own.0)
     }
 
     /// Takes a reading of the node's own clock, and returns the time to go by.
@@ -65,15 +80,19 @@ impl AgreedTime {
     pub fn read(&mut self, own: Reading, peers: impl FnOnce() -> Vec<Option<PeerClock>>) -> Timestamp {
         self.own = own;
         if self.is_own_confirmed() {
+            self.leapt_at = None;
             return own.1;
         }
         let peers = peers();
         let peers = peers.iter().copied();
-        if self.is_overruled() && self.is_own_favoured(peers.clone().flatten()) {
+        if self.is_overruled() && self.is_own_favoured(peers.clone()) {
             (self.kept, self.is_confirmed, self.is_guessed) = (own, false, false);
         }
         if !self.is_confirmed {
-            self.seek_confirmation(peers);
+            self.seek_confirmation(peers.clone());
+        }
+        if self.leapt_at.is_some_and(|at| self.is_own_confirmed() || self.is_settled_since(at, peers)) {
+            self.leapt_at = None;
         }
         self.time().1
     }
@@ -96,8 +115,20 @@ impl AgreedTime {
     }
 
     /// The steady clock has stood still for `span`. A reading that is carried forward by it must make up for that.
-    pub fn on_suspended(&mut self, span: Duration) {
+    ///
+    /// A machine may measure the span by a wrong clock. So after a long one the node decides on the time as at a start. It
+    /// then returns true, and all readings of other clocks must be dropped.
+    pub fn on_suspended(&mut self, span: Duration) -> bool {
         (self.own.1, self.kept.1) = (self.own.1 + span, self.kept.1 + span);
+        let has_leapt = span > TOLERANCE && self.leap(self.own.0);
+        self.is_confirmed &= !has_leapt;
+        has_leapt
+    }
+
+    /// Whether its clock has leapt, and other clocks have yet to show what the time is.
+    #[inline]
+    pub fn is_unsure(&self) -> bool {
+        self.leapt_at.is_some()
     }
 
     /// Whether the node goes by another time than its own clock's.
@@ -119,17 +150,41 @@ impl AgreedTime {
         if self.is_overruled() { (self.own.0, carry_forward(self.kept, self.own.0)) } else { self.own }
     }
 
-    /// Each clock votes for the nearer of the two times, if it agrees with it. A node that hears none has only its own.
-    fn is_own_favoured(&self, peers: impl Iterator<Item = PeerClock>) -> bool {
+    /// A node that has had only its own clock so far is no less sure than it was.
+    fn leap(&mut self, now: Moment) -> bool {
+        if self.is_confirmed || self.is_overruled() || self.is_unsure() {
+            self.leapt_at = Some(now);
+        }
+        self.is_unsure()
+    }
+
+    /// Whether the clocks that have been heard since `leapt_at` bear its time out. Half of the others must show that time,
+    /// unless all have been heard and most agree on none.
+    fn is_settled_since(
+        &self,
+        leapt_at: Moment,
+        peers: impl Iterator<Item = Option<PeerClock>> + Clone,
+    ) -> bool {
+        let votes = peers.map(|peer| Some(peer?.reading).filter(|(then, _)| *then > leapt_at));
+        let is_borne_out = |reading: &Reading| agree(*reading, self.time());
+        2 * votes.clone().flatten().filter(is_borne_out).count() >= votes.clone().count()
+            || votes.clone().all(|vote| vote.is_some())
+                && majority(self.own, votes).as_ref().is_none_or(is_borne_out)
+    }
+
+    /// Each clock votes for the nearer of the two times, if it agrees with it. A node that hears none has only its own,
+    /// unless it is waiting to hear one.
+    fn is_own_favoured(&self, peers: impl Iterator<Item = Option<PeerClock>> + Clone) -> bool {
         let (kept, mut heard, mut for_own, mut for_kept) = (self.time(), 0, 0, 0);
-        for PeerClock { reading, .. } in peers {
+        let is_waiting = self.is_unsure() && peers.clone().next().is_some();
+        for PeerClock { reading, .. } in peers.flatten() {
             heard += 1;
             match distance(reading, self.own) < distance(reading, kept) {
                 true => for_own += usize::from(agree(reading, self.own)),
                 false => for_kept += usize::from(agree(reading, kept)),
             }
         }
-        heard == 0 || for_own >= for_kept.max(1)
+        heard == 0 && !is_waiting || for_own >= for_kept.max(1)
     }
 
     /// While too few clocks agree for a majority, it goes by the nearest one that has been confirmed before, or else by most
@@ -193,6 +248,7 @@ mod tests {
                 Some(PeerClock { reading: reading(then, ahead), is_confirmed, has_jumped })
             });
             let peers: Vec<_> = peers.collect();
+            self.0.notice_jump(reading(now, own));
             let time = self.0.read(reading(now, own), || peers.clone());
             self.0.review(false, &peers);
             (time.0 as i64 - reading(now, 0).1.0 as i64) / 1_000_000
@@ -242,6 +298,50 @@ mod tests {
         assert_eq!(node.times(0, &[New(0); 2]), [0]);
         assert_eq!(node.times(0, &[New(-30); 2]), [0]);
         assert_eq!(node.times(0, &[Silent(-30); 2]), [0; 9]);
+    }
+
+    /// Bug hooks-1680. Each case has the time that the node then goes by, unless it is unsure.
+    #[test]
+    fn after_a_long_suspension_a_node_decides_as_at_a_start_but_never_by_its_own_clock_alone() {
+        for (peers, expected) in [
+            (&[Confirmed(3600), Unheard][..], Some(3600)),
+            (&[New(3600), Unheard], Some(3600)),
+            (&[Confirmed(60), Unheard], Some(60)),
+            (&[New(60), New(60)], Some(60)),
+            (&[New(60), New(900)], Some(3600)),
+            (&[New(60), Unheard], None),
+            (&[Unheard, Unheard], None),
+            (&[], Some(3600)),
+        ] {
+            let mut node = Node::new(0);
+            assert_eq!(node.times(0, &[New(0); 2]), [0]);
+            assert!(node.0.on_suspended(Duration::from_secs(3600)));
+            let time = node.poll(3600, peers);
+            assert_eq!(Some(time).filter(|_| !node.0.is_unsure()), expected);
+        }
+    }
+
+    /// Bug hooks-1580.
+    #[test]
+    fn after_a_jump_ahead_a_node_is_unsure_until_enough_clocks_have_been_heard_again() {
+        for (own, peers, expected) in [
+            (40, &[Silent(0), Silent(0)][..], None),
+            (40, &[Confirmed(0), Silent(0)], Some(0)),
+            (40, &[Confirmed(40), Silent(0)], Some(40)),
+            (40, &[Jumped(40), Silent(0), Silent(0), Silent(0)], None),
+            (40, &[Jumped(40), Confirmed(40), Silent(0), Silent(0)], Some(40)),
+            (40, &[Jumped(100), Jumped(200)], Some(0)),
+            (-40, &[Silent(0), Silent(0)], Some(0)),
+            (9, &[Silent(0), Silent(0)], Some(9)),
+        ] {
+            let mut node = Node::new(0);
+            assert_eq!(node.times(0, &[New(0); 2]), [0; 2]);
+            node.poll(own, &[Silent(0); 2]);
+            let time = node.poll(own, peers);
+            assert_eq!(Some(time).filter(|_| !node.0.is_unsure()), expected);
+            node.poll(0, &[Silent(0); 2]);
+            assert!(expected.is_some() || !node.0.is_unsure(), "a jump that is undone still counts");
+        }
     }
 
     #[test]

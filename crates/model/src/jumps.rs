@@ -7,7 +7,7 @@ use crate::{Moment, Stamp, Timestamp};
 use std::time::Duration;
 
 /// A smaller difference is no jump. The servers' clocks may differ by this much anyway.
-const TOLERANCE: Duration = Duration::from_secs(10);
+pub(crate) const TOLERANCE: Duration = Duration::from_secs(10);
 const BELIEVED_AFTER: Duration = Duration::from_secs(86_400);
 
 /// A reading of both clocks.

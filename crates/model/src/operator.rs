@@ -190,6 +190,8 @@ pub enum StallCause {
         /// Those of their nodes that have been at another address, where their folders may still be.
         nodes: Vec<NodeId>,
     },
+    /// The clock of the writer's node has leapt ahead, and too few other machines have said what the time is.
+    UnknownTime,
 }
 
 impl StallCause {
@@ -207,6 +209,7 @@ impl StallCause {
             Self::Unanswered => "unanswered",
             Self::FollowersDisks => "followers_disks",
             Self::Replaced { .. } => "replaced",
+            Self::UnknownTime => "unknown_time",
         }
     }
 }
@@ -239,6 +242,9 @@ impl fmt::Display for Stall {
             }
             StallCause::ChangingWriter => "its writer keeps changing",
             StallCause::FollowersDisks => "its followers' disks are nearly full or have hung",
+            StallCause::UnknownTime => {
+                "its writer's clock has leapt ahead, or its machine was suspended, and it waits to hear the time from more machines"
+            }
             StallCause::Timers => "its timers are overdue",
             StallCause::Unanswered => "calls arrive at its writer and none is answered",
         })

@@ -173,8 +173,17 @@ impl Commons {
         self.agreed.is_undecided() && self.map().nodes.len() > 1
     }
 
+    /// Whether it must begin no transaction, because its clock has leapt and it cannot know the time yet.
+    #[inline]
+    pub fn is_time_unknown(&self) -> bool {
+        self.agreed.is_unsure()
+    }
+
     /// Takes a reading of the wall clock. The node goes by it unless the other nodes' clocks show it to be wrong.
     pub fn set_wall(&mut self, reading: Timestamp) {
+        if self.agreed.notice_jump((self.now, reading)) {
+            self.peers.void_round_trips();
+        }
         self.peers.date_readings(self.wall);
         self.jumps.observe(self.now, reading);
         self.jumps.accept_correction((self.now, reading), self.peers.readings());
@@ -192,7 +201,9 @@ impl Commons {
         self.peers.on_suspended(span);
         self.jumps.on_suspended(span);
         self.start.on_suspended(span);
-        self.agreed.on_suspended(span);
+        if self.agreed.on_suspended(span) {
+            self.peers.drop_readings();
+        }
     }
 
     /// Compares its time with the other nodes' clocks, at each tick.

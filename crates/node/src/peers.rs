@@ -154,6 +154,16 @@ impl Peers {
         }
     }
 
+    /// This node may have stood still unawares, so no packet that is on its way has a reading that is known to be recent.
+    pub fn void_round_trips(&mut self) {
+        self.origin = self.origin.wrapping_add(ROUND_TRIP_MAX.as_millis() as u32);
+        self.advance_clock(self.last_input);
+    }
+
+    pub fn drop_readings(&mut self) {
+        self.links.values_mut().for_each(|link| link.wall = None);
+    }
+
     /// Watches `node` for a while. One that was not watched until now is given time to answer.
     pub fn share_with(&mut self, node: NodeId) {
         if node != self.me {

@@ -252,10 +252,20 @@ impl Node {
         self.commons.on_suspended(span);
     }
 
+    /// Takes a reading of both clocks. Call it between receiving input and giving it to the node, which would otherwise run
+    /// it by the time of the last `poll`, however long the machine has stood still since.
+    pub fn read_clocks(&mut self, now: Moment, wall: Timestamp) {
+        self.commons.set_time(now);
+        let was_unknown = self.commons.is_time_unknown();
+        self.commons.set_wall(wall);
+        if was_unknown && !self.commons.is_time_unknown() {
+            self.replicas.rouse_all(now);
+        }
+    }
+
     /// Does what is due, and returns when it next has something to do.
     pub fn poll(&mut self, now: Moment, wall: Timestamp) -> Moment {
-        self.commons.set_time(now);
-        self.commons.set_wall(wall);
+        self.read_clocks(now, wall);
         self.commons.peers.clock.settle(now);
         self.refill_budgets();
         self.commons.game.iter_mut().for_each(|game| game.scheduler.begin_poll(now));

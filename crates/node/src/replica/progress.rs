@@ -121,6 +121,9 @@ impl Replica {
         if self.awaits_shared_tables(node) {
             return Some(StallCause::NoSharedTables);
         }
+        if node.is_time_unknown() {
+            return Some(StallCause::UnknownTime);
+        }
         match self.admit(node).and(self.check_log_size(node)) {
             Err(Decline::Overloaded) => Some(StallCause::Overloaded),
             Err(_) => Some(StallCause::ChangingWriter),

@@ -116,7 +116,7 @@ impl Replica {
         if self.is_tail_full(node, identity) || node.writes.is_full(node.config.limits.unsynced_bytes) {
             return Err(Decline::Overloaded);
         }
-        if node.game.is_none() {
+        if node.game.is_none() || node.is_time_unknown() {
             return Err(Decline::Early);
         }
         let may_go_on = |shard: &Shard| node.shared.is_overdue && !shard.cannot_start_without_shared();

@@ -2,8 +2,8 @@
 
 use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
 use std::time::Duration;
-use zonedb_model::operator::{Order, Response, Role};
-use zonedb_model::request::{Answer, Ask, Call, Request};
+use zonedb_model::operator::{Order, Response, Role, StallCause};
+use zonedb_model::request::{Answer, Ask, Call, Decline, Request};
 use zonedb_model::{CallId, Cells, Key, Message, RowId, SessionId, TableId, Timestamp};
 
 const YEAR: Duration = Duration::from_secs(365 * 86_400);
@@ -63,13 +63,19 @@ impl Forgetful {
         };
         let [writer, ..] = self.rig.cast();
         let request = Request { ticket: self.players, shard: ZONE, awaiting: None, ask: Ask::Call(call) };
-        self.rig.hosts[writer].inbox.push((GATEWAY, Message::Request(request)));
-        self.rig.run(ms(200));
         let is_reply = |it: &mut Message| matches!(it, Message::Reply(reply) if reply.ticket == self.players);
-        let Some(Message::Reply(reply)) = self.rig.received.extract_if(.., is_reply).last() else {
-            panic!("no reply")
-        };
-        reply.result.unwrap()
+        let mut result = Some(Err(Decline::Early));
+        for _ in 0..20 {
+            // As a gateway does, it sends a call again that came too early. One does just as the clock jumps.
+            if result.take_if(|result| matches!(result, Err(Decline::Early))).is_some() {
+                self.rig.hosts[writer].inbox.push((GATEWAY, Message::Request(request.clone())));
+            }
+            self.rig.run(ms(10));
+            if let Some(Message::Reply(reply)) = self.rig.received.extract_if(.., is_reply).last() {
+                result = Some(reply.result);
+            }
+        }
+        result.expect("no reply").unwrap()
     }
 
     fn check_that_new_players_are_served(mut self) {
@@ -137,6 +143,13 @@ fn a_zone_serves_new_players_after_its_nodes_have_started_twice_with_a_clock_a_y
 
 /// A cluster of one zone, whose tick takes effect every 100 ms.
 fn ticking() -> Rig {
+    let mut rig = ticking_in(Shape { columns: 1, ..Shape::default() });
+    assert_eq!(beats(&mut rig), 20);
+    rig
+}
+
+/// A cluster with that tick in each zone.
+fn ticking_in(shape: Shape) -> Rig {
     let source = format!(
         r#"{}
         import {{ everyRow, onZoneStart }} from "zonedb";
@@ -146,9 +159,8 @@ fn ticking() -> Rig {
         zonedb_script::DRIFTMERE
     );
     let game = zonedb_script::compile(&zonedb_script::Sources::single(&source), None).unwrap();
-    let mut rig = Rig::with_game(Shape { columns: 1, ..Shape::default() }, game.into());
+    let mut rig = Rig::with_game(shape, game.into());
     rig.players.active = false;
-    assert_eq!(beats(&mut rig), 20);
     rig
 }
 
@@ -374,7 +386,7 @@ fn a_node_keeps_its_time_after_a_pause_in_which_the_others_fell_silent() {
 
 /// A minority of the machines is suspended for 40 s, and the others fall silent. The rig has one steady clock, so the
 /// time passes on the wall clocks alone. The first node's own clock is `error` ahead throughout.
-fn suspend_while_most_fall_silent(nodes: u32, error: Duration, is_told: bool) {
+fn suspend_while_most_fall_silent(nodes: u32, error: Duration) {
     let mut rig = Rig::new(Shape { nodes, columns: 8, ..Shape::default() });
     rig.players.active = false;
     rig.hosts[0].clock_error = error;
@@ -386,9 +398,7 @@ fn suspend_while_most_fall_silent(nodes: u32, error: Duration, is_told: bool) {
     rig.hosts[minority..].iter_mut().for_each(|host| host.crash());
     for host in &mut rig.hosts[..minority] {
         (host.paused, host.clock_error) = (false, host.clock_error + ms(40_000));
-        if is_told {
-            host.node.as_mut().unwrap().on_suspended(ms(40_000));
-        }
+        host.node.as_mut().unwrap().on_suspended(ms(40_000));
     }
     for _ in 0..120 {
         rig.run(ms(50));
@@ -404,15 +414,85 @@ fn suspend_while_most_fall_silent(nodes: u32, error: Duration, is_told: bool) {
 #[test]
 fn a_node_keeps_its_time_after_a_suspension_in_which_most_others_fell_silent() {
     for (nodes, error) in [(5, Duration::ZERO), (3, Duration::ZERO), (3, YEAR)] {
-        suspend_while_most_fall_silent(nodes, error, true);
+        suspend_while_most_fall_silent(nodes, error);
     }
 }
 
-/// The bug hooks-1580 is only partly fixed: a suspension that the operating system does not count is taken for a jump.
+/// Runs the cluster, and checks that these nodes write only by a time that is `ahead` seconds ahead, or up to 1 s less.
+/// Returns whether they have written anything.
+#[track_caller]
+fn write_only_by(rig: &mut Rig, hosts: &[usize], ahead: i64, millis: u64) -> bool {
+    let mut has_written = false;
+    for _ in 0..millis {
+        let before: Vec<_> = hosts.iter().map(|host| rig.metrics(*host).ticks.runs).collect();
+        rig.run(ms(1));
+        for (&host, before) in hosts.iter().zip(before) {
+            if rig.metrics(host).ticks.runs > before {
+                let found = seconds_ahead(rig, host);
+                assert!((ahead - 1..=ahead).contains(&found), "node {host} writes by a time {found} s ahead");
+                has_written = true;
+            }
+        }
+    }
+    has_written
+}
+
+/// The wall clocks of two machines of five gain 40 s while the other three go down. Those come back with clocks that are
+/// `truth` seconds ahead. So the two were paused if that is 40, and their clocks are wrong if it is 0.
+fn leap_while_most_fall_silent(is_told: bool, truth: u64) {
+    let mut rig = ticking_in(Shape { nodes: 5, columns: 8, ..Shape::default() });
+    rig.run(ms(1000));
+    rig.hosts[..2].iter_mut().for_each(|host| host.paused = true);
+    rig.run(ms(100));
+    rig.hosts[2..].iter_mut().for_each(|host| host.crash());
+    for host in &mut rig.hosts[..2] {
+        (host.paused, host.clock_error) = (false, ms(40_000));
+        if is_told {
+            host.node.as_mut().unwrap().on_suspended(ms(40_000));
+        }
+    }
+    write_only_by(&mut rig, &[0, 1], truth as i64, 6000);
+    let mut stalls = [0, 1].map(|host| rig.replicas(host)).into_iter().flatten().filter_map(|it| it.stall);
+    assert!(stalls.any(|stall| stall.cause == StallCause::UnknownTime), "the wait is not reported");
+    for host in 2..5 {
+        rig.hosts[host].clock_error = ms(1000 * truth);
+        rig.restart(host);
+    }
+    write_only_by(&mut rig, &[0, 1, 2, 3, 4], truth as i64, 8000);
+    assert!((159..=161).contains(&beats(&mut rig)), "a tick waits");
+}
+
+/// Bug hooks-1580.
 #[test]
-#[should_panic(expected = "it goes by a wrong time")]
-fn so_does_one_that_is_not_told_of_the_suspension() {
-    suspend_while_most_fall_silent(5, Duration::ZERO, false);
+fn a_node_that_is_not_told_of_such_a_suspension_writes_by_no_wrong_time() {
+    leap_while_most_fall_silent(false, 40);
+}
+
+/// The two nodes have the same input as in the test above, until the others are back.
+#[test]
+fn nor_does_one_whose_clock_has_only_jumped() {
+    leap_while_most_fall_silent(false, 0);
+}
+
+/// Bug hooks-1680.
+#[test]
+fn nor_does_one_that_is_told_of_a_suspension_rightly_or_wrongly() {
+    [40, 0].into_iter().for_each(|truth| leap_while_most_fall_silent(true, truth));
+}
+
+/// Bug hooks-1680. With one replica, a node hears only the directory's.
+#[test]
+fn a_node_that_wakes_with_a_wrong_clock_writes_by_the_time_of_the_one_machine_that_it_hears() {
+    for replicas in [1, 3] {
+        let mut rig = ticking_in(Shape { replicas, columns: 8, ..Shape::default() });
+        rig.run(ms(1000));
+        rig.hosts[1].paused = true;
+        rig.run(ms(100));
+        rig.hosts[2].crash();
+        (rig.hosts[1].paused, rig.hosts[1].clock_error) = (false, ms(3_600_000));
+        rig.hosts[1].node.as_mut().unwrap().on_suspended(ms(3_600_000));
+        assert!(write_only_by(&mut rig, &[1], 0, 6000), "it writes nothing with {replicas} replicas");
+    }
 }
 
 /// One of three machines is down, and the wall clock of another is an hour ahead from one moment to the next.
@@ -434,9 +514,8 @@ fn a_node_leaves_out_a_jump_of_its_clock_while_another_machine_is_down() {
     leap_an_hour(false);
 }
 
-/// Bug hooks-1680, which is open.
+/// Bug hooks-1680.
 #[test]
-#[should_panic(expected = "it goes by a wrong time")]
 fn so_does_one_whose_operating_system_counts_that_jump_as_a_suspension() {
     leap_an_hour(true);
 }

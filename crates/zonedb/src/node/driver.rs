@@ -247,7 +247,9 @@ impl Driver {
             self.on_report(report);
         }
         self.restart_if_reopened();
-        let now = self.clock.now();
+        // The wall clock is read first, so that a pause between the two readings cannot put the node's time ahead.
+        let (wall, now) = (load::Driver::wall(self), self.clock.now());
+        self.node.read_clocks(now, wall);
         self.net.lock().take_receiving().into_iter().for_each(|peer| self.node.on_progress(now, peer));
         for event in events.drain(..) {
             self.welcome.observe(now, &event);
