@@ -476,7 +476,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [calls-1520](bugs/calls-1520-waiting-exchanges-get-others-refused.md) | A few guests' exchanges that wait for gifts get honest callers refused between healthy zones | fixed |
 | [logic-1582](bugs/logic-1582-periods-of-deleted-rows-fill-memory.md) | In an upgraded world, zones keep a record of every deleted row that has crossed a border | fixed |
 | [logic-1583](bugs/logic-1583-walker-ends-an-unpublished-ticks-pass.md) | A player who walks while a tick is unpublished still ends that tick's pass | fixed |
-| [replication-1600](bugs/replication-1600-an-old-override-gives-up-later-folders.md) | An override from an earlier outage gives up former folders in a later one | open |
+| [replication-1600](bugs/replication-1600-an-old-override-gives-up-later-folders.md) | An override from an earlier outage gives up former folders in a later one | fixed |
 | [hooks-1580](bugs/hooks-1580-suspension-is-taken-for-a-jump.md) | After a suspension, nodes with right clocks go by silent machines' old readings | fixed |
 | [hooks-1581](bugs/hooks-1581-slow-network-makes-a-clock-wrong.md) | A slow network makes a clock that is within the tolerance a `WRONG CLOCK` for good | fixed |
 | [queries-1640](bugs/queries-1640-a-frame-searches-for-ever.md) | A stream whose query reads a column through another row searches for ever, and sends no further frame | fixed |

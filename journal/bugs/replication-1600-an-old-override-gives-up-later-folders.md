@@ -1,6 +1,6 @@
 # replication-1600: An override from an earlier outage gives up former folders in a later one
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -10,16 +10,18 @@ Release 0.2 never waited for former folders, so it loses those calls too.
 
 ## Cause
 
-A replica keeps the ids of the nodes that an order has named until it next has a leader. It hands that order on to any later processes with those ids.
+A replica kept the ids of the nodes that an order had named until it next had a leader. It handed that order on to any later processes with those ids.
 
 ## Fix
 
-None has been tried yet. An order could be tied to each node's incarnation, and lapse when a later process takes the node over. Or orders that end a wait for an answer could be kept apart from those that give up a folder.
+An order now lapses for a node as soon as the replica learns of a later process with that id. A replica that waits for former folders sends the incarnations that it knows, so the one that passes an order on cannot miss such a process.
+
+An order also gives up only those folders that are awaited when it comes. One that ends a wait for an answer gives up none. Orders still add up, as [replication-1480](replication-1480-one-override-undoes-another.md) requires.
 
 ## Test
 
-`an_override_of_an_earlier_outage_gives_up_no_folder_in_a_later_one`, in `crates/node/tests/node/fencing.rs`, is expected to fail. Without its order, the shard waits.
+Three tests in `crates/node/tests/node/fencing.rs` failed before the fix. `an_override_of_an_earlier_outage_gives_up_no_folder_in_a_later_one` is the tester's case. The others are `an_override_lapses_for_a_node_that_is_replaced_again` and `an_override_lapses_for_a_node_that_starts_again`.
 
 ## Cost
 
-None.
+If a node that was named starts again before the shard has gone on, the operator must name it again. `zonedb status` still reports the wait. The message about awaited folders carries about 25 bytes more for each node of the cluster.

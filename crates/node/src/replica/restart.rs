@@ -52,8 +52,11 @@ pub struct Standing {
     floor: Option<EntryId>,
     inquiry: Option<Inquiry>,
     concluded: Moment,
-    /// The nodes that an operator has said not to wait for, in all orders since it last had a leader.
+    /// The nodes that an operator has said not to wait for, in all orders since it last had a leader. An order lapses
+    /// for a node when a later process takes its id.
     waived: BTreeSet<NodeId>,
+    /// Those of them whose former folders were awaited when the order came.
+    given_up: BTreeSet<NodeId>,
     /// It had nothing when an inquiry ended, and has not been seen at its floor since.
     is_refilling: bool,
     /// The nodes whose former folders another replica waits for, and until when to believe that.
@@ -80,6 +83,7 @@ impl Standing {
             inquiry: Some(inquiry),
             concluded: node.now,
             waived: BTreeSet::new(),
+            given_up: BTreeSet::new(),
             is_refilling: false,
             others_await: Default::default(),
         }
@@ -160,6 +164,8 @@ impl Replica {
         match note {
             // The asker may have lost its disk.
             Note::Testimony { .. } => true,
+            // The receiver must not pass on an override that was about earlier processes.
+            Note::AwaitsFolders { .. } => true,
             // The receiver may become a voter by this membership.
             Note::Piece(_) => true,
             Note::Append { records, .. } | Note::Tail { records, .. } => {
@@ -172,7 +178,10 @@ impl Replica {
     }
 
     /// A later process has taken over `other`, so an inquiry that is under way must hear from that one.
+    /// No override was about that process, nor about the folder that it may have left behind.
     pub fn forget_answer_of(&mut self, other: NodeId) {
+        self.standing.waived.remove(&other);
+        self.standing.given_up.remove(&other);
         if let Some(inquiry) = &mut self.standing.inquiry {
             inquiry.hearing.forget(other);
         }
@@ -209,6 +218,7 @@ impl Replica {
         if self.leader().is_some() {
             self.standing.inquiry = None;
             self.standing.waived.clear();
+            self.standing.given_up.clear();
         } else if self.leaderless_for(node.now).min(node.now - self.standing.concluded) >= INQUIRE_AGAIN {
             // Its floor may be an unsynced entry that its witness has since lost. Asking again is as safe as a restart.
             let floored = !self.standing.admits(self.log().end());
@@ -365,11 +375,11 @@ impl Replica {
         let nodes =
             BTreeSet::from_iter(hearing.voters().filter(|seat| is_empty(*seat)).map(|seat| seat.node));
         let replaced = Vec::from_iter(nodes.into_iter().filter(|it| node.incarnations.was_taken_over(*it)));
-        if self.has_waived(&replaced) { Vec::new() } else { replaced }
+        if self.has_given_up(&replaced) { Vec::new() } else { replaced }
     }
 
-    fn has_waived(&self, nodes: &[NodeId]) -> bool {
-        nodes.iter().all(|it| self.standing.waived.contains(it))
+    fn has_given_up(&self, nodes: &[NodeId]) -> bool {
+        nodes.iter().all(|it| self.standing.given_up.contains(it))
     }
 
     /// The same, or else what another replica has lately said that it waits for.
@@ -385,7 +395,7 @@ impl Replica {
         nonce: u64,
         nodes: Vec<NodeId>,
     ) {
-        if self.has_waived(&nodes) {
+        if self.has_given_up(&nodes) {
             self.tell(node, from, Note::FoldersGivenUp { nonce, nodes });
         } else {
             self.standing.others_await = (nodes, node.now + 3 * INQUIRE_AGAIN);
@@ -405,13 +415,16 @@ impl Replica {
         let awaits_answer = self.standing.inquiry.as_ref().is_some_and(|Inquiry { hearing, .. }| {
             hearing.voters().chain(placed).any(|seat| nodes.contains(&seat.node) && !hearing.has_heard(seat))
         });
-        if !awaits_answer && !self.folders_awaited_by_any(node).iter().any(|it| nodes.contains(it)) {
+        let mut folders = self.folders_awaited_by_any(node);
+        folders.retain(|it| nodes.contains(it));
+        if !awaits_answer && folders.is_empty() {
             return false;
         }
         tracing::warn!(group = %self.group, ?nodes, "overridden: what only these nodes had synced may be lost");
         self.standing.waived.extend(nodes);
+        self.standing.given_up.extend(folders);
         self.try_to_conclude(node);
-        self.has_waived(&self.folders_awaited_by_any(node))
+        self.has_given_up(&self.folders_awaited_by_any(node))
     }
 }
 

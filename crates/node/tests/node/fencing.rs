@@ -482,7 +482,6 @@ fn an_operator_can_give_up_the_former_folders_one_at_a_time() {
 
 /// Bug replication-1600. The order was about other processes, and came before these calls.
 #[test]
-#[should_panic(expected = "the shard has gone on without committed calls")]
 fn an_override_of_an_earlier_outage_gives_up_no_folder_in_a_later_one() {
     let mut rig = one_zone();
     let [writer, follower, behind] = rig.cast();
@@ -498,6 +497,43 @@ fn an_override_of_an_earlier_outage_gives_up_no_folder_in_a_later_one() {
     [writer, follower].into_iter().for_each(|node| start_elsewhere(&mut rig, node, Recovered::default()));
     rig.hosts[behind].deaf = false;
     assert_waits_for_folders(&mut rig, &[writer, follower]);
+}
+
+/// Bug replication-1600. The order gave up the folder that the first replacement had left behind.
+#[test]
+fn an_override_lapses_for_a_node_that_is_replaced_again() {
+    let (mut rig, [(one, _), (other, _)]) = with_two_away_and_the_third_behind();
+    give_up_the_history(&mut rig);
+    [one, other].into_iter().for_each(|node| start_elsewhere(&mut rig, node, Recovered::default()));
+    let without = assert_waits_for_folders(&mut rig, &[one, other]);
+    let stayed = 3 - one - other;
+    rig.order(stayed, Order::Override { without: vec![NodeId(one as u32)] });
+    (rig.hosts[one].disk, rig.hosts[one].config.address) = (Recovered::default(), "further:7400".into());
+    rig.restart(one);
+    assert_waits_for_folders(&mut rig, &[one, other]);
+    rig.order(stayed, Order::Override { without: vec![NodeId(other as u32)] });
+    assert_waits_for_folders(&mut rig, &[one, other]);
+    rig.order(stayed, Order::Override { without });
+    rig.until("they are ready", ms(5000), Rig::is_ready);
+}
+
+/// Bug replication-1600. The node that was given up has come back, and has the only copy of some calls.
+#[test]
+fn an_override_lapses_for_a_node_that_starts_again() {
+    let (mut rig, [(writer, _), (follower, _)]) = with_two_away_and_the_third_behind();
+    let behind = 3 - writer - follower;
+    rig.restart(behind);
+    rig.run(ms(1000));
+    rig.order(behind, Order::Override { without: vec![NodeId(writer as u32)] });
+    rig.lose(move |from, _, note| from == writer && matches!(note, Note::Testimony { .. }));
+    rig.restart(writer);
+    rig.run(ms(1000));
+    rig.hosts[follower].disk = Recovered::default();
+    rig.restart(follower);
+    rig.run(ms(3000));
+    assert_eq!(rig.role(behind), Some(Role::Starting));
+    rig.lose_nothing();
+    rig.finish();
 }
 
 /// Bug replication-1260.
