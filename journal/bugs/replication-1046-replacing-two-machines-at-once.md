@@ -12,7 +12,7 @@ The two empty replicas heard each other and the third, and took their floor from
 
 ## Fix
 
-An empty replica now waits if the empty voters are a majority and the id of one of them has ever been taken over from another address. Its incarnation shows that, so the wait outlasts restarts and nothing new is stored. A replica that started empty counts as empty until it reaches its floor. The rule only adds a wait, so it cannot make the rule for restarts unsafe. Two disks that are lost on nodes which have never moved are filled from the third, as before.
+An empty replica now waits if the empty voters are a majority and the id of one of them has ever been taken over from another address. Its incarnation shows that, so the wait outlasts restarts. A replica that started empty counts as empty until it reaches its floor. At first it forgot that when it restarted with a part of the log. It now stores the fact with its term and vote, and removes it in the write that brings its log to the floor. The rule only adds a wait, so it cannot make the rule for restarts unsafe. Two disks that are lost on nodes which have never moved are filled from the third, as before.
 
 The wait ends when a replacement is started with its former folder, or when `zonedb stop-waiting` names the replaced nodes. `zonedb status` says both. The old node's error says to keep its folder.
 
@@ -23,17 +23,16 @@ Our first attempt let the directory go on, since only it can list the replacemen
 - Both replacements start from old copies of their folders. If the third replica has heard nothing since the copies were made, no running process has anything that tells this from two nodes that have moved with their folders, which must work.
 - One replacement starts empty and the other from an old copy ([replication-1483](replication-1483-one-empty-replacement-and-one-old-copy.md), which has its own test).
 - Both replacements start empty at the old addresses. That looks just like two lost disks.
-- A replacement restarts when it has only a part of the log, and the second machine is replaced before it has the rest.
 
 ## Test
 
-The tests are in `crates/node/tests/node/fencing.rs`. `two_empty_replacements_wait_until_a_former_folder_is_back` is the tester's case, with a restart of every node during the wait. The tests after it cover a replacement beside a lost disk, a replacement that is half filled, the override, a directory whose nodes have all moved, and two disks that are lost in place. `a_shard_with_two_empty_replacements_goes_on_when_the_risk_is_accepted` runs the override on real processes.
+The tests are in `crates/node/tests/node/fencing.rs`. `two_empty_replacements_wait_until_a_former_folder_is_back` is the tester's case, with a restart of every node during the wait. The tests after it cover a replacement beside a lost disk, a replacement that is half filled, the override, a directory whose nodes have all moved, and two disks that are lost in place. `a_shard_with_two_empty_replacements_goes_on_when_the_risk_is_accepted` runs the override on real processes. `a_replacement_that_has_only_the_start_of_the_log_counts_as_empty_after_a_restart` failed until the fact was stored.
 
-Three tests are expected to fail, one for each other case that remains: `two_replacements_with_old_copies_of_their_folders_wait`, `two_empty_replacements_at_the_old_addresses_wait` and `a_replacement_that_has_only_the_start_of_the_log_counts_as_empty_after_a_restart`.
+Two tests are expected to fail, one for each other case that remains: `two_replacements_with_old_copies_of_their_folders_wait` and `two_empty_replacements_at_the_old_addresses_wait`.
 
 ## Cost
 
-After two machines have really been lost, their replacements at new addresses need the override. So do two lost or damaged disks if one of their nodes has ever moved, or was converted from release 0.1 by release 0.2.0. Nodes have two new messages, and an answer to a starting replica has one more byte.
+After two machines have really been lost, their replacements at new addresses need the override. So do two lost or damaged disks if one of their nodes has ever moved, or was converted from release 0.1 by release 0.2.0. Nodes have two new messages, and an answer to a starting replica has one more byte. So has the stored state of a replica that is being filled.
 
 ## Review
 

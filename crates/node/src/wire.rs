@@ -310,8 +310,14 @@ pub struct Testimony {
     pub end: EntryId,
     pub settled: Members,
     pub proposed: Vec<Members>,
-    /// It started with nothing, and its log has not reached its floor yet.
-    pub is_refilling: bool,
+    pub doubt: Option<Doubt>,
+}
+
+/// Why a replica may lack what its node has acknowledged. It lasts, through restarts, until its log reaches its floor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Doubt {
+    /// It started with nothing.
+    Refilling,
 }
 
 /// Names a snapshot's bytes. The index alone does not, since the same state can be encoded with its rows in any order.

@@ -117,6 +117,7 @@ impl Replica {
     pub(super) fn absorb(&mut self, node: &mut Commons) {
         self.save_vote(node);
         self.take_entries(node);
+        self.review_doubt(node);
         let commit = self.raft.raft_log.committed;
         if self.raft.mut_store().commit(commit) {
             self.save(node);

@@ -30,7 +30,7 @@ use crate::hearing::{Hearing, Outlook};
 use crate::log::EntryId;
 use crate::members::{Members, Seat};
 use crate::record::{self, Payload};
-use crate::wire::{Note, Testimony};
+use crate::wire::{Doubt, Note, Testimony};
 use raft::eraftpb::Entry;
 use rand::Rng;
 use std::collections::BTreeSet;
@@ -57,8 +57,8 @@ pub struct Standing {
     waived: BTreeSet<NodeId>,
     /// Those of them whose former folders were awaited when the order came.
     given_up: BTreeSet<NodeId>,
-    /// It had nothing when an inquiry ended, and has not been seen at its floor since.
-    is_refilling: bool,
+    /// It is stored with the replica's term and vote.
+    pub doubt: Option<Doubt>,
     /// The nodes whose former folders another replica waits for, and until when to believe that.
     others_await: (Vec<NodeId>, Moment),
 }
@@ -84,7 +84,7 @@ impl Standing {
             concluded: node.now,
             waived: BTreeSet::new(),
             given_up: BTreeSet::new(),
-            is_refilling: false,
+            doubt: None,
             others_await: Default::default(),
         }
     }
@@ -116,7 +116,7 @@ impl Inquiry {
         if nonce != self.nonce {
             return false;
         }
-        if testimony.end.index == 0 || testimony.is_refilling {
+        if testimony.end.index == 0 || testimony.doubt == Some(Doubt::Refilling) {
             self.empty.insert(witness);
         } else {
             self.empty.remove(&witness);
@@ -154,8 +154,20 @@ impl Replica {
     fn testimony(&self) -> Testimony {
         let log = self.log();
         let (settled, proposed) = (log.settled_members().clone(), log.proposed_members().to_vec());
-        let is_refilling = self.standing.is_refilling && !self.standing.admits(log.end());
-        Testimony { term: self.raft.term, end: log.end(), settled, proposed, is_refilling }
+        Testimony { term: self.raft.term, end: log.end(), settled, proposed, doubt: self.standing.doubt }
+    }
+
+    fn set_doubt(&mut self, node: &mut Commons, doubt: Option<Doubt>) {
+        if std::mem::replace(&mut self.standing.doubt, doubt) != doubt {
+            self.save(node);
+        }
+    }
+
+    /// Call it when the log or the floor has changed. The doubt then leaves the disk in the write that ends it.
+    pub(super) fn review_doubt(&mut self, node: &mut Commons) {
+        if self.standing.doubt.is_some() && self.standing.admits(self.log().end()) {
+            self.set_doubt(node, None);
+        }
     }
 
     /// Whether the receiver must first learn which processes this node ignores. These notes pass that knowledge to
@@ -192,7 +204,7 @@ impl Replica {
         self.withdraw(node);
         self.stand_down(node);
         self.discard_held();
-        self.standing = Standing { is_refilling: self.standing.is_refilling, ..Standing::suspect(node) };
+        self.standing = Standing { doubt: self.standing.doubt, ..Standing::suspect(node) };
     }
 
     pub(super) fn on_inquiry(&mut self, node: &mut Commons, from: Seat, nonce: u64) {
@@ -214,7 +226,6 @@ impl Replica {
     }
 
     pub(super) fn tend_inquiry(&mut self, node: &mut Commons) {
-        self.standing.is_refilling &= !self.standing.admits(self.log().end());
         if self.leader().is_some() {
             self.standing.inquiry = None;
             self.standing.waived.clear();
@@ -299,14 +310,18 @@ impl Replica {
         }
         // Even the vote on its disk is not given again: a process that replaced this disk may have voted otherwise.
         self.raft.vote = NOBODY;
-        self.standing.is_refilling |= self.log().end().index == 0;
+        let was_empty = self.log().end().index == 0;
         // Entry 1 is the same wherever it is made, so each founder makes its own.
-        if let Some(founders) = founders.filter(|_| self.log().end().index == 0) {
+        if let Some(founders) = founders.filter(|_| was_empty) {
             let data = record::encode(1, &Payload::Members(founders));
             self.raft.raft_log.append(&[Entry { term: 1, index: 1, data, ..Entry::default() }]);
         }
         self.absorb(node);
         (self.standing.floor, self.standing.concluded) = (Some(sum.end), node.now);
+        if was_empty && !self.standing.admits(self.log().end()) {
+            self.set_doubt(node, Some(Doubt::Refilling));
+        }
+        self.review_doubt(node);
         self.rouse(node.now);
     }
 

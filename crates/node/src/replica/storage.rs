@@ -21,7 +21,7 @@ use zonedb_model::{ReplicaId, rare};
 /// The most notes that wait for a sync. Later ones are dropped, as the network might have done.
 const HELD_MAX: usize = 1024;
 
-/// A group's one small value.
+/// A group's one small value. The replica's doubt follows it, if it has one.
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
     id: ReplicaId,
@@ -81,12 +81,15 @@ impl Replica {
 
     /// Fails if the parts are damaged, or do not fit together.
     pub fn recover(node: &mut Commons, group: GroupId, disk: RecoveredGroup) -> Result<Self, Malformed> {
-        let saved: Saved = codec::decode(disk.state.as_ref().filter(|_| !disk.corrupt).ok_or(Malformed)?)?;
+        let mut state = disk.state.as_deref().filter(|_| !disk.corrupt).ok_or(Malformed)?;
+        let saved: Saved = codec::take(&mut state)?;
+        let doubt = (!state.is_empty()).then(|| codec::decode(state)).transpose()?;
         let base = saved.base.id.index;
         if saved.id.0 == raft::INVALID_ID || base >= u64::MAX / 2 {
             return Err(Malformed);
         }
         let mut replica = Self::empty(node, group, saved.id);
+        replica.standing.doubt = doubt;
         let mut log = Log::new(saved.base, saved.members.checked()?, node.budgets.catch_up_bytes.clone());
         if !disk.records.is_empty() {
             let trimmed = (base + 1).checked_sub(disk.first).ok_or(Malformed)?;
@@ -173,8 +176,9 @@ impl Replica {
     fn state(&self) -> DiskOp {
         let (term, vote, commit) = (self.raft.term, self.raft.vote, self.raft.raft_log.committed);
         let (base, members) = (self.log().base(), self.log().settled_members().clone());
-        let saved = Saved { id: self.id, term, vote, commit, base, members };
-        DiskOp::State(self.group, codec::encode(&saved).into())
+        let mut state = codec::encode(&Saved { id: self.id, term, vote, commit, base, members });
+        self.standing.doubt.iter().for_each(|doubt| codec::append(doubt, &mut state));
+        DiskOp::State(self.group, state.into())
     }
 
     /// What would put all of this replica, but for its checkpoint, in an empty log.

@@ -650,9 +650,8 @@ fn an_empty_replacement_and_one_with_an_old_copy_of_its_folder_wait() {
     assert_waits_for_folders(&mut rig, &[writer, follower]);
 }
 
-/// What remains of bug replication-1046. After its restart, the replacement no longer knows that it began empty.
+/// Bug replication-1046. The replacement must know from its disk that it began empty.
 #[test]
-#[should_panic(expected = "the shard has gone on without committed calls")]
 fn a_replacement_that_has_only_the_start_of_the_log_counts_as_empty_after_a_restart() {
     let (mut rig, writer, follower) = with_a_replacement_that_has_only_the_start_of_the_log();
     assert!(!rig.players.acknowledged.is_empty());
@@ -665,6 +664,17 @@ fn a_replacement_that_has_only_the_start_of_the_log_counts_as_empty_after_a_rest
     rig.lose_nothing();
     start_elsewhere(&mut rig, writer, Recovered::default());
     assert_waits_for_folders(&mut rig, &[writer, follower]);
+}
+
+#[test]
+fn replacements_that_have_been_filled_do_not_count_as_empty_after_a_power_cut() {
+    let mut rig = one_zone();
+    for node in 0..3 {
+        start_elsewhere(&mut rig, node, Recovered::default());
+        rig.until("it is filled", ms(10_000), |rig| rig.is_ready() && rig.hosts[node].is_synced());
+    }
+    (0..3).for_each(|node| rig.restart(node));
+    rig.finish();
 }
 
 /// What remains of bug replication-1046. These look just like two lost disks.
