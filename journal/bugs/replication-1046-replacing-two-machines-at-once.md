@@ -20,8 +20,8 @@ Our first attempt let the directory go on, since only it can list the replacemen
 
 **What remains.** These cases still go on without a word, and the runbook says so.
 
-- Both replacements start from old copies of their folders. If the third replica has heard nothing since the copies were made, no running process has anything that tells this from two nodes that have moved with their folders, which must work.
-- One replacement starts empty and the other from an old copy ([replication-1483](replication-1483-one-empty-replacement-and-one-old-copy.md), which has its own test).
+- Both replacements start from old copies of their folders, and one copy has all that the third replica knows to have committed. Every running process is then in the same state as after a move of two nodes with their folders, which must work. So no fix is left to try. Older copies at new addresses now wait, by the fix of [replication-1483](replication-1483-one-empty-replacement-and-one-old-copy.md).
+- One replacement starts from an old copy at the address where its node last ran ([replication-1483](replication-1483-one-empty-replacement-and-one-old-copy.md), which has its own test).
 - Both replacements start empty at the old addresses. That looks just like two lost disks.
 
 ## Test

@@ -1,6 +1,6 @@
 # replication-1483: One empty replacement and one from an old copy lose committed calls
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -8,21 +8,27 @@ An independent tester of the fix for [replication-1046](replication-1046-replaci
 
 ## Cause
 
-A group waits for a former folder only if its empty voters are a majority, and one of three is not.
+A group waited for a former folder only if its empty voters were a majority, and one of three is not.
 
 ## Fix
 
-There is none yet. We tried the tester's suggestion, and counted a voter as empty if its id has been taken over and it has not finished its start. The shard then waited in this case, and also with two old copies. But a former folder that is put back is such a voter too. It no longer ended the wait, so three existing tests failed, and the only way on was to accept a loss. We undid that.
+A folder that takes its id over at a new address is now in doubt until its log reaches its floor. Each replica stores that, so it outlasts a restart. A group waits for a former folder in two more cases.
 
-A folder does not say whether it is the latest of its node or a copy, and the third replica may have heard nothing since the copy was made. Two things are left to try.
+- Some voter is empty, and the voters that are empty or in doubt are a majority.
+- A majority is in doubt, and each of those logs ends before an entry that some replica knows to have committed. One of any majority has each commit, so at least one of those folders must be old. This catches two old copies, unless the third replica is as far behind as they are.
 
-- Keep that rule, and give the operator a way to say that a folder is the node's latest. Every move of two nodes, and every restart of a site that has once moved, must then not need it, so a folder has to record that it has caught up since its takeover.
-- Wait if the copy's log ends before the third replica's. That would catch only copies that are older than the third's log.
+A folder is not in doubt if it starts at the address where its node last ran. So a former folder that is put in the place of a replacement's still ends the wait. Nor is it in doubt if the whole cluster moves, as for a staging world, in which one copy may well be damaged.
+
+Our first attempt counted a voter as empty if its id had ever been taken over and it had not finished its start. A former folder that was put back is such a voter too, so it no longer ended the wait, and three tests failed. We undid that.
+
+**What remains.** An old copy is not noticed if it starts at the address where its node last ran, or if the whole cluster moves. No fix is left to try for either. Take a node that restarts in place while another machine is replaced. Every running process is in the same state whether its folder is current or is a copy from before the last calls. A wait would therefore also follow a power cut that destroys one machine, which a shard must survive by itself. A cluster that moves as a whole with one damaged folder is the same case, and may be meant as a copy.
 
 ## Test
 
-`an_empty_replacement_and_one_with_an_old_copy_of_its_folder_wait`, in `crates/node/tests/node/fencing.rs`, is expected to fail.
+The tests are in `crates/node/tests/node/fencing.rs`. `an_empty_replacement_and_one_with_an_old_copy_of_its_folder_wait` is the tester's case. It failed before the fix, and so did `replacements_with_old_copies_wait_through_restarts_until_a_former_folder_is_back`. The four tests after that one cover the override and the moves that must not wait.
+
+`an_empty_replacement_and_an_old_copy_at_the_old_address_wait` shows what remains, and is expected to fail.
 
 ## Cost
 
-None, since the code has not changed.
+If one node moves with its latest folder, and another replica of the same shard starts empty before it has caught up, the shard now waits. It used to go on, and rightly so. `zonedb status` names both nodes, and `zonedb stop-waiting` then loses nothing. An answer to a starting replica has one more number, and the stored state of a replica in doubt has one more byte.

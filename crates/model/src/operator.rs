@@ -185,7 +185,7 @@ pub enum StallCause {
     Unanswered,
     /// Too many of the followers' disks are nearly full or have hung.
     FollowersDisks,
-    /// Most of its replicas have started empty, and the rest may lack committed calls.
+    /// Most of its replicas have started empty or from folders that may be old copies, and the rest may lack committed calls.
     Replaced {
         /// Those of their nodes that have been at another address, where their folders may still be.
         nodes: Vec<NodeId>,
@@ -226,9 +226,9 @@ impl fmt::Display for Stall {
                 let nodes = nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(" ");
                 return write!(
                     f,
-                    "most of its replicas have started empty, so the former folders of the replaced nodes ({nodes}) may have \
-                     the only copies of committed calls. Stop a replacement and start it with the former folder. If those are \
-                     lost, run `zonedb stop-waiting {nodes}`"
+                    "most of its replicas have started empty or from what may be an old copy, so the former folders of the \
+                     replaced nodes ({nodes}) may have the only copies of committed calls. Stop a replacement and start it with \
+                     the former folder. If those are lost or already in use, run `zonedb stop-waiting {nodes}`"
                 );
             }
             StallCause::DataLost => {

@@ -173,7 +173,7 @@ mod tests {
             end: EntryId { term: 1, index },
             settled: settled.clone(),
             proposed: proposed.iter().copied().cloned().collect(),
-            doubt: None,
+            ..Testimony::default()
         };
         let (old, swapped) = (members(10, [1, 2, 3], &[4]), members(16, [2, 3, 4], &[]));
         let new = members(17, [2, 3, 4], &[1]);

@@ -310,6 +310,8 @@ pub struct Testimony {
     pub end: EntryId,
     pub settled: Members,
     pub proposed: Vec<Members>,
+    /// The last index that it knows to have committed.
+    pub commit: u64,
     pub doubt: Option<Doubt>,
 }
 
@@ -318,6 +320,8 @@ pub struct Testimony {
 pub enum Doubt {
     /// It started with nothing.
     Refilling,
+    /// Its folder has come to a new address, and may be an old copy.
+    Moved,
 }
 
 /// Names a snapshot's bytes. The index alone does not, since the same state can be encoded with its rows in any order.

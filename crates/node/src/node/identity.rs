@@ -285,10 +285,16 @@ impl Node {
         }
         rare!("node: a process took over an id from another address");
         tracing::info!("nobody has heard from this node at its former address: taking over its id");
+        // A folder that is put in the place of a replacement's is taken for the node's latest. So are the folders of a
+        // cluster that moves as a whole, since it may be meant as a copy.
+        let may_be_old = holder.address != here && vacated.iter().all(|(node, _)| *node != self.commons.me());
         self.commons.incarnations.set_reused(reused);
         self.commons.incarnations.set_vacated(vacated);
         self.take_id(Incarnation { moves: holder.moves.max(MOVES_OF_A_TAKEOVER), ..holder }, 1);
         self.follow_map();
+        if may_be_old {
+            self.replicas.iter_mut().for_each(|replica| replica.doubt_folder(&mut self.commons));
+        }
     }
 
     fn has_vacated(&self, node: NodeId, address: &str) -> bool {

@@ -21,6 +21,8 @@
 //!
 //! If a majority has come back empty, the rest may lack committed calls. After lost disks there is nothing better to go on
 //! from. But a node that was replaced may have left its folder intact, so the group then waits for that or for the override.
+//! A folder that has just come to a new address may be an old copy. It counts as empty beside an empty one, or if it is
+//! certain that such folders have lost a commit.
 //!
 //! Whether it has heard enough is decided in `hearing.rs`.
 
@@ -33,7 +35,7 @@ use crate::record::{self, Payload};
 use crate::wire::{Doubt, Note, Testimony};
 use raft::eraftpb::Entry;
 use rand::Rng;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_model::fencing::Incarnation;
 use zonedb_model::{Moment, NodeId, rare};
@@ -68,6 +70,10 @@ struct Inquiry {
     hearing: Hearing,
     /// The witnesses whose latest answer was that they have nothing, or are refilling.
     empty: BTreeSet<Seat>,
+    /// Those whose latest answer was that their folder may be an old copy, and the last index of its log.
+    moved: BTreeMap<Seat, u64>,
+    /// The last index that any witness knew to have committed.
+    commit: u64,
     /// The voters that the map named while these witnesses were heard.
     mapped: Vec<Seat>,
     ask_at: Moment,
@@ -104,6 +110,8 @@ impl Inquiry {
             nonce: node.random.random(),
             hearing: Hearing::default(),
             empty: BTreeSet::new(),
+            moved: BTreeMap::new(),
+            commit: 0,
             mapped: Vec::new(),
             ask_at: node.now,
             asked_all: node.now,
@@ -121,6 +129,12 @@ impl Inquiry {
         } else {
             self.empty.remove(&witness);
         }
+        if testimony.doubt == Some(Doubt::Moved) {
+            self.moved.insert(witness, testimony.end.index);
+        } else {
+            self.moved.remove(&witness);
+        }
+        self.commit = self.commit.max(testimony.commit);
         let known = self.hearing.sum().settled.index.max(FOUNDED_AT);
         self.hearing.add(witness, testimony);
         let is_news = self.hearing.sum().settled.index > known;
@@ -129,6 +143,19 @@ impl Inquiry {
             self.nonce = self.nonce.wrapping_add(1);
         }
         is_news
+    }
+
+    fn doubts(&self, seat: Seat) -> bool {
+        self.empty.contains(&seat) || self.moved.contains_key(&seat)
+    }
+
+    /// Whether a call may have committed that none of the voters has. Folders that have only moved are believed, since
+    /// nodes may move together. But of any majority that has kept its folders, one has each commit.
+    fn fears_a_loss(&self) -> bool {
+        let is_behind = |seat| self.moved.get(&seat).is_some_and(|end| *end < self.commit);
+        let has_empty = self.hearing.voters().any(|seat| self.empty.contains(&seat));
+        has_empty && self.hearing.could_commit(|seat| self.doubts(seat))
+            || self.hearing.could_commit(is_behind)
     }
 
     /// Other voters on the map are news of a commit too.
@@ -154,7 +181,15 @@ impl Replica {
     fn testimony(&self) -> Testimony {
         let log = self.log();
         let (settled, proposed) = (log.settled_members().clone(), log.proposed_members().to_vec());
-        Testimony { term: self.raft.term, end: log.end(), settled, proposed, doubt: self.standing.doubt }
+        let (commit, doubt) = (self.raft.raft_log.committed, self.standing.doubt);
+        Testimony { term: self.raft.term, end: log.end(), settled, proposed, commit, doubt }
+    }
+
+    /// Its node has just taken its id over at a new address.
+    pub fn doubt_folder(&mut self, node: &mut Commons) {
+        if self.log().end().index > 0 {
+            self.set_doubt(node, self.standing.doubt.or(Some(Doubt::Moved)));
+        }
     }
 
     fn set_doubt(&mut self, node: &mut Commons, doubt: Option<Doubt>) {
@@ -373,14 +408,13 @@ impl Replica {
         })
     }
 
-    /// The replaced nodes whose former folders may have the only copies of committed calls. It is enough that the empty
+    /// The replaced nodes whose former folders may have the only copies of committed calls. It is enough that the doubted
     /// replicas wait, since they are a majority. It names them all until all are given up, because an operator may
     /// name a live node only while it is awaited.
     fn awaited_folders(&self, node: &Commons) -> Vec<NodeId> {
-        let Some(Inquiry { hearing, empty, .. }) = &self.standing.inquiry else { return Vec::new() };
-        let is_empty = |seat| empty.contains(&seat);
+        let Some(inquiry @ Inquiry { hearing, .. }) = &self.standing.inquiry else { return Vec::new() };
         let is_founding = hearing.sum().end.index <= FOUNDED_AT && self.may_be_new(node);
-        if is_founding || !is_empty(self.seat(node)) || !hearing.could_commit(is_empty) {
+        if is_founding || !inquiry.doubts(self.seat(node)) || !inquiry.fears_a_loss() {
             return Vec::new();
         }
         // Only the directory can list a new address, so it must not wait where no override could reach it.
@@ -388,7 +422,7 @@ impl Replica {
             return Vec::new();
         }
         let nodes =
-            BTreeSet::from_iter(hearing.voters().filter(|seat| is_empty(*seat)).map(|seat| seat.node));
+            BTreeSet::from_iter(hearing.voters().filter(|seat| inquiry.doubts(*seat)).map(|seat| seat.node));
         let replaced = Vec::from_iter(nodes.into_iter().filter(|it| node.incarnations.was_taken_over(*it)));
         if self.has_given_up(&replaced) { Vec::new() } else { replaced }
     }
@@ -459,8 +493,17 @@ mod tests {
     }
 
     fn inquiry() -> Inquiry {
-        let (hearing, empty, mapped) = Default::default();
-        Inquiry { nonce: 8, hearing, empty, mapped, ask_at: Moment(0), asked_all: Moment(0) }
+        let (hearing, empty, moved, mapped) = Default::default();
+        Inquiry {
+            nonce: 8,
+            hearing,
+            empty,
+            moved,
+            commit: 0,
+            mapped,
+            ask_at: Moment(0),
+            asked_all: Moment(0),
+        }
     }
 
     #[test]

@@ -631,9 +631,8 @@ fn two_replacements_with_old_copies_of_their_folders_wait() {
     assert_waits_for_folders(&mut rig, &[writer, follower]);
 }
 
-/// Bug replication-1483. This looks just like an empty replacement beside one whose former folder is back.
+/// Bug replication-1483.
 #[test]
-#[should_panic(expected = "the shard has gone on without committed calls")]
 fn an_empty_replacement_and_one_with_an_old_copy_of_its_folder_wait() {
     let mut rig = one_zone();
     let [writer, follower, behind] = rig.cast();
@@ -648,6 +647,94 @@ fn an_empty_replacement_and_one_with_an_old_copy_of_its_folder_wait() {
     start_elsewhere(&mut rig, follower, copy);
     rig.hosts[behind].deaf = false;
     assert_waits_for_folders(&mut rig, &[writer, follower]);
+}
+
+/// Calls have committed since the copies that it returns were made. The third node has only the first of those calls.
+fn with_copies_that_are_older_than_the_third() -> (Rig, [(usize, Recovered, Recovered); 2]) {
+    let mut rig = one_zone();
+    let [writer, follower, behind] = rig.cast();
+    let copies = [writer, follower].map(|node| (node, rig.hosts[node].disk.clone()));
+    rig.run(ms(2000));
+    rig.hosts[behind].deaf = true;
+    rig.run(ms(2000));
+    let away = copies.map(|(node, copy)| {
+        rig.hosts[node].crash();
+        (node, copy, rig.hosts[node].disk.clone())
+    });
+    rig.run(ms(100));
+    rig.hosts[behind].deaf = false;
+    (rig, away)
+}
+
+/// Bugs replication-1483 and replication-1046.
+#[test]
+fn replacements_with_old_copies_wait_through_restarts_until_a_former_folder_is_back() {
+    for (one_is_empty, back) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+        let (mut rig, mut away) = with_copies_that_are_older_than_the_third();
+        if one_is_empty {
+            away[0].1 = Recovered::default();
+        }
+        let replaced = [away[0].0, away[1].0];
+        away.iter().for_each(|(node, copy, _)| start_elsewhere(&mut rig, *node, copy.clone()));
+        assert_waits_for_folders(&mut rig, &replaced);
+        (0..3).for_each(|node| rig.restart(node));
+        assert_waits_for_folders(&mut rig, &replaced);
+
+        let (node, _, folder) = away[back].clone();
+        start_elsewhere(&mut rig, node, folder);
+        rig.finish();
+    }
+}
+
+/// The cost of the fix for bug replication-1483: nothing tells this folder from an old copy.
+#[test]
+fn the_override_loses_nothing_if_a_node_has_moved_with_its_folder_beside_an_empty_replacement() {
+    let (mut rig, [(moved, folder), (empty, _)]) = with_two_away_and_the_third_behind();
+    start_elsewhere(&mut rig, moved, folder);
+    start_elsewhere(&mut rig, empty, Recovered::default());
+    let without = assert_waits_for_folders(&mut rig, &[moved, empty]);
+    rig.order(3 - moved - empty, Order::Override { without });
+    rig.finish();
+}
+
+#[test]
+fn two_nodes_that_move_with_their_folders_do_not_wait() {
+    for stays in 0..3 {
+        let mut rig = one_zone();
+        let cast = rig.cast();
+        rig.hosts[cast[2]].deaf = true;
+        rig.run(ms(2000));
+        rig.hosts[cast[2]].deaf = false;
+        for node in cast.into_iter().filter(|node| *node != cast[stays]) {
+            rig.hosts[node].config.address = format!("elsewhere-{node}:7400");
+            rig.restart(node);
+        }
+        rig.finish();
+    }
+}
+
+#[test]
+fn a_folder_that_has_caught_up_since_its_move_does_not_wait_beside_an_empty_replacement() {
+    let mut rig = one_zone();
+    let [_, moved, replaced] = rig.cast();
+    rig.hosts[moved].config.address = "elsewhere:7400".into();
+    rig.restart(moved);
+    rig.until("it has moved", ms(10_000), |rig| rig.is_ready() && rig.hosts[moved].is_synced());
+    (0..3).for_each(|node| rig.restart(node));
+    start_elsewhere(&mut rig, replaced, Recovered::default());
+    rig.finish();
+}
+
+#[test]
+fn a_cluster_that_moves_as_a_whole_does_not_wait_for_one_damaged_replica() {
+    let mut rig = one_zone();
+    (0..3).for_each(|node| rig.hosts[node].crash());
+    rig.hosts[0].disk.groups.get_mut(&ZONE.into()).unwrap().corrupt = true;
+    for node in 0..3 {
+        rig.hosts[node].config.address = format!("elsewhere-{node}:7400");
+        rig.restart(node);
+    }
+    rig.finish();
 }
 
 /// Bug replication-1046. The replacement must know from its disk that it began empty.
@@ -675,6 +762,18 @@ fn replacements_that_have_been_filled_do_not_count_as_empty_after_a_power_cut() 
     }
     (0..3).for_each(|node| rig.restart(node));
     rig.finish();
+}
+
+/// What remains of bug replication-1483. This looks just like a restart beside one replacement.
+#[test]
+#[should_panic(expected = "the shard has gone on without committed calls")]
+fn an_empty_replacement_and_an_old_copy_at_the_old_address_wait() {
+    let (mut rig, [(replaced, ..), (restored, copy, _)]) = with_copies_that_are_older_than_the_third();
+    give_up_the_history(&mut rig);
+    start_elsewhere(&mut rig, replaced, Recovered::default());
+    rig.hosts[restored].disk = copy;
+    rig.restart(restored);
+    assert_waits_for_folders(&mut rig, &[replaced]);
 }
 
 /// What remains of bug replication-1046. These look just like two lost disks.
