@@ -471,7 +471,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-1401](bugs/replication-1401-a-detour-outlives-its-cut.md) | A detour outlives its cut, and strands rows if it is cut in its turn | fixed |
 | [replication-1480](bugs/replication-1480-one-override-undoes-another.md) | Giving up two former folders one at a time locks the operator out of the override | fixed |
 | [logic-1481](bugs/logic-1481-walker-ends-a-pass.md) | In an upgraded world, a player who walks in makes a zone drop the rest of a pass at its next failover | fixed |
-| [replication-1482](bugs/replication-1482-a-lost-map-that-comes-late.md) | A lost map that arrives after the override leaves two maps with one version | open |
+| [replication-1482](bugs/replication-1482-a-lost-map-that-comes-late.md) | A lost map that arrives after the override leaves two maps with one version | partly fixed |
 | [replication-1483](bugs/replication-1483-one-empty-replacement-and-one-old-copy.md) | One empty replacement and one from an old copy lose committed calls | partly fixed |
 | [calls-1520](bugs/calls-1520-waiting-exchanges-get-others-refused.md) | A few guests' exchanges that wait for gifts get honest callers refused between healthy zones | fixed |
 | [logic-1582](bugs/logic-1582-periods-of-deleted-rows-fill-memory.md) | In an upgraded world, zones keep a record of every deleted row that has crossed a border | fixed |

@@ -1,6 +1,6 @@
 # replication-1482: A lost map that arrives after the override leaves two maps with one version
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -14,18 +14,22 @@ We asked each node for its map. All six had version 13. The directory's three ha
 
 ## Fix
 
-There is none yet. We tried having the directory's writer take its node's map whenever that is ahead, and not only when it is elected. The tester's case still failed in 2 runs of 2, because that map is already the mixed one.
+`zonedb stop-waiting` now refuses to give up a former folder of the directory while any other node is silent, unless that node is named too or has been drained. The tester's first order is thus refused, and the same order works once the three nodes are back, since the directory then goes on from their map.
+
+**What remains.** The nodes themselves still cannot tell two maps with one version apart. That matters if a node with the lost map returns although it was named, had been drained, or is not on the older map. It also matters if the directory has lost changes in another way, such as two lost disks.
+
+We tried having the directory's writer take its node's map whenever that is ahead, and not only when it is elected. The tester's case still failed in 2 runs of 2, because that map is already the mixed one.
 
 We decided against raising the version, either after the override or when the writer takes its node's map. Every node would then take a map that lacks some committed changes. If one of those moved a replica, a healthy shard would be given a placement that it has left, and we could not show that this is safe.
 
 What is left to try is a change of format. Each change would name a hash of the changes before it, and a node would fetch the whole map when that does not fit. The writer could then go on from the true lost map, which worked in a trial on the cores when that map arrived whole. Two maps that reach the same version independently need the hash in the nodes' reports too.
 
-The runbook now says to bring every other node up before the override. If that was missed, restart each replacement in turn with its folder and a new `--machine` name. That lists its address again, and it brought the directory back for all nodes in 3 runs of 3. It does not mend any other difference between the maps.
+If the maps have parted, restart each replacement in turn with its folder and a new `--machine` name. That lists its address again, and it brought the directory back for all nodes in 3 runs of 3. It does not mend any other difference between the maps.
 
 ## Test
 
-`nodes_agree_on_the_map_if_a_lost_one_comes_after_the_override`, in `crates/node/tests/node/fencing.rs`, is expected to fail.
+`the_directorys_former_folders_are_not_given_up_while_another_node_is_away`, in `crates/zonedb/tests/cluster/fencing.rs`, failed before the fix. `nodes_agree_on_the_map_if_a_lost_one_comes_after_the_override`, in `crates/node/tests/node/fencing.rs`, gives the order straight to a node. It shows what remains, and is expected to fail.
 
 ## Cost
 
-None, since the code has not changed.
+The operator must bring up or name every silent node before the directory goes on. That includes other replacements, which show as silent at their old addresses while the directory waits.

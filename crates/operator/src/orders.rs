@@ -203,6 +203,15 @@ impl Operator {
                 "node {alive} answers, so it is not lost: mend its network, or stop it first"
             )));
         }
+        let absent = Vec::from_iter(status.may_have_a_later_map(&lost).map(|node| node.to_string()));
+        if !absent.is_empty() {
+            return Err(Error::Failed(format!(
+                "nothing was done, because nodes that do not answer ({}) may have a later map than the directory would go on \
+                 from. Bring them up first. Name them too only if their folders are gone for good, or if they have been \
+                 replaced and are running",
+                absent.join(" ")
+            )));
+        }
         let orders = status.reports.keys().map(|node| (*node, Order::Override { without: lost.clone() }));
         let mut groups = Vec::new();
         for (node, response) in self.order_each(orders, PATIENCE).await {

@@ -107,6 +107,19 @@ impl Status {
         stalls.any(|it| matches!(&it.cause, StallCause::Replaced { nodes } if nodes.contains(&node)))
     }
 
+    /// The other silent nodes, if the directory waits for the former folder of any of the `lost` ones. Had one of them
+    /// heard of changes that the directory has lost, it would return with another map under the same version numbers.
+    pub(crate) fn may_have_a_later_map(&self, lost: &[NodeId]) -> impl Iterator<Item = NodeId> {
+        let mut stalls = self.replicas(Group::Directory).iter().flat_map(|(_, replica)| &replica.stall);
+        let names_any = |nodes: &[NodeId]| nodes.iter().any(|node| lost.contains(node));
+        let may_go_back =
+            stalls.any(|it| matches!(&it.cause, StallCause::Replaced { nodes } if names_any(nodes)));
+        self.map.nodes.keys().copied().filter(move |node| {
+            let is_absent = !self.reports.contains_key(node) && !self.map.is_emptied(*node);
+            may_go_back && is_absent && !lost.contains(node) && !self.awaits_folder_of(*node)
+        })
+    }
+
     /// Says how a group's replicas break the rules of placement, as the rest of a sentence whose subject is the group.
     /// That happens when a node is started again with other flags, and lasts until the directory finds another place.
     pub fn misplacement(&self, group: impl Into<Group>) -> Option<String> {

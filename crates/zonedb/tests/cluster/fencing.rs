@@ -543,3 +543,36 @@ async fn a_shard_with_two_empty_replacements_goes_on_when_the_risk_is_accepted()
     assert!(accepted.status.success(), "{accepted:?}");
     cluster.wait_ready().await;
 }
+
+/// Bug replication-1482. The node that is away may have changes that the directory has lost.
+#[tokio::test]
+async fn the_directorys_former_folders_are_not_given_up_while_another_node_is_away() {
+    let (mut cluster, _client) = one_zone_apart_from_the_directory().await;
+    let (away, replaced) = (0, [4, 5]);
+    cluster.nodes[away].kill();
+    for node in replaced {
+        cluster.nodes[node].kill();
+        cluster.nodes[node] = elsewhere(&cluster, &cluster.nodes[node]);
+    }
+    replaced.into_iter().for_each(|node| cluster.nodes[node].start());
+    let is_reported = async || {
+        let status = cluster.operator.status().await.ok()?;
+        replaced.into_iter().all(|node| status.awaits_folder_of(node_id(node))).then_some(())
+    };
+    eventually("the wait to be reported", is_reported).await;
+    let [one, other] = replaced.map(|node| node_id(node).to_string());
+    let command = ["stop-waiting", &one, &other, "--accept-data-loss"];
+    let is_refused = async || {
+        let said = String::from_utf8(cluster.cli(&command).await.stderr).unwrap();
+        said.contains(&format!("({}) may have a later map", node_id(away))).then_some(())
+    };
+    eventually("the override to be refused", is_refused).await;
+
+    cluster.nodes[away].start();
+    let has_gone_on = async || {
+        cluster.cli(&command).await;
+        cluster.operator.status().await.ok()?.writer(Group::Directory)
+    };
+    eventually("the directory to go on", has_gone_on).await;
+    cluster.wait_ready().await;
+}
