@@ -17,7 +17,8 @@ The attempt was undone, and calls-1001 is open again.
 
 ## Test
 
-It has no test of its own. `a_player_who_steps_to_and_fro_over_a_border_does_not_hold_off_a_timer_that_would_move_it`, in `crates/shard/tests/shard/pursuit.rs`, fails with the pause.
+`a_message_by_which_a_row_moves_itself_runs_while_the_row_is_called_and_crosses_a_border_every_80_ms`, in `crates/shard/tests/shard/pursuit.rs`.
+The attempt's code was not kept, so the pause was rebuilt from its description. With it, the message never ran and the test failed.
 
 ## Cost
 

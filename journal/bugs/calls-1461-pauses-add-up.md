@@ -17,7 +17,8 @@ The attempt was undone, and calls-1001 is open again.
 
 ## Test
 
-It has no test of its own. `a_player_who_steps_to_and_fro_over_a_border_does_not_hold_off_a_timer_that_would_move_it`, in `crates/shard/tests/shard/pursuit.rs`, fails with the pause.
+`timers_that_move_a_row_which_is_being_called_do_not_delay_one_that_moves_nothing`, in `crates/shard/tests/shard/pursuit.rs`.
+The attempt's code was not kept, so the pause was rebuilt from its description. With it, two of the six timers had fired when the last was due, and the test failed.
 
 ## Cost
 

@@ -29,6 +29,8 @@ Its lease is timed from the first look after 1.5 s of silence, and lingers for a
 
 `the_wait_for_a_dead_gateway_is_no_shorter_and_no_longer_than_its_players_need`, in `crates/node/tests/node/leases.rs`. It replaces a test of the 12 s that was expected to fail, and that could have passed only by seeing players off early.
 
+Each of its three bounds was seen to fail. With the nodes' wait 5 s shorter, a player was seen off before 15 s. With it 1 s longer, the closed lease ended too late. With the shard's wait 1 s longer, the open lease did.
+
 ## Cost
 
 The price of the wait remains: `onDisconnect` runs about 3 s later for the players of a gateway that has died than it did before nodes waited. Release 0.2 had the same wait.

@@ -25,6 +25,7 @@ The benchmark and the Python and TypeScript harnesses also try ports by listenin
 ## Test
 
 `a_node_can_listen_on_its_ports_while_a_copy_of_their_probes_is_open` and `the_port_of_the_second_gateway_of_dev_is_given_to_no_other_test`, in `crates/zonedb/tests/cluster/harness/process.rs`.
+With a trial that listens, the first failed with the same "Address already in use". Without the second reservation, the other failed.
 
 ## Cost
 

@@ -17,7 +17,8 @@ Both changes were undone, and logic-1201 is open again.
 
 ## Test
 
-It has no test of its own. `a_row_that_walks_in_after_an_upgrade_does_not_end_the_pass_of_another_tables_tick` guards against the first of the two changes.
+`a_tick_of_the_zone_makes_no_zone_keep_a_record_of_rows_that_have_crossed_a_border_and_been_deleted`, in `crates/shard/tests/shard/ticks.rs`.
+It failed with both changes rebuilt from their description: after 100 deleted rows, two zones' checkpoints held 8,741 bytes, against 5,149 bytes without the changes.
 
 ## Cost
 

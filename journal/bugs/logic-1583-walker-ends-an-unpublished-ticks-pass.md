@@ -16,7 +16,8 @@ The attempt at [logic-1201](logic-1201-tick-changed-tables-before-the-upgrade.md
 
 ## Test
 
-It has no test of its own. That of logic-1481 guards against the attempt.
+`a_row_that_walks_in_while_another_tables_tick_is_unpublished_does_not_end_its_pass`, in `crates/shard/tests/shard/ticks.rs`.
+It failed with the first fix of logic-1481 rebuilt from its description, while the test of that bug passed.
 
 ## Cost
 

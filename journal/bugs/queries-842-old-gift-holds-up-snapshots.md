@@ -24,6 +24,9 @@ A gift on its way held up a query that a column aimed at another owner. So did o
 `a_gift_that_landed_long_ago_holds_up_no_snapshot`, `a_gift_on_its_way_holds_up_no_snapshot_of_a_column_that_names_another_owner` and `a_gift_that_was_deleted_at_once_holds_up_no_snapshot_while_its_home_is_stopped`
 in `crates/gateway/tests/gateway/own_writes.rs`.
 
+The last of these at first asked only for a circle, which waits for no gift, and the same scene passed on commit `1d4a9524`, which has the bug.
+It now also asks for the owner's rows. Ported to that commit's test rig, that query got no snapshot, and got one if the gift was not deleted.
+
 ## Cost
 
 None beyond that of queries-530.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use zonedb_checker::{Detail, Event, Outage, Promise, Record, Rules, Setting, ShardLog, Transcript, check};
 use zonedb_model::borders::Search;
 use zonedb_model::log::{
-    Batch, Cause, Change, Fate, Letter, LetterId, Sent, Story, TimerRequest, Transit, Txn,
+    Batch, Cause, Change, Fate, Gift, Letter, LetterId, Sent, Story, TimerRequest, Transit, Txn,
 };
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{Interval, TickRun};
@@ -194,6 +194,32 @@ fn l3_excuses_a_stream_whose_row_left_for_a_stopped_zone_though_the_next_frame_i
         scene.commit(ms(1001), ZONES[0], Change::Depart { transit, old: Some(player(ME, ZONES[0]).cells) });
         scene.snapshot(ms(9000), "me", Some(Reset::Expired));
         assert_eq!(scene.breaks(Promise::L3), is_late);
+    }
+}
+
+#[test]
+fn c7_is_broken_by_a_gift_that_is_logged_twice_or_lands_while_it_is_not_on_its_way() {
+    use Change::{Give, Land};
+    let owner = |key| player(Key(key), ZONES[1]).id;
+    let gift =
+        Gift { caller: ME, session: SessionId(1), position: Position(2), owner: owner(2), via: ZONES[1] };
+    let other = Gift { owner: owner(3), ..gift };
+    // Each case has the gifts that are on their way when the record begins, and the changes that follow.
+    for (open, changes, is_broken) in [
+        (&[][..], &[Give(gift)][..], false),
+        (&[], &[Give(gift), Land(gift)], false),
+        (&[], &[Give(gift), Give(other), Land(other), Land(gift)], false),
+        (&[gift], &[Land(gift)], false),
+        (&[], &[Land(gift)], true),
+        (&[], &[Give(gift), Give(gift)], true),
+        (&[], &[Give(gift), Land(other)], true),
+        (&[], &[Give(gift), Land(gift), Land(gift)], true),
+        (&[gift], &[Give(gift)], true),
+    ] {
+        let mut scene = Scene::new(GAME);
+        scene.0.logs[0].start.outline.gifts = open.into();
+        (2..).zip(changes).for_each(|(now, change)| scene.commit(ms(now), ZONES[0], change.clone()));
+        assert_eq!(scene.breaks(Promise::C7), is_broken, "{changes:?} after {open:?}");
     }
 }
 

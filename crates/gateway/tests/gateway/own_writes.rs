@@ -343,6 +343,11 @@ fn a_gift_that_was_deleted_at_once_holds_up_no_snapshot_while_its_home_is_stoppe
     world.delete(sign.id);
     be_answered_at(&mut world, (WEST, gift.position));
     assert_snapshot_without(&mut world, MIDDLE);
+    // Only a query of the owner's rows waits for gifts.
+    let before = snapshots(&world);
+    world.subscribe("first", []);
+    world.pass(3);
+    assert_eq!(snapshots(&world), before + 1, "the deleted gift holds up the snapshot");
 }
 
 #[test]

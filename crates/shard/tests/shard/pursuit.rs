@@ -80,6 +80,14 @@ impl Race {
         }
     }
 
+    /// Before each round, the runner is called in both of its zones, so that one call at least misses it.
+    fn run_while_called(&mut self, rounds: usize, name: &str) {
+        for _ in 0..rounds {
+            [A, B].into_iter().for_each(|zone| _ = self.call(zone, self.runner, name, &[]));
+            self.run(1);
+        }
+    }
+
     /// The value of a column at the runner's latest departure.
     fn count(&mut self, column: ColumnId) -> i64 {
         let history = [A, B].map(|zone| self.world.history(zone)).concat();
@@ -189,6 +197,40 @@ fn a_player_who_steps_to_and_fro_over_a_border_does_not_hold_off_a_timer_that_wo
         race.run(1);
     }
     assert_eq!(race.count(HITS), 1);
+}
+
+/// Bug calls-1460.
+#[test]
+fn a_message_by_which_a_row_moves_itself_runs_while_the_row_is_called_and_crosses_a_border_every_80_ms() {
+    let mut race = Race::new(
+        "export const start = call(thing, {}, () => {});
+        export const hop = call(thing, {}, (ctx) => step(ctx, ctx.get(thing, ctx.key)));
+        export const run = handler({}, (ctx) => { count(ctx); step(ctx, ctx.get(thing, ctx.key)); });
+        export const tell = call(thing, {}, (ctx) => ctx.send(thing, ctx.key, run, {}));",
+    );
+    for crossing in 0..8 {
+        race.run_while_called(1, "hop");
+        race.run_while_called(2, "start");
+        race.run_while_called(1, if crossing == 3 { "tell" } else { "start" });
+    }
+    assert_eq!(race.count(HITS), 1);
+}
+
+/// Bug calls-1461.
+#[test]
+fn timers_that_move_a_row_which_is_being_called_do_not_delay_one_that_moves_nothing() {
+    let mut race = Race::new(
+        "const hop = () => handler({}, (ctx) => step(ctx, ctx.get(thing, ctx.key)));
+        export const a = hop(), b = hop(), c = hop(), d = hop(), e = hop();
+        export const look = call(thing, {}, () => {});
+        export const start = call(thing, {}, (ctx) =>
+          [a, b, c, d, e, got].forEach((it, index) => ctx.setTimer(thing, ctx.key, it, 400 + 40 * index, {})));",
+    );
+    // The last timer is due in the twentieth round.
+    race.run_while_called(20, "look");
+    race.run(1);
+    let cells = race.world.find(player(race.runner)).map(|(_, cells)| cells);
+    assert_eq!(cells.map(|cells| [STEPS, HITS].map(|column| int(&cells, column))), Some([5, 1]));
 }
 
 #[test]

@@ -667,9 +667,20 @@ fn a_row_is_not_run_again_in_the_same_period_if_its_tick_went_to_another_table_b
     }
 }
 
-/// Bug logic-1481. The second house stands for those that a pass has not reached when its writer fails.
+/// Bug logic-1481.
 #[test]
 fn a_row_that_walks_in_after_an_upgrade_does_not_end_the_pass_of_another_tables_tick() {
+    walk_into_a_pass_after_an_upgrade(false);
+}
+
+/// Bug logic-1583.
+#[test]
+fn a_row_that_walks_in_while_another_tables_tick_is_unpublished_does_not_end_its_pass() {
+    walk_into_a_pass_after_an_upgrade(true);
+}
+
+/// The second house stands for those that a pass has not reached when its writer fails.
+fn walk_into_a_pass_after_an_upgrade(is_unpublished_meanwhile: bool) {
     let houses = "export const house = table({ id: t.key(), at: t.position(), count: t.int().default(0) });
         export const build = call(thing, { at: t.point() }, (ctx, { at }) => ctx.insert(house, { at }));";
     let rent = "export const rent = everyRow(house, 3_600_000, (ctx, { id, count }) => ctx.update(house, id, { count: count + 1 }));";
@@ -679,12 +690,39 @@ fn a_row_that_walks_in_after_an_upgrade_does_not_end_the_pass_of_another_tables_
     world.call(builder, "build", &[middle(B)]).unwrap();
     publish(&mut world, &format!("{houses}{rent}"));
     upgrade(&mut world, A, &[Interval(3_600_000)]);
+    if is_unpublished_meanwhile {
+        publish(&mut world, houses);
+    }
     world.call(walker, "move", &[middle(B)]).unwrap();
+    if is_unpublished_meanwhile {
+        publish(&mut world, &format!("{houses}{rent}"));
+    }
     world.call(builder, "build", &[middle(B)]).unwrap();
     world.keep_busy(B, 60);
     world.fail_over(B);
     world.wait(1);
     assert_eq!(counts(&world, B).iter().sum::<i64>(), 2);
+}
+
+/// Bug logic-1582. The record of an `everyZone` names no table, so it is the same as one that release 0.2 made.
+#[test]
+fn a_tick_of_the_zone_makes_no_zone_keep_a_record_of_rows_that_have_crossed_a_border_and_been_deleted() {
+    const ROWS: usize = 100;
+    const LEAVE: &str = "export const leave = call(thing, {}, (ctx) => ctx.delete(thing, ctx.key));";
+    const DAILY: &str = "export const daily = everyZone(86_400_000, (ctx) => { ctx.insert(thing, { at: ctx.zone.centre }); });";
+    let [without, with] = ["", DAILY].map(|tick| {
+        let mut world = world(&format!("{LEAVE}{tick}"));
+        world.settle();
+        for key in (0..ROWS).map(|index| key_at(A, index)) {
+            world.call(key, "join", &[middle(A)]).unwrap();
+            world.call(key, "move", &[middle(B)]).unwrap();
+            world.call(key, "leave", &[]).unwrap();
+        }
+        [A, B].into_iter().for_each(|zone| world.keep_busy(zone, 300));
+        [A, B].map(|zone| world.zone(zone).follower.image().encode().len()).iter().sum::<usize>()
+    });
+    // The tick's own row and record take less than 2 bytes for each deleted row.
+    assert!(with < without + 2 * ROWS, "the zones hold {with} bytes, against {without} without the tick");
 }
 
 #[test]
