@@ -60,7 +60,7 @@ The helper `Forgetful::call` now sends a call again that is declined as early, a
 No test in the suite covers the driver's part. On real processes, a preloaded library took a pause of 20 s off the steady clock and the boot clock. With two of five machines paused and three down, 11 timers fired early before the wait was added, and none after.
 With one replica and no machine down, calls that had waited in a socket set 4 timers that fired early before, and none after. No machine was really suspended.
 
-Before the wait was added, and with `Node::on_suspended` made to do nothing, the first test failed with "it goes by a wrong time".
+With `Node::on_suspended` made to do nothing, the first test failed with "it goes by a wrong time".
 
 ## Cost
 
