@@ -10,6 +10,8 @@
 //! A writer may say that a call could be in the archive of a shard that its row has left. The dispatch's next attempts
 //! then search those shards, one after another, and it goes back to the row's shard only if none has the call.
 //!
+//! A row that keeps leaving before its requests come is *chased*: see [`Chase`].
+//!
 //! A call that has asked is answered `Pending`. It then leaves its line, and a new dispatch waits for the outcome at the
 //! shard in which the call ran.
 
@@ -31,7 +33,7 @@ use zonedb_model::leg::CallSite;
 use zonedb_model::log::Receipt;
 use zonedb_model::map::LEASE;
 use zonedb_model::request::{
-    Answer, ArchiveSearch, Ask, Call, Decline, Limit, Outcome, Reply, Request, RowsSent,
+    Answer, ArchiveSearch, Ask, Awaited, Call, Chase, Decline, Limit, Outcome, Reply, Request, RowsSent,
 };
 use zonedb_model::{FastMap, FastSet, Grid, Message, Moment, NodeId, Position, RowId, ShardId, rare};
 use zonedb_protocol::Error;
@@ -56,6 +58,10 @@ const WINDOW_CALLS: RangeInclusive<usize> = 2..=32;
 const LONGEST_PAUSE: Duration = Duration::from_millis(40);
 /// After this many pauses for an envelope, ask its source again: the departure may have been undone.
 const PAUSES_FOR_AN_ENVELOPE: u32 = 10;
+/// A row is chased once its requests have followed it through this many moves without an answer.
+const MISSES_BEFORE_A_CHASE: u8 = 3;
+/// A chase may be a loop too, so it pauses once in this many attempts.
+const ATTEMPTS_IN_A_SPRINT: u16 = 6;
 /// How many of the calls that waited behind another are sent when it ends. Any of them may move the row again.
 const BURST: usize = 16;
 const ROUTES_LAST: Duration = Duration::from_secs(120);
@@ -131,6 +137,8 @@ struct Backoff {
 struct Route {
     shard: ShardId,
     awaiting: Option<Receipt>,
+    /// How many moves its requests have followed since one was answered, or was declined for being ahead of it.
+    misses: u8,
     used: Moment,
     unanswered_since: Option<Moment>,
     answered: Moment,
@@ -140,7 +148,24 @@ struct Route {
 
 impl Route {
     fn new(shard: ShardId, now: Moment) -> Self {
-        Self { shard, awaiting: None, used: now, unanswered_since: None, answered: Moment(0), searched: None }
+        Self {
+            shard,
+            awaiting: None,
+            misses: 0,
+            used: now,
+            unanswered_since: None,
+            answered: Moment(0),
+            searched: None,
+        }
+    }
+
+    fn is_chased(&self) -> bool {
+        self.misses >= MISSES_BEFORE_A_CHASE
+    }
+
+    fn awaited(&self) -> Option<Awaited> {
+        let chase = if self.is_chased() { Chase::Begun } else { Chase::None };
+        self.awaiting.map(|receipt| Awaited { receipt, chase })
     }
 }
 
@@ -382,7 +407,7 @@ impl Router {
         if fixed.is_none() {
             route.unanswered_since.get_or_insert(cx.now);
         }
-        let (shard, awaiting) = fixed.map_or((route.shard, route.awaiting), |shard| (shard, None));
+        let (shard, awaiting) = fixed.map_or((route.shard, route.awaited()), |shard| (shard, None));
         let node = cx.cluster.writer(shard);
         // An attempt sent to a node that may be dead could never be refused.
         if !cx.cluster.reach(cx.now, node, &mut cx.effects) || dispatch.attempts == u16::MAX {
@@ -425,7 +450,7 @@ impl Router {
         dispatch.late_declines += usize::from(!is_last && decline == Decline::Early);
         let Some((shard, node, _)) = dispatch.flying.take_if(|_| is_last) else { return };
         // The first few declines are followed at once. More than that may be a loop, or an election.
-        let mut is_news = dispatch.attempts < 4;
+        let (mut is_news, mut is_sprinting) = (dispatch.attempts < 4, false);
         let route = self.routes.get_mut(&dispatch.row).filter(|route| route.shard == shard);
         match decline {
             Decline::Overloaded => return self.on_overloaded(cx, serial),
@@ -466,15 +491,19 @@ impl Router {
             Decline::Elsewhere { shard, awaiting } => {
                 if let Some(route) = route.filter(|_| usize::from(shard.0) < self.grid.zone_count()) {
                     (route.shard, route.awaiting) = (shard, awaiting);
+                    route.misses = route.misses.saturating_add(awaiting.is_some().into());
                 }
+                is_sprinting = self.routes.get(&dispatch.row).is_some_and(Route::is_chased)
+                    && !dispatch.attempts.is_multiple_of(ATTEMPTS_IN_A_SPRINT);
             }
             Decline::NotArrived => {
                 is_news = false;
-                if let Some(route) =
-                    route.filter(|_| dispatch.pauses % PAUSES_FOR_AN_ENVELOPE == PAUSES_FOR_AN_ENVELOPE - 1)
-                {
-                    rare!("gateway: a call goes back to the source of a move");
-                    route.shard = route.awaiting.take().map_or(shard, |receipt| receipt.from);
+                if let Some(route) = route {
+                    route.misses = 0;
+                    if dispatch.pauses % PAUSES_FOR_AN_ENVELOPE == PAUSES_FOR_AN_ENVELOPE - 1 {
+                        rare!("gateway: a call goes back to the source of a move");
+                        route.shard = route.awaiting.take().map_or(shard, |receipt| receipt.from);
+                    }
                 }
             }
         }
@@ -482,6 +511,11 @@ impl Router {
         let dispatch = &self.dispatches[&serial];
         if dispatch.open.is_empty() && (dispatch.is_called_off || self.is_stuck(cx.now, dispatch)) {
             return self.finish(cx, serial, Err(Refusal::Unavailable));
+        }
+        if is_sprinting {
+            // The row will be there only for a moment, so the calls behind this one go along.
+            rare!("gateway: a row is chased");
+            return self.resume(cx, serial, BURST);
         }
         if is_news { self.retry(cx, serial) } else { self.pause(cx.now, serial) }
     }
@@ -581,7 +615,7 @@ impl Router {
         if let (Some(route), Ok(Answer::Done { .. })) = (self.routes.get_mut(&row), &result)
             && !matches!(ask, Ask::Await { .. } | Ask::Head(_))
         {
-            (route.unanswered_since, route.answered) = (None, cx.now);
+            (route.unanswered_since, route.answered, route.misses) = (None, cx.now, 0);
         }
         if let (Ask::Call(call), &Ok(Answer::Done { shard, position, outcome: Outcome::Pending })) =
             (&ask, &result)

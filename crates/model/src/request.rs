@@ -22,8 +22,33 @@ pub struct Request {
     pub ticket: u64,
     pub shard: ShardId,
     /// From a `Decline::Elsewhere`: the envelope that carries the row to `shard`.
-    pub awaiting: Option<Receipt>,
+    pub awaiting: Option<Awaited>,
     pub ask: Ask,
+}
+
+/// The envelope that a request follows.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Awaited {
+    pub receipt: Receipt,
+    pub chase: Chase,
+}
+
+impl From<Receipt> for Awaited {
+    fn from(receipt: Receipt) -> Self {
+        Self { receipt, chase: Chase::None }
+    }
+}
+
+/// How a request catches a row that leaves each zone as soon as it has arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Chase {
+    None,
+    /// The asker has missed the row several times running. A writer sends the request on before the row's departure has
+    /// committed, and the next one lets it wait for the row.
+    Begun,
+    /// Set by the writer at which it has waited. It runs ahead of the row's own timers and messages, so a call that would
+    /// take a row away from those is declined.
+    HasWaited,
 }
 
 impl Request {
@@ -327,7 +352,7 @@ pub enum Decline {
     NotWriter(Option<NodeId>),
     /// The row is not here. Try `shard`, passing `awaiting` on.
     Elsewhere { shard: ShardId, awaiting: Option<Receipt> },
-    /// The awaited envelope has not come.
+    /// The awaited envelope has not come. After a [`Chase`] it may never come.
     NotArrived,
     /// What must come first has not: the call named in `after`, a call's `arrival`, or a zone's start hook.
     /// Or the node or the asker has yet to hear of a publish.

@@ -98,6 +98,11 @@ impl Scheduler {
         self.used >= SLICE
     }
 
+    /// Counts the time of a request that has run outside the backlog's slice.
+    pub fn use_slice(&mut self, took: Duration) {
+        self.used += took;
+    }
+
     /// Pays off debts for the time that has passed.
     pub fn begin_poll(&mut self, now: Moment) {
         self.is_catching_up = self.is_slice_used();

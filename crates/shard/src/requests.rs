@@ -17,7 +17,9 @@ use std::sync::Arc;
 use zonedb_model::access::Claims;
 use zonedb_model::log::{Cause, Receipt};
 use zonedb_model::logic::{Entry, Host};
-use zonedb_model::request::{Answer, AroundLoad, Ask, Call, Decline, INQUIRY, Limit, Load, Outcome, Request};
+use zonedb_model::request::{
+    Answer, AroundLoad, Ask, Awaited, Call, Chase, Decline, INQUIRY, Limit, Load, Outcome, Request,
+};
 use zonedb_model::schema::{self, Schema};
 use zonedb_model::{Key, Position, RowId, Value, codec, rare};
 
@@ -42,7 +44,9 @@ impl Transaction<'_> {
             return decline;
         }
         match &request.ask {
-            Ask::Call(call) => self.call(context, call),
+            Ask::Call(call) => {
+                self.call(context, call, request.awaiting.is_some_and(|it| it.chase == Chase::HasWaited))
+            }
             Ask::Presence(_) if self.state.is_withheld(row) => self.reply(Err(Decline::Early)),
             Ask::Presence(presence) => self.presence(context, presence),
             // It does not exist, but only its home may say so, and that has yet to hear of it.
@@ -73,21 +77,23 @@ impl Transaction<'_> {
     }
 
     /// The decline, if this shard does not speak for the row.
-    fn redirect(&self, row: RowId, awaiting: Option<Receipt>) -> Option<Held> {
+    fn redirect(&self, row: RowId, awaiting: Option<Awaited>) -> Option<Held> {
         let state = &*self.state;
         let shard = state.route(row)?;
-        if awaiting.is_some_and(|receipt| state.received(receipt.from) < receipt.seq) {
+        if awaiting.is_some_and(|it| state.received(it.receipt.from) < it.receipt.seq) {
             rare!("shard: request ahead of its row");
             return Some(Held::new(Position(0), Err(Decline::NotArrived)));
         }
+        let is_chasing = awaiting.is_some_and(|it| it.chase != Chase::None);
         let envelope = state.envelope_with(row);
         let awaiting = envelope.map(|envelope| Receipt { from: state.id, seq: envelope.seq });
-        // Until the departure commits, that envelope might never be sent, and its number go to another.
-        let until = envelope.map_or(Position(0), |envelope| envelope.position);
+        // Until the departure commits, that envelope might never be sent, and its number go to another. That costs the
+        // asker only time, and one that chases the row takes the risk, since it would otherwise never gain on it.
+        let until = envelope.filter(|_| !is_chasing).map_or(Position(0), |envelope| envelope.position);
         Some(Held::new(until, Err(Decline::Elsewhere { shard, awaiting })))
     }
 
-    fn call(mut self, context: &mut Context, call: &Call) -> Held {
+    fn call(mut self, context: &mut Context, call: &Call, has_waited: bool) -> Held {
         let (limits, books) = (&self.writer.limits, &self.state.books);
         let none = Calls::new(books.forgotten);
         let calls = books.calls.get(&call.row).map_or(&none, |calls| calls);
@@ -119,6 +125,12 @@ impl Transaction<'_> {
         let run = self.run_call(context, call);
         if self.is_unserved {
             return self.reply(Err(Decline::Early));
+        }
+        let takes_rows_away =
+            |plan: &Plan| plan.departing().any(|(_, it)| self.state.rows.contains_key(&it.id));
+        if has_waited && run.as_ref().is_ok_and(|(_, plan)| takes_rows_away(plan)) {
+            rare!("shard: call that has waited would move a row");
+            return self.reply(Err(Decline::NotArrived));
         }
         if self.keeps_too_much(call, &run) {
             self.settle_exchanges(call, false);

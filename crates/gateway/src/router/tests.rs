@@ -262,3 +262,35 @@ fn the_calls_behind_a_declined_one_are_not_sent_again_with_each_of_its_attempts(
     let behind = attempts.iter().filter(|ticket| **ticket >> ATTEMPT_BITS != head).count();
     assert!(behind == 9 && attempts.len() > 15, "{behind} of {} attempts", attempts.len());
 }
+
+/// Bug calls-1001.
+#[test]
+fn a_row_that_keeps_leaving_is_chased_until_a_request_has_got_ahead_of_it() {
+    let (mut cx, mut router) = one_request();
+    let mut decline = |seq: u64| {
+        let sent = |cx: &mut Context| {
+            cx.effects.0.drain(..).find_map(|effect| match effect {
+                Effect::Send(_, Message::Request(request)) => Some(request),
+                _ => None,
+            })
+        };
+        let at_once = sent(&mut cx);
+        let has_paused = at_once.is_none();
+        let request = at_once.unwrap_or_else(|| {
+            cx.now = router.next_pause().unwrap();
+            router.poll(&mut cx);
+            sent(&mut cx).unwrap()
+        });
+        let awaiting = Some(Receipt { from: request.shard, seq: zonedb_model::Seq(seq) });
+        let why = if seq == 8 {
+            Decline::NotArrived
+        } else {
+            Decline::Elsewhere { shard: request.shard, awaiting }
+        };
+        router.on_reply(&mut cx, Reply::new(request.ticket, Err(why)));
+        (request.awaiting.is_some_and(|it| it.chase == Chase::Begun), has_paused)
+    };
+    let (chases, pauses): (Vec<_>, Vec<_>) = (1..=9).map(&mut decline).unzip();
+    assert_eq!(chases, [false, false, false, true, true, true, true, true, false]);
+    assert_eq!(pauses, [false, false, false, false, false, false, true, false, true]);
+}

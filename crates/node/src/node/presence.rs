@@ -30,18 +30,6 @@ impl Node {
         PresenceAck { gateway, sent_at, node_time: node.wall, node_clock, is_renewed, leaving }
     }
 
-    /// Declines a request whose arrival may have been overtaken by the closing of its lease.
-    #[inline]
-    pub(super) fn check_arrival(&self, request: &Request) -> Result<(), Decline> {
-        let Some(expires) = request.ask.arrival().and_then(|news| news.expires) else { return Ok(()) };
-        let clock = self.commons.gateways.clock(self.commons.now);
-        if clock >= expires && !Bug::TakeExpiredArrivals.is_planted() {
-            rare!("node: an arrival has expired");
-            return Err(Decline::Late(clock));
-        }
-        Ok(())
-    }
-
     pub(super) fn on_relay(&mut self, from: Peer, relay: Relay) {
         let is_mine = relay.node == self.commons.me();
         match from {
@@ -77,6 +65,18 @@ impl Node {
 }
 
 impl Commons {
+    /// Declines a request whose arrival may have been overtaken by the closing of its lease.
+    #[inline]
+    pub(crate) fn check_arrival(&self, request: &Request) -> Result<(), Decline> {
+        let Some(expires) = request.ask.arrival().and_then(|news| news.expires) else { return Ok(()) };
+        let clock = self.gateways.clock(self.now);
+        if clock >= expires && !Bug::TakeExpiredArrivals.is_planted() {
+            rare!("node: an arrival has expired");
+            return Err(Decline::Late(clock));
+        }
+        Ok(())
+    }
+
     /// Lets the gateways that an arrival's session has left close what may be left of its connections there.
     pub(crate) fn tell_of_reconnection(&mut self, shard: &Shard, arrival: &Presence) {
         let (player, session, number) = (arrival.row.key(), arrival.session, arrival.number);

@@ -89,7 +89,7 @@ impl Node {
             return Cost::default();
         }
         self.commons.metrics.requests += 1;
-        let in_time = self.check_arrival(request);
+        let in_time = self.commons.check_arrival(request);
         // Until its batch may be sealed, the replica has nothing to do about a request but run it.
         let taken = match self.replicas.touch_by(group, self.commons.seal_at, self.commons.now) {
             Some(replica) => in_time.and_then(|()| replica.on_request(&mut self.commons, from, request)),

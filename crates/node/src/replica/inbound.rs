@@ -117,6 +117,30 @@ impl Replica {
         previous: Option<Stamp>,
         envelopes: &[Envelope],
     ) -> Option<usize> {
+        let mut taken = 0;
+        while taken < envelopes.len() {
+            // The very next envelope may send a row on, so the requests that wait for that row come before it.
+            let (rest, chasers) =
+                (&envelopes[taken..], &self.writer.as_ref().expect("it was admitted").chasers);
+            let part = rest.split_inclusive(|envelope| chasers.wait_for(envelope)).next().unwrap_or(rest);
+            let previous = stamp_before(taken, previous, envelopes);
+            if let Some(count) = self.take_in_one_go(node, versions, previous, part) {
+                return Some(taken + count);
+            }
+            taken += part.len();
+            self.run_chasers(node, &envelopes[taken - 1]);
+        }
+        None
+    }
+
+    /// The same, with no requests between them.
+    fn take_in_one_go(
+        &mut self,
+        node: &mut Commons,
+        versions: Versions,
+        previous: Option<Stamp>,
+        envelopes: &[Envelope],
+    ) -> Option<usize> {
         if versions.outrun(node, self) {
             rare!("node: envelopes waited for the shared tables");
             return Some(0);

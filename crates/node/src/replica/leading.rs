@@ -76,7 +76,7 @@ impl Replica {
     pub(super) fn note_leadership(&mut self, node: &mut Commons) {
         let term = (self.raft.state == StateRole::Leader).then_some(self.raft.term);
         if self.leading.take_if(|leading| Some(leading.term) != term).is_some() {
-            self.stop_writing();
+            self.stop_writing(node);
             self.planner = None;
         }
         self.note_leader(node);

@@ -7,6 +7,7 @@ mod apply;
 mod awaiting;
 mod backup;
 mod borders;
+mod chasers;
 mod checkpoints;
 mod consensus;
 mod couriers;
@@ -184,13 +185,14 @@ impl Replica {
         }
         let applying = self.apply(node);
         let writing = self.write(node);
+        let chasing = self.expire_chasers(node);
         let bordering = self.tend_borders(node);
         let planning = self.plan(node);
         self.continue_handover(node);
         self.announce_commit(node);
         let feeding = self.pump_feeds(node);
         let tending = (!self.is_settled(node)).then_some(self.tend_at);
-        [applying, writing, bordering, planning, feeding, tending]
+        [applying, writing, chasing, bordering, planning, feeding, tending]
             .into_iter()
             .flatten()
             .fold(self.upkeep_at, Moment::min)

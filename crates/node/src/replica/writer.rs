@@ -6,6 +6,7 @@
 use super::Replica;
 use super::awaiting::Awaiting;
 use super::borders::Neighbours;
+use super::chasers::Chasers;
 use super::couriers::Couriers;
 use super::inbound::Deferred;
 use crate::accounts::{LITTLE_BYTES, tick_rate};
@@ -32,6 +33,7 @@ pub struct Writer {
     /// Each reply, with the position that it waits for and when its request was taken.
     held: VecDeque<(Position, Moment, Peer, Reply)>,
     awaiting: Awaiting,
+    pub chasers: Chasers,
     /// The last transaction that has been proposed.
     sealed: Position,
     /// The last transaction of earlier writers, and when this one began.
@@ -55,6 +57,7 @@ impl Replica {
         self.writer = Some(Writer {
             held: VecDeque::new(),
             awaiting: Awaiting::default(),
+            chasers: Chasers::default(),
             sealed: shard.position(),
             began: (shard.position(), shard.stamp(), node.now),
             couriers: Couriers::default(),
@@ -67,8 +70,9 @@ impl Replica {
         }
     }
 
-    pub(super) fn stop_writing(&mut self) {
-        if self.writer.take().is_some() {
+    pub(super) fn stop_writing(&mut self, node: &mut Commons) {
+        if let Some(writer) = self.writer.take() {
+            writer.chasers.dismiss(node);
             let shard = self.machine.shard();
             if shard.position() > shard.committed() {
                 rare!("node: a writer was deposed with a tail");
@@ -199,6 +203,10 @@ impl Replica {
         let reply = Reply { ticket: request.ticket, result: held.result, sent: held.sent };
         if let (Ask::Await { site, .. }, Err(Decline::NotConcluded)) = (&request.ask, &reply.result) {
             writer.awaiting.add(site.position, from, request.ticket);
+        } else if matches!(reply.result, Err(Decline::NotArrived))
+            && writer.chasers.keep(node.now, from, request)
+        {
+            // It is answered when it runs.
         } else if held.until <= shard.committed() {
             self.progress.has_answered = true;
             node.send(from, Message::Reply(reply));

@@ -2,6 +2,7 @@
 
 mod backfills;
 mod bad_disks;
+mod chases;
 mod clocks;
 mod decoding;
 mod failover;

@@ -39,7 +39,7 @@ fn a_move_departs_arrives_and_is_released_and_nothing_leaves_before_it_commits()
     let locate = |shard| Request {
         ticket: 0,
         shard,
-        awaiting: awaiting.filter(|_| shard == B),
+        awaiting: awaiting.filter(|_| shard == B).map(Into::into),
         ask: Ask::Locate(player(key)),
     };
     let held = world.request(&locate(A));

@@ -1,12 +1,12 @@
-//! What chases a row that leaves each zone as soon as it has arrived.
+//! What chases a row that leaves each zone as soon as it has arrived. The node's tests have the calls that catch it.
 
 use crate::game::{int, player};
 use crate::world::{SHARDS, World, middle};
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::log::Change;
-use zonedb_model::request::{Answer, Ask, Decline, Outcome};
-use zonedb_model::{ColumnId, ShardId, Value};
+use zonedb_model::log::{Change, Receipt};
+use zonedb_model::request::{Answer, Ask, Awaited, Chase, Decline, Outcome, Request};
+use zonedb_model::{ColumnId, Position, Seq, ShardId, Value};
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -40,9 +40,6 @@ export const run = handler({}, (ctx) => { step(ctx, ctx.get(thing, ctx.key)); ag
 export const start = call(thing, {}, again);";
 const BY_ROW_TICK: &str =
     "export const run = everyRow(thing, 20, (ctx, row) => { if (row.steps) step(ctx, row); });
-export const start = call(thing, {}, (ctx) => step(ctx, ctx.get(thing, ctx.key)));";
-const BY_ZONE_TICK: &str =
-    "export const run = everyZone(20, (ctx) => { for (const row of ctx.all(thing)) if (row.steps) step(ctx, row); });
 export const start = call(thing, {}, (ctx) => step(ctx, ctx.get(thing, ctx.key)));";
 const BY_ITSELF: [&str; 5] = [BY_INTERVAL, BY_TIMERS, BY_MESSAGES, BY_ORDERED_MESSAGES, BY_ROW_TICK];
 
@@ -99,24 +96,6 @@ impl Race {
         counts.max().unwrap_or(0)
     }
 
-    /// Asks as a gateway does, with a round between attempts, for as long as a gateway would.
-    fn is_caught_by(&mut self, ask: Ask) -> bool {
-        let mut zone = A;
-        for _ in 0..75 {
-            match self.world.ask(zone, ask.clone()) {
-                Err(Decline::Elsewhere { shard, .. }) => zone = shard,
-                result => return result.is_ok(),
-            }
-            self.run(1);
-        }
-        false
-    }
-
-    fn is_caught_by_a_call(&mut self) -> bool {
-        let call = self.world.new_call(self.runner, "hit", &[]);
-        self.is_caught_by(Ask::Call(call))
-    }
-
     /// Sends one in each of two rounds, so that one at least misses the runner.
     fn send_twice(&mut self, name: &str) {
         for _ in 0..2 {
@@ -125,26 +104,6 @@ impl Race {
             self.run(1);
         }
         self.run(75);
-    }
-}
-
-#[test]
-#[should_panic(expected = "calls-1001")]
-fn a_call_catches_a_row_that_moves_on_at_once() {
-    for source in BY_ITSELF {
-        let mut race = Race::new(source);
-        assert!(race.is_caught_by_a_call(), "calls-1001: {source}");
-        race.run(75);
-        assert_eq!(race.count(HITS), 1, "{source}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "calls-1001")]
-fn a_new_subscription_finds_a_row_that_moves_on_at_once() {
-    for source in BY_ITSELF {
-        let mut race = Race::new(source);
-        assert!(race.is_caught_by(Ask::Locate(player(race.runner))), "calls-1001: {source}");
     }
 }
 
@@ -233,10 +192,31 @@ fn timers_that_move_a_row_which_is_being_called_do_not_delay_one_that_moves_noth
     assert_eq!(cells.map(|cells| [STEPS, HITS].map(|column| int(&cells, column))), Some([5, 1]));
 }
 
+/// Otherwise calls that wait for each arrival could hold off a row's timers and messages, as in calls-1462.
 #[test]
-#[should_panic(expected = "calls-1240")]
-fn a_call_catches_a_row_that_a_tick_of_the_zone_moves_on_at_once() {
-    assert!(Race::new(BY_ZONE_TICK).is_caught_by_a_call(), "calls-1240: the call never met its row");
+fn a_chasing_call_is_sent_on_at_once_and_moves_no_row_after_it_has_waited() {
+    let mut world = World::default();
+    let key = world.join(A, A);
+    let receipt = Receipt { from: A, seq: Seq(1) };
+    let request = |world: &mut World, shard, chase, to| {
+        let ask = Ask::Call(world.new_call(key, "move", &[middle(to)]));
+        let awaited = if shard == A { Receipt { from: B, seq: Seq(0) } } else { receipt };
+        world.request(&Request { ticket: 0, shard, awaiting: Some(Awaited { receipt: awaited, chase }), ask })
+    };
+    let departed = request(&mut world, A, Chase::None, B).until;
+    for (chase, until) in [(Chase::None, departed), (Chase::Begun, Position(0))] {
+        let held = request(&mut world, A, chase, B);
+        assert_eq!(
+            (held.until, held.result),
+            (until, Err(Decline::Elsewhere { shard: B, awaiting: Some(receipt) }))
+        );
+    }
+    world.settle();
+    assert_eq!(request(&mut world, B, Chase::HasWaited, C).result, Err(Decline::NotArrived));
+    assert!(request(&mut world, B, Chase::HasWaited, B).result.is_ok());
+    assert!(request(&mut world, B, Chase::Begun, C).result.is_ok());
+    world.settle();
+    assert_eq!(world.holder(player(key)), Some(C));
 }
 
 #[test]

@@ -101,7 +101,7 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
             None,
             Ask::Call(Call { id: CallId { number: 2, ..id }, name: "move".into(), after: Some(1), ..call }),
         ),
-        ask(Some(Receipt { from: ShardId(1), seq: Seq(1) }), Ask::Locate(row)),
+        ask(Some(Receipt { from: ShardId(1), seq: Seq(1) }.into()), Ask::Locate(row)),
         ask(None, Ask::Presence(presence)),
         open(0, Start::After(Position(round))),
         open(1, Start::Picture(Some(Since::Stamp(Stamp(round))))),

@@ -133,6 +133,11 @@ impl Player {
             game_version: 1,
             claims: None,
         };
-        Request { ticket: self.ticket, shard: self.shard, awaiting: self.awaiting, ask: Ask::Call(call) }
+        Request {
+            ticket: self.ticket,
+            shard: self.shard,
+            awaiting: self.awaiting.map(Into::into),
+            ask: Ask::Call(call),
+        }
     }
 }
