@@ -428,7 +428,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [promises-980](bugs/promises-980-reset-within-the-retention.md) | A client that is within the retention can be reset | withdrawn |
 | [checks-999](bugs/checks-999-ordered-messages-missing-from-a-record.md) | A test of ordered messages once found fewer taken than committed | fixed |
 | [calls-1000](bugs/calls-1000-search-misses-a-row-in-transit.md) | While its key's home is stopped, calls to a row that often crosses borders are refused | fixed |
-| [calls-1001](bugs/calls-1001-row-outruns-its-calls.md) | Calls and messages never catch a row that leaves each zone as soon as it arrives | open |
+| [calls-1001](bugs/calls-1001-row-outruns-its-calls.md) | Calls and messages never catch a row that leaves each zone as soon as it arrives | partly fixed |
 | [access-1020](bugs/access-1020-lines-that-fade-at-once.md) | One player freezes the views near it in Driftmere, with lines that fade at once | partly fixed |
 | [access-1021](bugs/access-1021-chat-limit-makes-say-slow.md) | Dozens of players get others' short lines refused in Driftmere | partly fixed |
 | [access-1022](bugs/access-1022-reconnecting-renews-the-burst-of-calls.md) | A guest passes its limit on calls by reconnecting | fixed |
@@ -450,7 +450,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-1220](bugs/backup-1220-standby-exits-after-a-loss-of-data.md) | A standby agent exited when its own world accepted a loss of data | partly fixed |
 | [backup-1221](bugs/backup-1221-loss-before-a-start-over-is-no-gap.md) | No gap was reported for lost objects from before the agent started over | fixed |
 | [backup-1222](bugs/backup-1222-gap-for-a-lost-game-ends-early.md) | The gap for a lost game ended too early | fixed |
-| [calls-1240](bugs/calls-1240-zone-tick-outruns-calls.md) | Calls can miss a row that a zone's tick sends on as soon as it arrives | open |
+| [calls-1240](bugs/calls-1240-zone-tick-outruns-calls.md) | Calls can miss a row that a zone's tick sends on as soon as it arrives | partly fixed |
 | [checks-1241](bugs/checks-1241-deposed-twin-counts-as-leader.md) | The simulator took a deposed twin for a leader while its group was between two others | fixed |
 | [replication-1260](bugs/replication-1260-a-directory-behind-its-nodes-map.md) | A directory that has lost commits makes changes that no node takes | partly fixed |
 | [backup-1280](bugs/backup-1280-waiting-agent-reports-nothing.md) | An agent that waited for a replica served no age, and told `zonedb status` nothing | fixed |

@@ -1,6 +1,6 @@
 # calls-1001: Calls and messages never catch a row that leaves each zone as soon as it arrives
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -19,12 +19,27 @@ One attempt was built and undone. A writer remembered the rows for which it had 
 The tests then passed, and so did the tester's scene. But the pauses had no bound in sum, so a player could hold off its own timers for as long as it liked ([calls-1462](calls-1462-pause-holds-off-timers.md)).
 That took only ordinary calls, and was worse than this bug.
 
-What remains to be tried is to let a request that is ahead of its row wait at the writer, and to run it as soon as the row has arrived. That would cure calls, but not messages or gifts.
+The second attempt never holds the row back. It lets the request get ahead instead. Waiting at the writer would not have been enough, since a request was sent on only when the departure had committed, and the row's envelope then came first.
+
+- A gateway *chases* a row once its requests have followed that row through three moves without an answer. Until then nothing has changed.
+- A writer sends a chasing request on at once, before the departure has committed. That is only a hint. If the departure is undone, the request is declined at the next zone, the chase ends, and the gateway goes back to the source as it always did.
+- The next writer keeps the request for up to 250 ms, and runs it just after the row's envelope. It keeps at most 256 requests, 32 for each caller, with at most 16 KiB of arguments each. The caller is charged for the run.
+- A waiting request has done nothing, like one that the network has delayed. Its order and its first answer are checked when it runs. A writer that is deposed declines what waits.
+- A call that has waited may not move a row to another zone. Otherwise a stream of such calls could take a row away from its timers and messages at every arrival, which would bring back calls-1460 and calls-1462.
+
+On real processes with disks that took 20 ms to sync, 120 of 784 calls to eight such rows committed before, and three of eight new subscriptions had no snapshot after 5 s. Now all 784 commit, once and in order, and each snapshot comes within 0.2 s.
+All 960 calls also committed in a run in which each node was killed in turn.
+
+**What is left.** Messages and gifts still take one commit for each border, and do not gain on the row. They are part of the log, so they cannot be sent on before a commit. [calls-1240](calls-1240-zone-tick-outruns-calls.md) has the calls that can still be refused.
 
 ## Test
 
-Four tests in `crates/shard/tests/shard/pursuit.rs` are expected to fail: `a_call_catches_a_row_that_moves_on_at_once`, `messages_catch_a_row_that_moves_on_at_once`, `gifts_catch_an_owner_that_moves_on_at_once` and `a_new_subscription_finds_a_row_that_moves_on_at_once`.
+`calls_and_lookups_catch_a_row_that_moves_on_at_once` in `crates/node/tests/node/chases.rs` shows the fix, and that file also tests the bounds and a change of writer. It replaces three tests of the shard alone, which cannot keep a request.
+`a_row_that_keeps_leaving_is_chased_until_a_request_has_got_ahead_of_it` tests the gateway's part, and `a_chasing_call_is_sent_on_at_once_and_moves_no_row_after_it_has_waited` the shard's.
+
+Two tests in `crates/shard/tests/shard/pursuit.rs` are expected to fail: `messages_catch_a_row_that_moves_on_at_once` and `gifts_catch_an_owner_that_moves_on_at_once`.
 
 ## Cost
 
-None.
+A request between servers that follows a move has one more byte. A call to such a row takes about five commits. A writer keeps up to about 4 MiB of waiting requests, whose runs count against the time for timers and messages.
+If a node dies while a call waits there and the zone then stays down, that call ends as *unknown* where it might have been refused.

@@ -1,6 +1,6 @@
 # calls-1240: Calls can miss a row that a zone's tick sends on as soon as it arrives
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -13,14 +13,20 @@ The row is in a zone only from its arrival until the next tick, and a gateway's 
 
 ## Fix
 
-None. An attempt at calls-1001, which has been undone, let a chased row pause by giving up its own runs that would move it. It was not extended to a run of the zone, which is one transaction for all its rows: whoever called one row could then hold up everybody's tick.
+A first attempt at calls-1001, which has been undone, let a chased row pause by giving up its own runs that would move it. It was not extended to a run of the zone, which is one transaction for all its rows: whoever called one row could then hold up everybody's tick.
 Keeping only that row back, as is done for a large owner, does not help, since the row then counts as in transit and takes no calls.
-What remains to be tried is to let a request that is ahead of its row wait at the writer, and to run it as soon as the row has arrived.
+A request now gets ahead of its row, waits at the next writer and runs before that zone's tick, as [calls-1001](calls-1001-row-outruns-its-calls.md) describes. On real processes, 28 of 196 calls to two such rows committed before, and all do now.
+
+**What is left.** These calls can still be refused, whatever keeps the row moving:
+
+- one that would itself move a row to another zone, because running it first could hold off the row's own timers and messages for ever;
+- one that may not wait, because it has over 16 KiB of arguments or the writer has no room;
+- any call, while a commit takes over 250 ms or less than the gateway's round trip to the nodes.
 
 ## Test
 
-`a_call_catches_a_row_that_a_tick_of_the_zone_moves_on_at_once` in `crates/shard/tests/shard/pursuit.rs` shows it, and is expected to fail.
+`calls_and_lookups_catch_a_row_that_moves_on_at_once` in `crates/node/tests/node/chases.rs` shows the fix. `a_call_that_crosses_a_border_catches_a_row_that_a_tick_moves_on_at_once` in the same file is expected to fail.
 
 ## Cost
 
-None.
+See calls-1001.

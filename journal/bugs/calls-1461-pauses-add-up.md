@@ -13,7 +13,7 @@ That attempt let a row pause for 100 ms whenever it came back to a zone in which
 
 ## Fix
 
-The attempt was undone, and calls-1001 is open again.
+The attempt was undone, which opened calls-1001 again.
 
 ## Test
 
