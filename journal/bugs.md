@@ -483,3 +483,4 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-1680](bugs/hooks-1680-miscounted-suspension-passes-for-true-time.md) | A suspension that the operating system miscounts passes for true time, and timers fire early | fixed |
 | [replication-1700](bugs/replication-1700-a-damaged-timestamp-stops-a-writer.md) | A damaged logical timestamp from another server stops a zone's writer | fixed |
 | [checks-1900](bugs/checks-1900-a-tests-port-is-in-use.md) | A server in a test cannot listen on the port that was reserved for it | fixed |
+| [edges-1920](bugs/edges-1920-stopping-gateway-closes-idle-clients.md) | A stopping gateway closed its idle direct clients at once | fixed |

@@ -157,6 +157,8 @@ pub const RENEW_CREDENTIAL_AFTER: Duration = Duration::from_secs(5);
 pub const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
 /// An edge that is stopping asks its clients to leave over this time, so that their handshakes do not all come at once.
 pub const SHUTDOWN_SPREAD: Duration = Duration::from_secs(4);
+/// The most that a gateway's own edge takes for that, since the gateway serves its clients for only a second longer.
+pub const GATEWAY_SHUTDOWN_SPREAD: Duration = Duration::from_secs(1);
 /// The clients that an edge looks at in one go, for heartbeats and timeouts.
 pub const CLIENTS_A_SCAN: usize = 256;
 

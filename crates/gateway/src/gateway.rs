@@ -40,6 +40,8 @@ const HAND_OVERS_A_SECOND: u32 = 1000;
 const HAND_OVERS_AT_ONCE: usize = 256;
 /// A gateway that is stopping waits this long for a client's answers before it sends the client away.
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
+/// For this part of that time it keeps the clients of its own port, who have nobody to serve them while they move.
+const DIRECT_CLIENTS_STAY: Duration = Duration::from_secs(2);
 const UNREADY: &str = "this gateway is starting, stopping or cut off from the cluster";
 
 /// After any input, call `poll`, and carry out `effects`.
@@ -559,8 +561,10 @@ impl Gateway {
             self.send_away("this gateway is cut off from the cluster", |_| true);
         }
         if let Some(since) = self.stopping_since {
+            let me = self.cx.config.id;
             self.send_away("this gateway is stopping", |connection| {
-                now - since > SHUTDOWN_GRACE || !connection.has_unanswered_calls()
+                let is_moving = connection.is_direct(me) && now - since < DIRECT_CLIENTS_STAY;
+                now - since > SHUTDOWN_GRACE || !(is_moving || connection.has_unanswered_calls())
             });
         }
     }

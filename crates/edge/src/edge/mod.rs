@@ -6,8 +6,8 @@ mod table;
 use crate::gateways::Gateways;
 use crate::limits::{
     BACKED_UP_LASTS, BUFFERED_BYTES_MAX, CHECK_EVERY, CLIENTS_A_SCAN, CUT_OFF_AFTER, CUT_OFF_CHECKS,
-    DISCOVER_CHECKS, HEARTBEATS_END_AFTER, HELD_REFUSALS_CHECKS, IDLE_AFTER, IDLE_CHECKS, Limits,
-    SHUTDOWN_GRACE, SHUTDOWN_SPREAD, UNITS_A_TURN,
+    DISCOVER_CHECKS, GATEWAY_SHUTDOWN_SPREAD, HEARTBEATS_END_AFTER, HELD_REFUSALS_CHECKS, IDLE_AFTER,
+    IDLE_CHECKS, Limits, SHUTDOWN_GRACE, SHUTDOWN_SPREAD, UNITS_A_TURN,
 };
 use crate::link::{Down, Received, Route, Turns, units};
 use crate::session::{Output, Session};
@@ -550,8 +550,10 @@ impl Edge {
                     false => Ok(()),
                 });
             }
-            let turn =
-                |since: Moment| since + SHUTDOWN_SPREAD.mul_f32(scans.min(16) as f32 / 16.0) * slot / all.end;
+            let turn = |since: Moment| {
+                let most = if self.config.home.is_some() { GATEWAY_SHUTDOWN_SPREAD } else { SHUTDOWN_SPREAD };
+                since + SHUTDOWN_SPREAD.mul_f32(scans.min(16) as f32 / 16.0).min(most) * slot / all.end
+            };
             if self.stopping_since.is_some_and(|since| turn(since) <= self.now) {
                 self.ask_to_leave(slot, "this server is stopping");
             }

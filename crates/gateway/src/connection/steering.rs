@@ -69,6 +69,11 @@ impl Steering {
 }
 
 impl Connection {
+    /// Whether its edge is the one in this gateway's own process.
+    pub fn is_direct(&self, gateway: GatewayId) -> bool {
+        self.edge.process().0 == gateway.process().0
+    }
+
     /// Where a client in `zone` should be, if not here.
     fn better_gateway(&self, cx: &Context, zone: ShardId) -> Option<Farewell> {
         let (map, me) = (cx.map(), cx.config.id);

@@ -50,6 +50,19 @@ fn a_client_that_gets_no_frame_for_want_of_room_is_handed_over_all_the_same() {
     assert!(has_left(&world));
 }
 
+/// Bug edges-1920. The rig's edge is the gateway's own.
+#[test]
+fn a_stopping_gateway_serves_an_idle_direct_client_while_it_moves() {
+    let mut world = watching(WEST, None, &["around"]);
+    let goodbye = |world: &World| crate::rig::goodbye(&world.told);
+    world.rig.gateway.begin_shutdown(world.rig.now);
+    world.pass(1);
+    assert_eq!(goodbye(&world), None);
+    world.pass(2);
+    assert_eq!(goodbye(&world), Some(zonedb_protocol::ErrorCode::Unavailable));
+    assert!(world.rig.gateway.is_finished());
+}
+
 #[test]
 fn a_gateway_leaves_it_to_the_edge_to_say_that_a_client_is_idle() {
     let mut world = watching(WEST, None, &[]);
