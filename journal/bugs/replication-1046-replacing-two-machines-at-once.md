@@ -22,7 +22,7 @@ Our first attempt let the directory go on, since only it can list the replacemen
 
 - Both replacements start from old copies of their folders, and one copy has all that the third replica knows to have committed. Every running process is then in the same state as after a move of two nodes with their folders, which must work. So no fix is left to try. Older copies at new addresses now wait, by the fix of [replication-1483](replication-1483-one-empty-replacement-and-one-old-copy.md).
 - One replacement starts from an old copy at the address where its node last ran ([replication-1483](replication-1483-one-empty-replacement-and-one-old-copy.md), which has its own test).
-- Both replacements start empty at the old addresses. That looks just like two lost disks.
+- Both replacements start empty at the old addresses. That looks just like two lost disks, so the only possible fix is to wait after those too. We tried that. On real processes the shard then waited, and lost nothing once a former folder was back. But no shard was filled from its last copy any more without `--accept-data-loss`, even when that copy was complete or had been put back as the runbook says. Seven tests of lost files in `crates/zonedb/tests/cluster/lost_files.rs`, which rely on that, failed, and so did `two_disks_that_are_lost_in_place_are_filled_from_the_third`. We undid it. No other fix is left to try.
 
 ## Test
 
