@@ -2,7 +2,7 @@
 
 import { useCallback, useEffect, useMemo, useRef, useState, useSyncExternalStore } from "react";
 import type { CallError, Client, Committed, Game, State } from "zonedb-client";
-import { emptyResult, keyOf, type QueryResult, resultOf, watch } from "./shared-queries.js";
+import { copyOf, emptyResult, keyOf, type QueryResult, resultOf, watch } from "./shared-queries.js";
 
 export type { QueryResult } from "./shared-queries.js";
 
@@ -33,13 +33,14 @@ export function useQuery<G extends Game, Name extends keyof Queries<G> & string>
   >
 ): QueryResult<Queries<G>[Name]["tables"]> {
   const [client, enabled] = [db as unknown as Client, options?.enabled ?? true];
-  const key = keyOf(name, args);
+  const fixedArgs = copyOf(args);
+  const key = keyOf(name, fixedArgs);
   const loading = useMemo(() => emptyResult(client, name), [client, name]);
   const listener = useRef<((name: any, event: any) => void) | undefined>(undefined);
   useEffect(() => void (listener.current = options?.onEvent as typeof listener.current));
   const onEvent = (name: string, event: unknown) => listener.current?.(name, event);
   const subscribe = useCallback(
-    (onChange: () => void) => (enabled ? watch(client, name, args, { onChange, onEvent }) : () => {}),
+    (onChange: () => void) => (enabled ? watch(client, name, fixedArgs, { onChange, onEvent }) : () => {}),
     [client, key, enabled], // The key stands for the name and the arguments.
   );
   const read = () => (enabled && resultOf(client, key)) || loading;

@@ -52,11 +52,32 @@ function textOf(value: any): string {
 
 /** An object's own members, and the getters of its class that give a single value, such as a vector's `x`. */
 function namesOf(object: any): string[] {
-  const names = new Set(Object.keys(object));
+  const single = inheritedNames(object).filter((name) => Object(object[name]) !== object[name]);
+  return [...new Set([...Object.keys(object), ...single])];
+}
+
+function inheritedNames(object: object): string[] {
+  const names = [];
   for (let of = Object.getPrototypeOf(object); of && of !== Object.prototype; of = Object.getPrototypeOf(of))
-    for (const name of Object.getOwnPropertyNames(of))
-      if (Object(object[name]) !== object[name]) names.add(name);
-  return [...names];
+    names.push(...Object.getOwnPropertyNames(of));
+  return names;
+}
+
+/**
+ * Arguments as they are now. A game may move a vector in place between the render and the subscription, or a retry.
+ * The copy keeps an object's kind, and which members `Object.keys` lists, since the client checks both.
+ */
+export function copyOf(value: any): unknown {
+  if (Object(value) !== value) return value;
+  if (value instanceof Uint8Array) return new Uint8Array(value);
+  if (Array.isArray(value)) return Array.from(value, copyOf);
+  const names = [...Object.getOwnPropertyNames(value), ...inheritedNames(value)];
+  const unlisted = Object.fromEntries([
+    ...names.map((name) => [name, value[name]]),
+    [Symbol.toStringTag, Object.prototype.toString.call(value).slice("[object ".length, -1)],
+  ]);
+  const listed = Object.fromEntries(Object.keys(value).map((name) => [name, copyOf(value[name])]));
+  return Object.setPrototypeOf(listed, unlisted);
 }
 
 /** The result of a query that has no rows yet. */
@@ -69,7 +90,7 @@ export function resultOf(db: Client, key: string): AnyResult | undefined {
   return queriesByClient.get(db)?.get(key)?.result;
 }
 
-/** Tells `watcher` of the query's results and events, until the returned function is called. */
+/** Tells `watcher` of the query's results and events, until the returned function is called. `args` must not change. */
 export function watch(db: Client, name: string, args: unknown, watcher: Watcher): () => void {
   const [queries, key] = [queriesByClient.get(db) ?? new Map<string, SharedQuery>(), keyOf(name, args)];
   const query = queries.get(key) ?? new SharedQuery(db, name, args, () => queries.delete(key));

@@ -6,13 +6,17 @@ import { test, type TestContext } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
 import ts from "typescript";
 import type { Options } from "../src/index.js";
+import { packArguments } from "../src/values.js";
 import { FakeServer, receivedIn, scenes } from "./fake.js";
 
+const moduleOf = (source: string) => `data:text/javascript,${encodeURIComponent(source)}`;
+const transpiled = (name: string) =>
+  ts.transpileModule(readFileSync(`../react/src/${name}.ts`, "utf8"), {
+    compilerOptions: { target: ts.ScriptTarget.ES2022, module: ts.ModuleKind.ES2022 },
+  }).outputText;
 // That file imports only types, so it runs without React.
-const { outputText } = ts.transpileModule(readFileSync("../react/src/shared-queries.ts", "utf8"), {
-  compilerOptions: { target: ts.ScriptTarget.ES2022, module: ts.ModuleKind.ES2022 },
-});
-const react = await import(`data:text/javascript,${encodeURIComponent(outputText)}`);
+const sharedQueries = moduleOf(transpiled("shared-queries"));
+const react = await import(sharedQueries);
 
 async function start(t: TestContext, options?: Options) {
   const server = new FakeServer();
@@ -118,4 +122,48 @@ test("React's result of a query that the game lacks has no rows in any table", a
   watch("gone");
   await setImmediate();
   assert.deepEqual([resultOf("gone").status, resultOf("gone").rows.hero], ["failed", []]);
+});
+
+test("`useQuery` subscribes with what its arguments held at the render", async () => {
+  // With this React, a call of the hook is a render, and returns what React would call in an effect.
+  const fakeReact = moduleOf(`export const useCallback = (it) => it, useMemo = (make) => make(),
+    useRef = () => ({}), useEffect = () => {}, useState = () => {}, useSyncExternalStore = (mount) => mount;`);
+  const source = transpiled("index")
+    .replace('"react"', JSON.stringify(fakeReact))
+    .replace('"./shared-queries.js"', JSON.stringify(sharedQueries));
+  const { useQuery } = await import(moduleOf(source));
+  const params: any = [
+    { id: 0, name: "at", type: { kind: "point" } },
+    { id: 1, name: "path", type: { kind: "list", item: { kind: "point" } } },
+    { id: 2, name: "tag", type: { kind: "bytes" } },
+  ];
+  const packed: Uint8Array[] = [];
+  const subscribe = (name: string, args: any) => (
+    packed.push(packArguments(name, params, args)),
+    { on() {} }
+  );
+  const db = { schema: { queries: [] }, subscribe };
+  class Vector {
+    #x = 1;
+    get x() {
+      return this.#x;
+    }
+    get y() {
+      return 2;
+    }
+    move = () => this.#x++;
+  }
+  const vector = Object.defineProperty(new Vector(), "move", { enumerable: false });
+  const args = { at: vector, path: [{ x: 3, y: 4 }], tag: Buffer.of(5) };
+  const expected = packArguments("view", params, args);
+  const move = () => [vector.move(), args.path[0].x++, args.tag[0]++];
+  const mount = useQuery(db, "view", args);
+  move();
+  mount(() => {});
+  move();
+  useQuery(db, "view", { at: { x: 1, y: 2 }, path: [{ x: 3, y: 4 }], tag: Uint8Array.of(5) })(() => {});
+  // What the client refuses is still refused.
+  useQuery(db, "view", { ...args, at: { x: 1, y: 2, z: 3 } })(() => {});
+  await Promise.resolve();
+  assert.deepEqual(packed, [expected]);
 });
