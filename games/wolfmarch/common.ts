@@ -5,6 +5,7 @@ import { item, player } from "./tables.js";
 
 const FROM_EACH_MAX = 5;
 const FROM_ALL_MAX = 100;
+const STANDS_AT_LEAST_MS = 1000;
 
 export const me = (ctx: Context) => ctx.get(player, ctx.key) ?? ctx.reject("there is no such player");
 
@@ -17,12 +18,31 @@ export function addGold(ctx: Context, amount: number) {
 }
 
 /**
- * Of the offers or invitations that a player has, the one that must make room for another from this caller.
- * Without a limit, a stranger could give a player more rows than it can download or take over a border.
+ * Makes room among a player's offers or invitations for another from this caller, or returns false.
+ * Without a limit on their number and on how fast they replace each other, a stranger could give a player more than
+ * it can download or take over a border.
  */
-export function crowdedOut<T extends { from: Key }>(ctx: Context, rows: readonly T[]): T | undefined {
-  const own = rows.filter(({ from }) => from === ctx.caller);
-  return own.length >= FROM_EACH_MAX ? own[0] : rows.length >= FROM_ALL_MAX ? rows[0] : undefined;
+export function makeRoom<T extends { from: Key; madeAt: number }>(
+  ctx: Context,
+  rows: readonly T[],
+  remove: (row: T) => void,
+): boolean {
+  let among = rows.filter(({ from }) => from === ctx.caller);
+  let isTakingShare = false;
+  if (among.length < FROM_EACH_MAX) {
+    if (rows.length < FROM_ALL_MAX) return true;
+    // Whoever has the most gives way, so that those who fill the list cannot keep others out.
+    const bySender = new Map<Key, T[]>();
+    for (const row of rows) bySender.set(row.from, [...(bySender.get(row.from) ?? []), row]);
+    const most = [...bySender.values()].reduce((a, b) => (b.length > a.length ? b : a));
+    isTakingShare = most.length > among.length + 1;
+    if (isTakingShare) among = most;
+    else if (!among.length) among = [...rows];
+  }
+  const oldest = among.reduce((a, b) => (b.madeAt < a.madeAt ? b : a));
+  if (!isTakingShare && ctx.now - oldest.madeAt < STANDS_AT_LEAST_MS) return false;
+  remove(oldest);
+  return true;
 }
 
 /** An item that this player carries, and has not put into a trade. */

@@ -5,7 +5,7 @@
 
 import { call, handler, keyOf, query, request, t, table } from "zonedb";
 import type { Context, Key } from "zonedb";
-import { crowdedOut, me, myName } from "./common.js";
+import { makeRoom, me, myName } from "./common.js";
 import { player } from "./tables.js";
 
 const MEMBERS_MAX = 50;
@@ -32,6 +32,7 @@ export const invitation = table({
   guild: t.key(),
   name: t.string(),
   from: t.key().default(0),
+  madeAt: t.float().default(0),
 });
 
 const here = (ctx: Context) => ctx.get(guild, ctx.key) ?? ctx.reject("there is no such guild");
@@ -83,9 +84,14 @@ export const invite = call(guild, member, (ctx, { who }) => {
 
 export const invited = handler({ name: t.string(), until: t.float() }, (ctx, { name, until }) => {
   if (until <= ctx.now) return;
-  const old = crowdedOut(ctx, ctx.ownedBy(invitation, ctx.key));
-  if (old) ctx.delete(invitation, old.id);
-  const key = ctx.insert(invitation, { at: { owner: ctx.key }, guild: ctx.sender!, name, from: ctx.caller });
+  if (!makeRoom(ctx, ctx.ownedBy(invitation, ctx.key), (old) => ctx.delete(invitation, old.id))) return;
+  const key = ctx.insert(invitation, {
+    at: { owner: ctx.key },
+    guild: ctx.sender!,
+    name,
+    from: ctx.caller,
+    madeAt: ctx.now,
+  });
   ctx.setTimer(invitation, key, expire, until - ctx.now);
 }).returned(() => {}); // There is no such player.
 

@@ -195,6 +195,65 @@ test("one player cannot bury another in offers or invitations", MARCH, async (wo
   assert.equal(invitations.filter(({ name }) => name === "Friends").length, 1);
 });
 
+/** Counts the offers and invitations that reach a player. */
+function inbox({ db }: Awaited<ReturnType<typeof enter>>) {
+  const counts = { offer: 0, invitation: 0 };
+  db.subscribe("offers").on("insert", () => counts.offer++);
+  db.subscribe("hall").on("insert", (table) => (counts.invitation += Number(table === "invitation")));
+  return counts;
+}
+
+const gift = (to: number, gold: number) => ({
+  to,
+  gives: { gold, items: [] },
+  wants: { gold: 0, items: [] },
+});
+
+test(
+  "one player cannot flood another with offers or invitations that replace each other",
+  MARCH,
+  async (world) => {
+    const [ada, bob, eve] = [await enter(world, "Ada"), await enter(world, "Bob"), await enter(world, "Eve")];
+    const guild = (await eve.db.call("found", { name: "Foes" })).value as number;
+    const counts = inbox(bob);
+    const pester = () => [
+      eve.db.call("propose", gift(bob.db.me, 1)),
+      eve.db.call("invite", { guild, who: bob.db.me }),
+    ];
+    const start = world.now;
+    for (let count = 0; count < 50; count++) await Promise.all(pester());
+    await world.advance(200);
+    const most = 5 * Math.ceil((world.now - start) / 1000);
+    assert(
+      counts.offer <= most && counts.invitation <= most,
+      `Bob got ${JSON.stringify(counts)}, over ${most}`,
+    );
+
+    // Another player's offer gets through, and so does Eve's own after a pause.
+    await ada.db.call("propose", gift(bob.db.me, 2));
+    await world.advance(1000);
+    await eve.db.call("propose", gift(bob.db.me, 3));
+    await world.advance(200);
+    const golds = world.rows<Tables["offer"]>("offer").map(({ gives }) => gives.gold);
+    assert.equal(golds.sort(), [1, 1, 1, 1, 2, 3]);
+  },
+);
+
+test("a crowd can neither flood a player with offers nor keep another's out", MARCH, async (world) => {
+  const [ada, bob] = [await enter(world, "Ada"), await enter(world, "Bob")];
+  const crowd: (typeof ada)[] = [];
+  for (const letter of "abcdefghijklmnopqrstuvwxyz") crowd.push(await enter(world, `Eve${letter}`));
+  const [counts, start] = [inbox(bob), world.now];
+  for (let round = 0; round < 30; round++) {
+    await Promise.all(crowd.map(({ db }) => db.call("propose", gift(bob.db.me, 1))));
+    if (round === 10 || round === 11) await ada.db.call("propose", gift(bob.db.me, 2));
+  }
+  await world.advance(200);
+  const offers = world.rows<Tables["offer"]>("offer");
+  assert.equal([offers.length, offers.filter(({ name }) => name === "Ada").length], [100, 2]);
+  assert(counts.offer <= 130 * Math.ceil((world.now - start) / 1000), `Bob got ${counts.offer}`);
+});
+
 test("only a game master bans, and the player stays out until pardoned", MARCH, async (world) => {
   const [ada, gm] = [await enter(world, "Ada"), await enter(world, "Gail", { roles: ["gm"] })];
   await assert.rejects(ada.db.call("ban", { who: gm.db.me, reason: "a coup" }), "gm");

@@ -3,7 +3,7 @@
 
 import { call, handler, query, request, t, table } from "zonedb";
 import type { Context, Infer, Key } from "zonedb";
-import { addGold, crowdedOut, myItem, myName } from "./common.js";
+import { addGold, makeRoom, myItem, myName } from "./common.js";
 import { item, player } from "./tables.js";
 
 const OFFERS_LAST = 60_000;
@@ -14,7 +14,14 @@ type Goods = Infer<typeof Goods>;
 const terms = { gives: Goods, wants: Goods };
 
 /** It belongs to the player who may accept it. */
-export const offer = table({ id: t.key(), at: t.owner(player), from: t.key(), name: t.string(), ...terms });
+export const offer = table({
+  id: t.key(),
+  at: t.owner(player),
+  from: t.key(),
+  name: t.string(),
+  ...terms,
+  madeAt: t.float().default(0),
+});
 
 function putInEscrow(ctx: Context, { gold, items }: Goods) {
   addGold(ctx, -gold);
@@ -36,9 +43,15 @@ export const propose = call(player, { to: t.key(), ...terms }, (ctx, { to, gives
 });
 
 export const offered = handler({ name: t.string(), ...terms }, (ctx, { name, gives, wants }) => {
-  const old = crowdedOut(ctx, ctx.ownedBy(offer, ctx.key));
-  if (old) ctx.delete(offer, old.id);
-  const key = ctx.insert(offer, { at: { owner: ctx.key }, from: ctx.sender!, name, gives, wants });
+  if (!makeRoom(ctx, ctx.ownedBy(offer, ctx.key), (old) => ctx.delete(offer, old.id))) return;
+  const key = ctx.insert(offer, {
+    at: { owner: ctx.key },
+    from: ctx.sender!,
+    name,
+    gives,
+    wants,
+    madeAt: ctx.now,
+  });
   ctx.setTimer(offer, key, lapse, OFFERS_LAST);
 }).returned(() => {}); // There is no such player.
 

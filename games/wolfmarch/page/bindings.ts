@@ -14,12 +14,12 @@ export interface Tables {
   item: { id: zonedb.Key; at: zonedb.Owned; kind: zonedb.Key; inEscrow: boolean };
   takenName: { id: zonedb.Key; by: zonedb.Key };
   wolf: { id: zonedb.Key; at: zonedb.Point; den: zonedb.Point; hp: number; gold: number; readyAt: number };
-  offer: { id: zonedb.Key; at: zonedb.Owned; from: zonedb.Key; name: string; gives: Goods; wants: Goods };
+  offer: { id: zonedb.Key; at: zonedb.Owned; from: zonedb.Key; name: string; gives: Goods; wants: Goods; madeAt: number };
   stall: { id: zonedb.Key };
   listing: { id: zonedb.Key; at: zonedb.Owned; price: number; seller: zonedb.Key; name: string };
   guild: { id: zonedb.Key; name: string; members: zonedb.Key[]; lines: number };
   line: { id: zonedb.Key; at: zonedb.Owned; number: number; name: string; text: string };
-  invitation: { id: zonedb.Key; at: zonedb.Owned; guild: zonedb.Key; name: string; from: zonedb.Key };
+  invitation: { id: zonedb.Key; at: zonedb.Owned; guild: zonedb.Key; name: string; from: zonedb.Key; madeAt: number };
 }
 
 export interface Events {
