@@ -24,13 +24,15 @@ pub struct Source {
     /// When the file of shared tables was modified, as of the last attempt to load it.
     shared_at: Option<SystemTime>,
     was_share_refused: bool,
+    /// When each of the game's files was modified, as of the last attempt to publish, if that failed.
+    failed_at: Option<Vec<Option<SystemTime>>>,
 }
 
 impl Source {
     pub fn choose(given: Option<PathBuf>) -> Result<Self> {
         let path = given.or_else(|| Path::new("index.ts").exists().then(|| "index.ts".into()));
         let sources = path.as_deref().map_or_else(|| Ok(Sources::single(DRIFTMERE)), Sources::read)?;
-        Ok(Self { path, sources, shared_at: None, was_share_refused: false })
+        Ok(Self { path, sources, shared_at: None, was_share_refused: false, failed_at: None })
     }
 
     pub fn is_driftmere(&self) -> bool {
@@ -52,7 +54,7 @@ impl Source {
 
     /// A game with a mistake does not stop the cluster, since its developer is about to mend it.
     pub async fn publish_first(&mut self, operator: &Operator) -> Result<()> {
-        match (self.publish(operator).await, &self.path) {
+        match (self.attempt(operator).await, &self.path) {
             (Ok(Some(1)), None) => _ = operator.load(scenery::rows(&*operator.latest_map().await?)).await?,
             (Ok(_), _) => {}
             (Err(error), Some(_)) => self.complain(&error),
@@ -92,17 +94,33 @@ impl Source {
             tokio::time::sleep(READ_EVERY).await;
             self.share(operator).await;
             // An editor may take a file away for a moment as it saves it.
-            let Some(sources) = Sources::read(&path).ok().filter(|read| *read != self.sources) else {
+            let Ok(sources) = Sources::read(&path) else { continue };
+            let is_saved_again = self.failed_at.as_ref().is_some_and(|then| *then != self.modified());
+            if sources == self.sources && !is_saved_again {
                 continue;
-            };
+            }
             // A file of shared tables that was refused may fit the new game.
             (self.sources, self.shared_at) = (sources, self.shared_at.filter(|_| !self.was_share_refused));
-            match self.publish(operator).await {
+            match self.attempt(operator).await {
                 Ok(Some(version)) => println!("Published version {version} of {self}."),
                 Ok(None) => println!("{self} is as it was published."),
                 Err(error) => self.complain(&error),
             }
         }
+    }
+
+    fn modified(&self) -> Vec<Option<SystemTime>> {
+        let folder = self.path.as_deref().map(project::folder_of);
+        let modified = |name| std::fs::metadata(folder?.join(name)).ok()?.modified().ok();
+        self.sources.files.keys().map(modified).collect()
+    }
+
+    /// Publishes. If that fails, the next save tries again even if it changes nothing.
+    async fn attempt(&mut self, operator: &Operator) -> Result<Option<u64>> {
+        let modified = self.modified();
+        let result = self.publish(operator).await;
+        self.failed_at = result.is_err().then_some(modified);
+        result
     }
 
     /// Returns the new version, or `None` if the cluster has this very game.

@@ -159,6 +159,21 @@ async fn it_publishes_on_every_save_and_shows_the_games_log() {
 }
 
 #[tokio::test]
+async fn saving_the_same_text_tries_a_failed_publish_again() {
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
+    let (game, bindings) = (folder.path().join("index.ts"), folder.path().join("page/bindings.ts"));
+    fs::write(&game, GAME).unwrap();
+    // The publish fails for a reason outside the game: its bindings cannot be written.
+    fs::create_dir_all(&bindings).unwrap();
+    let mut dev = Dev::start(folder.path(), &["--port", &port.address.port().to_string()]).await;
+    dev.wait_for("Save to try again").await;
+    fs::remove_dir(&bindings).unwrap();
+    File::options().write(true).open(&game).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    dev.wait_for("Published version 1").await;
+    dev.interrupt().await;
+}
+
+#[tokio::test]
 async fn it_takes_the_grids_size_serves_shared_code_and_logs_every_exception() {
     const BUGGY: &str = r#"import { call, handler, t, table } from "zonedb";
 import { REASON } from "./shared/rules.js";
