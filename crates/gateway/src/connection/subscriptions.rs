@@ -7,6 +7,7 @@ use crate::plan::{Plan, Planner};
 use crate::rates::Rates;
 use crate::stream::{Resumed, Sealer};
 use crate::work::Step;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Frontier, rare};
@@ -182,18 +183,23 @@ impl Connection {
     pub fn on_new_game(&mut self, cx: &mut Context, schema: &Arc<Schema>) {
         let version = cx.map().game_version;
         cx.effects.tell(self.id, ServerMessage::Game { version, schema: schema.clone() });
-        let old: Vec<_> = self
+        let is_unchanged = |subscription, old: &Plan| {
+            self.plan(cx, subscription, std::iter::empty())
+                .is_ok_and(|plan| plan.fingerprint == old.fingerprint)
+        };
+        let changed: Vec<_> = self
             .stream
             .subscriptions()
-            .map(|(subscription, plan)| (subscription.clone(), plan.fingerprint))
+            .filter(|(subscription, plan)| !is_unchanged(subscription, plan))
+            .map(|(subscription, _)| subscription.clone())
             .collect();
-        for (subscription, fingerprint) in old {
-            let others = self.stream.subscriptions().filter(|(other, _)| other.id != subscription.id);
+        // The plans that are about to be replaced do not count towards the limits.
+        let mut outdated: BTreeSet<_> = changed.iter().map(|subscription| subscription.id).collect();
+        for subscription in changed {
+            let others = self.stream.subscriptions().filter(|(other, _)| !outdated.contains(&other.id));
             let plan = self.plan(cx, &subscription, others.map(|(_, plan)| plan));
             let plan = plan.map_err(|error| self.fail(cx, subscription.id, error)).ok();
-            if plan.as_ref().is_some_and(|plan| plan.fingerprint == fingerprint) {
-                continue;
-            }
+            outdated.remove(&subscription.id);
             rare!("gateway: a query is redefined");
             // A draft that resets the stream must have a snapshot of every subscription, as it is now defined.
             self.stream.discard_draft();

@@ -3,6 +3,7 @@
 use crate::logs::{World, at, text};
 use crate::rig::Rig;
 use std::time::Duration;
+use zonedb_gateway::Config;
 use zonedb_model::access::{Claims, Rules};
 use zonedb_model::query::{Operand, Scope, Select};
 use zonedb_model::request::{Ask, Decline};
@@ -117,4 +118,53 @@ fn a_token_whose_digest_covers_the_types_of_columns_is_still_good() {
         ..world.token()
     };
     assert!(misses_nothing(world, token));
+}
+
+/// The subscriptions that fail when the queries `a` and `b` change from the scopes `old` to the scopes `new`.
+fn failed_by_publish(old: [&str; 2], new: [&str; 2], configure: fn(&mut Config)) -> Vec<SubscriptionId> {
+    let game = |[a, b]: [&str; 2]| {
+        let source = format!(
+            "import {{ query, t, table }} from 'zonedb';
+            export const npc = table({{ id: t.key(), at: t.position() }});
+            export const a = query({{}}, (q) => q.from(npc).{a}), b = query({{}}, (q) => q.from(npc).{b});"
+        );
+        zonedb_script::compile(&zonedb_script::Sources::single(&source), None).unwrap().schema
+    };
+    let failed = |rig: &mut Rig| -> Vec<_> {
+        let told = rig.pass(Duration::from_millis(100), |_| Err(Decline::Early));
+        let failure = |message| match message {
+            ServerMessage::SubscriptionFailed { id, .. } => Some(id),
+            _ => None,
+        };
+        told.into_iter().filter_map(failure).collect()
+    };
+    let mut rig = Rig::new(game(old), configure);
+    let connection = rig.connect(1, None);
+    for (id, query) in [(1, "a"), (2, "b")] {
+        let it = Subscription { id: SubscriptionId(id), query: query.into(), args: Cells::default() };
+        rig.gateway.on_client(rig.now, connection, ClientMessage::Subscribe(it));
+    }
+    assert_eq!(failed(&mut rig), []);
+    rig.publish(game(new));
+    failed(&mut rig)
+}
+
+#[test]
+fn a_publish_holds_only_the_new_queries_to_the_limit_on_followed_rows() {
+    let (one, two, three) = ("keys([1])", "keys([1, 2])", "keys([1, 2, 3])");
+    let failed = |old, new| failed_by_publish(old, new, |config| config.limits.anchors = 3);
+    assert_eq!(failed([one, two], [two, one]), []);
+    // A query that fails leaves its room to the others.
+    assert_eq!(failed([one, two], [three, "keys([1, 2, 3, 4])"]), [SubscriptionId(2)]);
+    // The limit still holds, and a query that has not changed is never the one to fail.
+    assert_eq!(failed([one, two], [two, two]), [SubscriptionId(1)]);
+    assert_eq!(failed([one, one], [two, two]), [SubscriptionId(2)]);
+}
+
+#[test]
+fn a_publish_holds_only_the_new_queries_to_the_limit_on_zones() {
+    let (none, one) = ("keys([1])", "inside({ x: 1, y: 1 }, { x: 2, y: 2 })");
+    let failed = |old, new| failed_by_publish(old, new, |config| config.limits.zones = 1);
+    assert_eq!(failed([none, one], [one, none]), []);
+    assert_eq!(failed([none, one], [one, one]), [SubscriptionId(1)]);
 }
