@@ -205,8 +205,11 @@ impl Connection {
             self.stream.discard_draft();
             // One that has had no snapshot has nothing to take back.
             let was_live = self.stream.is_live(subscription.id);
-            if was_live {
+            if was_live && plan.is_some() {
                 self.stream.reset(Reset::Redefined);
+            } else if was_live {
+                // The next frame ends a result that has failed, without listing it. The others go on.
+                self.stream.report_ended(&[]);
             }
             self.stream.remove(subscription.id);
             if let Some(plan) = plan {

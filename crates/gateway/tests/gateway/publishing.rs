@@ -168,3 +168,27 @@ fn a_publish_holds_only_the_new_queries_to_the_limit_on_zones() {
     assert_eq!(failed([none, one], [one, none]), []);
     assert_eq!(failed([none, one], [one, one]), [SubscriptionId(1)]);
 }
+
+#[test]
+fn a_query_that_a_publish_takes_away_fails_and_cuts_no_other() {
+    let inspect = "export const inspect = query({}, (q) => q.from(sign).keys(2))";
+    for after in [format!("{inspect}.requires('gm')"), String::new()] {
+        let mut world = World::new(&(ranked_game(50) + inspect), |_| {});
+        world.subscribe("best", [at(10)]);
+        world.subscribe("inspect", []);
+        world.pass(1);
+        world.told.clear();
+        world.schema = World::new(&(ranked_game(50) + &after), |_| {}).schema;
+        world.rig.publish(world.schema.clone());
+        world.pass(1);
+        let is_failure =
+            |it: &_| matches!(it, ServerMessage::SubscriptionFailed { id: SubscriptionId(2), .. });
+        let failure = world.told.iter().position(is_failure).unwrap();
+        // Though nothing has changed in the world, a frame ends the result and brings a token without it.
+        world.told.drain(..failure);
+        assert_eq!(world.frames().map(|frame| frame.reset).collect::<Vec<_>>(), [None]);
+        let mut token = world.token();
+        token.subscriptions.pop();
+        assert!(misses_nothing(world, token));
+    }
+}
