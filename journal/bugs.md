@@ -484,3 +484,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-1700](bugs/replication-1700-a-damaged-timestamp-stops-a-writer.md) | A damaged logical timestamp from another server stops a zone's writer | fixed |
 | [checks-1900](bugs/checks-1900-a-tests-port-is-in-use.md) | A server in a test cannot listen on the port that was reserved for it | fixed |
 | [edges-1920](bugs/edges-1920-stopping-gateway-closes-idle-clients.md) | A stopping gateway closed its idle direct clients at once | fixed |
+| [clients-1820](bugs/clients-1820-use-query-reads-its-arguments-late.md) | `useQuery` subscribes with what its arguments hold later | fixed |
+| [clients-1821](bugs/clients-1821-a-publish-counts-old-plans.md) | A publish fails a subscription for a limit that neither game's queries pass | fixed |
+| [access-1822](bugs/access-1822-offers-that-replace-each-other.md) | One guest freezes a Wolfmarch player's game with offers that replace each other | fixed |
+| [clients-1823](bugs/clients-1823-dev-does-not-try-again.md) | `zonedb dev` says "Save to try again", but saving the same text tries nothing | fixed |
+| [queries-1800](bugs/queries-1800-a-lost-query-resets-the-others.md) | A publish that takes one query away resets the client's other queries | fixed |
