@@ -1,4 +1,7 @@
-"""More calls than a connection may make, and more work than a zone can do. Then one call each, which must commit."""
+"""More calls than a connection may make, and more work than a zone can do, in slow runs and then in quick ones.
+
+After each flood every client makes one more call, which must commit.
+"""
 
 import asyncio
 from contextlib import asynccontextmanager
@@ -12,6 +15,7 @@ FIRST_KEY = 6_000_000
 FLOODERS = 8
 BURST = 6000  # Of one guest, and of one other.
 WAVES, WAVE, WAVE_EVERY_S, TURNS = 40, 40, 0.1, 300_000  # Of each of the rest.
+QUICK_WAVES, QUICK_WAVE, QUICK_TURNS = 10, 300, 10_000  # The same, of runs too short to be throttled as slow.
 SPOT = {"x": 300, "y": 100}
 STEADY_WAVES, STEADY_WAVE, QUIET_SPOT = 100, 300, {"x": 500, "y": 10}
 
@@ -66,11 +70,12 @@ async def flooded(gateway):
     for client in (guest, hasty):
         for _ in range(BURST):
             client.call("toil", turns=0)
-    for _ in range(WAVES):
-        for client in toilers * WAVE:
-            client.call("toil", turns=TURNS)
-        await asyncio.sleep(WAVE_EVERY_S)
-    cluster.note("flood", recovered=all(await asyncio.gather(*(commits(c, "unwind") for c in clients.values()))))
+    for waves, wave, turns in (WAVES, WAVE, TURNS), (QUICK_WAVES, QUICK_WAVE, QUICK_TURNS):
+        for _ in range(waves):
+            for client in toilers * wave:
+                client.call("toil", turns=turns)
+            await asyncio.sleep(WAVE_EVERY_S)
+        cluster.note("flood", recovered=all(await asyncio.gather(*(commits(c, "unwind") for c in clients.values()))))
     for task in running:
         task.cancel()
     await asyncio.wait(running)

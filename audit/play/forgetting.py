@@ -90,10 +90,13 @@ class FastWorld(Cluster):
         return await self.tool("zonedb", *command) is not None
 
     async def let_time_pass(self):
-        """A zone counts at most a second for each transaction, and only if calls are born as late."""
+        """A zone counts at most a second for each transaction, and only if calls are born as late.
+
+        A node does not count time that its wall clock alone has jumped over, so the boot clock moves on too.
+        """
         for second in range(1, SILENCE_S + 1):
             for server in self.servers:
-                server.skew(second)
+                server.skew(0, suspended_s=second)
             call = {"number": second, "settled_below": second, "name": "stamp", "born": int((time.time() + second) * 1e6)}
             await settle(self, 100 + second % SESSIONS_KEPT, call)
 
