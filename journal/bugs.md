@@ -489,3 +489,5 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [access-1822](bugs/access-1822-offers-that-replace-each-other.md) | One guest freezes a Wolfmarch player's game with offers that replace each other | fixed |
 | [clients-1823](bugs/clients-1823-dev-does-not-try-again.md) | `zonedb dev` says "Save to try again", but saving the same text tries nothing | fixed |
 | [queries-1800](bugs/queries-1800-a-lost-query-resets-the-others.md) | A publish that takes one query away resets the client's other queries | fixed |
+| [checks-1940](bugs/checks-1940-audit-no-longer-makes-a-row-forget.md) | The full audit exited with 2, because its fast clocks no longer made a row forget | fixed |
+| [checks-1941](bugs/checks-1941-audits-flood-is-only-throttled.md) | The full audit exited with 2, because its flood was throttled before it could overload a zone | fixed |
