@@ -491,3 +491,4 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-1800](bugs/queries-1800-a-lost-query-resets-the-others.md) | A publish that takes one query away resets the client's other queries | fixed |
 | [checks-1940](bugs/checks-1940-audit-no-longer-makes-a-row-forget.md) | The full audit exited with 2, because its fast clocks no longer made a row forget | fixed |
 | [checks-1941](bugs/checks-1941-audits-flood-is-only-throttled.md) | The full audit exited with 2, because its flood was throttled before it could overload a zone | fixed |
+| [backup-1901](bugs/backup-1901-mended-row-follows-a-former-owner.md) | After a restore has mended a world, a row can be sent after its former owner | fixed |

@@ -203,6 +203,7 @@ fn drop_earlier_copies(shards: &mut [Shard]) -> FastMap<RowId, Whereabouts> {
             earlier.push((id, at.min(other)));
         }
     }
+    let mut dropped = FastSet::default();
     for (id, at) in earlier {
         let state = shards[usize::from(at.shard.0)].state_to_restore();
         let books = &mut state.books;
@@ -215,7 +216,18 @@ fn drop_earlier_copies(shards: &mut [Shard]) -> FastMap<RowId, Whereabouts> {
                 state.rows.remove(&id);
                 _ = (books.trails.remove(&id), books.timers.remove(&id), books.leases.remove(&id));
                 _ = (books.calls.remove(&id), books.orders.remove(&id));
+                dropped.insert((at.shard, id));
             }
+        }
+    }
+    // The copy that remains may come to the same shard, and must not be sent after the dropped copy's owner.
+    for state in shards.iter_mut().map(Shard::state_to_restore) {
+        // The queue keeps the sum of its errands' sizes, so it is filled anew.
+        for mut errand in std::mem::take(&mut state.books.errands).after(Seq(0)).cloned() {
+            if let Errand::Follow { rows, .. } = Arc::make_mut(&mut errand) {
+                rows.retain(|row| !dropped.contains(&(state.id, *row)));
+            }
+            state.books.errands.push(errand);
         }
     }
     latest

@@ -176,6 +176,34 @@ fn check_places(mut world: World) -> Result<(), TestCaseError> {
     Ok(())
 }
 
+/// Bug backup-1901. The zone goes back to when the item had yet to follow its owner, and the later copy is on its way there.
+#[test]
+fn after_a_restore_a_row_does_not_follow_the_owner_of_a_copy_that_was_dropped() {
+    use Step::{Carry, Commit, Tick};
+    let [a, b, c, _] = SHARDS;
+    let call = |key, name, arg| Step::Call { key, session: 0, name, args: vec![arg] };
+    let join = |key| call(key, "join", point(0, 0));
+    let steps = [
+        vec![
+            call(1, "make", Value::Row(player(2))),
+            Commit(b),
+            join(0),
+            Carry(b, c),
+            join(0),
+            join(0),
+            join(0),
+        ],
+        vec![join(2), Commit(c), Tick(c), Commit(c), Carry(c, a)],
+        vec![call(2, "pass", point(2000, 0)), Commit(a), Carry(a, b), Commit(b)],
+    ];
+    let mut world = begin(steps.concat(), Limits { carried_bytes: 0, ..Limits::default() });
+    world.go_back(c, 1);
+    world.restore();
+    come_to_rest(&mut world);
+    assert_eq!(wealth(&world).1, 1);
+    check_places(world).unwrap();
+}
+
 proptest! {
     #[test]
     fn calls_run_once_wealth_is_conserved_and_every_row_ends_where_it_belongs(steps in steps()) {
