@@ -164,6 +164,11 @@ impl Field {
     pub fn read(&self, cells: &Cells) -> Value {
         cells.get(self.id).or_else(|| self.default.clone()).unwrap_or_default()
     }
+
+    /// Whether it has the same value in both. Unlike `==`, this tells -0.0 from 0.0.
+    pub fn reads_same(&self, one: &Cells, other: &Cells) -> bool {
+        compound::reads_same(self, one, other)
+    }
 }
 
 /// Checks a whole row or a whole set of arguments. The error is a sentence for the game's developer.

@@ -140,7 +140,7 @@ impl Contents {
             let mut columns = schema.table(id.table()).into_iter().flat_map(|table| &table.columns);
             match self.rows.get(&id) {
                 None => edits.push((id, None)),
-                Some(new) if old == new || columns.all(|it| it.read(old) == it.read(new)) => {
+                Some(new) if old == new || columns.all(|it| it.reads_same(old, new)) => {
                     _ = unchanged.insert(id)
                 }
                 Some(_) => {}
@@ -192,4 +192,30 @@ pub struct Page {
     pub edits: Vec<(Position, RowEdit)>,
     /// `None` on the last page.
     pub next: Option<(Position, RowId)>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::schema::{Field, Table, Type};
+    use crate::{ColumnId, Key, Value};
+
+    /// Bug backup-1843.
+    #[test]
+    fn a_change_of_the_sign_of_zero_is_an_edit() {
+        let (id, default) = (ColumnId(1), Some(Value::Float(0.0)));
+        let columns = vec![Field { id, name: "x".into(), kind: Type::Float, optional: false, default }];
+        let table =
+            Table { id: TableId(0), name: "t".into(), key_name: "id".into(), columns, indexes: vec![] };
+        let (schema, row) =
+            (Schema { tables: vec![table], ..Schema::default() }, RowId::new(TableId(0), Key(1)));
+        let edits = |old: Option<f64>, new: Option<f64>| {
+            let [old, new] = [old, new].map(|it| Cells::new(it.map(|number| (id, Value::Float(number)))));
+            let contents = Contents { tables: vec![TableId(0)], rows: [(row, new)].into() };
+            contents.edits_from(&schema, [(row, &old)].into_iter()).len()
+        };
+        for zero in [None, Some(0.0)] {
+            assert_eq!([edits(zero, Some(-0.0)), edits(Some(-0.0), zero), edits(zero, Some(0.0))], [1, 1, 0]);
+        }
+    }
 }

@@ -523,7 +523,7 @@ impl Host for Draft<'_> {
         if !added.is_empty() {
             // An absent cell stands for its default, so to write the default there changes nothing.
             let fields = self.table(id.table())?.columns.iter().filter(|field| added.contains(field.id));
-            for field in fields.filter(|field| field.read(old) == field.read(patch)) {
+            for field in fields.filter(|field| field.reads_same(old, patch)) {
                 wanted = wanted & !ColumnSet::of(field.id);
             }
         }

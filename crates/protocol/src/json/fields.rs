@@ -48,9 +48,8 @@ pub fn new_row(schema: &Schema, table: &str, mut row: Map<String, Json>) -> Resu
     let mut cells = cells_of_any_size(schema, &table.columns, &Json::Object(row))?;
     if cells.view().bytes().len() > Row::LIMIT_BYTES {
         // An export also has the columns that were added after the row was written, and that it does not store.
-        let values = table.columns.iter().map(|column| (column, column.read(&cells)));
-        let stored = values.filter(|(column, value)| *value != column.read(&Cells::default()));
-        cells = Cells::new(stored.map(|(column, value)| (column.id, value)).collect::<Vec<_>>());
+        let stored = table.columns.iter().filter(|column| !column.reads_same(&cells, &Cells::default()));
+        cells = Cells::new(stored.map(|column| (column.id, column.read(&cells))).collect::<Vec<_>>());
     }
     schema::check(&table.columns, &cells)?;
     Ok(NewRow { table: table.id, key: key.transpose()?, cells })
@@ -184,4 +183,34 @@ fn type_name(kind: &Type) -> String {
         Type::List(item) => return format!("{}[]", type_name(item)),
     };
     name.to_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_model::schema::Table;
+    use zonedb_model::{ColumnId, TableId};
+
+    /// Bug backup-1843.
+    #[test]
+    fn a_row_that_fits_only_without_its_defaults_keeps_a_negative_zero() {
+        let field = |id, name: &str, kind, default| Field {
+            id: ColumnId(id),
+            name: name.into(),
+            kind,
+            optional: false,
+            default: Some(default),
+        };
+        let text = "a".repeat(Row::LIMIT_BYTES);
+        let columns = vec![
+            field(1, "x", Type::Float, Value::Float(0.0)),
+            field(2, "text", Type::Text, Value::Text(text.clone())),
+        ];
+        let table =
+            Table { id: TableId(0), name: "t".into(), key_name: "id".into(), columns, indexes: vec![] };
+        let schema = Schema { tables: vec![table], ..Schema::default() };
+        let given = Map::from_iter([("x".into(), json!(-0.0)), ("text".into(), json!(text))]);
+        let kept = new_row(&schema, "t", given).unwrap().cells.get(ColumnId(1));
+        assert!(matches!(kept, Some(Value::Float(zero)) if zero.is_sign_negative()), "{kept:?}");
+    }
 }

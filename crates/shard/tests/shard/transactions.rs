@@ -180,3 +180,24 @@ fn a_row_that_ends_a_run_reading_as_it_did_is_not_changed() {
         assert_eq!(world.last_txn(A).changes.len(), changes, "{name}");
     }
 }
+
+/// Bug backup-1843.
+#[test]
+fn an_update_to_negative_zero_changes_a_column_that_was_left_at_its_default_of_zero() {
+    let source = r#"import { call, t, table } from "zonedb";
+        export const player = table({ id: t.key(), at: t.position() });
+        export const join = call(player, { at: t.point() }, (ctx, { at }) => void ctx.insert(player, { id: ctx.caller, at }));
+        export const plus = call(player, {}, (ctx) => ctx.update(player, ctx.caller, { lean: 0 }));
+        export const minus = call(player, {}, (ctx) => ctx.update(player, ctx.caller, { lean: -0 }));"#;
+    let compile = |source: &str, previous| {
+        zonedb_script::compile(&zonedb_script::Sources::single(source), previous).unwrap()
+    };
+    let (mut world, first) = (World::running(source), compile(source, None));
+    let key = world.join(A, A);
+    let later = source.replace("t.position()", "t.position(), lean: t.float().default(0)");
+    world.switch_to(2, &compile(&later, Some(&first)));
+    for (name, changes) in [("plus", 0), ("minus", 1), ("minus", 0), ("plus", 1)] {
+        world.call(key, name, &[]).unwrap();
+        assert_eq!(world.last_txn(A).changes.len(), changes, "{name}");
+    }
+}
