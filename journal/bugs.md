@@ -455,6 +455,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-1260](bugs/replication-1260-a-directory-behind-its-nodes-map.md) | A directory that has lost commits makes changes that no node takes | partly fixed |
 | [backup-1280](bugs/backup-1280-waiting-agent-reports-nothing.md) | An agent that waited for a replica served no age, and told `zonedb status` nothing | fixed |
 | [backup-1281](bugs/backup-1281-search-reads-every-missing-segment.md) | A look for lost objects asked the store for every missing segment | fixed |
+| [backup-1840](bugs/backup-1840-unreadable-object-stops-every-restore.md) | An object that could not be read stopped every restore, and the status said that the backup was current | fixed |
+| [backup-1841](bugs/backup-1841-time-early-in-a-gap-is-not-refused.md) | `--at` took a time in the first 10 s of a gap | fixed |
+| [backup-1842](bugs/backup-1842-start-without-origin-reads-every-missing-segment.md) | Without `origin`, an agent that started asked the store for every missing segment | fixed |
+| [backup-1843](bugs/backup-1843-share-ignores-the-sign-of-zero.md) | `zonedb share` took -0.0 for 0.0, and kept the old value | fixed |
 | [calls-1300](bugs/calls-1300-exchanges-that-wait-for-gifts-take-all-room.md) | One caller's exchanges that wait for gifts take all of a zone's room for parked messages | fixed |
 | [calls-1301](bugs/calls-1301-acknowledgements-rescan-waiting-exchanges.md) | Every acknowledgement rescans all the exchanges that wait for gifts | fixed |
 | [queries-1302](bugs/queries-1302-later-subscription-delays-earlier-ones.md) | A new subscription makes earlier ones wait for later gifts | partly fixed |

@@ -21,3 +21,7 @@ After one segment that it cannot read, a search lists the store and reads only t
 ## Cost
 
 A search makes two listings more each time that it meets a single damaged segment.
+
+## Review
+
+An independent tester tried 35 random patterns of deleted or zeroed segments, and none gave a wrong moment. The tester found one loop that the fix had missed, which is [backup-1842](backup-1842-start-without-origin-reads-every-missing-segment.md).

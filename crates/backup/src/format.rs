@@ -186,6 +186,9 @@ pub enum Defect {
     Missing,
     #[error("is truncated or damaged")]
     Damaged,
+    /// The store answers, and its reads of this object fail. The object may well be intact.
+    #[error("cannot be read")]
+    Unreadable,
     #[error("is of another cluster ({0})")]
     Foreign(HistoryId),
     #[error("is in format {0}, and this release reads only up to format {VERSION}: use a newer zonedb")]

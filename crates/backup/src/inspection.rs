@@ -1,7 +1,7 @@
 //! Reading back what new restore points rest on, so that damage in the store is noticed while an agent can make up for it.
 //! What older points rest on is only listed, one base at a time, so that its loss is reported.
 
-use crate::format::{Catalog, segment_name};
+use crate::format::{Base, Catalog, segment_name};
 use crate::needs::{self, succeeded};
 use crate::replay::{Culprit, Failure};
 use crate::store::in_parallel;
@@ -17,6 +17,8 @@ pub struct Inspection {
     pub(crate) damaged: BTreeSet<String>,
     /// The first segment of the last base whose points [`Backup::find_loss`] has looked at.
     reached: Option<u64>,
+    /// The base that was given up only because objects could not be read, until a later one has been read back whole.
+    given_up: Option<Base>,
 }
 
 /// A run of points whose objects have gone from the store.
@@ -34,11 +36,17 @@ pub struct Loss {
 impl Backup<'_> {
     /// Whether all that new restore points rest on is intact. It reads each object that may have changed since the last look.
     /// If not, give `inspection` to [`Backup::resume_after`], and a new agent puts that right.
+    ///
+    /// An object that the store cannot read counts as damaged. If new snapshots have not cured that, this fails instead.
     pub fn inspect(&self, inspection: &mut Inspection) -> Result<bool> {
-        if !self.can_be_continued()? {
+        self.unreadable().clear();
+        let (can_be_continued, foundations) = (self.can_be_continued()?, self.foundations()?);
+        // No new agent could start from a catalog that it cannot read. The next look finds a later one.
+        self.check_all_were_read()?;
+        if !can_be_continued {
             return Ok(false);
         }
-        let objects = self.foundations()?;
+        let Some((base, objects)) = foundations else { return Ok(inspection.damaged.is_empty()) };
         let mut versions = BTreeMap::new();
         for folder in needs::folders(&objects) {
             versions.extend(self.store.versions(folder)?);
@@ -46,12 +54,21 @@ impl Backup<'_> {
         inspection.intact.retain(|name, version| versions.get(name) == Some(version));
         let unread = Vec::from_iter(objects.iter().filter(|(name, _)| !inspection.intact.contains_key(name)));
         let found = in_parallel(self.store.parallelism(), &unread, |object| self.read_object(object));
+        let mut damaged = BTreeSet::new();
         for ((name, _), found) in unread.into_iter().zip(found) {
             match succeeded(found)? {
                 true => inspection.intact.extend(versions.remove_entry(name)),
-                false => _ = inspection.damaged.insert(name.clone()),
+                false => _ = damaged.insert(name.clone()),
             }
         }
+        if damaged.is_empty() {
+            inspection.given_up = None;
+        } else if damaged.iter().all(|name| self.unreadable().contains_key(name))
+            && *inspection.given_up.get_or_insert(base) != base
+        {
+            self.check_all_were_read()?;
+        }
+        inspection.damaged.append(&mut damaged);
         Ok(inspection.damaged.is_empty())
     }
 
@@ -99,16 +116,16 @@ impl Backup<'_> {
     }
 
     /// The newest base, the segments since, and the games of the newest point.
-    fn foundations(&self) -> Result<needs::Objects> {
+    fn foundations(&self) -> Result<Option<(Base, needs::Objects)>> {
         let Some((Catalog { bases, newest, .. }, last)) = self.catalog()?.zip(self.last) else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
-        let Some(base) = bases.first() else { return Ok(Vec::new()) };
+        let Some(base) = bases.first() else { return Ok(None) };
         let games = match newest.map(|landmark| self.point(&landmark)) {
             Some(Ok(point)) => needs::of_games(&point),
             Some(Err(Failure::Error(error))) => return Err(error),
             _ => Vec::new(),
         };
-        Ok([games, needs::of_log(base, last)].concat())
+        Ok(Some((*base, [games, needs::of_log(base, last)].concat())))
     }
 }

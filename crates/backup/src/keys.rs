@@ -55,6 +55,7 @@ impl Backup<'_> {
                  restored world"
             )
         }));
+        self.mention_unreadable(&mut restored.warnings);
         Ok(number)
     }
 

@@ -78,8 +78,7 @@ impl Backup<'_> {
 
     /// Fails unless the object can be read, and passes its checksum.
     pub(crate) fn read_object(&self, (name, culprit): &(String, Culprit)) -> Attempt<()> {
-        let object = self.store.get(name)?.ok_or(Defect::Missing);
-        match object.and_then(|object| format::unframe(name, &object)) {
+        match self.get(name)?.and_then(|object| format::unframe(name, &object)) {
             Ok((cluster, _)) if cluster == self.cluster() => Ok(()),
             Ok((cluster, _)) => Err(flaw(name, Defect::Foreign(cluster), *culprit)),
             Err(defect) => Err(flaw(name, defect, *culprit)),

@@ -96,7 +96,9 @@ impl Backup<'_> {
     /// What a world must have for its agent to continue this backup.
     pub fn log_ends(&self) -> Result<LogEnds> {
         let none = LogEnds { segment: self.last, ..LogEnds::default() };
-        self.catalog()?.map_or(Ok(none), |catalog| self.ends_in(&catalog))
+        let catalog = self.catalog()?;
+        self.check_all_were_read()?;
+        catalog.map_or(Ok(none), |catalog| self.ends_in(&catalog))
     }
 
     /// There are none if an operator has vouched for the next world, by deleting the origin.
@@ -145,14 +147,9 @@ impl Backup<'_> {
 
     /// Whether the last intact segment has format 1, whose agents recorded no origin.
     fn is_of_earlier_release(&self) -> Result<bool> {
-        for number in (self.first..self.last.map_or(0, |last| last + 1)).rev() {
-            let name = format::segment_name(number);
-            if let Some(version) =
-                self.store.get(&name)?.and_then(|object| format::version_of(&name, &object))
-            {
-                return Ok(version == 1);
-            }
-        }
-        Ok(false)
+        let numbers = (self.first..self.last.map_or(0, |last| last + 1)).rev();
+        let version =
+            |name: &str| Ok(self.store.get(name)?.and_then(|object| format::version_of(name, &object)));
+        Ok(self.first_found(numbers, version)?.is_some_and(|(_, version)| version == 1))
     }
 }

@@ -4,9 +4,11 @@ use crate::format::{self, Catalog, Defect, Landmark, Segment, number_in, segment
 use crate::needs::{self, succeeded};
 use crate::replay::{Culprit, Failure};
 use crate::{Error, Inspection, LogEnds, Result, Settings, Store};
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Mutex;
 use std::time::Duration;
 use zonedb_model::backup::BackupStatus;
 use zonedb_model::command::Command;
@@ -23,6 +25,7 @@ pub struct Backup<'a> {
     pub(crate) last: Option<u64>,
     /// The objects that an inspection has found damaged.
     pub(crate) damaged: BTreeSet<String>,
+    pub(crate) unreadable: Mutex<BTreeMap<String, Error>>,
 }
 
 /// Where an [`Agent`](crate::Agent) takes up a backup.
@@ -60,7 +63,11 @@ impl Resumption {
 pub type Found<T> = std::result::Result<T, Defect>;
 
 fn fetch<T: DeserializeOwned>(store: &dyn Store, name: &str) -> Result<Found<(HistoryId, T)>> {
-    match store.get(name)?.ok_or(Defect::Missing).and_then(|object| format::decode(name, &object)) {
+    decode(name, store.get(name)?.ok_or(Defect::Missing))
+}
+
+fn decode<T: DeserializeOwned>(name: &str, object: Found<Bytes>) -> Result<Found<(HistoryId, T)>> {
+    match object.and_then(|object| format::decode(name, &object)) {
         Err(newer @ Defect::Newer(_)) => Err(Error::Unusable(format!("the backup's `{name}` {newer}"))),
         other => Ok(other),
     }
@@ -102,8 +109,8 @@ impl<'a> Backup<'a> {
         }
         let Some(cluster) = cluster else { return Ok(None) };
         let newest = newest.filter(|(its, _)| *its == cluster).map(|(_, number)| number);
-        let mut backup =
-            Self { store, cluster, first: 0, last: listed.max(newest), damaged: BTreeSet::new() };
+        let (damaged, unreadable) = Default::default();
+        let mut backup = Self { store, cluster, first: 0, last: listed.max(newest), damaged, unreadable };
         backup.first = backup.first_unexpired()?;
         Ok(Some(backup))
     }
@@ -146,6 +153,8 @@ impl<'a> Backup<'a> {
         if !backup.is_log_whole()? {
             catalog.break_log();
         }
+        // Only the last catalog says which transactions the world must have.
+        backup.check_all_were_read()?;
         let restorable = backup.newest_passing(catalog.newest, |it| match backup.find_needs(it) {
             // The agent is about to store the present game again.
             Err(Failure::Flaw(_, Culprit::Game(_))) => Ok(it.time),
@@ -186,7 +195,7 @@ impl<'a> Backup<'a> {
         let own = |(cluster, value)| {
             if cluster == self.cluster { Ok(value) } else { Err(Defect::Foreign(cluster)) }
         };
-        Ok(fetch(self.store, name)?.and_then(own))
+        Ok(decode(name, self.get(name)?)?.and_then(own))
     }
 
     /// The first segment that has not expired by now.
@@ -199,9 +208,18 @@ impl<'a> Backup<'a> {
         self.first_catalog((low..=high).rev())
     }
 
-    /// The catalog of the first of these segments that is intact. After one that is not, it reads only those that are listed,
-    /// so a long run of missing segments costs at most one listing for each group.
+    /// The catalog of the first of these segments that is intact.
     pub(crate) fn first_catalog(&self, numbers: impl Iterator<Item = u64>) -> Result<Option<(u64, Catalog)>> {
+        self.first_found(numbers, |name| Ok(self.read::<Segment>(name)?.ok().map(|segment| segment.catalog)))
+    }
+
+    /// What `read` finds in the first of these segments in which it finds anything. After one in which it does not, it is given
+    /// only those that are listed, so a long run of missing segments costs at most one listing for each group.
+    pub(crate) fn first_found<T>(
+        &self,
+        numbers: impl Iterator<Item = u64>,
+        read: impl Fn(&str) -> Result<Option<T>>,
+    ) -> Result<Option<(u64, T)>> {
         let listed = |folder: &str| -> Result<BTreeSet<u64>> {
             Ok(self.store.list(folder)?.iter().filter_map(|name| number_in(name)).collect())
         };
@@ -215,8 +233,8 @@ impl<'a> Backup<'a> {
                     continue;
                 }
             }
-            if let Ok(segment) = self.read::<Segment>(&segment_name(number))? {
-                return Ok(Some((number, segment.catalog)));
+            if let Some(found) = read(&segment_name(number))? {
+                return Ok(Some((number, found)));
             }
             if groups.is_none() {
                 groups = Some(listed(format::LOG)?);

@@ -46,9 +46,27 @@ impl Restored {
     }
 }
 
+fn in_gap(time: Timestamp) -> String {
+    format!("{} is in a gap of the backup", show_time(time))
+}
+
 impl Backup<'_> {
     /// Rebuilds the world in memory. If that cannot be done, the error names the newest moment for which it can.
     pub fn restore(&self, target: Target) -> Result<Restored> {
+        let mut outcome = self.restore_or_refuse(target);
+        match &mut outcome {
+            Ok(restored) => self.mention_unreadable(&mut restored.warnings),
+            Err(Error::Refused { why, .. }) => {
+                let mut sentences = vec![std::mem::take(why)];
+                self.mention_unreadable(&mut sentences);
+                *why = sentences.join("; ");
+            }
+            Err(_) => {}
+        }
+        outcome
+    }
+
+    fn restore_or_refuse(&self, target: Target) -> Result<Restored> {
         if let Target::BeforeGame(version) = target
             && let Some(restored) = self.restore_next_to_publish(version)?
         {
@@ -86,6 +104,15 @@ impl Backup<'_> {
                 restored.warnings.extend(warning);
                 Ok(Some(restored).filter(|it| it.game_version < version))
             }
+            // The point may be intact, so an earlier one is not taken in its place.
+            Err(Failure::Flaw(why, _)) if self.check_all_were_read().is_err() => {
+                let earlier = self.newest_where(|it| it.game_versions[1] < version)?;
+                Err(Error::Refused {
+                    why,
+                    newest: self.newest_moment()?,
+                    earlier: self.newest_restorable(earlier)?,
+                })
+            }
             Err(Failure::Flaw(..)) => Ok(None),
             Err(Failure::Error(error)) => Err(error),
         }
@@ -113,9 +140,7 @@ impl Backup<'_> {
                 Some(found) if found == newest && time > found.time => {
                     Err((format!("the backup does not reach {}", show_time(time)), Some(found)))
                 }
-                Some(found) if time - found.time > found.reach => {
-                    Err((format!("{} is in a gap of the backup", show_time(time)), Some(found)))
-                }
+                Some(found) if time - found.time > found.reach => Err((in_gap(time), Some(found))),
                 Some(found) => Ok(found),
             },
             Target::BeforeGame(version) if newest.game_versions[1] < version => {
@@ -128,14 +153,17 @@ impl Backup<'_> {
     }
 
     /// A search passes over segments that it cannot read, so this fails if the point that `target` means may have been in
-    /// one of those. It returns a warning if the point is the last one only because a gap follows.
+    /// one of those. If the point is the last one only because a gap follows, it fails for a time and warns for a publish.
     fn check_is_last(&self, found: &Landmark, target: Target) -> Attempt<Option<String>> {
         if target == Target::Latest || target == Target::At(found.time) {
             return Ok(None);
         }
         for number in found.segment + 1..=self.last.unwrap_or_default() {
             if let Some(next) = self.segment(number)?.point {
-                let is_gap = matches!(target, Target::BeforeGame(_)) && next.time - found.time > found.reach;
+                let is_gap = next.time - found.time > found.reach;
+                if is_gap && let Target::At(time) = target {
+                    return Err(Failure::Flaw(in_gap(time), Culprit::Segment(number)));
+                }
                 let (from, to) = (show_time(found.time), show_time(next.time));
                 return Ok(
                     is_gap.then(|| format!("the publish came in or just after a gap, from {from} to {to}"))

@@ -64,6 +64,7 @@ impl Backup<'_> {
             )),
         }
         flaws.dedup();
+        self.mention_unreadable(&mut flaws);
         if moments.is_empty() && flaws.is_empty() {
             flaws.push("the backup has no restore point yet".into());
         }

@@ -156,6 +156,8 @@ pub struct Agent {
     /// The points after this time have gone from the store, so the next point ends a gap that began then.
     lost_since: Option<Timestamp>,
     store_trouble: Option<String>,
+    /// How many looks at the store have failed in a row, and why the last did.
+    failed_looks: (usize, String),
 }
 
 impl Agent {
@@ -195,6 +197,7 @@ impl Agent {
             segments: VecDeque::new(),
             unstored_bytes: 0,
             store_trouble: None,
+            failed_looks: Default::default(),
         };
         if agent.catalog.bases.is_empty() {
             agent.catalog.break_log();
@@ -309,6 +312,11 @@ impl Agent {
         self.store_trouble = Some(why);
     }
 
+    /// A look at what the store holds has ended. Operators are told if two in a row fail, since damage then goes unnoticed.
+    pub fn on_looked(&mut self, failure: Option<String>) {
+        self.failed_looks = failure.map(|why| (self.failed_looks.0 + 1, why)).unwrap_or_default();
+    }
+
     /// Does what is due, and returns when it next has something to do. Call it after any input.
     pub fn poll(&mut self, now: Moment, wall: Timestamp) -> Moment {
         (self.now, self.wall) = (now, wall);
@@ -346,7 +354,9 @@ impl Agent {
             .or(self.unconfirmed.map(|shard| format!("no writer of shard {shard} answers with a majority")))
             .or(first_base
                 .map(|(stored, all)| format!("the first snapshots are being stored ({stored} of {all})")))
-            .or((self.segments.len() > 2).then(|| "the store is slow".to_owned()));
+            .or((self.segments.len() > 2).then(|| "the store is slow".to_owned()))
+            .or((self.failed_looks.0 > 1)
+                .then(|| format!("it cannot be checked or tidied: {}", self.failed_looks.1)));
         let (gaps, gap_count) = (self.stored.gaps.clone(), self.stored.gap_count);
         let (location, age_limit) =
             (self.settings.location.clone().unwrap_or_default(), self.settings.gap_min());

@@ -2,6 +2,7 @@
 
 mod open_bugs;
 mod rig;
+mod unreadable;
 
 use bytes::Bytes;
 use rig::{GRID, Rig, SECOND, key_at, keys};
@@ -292,6 +293,36 @@ fn the_gap_for_a_lost_game_lasts_until_the_next_was_published() {
         rig.run(12);
         check_loss_is_reported(&mut rig, &games);
     }
+}
+
+/// Bug backup-1841.
+#[test]
+fn every_time_in_a_gap_is_refused_and_its_ends_are_not() {
+    let mut rig = Rig::new();
+    rig.restart(16);
+    rig.run(4);
+    let Gap { from, to } = rig.backup().verify().unwrap().gaps[0];
+    for time in [from + SECOND / 1000, from + 9 * SECOND, from + 12 * SECOND, before(to, SECOND / 1000)] {
+        let why = refusal(&rig, Target::At(time));
+        assert!(why.contains("in a gap") && why.contains(&zonedb_backup::show_time(from)), "{why}");
+    }
+    check(&rig);
+}
+
+/// Bug backup-1842.
+#[test]
+fn an_agent_that_finds_no_origin_does_not_ask_for_each_missing_segment() {
+    let mut rig = Rig::new();
+    rig.settings.snapshot_every = 1000 * SECOND;
+    rig.restart(0);
+    rig.run(1200);
+    rig.store
+        .objects()
+        .retain(|name, _| !name.starts_with("log") || name.as_str() < "log/000000000/000000000100");
+    assert!(!rig.store.objects().contains_key("origin"));
+    let store = Counting(&rig.store, AtomicUsize::new(0));
+    Backup::resume(&store, &rig.map.world).unwrap();
+    assert!(store.1.load(Relaxed) < 100, "{:?}", store.1);
 }
 
 /// Counts the reads and listings of a store.

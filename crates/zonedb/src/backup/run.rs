@@ -331,14 +331,17 @@ async fn drive(
     monitor: &Monitor,
 ) -> Result<(), Error> {
     let (origins, latest) = watch::channel(origin(&args.access, driver.agent.map(), branch));
-    let (found, mut losses) = mpsc::unbounded_channel();
+    let (found, mut looks) = mpsc::unbounded_channel();
     let (mut upkeep, mut ticks) =
         (std::pin::pin!(keep_tidy(store, memory, args.keep, latest, found)), interval(METRICS_EVERY));
     loop {
         tokio::select! {
             result = driver.turn() => result?,
             () = &mut upkeep => return Ok(()),
-            Some(loss) = losses.recv() => driver.agent.note_loss(loss),
+            Some(look) = looks.recv() => {
+                driver.agent.on_looked(look.as_ref().err().map(Error::to_string));
+                look.into_iter().flatten().for_each(|loss| driver.agent.note_loss(loss));
+            }
             _ = ticks.tick() => {
                 origins.send_replace(origin(&args.access, driver.agent.map(), branch));
                 publish_own(monitor, driver);
@@ -353,27 +356,25 @@ async fn keep_tidy(
     memory: Memory,
     keep: Duration,
     origins: watch::Receiver<Origin>,
-    losses: mpsc::UnboundedSender<Loss>,
+    looks: mpsc::UnboundedSender<Result<Option<Loss>, Error>>,
 ) {
     loop {
         sleep((keep / 4).clamp(RETRY_AFTER, UPKEEP_EVERY)).await;
         let (store, memory, origin) = (store.clone(), memory.clone(), origins.borrow().clone());
-        let losses = losses.clone();
         let tidy = move || {
             let (claimed, inspection) = &mut *memory.lock().expect("no holder of this lock panics");
             let mut backup = Backup::open(&*store)?;
             backup.claim(&origin, claimed)?;
             backup.prune(keep)?;
-            let is_intact = backup.inspect(inspection)?;
-            if is_intact && let Some(loss) = backup.find_loss(inspection)? {
-                _ = losses.send(loss);
-            }
-            Ok(is_intact)
+            backup.inspect(inspection)?.then(|| backup.find_loss(inspection)).transpose()
         };
         match blocking(tidy).await {
-            Ok(true) => {}
-            Err(error @ Error::Store(_)) => tracing::warn!("cannot delete what has expired: {error}"),
-            Ok(false) | Err(_) => return,
+            Ok(Some(loss)) => _ = looks.send(Ok(loss)),
+            Err(error @ Error::Store(_)) => {
+                tracing::warn!("cannot check the backup, or delete what has expired: {error}");
+                _ = looks.send(Err(error));
+            }
+            Ok(None) | Err(_) => return,
         }
     }
 }
