@@ -219,12 +219,19 @@ def ticks(history, findings):
         (note for note in history.notes if note["what"] == "tick"), lambda note: (note["entry"]["shard"], note["id"])
     )
     newest = collections.defaultdict(float)
+    # A run's period is in its own log entry, so no delay can make twins of two runs. A sheep's key is minted, and so
+    # names one row. A player's lives differ only in their time of birth, which a clock that goes back can repeat.
+    is_distinct = lambda id: not (record.skew and id.startswith("age "))
+    period = lambda note: (note["entry"]["time"] - note["entry"]["cause"]["delay_micros"]) // (note["ms"] * 1000)
+    of_rows = (note for (_, id), line in runs.items() if id not in ("pulse", "toll") for note in line)
+    for (id, _), twins in grouped(of_rows, lambda note: (note["id"], period(note))).items():
+        if is_distinct(id) and len({note["entry"]["shard"] for note in twins}) > 1:
+            fail("T1 (zones)", f"{id} ran at {[place(note) for note in twins]} for one period")
     for (shard, id), line in runs.items():
         findings.seen["ticks"] += len(line)
         name = (id, shard) if id in ("pulse", "toll") else id
         newest[name] = max(newest[name], line[-1]["time"])
-        period = lambda note: (note["entry"]["time"] - note["entry"]["cause"]["delay_micros"]) // (note["ms"] * 1000)
-        for twins in grouped(line, period).values() if record.skew and id in ("pulse", "toll") else ():
+        for twins in grouped(line, period).values() if record.skew and is_distinct(id) else ():
             if len(twins) > 1:
                 fail(
                     "T1 (clock)", f"{id} ran at {[place(note) for note in twins]} for one period, as a clock went back"

@@ -409,6 +409,22 @@ def a_tick_runs_again_for_an_earlier_period(record):
     return "logs"
 
 
+@plant("T1 (clock)")
+def a_row_is_ticked_twice_in_a_period_under_wrong_clocks(record):
+    record.skew = record.skew or 1
+    return repeat_note(record, lambda note: note["what"] == "tick" and note["id"].startswith("graze")) or "logs"
+
+
+@plant("T1 (zones)")
+def a_row_is_ticked_in_two_zones_in_one_period(record):
+    seen = {}
+    for note, entry, save in notes(record, lambda note: note["what"] == "tick" and note["id"].startswith("graze")):
+        shard, id = seen.setdefault(entry["time"] - entry["cause"]["delay_micros"], (entry["shard"], note["id"]))
+        if shard != entry["shard"]:
+            save(note | {"id": id})
+            return "logs"
+
+
 @plant("G13")
 def a_message_meets_an_older_game(record):
     note, _, save = next(notes(record, lambda note: note["what"] == "taken" and "growth" in record.extras))
