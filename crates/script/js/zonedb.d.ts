@@ -179,7 +179,7 @@ declare module "zonedb" {
       args?: Given<F>,
     ): void;
     /** The row must be in this zone, or the transaction fails. To reach any other, send it a message. */
-    cancelTimer<F extends Fields>(table: AnyTable, key: Key, handler: Handler<F>): void;
+    cancelTimer<F extends Fields, R>(table: AnyTable, key: Key, handler: Handler<F> | Request<F, R>): void;
 
     /** The roles in the caller's JWT. A guest has none. Only calls, `onAdmit` and `onConnect` know them. */
     readonly roles: string[];

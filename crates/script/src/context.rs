@@ -292,15 +292,20 @@ impl<'a> Run<'a> {
     }
 
     fn handler(&self, args: &Args) -> JsResult<&'a Routine> {
+        let handler = self.handler_or_request(args)?;
+        if handler.is_request {
+            return self
+                .convert
+                .fail("the third argument is a request: use ctx.ask, or declare a handler(...)");
+        }
+        Ok(handler)
+    }
+
+    fn handler_or_request(&self, args: &Args) -> JsResult<&'a Routine> {
         let given = args.at(2);
         let handler = self.game.handlers.iter().find(|handler| handler.export == given);
-        match handler {
-            Some(handler) if !handler.is_request => Ok(handler),
-            Some(_) => {
-                self.convert.fail("the third argument is a request: use ctx.ask, or declare a handler(...)")
-            }
-            None => self.convert.fail("the third argument must be a handler that the game exports"),
-        }
+        let wrong = "the third argument must be a handler that the game exports";
+        handler.map_or_else(|| self.convert.fail(wrong), Ok)
     }
 
     fn request(&self, args: &Args) -> JsResult<&'a Routine> {
@@ -511,7 +516,8 @@ fn set_interval(run: &Run, args: &Args) -> JsResult {
 }
 
 fn cancel_timer(run: &Run, args: &Args) -> JsResult {
-    let ((_, on), handler) = (run.row(args)?, run.handler(args)?);
+    // A request may have timers from before a publish, when it was a handler.
+    let ((_, on), handler) = (run.row(args)?, run.handler_or_request(args)?);
     run.pay(ROW_STEPS)?;
     run.cancel_timers(on, &handler.other_names)?;
     run.cancel_timers(on, std::slice::from_ref(&handler.params.title))

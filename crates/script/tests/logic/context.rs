@@ -127,6 +127,28 @@ fn a_renamed_handler_has_one_timer_under_all_its_names() {
     }
 }
 
+/// The bug logic-1960.
+#[test]
+fn a_timer_can_be_cancelled_after_its_handler_has_become_a_request() {
+    let text = |kind: &str| {
+        format!(
+            "import {{ request }} from 'zonedb';
+            export const beat = {kind}({{}}, () => {{}});
+            export const set = call(hero, {{}}, (ctx) => ctx.setTimer(hero, 1, beat, 5));
+            export const cancel = call(hero, {{}}, (ctx) => ctx.cancelTimer(hero, 1, beat));"
+        )
+    };
+    let first = crate::compile(&text("handler"), None).unwrap();
+    let second = crate::compile(&text("request"), Some(&first)).unwrap();
+    let mut world = World::of(&first);
+    world.call("set", []).unwrap();
+    world.logic = zonedb_script::load(&second).unwrap();
+    assert_eq!(world.zone.timers.len(), 1);
+    world.call("cancel", []).unwrap();
+    assert!(world.zone.timers.is_empty());
+    assert!(world.call("set", []).unwrap_err().contains("is a request"));
+}
+
 #[test]
 fn fields_that_would_be_ignored_for_not_being_an_objects_own_are_refused() {
     let run = |changes: &str| {
