@@ -10,7 +10,10 @@ use axum::http::Uri;
 use jsonwebtoken::DecodingKey;
 use jsonwebtoken::jwk::{AlgorithmParameters, Jwk};
 use serde_json::Value;
+use std::collections::HashMap;
+use std::hash::BuildHasher;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -21,9 +24,15 @@ const REFRESH_EVERY: Duration = Duration::from_secs(600);
 /// However many tokens name unknown keys, the provider is asked no more often.
 const REFRESH_AT_MOST_EVERY: Duration = Duration::from_secs(5);
 const FETCH_LIMIT: Duration = Duration::from_secs(10);
+/// Beyond this many, the unknown keys are forgotten. That only makes their clients try once more.
+const MISSED_MAX: usize = 4096;
 
 pub struct KeySet {
     fetched: Arc<Mutex<Option<Fetched>>>,
+    /// How many attempts to fetch the keys have begun.
+    begun: Arc<AtomicU64>,
+    /// By the hash of an unknown key's name: how many attempts had begun when a token first named it.
+    missed: Mutex<HashMap<u64, u64>>,
     refresh: SyncSender<()>,
 }
 
@@ -40,9 +49,11 @@ impl KeySet {
         check_url(&url)?;
         let roots = trusted.map_or(Ok(RootCerts::WebPki), read_roots)?;
         let (fetched, (refresh, asked)) = (Arc::new(Mutex::new(None)), mpsc::sync_channel(1));
-        let shared = fetched.clone();
+        let begun = Arc::new(AtomicU64::new(0));
+        let (shared, attempts) = (fetched.clone(), begun.clone());
         std::thread::spawn(move || {
             for number in 1.. {
+                attempts.store(number, SeqCst);
                 match fetch(&url, &roots, number) {
                     Ok(keys) => *shared.lock().expect("no holder of this lock panics") = Some(keys),
                     Err(error) => tracing::warn!(url, "cannot fetch the key set: {error:#}"),
@@ -53,7 +64,7 @@ impl KeySet {
                 }
             }
         });
-        Ok(Self { fetched, refresh })
+        Ok(Self { fetched, begun, missed: Mutex::default(), refresh })
     }
 
     /// The number of the last fetch that succeeded, and the keys that it brought.
@@ -65,19 +76,30 @@ impl KeySet {
             .unwrap_or_default()
     }
 
-    /// An unknown key may be one that the provider has just begun to use. Unless we have just looked, the
-    /// client is told to try again.
+    /// An unknown key may be one that the provider has just begun to use. The client is told to try again, unless
+    /// we have just looked, and began to do so after a token had first named that key.
     pub fn key(&self, id: Option<&str>) -> Result<(KeyId, DecodingKey), Error> {
         let fetched = self.fetched.lock().expect("no holder of this lock panics");
         let mut keys = fetched.iter().flat_map(|fetched| &fetched.keys);
         if let Some((_, key)) = keys.find(|(other, _)| other.as_deref() == id) {
             return Ok(key.clone());
         }
-        if fetched.as_ref().is_some_and(|fetched| fetched.at.elapsed() < REFRESH_AT_MOST_EVERY) {
+        let begun = self.note_missed(id);
+        if fetched.as_ref().is_some_and(|it| it.number > begun && it.at.elapsed() < REFRESH_AT_MOST_EVERY) {
             return Err(unauthorized("the JWT is signed with a key that its provider does not list"));
         }
         let _ = self.refresh.try_send(());
         Err(Error::new(ErrorCode::Unavailable, "the gateway is fetching the provider's keys"))
+    }
+
+    /// Returns how many attempts had begun when this key was first missed.
+    fn note_missed(&self, id: Option<&str>) -> u64 {
+        let mut missed = self.missed.lock().expect("no holder of this lock panics");
+        if missed.len() >= MISSED_MAX {
+            missed.clear();
+        }
+        let hash = missed.hasher().hash_one(id);
+        *missed.entry(hash).or_insert(self.begun.load(SeqCst))
     }
 }
 
@@ -127,4 +149,33 @@ fn check_url(url: &str) -> Result<bool> {
         "a key set must come by https, and `{url}` does not"
     );
     Ok(https)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The bug access-1961. The time of each fetch is set ahead, so that it stays fresh however slow the test is.
+    #[test]
+    fn a_key_is_refused_for_good_only_by_a_fetch_that_began_after_it_was_first_named() {
+        let (refresh, asked) = mpsc::sync_channel(1);
+        let set =
+            KeySet { fetched: Arc::default(), begun: Arc::default(), missed: Mutex::default(), refresh };
+        let begin = || set.begun.fetch_add(1, SeqCst);
+        let end = || {
+            let (at, number) = (Instant::now() + REFRESH_EVERY, set.begun.load(SeqCst));
+            *set.fetched.lock().unwrap() = Some(Fetched { at, number, keys: Vec::new() });
+        };
+        let refusal = |id: &str| set.key(Some(id)).err().unwrap().code;
+        begin();
+        end();
+        assert_eq!([refusal("new"), refusal("new")], [ErrorCode::Unavailable; 2]);
+        assert!(asked.try_recv().is_ok());
+        begin();
+        assert_eq!(refusal("newer"), ErrorCode::Unavailable);
+        end();
+        assert_eq!([refusal("new"), refusal("newer")], [ErrorCode::Unauthorized, ErrorCode::Unavailable]);
+        (0..3 * MISSED_MAX).for_each(|made_up| _ = refusal(&made_up.to_string()));
+        assert!(set.missed.lock().unwrap().len() <= MISSED_MAX);
+    }
 }

@@ -1,0 +1,31 @@
+# access-1961: A JWT that a provider's new key had signed could be refused for good
+
+**Status:** fixed
+
+## How it showed
+
+An independent tester suspected it from the code, and a run on real processes confirmed it. An OIDC provider added a key just after a gateway had fetched its key set.
+For 5 s, a valid JWT with that key got `Unauthorized`, at which a client stops. After that it got `Unavailable`, and then was welcomed.
+
+## Cause
+
+The gateway took a key set that was under 5 s old as proof that the provider does not list a key, even if it had fetched that set before any token named the key.
+
+## Fix
+
+The gateway notes how many fetches had begun when a token first named an unknown key. Only a fetch that began later, and is under 5 s old, leads to `Unauthorized`. Until then the client gets `Unavailable`, and tries again.
+It keeps the hashes of at most 4,096 such names, and forgets them all beyond that, which only makes their clients try again. The provider is still asked at most once in 5 s.
+
+A provider that signs with a key before it lists that key can still get its players refused for good.
+
+## Test
+
+`a_key_is_refused_for_good_only_by_a_fetch_that_began_after_it_was_first_named`, in `crates/zonedb/src/gateway/sign_in/key_set.rs`. With the new condition taken out, it fails at its first assertion.
+
+## Cost
+
+A token whose key the provider does not list can get `Unavailable` for 5 s longer before it gets `Unauthorized`. It gets only `Unavailable` while somebody floods the gateway with tokens that name other unknown keys.
+
+## Review
+
+Nobody but its author has tried to break this fix yet.
