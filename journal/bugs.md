@@ -486,6 +486,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-1640](bugs/queries-1640-a-frame-searches-for-ever.md) | A stream whose query reads a column through another row searches for ever, and sends no further frame | fixed |
 | [hooks-1680](bugs/hooks-1680-miscounted-suspension-passes-for-true-time.md) | A suspension that the operating system miscounts passes for true time, and timers fire early | fixed |
 | [replication-1700](bugs/replication-1700-a-damaged-timestamp-stops-a-writer.md) | A damaged logical timestamp from another server stops a zone's writer | fixed |
+| [logic-1960](bugs/logic-1960-timer-of-a-request-cannot-be-cancelled.md) | A timer cannot be cancelled after a publish has turned its handler into a request | fixed |
+| [access-1961](bugs/access-1961-new-provider-key-is-refused-for-good.md) | A JWT that a provider's new key has signed can be refused for good | fixed |
+| [backup-1962](bugs/backup-1962-restore-into-a-finished-load.md) | A load that has finished cannot be resumed in a world that is restored to its middle | open |
 | [checks-1900](bugs/checks-1900-a-tests-port-is-in-use.md) | A server in a test cannot listen on the port that was reserved for it | fixed |
 | [edges-1920](bugs/edges-1920-stopping-gateway-closes-idle-clients.md) | A stopping gateway closed its idle direct clients at once | fixed |
 | [clients-1820](bugs/clients-1820-use-query-reads-its-arguments-late.md) | `useQuery` subscribes with what its arguments hold later | fixed |
