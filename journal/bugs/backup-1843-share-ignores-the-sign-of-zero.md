@@ -6,6 +6,8 @@
 
 It was suspected from the code, and confirmed on a running cluster. After a file with `0.0` had been shared, one with `-0.0` was said to match already, and an export still had `0.0`. A game can tell them apart, for example with `Math.atan2`.
 
+An independent tester also saw a world's own export rewrite 20 of its 37 shared rows. The old comparison told an absent field of a struct from an explicit null, so no value changed. With the fix, such a file is said to match.
+
 ## Cause
 
 The command compared values as numbers to find the rows that had changed. Two other places did the same when they compared a value with its column's default: a game's update of a column that the row does not store yet, and the loading of a row that fits only without its defaults.

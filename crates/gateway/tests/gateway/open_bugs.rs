@@ -43,7 +43,7 @@ fn a_resume_has_the_changes_of_a_row_that_became_the_nearest_in_a_crowd() {
 #[test]
 #[should_panic(expected = "a mirror was fetched twice")]
 fn a_stream_that_catches_up_slowly_fetches_each_zone_that_its_row_passed_once() {
-    let mut world = World::new(GAME, |config| config.changes_a_frame = 2);
+    let mut world = World::new(GAME, |config| config.limits.changes_a_frame = 2);
     let sign = |world: &World, zone| world.row("sign", 7, &[("at", at(middle(zone))), ("text", text(""))]);
     world.insert(WEST, sign(&world, WEST));
     world.subscribe("track", []);
