@@ -183,13 +183,18 @@ def build_false_clock(folder):
 
 
 def free_ports(count):
-    """Ports below the kernel's own range, so that no outgoing connection takes one while its server is down."""
+    """Ports below the kernel's own range, so that no outgoing connection takes one while its server is down.
+
+    Another program still can. On a shared host, AUDIT_PORTS names a range that no other uses.
+    """
     ports, kernels = set(), Path("/proc/sys/net/ipv4/ip_local_port_range")
     lowest = int(kernels.read_text().split()[0]) if kernels.exists() else 32_000
     end = min(lowest, 32_000) if lowest > 12_000 else 32_000
-    while len(ports) < count:
-        port = random.SystemRandom().randrange(10_000, end)
+    first, last = map(int, os.environ.get("AUDIT_PORTS", f"10000-{end - 1}").split("-"))
+    for port in random.SystemRandom().sample(range(first, last + 1), last + 1 - first):
         with socket.socket() as probe:
             if probe.connect_ex(("127.0.0.1", port)) != 0:
                 ports.add(port)
-    return list(ports)
+        if len(ports) == count:
+            return list(ports)
+    raise CannotRun(f"fewer than {count} of the ports from {first} to {last} are free")
