@@ -501,3 +501,4 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [checks-1941](bugs/checks-1941-audits-flood-is-only-throttled.md) | The full audit exited with 2, because its flood was throttled before it could overload a zone | fixed |
 | [backup-1901](bugs/backup-1901-mended-row-follows-a-former-owner.md) | After a restore has mended a world, a row can be sent after its former owner | fixed |
 | [checks-1942](bugs/checks-1942-another-program-takes-the-audits-port.md) | The audit reports a broken promise if another program takes a stopped server's port | fixed |
+| [hooks-1943](bugs/hooks-1943-held-welcome-delays-a-refusal.md) | A call that had waited for its `Welcome` was refused after up to 3 s | fixed |

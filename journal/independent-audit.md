@@ -101,6 +101,20 @@ The failure is open, and the run was not repeated. None of the four checks repor
 It was the last but one of the tokens, so it probably came while two nodes were killed. The forger records neither the server nor the frame, so the record does not show whether rows were sent.
 No run had a resident closed for a wrong clock, or a call refused for one, so the second and third checks have not yet met what they excuse.
 
+## Whole runs with edges
+
+These used release builds of `02d093a`. Each whole run played on 8 cores of its own, on a host of 32 whose other cores had a load of 50 to 200. The sentinels' own process was never held up for over 0.23 s.
+**No whole run with edges has yet exited with 0.**
+
+| Run | Faults | Transactions | Frames | Resumes | Exit |
+|---|--:|--:|--:|--:|---|
+| `--seed 13501` | 70 | 1,049,678 | 1,191,255 | 13,271 | **2:** no promise was broken and no planted fault was missed, but no row forgot a session ([checks-1940](bugs/checks-1940-audit-no-longer-makes-a-row-forget.md)), and no call was refused as `overloaded` ([checks-1941](bugs/checks-1941-audits-flood-is-only-throttled.md)) |
+| `--seed 13502`, before those two trials were mended | 70 | 1,149,455 | 1,355,634 | 13,918 | **1: a node could not start again,** because another cluster had taken its port ([checks-1942](bugs/checks-1942-another-program-takes-the-audits-port.md)). No client's record showed a breach. The checks of operations stop at their first breach, and no planted fault was tried |
+| `--seed 13501`, only those two trials, mended, on the busy cores | 2 | 541,045 | 417,954 | 1,918 | 0, with 64 planted faults caught |
+| `--seed 13501`, with those trials mended | 70 | 1,057,533 | 1,300,350 | 14,160 | **1: a returning player's call was refused after 2.01 s,** against C8's two seconds ([hooks-1943](bugs/hooks-1943-held-welcome-delays-a-refusal.md)). Both mended trials reached their cases. No planted fault was tried |
+
+In those runs a zone's longest gap between commits was 0.85 s after the loss of a node, and 3.16 s after the loss of a gateway, an edge or a host. The bounds are 3 s and 5 s.
+
 ## The last runs before edges
 
 All are release builds. From `f76259d` on, each seed had a virtual machine of 8 cores to itself, unless its row says otherwise. The 53rd trial changed each seed's order of trials. Before that, one machine of 32 cores ran three seeds at once on 24 of them. `704beff` differs from `796c3e2` in how a starting replica hears the others, and `3eea7b1` from that in when a JWT expires.

@@ -40,6 +40,8 @@ use zonedb_protocol::Error;
 
 /// Longer than a failover, and short enough for C8's two seconds.
 const REFUSE_AFTER: Duration = Duration::from_millis(1500);
+/// A call's wait for its `Welcome` counts towards that, but leaves it 300 ms to find a writer.
+const COUNTED_WAIT_MAX: Duration = Duration::from_millis(1200);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// An exchange always ends once its zones are running, so its outcome is worth a long wait. But a client holds back
 /// calls to a row once `CALL_WINDOW` have followed an unanswered one, which takes 34 s at 30 calls a second.
@@ -176,6 +178,8 @@ struct Dispatch {
     /// All that its caller's credential says. `ask` has only the part that one game reads.
     claims: Option<Arc<Claims>>,
     began: Moment,
+    /// How long it counts as having waited before then.
+    waited: Duration,
     is_in_line: bool,
     /// Its neighbours in its line.
     previous: Option<u64>,
@@ -320,6 +324,7 @@ impl Router {
             ask,
             claims,
             began: cx.now,
+            waited: Duration::ZERO,
             is_in_line,
             previous,
             next: None,
@@ -353,6 +358,20 @@ impl Router {
             && let Some(dispatch) = self.dispatches.get_mut(&serial)
         {
             dispatch.objection = objection;
+        }
+    }
+
+    /// The serial number of the latest dispatch.
+    pub fn latest(&self) -> u64 {
+        self.serial
+    }
+
+    /// The calls that were started `after` this dispatch have waited so long for a `Welcome` already (C8).
+    pub fn count_wait(&mut self, after: u64, waited: Duration) {
+        for serial in after + 1..=self.serial {
+            if let Some(call) = self.dispatches.get_mut(&serial).filter(|it| matches!(it.ask, Ask::Call(_))) {
+                call.waited = waited.min(COUNTED_WAIT_MAX);
+            }
         }
     }
 
@@ -569,7 +588,7 @@ impl Router {
     fn is_stuck(&self, now: Moment, dispatch: &Dispatch) -> bool {
         let answered = || self.routes.get(&dispatch.row).map_or(Moment(0), |route| route.answered);
         let age = now - dispatch.began;
-        age > LAST_ATTEMPT_WITHIN || age > REFUSE_AFTER && now - answered() > REFUSE_AFTER
+        age > LAST_ATTEMPT_WITHIN || age + dispatch.waited > REFUSE_AFTER && now - answered() > REFUSE_AFTER
     }
 
     fn pause(&mut self, now: Moment, serial: u64) {

@@ -163,6 +163,9 @@ impl Connection {
         let lacks_mirrors =
             self.stream.frontier().shards().any(|shard| services.feeds.mirror(shard).is_none());
         self.bounce(cx, &services.router, lacks_mirrors)?;
-        Ok(greeting.early.into_iter().try_for_each(|message| self.on_message(cx, services, message))?)
+        let before = services.router.latest();
+        let taken = greeting.early.into_iter().try_for_each(|message| self.on_message(cx, services, message));
+        services.router.count_wait(before, cx.now - self.connected.0);
+        Ok(taken?)
     }
 }

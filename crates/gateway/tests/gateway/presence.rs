@@ -566,6 +566,34 @@ fn a_player_who_is_about_to_be_seen_off_is_welcomed_only_once_that_cannot_happen
     }
 }
 
+/// Bug hooks-1943.
+#[test]
+fn a_call_that_has_waited_for_its_welcome_is_still_refused_within_two_seconds() {
+    for is_warning_withdrawn in [true, false] {
+        let own = CallDef { name: "own".into(), table: TableId(0), key: None, params: Vec::new() };
+        let mut rig = known_gateway(LIMIT);
+        rig.publish(Schema { presence: Some(TableId(0)), calls: vec![own], ..Schema::default() });
+        rig.leaving = vec![RowId::new(TableId(0), Key(1))];
+        answer_report(&mut rig);
+        let id = rig.connect(1, None);
+        let (args, born) = (Cells::default(), Timestamp(0));
+        let call = Call { number: 1, name: "own".into(), args, settled_below: 1, born };
+        rig.gateway.on_client(rig.now, id, ClientMessage::Call(call));
+        let refusals = |rig: &mut Rig, millis| {
+            let told = rig.pass(Duration::from_millis(millis), |_| Err(Decline::NotWriter(None)));
+            assert_eq!(goodbye(&told), None);
+            let is_refusal = |it: &&ServerMessage| {
+                matches!(it, ServerMessage::Answer { answer: zonedb_protocol::Answer::Refused(_), .. })
+            };
+            told.iter().filter(is_refusal).count()
+        };
+        assert_eq!(refusals(&mut rig, 700), 0);
+        rig.leaving.retain(|_| !is_warning_withdrawn);
+        assert_eq!(refusals(&mut rig, 700), 0, "a new writer may be about to take it");
+        assert_eq!(refusals(&mut rig, 500), 1, "it was not refused in time");
+    }
+}
+
 #[test]
 fn an_answer_that_has_been_overtaken_withdraws_no_warning() {
     let mut rig = known_gateway(LIMIT);
