@@ -12,7 +12,7 @@ The key under which components share a subscription was computed at the render. 
 
 ## Fix
 
-`useQuery` copies its arguments at the render, and both the key and the subscription come from that copy. The tester's case now shows the right rows. A class's getter that returns an object is still not followed, as it is not for the key, since such getters can go on for ever.
+`useQuery` copies its arguments at the render, and both the key and the subscription come from that copy. The tester's case now shows the right rows. A class's getter that returns an object was still not followed.
 
 ## Test
 
@@ -21,3 +21,7 @@ The key under which components share a subscription was computed at the render. 
 ## Cost
 
 Each render copies the arguments once.
+
+## Review
+
+An independent tester ran the script that first showed the bug, and it holds. The tester found that a getter which returns an object or a list was still read late, and left out of the key. That is [clients-2040](clients-2040-use-query-ignores-getters-of-objects.md), which is fixed.

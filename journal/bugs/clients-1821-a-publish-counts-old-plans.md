@@ -21,3 +21,7 @@ The two tests `a_publish_holds_only_the_new_queries_to_the_limit_on_…` in `cra
 ## Cost
 
 A query that a publish changes is planned twice.
+
+## Review
+
+An independent tester ran the script that first showed the bug, and 16 seeds of the fuzzer with publishes. All of them hold.

@@ -21,3 +21,7 @@ After a failed publish, it also tries again when the time of modification of any
 ## Cost
 
 None.
+
+## Review
+
+An independent tester confirmed that `zonedb dev` tries a failed publish again once for each save.

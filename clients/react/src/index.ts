@@ -2,7 +2,7 @@
 
 import { useCallback, useEffect, useMemo, useRef, useState, useSyncExternalStore } from "react";
 import type { CallError, Client, Committed, Game, State } from "zonedb-client";
-import { copyOf, emptyResult, keyOf, type QueryResult, resultOf, watch } from "./shared-queries.js";
+import { copyOfArguments, emptyResult, keyOf, type QueryResult, resultOf, watch } from "./shared-queries.js";
 
 export type { QueryResult } from "./shared-queries.js";
 
@@ -33,7 +33,7 @@ export function useQuery<G extends Game, Name extends keyof Queries<G> & string>
   >
 ): QueryResult<Queries<G>[Name]["tables"]> {
   const [client, enabled] = [db as unknown as Client, options?.enabled ?? true];
-  const fixedArgs = copyOf(args);
+  const fixedArgs = copyOfArguments(client, name, args);
   const key = keyOf(name, fixedArgs);
   const loading = useMemo(() => emptyResult(client, name), [client, name]);
   const listener = useRef<((name: any, event: any) => void) | undefined>(undefined);

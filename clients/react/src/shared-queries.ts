@@ -3,7 +3,7 @@
 // The client changes its maps of rows in place, and React notices a change only by a new identity. So a table that
 // has changed is copied into a new array once a frame, and the other tables keep theirs.
 
-import type { Client, Refusal, Subscription } from "zonedb-client";
+import type { Client, Field, Refusal, Subscription, Type } from "zonedb-client";
 
 /** A subscription outlives its last component by this long, since React often unmounts one only to mount it again. */
 const LINGER_MS = 100;
@@ -67,17 +67,35 @@ function inheritedNames(object: object): string[] {
  * Arguments as they are now. A game may move a vector in place between the render and the subscription, or a retry.
  * The copy keeps an object's kind, and which members `Object.keys` lists, since the client checks both.
  */
-export function copyOf(value: any): unknown {
+export function copyOfArguments(db: Client, name: string, args: unknown): unknown {
+  const fields = db.schema.queries.find((query) => query.name === name)?.params ?? [];
+  return copyOf(args, { kind: "struct", name, fields });
+}
+
+function copyOf(value: any, type: Type | undefined): unknown {
   if (Object(value) !== value) return value;
   if (value instanceof Uint8Array) return new Uint8Array(value);
-  if (Array.isArray(value)) return Array.from(value, copyOf);
+  if (Array.isArray(value))
+    return Array.from(value, (item) => copyOf(item, type?.kind === "list" ? type.item : undefined));
   const names = [...Object.getOwnPropertyNames(value), ...inheritedNames(value)];
   const unlisted = Object.fromEntries([
     ...names.map((name) => [name, value[name]]),
     [Symbol.toStringTag, Object.prototype.toString.call(value).slice("[object ".length, -1)],
   ]);
-  const listed = Object.fromEntries(Object.keys(value).map((name) => [name, copyOf(value[name])]));
-  return Object.setPrototypeOf(listed, unlisted);
+  const fields = fieldsOf(value, type);
+  // The client reads a struct's fields from getters too, so the copy lists them. Other getters can go on for ever.
+  const declared = type?.kind === "struct" ? fields.map(({ name }) => name) : [];
+  const read = declared.filter((name) => !(name in Object.prototype) && typeof value[name] !== "function");
+  const listed = [...new Set([...Object.keys(value), ...read])].map((name) => [
+    name,
+    copyOf(value[name], fields.find((field) => field.name === name)?.type),
+  ]);
+  return Object.setPrototypeOf(Object.fromEntries(listed), unlisted);
+}
+
+function fieldsOf(value: any, type: Type | undefined): Field[] {
+  if (type?.kind === "enum") return type.variants.find(({ name }) => name === value.kind)?.fields ?? [];
+  return type?.kind === "struct" ? type.fields : [];
 }
 
 /** The result of a query that has no rows yet. */

@@ -124,14 +124,18 @@ test("React's result of a query that the game lacks has no rows in any table", a
   assert.deepEqual([resultOf("gone").status, resultOf("gone").rows.hero], ["failed", []]);
 });
 
-test("`useQuery` subscribes with what its arguments held at the render", async () => {
-  // With this React, a call of the hook is a render, and returns what React would call in an effect.
+/** With this React, a call of the hook is a render, and returns what React would call in an effect. */
+function hooksWithoutReact() {
   const fakeReact = moduleOf(`export const useCallback = (it) => it, useMemo = (make) => make(),
     useRef = () => ({}), useEffect = () => {}, useState = () => {}, useSyncExternalStore = (mount) => mount;`);
   const source = transpiled("index")
     .replace('"react"', JSON.stringify(fakeReact))
     .replace('"./shared-queries.js"', JSON.stringify(sharedQueries));
-  const { useQuery } = await import(moduleOf(source));
+  return import(moduleOf(source));
+}
+
+test("`useQuery` subscribes with what its arguments held at the render", async () => {
+  const { useQuery } = await hooksWithoutReact();
   const params: any = [
     { id: 0, name: "at", type: { kind: "point" } },
     { id: 1, name: "path", type: { kind: "list", item: { kind: "point" } } },
@@ -166,4 +170,44 @@ test("`useQuery` subscribes with what its arguments held at the render", async (
   useQuery(db, "view", { ...args, at: { x: 1, y: 2, z: 3 } })(() => {});
   await Promise.resolve();
   assert.deepEqual(packed, [expected]);
+});
+
+test("`useQuery` tells arguments apart by the objects and lists that their getters return", async () => {
+  const { useQuery } = await hooksWithoutReact();
+  const point = { id: 0, name: "at", type: { kind: "point" } };
+  const struct = { kind: "struct", fields: [point] };
+  const variants = [{ id: 0, name: "box", fields: [{ id: 0, name: "of", type: struct }] }];
+  class Camera {
+    #at;
+    constructor(at: object) {
+      this.#at = at;
+    }
+    get at() {
+      return this.#at;
+    }
+    // No parameter has this name, and following it would never end.
+    get mirror() {
+      return new Camera(this.#at);
+    }
+  }
+  const cases: [type: object, argsAt: (at: object) => any][] = [
+    [point.type, (at) => new Camera(at)],
+    [{ kind: "list", item: point.type }, (at) => new Camera([at])],
+    [struct, (at) => ({ at: new Camera(at) })],
+    [{ kind: "list", item: struct }, (at) => new Camera([new Camera(at)])],
+    [{ kind: "enum", variants }, (at) => new Camera({ kind: "box", of: new Camera(at) })],
+  ];
+  for (const [type, argsAt] of cases) {
+    const params: any = [{ ...point, type }];
+    const pack = (args: any) => packArguments("view", params, args);
+    const packed: Uint8Array[] = [];
+    const subscribe = (_: string, args: any) => (packed.push(pack(args)), { on() {} });
+    const db = { schema: { queries: [{ name: "view", params, tables: [] }] }, subscribe };
+    const places = [1, 2, 1].map((x) => ({ x, y: 0 }));
+    const expected = places.slice(0, 2).map((at) => pack(argsAt(at)));
+    for (const at of places) useQuery(db, "view", argsAt(at))(() => {});
+    places[0].x = 3;
+    await Promise.resolve();
+    assert.deepEqual(packed, expected);
+  }
 });
