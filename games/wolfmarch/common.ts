@@ -33,7 +33,10 @@ export function makeRoom<T extends { from: Key; madeAt: number }>(
     if (rows.length < FROM_ALL_MAX) return true;
     // Whoever has the most gives way, so that those who fill the list cannot keep others out.
     const bySender = new Map<Key, T[]>();
-    for (const row of rows) bySender.set(row.from, [...(bySender.get(row.from) ?? []), row]);
+    for (const row of rows) {
+      if (!bySender.has(row.from)) bySender.set(row.from, []);
+      bySender.get(row.from)!.push(row);
+    }
     const most = [...bySender.values()].reduce((a, b) => (b.length > a.length ? b : a));
     isTakingShare = most.length > among.length + 1;
     if (isTakingShare) among = most;

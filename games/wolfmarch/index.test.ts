@@ -199,7 +199,7 @@ test("one player cannot bury another in offers or invitations", MARCH, async (wo
 function inbox({ db }: Awaited<ReturnType<typeof enter>>) {
   const counts = { offer: 0, invitation: 0 };
   db.subscribe("offers").on("insert", () => counts.offer++);
-  db.subscribe("hall").on("insert", (table) => (counts.invitation += Number(table === "invitation")));
+  db.subscribe("hall").on("insert", (...[table]) => (counts.invitation += Number(table === "invitation")));
   return counts;
 }
 
@@ -252,6 +252,20 @@ test("a crowd can neither flood a player with offers nor keep another's out", MA
   const offers = world.rows<Tables["offer"]>("offer");
   assert.equal([offers.length, offers.filter(({ name }) => name === "Ada").length], [100, 2]);
   assert(counts.offer <= 130 * Math.ceil((world.now - start) / 1000), `Bob got ${counts.offer}`);
+});
+
+test("an offer gets past the thousands that an earlier version let one player make", MARCH, async (world) => {
+  const [ada, bob, eve] = [await enter(world, "Ada"), await enter(world, "Bob"), await enter(world, "Eve")];
+  const { gives, wants } = gift(bob.db.me, 1);
+  const old = { at: { owner: bob.db.me }, from: eve.db.me, name: "Eve", gives, wants, madeAt: 0 };
+  await world.load(
+    "offer",
+    Array.from({ length: 3000 }, (_, index) => ({ id: index + 1, ...old })),
+  );
+  await ada.db.call("propose", gift(bob.db.me, 2));
+  await world.advance(200);
+  const offers = world.rows<Tables["offer"]>("offer");
+  assert.equal([offers.length, offers.filter(({ name }) => name === "Ada").length], [3000, 1]);
 });
 
 test("only a game master bans, and the player stays out until pardoned", MARCH, async (world) => {

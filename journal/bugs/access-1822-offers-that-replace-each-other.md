@@ -22,4 +22,8 @@ Two tests in `games/wolfmarch/index.test.ts` fail without the fix: "one player c
 
 ## Cost
 
-Both tables have the new column `madeAt`. A sixth unanswered offer to the same player within 1 s is dropped, where the first used to be, and neither is reported to the sender. It takes 100 senders, each with a new offer every second, to keep another's offer out. Before, 20 could push it out at once.
+Both tables have the new column `madeAt`, so a world that has taken this game cannot have the previous Wolfmarch published again. A sixth unanswered offer to the same player within 1 s is dropped, where the first used to be, and neither is reported to the sender. It takes 100 senders, each with a new offer every second, to keep another's offer out. Before, 20 could push it out at once.
+
+## Review
+
+An independent tester ran the script that first showed the bug, and it holds. Worlds of three older versions of Wolfmarch took the new game. The tester found one bug that this fix caused, [access-2041](access-2041-making-room-takes-quadratic-memory.md), which is fixed.
