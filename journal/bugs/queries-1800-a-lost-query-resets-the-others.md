@@ -20,4 +20,8 @@ A subscription that a publish fails, for its role, for a limit or because its qu
 
 ## Cost
 
-None. A client that is away during a publish that removes one of its queries still gets a reset when it resumes, because its token's seal covers that query's definition.
+None. A client that is away during a publish that removes one of its queries still gets a reset when it resumes, because its token's seal covers that query's definition. That is [queries-2042](queries-2042-a-query-removed-while-away-resets-the-others.md), which is open.
+
+## Review
+
+An independent tester ran the script that first showed the bug, and 16 seeds of the fuzzer with publishes. All of them hold. On real processes under faults, 88 publishes failed about 1,450 subscriptions. They left no rows or access behind, and no event was missed.

@@ -192,3 +192,23 @@ fn a_query_that_a_publish_takes_away_fails_and_cuts_no_other() {
         assert!(misses_nothing(world, token));
     }
 }
+
+/// This shows queries-2042, which is open.
+#[test]
+#[should_panic(expected = "the query that remains was reset")]
+fn a_query_that_a_publish_removes_while_its_client_is_away_cuts_no_other() {
+    let inspect = "export const inspect = query({}, (q) => q.from(sign).keys(2))";
+    let resumes_after = |after: &str| {
+        let mut world = World::new(&(ranked_game(50) + inspect), |_| {});
+        world.subscribe("best", [at(10)]);
+        world.subscribe("inspect", []);
+        world.pass(1);
+        let token = world.token();
+        world.schema = World::new(&(ranked_game(50) + after), |_| {}).schema;
+        world.rig.publish(world.schema.clone());
+        world.pass(1);
+        misses_nothing(world, token)
+    };
+    assert!(resumes_after(&format!("{inspect}.requires('gm')")), "a new role must reset nothing");
+    assert!(resumes_after(""), "the query that remains was reset");
+}
