@@ -25,7 +25,8 @@ The second attempt never holds the row back. It lets the request get ahead inste
 - A writer sends a chasing request on at once, before the departure has committed. That is only a hint. If the departure is undone, the request is declined at the next zone, the chase ends, and the gateway goes back to the source as it always did.
 - The next writer keeps the request for up to 250 ms, and runs it just after the row's envelope. It keeps at most 256 requests, 32 for each caller, with at most 16 KiB of arguments each. The caller is charged for the run.
 - A waiting request has done nothing, like one that the network has delayed. Its order and its first answer are checked when it runs. A writer that is deposed declines what waits.
-- A call that has waited may not move a row to another zone. Otherwise a stream of such calls could take a row away from its timers and messages at every arrival, which would bring back calls-1460 and calls-1462.
+- A call that has waited may only insert and update rows in place. Otherwise a stream of such calls could take a row away from its timers and messages at every arrival, which would bring back calls-1460 and calls-1462.
+  At first only moves were forbidden, which caused [calls-1980](calls-1980-waited-calls-starve-their-row.md).
 
 On real processes with disks that took 20 ms to sync, 120 of 784 calls to eight such rows committed before, and three of eight new subscriptions had no snapshot after 5 s. Now all 784 commit, once and in order, and each snapshot comes within 0.2 s.
 All 960 calls also committed in a run in which each node was killed in turn.
@@ -43,3 +44,8 @@ Two tests in `crates/shard/tests/shard/pursuit.rs` are expected to fail: `messag
 
 A request between servers that follows a move has one more byte. A call to such a row takes about five commits. A writer keeps up to about 4 MiB of waiting requests, whose runs count against the time for timers and messages.
 If a node dies while a call waits there and the zone then stays down, that call ends as *unknown* where it might have been refused.
+
+## Review
+
+An independent tester attacked the second attempt on real processes. The first case holds. The tester found one regression, [calls-1980](calls-1980-waited-calls-starve-their-row.md), and one older bug, [calls-1981](calls-1981-messages-to-itself-hold-off-timers.md).
+It also saw calls that `ask` on a chased row end as *unknown* with no fault, where most had been refused before. The fix of calls-1980 keeps such calls from running after a wait.

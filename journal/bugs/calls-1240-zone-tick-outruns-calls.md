@@ -19,7 +19,8 @@ A request now gets ahead of its row, waits at the next writer and runs before th
 
 **What is left.** These calls can still be refused, whatever keeps the row moving:
 
-- one that would itself move a row to another zone, because running it first could hold off the row's own timers and messages for ever;
+- one that would do more than insert and update rows in place, such as move or delete a row, send, ask or set a timer, because running it first could hold off the row's own timers and messages for ever ([calls-1980](calls-1980-waited-calls-starve-their-row.md));
+- one whose caller's arrival has not reached the row yet, in a game with `onConnect` or `onDisconnect`, for the same reason;
 - one that may not wait, because it has over 16 KiB of arguments or the writer has no room;
 - any call, while a commit takes over 250 ms or less than the gateway's round trip to the nodes.
 
@@ -30,3 +31,7 @@ A request now gets ahead of its row, waits at the next writer and runs before th
 ## Cost
 
 See calls-1001.
+
+## Review
+
+An independent tester reran the case on real processes, and all calls committed. The review of calls-1001 has what else it found.

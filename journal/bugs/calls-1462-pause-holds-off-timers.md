@@ -26,3 +26,4 @@ See calls-1001.
 ## Review
 
 Another independent tester reran the first case after the attempt had been undone, and it holds.
+A later tester found that the second attempt at calls-1001 starved a row in another way. That is [calls-1980](calls-1980-waited-calls-starve-their-row.md), which is fixed.

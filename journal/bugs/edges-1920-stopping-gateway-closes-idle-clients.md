@@ -22,3 +22,7 @@ The gateway keeps the clients of its own edge for 2 s, as it already kept those 
 ## Cost
 
 A gateway can take up to 2 s longer to stop, if a client does not move when it is asked to.
+
+## Review
+
+An independent tester attacked the fix on real processes and found nothing. With 3,000 direct clients, a stopping gateway asked all of them to move within 1.04 s, and gave each at least 1.1 s to do so.

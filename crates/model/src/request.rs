@@ -46,8 +46,8 @@ pub enum Chase {
     /// The asker has missed the row several times running. A writer sends the request on before the row's departure has
     /// committed, and the next one lets it wait for the row.
     Begun,
-    /// Set by the writer at which it has waited. It runs ahead of the row's own timers and messages, so a call that would
-    /// take a row away from those is declined.
+    /// Set by the writer at which it has waited. It runs ahead of the row's own timers and messages, so it must leave
+    /// no work that could hold those off. It is declined if it would do more than write rows in place, or could run a hook.
     HasWaited,
 }
 

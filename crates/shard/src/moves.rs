@@ -62,6 +62,21 @@ impl Plan {
             && timers.iter().all(|(&row, timers)| agenda.timers(state, row) == timers)
     }
 
+    /// Whether it only inserts and updates rows that stay in this shard, and logs events here. It then leaves nothing to
+    /// be run or carried later.
+    pub fn only_writes_in_place(&self) -> bool {
+        // No field is left out here, so that a new kind of effect cannot be forgotten.
+        let Effects { writes, timers, timer_requests: _, letters, events: _, minted: _, emptied: _, kick } =
+            &self.effects;
+        self.departures.is_empty()
+            && self.following.is_empty()
+            && self.detained.is_empty()
+            && letters.is_empty()
+            && timers.is_empty()
+            && kick.is_none()
+            && writes.values().all(Option::is_some)
+    }
+
     pub fn sends(&self) -> bool {
         !self.effects.letters.is_empty()
     }

@@ -43,10 +43,10 @@ impl Transaction<'_> {
         if let Some(decline) = self.redirect(row, request.awaiting) {
             return decline;
         }
+        let has_waited = request.awaiting.is_some_and(|it| it.chase == Chase::HasWaited);
         match &request.ask {
-            Ask::Call(call) => {
-                self.call(context, call, request.awaiting.is_some_and(|it| it.chase == Chase::HasWaited))
-            }
+            Ask::Call(call) => self.call(context, call, has_waited),
+            Ask::Presence(_) if has_waited && context.greets(row) => self.reply(Err(Decline::NotArrived)),
             Ask::Presence(_) if self.state.is_withheld(row) => self.reply(Err(Decline::Early)),
             Ask::Presence(presence) => self.presence(context, presence),
             // It does not exist, but only its home may say so, and that has yet to hear of it.
@@ -112,6 +112,9 @@ impl Transaction<'_> {
             && !books.leases.get(&call.row).is_some_and(|it| it.is_held(context.greets(call.row)))
         {
             rare!("shard: call overtook its caller's arrival");
+            if has_waited && context.greets(call.row) {
+                return self.reply(Err(Decline::NotArrived));
+            }
             // The hook may move the row, so the call must come again.
             self.presence(context, arrival);
             return Held::new(Position(0), Err(Decline::Early));
@@ -126,10 +129,8 @@ impl Transaction<'_> {
         if self.is_unserved {
             return self.reply(Err(Decline::Early));
         }
-        let takes_rows_away =
-            |plan: &Plan| plan.departing().any(|(_, it)| self.state.rows.contains_key(&it.id));
-        if has_waited && run.as_ref().is_ok_and(|(_, plan)| takes_rows_away(plan)) {
-            rare!("shard: call that has waited would move a row");
+        if has_waited && run.as_ref().is_ok_and(|(_, plan)| !plan.only_writes_in_place()) {
+            rare!("shard: call that has waited would leave work behind");
             return self.reply(Err(Decline::NotArrived));
         }
         if self.keeps_too_much(call, &run) {

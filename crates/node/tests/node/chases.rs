@@ -12,7 +12,7 @@ const B: ShardId = ShardId(1);
 /// A runner goes to and fro between the first two zones. It stands apart from all other players.
 const HEAD: &str = r#"
     import { everyRow, everyZone } from "zonedb";
-    const stride = (ctx, { id, at }) => ctx.update(player, id, { at: { x: 128 - at.x, y: 1 } });
+    const stride = (ctx, { id, at }) => { ctx.log("strode"); ctx.update(player, id, { at: { x: 128 - at.x, y: 1 } }); };
     const strideOwn = (ctx) => stride(ctx, ctx.get(player, ctx.key));
     const isRunner = ({ at }) => at.y === 1 && (at.x === 32 || at.x === 96);
     export const hop = call(player, {}, strideOwn), touch = call(player, {}, (ctx) => ctx.log("touched"));"#;
@@ -78,8 +78,14 @@ impl Race {
         None
     }
 
-    fn touches(&self) -> usize {
-        self.world.rig.hosts.iter().flat_map(|host| &host.lines).filter(|line| *line == "touched").count()
+    fn logged(&self, text: &str) -> usize {
+        self.world.rig.hosts.iter().flat_map(|host| &host.lines).filter(|line| *line == text).count()
+    }
+
+    fn is_running(&mut self) -> bool {
+        let before = self.logged("strode");
+        self.replies(200);
+        self.logged("strode") >= before + 3
     }
 
     /// A call that waits at the second zone for an envelope that never comes.
@@ -100,7 +106,7 @@ fn calls_and_lookups_catch_a_row_that_moves_on_at_once() {
         let mut race = Race::new(source);
         let start = race.call("start");
         race.chase(start).unwrap();
-        race.replies(200);
+        assert!(race.is_running(), "{source}");
 
         let touch = race.call("touch");
         let first = race.chase(touch.clone());
@@ -109,7 +115,7 @@ fn calls_and_lookups_catch_a_row_that_moves_on_at_once() {
             "{first:?}: {source}"
         );
         assert_eq!(race.chase(touch.clone()), first, "{source}");
-        assert_eq!(race.touches(), 1, "{source}");
+        assert_eq!(race.logged("touched"), 1, "{source}");
 
         let ask = Ask::Locate(RowId::new(TableId(0), race.runner));
         let found = race.chase(Request { ask, ..touch });
@@ -117,7 +123,43 @@ fn calls_and_lookups_catch_a_row_that_moves_on_at_once() {
             matches!(found, Some(Answer::Done { outcome: Outcome::Committed(Value::Bool(true)), .. })),
             "{source}"
         );
+        assert!(race.is_running(), "{source}");
     }
+}
+
+/// Bug calls-1980.
+#[test]
+fn chasing_calls_whose_messages_move_their_row_do_not_hold_off_its_timer() {
+    let mut race = Race::new(
+        r#"export const dash = handler({}, strideOwn), bell = handler({}, (ctx) => ctx.log("rang"));
+        export const start = call(player, {}, (ctx) => ctx.setTimer(player, ctx.key, bell, 300, {}));
+        export const burst = call(player, {}, (ctx) => { for (let n = 0; n < 10; n++) ctx.send(player, ctx.key, dash, {}); });"#,
+    );
+    let start = race.call("start");
+    race.chase(start).unwrap();
+    // The timer comes due within 20 crossings. It may wait for the messages of one call, but not for those of later ones.
+    while race.logged("strode") < 40 {
+        let burst = race.call("burst");
+        race.chase(burst).unwrap();
+    }
+    assert_eq!(race.logged("rang"), 1);
+}
+
+#[test]
+#[should_panic(expected = "calls-1981")]
+fn a_row_that_moves_by_messages_to_itself_fires_its_timers() {
+    let mut race = Race::new(&format!(
+        r#"{} export const bell = handler({{}}, (ctx) => ctx.log("rang"));
+        export const fuse = call(player, {{}}, (ctx) => ctx.setTimer(player, ctx.key, bell, 300, {{}}));"#,
+        RUNNERS[2]
+    ));
+    for name in ["fuse", "start"] {
+        let call = race.call(name);
+        race.chase(call).unwrap();
+    }
+    race.replies(2000);
+    assert!(race.is_running());
+    assert_eq!(race.logged("rang"), 1, "calls-1981: the timer has not fired");
 }
 
 #[test]

@@ -3,9 +3,10 @@
 use crate::game::{MARKS, int, player};
 use crate::world::{SHARDS, World, key_at, middle};
 use std::time::Duration;
+use zonedb_model::log::Receipt;
 use zonedb_model::map::GATEWAY_TIMEOUT;
-use zonedb_model::request::{Answer, Ask, Call, Decline, Outcome, Presence};
-use zonedb_model::{GatewayId, SessionId, ShardId, Stamp, Value};
+use zonedb_model::request::{Answer, Ask, Awaited, Call, Chase, Decline, Outcome, Presence, Request};
+use zonedb_model::{GatewayId, Seq, SessionId, ShardId, Stamp, Value};
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -270,4 +271,21 @@ fn an_exchange_that_on_connect_begins_has_the_player_as_its_caller() {
     tell(&mut world, key, 1, 1, true);
     world.wait(1);
     assert_eq!(world.call(key, "hooks", &[]), Ok(Value::Text(key.to_string())));
+}
+
+/// Bug calls-1980. A hook could leave any work behind, and `onDisconnect` runs before the row's timers.
+#[test]
+fn news_of_a_connection_that_has_waited_for_its_row_is_declined_if_the_game_has_hooks() {
+    for source in ["", HOOKS] {
+        let (mut world, key) = guarded(source);
+        let news = arrival(key, 1, 1);
+        let call = Call { arrival: Some(news.clone().into()), ..world.new_call(key, "hooks", &[]) };
+        let receipt = Receipt { from: B, seq: Seq(0) };
+        let awaiting = Some(Awaited { receipt, chase: Chase::HasWaited });
+        let departure = Presence { online: false, ..news.clone() };
+        for ask in [Ask::Call(call), Ask::Presence(news), Ask::Presence(departure)] {
+            let held = world.request(&Request { ticket: 0, shard: A, awaiting, ask });
+            assert_eq!(held.result == Err(Decline::NotArrived), source == HOOKS, "{:?}", held.result);
+        }
+    }
 }

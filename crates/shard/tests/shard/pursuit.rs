@@ -219,6 +219,37 @@ fn a_chasing_call_is_sent_on_at_once_and_moves_no_row_after_it_has_waited() {
     assert_eq!(world.holder(player(key)), Some(C));
 }
 
+/// Bug calls-1980.
+#[test]
+fn a_call_that_has_waited_runs_only_if_it_leaves_no_work_behind() {
+    for (body, may_run) in [
+        ("count(ctx)", true),
+        ("ctx.insert(item, { at: { owner: ctx.key } })", true),
+        ("ctx.send(thing, ctx.key, got, {})", false),
+        ("ctx.send(thing, other, got, {})", false),
+        ("ctx.ask(thing, ctx.key, echo, {})", false),
+        ("ctx.setTimer(thing, ctx.key, got, 1, {})", false),
+        ("ctx.insert(item, { at: { owner: other } })", false),
+        ("ctx.delete(thing, ctx.key)", false),
+    ] {
+        let mut world = World::running(&format!(
+            r#"{HEAD} import {{ request }} from "zonedb"; export const echo = request({{}}, () => 1);
+            export const act = call(thing, {{ other: t.key() }}, (ctx, {{ other }}) => {{ {body}; }});"#
+        ));
+        let (key, other) = (world.join(A, A), world.join(C, C));
+        let ask = Ask::Call(world.new_call(key, "act", &[Value::Int(other as i64)]));
+        let mut runs = |chase| {
+            let awaiting = Some(Awaited { receipt: Receipt { from: B, seq: Seq(0) }, chase });
+            match world.request(&Request { ticket: 0, shard: A, awaiting, ask: ask.clone() }).result {
+                Ok(Answer::Done { outcome: Outcome::Committed(_) | Outcome::Pending, .. }) => true,
+                Err(Decline::NotArrived) => false,
+                other => panic!("{body}: {other:?}"),
+            }
+        };
+        assert_eq!([runs(Chase::HasWaited), runs(Chase::Begun)], [may_run, true], "{body}");
+    }
+}
+
 #[test]
 fn a_search_finds_a_row_in_transit_unless_its_destination_has_stopped() {
     let mut world = World::default();
