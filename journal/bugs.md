@@ -490,7 +490,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-1700](bugs/replication-1700-a-damaged-timestamp-stops-a-writer.md) | A damaged logical timestamp from another server stops a zone's writer | fixed |
 | [logic-1960](bugs/logic-1960-timer-of-a-request-cannot-be-cancelled.md) | A timer cannot be cancelled after a publish has turned its handler into a request | fixed |
 | [access-1961](bugs/access-1961-new-provider-key-is-refused-for-good.md) | A JWT that a provider's new key has signed can be refused for good | fixed |
-| [backup-1962](bugs/backup-1962-restore-into-a-finished-load.md) | A load that has finished cannot be resumed in a world that is restored to its middle | open |
+| [backup-1962](bugs/backup-1962-restore-into-a-finished-load.md) | A load that has finished cannot be resumed in a world that is restored to its middle | fixed |
+| [backup-1964](bugs/backup-1964-resumed-load-cannot-write-its-record.md) | A load that was resumed in a restored world began anew if it could not write `FILE.resume` | fixed |
 | [queries-1963](bugs/queries-1963-slow-catching-up-fetches-mirrors-again.md) | A gateway that is short of processor time takes minutes to catch up with a large owner's moves | open |
 | [checks-1900](bugs/checks-1900-a-tests-port-is-in-use.md) | A server in a test cannot listen on the port that was reserved for it | fixed |
 | [edges-1920](bugs/edges-1920-stopping-gateway-closes-idle-clients.md) | A stopping gateway closed its idle direct clients at once | fixed |

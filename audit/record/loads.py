@@ -28,6 +28,10 @@ async def attempt(cluster, path, seconds):
     return process.returncode == 0 or "Loaded" in path.with_suffix(".out").read_text()
 
 
+def is_unfinished(record):
+    return record.exists() and any(line.startswith("world ") for line in record.read_text().splitlines())
+
+
 async def load(world):
     cluster, rng, number = world.cluster, random.Random(f"{world.seed} loads"), 0
     await world.started.wait()
@@ -39,7 +43,7 @@ async def load(world):
             calm_attempts += world.is_ending
             seconds = 15 if world.is_ending else rng.choice([0.01, 0.02, 0.04, 0.08, 0.15, 0.3, 1, 3])
             done = await attempt(cluster, path, seconds)
-            attempts.append(path.with_name(path.name + ".resume").exists())
+            attempts.append(is_unfinished(path.with_name(path.name + ".resume")))
         cluster.note(
             "load", rows=[[row["table"], row["row"]["number"]] for row in rows], left_a_file=attempts, done=done
         )
@@ -54,7 +58,7 @@ def check(history, findings):
     for fact in (fact for fact in history.record.facts if fact["what"] == "load"):
         findings.seen["loads that were run again"] += any(fact["left_a_file"])
         wrong = {tuple(row): made[tuple(row)] for row in fact["rows"] if made[tuple(row)] != 1}
-        story = f"Whether each attempt left a file to resume from: {fact['left_a_file']}"
+        story = f"Whether each attempt left an unfinished job to resume: {fact['left_a_file']}"
         if not fact["done"]:
             findings.fail("O11", f"the load that begins with {fact['rows'][0]} cannot end: see tools.txt. {story}")
         elif wrong:

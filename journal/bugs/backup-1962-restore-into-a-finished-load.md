@@ -1,6 +1,6 @@
 # backup-1962: A load that has finished cannot be resumed in a world that is restored to its middle
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -10,21 +10,24 @@ It takes a site that is lost within the backup's age of a load's end, which is a
 
 ## Cause
 
-The restored shards still hold the load's job, and know how far it had come. But the job's id was only in `FILE.resume`, which the command deletes when it has finished. So the second run is a new job.
+The restored shards still hold the load's job, and know how far it had come. But the job's id was only in `FILE.resume`, which the command deleted when it had finished. So the second run was a new job.
 
 ## Fix
 
-None has been made. Two were considered, and neither was built.
+The command keeps the line of a finished job in `FILE.resume`, with the word `finished` before it. The search of [backup-9](backup-9-resumed-load-doubles-rows.md) then finds it:
+a world that still holds the job goes on with it. A job that has finished in the same world is never taken up, so loading a file twice still makes its rows without keys twice. No server has changed.
 
-- The command could keep the line of a finished job in `FILE.resume`, where the search of [backup-9](backup-9-resumed-load-doubles-rows.md) would find it. But every loaded file would then keep such a file for good, every later load of it would need all zones to answer, and the file may be lost with the site.
-- The shards could keep the hash of a held job's rows, and be asked for a job by that hash. That is the better fix. It needs a new request and record, and a new way to say that a file is to be loaded anew, which deleting `FILE.resume` does now.
-
-To avoid the bug, restore to a time before the load began, which `zonedb commands --from LOCATION` lists, and load the file again.
+As with an interrupted load, this needs `FILE.resume`. If that file is lost with the site, or an earlier release deleted it, the load begins anew.
+The shards could instead keep the hash of a held job's rows, and be asked for a job by that hash. That was not built, because it needs a new request and record, and a new way to say that a file is to be loaded anew.
 
 ## Test
 
-[`restore_into_a_finished_load.py`](../../known-bugs/backup/restore_into_a_finished_load.py) is expected to fail. It holds if the load is still unfinished at the restore.
+`a_world_that_is_restored_to_the_middle_of_a_finished_load_goes_on_with_it`, in `crates/zonedb/tests/cluster/backup/games.rs`, finds 2,001 rows without the fix. It replaces the script that was expected to fail.
+`a_finished_load_is_not_taken_up_by_the_same_world_or_by_one_that_never_had_it`, in `loading.rs`, checks that deliberate loads still make their rows.
 
 ## Cost
 
-None.
+`FILE.resume` stays until the operator deletes it, and grows by about 140 bytes with each load. A later load of that path into another world asks every zone once for each job in it, so it needs every zone to answer.
+
+If the command is killed after it has finished but before it has released its job, the shards hold that job for good. A world that is restored from them later takes the load for unfinished:
+it goes on with the same rows, and says so, or refuses changed ones. Deleting `FILE.resume` ends that.

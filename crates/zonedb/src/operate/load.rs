@@ -5,6 +5,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use indicatif::ProgressBar;
 use ring::digest;
 use serde_json::{Map, Value as Json};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -20,9 +21,13 @@ Leave a key out to have one minted. An owned row without a key comes right after
 The files that `zonedb export` writes can be loaded in any order, and their rows keep their keys.
 A load is not one transaction, and loading a file twice makes its rows without keys twice.
 If a load is interrupted, run the same command again: it creates just the rows that are missing. For that it keeps
-FILE.resume until it has finished. Standard input and pipes cannot be resumed, so save a large load to a file first."#;
+FILE.resume, which stays afterwards in case the world is restored to the middle of the load.
+Standard input and pipes cannot be resumed, so save a large load to a file first."#;
 
 const INCOMPLETE: &str = "only some of the rows may have been loaded";
+
+/// Goes before the line of a job that has finished.
+const FINISHED: &str = "finished ";
 
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]
@@ -77,7 +82,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// A file beside the rows, with a line for each world into which a job is loading them. The shards know how far that
-/// job has come.
+/// job has come. The line of a finished job is kept, because a backup may have that job unfinished.
 struct Progress {
     path: PathBuf,
     /// How this world's line begins.
@@ -87,7 +92,7 @@ struct Progress {
 
 impl Progress {
     /// Takes up the unfinished job that was loading these rows into this world, or records a new one. Returns `None`
-    /// if it cannot record one. It fails if the rows have changed since an unfinished job began.
+    /// if it cannot record a new one. It fails if the rows have changed since an unfinished job began.
     async fn open(rows: &Path, operator: &Operator) -> Result<Option<Self>> {
         let (mut path, map) = (rows.as_os_str().to_owned(), operator.map().await?);
         path.push(".resume");
@@ -98,11 +103,24 @@ impl Progress {
         let mut job = LoadJob { is_held: true, ..LoadJob::new(&map) };
         let mut unfinished = lines.iter().find(|line| line.starts_with(&world));
         // A restored world has a new id, and the jobs of the world that it was restored from.
+        // A job that has finished in this very world is over, even if a shard has missed its release.
+        let finished_here = lines.iter().filter(|line| line.starts_with(&format!("{FINISHED}{world}")));
+        let mut ruled_out: BTreeSet<_> =
+            finished_here.filter_map(|line| Some(job_in(line, job)?.id)).collect();
         for line in lines.iter().rev() {
-            if let (None, Some(other)) = (unfinished, job_in(line, job)) {
-                unfinished = operator.holds_job(other.id).await?.then_some(line);
+            if let (None, Some(other)) = (unfinished, job_in(line, job))
+                && ruled_out.insert(other.id)
+            {
+                let is_held = operator.holds_job(other.id).await.with_context(|| {
+                    format!(
+                        "nothing was loaded: cannot tell whether a load in {} is unfinished here",
+                        path.display()
+                    )
+                })?;
+                unfinished = is_held.then_some(line);
             }
         }
+        let is_resumed = unfinished.is_some();
         if let Some(line) = unfinished {
             let Some(earlier) = job_in(line, job).filter(|_| line.contains(&subject)) else {
                 bail!(
@@ -119,14 +137,22 @@ impl Progress {
             }
         }
         lines.push(format!("{world}{subject}{} part {}", job.id, job.rows_a_part));
-        let recorded = write_lines(&path, &lines)
-            .inspect_err(|why| eprintln!("If this load is interrupted, it cannot be resumed: {why:#}"));
-        Ok(recorded.is_ok().then_some(Self { path, world, job }))
+        match write_lines(&path, &lines) {
+            Ok(()) => Ok(Some(Self { path, world, job })),
+            // Without a record this would be a new job, which would make the earlier one's rows again.
+            Err(why) if is_resumed => Err(why.context("nothing was loaded")),
+            Err(why) => {
+                eprintln!("If this load is interrupted, it cannot be resumed: {why:#}");
+                Ok(None)
+            }
+        }
     }
 
     fn finish(self) -> Result<()> {
         let mut lines = read_lines(&self.path)?;
-        lines.retain(|line| !line.starts_with(&self.world));
+        for line in lines.iter_mut().filter(|line| line.starts_with(&self.world)) {
+            line.insert_str(0, FINISHED);
+        }
         write_lines(&self.path, &lines)
     }
 }
@@ -150,7 +176,7 @@ fn read_lines(path: &Path) -> Result<Vec<String>> {
     }
 }
 
-/// Replaces the file in one step, or deletes it if there are no lines.
+/// Replaces the file in one step.
 fn write_lines(path: &Path, lines: &[String]) -> Result<()> {
     let write = || {
         let temporary = path.with_extension("resume-new");
@@ -159,8 +185,7 @@ fn write_lines(path: &Path, lines: &[String]) -> Result<()> {
         file.sync_all()?;
         std::fs::rename(temporary, path)
     };
-    let written = if lines.is_empty() { std::fs::remove_file(path) } else { write() };
-    written.with_context(|| format!("cannot update {}", path.display()))
+    write().with_context(|| format!("cannot update {}", path.display()))
 }
 
 fn sha256(path: &Path) -> std::io::Result<String> {

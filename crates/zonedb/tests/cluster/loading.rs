@@ -144,7 +144,11 @@ fn tree(id: Option<u64>) -> (&'static str, Json) {
 
 /// Loads so many trees without keys into zone 0, in a load that can never finish. Returns its file.
 pub async fn begin_load(cluster: &Cluster, trees: usize) -> String {
-    let key = Key::minted(ShardId(0), 1 << 20).0;
+    begin_load_up_to(cluster, trees, Key::minted(ShardId(0), 1 << 20).0).await
+}
+
+/// The same, where the row that is in the way has this key. Its home must be zone 0.
+pub async fn begin_load_up_to(cluster: &Cluster, trees: usize, key: u64) -> String {
     succeed(cluster, &["load", &write_rows(cluster, [tree(Some(key))])]).await;
     // The last row's key is taken. It is in a part of its own if the trees fill theirs.
     let file = write_rows(cluster, vec![tree(None); trees].into_iter().chain([tree(Some(key))]));
@@ -152,10 +156,34 @@ pub async fn begin_load(cluster: &Cluster, trees: usize) -> String {
     file
 }
 
+/// Deletes the row that is in the way of a load from [`begin_load_up_to`].
+pub async fn clear_the_way(cluster: &mut Cluster, key: u64) {
+    let fell = "export const fell = call(tree, {}, (ctx) => ctx.delete(tree, ctx.key));";
+    std::fs::write(cluster.folder().join("index.ts"), [FOREST, fell].concat()).unwrap();
+    succeed(cluster, &["publish"]).await;
+    cluster.add_gateway().start();
+    cluster.wait_ready().await;
+    let client = crate::access::client(cluster, key, json!({})).await;
+    client.call("fell", json!({})).await.unwrap();
+}
+
 pub async fn go_on(cluster: &Cluster, file: &str, trees: usize) {
     let output = cluster.cli(&["load", file]).await;
     assert!(String::from_utf8_lossy(&output.stderr).contains("exists already"), "{output:?}");
     assert_eq!(cluster.rows(ShardId(0)).await.len(), trees + 1);
+}
+
+#[tokio::test]
+async fn a_finished_load_is_not_taken_up_by_the_same_world_or_by_one_that_never_had_it() {
+    let world = Cluster::start(forest(2, 1)).await;
+    let other = Cluster::start_out_of_turn(forest(2, 1)).await;
+    let file = write_rows(&world, [tree(None)]);
+    for (cluster, count) in [(&world, 1), (&world, 2), (&other, 1), (&world, 3), (&other, 2)] {
+        succeed(cluster, &["load", &file]).await;
+        assert_eq!(count_rows(cluster).await, count);
+    }
+    succeed(&other, &["load", &write_rows(&world, [tree(None), tree(None)])]).await;
+    assert_eq!(count_rows(&other).await, 4);
 }
 
 #[tokio::test]

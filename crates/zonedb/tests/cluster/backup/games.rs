@@ -2,10 +2,12 @@
 
 use super::{Store, backed_up_past, now, stdout};
 use crate::harness::{Cluster, Shape, eventually, take_turn};
-use crate::loading::{add_shared_table, begin_load, forest, go_on, invent};
+use crate::loading::{
+    add_shared_table, begin_load, begin_load_up_to, clear_the_way, forest, go_on, invent, succeed,
+};
 use serde_json::{Value as Json, json};
 use zonedb_backup::show_time;
-use zonedb_model::Key;
+use zonedb_model::{Key, ShardId};
 use zonedb_script::Sources;
 
 const GAME: &str = r#"
@@ -155,6 +157,45 @@ async fn a_restored_world_goes_on_with_an_unfinished_load() {
     agent.start();
     backed_up_past(&old, now()).await;
     go_on(&store.restore(forest(2, 1), &[]).await.0, &file, 1000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_world_that_is_restored_to_the_middle_of_a_finished_load_goes_on_with_it() {
+    let _turn = take_turn().await;
+    let (mut old, store) = (Cluster::start_out_of_turn(forest(1, 1)).await, Store::in_folder());
+    let (mut agent, file) = (store.agent(&old), begin_load_up_to(&old, 1000, 7).await);
+    agent.start();
+    let middle = show_time(backed_up_past(&old, now()).await);
+    clear_the_way(&mut old, 7).await;
+    succeed(&old, &["load", &file]).await;
+
+    // The second world is restored after the load has finished in the first one too.
+    for _ in 0..2 {
+        let (mut new, _) = store.restore(forest(1, 1), &["--at", &middle]).await;
+        clear_the_way(&mut new, 7).await;
+        assert_eq!(new.rows(ShardId(0)).await.len(), 1000);
+        succeed(&new, &["load", &file]).await;
+        assert_eq!(new.rows(ShardId(0)).await.len(), 1001);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_world_loads_nothing_while_it_cannot_record_that_it_goes_on_with_a_load() {
+    let _turn = take_turn().await;
+    let (old, store) = (Cluster::start_out_of_turn(forest(2, 1)).await, Store::in_folder());
+    let (mut agent, file) = (store.agent(&old), begin_load(&old, 1000).await);
+    agent.start();
+    backed_up_past(&old, now()).await;
+    let (new, _) = store.restore(forest(2, 1), &[]).await;
+
+    // A folder in the place of the temporary file stops even root from writing it.
+    let obstacle = format!("{file}.resume-new");
+    std::fs::create_dir(&obstacle).unwrap();
+    let said = String::from_utf8(new.cli(&["load", &file]).await.stderr).unwrap();
+    assert_eq!(new.rows(ShardId(0)).await.len(), 1001, "{said}");
+    assert!(said.contains("nothing was loaded"), "{said}");
+    std::fs::remove_dir(&obstacle).unwrap();
+    go_on(&new, &file, 1000).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
