@@ -457,7 +457,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-1260](bugs/replication-1260-a-directory-behind-its-nodes-map.md) | A directory that has lost commits makes changes that no node takes | partly fixed |
 | [backup-1280](bugs/backup-1280-waiting-agent-reports-nothing.md) | An agent that waited for a replica served no age, and told `zonedb status` nothing | fixed |
 | [backup-1281](bugs/backup-1281-search-reads-every-missing-segment.md) | A look for lost objects asked the store for every missing segment | fixed |
-| [backup-1840](bugs/backup-1840-unreadable-object-stops-every-restore.md) | An object that could not be read stopped every restore, and the status said that the backup was current | fixed |
+| [backup-1840](bugs/backup-1840-unreadable-object-stops-every-restore.md) | An object that could not be read stopped every restore, and the status said that the backup was current | partly fixed |
 | [backup-1841](bugs/backup-1841-time-early-in-a-gap-is-not-refused.md) | `--at` took a time in the first 10 s of a gap | fixed |
 | [backup-1842](bugs/backup-1842-start-without-origin-reads-every-missing-segment.md) | Without `origin`, an agent that started asked the store for every missing segment | fixed |
 | [backup-1843](bugs/backup-1843-share-ignores-the-sign-of-zero.md) | `zonedb share` took -0.0 for 0.0, and kept the old value | fixed |
@@ -508,3 +508,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-2040](bugs/clients-2040-use-query-ignores-getters-of-objects.md) | `useQuery` ignores an argument that a class's getter returns, if that is an object or a list | fixed |
 | [access-2041](bugs/access-2041-making-room-takes-quadratic-memory.md) | After an upgrade of Wolfmarch, a player who was buried in offers gets nobody else's | fixed |
 | [queries-2042](bugs/queries-2042-a-query-removed-while-away-resets-the-others.md) | A client that is away while a publish removes one of its queries is reset in all of them | open |
+| [backup-2060](bugs/backup-2060-partial-outage-loses-the-buffer.md) | A passing outage of part of the store made the agent throw away its buffer | fixed |
+| [backup-2061](bugs/backup-2061-unreadable-game-is-not-reported.md) | A game that stayed unreadable was not reported, and the agent started over at every look | fixed |
+| [backup-2062](bugs/backup-2062-purge-of-a-dropped-copy.md) | After a restore had mended a world, the purge of a dropped copy deleted the living row | fixed |
+| [backup-2063](bugs/backup-2063-deleted-copy-displaces-the-living-one.md) | Mending kept the deleted copy of a doubled row, and dropped the living one | fixed |
+| [backup-2064](bugs/backup-2064-unreadable-segment-hides-used-keys.md) | A restore that could not read the end of the log could mint the old world's keys | fixed |

@@ -1,6 +1,6 @@
 # backup-1840: An object that could not be read stopped every restore, and the status said that the backup was current
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -22,9 +22,13 @@ A segment, a snapshot or a game is *unreadable* if three reads of it fail, and t
 
 Calling every failed read damage was considered and rejected. An unreadable `oldest` would count as none, and a read that failed once could make an agent continue the log from an earlier catalog.
 
+**Still open:** if starting over does not help, or more than 16 objects or one of `cluster`, `newest` and `oldest` cannot be read, restores fail. The status then has a trouble, but it lists no gap and its age does not rise, so an alert on the metrics stays silent (B2).
+The agent cannot tell whether those reads fail for everyone or only for itself, nor for how long, and a gap that it has recorded is never taken back. Letting the age rise meanwhile has not been tried.
+
 ## Test
 
-`crates/backup/tests/moments/unreadable.rs`. Five of its six tests fail without the fix. The sixth guards the rule about the last segment.
+`crates/backup/tests/moments/unreadable.rs`. Five of its first six tests fail without the fix. The sixth guards the rule about the last segment.
+`a_backup_whose_snapshots_stay_unreadable_is_not_current`, in the same file, is expected to fail.
 
 ## Cost
 
@@ -34,4 +38,6 @@ An unreadable `cluster`, `newest` or `oldest` still fails a restore, and an unre
 
 ## Review
 
-Nobody but its author has tried to break this fix yet.
+An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held. In 2,500 exports with objects that were unreadable, always or now and then, none chose a wrong moment. Two agents on a store that failed 80% of reads left a backup that verified.
+
+The tester found [backup-2060](backup-2060-partial-outage-loses-the-buffer.md), which this fix had caused, and [backup-2061](backup-2061-unreadable-game-is-not-reported.md), which it had left. A suspicion of the tester's led to [backup-2064](backup-2064-unreadable-segment-hides-used-keys.md), which it had also caused.

@@ -24,4 +24,4 @@ None.
 
 ## Review
 
-Nobody but its author has tried to break this fix yet.
+An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held.

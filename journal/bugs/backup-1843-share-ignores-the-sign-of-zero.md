@@ -26,4 +26,4 @@ None.
 
 ## Review
 
-Nobody but its author has tried to break this fix yet.
+An independent tester tried the fix, and -0.0 survived the round trip.

@@ -16,7 +16,7 @@ Mending dropped the zone's old copy, but kept its id in the list of rows that we
 
 Mending takes a dropped copy off its shard's lists of rows that are to follow an owner.
 
-The lists of rows that are to be deleted after their owner are unchanged. A later copy that arrives before such a list has been worked off would be deleted as its dropped copy would have been. We have not seen that happen.
+This left the lists of rows that are to be deleted after their owner, which was [backup-2062](backup-2062-purge-of-a-dropped-copy.md).
 
 ## Test
 
@@ -25,3 +25,7 @@ The lists of rows that are to be deleted after their owner are unchanged. A late
 ## Cost
 
 None. Only the mending of a world that has lost transactions runs this code.
+
+## Review
+
+An independent tester reviewed the fix, and it held. The tester showed on real processes that the lists which it had left could lose rows, which is backup-2062.

@@ -1,7 +1,7 @@
 //! Reading back what new restore points rest on, so that damage in the store is noticed while an agent can make up for it.
 //! What older points rest on is only listed, one base at a time, so that its loss is reported.
 
-use crate::format::{Base, Catalog, segment_name};
+use crate::format::{Base, Catalog, GAMES, segment_name};
 use crate::needs::{self, succeeded};
 use crate::replay::{Culprit, Failure};
 use crate::store::in_parallel;
@@ -17,7 +17,7 @@ pub struct Inspection {
     pub(crate) damaged: BTreeSet<String>,
     /// The first segment of the last base whose points [`Backup::find_loss`] has looked at.
     reached: Option<u64>,
-    /// The base that was given up only because objects could not be read, until a later one has been read back whole.
+    /// The newest base when the agent started over only because objects could not be read, until all has been read back.
     given_up: Option<Base>,
 }
 
@@ -37,8 +37,9 @@ impl Backup<'_> {
     /// Whether all that new restore points rest on is intact. It reads each object that may have changed since the last look.
     /// If not, give `inspection` to [`Backup::resume_after`], and a new agent puts that right.
     ///
-    /// An object that the store cannot read counts as damaged. If new snapshots have not cured that, this fails instead.
-    pub fn inspect(&self, inspection: &mut Inspection) -> Result<bool> {
+    /// An object that the store cannot read counts as damaged. This fails instead if starting over has not cured that, or if
+    /// the agent [`is_behind`](crate::Agent::is_behind) by the end of the look: part of the store may then only be away.
+    pub fn inspect(&self, inspection: &mut Inspection, is_behind: impl Fn() -> bool) -> Result<bool> {
         self.unreadable().clear();
         let (can_be_continued, foundations) = (self.can_be_continued()?, self.foundations()?);
         // No new agent could start from a catalog that it cannot read. The next look finds a later one.
@@ -63,10 +64,13 @@ impl Backup<'_> {
         }
         if damaged.is_empty() {
             inspection.given_up = None;
-        } else if damaged.iter().all(|name| self.unreadable().contains_key(name))
-            && *inspection.given_up.get_or_insert(base) != base
-        {
-            self.check_all_were_read()?;
+        } else if damaged.iter().all(|name| self.unreadable().contains_key(name)) {
+            // A new agent stores a game again, and keeps the base.
+            let only_games = damaged.iter().all(|name| name.starts_with(GAMES));
+            if is_behind() || inspection.given_up.is_some_and(|it| it != base || only_games) {
+                self.check_all_were_read()?;
+            }
+            inspection.given_up = Some(base);
         }
         inspection.damaged.append(&mut damaged);
         Ok(inspection.damaged.is_empty())

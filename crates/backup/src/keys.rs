@@ -62,7 +62,17 @@ impl Backup<'_> {
     /// By shard: a count that it had not passed by the end of the backup.
     fn used_keys(&self, restored: &Restored) -> Result<Vec<u64>> {
         let counts = |shards: &[Shard]| Vec::from_iter(shards.iter().map(Shard::minted));
-        let (catalog, then) = (self.catalog()?, counts(&restored.shards));
+        let (number, catalog) =
+            self.first_catalog((self.first..=self.last.unwrap_or_default()).rev())?.unzip();
+        // A load can take a count any distance ahead, so an earlier catalog is no substitute for one that may be intact.
+        if let Some((name, error)) =
+            self.unreadable().range(format::segment_name(number.unwrap_or_default())..).next()
+        {
+            return Err(Error::Store(format!(
+                "`{name}` says which keys the old world has used. Run this again, or delete that object if the fault lasts ({error})"
+            )));
+        }
+        let then = counts(&restored.shards);
         let most = then.iter().copied().fold(catalog.as_ref().map_or(0, |it| it.minted), u64::max);
         // The catalog has only the greatest count. That will do for every shard, unless one is far ahead, as a loaded key
         // can put it. The others are then judged by the newest moment.
@@ -70,6 +80,10 @@ impl Backup<'_> {
         let newest = catalog.and_then(|it| it.newest).filter(|it| is_uneven && it.time != restored.time);
         let later =
             self.newest_passing(newest, |it| Ok(counts(&self.rebuild(it)?.shards)))?.unwrap_or_default();
+        if self.check_all_were_read().is_err() {
+            // That may not have been the newest moment.
+            return Ok(vec![most; then.len()]);
+        }
         let used = |(index, count): (usize, &u64)| {
             most.min(count.max(later.get(index).unwrap_or(count)) + KEYS_SKIPPED)
         };

@@ -20,6 +20,8 @@ const STRAYS_A_STEP: usize = 16;
 /// Where a key's papers are. Of two copies the greater is kept.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Whereabouts {
+    /// The papers are with a row that has not been deleted. The running world keeps such a copy when the other is deleted.
+    is_living: bool,
     /// The last call on the row or its owner. The world may have gone on with either copy for weeks.
     called: Timestamp,
     /// The key's home leads here, so this copy has had the messages.
@@ -171,25 +173,36 @@ pub(crate) fn edit_under_way(shards: &mut [Shard], mut edit: impl FnMut(&mut Env
 fn copies(shards: &[Shard]) -> impl Iterator<Item = (RowId, Whereabouts)> {
     // Calls before this time say nothing, because some shard may have forgotten a later one.
     let forgotten = shards.iter().map(|it| it.state().books.forgotten).max().unwrap_or_default();
-    let copy = move |id, shard, called: Option<Timestamp>, hops, envelope: Option<(ShardId, Seq)>| {
-        let home = home_of(shards, id, shard);
-        let leads_to = home.books.pointers.get(&id).map_or(home.id, |pointer| pointer.to);
-        let is_known_at_home = leads_to == shard && envelope.is_none();
-        let called = called.unwrap_or_default().max(forgotten);
-        (id, Whereabouts { called, is_known_at_home, hops, shard, envelope })
-    };
-    let held = shards.iter().map(Shard::state).flat_map(move |State { id: shard, rows, books, .. }| {
-        rows.iter().map(move |(&id, cells): (_, &Cells)| {
-            let calls = [Some(id), owner_of(cells)].into_iter().filter_map(|row| books.calls.get(&row?));
-            let hops = books.trails.get(&id).map_or(0, |trail| trail.hops);
-            copy(id, *shard, calls.map(|it| it.latest_birth()).max(), hops, None)
-        })
-    });
+    let copy =
+        move |id, is_living, shard, called: Option<Timestamp>, hops, envelope: Option<(ShardId, Seq)>| {
+            let home = home_of(shards, id, shard);
+            let leads_to = home.books.pointers.get(&id).map_or(home.id, |pointer| pointer.to);
+            let is_known_at_home = leads_to == shard && envelope.is_none();
+            let called = called.unwrap_or_default().max(forgotten);
+            (id, Whereabouts { is_living, called, is_known_at_home, hops, shard, envelope })
+        };
+    let held =
+        shards.iter().map(Shard::state).flat_map(move |state @ State { id: shard, rows, books, .. }| {
+            let condemned = FastSet::from_iter(state.condemned());
+            rows.iter().map(move |(&id, cells): (_, &Cells)| {
+                let calls = [Some(id), owner_of(cells)].into_iter().filter_map(|row| books.calls.get(&row?));
+                let hops = books.trails.get(&id).map_or(0, |trail| trail.hops);
+                copy(
+                    id,
+                    !condemned.contains(&id),
+                    *shard,
+                    calls.map(|it| it.latest_birth()).max(),
+                    hops,
+                    None,
+                )
+            })
+        });
     held.chain(under_way(shards).flat_map(move |it| {
-        let all = papers_in(it);
+        let (all, is_living) = (papers_in(it), matches!(*it.content, Content::Bundle { .. }));
         let called = all.iter().filter_map(|papers| Some(papers.calls.as_ref()?.latest_birth())).max();
-        all.into_iter()
-            .map(move |papers| copy(papers.id, it.from, called, papers.trail.hops, Some((it.to, it.seq))))
+        all.into_iter().map(move |papers| {
+            copy(papers.id, is_living, it.from, called, papers.trail.hops, Some((it.to, it.seq)))
+        })
     }))
 }
 
@@ -203,7 +216,6 @@ fn drop_earlier_copies(shards: &mut [Shard]) -> FastMap<RowId, Whereabouts> {
             earlier.push((id, at.min(other)));
         }
     }
-    let mut dropped = FastSet::default();
     for (id, at) in earlier {
         let state = shards[usize::from(at.shard.0)].state_to_restore();
         let books = &mut state.books;
@@ -216,16 +228,17 @@ fn drop_earlier_copies(shards: &mut [Shard]) -> FastMap<RowId, Whereabouts> {
                 state.rows.remove(&id);
                 _ = (books.trails.remove(&id), books.timers.remove(&id), books.leases.remove(&id));
                 _ = (books.calls.remove(&id), books.orders.remove(&id));
-                dropped.insert((at.shard, id));
             }
         }
     }
-    // The copy that remains may come to the same shard, and must not be sent after the dropped copy's owner.
+    // The copy that remains may come to the same shard, and must not be moved or deleted with the dropped copy's owner.
     for state in shards.iter_mut().map(Shard::state_to_restore) {
         // The queue keeps the sum of its errands' sizes, so it is filled anew.
         for mut errand in std::mem::take(&mut state.books.errands).after(Seq(0)).cloned() {
-            if let Errand::Follow { rows, .. } = Arc::make_mut(&mut errand) {
-                rows.retain(|row| !dropped.contains(&(state.id, *row)));
+            if let Errand::Follow { rows, .. } | Errand::Purge { rows, .. } | Errand::Delete { rows, .. } =
+                Arc::make_mut(&mut errand)
+            {
+                rows.retain(|row| state.rows.contains_key(row));
             }
             state.books.errands.push(errand);
         }

@@ -363,6 +363,11 @@ impl Agent {
         BackupStatus { location, newest, age, age_limit, gaps, gap_count, trouble }
     }
 
+    /// Whether the store is failing or slow to take what the agent has for it. A new agent would not have that.
+    pub fn is_behind(&self) -> bool {
+        self.store_trouble.is_some() || self.segments.len() > 2
+    }
+
     /// How many bytes are waiting for the store.
     pub fn buffered_bytes(&self) -> usize {
         self.unstored_bytes + self.log_bytes

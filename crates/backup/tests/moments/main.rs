@@ -993,12 +993,12 @@ fn a_damaged_object_is_noticed_by_the_agent() {
         rig.settings.snapshot_every = 3600 * SECOND;
         rig.restart(0);
         rig.run(8);
-        assert!(rig.backup().inspect(&mut inspection).unwrap());
+        assert!(rig.backup().inspect(&mut inspection, || false).unwrap());
         let names = Vec::from_iter(rig.store.objects().keys().filter(|it| it.starts_with(folder)).cloned());
         rig.store.objects().get_mut(&names[names.len().saturating_sub(4)]).unwrap().truncate(30);
         for is_damaged in [true, false] {
             rig.run(60);
-            assert_eq!(rig.backup().inspect(&mut inspection).unwrap(), !is_damaged, "{folder}");
+            assert_eq!(rig.backup().inspect(&mut inspection, || false).unwrap(), !is_damaged, "{folder}");
             rig.resume(&mut inspection);
             for _ in 0..4 {
                 rig.run(1);

@@ -40,7 +40,7 @@ fn look(
     fails: impl Fn(&str) -> bool + Send + Sync,
 ) -> Result<bool, Error> {
     let store = Failing(&rig.store, fails);
-    let is_intact = Backup::open(&store)?.inspect(inspection)?;
+    let is_intact = Backup::open(&store)?.inspect(inspection, || rig.agent.is_behind())?;
     if !is_intact {
         let from = Backup::resume_after(&store, &rig.map.world, inspection).unwrap();
         rig.agent = zonedb_backup::Agent::new(rig.settings.clone(), rig.map.clone(), from, rig.now, 7);
@@ -153,4 +153,89 @@ fn no_agent_starts_or_stops_while_the_end_of_the_log_cannot_be_read() {
     assert!(matches!(Backup::resume(&Failing(&rig.store, fails), &rig.map.world), Err(Error::Store(_))));
     assert!(with(&rig, fails, |it| it.log_ends()).is_err());
     assert!(look(&mut rig, &mut Inspection::default(), fails).is_err());
+}
+
+/// Bug backup-2060.
+#[test]
+fn an_agent_keeps_its_buffer_while_the_store_takes_no_segment_and_cannot_read_one() {
+    for has_failed in [false, true] {
+        let ((mut rig, bad), mut inspection) = (long_log(), Inspection::default());
+        let upload = std::iter::repeat_with(|| rig.step_withholding_segment()).flatten().next().unwrap();
+        match has_failed {
+            true => rig.agent.on_upload_failed("503".into()),
+            false => rig.run(20),
+        }
+        let during = before(rig.wall, SECOND);
+        assert!(matches!(look(&mut rig, &mut inspection, |name| name == bad), Err(Error::Store(_))));
+        upload.store(&rig.store).unwrap();
+        rig.agent.on_uploaded(upload);
+        rig.run(2);
+        assert_eq!(look(&mut rig, &mut inspection, |_| false), Ok(true));
+        assert_eq!(rig.agent.status().gap_count, 0);
+        rig.restore(Target::At(during)).unwrap();
+    }
+}
+
+/// Bug backup-2061.
+#[test]
+fn an_agent_starts_over_only_once_for_a_game_that_stays_unreadable() {
+    let ((mut rig, bad), mut inspection) = (long_log(), Inspection::default());
+    let fails = |name: &str| name.starts_with("games");
+    assert_eq!(look(&mut rig, &mut inspection, fails), Ok(false));
+    for _ in 0..3 {
+        rig.run(5);
+        assert!(matches!(look(&mut rig, &mut inspection, fails), Err(Error::Store(_))));
+    }
+    // No snapshots were taken for the game, so they may yet cure this.
+    assert_eq!(look(&mut rig, &mut inspection, |name| name == bad), Ok(false));
+}
+
+/// Bug backup-2064. A load takes a shard's count of keys far ahead, and each segment from then on is unreadable in turn.
+#[test]
+fn no_unreadable_segment_makes_a_restored_world_mint_a_key_of_the_old_one() {
+    let (mut rig, _) = long_log();
+    rig.plant(Key::minted(ShardId(1), 1 << 34), 1);
+    rig.run(3);
+    let (target, earlier) = (Target::At(before(rig.wall, 2 * SECOND)), rig.names("log/000000000").len());
+    rig.run(1);
+    rig.plant(Key::minted(ShardId(0), 1 << 32), 0);
+    rig.plant(Key::minted(ShardId(1), 1 << 35), 1);
+    rig.run(4);
+    let (segments, mut restores) = (rig.names("log/000000000").split_off(earlier), 0);
+    for first in 0..segments.len() {
+        for bad in [&segments[first..=first], &segments[first..]] {
+            let minted = with(
+                &rig,
+                |name| bad.iter().any(|it| it == name),
+                |backup| {
+                    let mut restored = backup.restore(target).unwrap();
+                    backup
+                        .skip_used_keys(&mut restored)
+                        .map(|_| [0, 1].map(|it| restored.shards[it].minted()))
+                },
+            );
+            match minted {
+                Ok(minted) => assert!(minted[0] > 1 << 32 && minted[1] > 1 << 35, "{bad:?}: {minted:?}"),
+                Err(error) => assert!(bad.last() == segments.last(), "{bad:?}: {error}"),
+            }
+            restores += usize::from(bad.last() != segments.last());
+        }
+    }
+    assert!(restores > 0);
+}
+
+/// backup-1840 is open in this part: if starting over does not help, the status has only a trouble.
+#[test]
+#[should_panic(expected = "the backup counts as current")]
+fn a_backup_whose_snapshots_stay_unreadable_is_not_current() {
+    let ((mut rig, _), mut inspection) = (long_log(), Inspection::default());
+    let fails = |name: &str| name.starts_with("bases");
+    for _ in 0..5 {
+        let failure = look(&mut rig, &mut inspection, fails).err();
+        rig.agent.on_looked(failure.map(|it| it.to_string()));
+        rig.run(5);
+    }
+    let status = rig.agent.status();
+    assert!(with(&rig, fails, |it| it.restore(Target::Latest)).is_err() && status.trouble.is_some());
+    assert!(!status.is_current(), "the backup counts as current");
 }

@@ -1,14 +1,14 @@
 //! Worlds in which a zone has lost transactions that others had seen, and what a restore makes of them.
 
 use crate::game::{GOLD, ITEM, MARKS, STARTING_GOLD, int, player};
-use crate::world::{SHARDS, World, key_at, middle};
+use crate::world::{SHARDS, World, key_at, middle, reloaded};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use zonedb_model::leg::CallSite;
 use zonedb_model::request::{Answer, Ask, Decline};
 use zonedb_model::{ColumnId, Seq, ShardId, Timestamp, Value};
-use zonedb_shard::Limits;
+use zonedb_shard::{Limits, Shard};
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -74,6 +74,58 @@ fn of_a_doubled_player_the_copy_that_was_played_is_restored_with_its_rows() {
         let items = world.rows().into_iter().filter(|(_, id, _)| id.table() == ITEM);
         assert_eq!(Vec::from_iter(items.map(|(shard, ..)| shard)), [played; 2]);
     }
+}
+
+/// A player in zone A has given its item to a large owner in zone B, and A has forgotten that.
+fn with_doubled_item() -> (World, u64, u64) {
+    let mut world = World::new(Limits { carried_bytes: 1000, ..Limits::default() });
+    let (giver, taker) = (world.join(A, A), world.join(B, B));
+    world.call(taker, "hoard", &[Value::Row(player(taker)), Value::Int(4), Value::Int(500)]).unwrap();
+    world.call(giver, "make", &[Value::Row(player(giver))]).unwrap();
+    forget(&mut world, A, |world| _ = world.call(giver, "pass", &[Value::Row(player(taker))]));
+    (world, giver, taker)
+}
+
+/// How many items an export has, and the zones of those that a restored world has.
+fn items_after_restore(mut world: World) -> (usize, Vec<ShardId>) {
+    assert!(!world.restore().is_empty());
+    let shards = Vec::from_iter(world.zones.iter().map(|zone| reloaded(&zone.follower)));
+    let exported = Shard::rows_at_cut(&shards).filter(|row| row.id.table() == ITEM).count();
+    world.carry(A, B);
+    world.settle();
+    let items = world.rows().into_iter().filter(|(_, id, _)| id.table() == ITEM);
+    (exported, items.map(|(shard, ..)| shard).collect())
+}
+
+/// Bug backup-2062. The copy that is kept comes to the zone that is about to purge the other, or stays where it is.
+#[test]
+fn a_doubled_row_is_not_deleted_with_the_owner_of_the_copy_that_was_dropped() {
+    for destination in [B, A] {
+        let (mut world, giver, taker) = with_doubled_item();
+        begin(&mut world, B, taker, "quit", &[]).unwrap();
+        begin(&mut world, A, giver, "move", &[middle(destination)]).unwrap();
+        assert_eq!(items_after_restore(world), (1, vec![destination]));
+    }
+}
+
+/// Bug backup-2063.
+#[test]
+fn a_copy_that_is_about_to_be_purged_does_not_displace_the_living_one() {
+    let (mut world, _, taker) = with_doubled_item();
+    begin(&mut world, B, taker, "quit", &[]).unwrap();
+    assert_eq!(items_after_restore(world), (1, vec![A]));
+}
+
+/// Bug backup-2063.
+#[test]
+fn the_news_of_the_deletion_of_one_copy_does_not_displace_the_living_one() {
+    let (mut world, key, _) = pair();
+    forget(&mut world, A, |world| _ = world.call(key, "move", &[middle(B)]));
+    begin(&mut world, A, key, "mark", &[Value::Int(7)]).unwrap();
+    begin(&mut world, B, key, "quit", &[]).unwrap();
+    assert!(!world.restore().is_empty());
+    world.settle();
+    assert_eq!(read(&world, key, MARKS), 7);
 }
 
 #[test]

@@ -431,7 +431,7 @@ impl World {
     }
 }
 
-fn reloaded(shard: &Shard) -> Shard {
+pub fn reloaded(shard: &Shard) -> Shard {
     Shard::restore(shard.id(), GRID, &shard.image().encode()).unwrap()
 }
 

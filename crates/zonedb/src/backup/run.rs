@@ -332,8 +332,9 @@ async fn drive(
 ) -> Result<(), Error> {
     let (origins, latest) = watch::channel(origin(&args.access, driver.agent.map(), branch));
     let (found, mut looks) = mpsc::unbounded_channel();
-    let (mut upkeep, mut ticks) =
-        (std::pin::pin!(keep_tidy(store, memory, args.keep, latest, found)), interval(METRICS_EVERY));
+    let (backlog, is_behind) = watch::channel(false);
+    let mut upkeep = std::pin::pin!(keep_tidy(store, memory, args.keep, latest, is_behind, found));
+    let mut ticks = interval(METRICS_EVERY);
     loop {
         tokio::select! {
             result = driver.turn() => result?,
@@ -344,6 +345,7 @@ async fn drive(
             }
             _ = ticks.tick() => {
                 origins.send_replace(origin(&args.access, driver.agent.map(), branch));
+                backlog.send_replace(driver.agent.is_behind());
                 publish_own(monitor, driver);
             }
         }
@@ -356,17 +358,20 @@ async fn keep_tidy(
     memory: Memory,
     keep: Duration,
     origins: watch::Receiver<Origin>,
+    is_behind: watch::Receiver<bool>,
     looks: mpsc::UnboundedSender<Result<Option<Loss>, Error>>,
 ) {
     loop {
         sleep((keep / 4).clamp(RETRY_AFTER, UPKEEP_EVERY)).await;
         let (store, memory, origin) = (store.clone(), memory.clone(), origins.borrow().clone());
+        let is_behind = is_behind.clone();
         let tidy = move || {
             let (claimed, inspection) = &mut *memory.lock().expect("no holder of this lock panics");
             let mut backup = Backup::open(&*store)?;
             backup.claim(&origin, claimed)?;
             backup.prune(keep)?;
-            backup.inspect(inspection)?.then(|| backup.find_loss(inspection)).transpose()
+            let is_intact = backup.inspect(inspection, || *is_behind.borrow())?;
+            is_intact.then(|| backup.find_loss(inspection)).transpose()
         };
         match blocking(tidy).await {
             Ok(Some(loss)) => _ = looks.send(Ok(loss)),
