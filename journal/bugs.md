@@ -483,6 +483,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [logic-1582](bugs/logic-1582-periods-of-deleted-rows-fill-memory.md) | In an upgraded world, zones keep a record of every deleted row that has crossed a border | fixed |
 | [logic-1583](bugs/logic-1583-walker-ends-an-unpublished-ticks-pass.md) | A player who walks while a tick is unpublished still ends that tick's pass | fixed |
 | [replication-1600](bugs/replication-1600-an-old-override-gives-up-later-folders.md) | An override from an earlier outage gives up former folders in a later one | fixed |
+| [replication-2000](bugs/replication-2000-an-early-override-escapes-the-refusal.md) | An override just after the replacements start is not refused for the nodes that are away | fixed |
+| [replication-2001](bugs/replication-2001-a-former-folder-brings-a-second-map.md) | A former folder that is put back after the directory's override brings a second map | fixed |
+| [replication-2002](bugs/replication-2002-a-crash-ends-the-doubt-about-a-copy.md) | An old copy that crashes just after its takeover is taken for the latest folder | fixed |
 | [hooks-1580](bugs/hooks-1580-suspension-is-taken-for-a-jump.md) | After a suspension, nodes with right clocks go by silent machines' old readings | fixed |
 | [hooks-1581](bugs/hooks-1581-slow-network-makes-a-clock-wrong.md) | A slow network makes a clock that is within the tolerance a `WRONG CLOCK` for good | fixed |
 | [queries-1640](bugs/queries-1640-a-frame-searches-for-ever.md) | A stream whose query reads a column through another row searches for ever, and sends no further frame | fixed |

@@ -16,7 +16,7 @@ We asked each node for its map. All six had version 13. The directory's three ha
 
 `zonedb stop-waiting` now refuses to give up a former folder of the directory while any other node is silent, unless that node is named too or has been drained. The tester's first order is thus refused, and the same order works once the three nodes are back, since the directory then goes on from their map.
 
-**What remains.** The nodes themselves still cannot tell two maps with one version apart. That matters if a node with the lost map returns although it was named, had been drained, or is not on the older map. It also matters if the directory has lost changes in another way, such as two lost disks.
+**What remains.** The nodes themselves still cannot tell two maps with one version apart. That matters if a node with the lost map returns although it was named, had been drained, or is not on the older map, or if a former folder that nothing awaited is put back afterwards. It also matters if the directory has lost changes in another way, such as two lost disks.
 
 We tried having the directory's writer take its node's map whenever that is ahead, and not only when it is elected. The tester's case still failed in 2 runs of 2, because that map is already the mixed one.
 
@@ -33,3 +33,7 @@ If the maps have parted, restart each replacement in turn with its folder and a 
 ## Cost
 
 The operator must bring up or name every silent node before the directory goes on. That includes other replacements, which show as silent at their old addresses while the directory waits.
+
+## Review
+
+An independent tester ran the first case, which failed before the fix and held after it. The same review's scripts, 125 random rounds under load, upgrades and restores lost nothing and never waited without end ([replication-1046](replication-1046-replacing-two-machines-at-once.md#review) has the details). The tester found two holes in the refusal, [replication-2000](replication-2000-an-early-override-escapes-the-refusal.md) and [replication-2001](replication-2001-a-former-folder-brings-a-second-map.md), which are fixed.

@@ -32,3 +32,7 @@ The tests are in `crates/node/tests/node/fencing.rs`. `an_empty_replacement_and_
 ## Cost
 
 If one node moves with its latest folder, and another replica of the same shard starts empty before it has caught up, the shard now waits. It used to go on, and rightly so. `zonedb status` names both nodes, and `zonedb stop-waiting` then loses nothing. An answer to a starting replica has one more number, and the stored state of a replica in doubt has one more byte.
+
+## Review
+
+An independent tester ran the first case, which failed before the fix and held after it. The same review's scripts, 125 random rounds under load, upgrades and restores lost nothing and never waited without end ([replication-1046](replication-1046-replacing-two-machines-at-once.md#review) has the details). Two new waits were seen, both within the cost above. A hole in the fix, [replication-2002](replication-2002-a-crash-ends-the-doubt-about-a-copy.md), was found afterwards and is fixed.

@@ -25,3 +25,7 @@ Three tests in `crates/node/tests/node/fencing.rs` failed before the fix. `an_ov
 ## Cost
 
 If a node that was named starts again before the shard has gone on, the operator must name it again. `zonedb status` still reports the wait. The message about awaited folders carries about 25 bytes more for each node of the cluster.
+
+## Review
+
+An independent tester ran the first case, which failed before the fix and held after it. The same review's scripts, 125 random rounds under load, upgrades and restores lost nothing and never waited without end ([replication-1046](replication-1046-replacing-two-machines-at-once.md#review) has the details).

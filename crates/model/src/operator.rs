@@ -36,6 +36,9 @@ pub enum Order {
     Backup(BackupOrder),
     /// Answered with `Shared`, from the node's copy of the shared tables.
     ReadShared(PageRequest),
+    /// An `Override`, unless this node knows the directory to await the former folder of any of those nodes. Then it
+    /// does nothing and answers `Failed`. It is for when some other node may have a later map than the directory.
+    OverrideKeepingMap { without: Vec<NodeId> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -204,15 +204,21 @@ impl Operator {
             )));
         }
         let absent = Vec::from_iter(status.may_have_a_later_map(&lost).map(|node| node.to_string()));
-        if !absent.is_empty() {
+        if !absent.is_empty() && lost.iter().any(|node| status.directory_awaits_folder_of(*node)) {
             return Err(Error::Failed(format!(
-                "nothing was done, because nodes that do not answer ({}) may have a later map than the directory would go on \
-                 from. Bring them up first. Name them too only if their folders are gone for good, or if they have been \
-                 replaced and are running",
+                "nothing was done, because nodes that do not answer or whose former folders are awaited ({}) may have a later \
+                 map than the directory would go on from. Bring them up first, each replacement with its former folder. Name \
+                 them too only if those folders are gone for good, or if they already run with them",
                 absent.join(" ")
             )));
         }
-        let orders = status.reports.keys().map(|node| (*node, Order::Override { without: lost.clone() }));
+        // The directory may have begun to wait too lately for the status to show it.
+        let order = if absent.is_empty() {
+            Order::Override { without: lost }
+        } else {
+            Order::OverrideKeepingMap { without: lost }
+        };
+        let orders = status.reports.keys().map(|node| (*node, order.clone()));
         let mut groups = Vec::new();
         for (node, response) in self.order_each(orders, PATIENCE).await {
             match response {

@@ -554,7 +554,17 @@ impl Node {
             }
             Order::Backup(order) => self.on_backup_order(order),
             Order::Found(map) => self.on_found(*map),
-            Order::Override { without } => {
+            Order::OverrideKeepingMap { without }
+                if let Some(directory) = self.replicas.get(GroupId::DIRECTORY)
+                    && directory.folders_awaited_by_any(&self.commons).iter().any(|it| without.contains(it)) =>
+            {
+                Response::Failed(
+                    "the directory has just begun to wait for former folders, and other nodes may have a later map, so it \
+                     goes on waiting. Run this again once `zonedb status` reports that wait"
+                        .into(),
+                )
+            }
+            Order::Override { without } | Order::OverrideKeepingMap { without } => {
                 let mut groups = self.replicas.groups();
                 groups.sort_unstable();
                 groups.retain(|group| {

@@ -10,7 +10,7 @@
 
 use super::Node;
 use crate::commons::Commons;
-use crate::disk::GroupId;
+use crate::disk::{GroupId, WriteId};
 use crate::incarnations::MOVES_OF_A_TAKEOVER;
 use crate::members::Seat;
 use crate::wire::Note;
@@ -52,6 +52,8 @@ pub struct Identity {
     is_established: bool,
     /// Inquiries that wait until their sender's incarnation is durable: the group, sender, addressee and nonce.
     deferred: Vec<(GroupId, Seat, ReplicaId, u64)>,
+    /// The write that records that its folder has come to a new address.
+    doubt_write: WriteId,
 }
 
 enum State {
@@ -86,6 +88,7 @@ impl Identity {
             accepted_by: FastSet::default(),
             is_established: false,
             deferred: Vec::new(),
+            doubt_write: WriteId::default(),
         }
     }
 
@@ -293,8 +296,18 @@ impl Node {
         self.take_id(Incarnation { moves: holder.moves.max(MOVES_OF_A_TAKEOVER), ..holder }, 1);
         self.follow_map();
         if may_be_old {
-            self.replicas.iter_mut().for_each(|replica| replica.doubt_folder(&mut self.commons));
+            for replica in self.replicas.iter_mut() {
+                if replica.doubt_folder(&mut self.commons) {
+                    self.identity.doubt_write = self.commons.writes.next_id();
+                }
+            }
         }
+    }
+
+    /// Whether it must send nothing, because its folder's doubt is not durable yet. If the others learned of the takeover
+    /// and a crash then undid that write, the folder would pass for one that was put in the place of a replacement's.
+    pub(super) fn must_keep_silent(&self) -> bool {
+        !self.commons.writes.is_synced(self.identity.doubt_write)
     }
 
     fn has_vacated(&self, node: NodeId, address: &str) -> bool {

@@ -440,6 +440,9 @@ impl Node {
     }
 
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
+        if self.must_keep_silent() {
+            self.commons.effects.retain(|effect| !matches!(effect, Effect::Send(..)));
+        }
         self.commons.effects.drain(..)
     }
 

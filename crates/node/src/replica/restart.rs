@@ -185,11 +185,13 @@ impl Replica {
         Testimony { term: self.raft.term, end: log.end(), settled, proposed, commit, doubt }
     }
 
-    /// Its node has just taken its id over at a new address.
-    pub fn doubt_folder(&mut self, node: &mut Commons) {
-        if self.log().end().index > 0 {
+    /// Its node has just taken its id over at a new address. Returns whether there is anything to doubt.
+    pub fn doubt_folder(&mut self, node: &mut Commons) -> bool {
+        let has_log = self.log().end().index > 0;
+        if has_log {
             self.set_doubt(node, self.standing.doubt.or(Some(Doubt::Moved)));
         }
+        has_log
     }
 
     fn set_doubt(&mut self, node: &mut Commons, doubt: Option<Doubt>) {
@@ -432,7 +434,7 @@ impl Replica {
     }
 
     /// The same, or else what another replica has lately said that it waits for.
-    pub(super) fn folders_awaited_by_any(&self, node: &Commons) -> Vec<NodeId> {
+    pub fn folders_awaited_by_any(&self, node: &Commons) -> Vec<NodeId> {
         let (own, (others, until)) = (self.awaited_folders(node), &self.standing.others_await);
         if own.is_empty() && node.now < *until && self.leader().is_none() { others.clone() } else { own }
     }

@@ -536,6 +536,40 @@ fn an_override_lapses_for_a_node_that_starts_again() {
     rig.finish();
 }
 
+/// Bug replication-2000. An operator who saw no wait in the status has not been refused for the nodes that are away.
+#[test]
+fn an_override_that_must_keep_the_map_gives_up_no_folder_of_the_directory() {
+    let (mut rig, [(one, _), (other, _)]) = with_two_away_and_the_third_behind();
+    give_up_the_history(&mut rig);
+    let (stayed, without) = (3 - one - other, vec![NodeId(one as u32), NodeId(other as u32)]);
+    [one, other].into_iter().for_each(|node| start_elsewhere(&mut rig, node, Recovered::default()));
+    let mut was_refused_unreported = false;
+    for _ in 0..60 {
+        rig.run(ms(100));
+        let is_reported = !core(&rig, stayed).stalls().is_empty();
+        let answer = rig.order(stayed, Order::OverrideKeepingMap { without: without.clone() });
+        was_refused_unreported |= !is_reported && matches!(answer, Response::Failed(_));
+    }
+    assert!(was_refused_unreported);
+    let without = assert_waits_for_folders(&mut rig, &[one, other]);
+    rig.order(stayed, Order::Override { without });
+    rig.until("they are ready", ms(5000), Rig::is_ready);
+}
+
+#[test]
+fn an_override_that_must_keep_the_map_ends_a_wait_for_an_answer() {
+    let mut rig = one_zone();
+    let [lost, one, other] = rig.cast();
+    rig.hosts[lost].crash();
+    [one, other].into_iter().for_each(|node| rig.restart(node));
+    rig.run(ms(3000));
+    assert_eq!(rig.nodes_that_are(Role::Writer), [0; 0]);
+    for node in [one, other] {
+        rig.order(node, Order::OverrideKeepingMap { without: vec![NodeId(lost as u32)] });
+    }
+    rig.until("they are ready", ms(5000), Rig::is_ready);
+}
+
 /// Bug replication-1260.
 #[test]
 fn a_directory_that_has_lost_commits_goes_on_from_its_nodes_map() {
@@ -684,6 +718,23 @@ fn replacements_with_old_copies_wait_through_restarts_until_a_former_folder_is_b
         start_elsewhere(&mut rig, node, folder);
         rig.finish();
     }
+}
+
+/// Bug replication-2002. The others must not know of a takeover that the copy's own disk can forget.
+#[test]
+fn an_old_copy_that_crashes_before_its_takeover_is_synced_is_still_doubted() {
+    let (mut rig, [(empty, _, folder), (copied, copy, _)]) = with_copies_that_are_older_than_the_third();
+    let sync_time = std::mem::replace(&mut rig.hosts[copied].sync_time, ms(60_000));
+    start_elsewhere(&mut rig, copied, copy);
+    rig.until("it takes the id over", ms(10_000), |rig| matches!(core(rig, copied).peer(), Peer::Node(_)));
+    rig.run(ms(300));
+    rig.hosts[copied].crash();
+    rig.hosts[copied].sync_time = sync_time;
+    rig.restart(copied);
+    start_elsewhere(&mut rig, empty, Recovered::default());
+    assert_waits_for_folders(&mut rig, &[empty, copied]);
+    start_elsewhere(&mut rig, empty, folder);
+    rig.finish();
 }
 
 /// The cost of the fix for bug replication-1483: nothing tells this folder from an old copy.
