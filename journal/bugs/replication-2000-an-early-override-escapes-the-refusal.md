@@ -16,7 +16,7 @@ If some other node may have a later map, and the status shows no such wait, the 
 
 ## Test
 
-`an_override_that_must_keep_the_map_gives_up_no_folder_of_the_directory`, in `crates/node/tests/node/fencing.rs`, fails without the node's refusal. The test after it shows that the order still ends a wait for an answer.
+`an_override_that_must_keep_the_map_gives_up_no_folder_of_the_directory`, in `crates/node/tests/node/fencing.rs`, fails without the node's refusal. The test after it shows that the order still ends a wait for an answer. On real processes, the tester's case now leaves all six nodes with one map and game 2.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Only the nodes whose folders the directory itself awaits are left out now. A nod
 
 ## Test
 
-`a_former_folder_that_only_a_shard_awaits_may_have_a_later_map`, in `crates/operator/src/status.rs`, fails without the fix.
+`a_former_folder_that_only_a_shard_awaits_may_have_a_later_map`, in `crates/operator/src/status.rs`, fails without the fix. On real processes, the tester's order is now refused. It works once the folder is back, and all nodes then have one map. Naming that node instead also leaves one map, without the publish.
 
 ## Cost
 
