@@ -32,6 +32,8 @@ We also rejected setting timers by the later time and firing them by the earlier
 - All of them have been heard since, and most clocks agree on no other time.
 - It goes by its own clock again, and other clocks confirm that, as when the jump is undone.
 
+Since [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md), it waits 3 s more for a time that is neither its own clock's nor that of a majority.
+
 Packets that were on their way at the leap bring no reading, so old ones do not seem fresh. The driver also reads the clocks before it gives the node any input, so that no call that has waited in a socket runs by the time from before the pause.
 The wait changes no rule of voting. These are the cases that the rules must meet together:
 
@@ -45,7 +47,7 @@ The wait changes no rule of voting. These are the cases that the rules must meet
 | No other clock has confirmed or overruled its own | Goes by its own clock, and does not wait | hooks-9 |
 | It is paused or suspended, and most machines are heard | Takes the new time after a round trip | This one |
 | Its clock leaps, rightly or wrongly, and most machines are silent | Waits until enough are back | This one, hooks-1680 |
-| A suspension is miscounted, and one confirmed clock is heard | Takes that clock's time | hooks-1680 |
+| A suspension is miscounted, and one confirmed clock is heard | Takes that clock's time, after 3 s | hooks-1680, hooks-2020 |
 
 A machine whose wall clock has not yet been stepped after such a pause shows no sign of it. It is a wrong clock like any other, which others outvote if they are most.
 
@@ -67,10 +69,11 @@ With `Node::on_suspended` made to do nothing, the first test failed with "it goe
 A node reads five more clocks in each turn of its loop.
 
 Availability: after a leap, a node's zones decline calls and run no timers or ticks for a round trip of heartbeats, which is about 100 ms. Gateways send those calls again.
-If most of the machines that it is in touch with are down or show another time, that lasts until enough are back, even if its zones have their majorities and its clock is right. With one replica, the directory's machine may be the only one that a node hears.
+If most of the machines that it is in touch with are down or show another time, that lasts until enough are back, even if its zones have their majorities and its clock is right. That breaks L3, and is open as [hooks-2023](hooks-2023-zones-wait-for-the-time.md).
 `zonedb status` and the log name the cause after 3 s. Protocol between servers: a stall has one more cause, `unknown_time`.
 
 ## Review
 
 An independent tester found that this fix caused [hooks-1680](hooks-1680-miscounted-suspension-passes-for-true-time.md), and judged that the lesser bug.
 It also ran the case that was left, a pause that the operating system does not count. Release 0.2 holds there, so that case was a regression of this release until the wait was added.
+The review of the wait is in the file of hooks-1680.

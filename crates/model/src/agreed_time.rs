@@ -16,6 +16,8 @@ use crate::{Moment, Timestamp};
 use std::time::Duration;
 
 const OUTVOTED_FOR: Duration = Duration::from_secs(3);
+/// How long a node that is unsure waits for more clocks, before it goes by a time that is neither its own nor that of most.
+const MORE_AWAITED_FOR: Duration = Duration::from_secs(3);
 /// An older reading has no vote against a confirmed time, so clocks outvote one only while they are being heard.
 const FRESH_FOR: Duration = Duration::from_secs(1);
 /// How long after its start a node waits for other clocks to confirm or overrule its own.
@@ -46,6 +48,10 @@ pub struct AgreedTime {
     outvoted_since: Option<Moment>,
     /// When its clock last leapt, for as long as the node is unsure.
     leapt_at: Option<Moment>,
+    /// Since when it has been unsure only because it waits for more clocks.
+    settled_since: Option<Moment>,
+    /// It has been unsure or overruled ever since its clock leapt.
+    needs_witnesses: bool,
 }
 
 /// The time on which most clocks agree, counting `own` and those that have no vote. One clock alone is no majority.
@@ -65,8 +71,19 @@ fn majority(own: Reading, others: impl Iterator<Item = Option<Reading>>) -> Opti
 impl AgreedTime {
     pub fn new(now: Moment, wall: Timestamp) -> Self {
         let own = (now, wall);
-        let (is_confirmed, is_guessed, outvoted_since, leapt_at) = Default::default();
-        Self { started: now, own, kept: own, is_confirmed, is_guessed, outvoted_since, leapt_at }
+        let (is_confirmed, is_guessed, outvoted_since, leapt_at, settled_since, needs_witnesses) =
+            Default::default();
+        Self {
+            started: now,
+            own,
+            kept: own,
+            is_confirmed,
+            is_guessed,
+            outvoted_since,
+            leapt_at,
+            settled_since,
+            needs_witnesses,
+        }
     }
 
     /// Call it before `read`. If it returns true, the clock has leapt, and no reading may be taken up that is older.
@@ -80,7 +97,7 @@ impl AgreedTime {
     pub fn read(&mut self, own: Reading, peers: impl FnOnce() -> Vec<Option<PeerClock>>) -> Timestamp {
         self.own = own;
         if self.is_own_confirmed() {
-            self.leapt_at = None;
+            (self.leapt_at, self.needs_witnesses) = (None, false);
             return own.1;
         }
         let peers = peers();
@@ -92,8 +109,14 @@ impl AgreedTime {
             self.seek_confirmation(peers.clone());
         }
         if self.leapt_at.is_some_and(|at| self.is_own_confirmed() || self.is_settled_since(at, peers)) {
-            self.leapt_at = None;
+            let since = *self.settled_since.get_or_insert(own.0);
+            if self.is_confirmed || !self.is_overruled() || own.0 - since >= MORE_AWAITED_FOR {
+                self.leapt_at = None;
+            }
+        } else {
+            self.settled_since = None;
         }
+        self.needs_witnesses &= self.is_unsure() || self.is_overruled();
         self.time().1
     }
 
@@ -131,6 +154,12 @@ impl AgreedTime {
         self.leapt_at.is_some()
     }
 
+    /// Whether its clock has leapt, and it has been unable to go by that clock since. It should then be in touch with two
+    /// other machines at least, since one alone can only tie with it.
+    pub fn needs_witnesses(&self) -> bool {
+        self.needs_witnesses
+    }
+
     /// Whether the node goes by another time than its own clock's.
     pub fn is_overruled(&self) -> bool {
         !agree(self.kept, self.own)
@@ -153,7 +182,7 @@ impl AgreedTime {
     /// A node that has had only its own clock so far is no less sure than it was.
     fn leap(&mut self, now: Moment) -> bool {
         if self.is_confirmed || self.is_overruled() || self.is_unsure() {
-            self.leapt_at = Some(now);
+            (self.leapt_at, self.settled_since, self.needs_witnesses) = (Some(now), None, true);
         }
         self.is_unsure()
     }
@@ -302,11 +331,10 @@ mod tests {
 
     /// Bug hooks-1680. Each case has the time that the node then goes by, unless it is unsure.
     #[test]
-    fn after_a_long_suspension_a_node_decides_as_at_a_start_but_never_by_its_own_clock_alone() {
+    fn after_a_long_suspension_a_node_decides_as_at_a_start_once_it_has_heard_enough_clocks() {
         for (peers, expected) in [
             (&[Confirmed(3600), Unheard][..], Some(3600)),
             (&[New(3600), Unheard], Some(3600)),
-            (&[Confirmed(60), Unheard], Some(60)),
             (&[New(60), New(60)], Some(60)),
             (&[New(60), New(900)], Some(3600)),
             (&[New(60), Unheard], None),
@@ -318,6 +346,21 @@ mod tests {
             assert!(node.0.on_suspended(Duration::from_secs(3600)));
             let time = node.poll(3600, peers);
             assert_eq!(Some(time).filter(|_| !node.0.is_unsure()), expected);
+        }
+    }
+
+    /// Bug hooks-2020.
+    #[test]
+    fn after_a_long_suspension_one_confirmed_clock_overrules_a_node_only_if_no_other_is_heard_for_3_s() {
+        for (third, expected) in [(Unheard, 60), (New(3600), 3600)] {
+            let mut node = Node::new(0);
+            assert_eq!(node.times(0, &[New(0); 2]), [0]);
+            assert!(node.0.on_suspended(Duration::from_secs(3600)));
+            node.times::<9>(3600, &[Unheard; 2]);
+            node.times::<3>(3600, &[Confirmed(60), Unheard]);
+            assert!(node.0.is_unsure());
+            assert_eq!(node.poll(3600, &[Confirmed(60), third]), expected);
+            assert_eq!((node.0.is_unsure(), node.0.needs_witnesses()), (false, expected == 60));
         }
     }
 

@@ -183,6 +183,7 @@ impl Commons {
     pub fn set_wall(&mut self, reading: Timestamp) {
         if self.agreed.notice_jump((self.now, reading)) {
             self.peers.void_round_trips();
+            self.call_witnesses();
         }
         self.peers.date_readings(self.wall);
         self.jumps.observe(self.now, reading);
@@ -203,11 +204,31 @@ impl Commons {
         self.start.on_suspended(span);
         if self.agreed.on_suspended(span) {
             self.peers.drop_readings();
+            self.call_witnesses();
         }
+    }
+
+    /// After its clock has leapt, keeps time with two other machines, beginning with that of the directory's writer. With
+    /// three replicas, its groups do that. It asks only nodes that hold replicas, since any other may be gone for good.
+    fn call_witnesses(&mut self) {
+        let Some(map) =
+            self.atlas.map().filter(|map| self.agreed.needs_witnesses() && map.world.replicas < 3)
+        else {
+            return;
+        };
+        let Some(me) = map.nodes.get(&self.me()) else { return };
+        let mut machines = vec![&me.machine];
+        let holders = map.groups().flat_map(|(_, placement)| placement.nodes());
+        let witnesses = self.writer_of(GroupId::DIRECTORY).into_iter().chain(holders).filter(|node| {
+            let member = map.nodes.get(node).filter(|it| !it.draining && !machines.contains(&&it.machine));
+            member.inspect(|member| machines.push(&member.machine)).is_some()
+        });
+        witnesses.take(2).for_each(|node| self.peers.keep_time_with(node));
     }
 
     /// Compares its time with the other nodes' clocks, at each tick.
     pub fn review_time(&mut self) {
+        self.call_witnesses();
         let others = Self::other_clocks(&self.peers, &self.atlas, self.me());
         self.agreed.review(self.peers.badge.has_jumped, &others);
         self.start.review((self.now, self.wall), self.peers.undoubted_times());

@@ -495,6 +495,113 @@ fn a_node_that_wakes_with_a_wrong_clock_writes_by_the_time_of_the_one_machine_th
     }
 }
 
+/// Three nodes on two or three machines, whose zones tick. The first writes the directory, and the last has its own machine.
+fn ticking_on(machines: usize, replicas: u8) -> Rig {
+    let mut rig =
+        ticking_in(Shape { together: (4 - machines) as _, replicas, columns: 8, ..Shape::default() });
+    rig.run(ms(1000));
+    rig
+}
+
+/// The host's clocks count a suspension of so many seconds.
+fn wake(rig: &mut Rig, host: usize, seconds: u64) {
+    rig.hosts[host].clock_error += ms(1000 * seconds);
+    rig.hosts[host].node.as_mut().unwrap().on_suspended(ms(1000 * seconds));
+}
+
+/// Bug hooks-2020. All three have stood still for 40 s, which the directory's machine does not know.
+#[test]
+fn a_node_that_wakes_with_a_right_clock_does_not_take_the_time_of_one_stale_clock() {
+    for third_is_late_by in [0, 2000] {
+        let mut rig = ticking_on(3, 1);
+        [1, 2].into_iter().for_each(|host| wake(&mut rig, host, 40));
+        rig.hosts[2].paused = true;
+        write_only_by(&mut rig, &[1], 40, third_is_late_by);
+        rig.hosts[2].paused = false;
+        assert!(write_only_by(&mut rig, &[1], 40, 12_000), "it writes nothing");
+    }
+}
+
+/// What is left of hooks-2020. The node has the same input as one that has miscounted a suspension.
+#[test]
+#[should_panic(expected = "node 1 writes by a time 0 s ahead")]
+fn nor_does_it_while_the_third_machine_is_down() {
+    let mut rig = ticking_on(3, 3);
+    rig.hosts[2].crash();
+    wake(&mut rig, 1, 40);
+    write_only_by(&mut rig, &[1], 40, 6000);
+}
+
+/// Bug hooks-2021.
+#[test]
+fn the_directory_s_node_waits_for_the_time_although_it_shares_no_group() {
+    for is_told in [true, false] {
+        let mut rig = ticking_on(3, 1);
+        rig.hosts[1..].iter_mut().for_each(|host| host.paused = true);
+        rig.run(ms(100));
+        match is_told {
+            true => wake(&mut rig, 0, 3600),
+            false => rig.hosts[0].clock_error = ms(3_600_000),
+        }
+        write_only_by(&mut rig, &[0], 0, 8000);
+        // One of them is enough.
+        rig.hosts[2].paused = false;
+        assert!(write_only_by(&mut rig, &[0], 0, 12_000), "it writes nothing");
+    }
+}
+
+/// A node wakes an hour ahead while the directory's is down, which then starts again.
+fn wake_while_the_directory_restarts(machines: usize) {
+    let mut rig = ticking_on(machines, 1);
+    rig.hosts[..4 - machines].iter_mut().for_each(|host| host.crash());
+    rig.run(ms(100));
+    wake(&mut rig, 2, 3600);
+    write_only_by(&mut rig, &[2], 0, 12_000);
+    rig.restart(0);
+    assert!(write_only_by(&mut rig, &[2], 0, 12_000), "it writes nothing");
+}
+
+/// Bug hooks-2022.
+#[test]
+fn a_node_that_waits_for_the_time_does_not_take_its_own_when_another_restarts() {
+    wake_while_the_directory_restarts(3);
+}
+
+/// What is left of hooks-2022.
+#[test]
+#[should_panic(expected = "node 2 writes by a time 3600 s ahead")]
+fn nor_does_one_of_two_machines() {
+    wake_while_the_directory_restarts(2);
+}
+
+/// The machine of the directory's only replica is down, and another node's clock leaps ahead by 15 s.
+fn leap_while_the_directory_is_down(machines: usize) {
+    for is_suspended in [false, true] {
+        let mut rig = ticking_on(machines, 1);
+        rig.hosts[..4 - machines].iter_mut().for_each(|host| host.crash());
+        rig.run(ms(4000));
+        match is_suspended {
+            true => (4 - machines..3).for_each(|host| wake(&mut rig, host, 15)),
+            false => rig.hosts[2].clock_error = ms(15_000),
+        }
+        let ahead = if is_suspended { 15 } else { 0 };
+        assert!(write_only_by(&mut rig, &[2], ahead, 1000), "a stopped directory holds its zones up");
+    }
+}
+
+/// Bug hooks-2023.
+#[test]
+fn a_stopped_directory_does_not_hold_up_a_node_whose_clock_has_leapt() {
+    leap_while_the_directory_is_down(3);
+}
+
+/// What is left of hooks-2023.
+#[test]
+#[should_panic(expected = "a stopped directory holds its zones up")]
+fn nor_does_it_if_there_is_no_third_machine() {
+    leap_while_the_directory_is_down(2);
+}
+
 /// One of three machines is down, and the wall clock of another is an hour ahead from one moment to the next.
 fn leap_an_hour(is_counted_as_a_suspension: bool) {
     let mut rig = Rig::new(Shape { columns: 8, ..Shape::default() });

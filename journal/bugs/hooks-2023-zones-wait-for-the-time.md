@@ -1,0 +1,33 @@
+# hooks-2023: After a leap of its clock, a node's zones wait for machines that they do not use
+
+**Status:** partly fixed
+
+## How it showed
+
+An independent tester found it on real processes, while attacking the fixes of [hooks-1580](hooks-1580-suspension-is-taken-for-a-jump.md) and [hooks-1680](hooks-1680-miscounted-suspension-passes-for-true-time.md), which caused it.
+Of three machines with one replica, the directory's was down. Another's clock was stepped 15 s ahead, or it was suspended for 15 s. All its zones refused calls until the directory was back, which breaks L3.
+With three replicas, one of four machines down and two clocks stepped by 60 s, 4 of 12 zones refused calls.
+
+## Cause
+
+After a leap of its clock, a node writes nothing until other machines have shown it the time. With one replica it asked only the directory's. And a writer that waits does not hand over to a follower that knows the time.
+
+## Fix
+
+A node now asks a second machine, by the rule in [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md). One machine of three that is down then holds up no other for over 3 s, if the two that are left agree or one of them has a confirmed time.
+
+**What is left.** The zones still wait while over half of the machines that their node asks are down or show another time, as when the other of two machines is down. [The guarantees](../../docs/guarantees.md) say exactly when the wait ends.
+That is the price of those fixes, and we keep them because a timer that fires early cannot be taken back. The file of hooks-1580 shows that no choice of a time is safe. We have not tried handing the zones over.
+
+## Test
+
+In `crates/node/tests/node/clocks.rs`, `a_stopped_directory_does_not_hold_up_a_node_whose_clock_has_leapt` fails without the fix. `nor_does_it_if_there_is_no_third_machine` shows what is left, and is expected to fail.
+On real processes the tester's cases of three machines now hold. Those of two and of four machines still wait.
+
+## Cost
+
+The fix costs only the heartbeats of hooks-2020.
+
+## Review
+
+Nobody but its author has attacked this fix yet.
