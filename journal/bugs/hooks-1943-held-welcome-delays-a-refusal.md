@@ -14,11 +14,11 @@ The audit does not record when a newcomer is welcomed, so the cause was inferred
 ## Fix
 
 The time for which the connection waited for its `Welcome` counts towards the 1.5 s of the calls that it sent meanwhile, up to 1.2 s. So each has at least 300 ms to find a writer, and is refused within about 1.8 s.
-As before, a call is refused only when all its attempts have been declined.
+It counts only while the call finds no writer ([hooks-2080](hooks-2080-held-welcome-gets-healthy-calls-refused.md)). As before, a call is refused only when all its attempts have been declined.
 
 ## Test
 
-`a_call_that_has_waited_for_its_welcome_is_still_refused_within_two_seconds` in `crates/gateway/tests/gateway/presence.rs` failed without the fix. The case has not been run again on real processes.
+`a_call_that_has_waited_for_its_welcome_is_still_refused_within_two_seconds` in `crates/gateway/tests/gateway/presence.rs` failed without the fix.
 
 ## Cost
 
@@ -26,4 +26,4 @@ Such a call may be refused during a failover that it would have outlasted. Its c
 
 ## Review
 
-It has not yet had an independent review.
+An independent tester ran the case on real processes. Before the fix, refusals took up to 2.15 s, and four of five runs broke C8. After it, none took over 1.58 s in five runs, and no refused call took effect. The tester found hooks-2080, which this fix caused.

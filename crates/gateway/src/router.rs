@@ -40,7 +40,7 @@ use zonedb_protocol::Error;
 
 /// Longer than a failover, and short enough for C8's two seconds.
 const REFUSE_AFTER: Duration = Duration::from_millis(1500);
-/// A call's wait for its `Welcome` counts towards that, but leaves it 300 ms to find a writer.
+/// A call's wait for its `Welcome` counts towards that while it finds no writer, but leaves it 300 ms to find one.
 const COUNTED_WAIT_MAX: Duration = Duration::from_millis(1200);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// An exchange always ends once its zones are running, so its outcome is worth a long wait. But a client holds back
@@ -141,6 +141,8 @@ struct Route {
     awaiting: Option<Receipt>,
     /// How many moves its requests have followed since one was answered, or was declined for being ahead of it.
     misses: u8,
+    /// The latest attempt found no writer of that shard.
+    lacks_writer: bool,
     used: Moment,
     unanswered_since: Option<Moment>,
     answered: Moment,
@@ -154,6 +156,7 @@ impl Route {
             shard,
             awaiting: None,
             misses: 0,
+            lacks_writer: false,
             used: now,
             unanswered_since: None,
             answered: Moment(0),
@@ -430,6 +433,7 @@ impl Router {
         let node = cx.cluster.writer(shard);
         // An attempt sent to a node that may be dead could never be refused.
         if !cx.cluster.reach(cx.now, node, &mut cx.effects) || dispatch.attempts == u16::MAX {
+            route.lacks_writer |= cx.cluster.is_silent(node);
             if cx.cluster.is_silent(node) {
                 cx.cluster.learn_writer(shard, cx.cluster.replica_after(shard, node));
             }
@@ -470,7 +474,8 @@ impl Router {
         let Some((shard, node, _)) = dispatch.flying.take_if(|_| is_last) else { return };
         // The first few declines are followed at once. More than that may be a loop, or an election.
         let (mut is_news, mut is_sprinting) = (dispatch.attempts < 4, false);
-        let route = self.routes.get_mut(&dispatch.row).filter(|route| route.shard == shard);
+        let mut route = self.routes.get_mut(&dispatch.row).filter(|route| route.shard == shard);
+        route.iter_mut().for_each(|route| route.lacks_writer = matches!(decline, Decline::NotWriter(_)));
         match decline {
             Decline::Overloaded => return self.on_overloaded(cx, serial),
             Decline::Limit(limit) if dispatch.open.is_empty() => {
@@ -588,7 +593,9 @@ impl Router {
     fn is_stuck(&self, now: Moment, dispatch: &Dispatch) -> bool {
         let answered = || self.routes.get(&dispatch.row).map_or(Moment(0), |route| route.answered);
         let age = now - dispatch.began;
-        age > LAST_ATTEMPT_WITHIN || age + dispatch.waited > REFUSE_AFTER && now - answered() > REFUSE_AFTER
+        let lacks_writer = || self.routes.get(&dispatch.row).is_some_and(|route| route.lacks_writer);
+        let is_overdue = age > REFUSE_AFTER || age + dispatch.waited > REFUSE_AFTER && lacks_writer();
+        age > LAST_ATTEMPT_WITHIN || is_overdue && now - answered() > REFUSE_AFTER
     }
 
     fn pause(&mut self, now: Moment, serial: u64) {
@@ -634,7 +641,8 @@ impl Router {
         if let (Some(route), Ok(Answer::Done { .. })) = (self.routes.get_mut(&row), &result)
             && !matches!(ask, Ask::Await { .. } | Ask::Head(_))
         {
-            (route.unanswered_since, route.answered, route.misses) = (None, cx.now, 0);
+            (route.unanswered_since, route.answered) = (None, cx.now);
+            (route.misses, route.lacks_writer) = (0, false);
         }
         if let (Ask::Call(call), &Ok(Answer::Done { shard, position, outcome: Outcome::Pending })) =
             (&ask, &result)

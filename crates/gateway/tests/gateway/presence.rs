@@ -594,6 +594,31 @@ fn a_call_that_has_waited_for_its_welcome_is_still_refused_within_two_seconds() 
     }
 }
 
+/// Bug hooks-2080.
+#[test]
+fn a_wait_for_the_welcome_takes_no_time_from_calls_whose_zone_has_a_writer() {
+    let own = CallDef { name: "own".into(), table: TableId(0), key: None, params: Vec::new() };
+    let mut rig = known_gateway(LIMIT);
+    rig.publish(Schema { presence: Some(TableId(0)), calls: vec![own], ..Schema::default() });
+    rig.leaving = vec![RowId::new(TableId(0), Key(1))];
+    answer_report(&mut rig);
+    let id = rig.connect(1, None);
+    for number in 1..=3 {
+        let (args, born) = (Cells::default(), Timestamp(0));
+        let call = Call { number, name: "own".into(), args, settled_below: 1, born };
+        rig.gateway.on_client(rig.now, id, ClientMessage::Call(call));
+    }
+    let refusals = |rig: &mut Rig, millis| {
+        let told = rig.pass(Duration::from_millis(millis), |_| Err(Decline::Early));
+        let is_refusal = |it: &&ServerMessage| {
+            matches!(it, ServerMessage::Answer { answer: zonedb_protocol::Answer::Refused(_), .. })
+        };
+        told.iter().filter(is_refusal).count()
+    };
+    assert_eq!(refusals(&mut rig, 2800), 0, "the calls have had under 1.5 s since the welcome");
+    assert_eq!(refusals(&mut rig, 700), 3);
+}
+
 #[test]
 fn an_answer_that_has_been_overtaken_withdraws_no_warning() {
     let mut rig = known_gateway(LIMIT);
