@@ -511,7 +511,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [checks-1941](bugs/checks-1941-audits-flood-is-only-throttled.md) | The full audit exited with 2, because its flood was throttled before it could overload a zone | fixed |
 | [backup-1901](bugs/backup-1901-mended-row-follows-a-former-owner.md) | After a restore has mended a world, a row can be sent after its former owner | fixed |
 | [checks-1942](bugs/checks-1942-another-program-takes-the-audits-port.md) | The audit reports a broken promise if another program takes a stopped server's port | fixed |
+| [hooks-2080](bugs/hooks-2080-held-welcome-gets-healthy-calls-refused.md) | A wait for the `Welcome` got calls to a healthy, slow zone refused | fixed |
 | [hooks-1943](bugs/hooks-1943-held-welcome-delays-a-refusal.md) | A call that had waited for its `Welcome` was refused after up to 3 s | fixed |
+| [clients-2081](bugs/clients-2081-variant-ignores-getters.md) | The TypeScript client sent a variant's default for a field that a getter returns | fixed |
 | [clients-2040](bugs/clients-2040-use-query-ignores-getters-of-objects.md) | `useQuery` ignores an argument that a class's getter returns, if that is an object or a list | fixed |
 | [access-2041](bugs/access-2041-making-room-takes-quadratic-memory.md) | After an upgrade of Wolfmarch, a player who was buried in offers gets nobody else's | fixed |
 | [queries-2042](bugs/queries-2042-a-query-removed-while-away-resets-the-others.md) | A client that is away while a publish removes one of its queries is reset in all of them | open |

@@ -83,8 +83,8 @@ function copyOf(value: any, type: Type | undefined): unknown {
     [Symbol.toStringTag, Object.prototype.toString.call(value).slice("[object ".length, -1)],
   ]);
   const fields = fieldsOf(value, type);
-  // The client reads a struct's fields from getters too, so the copy lists them. Other getters can go on for ever.
-  const declared = type?.kind === "struct" ? fields.map(({ name }) => name) : [];
+  // The client reads declared fields from getters too, so the copy lists them. Other getters can go on for ever.
+  const declared = fields.map(({ name }) => name);
   const read = declared.filter((name) => !(name in Object.prototype) && typeof value[name] !== "function");
   const listed = [...new Set([...Object.keys(value), ...read])].map((name) => [
     name,

@@ -138,9 +138,10 @@ function write(writer: Writer, type: Type, value: any): Writer | false {
       if (!isBare && !isObject(value)) return false;
       const { kind, ...given } = isBare ? { kind: value } : value;
       const variant = type.variants.find(({ name }) => name === kind);
-      return (
-        !!variant && !writeCells(writer.byte(VARIANT).varint(variant.id), variant.fields, given) && writer
-      );
+      if (!variant) return false;
+      // That copy lacks the fields that are getters of a class.
+      if (!isBare) for (const { name } of variant.fields) setMember(given, name, memberOf(value, name));
+      return !writeCells(writer.byte(VARIANT).varint(variant.id), variant.fields, given) && writer;
     }
   }
 }

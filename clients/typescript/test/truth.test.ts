@@ -172,6 +172,20 @@ test("`useQuery` subscribes with what its arguments held at the render", async (
   assert.deepEqual(packed, [expected]);
 });
 
+test("a variant's fields may be getters, as a struct's may", () => {
+  const power = { id: 0, name: "power", type: { kind: "int", min: 0, max: 9 }, absent: 1 };
+  const type = { kind: "enum", variants: [{ id: 0, name: "bolt", fields: [power] }] };
+  const pack = (spell: object) => packArguments("cast", [{ id: 0, name: "spell", type }] as any, { spell });
+  class Bolt {
+    kind = "bolt";
+    get power() {
+      return 7;
+    }
+  }
+  assert.deepEqual(pack(new Bolt()), pack({ kind: "bolt", power: 7 }));
+  assert.throws(() => pack({ kind: "bolt", colour: 7 }), TypeError);
+});
+
 test("`useQuery` tells arguments apart by the objects and lists that their getters return", async () => {
   const { useQuery } = await hooksWithoutReact();
   const point = { id: 0, name: "at", type: { kind: "point" } };
@@ -196,6 +210,10 @@ test("`useQuery` tells arguments apart by the objects and lists that their gette
     [struct, (at) => ({ at: new Camera(at) })],
     [{ kind: "list", item: struct }, (at) => new Camera([new Camera(at)])],
     [{ kind: "enum", variants }, (at) => new Camera({ kind: "box", of: new Camera(at) })],
+    [
+      { kind: "enum", variants: [{ id: 0, name: "spot", fields: [point] }] },
+      (at) => ({ at: Object.assign(new Camera(at), { kind: "spot" }) }),
+    ],
   ];
   for (const [type, argsAt] of cases) {
     const params: any = [{ ...point, type }];
