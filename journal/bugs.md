@@ -452,6 +452,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-1222](bugs/backup-1222-gap-for-a-lost-game-ends-early.md) | The gap for a lost game ended too early | fixed |
 | [calls-1240](bugs/calls-1240-zone-tick-outruns-calls.md) | Calls can miss a row that a zone's tick sends on as soon as it arrives | partly fixed |
 | [calls-1980](bugs/calls-1980-waited-calls-starve-their-row.md) | Calls that had waited for their row held off its timers and messages | fixed |
+| [calls-2100](bugs/calls-2100-writes-in-place-keep-a-row-walking.md) | Calls that only write in place kept a row walking, and so held off its timers | partly fixed |
 | [calls-1981](bugs/calls-1981-messages-to-itself-hold-off-timers.md) | A row that moves by messages to itself fires none of its timers until it stops | open |
 | [checks-1241](bugs/checks-1241-deposed-twin-counts-as-leader.md) | The simulator took a deposed twin for a leader while its group was between two others | fixed |
 | [replication-1260](bugs/replication-1260-a-directory-behind-its-nodes-map.md) | A directory that has lost commits makes changes that no node takes | partly fixed |

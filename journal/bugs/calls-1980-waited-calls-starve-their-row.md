@@ -22,16 +22,15 @@ A request that has waited may leave no work behind.
 - A call is declined unless all that it does is insert and update rows that stay in the zone, and log events there. So it cannot move, give or delete a row, send, ask, kick, or set or cancel a timer.
 - In a game with `onConnect` or `onDisconnect`, news of a connection is declined, and so is a call that would have to deliver such news first.
 
-After such a request the row is still there, and its timers and the messages behind it are as they were. They therefore run in the same zone and order as without the request.
-A write can change what those handlers and the ticks then do, but that is the game's own logic. The check names every field of a run's effects, so a new kind of effect cannot be forgotten.
+After such a request the row is still there, and its timers and the messages behind it are as they were.
+A write can still change what those handlers then do, and so keep the row walking ([calls-2100](calls-2100-writes-in-place-keep-a-row-walking.md)). The check names every field of a run's effects, so a new kind of effect cannot be forgotten.
 A declined request has done nothing, and its gateway goes on following the row.
 
 In the tester's first case, the timer and the message are now 0.13 s late. Of 78 calls that ask, one ended as *unknown*, against 11 of 78 before the fix of calls-1001. The case of calls-1001 still holds.
 
 **What is left.** Calls that reach the row without waiting can still queue messages that move it, and its timers then wait for those ([calls-1981](calls-1981-messages-to-itself-hold-off-timers.md)).
 With ten such messages in each call and ten calls a second, the timer or the message was over 1 s late in five runs of eight, and 10.2 s at worst, in a run of 45 s.
-It had been 57.5 s late with this bug, and at most 0.6 s late before the fix of calls-1001. That comparison is of a debug build with a release build, on a busy machine.
-The likely cause is that a chasing gateway sends up to 16 calls together, so that more of them find the row when it rests. The worst delay is about what the messages of 16 calls take.
+It had been 57.5 s late with this bug. That delay is mostly older than the chase: a gateway sends up to 16 calls together, and their 160 messages take about 6 s.
 
 ## Test
 
@@ -42,3 +41,9 @@ The shard's `a_call_that_has_waited_runs_only_if_it_leaves_no_work_behind` and `
 
 Fewer calls gain from a chase. The others reach a row that never rests only by chance, as in release 0.2, and can be refused. [calls-1240](calls-1240-zone-tick-outruns-calls.md) lists them.
 A call that asks and does reach such a row by chance can still end as *unknown*, because its reply is a message (calls-1001).
+
+## Review
+
+An independent tester measured every gap of a 100 ms interval in that case for 100 s, on release builds. The worst were 5.9 to 6.8 s before the fix of calls-1001, and are now 6.0 to 6.4 s, and once 12.1 s. They do not grow with the length of the play.
+Intervals fire up to a fifth less often, and half as often if 8 to 24 callers move one row by messages.
+Under kills and pauses, 99% of plain calls to crossing rows commit, against at most 24% before, or 71% if a zone's tick moves them. No call ran twice, out of order or after its refusal. The tester found calls-2100, and judged the chase better than its bug.

@@ -12,8 +12,10 @@ use crate::payers::Burden;
 use crate::sessions::Ran;
 use crate::shard::{Context, Held};
 use crate::state::{Loaded, Note};
+use crate::timers::Timer;
 use crate::transaction::Transaction;
 use std::sync::Arc;
+use std::time::Duration;
 use zonedb_model::access::Claims;
 use zonedb_model::log::{Cause, Receipt};
 use zonedb_model::logic::{Entry, Host};
@@ -22,6 +24,9 @@ use zonedb_model::request::{
 };
 use zonedb_model::schema::{self, Schema};
 use zonedb_model::{Key, Position, RowId, Value, codec, rare};
+
+/// A call that has waited for its row runs ahead of the row's timers only while they are less overdue than this.
+const OVERTAKEN_TIMER_DELAY_MAX: Duration = Duration::from_secs(1);
 
 impl Transaction<'_> {
     pub fn serve(self, context: &mut Context, request: &Request) -> Held {
@@ -122,6 +127,11 @@ impl Transaction<'_> {
         if context.must_wait(self.state, Entry::Call(&call.name)) {
             rare!("shard: call of a throttled function");
             return self.reply(Err(Decline::Early));
+        }
+        let is_long_overdue = |timer: &Timer| timer.due + OVERTAKEN_TIMER_DELAY_MAX < self.wall;
+        if has_waited && self.writer.agenda.timers(self.state, call.row).first().is_some_and(is_long_overdue)
+        {
+            return self.reply(Err(Decline::NotArrived));
         }
         let keep_from = calls.keep_from(call, limits);
 

@@ -250,6 +250,28 @@ fn a_call_that_has_waited_runs_only_if_it_leaves_no_work_behind() {
     }
 }
 
+/// Bug calls-2100. Even a write in place can keep a row walking, and so keep its timers waiting.
+#[test]
+fn a_call_that_has_waited_is_declined_while_a_timer_of_its_row_is_long_overdue() {
+    let mut world = World::running(&format!(
+        "{HEAD} export const arm = call(thing, {{}}, (ctx) => ctx.setTimer(thing, ctx.key, got, 100, {{}}));"
+    ));
+    let key = world.join(A, A);
+    world.call(key, "arm", &[]).unwrap();
+    let runs = |world: &mut World, chase| {
+        let ask = Ask::Call(world.new_call(key, "hit", &[]));
+        let awaiting = Some(Awaited { receipt: Receipt { from: B, seq: Seq(0) }, chase });
+        world.request(&Request { ticket: 0, shard: A, awaiting, ask }).result.is_ok()
+    };
+    world.wall = world.wall + Duration::from_millis(600);
+    assert!(runs(&mut world, Chase::HasWaited));
+    world.wall = world.wall + Duration::from_millis(600);
+    assert!(!runs(&mut world, Chase::HasWaited), "it ran ahead of a timer that was 1.1 s overdue");
+    assert!(runs(&mut world, Chase::Begun));
+    world.tick(A);
+    assert!(runs(&mut world, Chase::HasWaited));
+}
+
 #[test]
 fn a_search_finds_a_row_in_transit_unless_its_destination_has_stopped() {
     let mut world = World::default();
