@@ -28,4 +28,4 @@ A token whose key the provider does not list can get `Unavailable` for 5 s longe
 
 ## Review
 
-Nobody but its author has tried to break this fix yet.
+An independent tester added a key just after a fetch, during a slow fetch and while the provider was down, on real processes. Each token was refused for good before the fix, and is now welcomed at a later try. Fetches stayed 5 s apart.

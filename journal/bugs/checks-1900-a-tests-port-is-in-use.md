@@ -30,3 +30,7 @@ With a trial that listens, the first failed with the same "Address already in us
 ## Cost
 
 None.
+
+## Review
+
+An independent reviewer read the change, and confirmed that no test's limit, timing or workload has changed.

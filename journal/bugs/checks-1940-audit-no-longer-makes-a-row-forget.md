@@ -25,4 +25,4 @@ The trial now depends on the boot clock, as Linux has it.
 
 ## Review
 
-It has not yet had an independent review.
+An independent reviewer found the trial as strict as before: it has the same calls, steps and checks, and still requires a forgotten session. The reviewer's own run reached the case.

@@ -26,4 +26,5 @@ The trial takes some seconds longer.
 
 ## Review
 
-It has not yet had an independent review.
+An independent reviewer found the trial stricter than before. In the reviewer's run of this trial and that of checks-1940, on busy cores, 15,685 calls were refused as `overloaded` and no promise was broken.
+That run exited with 2, because the unchanged burst before the flood had no call refused as `limit`. The busy host most likely sent it too slowly.

@@ -25,4 +25,4 @@ None. Without that variable, a run on a shared host can still fail in this way.
 
 ## Review
 
-It has not yet had an independent review.
+An independent reviewer confirmed that no check, limit or workload has changed.

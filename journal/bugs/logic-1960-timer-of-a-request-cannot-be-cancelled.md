@@ -26,4 +26,4 @@ A game that names a request in `ctx.cancelTimer` by mistake is no longer told so
 
 ## Review
 
-Nobody but its author has tried to break this fix yet.
+An independent tester cancelled such timers on real processes, also after a move and through the writer's death, and found nothing.
