@@ -487,6 +487,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-2000](bugs/replication-2000-an-early-override-escapes-the-refusal.md) | An override just after the replacements start is not refused for the nodes that are away | fixed |
 | [replication-2001](bugs/replication-2001-a-former-folder-brings-a-second-map.md) | A former folder that is put back after the directory's override brings a second map | fixed |
 | [replication-2002](bugs/replication-2002-a-crash-ends-the-doubt-about-a-copy.md) | An old copy that crashes just after its takeover is taken for the latest folder | fixed |
+| [replication-2121](bugs/replication-2121-moved-node-hears-itself.md) | A node that moved at its first start after release 0.1 took itself for a copy | fixed |
 | [hooks-1580](bugs/hooks-1580-suspension-is-taken-for-a-jump.md) | After a suspension, nodes with right clocks go by silent machines' old readings | fixed |
 | [hooks-1581](bugs/hooks-1581-slow-network-makes-a-clock-wrong.md) | A slow network makes a clock that is within the tolerance a `WRONG CLOCK` for good | fixed |
 | [queries-1640](bugs/queries-1640-a-frame-searches-for-ever.md) | A stream whose query reads a column through another row searches for ever, and sends no further frame | fixed |

@@ -21,3 +21,7 @@ If some other node may have a later map, and the status shows no such wait, the 
 ## Cost
 
 Nodes take one more kind of order. An override in the first seconds of the directory's wait may fail, and must then be run again. Other nodes may already have applied it to their shards.
+
+## Review
+
+An independent tester attacked the fix on real processes. It held with delays of 0.5 s to 8 s before the override, and an override was always possible. The tester also ran 47 random rounds against the fixes of replication-2000, replication-2001 and replication-2002 together, and all held.

@@ -21,3 +21,7 @@ Only the nodes whose folders the directory itself awaits are left out now. A nod
 ## Cost
 
 The directory goes on only after each former folder that a shard awaits is back or has been given up.
+
+## Review
+
+An independent tester attacked the fix on real processes, and found no state in which an override was impossible. The tester also ran 47 random rounds against the fixes of replication-2000, replication-2001 and replication-2002 together, and all held.

@@ -16,8 +16,14 @@ A node that has put its folder in doubt sends nothing until that write is durabl
 
 ## Test
 
-`an_old_copy_that_crashes_before_its_takeover_is_synced_is_still_doubted`, in `crates/node/tests/node/fencing.rs`, fails without the fix. The crash has not been staged on real processes.
+`an_old_copy_that_crashes_before_its_takeover_is_synced_is_still_doubted`, in `crates/node/tests/node/fencing.rs`, fails without the fix.
 
 ## Cost
 
 A node that moves with a folder joins later, by one sync and one retry of its first messages. If its disk hangs or is full at that moment, it shows as silent until the disk works.
+
+## Review
+
+An independent tester staged the crash on real processes. It lost 20 calls in 2 of 2 runs before the fix, and none in 3 runs after it. No moved node stayed silent after a slow, full or cramped disk, or after two moves in a row. The tester also ran 47 random rounds against the fixes of replication-2000, replication-2001 and replication-2002 together, and all held.
+
+The review also found an older bug, [replication-2121](replication-2121-moved-node-hears-itself.md).

@@ -427,7 +427,10 @@ impl Node {
             self.commons.send(Peer::Node(from), Message::Fencing(Fencing::Superseded(by)));
             return false;
         }
-        self.commons.incarnations.set_heard(from, self.commons.now);
+        // A process that has never held the id is no sign that the id is in use. It may be the very one that asks.
+        if incarnation != Incarnation::default() {
+            self.commons.incarnations.set_heard(from, self.commons.now);
+        }
         true
     }
 

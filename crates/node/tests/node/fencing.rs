@@ -224,6 +224,27 @@ fn a_witness_that_wakes_to_old_packets_does_not_make_a_moved_node_take_itself_fo
     rig.finish();
 }
 
+/// A probing process sends heartbeats to the directory's writer, under its node's id on a connection that the other dialled.
+#[test]
+fn nodes_that_move_during_the_upgrade_do_not_take_their_own_heartbeats_for_another_process() {
+    for stays in 0..3 {
+        let mut rig = one_zone();
+        rig.run(ms(6000));
+        (0..3).for_each(|node| rig.hosts[node].crash());
+        rig.run(ms(100));
+        for node in 0..3 {
+            rig.hosts[node].disk.incarnations = None;
+            if node != stays {
+                rig.hosts[node].config.address = format!("elsewhere-{node}:7400");
+            }
+            rig.restart(node);
+        }
+        rig.run(ms(3000));
+        assert_eq!([0, 1, 2].map(|node| core(&rig, node).fenced()), [None; 3]);
+        rig.until("they have taken over their ids", ms(20_000), Rig::is_ready);
+    }
+}
+
 /// A folder of format 2 has no incarnations, so the copy's later start once made it the greater.
 #[test]
 fn a_stale_copy_does_not_displace_a_node_that_moved_before_incarnations_were_stored() {
