@@ -21,3 +21,7 @@ It appends to each list in place. In the tester's case the offer now comes.
 ## Cost
 
 None.
+
+## Review
+
+An independent tester reran the case with 3,000 offers and read the change. It found nothing.

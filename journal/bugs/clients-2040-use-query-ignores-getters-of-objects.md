@@ -21,3 +21,7 @@ The copy follows the types of the query's parameters. It takes each parameter, a
 ## Cost
 
 Each render looks the query up in the schema. An argument that contains itself is never valid. If a getter returns one, the render now throws, as it already did for a plain member, where the result used to be "failed".
+
+## Review
+
+An independent tester reran the case, and tried getters that refer to themselves, vectors that change in place, missing arguments and unknown queries. It found nothing.

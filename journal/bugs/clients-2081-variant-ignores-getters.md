@@ -21,3 +21,7 @@ The client reads a variant's fields by name too, and so does the copy that `useQ
 ## Cost
 
 None.
+
+## Review
+
+An independent tester sent ten shapes of variant to real processes, and each was echoed correctly or rightly rejected. A class with a method that is named like a variant's field now gets an error, as it does for a struct.

@@ -22,3 +22,8 @@ The wait counts only while the latest attempt for the call's row has found no wr
 ## Cost
 
 None.
+
+## Review
+
+Both scripts hold on real processes. An independent tester tried killed, paused and isolated nodes, stalled and full disks, a slow network and moved rows after a held `Welcome`. The slowest refusal took 1.7 s.
+It did not try a row that is in transit from a stopped zone. By the code, such a call's wait is not counted, so its refusal could take 2.8 s, as before the fix of hooks-1943.
