@@ -496,6 +496,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-2021](bugs/hooks-2021-directorys-node-stops-waiting-for-the-time.md) | With one replica, the directory's node stops waiting for the time after 3 s | fixed |
 | [hooks-2022](bugs/hooks-2022-a-tie-ends-the-wait-for-the-time.md) | A node that waits for the time takes its own wrong clock when the one machine that it hears restarts | partly fixed |
 | [hooks-2023](bugs/hooks-2023-zones-wait-for-the-time.md) | After a leap of its clock, a node's zones wait for machines that they do not use | partly fixed |
+| [hooks-2120](bugs/hooks-2120-two-wrong-clocks-confirm-each-other.md) | Two clocks of six that jump alike confirm each other, and timers fire early | fixed |
 | [replication-1700](bugs/replication-1700-a-damaged-timestamp-stops-a-writer.md) | A damaged logical timestamp from another server stops a zone's writer | fixed |
 | [logic-1960](bugs/logic-1960-timer-of-a-request-cannot-be-cancelled.md) | A timer cannot be cancelled after a publish has turned its handler into a request | fixed |
 | [access-1961](bugs/access-1961-new-provider-key-is-refused-for-good.md) | A JWT that a provider's new key has signed can be refused for good | fixed |

@@ -602,6 +602,44 @@ fn nor_does_it_if_there_is_no_third_machine() {
     leap_while_the_directory_is_down(2);
 }
 
+/// With one replica, the clocks of these hosts leap an hour ahead, one every `gap` milliseconds.
+fn leap_alike(nodes: u32, hosts: &[usize], is_told: bool, gap: u64) {
+    let mut rig = ticking_in(Shape { nodes, replicas: 1, columns: 8, ..Shape::default() });
+    rig.run(ms(1000));
+    let all: Vec<_> = (0..nodes as usize).collect();
+    let ahead = if 2 * hosts.len() > all.len() { 3600 } else { 0 };
+    for &host in hosts {
+        match is_told {
+            true => wake(&mut rig, host, 3600),
+            false => rig.hosts[host].clock_error = ms(3_600_000),
+        }
+        write_only_by(&mut rig, &all, ahead, gap);
+    }
+    write_only_by(&mut rig, &all, ahead, 8000);
+    assert!(all.iter().all(|host| write_only_by(&mut rig, &[*host], ahead, 200)), "a node writes nothing");
+}
+
+/// Bug hooks-2120.
+#[test]
+fn two_clocks_of_six_that_leap_alike_do_not_confirm_each_other() {
+    for other in 2..6 {
+        for (is_told, gap) in [(false, 4000), (false, 0), (true, 0)] {
+            leap_alike(6, &[1, other], is_told, gap);
+        }
+    }
+}
+
+/// Bug hooks-2120. A node that they ask hears only them and the directory's, unless it asks others too.
+#[test]
+fn three_such_clocks_of_eight_do_not_outvote_a_node_that_they_ask() {
+    leap_alike(8, &[5, 6, 7], true, 0);
+}
+
+#[test]
+fn a_leap_of_all_six_clocks_is_followed() {
+    [false, true].into_iter().for_each(|is_told| leap_alike(6, &[0, 1, 2, 3, 4, 5], is_told, 0));
+}
+
 /// One of three machines is down, and the wall clock of another is an hour ahead from one moment to the next.
 fn leap_an_hour(is_counted_as_a_suspension: bool) {
     let mut rig = Rig::new(Shape { columns: 8, ..Shape::default() });
