@@ -525,3 +525,5 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-2062](bugs/backup-2062-purge-of-a-dropped-copy.md) | After a restore had mended a world, the purge of a dropped copy deleted the living row | fixed |
 | [backup-2063](bugs/backup-2063-deleted-copy-displaces-the-living-one.md) | Mending kept the deleted copy of a doubled row, and dropped the living one | fixed |
 | [backup-2064](bugs/backup-2064-unreadable-segment-hides-used-keys.md) | A restore that could not read the end of the log could mint the old world's keys | fixed |
+| [backup-2140](bugs/backup-2140-missed-release-swallows-a-later-load.md) | After a zone had missed the end of a load, a restored world skipped a deliberate load of that file | fixed |
+| [backup-2141](bugs/backup-2141-concurrent-loads-overwrite-their-record.md) | Loads of one file into several worlds at once overwrote each other's lines in `FILE.resume` | fixed |

@@ -29,5 +29,16 @@ The shards could instead keep the hash of a held job's rows, and be asked for a 
 
 `FILE.resume` stays until the operator deletes it, and grows by about 140 bytes with each load. A later load of that path into another world asks every zone once for each job in it, so it needs every zone to answer.
 
-If the command is killed after it has finished but before it has released its job, the shards hold that job for good. A world that is restored from them later takes the load for unfinished:
-it goes on with the same rows, and says so, or refuses changed ones. Deleting `FILE.resume` ends that.
+An independent tester found these further costs:
+
+- Loading each file of `out/*` a second time trips on the `.resume` files, which that pattern now matches. Use `out/*.jsonl`.
+- Another user's `FILE.resume` blocks a load if it is unreadable.
+- In a folder with the sticky bit, such as `/tmp`, a second user's load of the file cannot be resumed.
+- 1,000 recorded loads into other worlds add 2.8 s to a load.
+
+The fix caused [backup-2140](backup-2140-missed-release-swallows-a-later-load.md): a restored world took a load whose job had not been released for unfinished, though it had reported success.
+
+## Review
+
+An independent tester made eight restores into a finished load of 90,000 rows. All of them resumed exactly, and none did on the old code.
+The tester also checked that the change to `audit/record/loads.py` is as strict as before, and found backup-2140 and [backup-2141](backup-2141-concurrent-loads-overwrite-their-record.md).

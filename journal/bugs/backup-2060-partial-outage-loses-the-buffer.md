@@ -24,4 +24,4 @@ An object that stays unreadable is made up for only once the store keeps up with
 
 ## Review
 
-Nobody but its author has tried to break this fix yet.
+An independent tester ran the script that first showed the bug against the fix, and it holds.

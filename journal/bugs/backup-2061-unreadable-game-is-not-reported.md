@@ -24,4 +24,4 @@ None.
 
 ## Review
 
-Nobody but its author has tried to break this fix yet.
+An independent tester ran the script that first showed the bug against the fix, and it holds.

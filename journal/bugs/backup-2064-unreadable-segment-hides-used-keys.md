@@ -24,4 +24,4 @@ While the last segment is unreadable, no moment can be restored until the operat
 
 ## Review
 
-Nobody but its author has tried to break this fix yet.
+An independent tester confirmed that the restore is refused. After the segment has been deleted, the restore needs `--at`.

@@ -8,6 +8,7 @@ use serde_json::{Map, Value as Json};
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use zonedb_model::request::NewRow;
 use zonedb_model::schema::Schema;
@@ -26,6 +27,8 @@ Standard input and pipes cannot be resumed, so save a large load to a file first
 
 const INCOMPLETE: &str = "only some of the rows may have been loaded";
 
+/// Goes before the line of a job that has made all its rows, but that some shards may still hold.
+const LOADED: &str = "loaded ";
 /// Goes before the line of a job that has finished.
 const FINISHED: &str = "finished ";
 
@@ -60,7 +63,13 @@ pub async fn run(args: Args) -> Result<()> {
     let spinner =
         ProgressBar::new_spinner().with_style(indicatif::ProgressStyle::with_template("{human_pos} rows")?);
     let job = progress.as_ref().map_or_else(|| LoadJob::new(&map), |progress| progress.job);
-    let loaded = operator.try_load(job, spinner.wrap_iter(rows(input, &game.schema))).await;
+    let rows = spinner.wrap_iter(rows(input, &game.schema));
+    let loaded = if progress.as_ref().is_some_and(|progress| progress.is_loaded) {
+        // A shard that has released the job may have forgotten its parts, so none is sent again.
+        Ok((rows.count() as u64, map.world.grid.shards().collect()))
+    } else {
+        operator.try_load(job, rows).await
+    };
     spinner.finish_and_clear();
     let Some(progress) = progress else {
         println!("Loaded {} rows.", loaded.context(INCOMPLETE)?.0);
@@ -74,11 +83,17 @@ pub async fn run(args: Args) -> Result<()> {
         _ => "Run this again with the same file, to load just the rest",
     };
     let (count, shards) = loaded.with_context(|| format!("{INCOMPLETE}. {advice}"))?;
-    println!("Loaded {count} rows.");
-    progress.finish()?;
-    // A job that stays held takes a few bytes in each shard, and harms nothing.
-    _ = operator.release_job(job.id, shards).await;
-    Ok(())
+    // A restored world takes a job that is still held for unfinished, so until the release it is.
+    let end = async {
+        progress.mark(LOADED)?;
+        operator.release_job(job.id, shards).await?;
+        // This comes first, or a command that was killed could have finished without saying so.
+        println!("Loaded {count} rows.");
+        progress.mark(FINISHED)
+    };
+    end.await.context(
+        "all the rows were loaded, but the load has not finished. Run this again with the same file, which makes no row twice",
+    )
 }
 
 /// A file beside the rows, with a line for each world into which a job is loading them. The shards know how far that
@@ -88,6 +103,8 @@ struct Progress {
     /// How this world's line begins.
     world: String,
     job: LoadJob,
+    /// Whether an earlier run has made all the rows in this world.
+    is_loaded: bool,
 }
 
 impl Progress {
@@ -99,9 +116,9 @@ impl Progress {
         // A staging copy has its original's id, and jobs of its own.
         let history = operator.branch(&map).await?.history_for_clients(map.world.history);
         let (path, world) = (PathBuf::from(path), format!("world {} ", history.0));
-        let (subject, mut lines) = (format!("rows {} job ", sha256(rows)?), read_lines(&path)?);
+        let (subject, lines) = (format!("rows {} job ", sha256(rows)?), read_lines(&path)?);
         let mut job = LoadJob { is_held: true, ..LoadJob::new(&map) };
-        let mut unfinished = lines.iter().find(|line| line.starts_with(&world));
+        let mut unfinished = lines.iter().find(|line| without_loaded(line).starts_with(&world));
         // A restored world has a new id, and the jobs of the world that it was restored from.
         // A job that has finished in this very world is over, even if a shard has missed its release.
         let finished_here = lines.iter().filter(|line| line.starts_with(&format!("{FINISHED}{world}")));
@@ -132,13 +149,13 @@ impl Progress {
             };
             eprintln!("Continuing an unfinished load of these rows.");
             job = earlier;
-            if line.starts_with(&world) {
-                return Ok(Some(Self { path, world, job }));
+            if without_loaded(line).starts_with(&world) {
+                return Ok(Some(Self { path, world, job, is_loaded: line.starts_with(LOADED) }));
             }
         }
-        lines.push(format!("{world}{subject}{} part {}", job.id, job.rows_a_part));
-        match write_lines(&path, &lines) {
-            Ok(()) => Ok(Some(Self { path, world, job })),
+        let line = format!("{world}{subject}{} part {}", job.id, job.rows_a_part);
+        match update_lines(&path, |lines| lines.push(line)) {
+            Ok(()) => Ok(Some(Self { path, world, job, is_loaded: false })),
             // Without a record this would be a new job, which would make the earlier one's rows again.
             Err(why) if is_resumed => Err(why.context("nothing was loaded")),
             Err(why) => {
@@ -148,13 +165,22 @@ impl Progress {
         }
     }
 
-    fn finish(self) -> Result<()> {
-        let mut lines = read_lines(&self.path)?;
-        for line in lines.iter_mut().filter(|line| line.starts_with(&self.world)) {
-            line.insert_str(0, FINISHED);
-        }
-        write_lines(&self.path, &lines)
+    /// Puts `stage` before the line of this job in this world, unless that has finished.
+    fn mark(&self, stage: &str) -> Result<()> {
+        update_lines(&self.path, |lines| {
+            for line in lines {
+                let is_this_job = job_in(line, self.job).is_some_and(|job| job.id == self.job.id);
+                if is_this_job && without_loaded(line).starts_with(&self.world) {
+                    *line = format!("{stage}{}", without_loaded(line));
+                }
+            }
+        })
     }
+}
+
+/// The line without [`LOADED`].
+fn without_loaded(line: &str) -> &str {
+    line.strip_prefix(LOADED).unwrap_or(line)
 }
 
 /// The job that a line names. Earlier releases did not write the size of a part, which was then that of a `new` job.
@@ -176,8 +202,26 @@ fn read_lines(path: &Path) -> Result<Vec<String>> {
     }
 }
 
-/// Replaces the file in one step.
-fn write_lines(path: &Path, lines: &[String]) -> Result<()> {
+/// Locks the file that is at this path, which it creates if there is none.
+fn lock(path: &Path) -> std::io::Result<File> {
+    loop {
+        // NFS locks only a file that is open for writing. Another user's file may be open only to reading.
+        let file = File::options().append(true).create(true).open(path);
+        let file = file.or_else(|why| File::open(path).map_err(|_| why))?;
+        file.lock()?;
+        // The lock's last holder may have replaced the file.
+        if file.metadata()?.ino() == std::fs::metadata(path)?.ino() {
+            return Ok(file);
+        }
+    }
+}
+
+/// Changes the file's latest lines under a lock, since loads into other worlds share it. The file is replaced in one
+/// step, so a reader needs no lock.
+fn update_lines(path: &Path, change: impl FnOnce(&mut Vec<String>)) -> Result<()> {
+    let _lock = lock(path).with_context(|| format!("cannot update {}", path.display()))?;
+    let mut lines = read_lines(path)?;
+    change(&mut lines);
     let write = || {
         let temporary = path.with_extension("resume-new");
         let mut file = File::create(&temporary)?;

@@ -186,6 +186,73 @@ async fn a_finished_load_is_not_taken_up_by_the_same_world_or_by_one_that_never_
     assert_eq!(count_rows(&other).await, 4);
 }
 
+fn spawn_load(cluster: &Cluster, file: &str) -> tokio::process::Child {
+    let mut load = tokio::process::Command::from(zonedb());
+    load.args(["load", file, "--join", &cluster.join(), "--admin-token", ADMIN_TOKEN]);
+    load.kill_on_drop(true).spawn().unwrap()
+}
+
+/// Returns once the load has its record open, as it has while it waits for the lock, or has ended.
+async fn wait_until_at_record(load: &mut tokio::process::Child, record: &str) {
+    let (record, files) =
+        (std::fs::canonicalize(record).unwrap(), format!("/proc/{}/fd", load.id().unwrap()));
+    eventually("the load to open its record", async || {
+        let open = std::fs::read_dir(&files).into_iter().flatten().flatten();
+        let has_opened = open.filter_map(|fd| fd.path().read_link().ok()).any(|path| path == record);
+        (has_opened || load.try_wait().unwrap().is_some()).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_load_is_unfinished_until_every_zone_has_released_its_job() {
+    let mut cluster = Cluster::start(forest(1, 1)).await;
+    let file = begin_load_up_to(&cluster, 1000, 7).await;
+    clear_the_way(&mut cluster, 7).await;
+    // The lock stops the load between its last row and the release.
+    let record = format!("{file}.resume");
+    let lock = std::fs::File::open(&record).unwrap();
+    lock.lock().unwrap();
+    let mut load = spawn_load(&cluster, &file);
+    eventually("the last row", async || (count_rows(&cluster).await == 1001).then_some(())).await;
+    wait_until_at_record(&mut load, &record).await;
+    cluster.nodes.iter_mut().for_each(|node| node.kill());
+    drop(lock);
+    assert!(!load.wait().await.unwrap().success(), "the load succeeded, though its job is still held");
+
+    cluster.nodes.iter_mut().for_each(|node| node.start());
+    cluster.wait_ready().await;
+    let line = std::fs::read_to_string(&record).unwrap().lines().last().unwrap().to_owned();
+    let job = line.split(' ').skip_while(|word| *word != "job").nth(1).unwrap().parse().unwrap();
+    assert!(cluster.operator.holds_job(job).await.unwrap());
+    let again = cluster.cli(&["load", &file]).await;
+    assert_eq!(again.stdout, b"Loaded 1001 rows.\n", "{again:?}");
+    assert!(again.status.success() && !cluster.operator.holds_job(job).await.unwrap());
+    assert_eq!(count_rows(&cluster).await, 1001);
+}
+
+#[tokio::test]
+async fn a_load_and_one_into_another_world_keep_both_their_lines() {
+    let cluster = Cluster::start(forest(1, 1)).await;
+    let file = write_rows(&cluster, [tree(None)]);
+    // The test plays the other load, which has locked the record and read it while it was empty.
+    let (record, next) = (format!("{file}.resume"), format!("{file}.other"));
+    let lock = std::fs::File::create(&record).unwrap();
+    lock.lock().unwrap();
+
+    let mut load = spawn_load(&cluster, &file);
+    wait_until_at_record(&mut load, &record).await;
+    let other = "world 1 rows 00 job 1 part 1000\n";
+    std::fs::write(&next, other).unwrap();
+    std::fs::rename(next, &record).unwrap();
+    drop(lock);
+
+    assert!(load.wait().await.unwrap().success());
+    let lines = std::fs::read_to_string(record).unwrap();
+    assert!(lines.strip_prefix(other).is_some_and(|own| own.starts_with("finished world ")), "{lines}");
+    assert_eq!(count_rows(&cluster).await, 1);
+}
+
 #[tokio::test]
 async fn an_unfinished_load_is_remembered_through_any_number_of_others() {
     let cluster = Cluster::start(forest(2, 1)).await;
