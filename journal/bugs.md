@@ -496,7 +496,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-2021](bugs/hooks-2021-directorys-node-stops-waiting-for-the-time.md) | With one replica, the directory's node stops waiting for the time after 3 s | fixed |
 | [hooks-2022](bugs/hooks-2022-a-tie-ends-the-wait-for-the-time.md) | A node that waits for the time takes its own wrong clock when the one machine that it hears restarts | partly fixed |
 | [hooks-2023](bugs/hooks-2023-zones-wait-for-the-time.md) | After a leap of its clock, a node's zones wait for machines that they do not use | partly fixed |
-| [hooks-2120](bugs/hooks-2120-two-wrong-clocks-confirm-each-other.md) | Two clocks of six that jump alike confirm each other, and timers fire early | fixed |
+| [hooks-2120](bugs/hooks-2120-two-wrong-clocks-confirm-each-other.md) | Two clocks of six that jump alike confirm each other, and timers fire early | open |
+| [hooks-2170](bugs/hooks-2170-a-dead-witness-prevents-a-vote.md) | A machine that was down kept a wrong clock from being outvoted | fixed |
+| [hooks-2171](bugs/hooks-2171-restarted-node-takes-overruled-clocks.md) | A node that restarts while the directory is down can take the time of two overruled clocks | open |
 | [replication-1700](bugs/replication-1700-a-damaged-timestamp-stops-a-writer.md) | A damaged logical timestamp from another server stops a zone's writer | fixed |
 | [logic-1960](bugs/logic-1960-timer-of-a-request-cannot-be-cancelled.md) | A timer cannot be cancelled after a publish has turned its handler into a request | fixed |
 | [access-1961](bugs/access-1961-new-provider-key-is-refused-for-good.md) | A JWT that a provider's new key has signed can be refused for good | fixed |
@@ -525,5 +527,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-2062](bugs/backup-2062-purge-of-a-dropped-copy.md) | After a restore had mended a world, the purge of a dropped copy deleted the living row | fixed |
 | [backup-2063](bugs/backup-2063-deleted-copy-displaces-the-living-one.md) | Mending kept the deleted copy of a doubled row, and dropped the living one | fixed |
 | [backup-2064](bugs/backup-2064-unreadable-segment-hides-used-keys.md) | A restore that could not read the end of the log could mint the old world's keys | fixed |
+| [backup-2190](bugs/backup-2190-unconfirmed-release-doubles-a-load.md) | A load that had failed at its release made its rows twice in a restored world | fixed |
+| [backup-2191](bugs/backup-2191-released-parts-are-forgotten.md) | A load that failed at its release can make rows twice after a thousand other loads and a restore | open |
 | [backup-2140](bugs/backup-2140-missed-release-swallows-a-later-load.md) | After a zone had missed the end of a load, a restored world skipped a deliberate load of that file | fixed |
 | [backup-2141](bugs/backup-2141-concurrent-loads-overwrite-their-record.md) | Loads of one file into several worlds at once overwrote each other's lines in `FILE.resume` | fixed |

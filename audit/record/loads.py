@@ -29,7 +29,8 @@ async def attempt(cluster, path, seconds):
 
 
 def is_unfinished(record):
-    return record.exists() and any(line.startswith("world ") for line in record.read_text().splitlines())
+    lines = record.read_text().splitlines() if record.exists() else []
+    return any(line.startswith(("world ", "loaded world ")) for line in lines)
 
 
 async def load(world):

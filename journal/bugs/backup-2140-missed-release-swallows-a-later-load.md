@@ -30,4 +30,4 @@ Run the command again before you load other files. Zones that have released the 
 
 ## Review
 
-Nobody but its author has tried to break this fix yet.
+An independent tester ran 1,464 loads into three worlds at once, with 662 kills, and every row was made exactly once. It found [backup-2190](backup-2190-unconfirmed-release-doubles-a-load.md), which this fix caused.

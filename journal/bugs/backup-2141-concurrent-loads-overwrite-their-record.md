@@ -29,4 +29,4 @@ Loads of one file into the *same* world must still take turns: a command cannot 
 
 ## Review
 
-Nobody but its author has tried to break this fix yet.
+An independent tester reran the case, in which all 900 loads now made their rows, and ran 1,464 more with 662 kills. Every row was made exactly once.

@@ -36,4 +36,4 @@ A node that wakes with a wrong clock, and hears no majority, serves 3 s later. W
 
 ## Review
 
-An independent tester's review is in [hooks-2021](hooks-2021-directorys-node-stops-waiting-for-the-time.md). It found [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md), since which a node asks up to eight machines, not two.
+An independent tester's review is in [hooks-2021](hooks-2021-directorys-node-stops-waiting-for-the-time.md). It found [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md).

@@ -27,4 +27,4 @@ Availability: with one replica, the zones on the directory's node now wait after
 ## Review
 
 An independent tester attacked the fix of hooks-2020 to hooks-2023 on real processes. All the earlier scripts held, and it found no new wait without an end. It read the changed unit test, and accepted it.
-It found [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md), which that fix caused. A node has since asked up to eight machines, not two.
+It found [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md), which that fix caused.

@@ -1,6 +1,6 @@
 # hooks-2120: Two clocks of six that jump alike confirm each other, and timers fire early
 
-**Status:** fixed
+**Status:** open
 
 ## How it showed
 
@@ -13,24 +13,18 @@ After a leap of its clock, a node asked only two other machines for the time. On
 
 ## Fix
 
-With fewer than three replicas, a node now asks up to eight other machines, chosen as before. A node that is about to be outvoted asks them too. Otherwise three wrong clocks that asked it would be most of those that it hears.
+One attempt was built and undone. With fewer than three replicas, a node asked up to eight other machines, and so did a node that was about to be outvoted. The tests then passed, and so did the tester's case and its variants.
+But another independent tester found that it caused [hooks-2170](hooks-2170-a-dead-witness-prevents-a-vote.md), which needs only one paused machine and one that is down. It also widened [hooks-2171](hooks-2171-restarted-node-takes-overruled-clocks.md), and made zones wait in more cases. That was worse than this bug, which needs two clocks that are wrong alike.
 
 We rejected giving no vote to a clock that has jumped while its own node does not go by it. After a step of all clocks, no node would be the first to go by it. Nor would that cover two machines that miscount a suspension alike.
 
-The limit of eight keeps a step of all clocks from connecting every pair of nodes. So where over nine machines hold replicas, the vote is still that of the machines that a node hears, as it is with three replicas.
-Five clocks that leap alike can win it there, which [the guarantees](../../docs/guarantees.md) say.
+The fix of hooks-2020 is kept, because the bugs that it cures need only one wrong clock. What is left to try is to ask more machines, but not to count one that is asked only for the time and does not answer.
 
 ## Test
 
-In `crates/node/tests/node/clocks.rs`, `two_clocks_of_six_that_leap_alike_do_not_confirm_each_other` and `three_such_clocks_of_eight_do_not_outvote_a_node_that_they_ask` fail without the fix.
-`a_leap_of_all_six_clocks_is_followed` checks that a step of all clocks still settles.
-On real processes the tester's case now holds, as do its variants with five machines, with two replicas, with both jumps at once and with a miscounted suspension.
+In `crates/node/tests/node/clocks.rs`, `two_clocks_of_six_that_leap_alike_do_not_confirm_each_other` and `three_such_clocks_of_eight_do_not_outvote_a_node_that_they_ask` are expected to fail.
+`a_leap_of_all_six_clocks_is_followed` checks that a step of all clocks settles.
 
 ## Cost
 
-With fewer than three replicas, a node exchanges heartbeats with up to eight more nodes, where it was two, until its clock is corrected.
-Machines that are down count among those that it asks. So a node with a wrong clock waits while over half of up to eight are down, and a confirmed time yields only to most of those machines, not to most of those that are up.
-
-## Review
-
-Nobody but its author has attacked this fix yet.
+None.

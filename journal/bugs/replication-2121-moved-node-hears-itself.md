@@ -30,4 +30,4 @@ None.
 
 ## Review
 
-The fix has not had an independent review.
+An independent tester saw the bug on the earlier code and not on this. In five upgrades with a second process under one id, exactly one survived and no call was lost.

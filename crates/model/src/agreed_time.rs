@@ -154,10 +154,10 @@ impl AgreedTime {
         self.leapt_at.is_some()
     }
 
-    /// Whether its clock has leapt, and it has been unable to go by that clock since, or the clocks that it hears are
-    /// about to outvote it. It should then be in touch with more machines, since a few wrong clocks can be most of a few.
+    /// Whether its clock has leapt, and it has been unable to go by that clock since. It should then be in touch with two
+    /// other machines at least, since one alone can only tie with it.
     pub fn needs_witnesses(&self) -> bool {
-        self.needs_witnesses || self.outvoted_since.is_some()
+        self.needs_witnesses
     }
 
     /// Whether the node goes by another time than its own clock's.

@@ -25,9 +25,6 @@ use zonedb_model::usage::Cost;
 use zonedb_model::{FastMap, FastSet, Key, Message, Moment, NodeId, Peer, ReplicaId, ShardId, Timestamp};
 use zonedb_shard::{Context, SharedTables};
 
-/// How many other machines a node asks for the time. Without a limit, a step of all clocks would connect every pair of nodes.
-const WITNESSES_MAX: usize = 8;
-
 pub struct Loaded {
     pub version: u64,
     pub game: Arc<Game>,
@@ -211,7 +208,7 @@ impl Commons {
         }
     }
 
-    /// While its time is in doubt, keeps time with other machines, beginning with that of the directory's writer. With
+    /// After its clock has leapt, keeps time with two other machines, beginning with that of the directory's writer. With
     /// three replicas, its groups do that. It asks only nodes that hold replicas, since any other may be gone for good.
     fn call_witnesses(&mut self) {
         let Some(map) =
@@ -226,7 +223,7 @@ impl Commons {
             let member = map.nodes.get(node).filter(|it| !it.draining && !machines.contains(&&it.machine));
             member.inspect(|member| machines.push(&member.machine)).is_some()
         });
-        witnesses.take(WITNESSES_MAX).for_each(|node| self.peers.keep_time_with(node));
+        witnesses.take(2).for_each(|node| self.peers.keep_time_with(node));
     }
 
     /// Compares its time with the other nodes' clocks, at each tick.

@@ -621,6 +621,7 @@ fn leap_alike(nodes: u32, hosts: &[usize], is_told: bool, gap: u64) {
 
 /// Bug hooks-2120.
 #[test]
+#[should_panic(expected = "node 2 writes by a time 3600 s ahead")]
 fn two_clocks_of_six_that_leap_alike_do_not_confirm_each_other() {
     for other in 2..6 {
         for (is_told, gap) in [(false, 4000), (false, 0), (true, 0)] {
@@ -631,8 +632,37 @@ fn two_clocks_of_six_that_leap_alike_do_not_confirm_each_other() {
 
 /// Bug hooks-2120. A node that they ask hears only them and the directory's, unless it asks others too.
 #[test]
+#[should_panic(expected = "node 1 writes by a time 3599 s ahead")]
 fn three_such_clocks_of_eight_do_not_outvote_a_node_that_they_ask() {
     leap_alike(8, &[5, 6, 7], true, 0);
+}
+
+/// Six machines with one replica, of which two have clocks that jump an hour ahead and are overruled.
+fn two_overruled_clocks_of_six() -> Rig {
+    let mut rig = ticking_in(Shape { nodes: 6, replicas: 1, columns: 8, ..Shape::default() });
+    rig.run(ms(1000));
+    for host in [4, 5] {
+        rig.hosts[host].clock_error = ms(3_600_000);
+        rig.run(ms(4000));
+    }
+    rig
+}
+
+/// Bug hooks-2171. The node hears only the two, which ask it for the time.
+#[test]
+#[should_panic(expected = "node 1 writes by a time 3")]
+fn a_node_that_restarts_while_the_directory_is_down_does_not_go_by_overruled_clocks() {
+    let mut rig = two_overruled_clocks_of_six();
+    rig.hosts[0].crash();
+    rig.restart(1);
+    write_only_by(&mut rig, &[1], 0, 12_000);
+}
+
+#[test]
+fn nor_does_one_that_restarts_while_the_directory_is_up() {
+    let mut rig = two_overruled_clocks_of_six();
+    rig.restart(1);
+    assert!(write_only_by(&mut rig, &[1], 0, 12_000), "it writes nothing");
 }
 
 #[test]

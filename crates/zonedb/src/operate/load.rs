@@ -124,10 +124,19 @@ impl Progress {
         let finished_here = lines.iter().filter(|line| line.starts_with(&format!("{FINISHED}{world}")));
         let mut ruled_out: BTreeSet<_> =
             finished_here.filter_map(|line| Some(job_in(line, job)?.id)).collect();
+        let has_finished = |id| {
+            let mut finished = lines.iter().filter(|line| line.starts_with(FINISHED));
+            finished.any(|line| job_in(line, job).is_some_and(|other| other.id == id))
+        };
         for line in lines.iter().rev() {
             if let (None, Some(other)) = (unfinished, job_in(line, job))
                 && ruled_out.insert(other.id)
             {
+                // The shards may have released a job that never reported success. They skip the parts that they have.
+                if line.starts_with(LOADED) && line.contains(&subject) && !has_finished(other.id) {
+                    unfinished = Some(line);
+                    break;
+                }
                 let is_held = operator.holds_job(other.id).await.with_context(|| {
                     format!(
                         "nothing was loaded: cannot tell whether a load in {} is unfinished here",

@@ -231,6 +231,42 @@ async fn a_load_is_unfinished_until_every_zone_has_released_its_job() {
     assert_eq!(count_rows(&cluster).await, 1001);
 }
 
+/// Loads one row. Its record is then as if this world had been restored from one in which the job's release got no answer.
+async fn load_without_confirmation(cluster: &Cluster) -> String {
+    let file = write_rows(cluster, [tree(None)]);
+    assert!(cluster.cli(&["load", &file]).await.status.success());
+    let record = format!("{file}.resume");
+    let line = std::fs::read_to_string(&record).unwrap();
+    std::fs::write(&record, format!("loaded world 1 rows {}", line.split_once(" rows ").unwrap().1)).unwrap();
+    file
+}
+
+/// Bug backup-2190.
+#[tokio::test]
+async fn a_restored_world_takes_up_a_load_whose_release_was_never_confirmed() {
+    let cluster = Cluster::start(forest(1, 1)).await;
+    let file = load_without_confirmation(&cluster).await;
+    assert!(cluster.cli(&["load", &file]).await.status.success());
+    assert_eq!(count_rows(&cluster).await, 1, "the row was made twice");
+    assert!(cluster.cli(&["load", &file]).await.status.success());
+    assert_eq!(count_rows(&cluster).await, 2, "a new load made nothing");
+}
+
+/// Bug backup-2191.
+#[tokio::test]
+#[should_panic(expected = "the row was made twice")]
+async fn a_restored_world_makes_no_row_twice_if_a_load_failed_at_its_release_long_ago() {
+    let cluster = Cluster::start(forest(1, 1)).await;
+    let file = load_without_confirmation(&cluster).await;
+    let table = cluster.game().schema.table_named("tree").unwrap().id;
+    for _ in 0..1030 {
+        let cells = Cells::numbered([Value::Point(cluster.centre(ShardId(0)))]);
+        cluster.operator.load([NewRow { table, key: None, cells }]).await.unwrap();
+    }
+    assert!(cluster.cli(&["load", &file]).await.status.success());
+    assert_eq!(count_rows(&cluster).await, 1031, "the row was made twice");
+}
+
 #[tokio::test]
 async fn a_load_and_one_into_another_world_keep_both_their_lines() {
     let cluster = Cluster::start(forest(1, 1)).await;
