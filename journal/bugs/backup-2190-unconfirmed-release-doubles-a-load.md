@@ -19,7 +19,7 @@ The limit that backup-2140's file gives under its cost remains, and is [backup-2
 
 ## Test
 
-`a_restored_world_takes_up_a_load_whose_release_was_never_confirmed`, in `crates/zonedb/tests/cluster/loading.rs`, fails without the fix.
+`a_restored_world_takes_up_a_load_whose_release_was_never_confirmed`, in `crates/zonedb/tests/cluster/loading.rs`, fails without the fix. The tester's case now makes 20 rows on real processes.
 
 ## Cost
 

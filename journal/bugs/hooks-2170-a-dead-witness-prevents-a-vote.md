@@ -13,7 +13,7 @@ In that attempt, a node that was about to be outvoted asked more machines, and c
 
 ## Fix
 
-The attempt was undone. The tester's case holds on the code from before it.
+The attempt was undone. The tester's case holds again on real processes.
 
 ## Test
 
