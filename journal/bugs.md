@@ -528,6 +528,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-2063](bugs/backup-2063-deleted-copy-displaces-the-living-one.md) | Mending kept the deleted copy of a doubled row, and dropped the living one | fixed |
 | [backup-2064](bugs/backup-2064-unreadable-segment-hides-used-keys.md) | A restore that could not read the end of the log could mint the old world's keys | fixed |
 | [backup-2190](bugs/backup-2190-unconfirmed-release-doubles-a-load.md) | A load that had failed at its release made its rows twice in a restored world | fixed |
+| [backup-2200](bugs/backup-2200-unconfirmed-job-displaces-a-held-one.md) | Another world's unconfirmed load displaced the one that a restored world held | fixed |
+| [backup-2201](bugs/backup-2201-second-restore-doubles-a-load.md) | A load that failed at its release makes its rows twice in a second restored world | open |
 | [backup-2191](bugs/backup-2191-released-parts-are-forgotten.md) | A load that failed at its release can make rows twice after a thousand other loads and a restore | open |
 | [backup-2140](bugs/backup-2140-missed-release-swallows-a-later-load.md) | After a zone had missed the end of a load, a restored world skipped a deliberate load of that file | fixed |
 | [backup-2141](bugs/backup-2141-concurrent-loads-overwrite-their-record.md) | Loads of one file into several worlds at once overwrote each other's lines in `FILE.resume` | fixed |

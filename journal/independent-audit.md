@@ -104,7 +104,7 @@ No run had a resident closed for a wrong clock, or a call refused for one, so th
 ## Whole runs with edges
 
 These used release builds, of `02d093a` unless a row names another commit. Each whole run played on 8 cores of its own, on a host of 32 whose other cores had a load of 50 to 200. The sentinels' own process was never held up for over 0.23 s.
-One of them exited with 0.
+Two of them exited with 0.
 
 | Run | Faults | Transactions | Frames | Resumes | Exit |
 |---|--:|--:|--:|--:|---|
@@ -114,6 +114,7 @@ One of them exited with 0.
 | `--seed 13501`, with those trials mended | 70 | 1,057,533 | 1,300,350 | 14,160 | **1: a returning player's call was refused after 2.01 s,** against C8's two seconds ([hooks-1943](bugs/hooks-1943-held-welcome-delays-a-refusal.md)). Both mended trials reached their cases. No planted fault was tried |
 | `--seed 13501` on `e0ae004`, which fixes that | 70 | 1,088,005 | 1,297,015 | 14,032 | 0, with all 92 planted faults caught |
 | `--seed 13503` on `75fbaa9` | 70 | 1,070,776 | 1,279,560 | 13,540 | **2:** no promise was broken, but one planted fault, an edge that stops without a word, was not reported under its promise. The cause has not been traced |
+| `--seed 13504` on `525d509` | 70 | 1,114,434 | 1,309,810 | 13,841 | 0, with all 92 planted faults caught |
 
 In the runs of `02d093a`, a zone's longest gap between commits was 0.85 s after the loss of a node, and 3.16 s after the loss of a gateway, an edge or a host. The bounds are 3 s and 5 s.
 

@@ -29,8 +29,7 @@ async def attempt(cluster, path, seconds):
 
 
 def is_unfinished(record):
-    lines = record.read_text().splitlines() if record.exists() else []
-    return any(line.startswith(("world ", "loaded world ")) for line in lines)
+    return record.exists() and any(line.startswith("world ") for line in record.read_text().splitlines())
 
 
 async def load(world):

@@ -23,4 +23,8 @@ The limit that backup-2140's file gives under its cost remains, and is [backup-2
 
 ## Cost
 
-None.
+A command that is killed just after it has printed "Loaded" leaves the same record as one that failed. So the next load of that file, now also in a restored world, only finishes it, and makes no rows. It says that it is continuing a load.
+
+## Review
+
+An independent tester reran the case, which holds. It found [backup-2200](backup-2200-unconfirmed-job-displaces-a-held-one.md), which this fix caused, the cost above, and [backup-2201](backup-2201-second-restore-doubles-a-load.md), which the fix leaves.

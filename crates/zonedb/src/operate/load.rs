@@ -128,14 +128,14 @@ impl Progress {
             let mut finished = lines.iter().filter(|line| line.starts_with(FINISHED));
             finished.any(|line| job_in(line, job).is_some_and(|other| other.id == id))
         };
+        let mut unconfirmed = None;
         for line in lines.iter().rev() {
             if let (None, Some(other)) = (unfinished, job_in(line, job))
                 && ruled_out.insert(other.id)
             {
                 // The shards may have released a job that never reported success. They skip the parts that they have.
                 if line.starts_with(LOADED) && line.contains(&subject) && !has_finished(other.id) {
-                    unfinished = Some(line);
-                    break;
+                    unconfirmed.get_or_insert(line);
                 }
                 let is_held = operator.holds_job(other.id).await.with_context(|| {
                     format!(
@@ -146,6 +146,8 @@ impl Progress {
                 unfinished = is_held.then_some(line);
             }
         }
+        // A job that this world holds comes first, since the other may be that of an unrelated world.
+        let unfinished = unfinished.or(unconfirmed);
         let is_resumed = unfinished.is_some();
         if let Some(line) = unfinished {
             let Some(earlier) = job_in(line, job).filter(|_| line.contains(&subject)) else {

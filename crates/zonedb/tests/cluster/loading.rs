@@ -252,6 +252,34 @@ async fn a_restored_world_takes_up_a_load_whose_release_was_never_confirmed() {
     assert_eq!(count_rows(&cluster).await, 2, "a new load made nothing");
 }
 
+/// Bug backup-2200.
+#[tokio::test]
+async fn a_job_that_a_restored_world_holds_comes_before_another_worlds_unconfirmed_one() {
+    let cluster = Cluster::start(forest(1, 1)).await;
+    let file = begin_load(&cluster, 1000).await;
+    let record = format!("{file}.resume");
+    let line = std::fs::read_to_string(&record).unwrap();
+    let own = line.lines().last().unwrap().split_once(" rows ").unwrap().1;
+    let rows = own.split_once(" job ").unwrap().0;
+    std::fs::write(&record, format!("world 1 rows {own}\nloaded world 2 rows {rows} job 7 part 1000\n"))
+        .unwrap();
+    go_on(&cluster, &file, 1000).await;
+}
+
+/// Bug backup-2201.
+#[tokio::test]
+#[should_panic(expected = "the row was made twice")]
+async fn a_second_restored_world_takes_up_such_a_load_after_the_first_has_finished_it() {
+    let cluster = Cluster::start(forest(1, 1)).await;
+    let file = load_without_confirmation(&cluster).await;
+    let record = format!("{file}.resume");
+    let line = std::fs::read_to_string(&record).unwrap();
+    let finished = line.replace("loaded world 1 ", "finished world 2 ");
+    std::fs::write(&record, format!("{line}{finished}")).unwrap();
+    assert!(cluster.cli(&["load", &file]).await.status.success());
+    assert_eq!(count_rows(&cluster).await, 1, "the row was made twice");
+}
+
 /// Bug backup-2191.
 #[tokio::test]
 #[should_panic(expected = "the row was made twice")]
