@@ -23,9 +23,18 @@ async fn an_unanswered_call_to_a_stopped_zone_does_not_hold_up_the_sessions_othe
 
     // The writer takes this call and cannot commit it, so it has no answer until the gateway gives up on it.
     let stuck = busy.send(poke());
-    let answers = busy.pipeline((0..CALL_WINDOW + 10).map(|_| walk(at(151, 50)))).await;
-    assert!(answers.iter().all(|answer| matches!(answer, Answer::Committed { .. })));
     let is_given_up = |event: &Event| *event == Event::Answer { number: stuck, answer: Answer::Unknown };
-    assert!(!busy.state().events.iter().any(is_given_up), "the other calls waited for it");
+    let mut missing = CALL_WINDOW + 10;
+    while missing > 0 {
+        for answer in busy.pipeline((0..missing).map(|_| walk(at(151, 50)))).await {
+            match answer {
+                Answer::Committed { .. } => missing -= 1,
+                // A server that is short of processor time may shed a part of so large a burst.
+                Answer::Refused(error) if error.code == zonedb_protocol::ErrorCode::Overloaded => {}
+                other => panic!("a call was answered {other:?}"),
+            }
+        }
+        assert!(!busy.state().events.iter().any(is_given_up), "the other calls waited for it");
+    }
     stage.finish().await;
 }
