@@ -2,8 +2,8 @@
 //!
 //! The rows for each shard are cut into numbered parts, and each part is sent once the one before it has committed.
 //! The cuts depend only on the rows, and a shard remembers how far each recent job has come. So a job that is run again
-//! with the same rows creates only those that are missing. A job that may be run again is held by its shards until it is
-//! released, so that it stays among the recent ones.
+//! with the same rows creates only those that are missing. A job that may be run again is held by its shards for good, so
+//! that it stays among the recent ones.
 
 use crate::{Error, Operator, Result};
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,7 +39,7 @@ pub struct LoadJob {
     /// A random number.
     pub id: u64,
     pub rows_a_part: usize,
-    /// Whether the shards hold the job until [`Operator::release_job`].
+    /// Whether the shards remember the job for good, however many others follow it.
     pub is_held: bool,
 }
 
@@ -96,16 +96,19 @@ impl Operator {
         loader.finish().await.map(|shards| (count, shards))
     }
 
-    /// Whether this world has rows of a job that has not been released, as when it was restored during that job.
-    pub async fn holds_job(&self, job: u64) -> Result<bool> {
+    /// How many zones hold this job or this receipt.
+    pub async fn count_holders(&self, id: u64) -> Result<usize> {
         let zones = self.map().await?.world.grid.shards();
-        let outcomes = self.ask_all(zones.map(|zone| (zone, AroundLoad::IsJobHeld(job)))).await?;
-        Ok(outcomes.contains(&Outcome::Committed(Value::Bool(true))))
+        let outcomes = self.ask_all(zones.map(|zone| (zone, AroundLoad::IsJobHeld(id)))).await?;
+        Ok(outcomes.iter().filter(|outcome| **outcome == Outcome::Committed(Value::Bool(true))).count())
     }
 
-    /// Lets these shards forget a job that will not be run again.
-    pub async fn release_job(&self, job: u64, shards: BTreeSet<ShardId>) -> Result<()> {
-        self.ask_all(shards.into_iter().map(|shard| (shard, AroundLoad::HoldJob(job, false)))).await.map(drop)
+    /// Leaves a new random number in these shards, and returns it. They hold it for good, as a job without parts.
+    /// So it shows whether a world descends from this one as it is now.
+    pub async fn leave_receipt(&self, shards: &BTreeSet<ShardId>) -> Result<u64> {
+        let receipt = zonedb_net::random();
+        self.ask_all(shards.iter().map(|shard| (*shard, AroundLoad::HoldJob(receipt, true)))).await?;
+        Ok(receipt)
     }
 
     /// Keeps the world from minting those of these keys that a shard other than `holder` would mint. They come from a

@@ -1,4 +1,8 @@
 //! `zonedb load`: fills a world from JSON lines, without running the game.
+//!
+//! The zones never forget how far the job of a file has come, so sending all its parts again is always safe.
+//! A job is over in a world only if a run of it has reported success there, or has left its receipt there and then
+//! reported success. Any other job that the world holds is taken up.
 
 use crate::access::Access;
 use anyhow::{Context, Result, anyhow, bail};
@@ -27,7 +31,7 @@ Standard input and pipes cannot be resumed, so save a large load to a file first
 
 const INCOMPLETE: &str = "only some of the rows may have been loaded";
 
-/// Goes before the line of a job that has made all its rows, but that some shards may still hold.
+/// Goes before the line of a job that has made all its rows, but has not reported success.
 const LOADED: &str = "loaded ";
 /// Goes before the line of a job that has finished.
 const FINISHED: &str = "finished ";
@@ -64,12 +68,7 @@ pub async fn run(args: Args) -> Result<()> {
         ProgressBar::new_spinner().with_style(indicatif::ProgressStyle::with_template("{human_pos} rows")?);
     let job = progress.as_ref().map_or_else(|| LoadJob::new(&map), |progress| progress.job);
     let rows = spinner.wrap_iter(rows(input, &game.schema));
-    let loaded = if progress.as_ref().is_some_and(|progress| progress.is_loaded) {
-        // A shard that has released the job may have forgotten its parts, so none is sent again.
-        Ok((rows.count() as u64, map.world.grid.shards().collect()))
-    } else {
-        operator.try_load(job, rows).await
-    };
+    let loaded = operator.try_load(job, rows).await;
     spinner.finish_and_clear();
     let Some(progress) = progress else {
         println!("Loaded {} rows.", loaded.context(INCOMPLETE)?.0);
@@ -83,13 +82,14 @@ pub async fn run(args: Args) -> Result<()> {
         _ => "Run this again with the same file, to load just the rest",
     };
     let (count, shards) = loaded.with_context(|| format!("{INCOMPLETE}. {advice}"))?;
-    // A restored world takes a job that is still held for unfinished, so until the release it is.
     let end = async {
-        progress.mark(LOADED)?;
-        operator.release_job(job.id, shards).await?;
+        // A record that cannot be written must fail the load before it has reported success.
+        progress.mark(LOADED, "")?;
+        // Each run has a receipt of its own, because one that fails from here on may have left it too.
+        let receipt = operator.leave_receipt(&shards).await?;
         // This comes first, or a command that was killed could have finished without saying so.
         println!("Loaded {count} rows.");
-        progress.mark(FINISHED)
+        progress.mark(FINISHED, &format!("receipt {receipt} zones {} ", shards.len()))
     };
     end.await.context(
         "all the rows were loaded, but the load has not finished. Run this again with the same file, which makes no row twice",
@@ -103,8 +103,6 @@ struct Progress {
     /// How this world's line begins.
     world: String,
     job: LoadJob,
-    /// Whether an earlier run has made all the rows in this world.
-    is_loaded: bool,
 }
 
 impl Progress {
@@ -118,36 +116,9 @@ impl Progress {
         let (path, world) = (PathBuf::from(path), format!("world {} ", history.0));
         let (subject, lines) = (format!("rows {} job ", sha256(rows)?), read_lines(&path)?);
         let mut job = LoadJob { is_held: true, ..LoadJob::new(&map) };
-        let mut unfinished = lines.iter().find(|line| without_loaded(line).starts_with(&world));
-        // A restored world has a new id, and the jobs of the world that it was restored from.
-        // A job that has finished in this very world is over, even if a shard has missed its release.
-        let finished_here = lines.iter().filter(|line| line.starts_with(&format!("{FINISHED}{world}")));
-        let mut ruled_out: BTreeSet<_> =
-            finished_here.filter_map(|line| Some(job_in(line, job)?.id)).collect();
-        let has_finished = |id| {
-            let mut finished = lines.iter().filter(|line| line.starts_with(FINISHED));
-            finished.any(|line| job_in(line, job).is_some_and(|other| other.id == id))
-        };
-        let mut unconfirmed = None;
-        for line in lines.iter().rev() {
-            if let (None, Some(other)) = (unfinished, job_in(line, job))
-                && ruled_out.insert(other.id)
-            {
-                // The shards may have released a job that never reported success. They skip the parts that they have.
-                if line.starts_with(LOADED) && line.contains(&subject) && !has_finished(other.id) {
-                    unconfirmed.get_or_insert(line);
-                }
-                let is_held = operator.holds_job(other.id).await.with_context(|| {
-                    format!(
-                        "nothing was loaded: cannot tell whether a load in {} is unfinished here",
-                        path.display()
-                    )
-                })?;
-                unfinished = is_held.then_some(line);
-            }
-        }
-        // A job that this world holds comes first, since the other may be that of an unrelated world.
-        let unfinished = unfinished.or(unconfirmed);
+        let unfinished = find_unfinished(&lines, &world, job, operator).await.with_context(|| {
+            format!("nothing was loaded: cannot tell whether a load in {} is unfinished here", path.display())
+        })?;
         let is_resumed = unfinished.is_some();
         if let Some(line) = unfinished {
             let Some(earlier) = job_in(line, job).filter(|_| line.contains(&subject)) else {
@@ -161,12 +132,12 @@ impl Progress {
             eprintln!("Continuing an unfinished load of these rows.");
             job = earlier;
             if without_loaded(line).starts_with(&world) {
-                return Ok(Some(Self { path, world, job, is_loaded: line.starts_with(LOADED) }));
+                return Ok(Some(Self { path, world, job }));
             }
         }
         let line = format!("{world}{subject}{} part {}", job.id, job.rows_a_part);
         match update_lines(&path, |lines| lines.push(line)) {
-            Ok(()) => Ok(Some(Self { path, world, job, is_loaded: false })),
+            Ok(()) => Ok(Some(Self { path, world, job })),
             // Without a record this would be a new job, which would make the earlier one's rows again.
             Err(why) if is_resumed => Err(why.context("nothing was loaded")),
             Err(why) => {
@@ -176,17 +147,54 @@ impl Progress {
         }
     }
 
-    /// Puts `stage` before the line of this job in this world, unless that has finished.
-    fn mark(&self, stage: &str) -> Result<()> {
+    /// Puts `stage` before the line of this job in this world, and `note` after the world, unless the job has finished.
+    fn mark(&self, stage: &str, note: &str) -> Result<()> {
         update_lines(&self.path, |lines| {
             for line in lines {
                 let is_this_job = job_in(line, self.job).is_some_and(|job| job.id == self.job.id);
-                if is_this_job && without_loaded(line).starts_with(&self.world) {
-                    *line = format!("{stage}{}", without_loaded(line));
+                if is_this_job && let Some(rest) = without_loaded(line).strip_prefix(&self.world) {
+                    *line = format!("{stage}{}{note}{rest}", self.world);
                 }
             }
         })
     }
+}
+
+/// The line of a job that is unfinished in this world, whose own lines begin with `world`.
+async fn find_unfinished<'a>(
+    lines: &'a [String],
+    world: &str,
+    new: LoadJob,
+    operator: &Operator,
+) -> Result<Option<&'a String>> {
+    if let Some(line) = lines.iter().find(|line| without_loaded(line).starts_with(world)) {
+        return Ok(Some(line));
+    }
+    // A restored world has a new id, and the jobs and receipts of the world that it was restored from.
+    let id_in = |line: &String| job_in(line, new).map(|job| job.id);
+    let finished_here = lines.iter().filter(|line| line.starts_with(&format!("{FINISHED}{world}")));
+    let mut ruled_out: BTreeSet<_> = finished_here.filter_map(id_in).collect();
+    'jobs: for line in lines.iter().rev() {
+        let Some(id) = id_in(line).filter(|id| ruled_out.insert(*id)) else { continue };
+        if operator.count_holders(id).await? == 0 {
+            continue;
+        }
+        let runs = lines.iter().filter(|line| id_in(line) == Some(id));
+        for (receipt, zones) in runs.filter_map(|line| receipt_in(line)) {
+            // Zones are restored by their own clocks, so one may have the receipt while another lacks rows.
+            if operator.count_holders(receipt).await? >= zones {
+                continue 'jobs;
+            }
+        }
+        return Ok(Some(line));
+    }
+    Ok(None)
+}
+
+/// The receipt of the run that finished this line's job, and in how many zones it was left.
+fn receipt_in(line: &str) -> Option<(u64, usize)> {
+    let (receipt, rest) = line.split_once(" receipt ")?.1.split_once(" zones ")?;
+    Some((receipt.parse().ok()?, rest.split_once(' ')?.0.parse().ok()?))
 }
 
 /// The line without [`LOADED`].

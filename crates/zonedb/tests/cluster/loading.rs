@@ -205,11 +205,11 @@ async fn wait_until_at_record(load: &mut tokio::process::Child, record: &str) {
 }
 
 #[tokio::test]
-async fn a_load_is_unfinished_until_every_zone_has_released_its_job() {
+async fn a_load_is_unfinished_until_every_zone_has_its_receipt() {
     let mut cluster = Cluster::start(forest(1, 1)).await;
     let file = begin_load_up_to(&cluster, 1000, 7).await;
     clear_the_way(&mut cluster, 7).await;
-    // The lock stops the load between its last row and the release.
+    // The lock stops the load between its last row and its receipt.
     let record = format!("{file}.resume");
     let lock = std::fs::File::open(&record).unwrap();
     lock.lock().unwrap();
@@ -218,17 +218,43 @@ async fn a_load_is_unfinished_until_every_zone_has_released_its_job() {
     wait_until_at_record(&mut load, &record).await;
     cluster.nodes.iter_mut().for_each(|node| node.kill());
     drop(lock);
-    assert!(!load.wait().await.unwrap().success(), "the load succeeded, though its job is still held");
+    assert!(!load.wait().await.unwrap().success(), "the load succeeded, though it has left no receipt");
 
     cluster.nodes.iter_mut().for_each(|node| node.start());
     cluster.wait_ready().await;
     let line = std::fs::read_to_string(&record).unwrap().lines().last().unwrap().to_owned();
     let job = line.split(' ').skip_while(|word| *word != "job").nth(1).unwrap().parse().unwrap();
-    assert!(cluster.operator.holds_job(job).await.unwrap());
+    assert_eq!(cluster.operator.count_holders(job).await.unwrap(), 1);
     let again = cluster.cli(&["load", &file]).await;
     assert_eq!(again.stdout, b"Loaded 1001 rows.\n", "{again:?}");
-    assert!(again.status.success() && !cluster.operator.holds_job(job).await.unwrap());
+    assert!(again.status.success());
     assert_eq!(count_rows(&cluster).await, 1001);
+
+    // The job is over in a restored world too, so that takes a changed file as a new load.
+    pretend_to_restore(&cluster, &file).await;
+    succeed(&cluster, &["load", &write_one_row(&cluster)]).await;
+    assert_eq!(count_rows(&cluster).await, 1002);
+}
+
+/// Changes the file's record to be as if this world had just been restored from the one that it names.
+async fn pretend_to_restore(cluster: &Cluster, file: &str) {
+    let (record, world) = (format!("{file}.resume"), cluster.operator.map().await.unwrap().world.history.0);
+    let lines = std::fs::read_to_string(&record).unwrap();
+    assert!(lines.contains(&format!("world {world} ")), "{lines}");
+    std::fs::write(&record, lines.replace(&format!("world {world} "), "world 1 ")).unwrap();
+}
+
+#[tokio::test]
+async fn a_restored_world_takes_up_a_finished_load_whose_receipt_one_zone_lacks() {
+    let cluster = Cluster::start(forest(2, 1)).await;
+    let file = write_one_row(&cluster);
+    succeed(&cluster, &["load", &file]).await;
+    pretend_to_restore(&cluster, &file).await;
+    let record = format!("{file}.resume");
+    let line = std::fs::read_to_string(&record).unwrap();
+    std::fs::write(&record, line.replace(" zones 1 ", " zones 2 ")).unwrap();
+    succeed(&cluster, &["load", &file]).await;
+    assert_eq!(count_rows(&cluster).await, 1, "the row was made twice");
 }
 
 /// Loads one row. Its record is then as if this world had been restored from one in which the job's release got no answer.
@@ -268,7 +294,6 @@ async fn a_job_that_a_restored_world_holds_comes_before_another_worlds_unconfirm
 
 /// Bug backup-2201.
 #[tokio::test]
-#[should_panic(expected = "the row was made twice")]
 async fn a_second_restored_world_takes_up_such_a_load_after_the_first_has_finished_it() {
     let cluster = Cluster::start(forest(1, 1)).await;
     let file = load_without_confirmation(&cluster).await;
@@ -282,7 +307,6 @@ async fn a_second_restored_world_takes_up_such_a_load_after_the_first_has_finish
 
 /// Bug backup-2191.
 #[tokio::test]
-#[should_panic(expected = "the row was made twice")]
 async fn a_restored_world_makes_no_row_twice_if_a_load_failed_at_its_release_long_ago() {
     let cluster = Cluster::start(forest(1, 1)).await;
     let file = load_without_confirmation(&cluster).await;
@@ -293,6 +317,35 @@ async fn a_restored_world_makes_no_row_twice_if_a_load_failed_at_its_release_lon
     }
     assert!(cluster.cli(&["load", &file]).await.status.success());
     assert_eq!(count_rows(&cluster).await, 1031, "the row was made twice");
+}
+
+/// Writes a file of one row, and returns its path.
+pub fn write_one_row(cluster: &Cluster) -> String {
+    write_rows(cluster, [tree(None)])
+}
+
+/// Runs a load that does all its work in the world, and fails when it comes to say so.
+pub async fn fail_at_the_end(cluster: &Cluster, file: &str) {
+    let mut load = tokio::process::Command::from(zonedb());
+    load.args(["load", file, "--join", &cluster.join(), "--admin-token", ADMIN_TOKEN]);
+    let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    assert!(!load.stdout(full).status().await.unwrap().success());
+}
+
+/// Bug backup-2370. The second cluster plays the first after it has lost the load.
+#[tokio::test]
+async fn a_load_that_failed_at_its_end_makes_the_rows_that_its_world_has_lost_since() {
+    let before = Cluster::start(forest(1, 1)).await;
+    let after = Cluster::start_out_of_turn(forest(1, 1)).await;
+    let file = write_one_row(&before);
+    fail_at_the_end(&before, &file).await;
+    let record = format!("{file}.resume");
+    let line = std::fs::read_to_string(&record).unwrap();
+    let world = after.operator.map().await.unwrap().world.history.0;
+    std::fs::write(&record, format!("loaded world {world} rows {}", line.split_once(" rows ").unwrap().1))
+        .unwrap();
+    succeed(&after, &["load", &file]).await;
+    assert_eq!(count_rows(&after).await, 1);
 }
 
 #[tokio::test]

@@ -3,7 +3,8 @@
 use super::{Store, backed_up_past, now, stdout};
 use crate::harness::{Cluster, Shape, eventually, take_turn};
 use crate::loading::{
-    add_shared_table, begin_load, begin_load_up_to, clear_the_way, forest, go_on, invent, succeed,
+    add_shared_table, begin_load, begin_load_up_to, clear_the_way, fail_at_the_end, forest, go_on, invent,
+    succeed, write_one_row,
 };
 use serde_json::{Value as Json, json};
 use zonedb_backup::show_time;
@@ -177,6 +178,49 @@ async fn a_world_that_is_restored_to_the_middle_of_a_finished_load_goes_on_with_
         succeed(&new, &["load", &file]).await;
         assert_eq!(new.rows(ShardId(0)).await.len(), 1001);
     }
+}
+
+/// Runs the load, and returns how many rows zone 0 then has.
+async fn rows_after_load(cluster: &Cluster, file: &str) -> usize {
+    succeed(cluster, &["load", file]).await;
+    cluster.rows(ShardId(0)).await.len()
+}
+
+/// Bugs backup-2201 and backup-2140.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_load_that_failed_at_its_end_is_over_only_in_worlds_that_descend_from_a_run_that_finished_it() {
+    let _turn = take_turn().await;
+    let (old, store) = (Cluster::start_out_of_turn(forest(2, 1)).await, Store::in_folder());
+    let (mut agent, file) = (store.agent(&old), write_one_row(&old));
+    agent.start();
+    fail_at_the_end(&old, &file).await;
+    let failed = show_time(backed_up_past(&old, now()).await);
+    assert_eq!(rows_after_load(&old, &file).await, 1);
+    let finished = show_time(backed_up_past(&old, now()).await);
+
+    for (moment, rows) in [(&failed, 1), (&failed, 1), (&finished, 2)] {
+        let (new, _) = store.restore(forest(2, 1), &["--at", moment]).await;
+        assert_eq!(rows_after_load(&new, &file).await, rows);
+        assert_eq!(rows_after_load(&new, &file).await, rows + 1);
+    }
+}
+
+/// Bug backup-2371.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_load_that_is_interrupted_again_in_a_restored_world_goes_on_after_a_second_restore() {
+    let _turn = take_turn().await;
+    let (old, store) = (Cluster::start_out_of_turn(forest(2, 1)).await, Store::in_folder());
+    let (mut agent, file) = (store.agent(&old), write_one_row(&old));
+    agent.start();
+    fail_at_the_end(&old, &file).await;
+    backed_up_past(&old, now()).await;
+    fail_at_the_end(&store.restore(forest(2, 1), &[]).await.0, &file).await;
+    // The record is now as if that second run had been killed before its last row.
+    let record = format!("{file}.resume");
+    let lines = std::fs::read_to_string(&record).unwrap();
+    let (first, second) = lines.rsplit_once("loaded ").unwrap();
+    std::fs::write(&record, [first, second].concat()).unwrap();
+    assert_eq!(rows_after_load(&store.restore(forest(2, 1), &[]).await.0, &file).await, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
