@@ -530,7 +530,11 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-2064](bugs/backup-2064-unreadable-segment-hides-used-keys.md) | A restore that could not read the end of the log could mint the old world's keys | fixed |
 | [backup-2190](bugs/backup-2190-unconfirmed-release-doubles-a-load.md) | A load that had failed at its release made its rows twice in a restored world | fixed |
 | [backup-2200](bugs/backup-2200-unconfirmed-job-displaces-a-held-one.md) | Another world's unconfirmed load displaced the one that a restored world held | fixed |
-| [backup-2201](bugs/backup-2201-second-restore-doubles-a-load.md) | A load that failed at its release makes its rows twice in a second restored world | open |
-| [backup-2191](bugs/backup-2191-released-parts-are-forgotten.md) | A load that failed at its release can make rows twice after a thousand other loads and a restore | open |
+| [backup-2201](bugs/backup-2201-second-restore-doubles-a-load.md) | A load that failed at its release makes its rows twice in a second restored world | fixed |
+| [backup-2191](bugs/backup-2191-released-parts-are-forgotten.md) | A load that failed at its release can make rows twice after a thousand other loads and a restore | fixed |
+| [backup-2340](bugs/backup-2340-restored-world-holds-no-job.md) | A world that was restored to the middle of a load could hold no job, and made its rows twice | fixed |
+| [backup-2342](bugs/backup-2342-unrelated-world-finishes-the-job.md) | A load into an unrelated world made an unfinished load double its rows after a restore | fixed |
+| [backup-2370](bugs/backup-2370-resumed-load-skips-lost-rows.md) | A load that had failed at its end did not make the rows that its world had lost since | fixed |
+| [backup-2371](bugs/backup-2371-interrupted-rerun-hides-the-job.md) | A load that was interrupted again in a restored world made its rows twice after a second restore | fixed |
 | [backup-2140](bugs/backup-2140-missed-release-swallows-a-later-load.md) | After a zone had missed the end of a load, a restored world skipped a deliberate load of that file | fixed |
 | [backup-2141](bugs/backup-2141-concurrent-loads-overwrite-their-record.md) | Loads of one file into several worlds at once overwrote each other's lines in `FILE.resume` | fixed |

@@ -17,9 +17,11 @@ A load has not finished until every zone has released its job. After its last ro
 If the release fails, the command fails and asks to be run again. A run that finds a `loaded` line of its world sends no rows, because a zone that has released the job may have forgotten its parts. It only releases the job in every zone.
 The same holds for a command that is killed during the release. So no load that has reported success leaves a held job behind.
 
+The fixes of [backup-2191](backup-2191-released-parts-are-forgotten.md) and [backup-2201](backup-2201-second-restore-doubles-a-load.md) have since replaced the release with a receipt. A load still fails if a zone misses that, and the limit in the last paragraph of the cost has gone.
+
 ## Test
 
-`a_load_is_unfinished_until_every_zone_has_released_its_job`, in `crates/zonedb/tests/cluster/loading.rs`, kills the node between the last row and the release. Without the fix, the load exits with 0 and its job stays held.
+`a_load_is_unfinished_until_every_zone_has_its_receipt`, in `crates/zonedb/tests/cluster/loading.rs`, kills the node between the last row and the release. Without the fix, the load exits with 0 and its job stays held.
 On real processes, the load in the tester's case now exits with 1. Once it has been run again, a load in the restored world makes its 20 rows.
 
 ## Cost

@@ -17,6 +17,8 @@ The command also takes up a job whose line says `loaded`, if it has the same row
 
 The limit that backup-2140's file gives under its cost remains, and is [backup-2191](backup-2191-released-parts-are-forgotten.md).
 
+The fix of [backup-2201](backup-2201-second-restore-doubles-a-load.md) has since replaced this rule.
+
 ## Test
 
 `a_restored_world_takes_up_a_load_whose_release_was_never_confirmed`, in `crates/zonedb/tests/cluster/loading.rs`, fails without the fix. The tester's case now makes 20 rows on real processes.

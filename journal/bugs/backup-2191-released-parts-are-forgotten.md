@@ -1,6 +1,6 @@
 # backup-2191: A load that failed at its release can make rows twice after a thousand other loads and a restore
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,12 +13,20 @@ A zone that has released a job remembers its parts only through 1,024 other load
 
 ## Fix
 
-None has been tried. Zones could record that a job is complete before any of them releases it, so that a restored world can tell the command to send nothing. That would be a new record in the log.
+Zones no longer release the job of a file, so they never forget its parts. Every run sends all the parts, in any world, and each zone skips those that it has.
+The release had also been the sign that a load was over. A receipt is now that sign, as [backup-2201](backup-2201-second-restore-doubles-a-load.md) describes. No server has changed.
 
 ## Test
 
-`a_restored_world_makes_no_row_twice_if_a_load_failed_at_its_release_long_ago`, in `crates/zonedb/tests/cluster/loading.rs`, is expected to fail.
+`a_restored_world_makes_no_row_twice_if_a_load_failed_at_its_release_long_ago`, in `crates/zonedb/tests/cluster/loading.rs`, fails without the fix.
+On real processes, with 1,030 other loads and a restore, the case made 30 rows of 20 before the fix and makes 20 with it.
 
 ## Cost
 
-None.
+Each load of a file leaves its job's number, its last part's number and a receipt for good in every zone that it gives rows. Each receipt also lets the zone remember one more load from a pipe.
+A zone searches that list for each part that it is sent, so something that loads rows all day long should use a pipe, which leaves nothing for good.
+A load that failed after its last row now sends all its rows again when it is resumed, which takes longer than the release did.
+
+## Review
+
+Nobody but its author has tried to break the fix yet.

@@ -15,6 +15,8 @@ The command took up the other world's job before it had asked whether this world
 
 It takes up an unconfirmed job only if the world holds none of the jobs in the record.
 
+The fix of [backup-2201](backup-2201-second-restore-doubles-a-load.md) has since replaced this rule.
+
 ## Test
 
 `a_job_that_a_restored_world_holds_comes_before_another_worlds_unconfirmed_one`, in `crates/zonedb/tests/cluster/loading.rs`, fails without the fix. The tester's case now makes 20 rows on real processes.

@@ -1,6 +1,6 @@
 # backup-2201: A load that failed at its release makes its rows twice in a second restored world
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -12,12 +12,27 @@ Once a job has finished in any world, the command takes a further load of that f
 
 ## Fix
 
-None has been tried. The command could take up such a job in every world that has not finished it itself. A world that is restored from one that has would then need to be told apart.
+Zones hold the job of a file for good ([backup-2191](backup-2191-released-parts-are-forgotten.md)). After its last row, each run leaves a receipt, which is a new random number, in every zone that it gave rows.
+Once it has reported success, it writes that number and the count of those zones in its `finished` line in `FILE.resume`.
+
+One rule then replaces those of backup-2140, backup-2190 and backup-2200. A world takes up any job that it holds, unless a run of that job has finished in this very world, or the world has every copy of a finished run's receipt.
+A world has the receipt only if it descends from the end of that run. So it makes no difference what has happened to the job in other worlds.
+
+A zone stores a receipt as a held job without parts, so the requests and the log's records are unchanged.
 
 ## Test
 
-`a_second_restored_world_takes_up_such_a_load_after_the_first_has_finished_it`, in `crates/zonedb/tests/cluster/loading.rs`, is expected to fail.
+`a_second_restored_world_takes_up_such_a_load_after_the_first_has_finished_it`, in `crates/zonedb/tests/cluster/loading.rs`, fails without the fix.
+So does `a_load_that_failed_at_its_end_is_over_only_in_worlds_that_descend_from_a_run_that_finished_it`, in `crates/zonedb/tests/cluster/backup/games.rs`, which restores three worlds from a real backup.
+
+On real processes, the testers' cases for this bug, backup-2190 and backup-2200 each make 20 rows. Two random trials ran 88 loads, most of them killed or made to fail at their end, across 36 restores from one another's backups.
+After every load that succeeded, the world had exactly the expected rows. The same trial found 20 rows too many on the earlier code.
 
 ## Cost
 
-None.
+A `finished` line is about 35 bytes longer. A load into a restored world asks every zone twice about each inherited job of that file, and no longer once.
+The cost that backup-2190 gives remains: a command that is killed between printing "Loaded" and writing its line counts as unfinished.
+
+## Review
+
+Nobody but its author has tried to break the fix yet.
