@@ -538,3 +538,4 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-2371](bugs/backup-2371-interrupted-rerun-hides-the-job.md) | A load that was interrupted again in a restored world made its rows twice after a second restore | fixed |
 | [backup-2140](bugs/backup-2140-missed-release-swallows-a-later-load.md) | After a zone had missed the end of a load, a restored world skipped a deliberate load of that file | fixed |
 | [backup-2141](bugs/backup-2141-concurrent-loads-overwrite-their-record.md) | Loads of one file into several worlds at once overwrote each other's lines in `FILE.resume` | fixed |
+| [checks-2410](bugs/checks-2410-planted-fault-trips-another-check.md) | A good run of the audit can fail, because a planted fault breaks two promises | fixed |

@@ -58,9 +58,10 @@ def a_redirect_passed_on(_notes, stay, events):
 
 
 @plant("sent elsewhere", "clients asked to move by a stopping edge", whose="post")
-def an_edge_stopping_without_a_word(_notes, _stay, events):
-    events[:] = [event for event in events if event.get("got", {}).get("type") != "goodbye"]
-    return True
+def an_edge_stopping_without_a_word(notes, stay, events):
+    if edges.check_told(notes, stay):
+        events[:] = [e for e in events if e["connection"] != stay.name or e.get("got", {}).get("type") != "goodbye"]
+        return True
 
 
 @plant("sent elsewhere", "clients asked to move by a stopping edge", whose="post")

@@ -17,7 +17,7 @@ The other nodes' logs show it: "node 5 is at that address now", where no node of
 
 ## Test
 
-The choice of ports was tried by hand: with a range, with one that is too small, and with none. It has no automatic test.
+`test_ports_come_from_the_given_range` in [audit/tests.py](../../audit/tests.py) fails if the variable is ignored.
 
 ## Cost
 

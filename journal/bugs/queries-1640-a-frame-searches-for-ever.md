@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A sweep of new simulator seeds found it, in seed 2124123 of commit 1dcba467. 28 s after the last fault, two clients had still had no frame (L1).
+A sweep of new simulator seeds found it, in seed 2124123 of a build before the fix. 28 s after the last fault, two clients had still had no frame (L1).
 They got heartbeats and answers, and were not told of a stall. Their gateway searched for the same three rows about 20 times a second for each, and each search took a transaction.
 
 ## Cause
