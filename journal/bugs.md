@@ -539,3 +539,5 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-2140](bugs/backup-2140-missed-release-swallows-a-later-load.md) | After a zone had missed the end of a load, a restored world skipped a deliberate load of that file | fixed |
 | [backup-2141](bugs/backup-2141-concurrent-loads-overwrite-their-record.md) | Loads of one file into several worlds at once overwrote each other's lines in `FILE.resume` | fixed |
 | [checks-2410](bugs/checks-2410-planted-fault-trips-another-check.md) | A good run of the audit can fail, because a planted fault breaks two promises | fixed |
+| [logic-2411](bugs/logic-2411-endless-start-hook-runs-twice.md) | A start hook that ran out of time did so twice in every zone | fixed |
+| [logic-2412](bugs/logic-2412-first-tries-take-the-whole-thread.md) | The first tries of a slow start hook take a node's whole thread | open |

@@ -3,6 +3,7 @@
 //! Each index is built when it is first asked, and kept up from then on. They are no part of the state, so
 //! followers, and games that never ask, pay nothing.
 
+use crate::limits::LARGE_SEARCH_BYTES;
 use crate::sizes::{owned_bytes, timer_bytes};
 use crate::state::State;
 use crate::timers::Timer;
@@ -140,6 +141,11 @@ impl Indexes {
             }
         }
     }
+}
+
+/// Whether all the shard's rows together are less than a large search, so that an index of them takes under a millisecond.
+pub fn is_quickly_indexed(state: &State) -> bool {
+    state.rows.values().map(|cells| owned_bytes(cells, &[])).sum::<usize>() < LARGE_SEARCH_BYTES
 }
 
 pub fn owner_of(cells: &Cells) -> Option<RowId> {

@@ -5,6 +5,7 @@
 
 use crate::completing::is_swamped;
 use crate::draft::{Draft, Effects, Scene};
+use crate::index::is_quickly_indexed;
 use crate::limits::{RESULT_BYTES, shorten};
 use crate::mail::{Content, Envelope, Errand};
 use crate::moves::Plan;
@@ -118,7 +119,12 @@ impl<'a> Transaction<'a> {
                     return result;
                 }
                 // An index is built when a run first needs it, and that time is not the run's own.
-                Err(why) if why.ends_with(OUT_OF_TIME) && self.writer.indexes.builds() > builds => {
+                // Ticks and start hooks run in every zone, so they are not repeated where that time is next to none.
+                Err(why)
+                    if why.ends_with(OUT_OF_TIME)
+                        && self.writer.indexes.builds() > builds
+                        && !(matches!(entry, Entry::Tick(_)) && is_quickly_indexed(self.state)) =>
+                {
                     self.writer.lines.truncate(lines)
                 }
                 result => return result,

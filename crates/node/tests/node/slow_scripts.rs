@@ -283,3 +283,22 @@ fn start_hooks_that_run_out_of_time_take_turns_and_hold_no_zone_up_for_long() {
     assert_eq!(world.rig.total(|metrics| metrics.elections_started), world.elections);
     world.call(ZONE, "greet", &[world.key(ZONE)]);
 }
+
+/// Each of three nodes writes 16 zones, whose hooks take it 1.6 s in all.
+#[test]
+#[should_panic(expected = "logic-2412")]
+fn the_first_tries_of_a_slow_start_hook_take_half_of_the_thread() {
+    let mut world = World::new(48, "");
+    let map = world.rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+    let source = format!(
+        "import {{ onZoneStart }} from 'zonedb';\n{DRIFTMERE}{EXTRAS}
+        export const plant = onZoneStart((ctx) => spend(ctx, {{ ms: 100 }}));"
+    );
+    let game = Arc::new(zonedb_script::compile(&Sources::single(&source), Some(&map.game)).unwrap());
+    let publish = operator::DirectoryOrder::Publish { game, replacing: 1 };
+    let began = world.rig.now;
+    world.rig.order(map.directory.writer.0 as usize, operator::Order::Directory(publish));
+    world.rig.until("each zone has tried", ms(60_000), |rig| World::logged(rig, "ran") >= 48);
+    let took = world.rig.now - began;
+    assert!(took >= ms(3000), "logic-2412: 1.6 s of slow runs were made in {took:?}");
+}

@@ -3,6 +3,8 @@
 
 use crate::game::{int, player};
 use crate::world::{SHARDS, World, key_at, middle};
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 use zonedb_model::log::{Change, Expected};
 use zonedb_model::logic::{Entry, Host, Logic};
@@ -183,7 +185,7 @@ fn a_timer_whose_handler_a_publish_has_broken_is_kept_as_a_dead_letter() {
     }
 }
 
-/// Makes the first `slow_runs` runs of a timer end as a run does that has used up its time.
+/// Makes the first `slow_runs` runs of a timer or a start hook end as a run does that has used up its time.
 struct Slow {
     game: Box<dyn Logic>,
     slow_runs: usize,
@@ -192,7 +194,7 @@ struct Slow {
 impl Logic for Slow {
     fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
         let result = self.game.run(entry, args, host);
-        if matches!(entry, Entry::Handler(_)) && self.slow_runs > 0 {
+        if matches!(entry, Entry::Handler(_) | Entry::Tick(_)) && self.slow_runs > 0 {
             self.slow_runs -= 1;
             return Err(
                 "index.ts:1: this takes too long for one transaction: is there an endless loop?".into()
@@ -221,6 +223,33 @@ fn a_run_is_made_again_if_it_used_up_its_time_while_an_index_was_built_for_it() 
             assert_eq!(count(&world, key), fired, "{search}");
             assert_eq!(world.zone(A).writer.take_lines().iter().filter(|line| *line == "ran").count(), 1);
         }
+    }
+}
+
+/// logic-2411: a hook that can never finish took its time twice in every zone, however small.
+#[test]
+fn a_start_hook_that_used_up_its_time_is_made_again_at_once_only_in_a_large_zone() {
+    for (rows, runs) in [(0, 1), (1000, 1), (1100, 2)] {
+        let mut world = world(Limits::default(), "", "");
+        let key = world.join(A, A);
+        world.call(key, "give", &[number(key), number(rows)]).unwrap();
+        let hook = "import { onZoneStart } from 'zonedb'; function complete() {}
+            export const plant = onZoneStart((ctx) => { ctx.find(player, 'count', 7); });";
+        world.replace_game(&format!("{HEAD}{hook}"));
+        let game = std::mem::replace(&mut world.logic, Box::new(crate::game::Game));
+        let counted = Rc::new(Cell::new(0));
+        world.logic = Box::new(Counted(Slow { game, slow_runs: usize::MAX }, counted.clone()));
+        world.wait(1);
+        assert_eq!(counted.get(), runs + SHARDS.len() - 1, "{rows} rows");
+    }
+}
+
+struct Counted(Slow, Rc<Cell<usize>>);
+
+impl Logic for Counted {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+        self.1.update(|runs| runs + 1);
+        self.0.run(entry, args, host)
     }
 }
 
