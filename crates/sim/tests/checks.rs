@@ -460,23 +460,89 @@ fn t3_judges_a_search_although_a_row_outside_its_circle_is_in_two_starting_pictu
     }
 }
 
+/// Whether S6 forbids the reset of a client whose column names a friend and a traveller, and at 200 ms drops the friend
+/// or only `adds` a key. The client has had the second zone up to 450 ms, which then left its frontier.
+/// The friend is `created` at some time, and at 150 ms the traveller `visits` some zone.
+fn forbids_reset_ahead_of_a_column(created: Option<u64>, adds: bool, visits: Option<ShardId>) -> bool {
+    let mut scene = Scene::new(&GAME.replace("t.key().optional()", "t.list(t.key()).optional()"));
+    let mut locals = (100..).map(Key).filter(|key| GRID.home(*key) == ZONES[0]);
+    let [friend, traveller, other] = [(); 3].map(|()| locals.next().unwrap());
+    let list = |keys: &[Key]| Value::List(keys.iter().map(|key| Value::Int(key.0 as i64)).collect());
+    scene.commit(ms(2), ZONES[0], Change::Insert(player(traveller, ZONES[0])));
+    scene.update(ms(3), 1, [Value::Null, list(&[friend, traveller])]);
+    scene.commit(ms(450), ZONES[1], Change::Insert(player(Key(2), ZONES[1])));
+    scene.connect(ms(500), None);
+    scene.send(ms(500), ClientMessage::Subscribe(subscription("friend")));
+    scene.frame(ms(510), true, &[]);
+    let [frontier, left] =
+        [(0, 3), (1, 1)].map(|(zone, at)| Frontier::from_iter([(ZONES[zone], Position(at))]));
+    scene.receive(ms(520), ServerMessage::Frame(Frame { frontier, left, ..Frame::default() }));
+
+    let then = if adds { list(&[friend, traveller, other]) } else { list(&[traveller]) };
+    let [old, new] = [list(&[friend, traveller]), then].map(|value| Cells::new([(ColumnId(1), value)]));
+    let mut changes = vec![(200, Change::Update { id: player(ME, ZONES[0]).id, old, new })];
+    changes.extend(created.map(|time| (time, Change::Insert(player(friend, ZONES[0])))));
+    changes.extend(visits.map(|to| {
+        let transit = Transit { row: player(traveller, to), to, seq: Seq(1) };
+        (150, Change::Depart { transit, old: Some(player(traveller, ZONES[0]).cells) })
+    }));
+    changes.sort_by_key(|(time, _)| *time);
+    changes.into_iter().for_each(|(time, change)| scene.commit(ms(time), ZONES[0], change));
+    scene.snapshot(ms(600), "friend", Some(Reset::Expired));
+    scene.breaks(Promise::S6)
+}
+
 #[test]
 fn s6_allows_a_reset_of_a_client_that_is_ahead_of_a_column_only_if_it_would_miss_a_change() {
-    for has_changed in [true, false] {
-        let (mut scene, friend) = (Scene::new(GAME), key_at_home_in(ZONES[0]));
-        let named = Value::Int(friend.0 as i64);
-        scene.update(ms(2), 1, [Value::Null, named.clone()]);
-        scene.commit(ms(450), ZONES[1], Change::Insert(player(Key(2), ZONES[1])));
-        scene.connect(ms(500), None);
-        scene.send(ms(500), ClientMessage::Subscribe(subscription("friend")));
-        scene.frame(ms(510), true, &[]);
-        if has_changed {
-            scene.commit(ms(100), ZONES[0], Change::Insert(player(friend, ZONES[0])));
-        }
-        scene.update(ms(200), 1, [named, Value::Null]);
-        scene.snapshot(ms(600), "friend", Some(Reset::Expired));
-        assert_eq!(scene.breaks(Promise::S6), !has_changed);
-    }
+    assert!(!forbids_reset_ahead_of_a_column(Some(100), false, Some(ZONES[1])));
+    assert!(forbids_reset_ahead_of_a_column(None, false, Some(ZONES[1])));
+}
+
+#[test]
+fn s6_allows_no_reset_for_a_change_that_came_after_its_column_dropped_the_row() {
+    assert!(forbids_reset_ahead_of_a_column(Some(300), false, Some(ZONES[1])));
+}
+
+#[test]
+fn s6_allows_no_reset_for_a_change_of_a_row_that_its_column_goes_on_naming() {
+    assert!(forbids_reset_ahead_of_a_column(Some(100), true, Some(ZONES[1])));
+}
+
+#[test]
+fn s6_allows_no_reset_of_a_client_that_is_ahead_only_in_a_zone_that_does_not_join() {
+    assert!(forbids_reset_ahead_of_a_column(Some(100), false, None));
+    assert!(forbids_reset_ahead_of_a_column(Some(100), false, Some(ZONES[2])));
+}
+
+/// A client follows a friend in the first zone, whose home is the second. At 1 s the friend leaves for the zone `to`,
+/// or is deleted. That commits 69 s later, with a transaction from 500 ms. The zone `busy` has a transaction at `time`,
+/// which is beyond the retention when the client is reset.
+fn forbids_reset_after_a_late_commit(to: Option<ShardId>, busy: ShardId, time: u64) -> bool {
+    let (mut scene, key) = (Scene::new(GAME), key_at_home_in(ZONES[1]));
+    let friend = player(key, ZONES[0]);
+    scene.commit(ms(2), ZONES[0], Change::Insert(friend.clone()));
+    scene.update(ms(3), 1, [Value::Null, Value::Int(key.0 as i64)]);
+    scene.subscribe("friend");
+    scene.commit(ms(500), ZONES[0], Change::Insert(player(Key(2), ZONES[0])));
+    let transit = to.map(|to| Transit { row: player(key, to), to, seq: Seq(1) });
+    let departure = transit.map(|transit| Change::Depart { transit, old: Some(friend.cells.clone()) });
+    scene.commit(ms(1000), ZONES[0], departure.unwrap_or(Change::Delete(friend)));
+    scene.0.logs[0].commit_times = vec![(Position(3), ms(3)), (Position(5), ms(70_000))];
+    scene.commit(ms(time), busy, Change::Insert(player(Key(3), busy)));
+    scene.snapshot(ms(70_100), "friend", Some(Reset::Expired));
+    scene.breaks(Promise::S6)
+}
+
+#[test]
+fn s6_allows_no_reset_for_a_past_that_a_joining_zone_lost_from_before_the_pivot() {
+    assert!(!forbids_reset_after_a_late_commit(Some(ZONES[2]), ZONES[2], 2000));
+    assert!(forbids_reset_after_a_late_commit(Some(ZONES[2]), ZONES[2], 700));
+}
+
+#[test]
+fn s6_allows_a_reset_for_the_lost_past_of_a_followed_rows_home_only_if_the_row_is_deleted() {
+    assert!(!forbids_reset_after_a_late_commit(None, ZONES[1], 2000));
+    assert!(forbids_reset_after_a_late_commit(Some(ZONES[2]), ZONES[1], 2000));
 }
 
 #[test]

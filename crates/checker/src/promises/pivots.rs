@@ -4,9 +4,9 @@
 //! any change that a later aim would have matched otherwise, which is what this checks.
 
 use crate::stream::{Part, Step};
-use crate::truth::{Aim, Cut, Debt, Edit, Lens, Middle, Shape, Timeline, Version};
+use crate::truth::{Aim, Cut, Debt, Edit, Held, Lens, Middle, Shape, Timeline};
 use crate::{Promise, Verdict, Violation};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use zonedb_model::{Position, RowId, ShardId, Stamp, Value};
 
 /// A change of a row that aims a query, and the aim from then on.
@@ -39,81 +39,132 @@ pub fn s2_as_aimed_then(step: &Step, verdict: &mut Verdict) {
     }
 }
 
-/// S6. Whether the client has had a later transaction than a change, which it lacks, of a column that aims it.
-/// Its next frame may then have to pass that change, and could not bring the last changes of what the column named.
-/// There must be some such change.
+/// S6. Whether the client's next frame is forced past a column's change, and so cannot bring an earlier change of
+/// something that the column then stops naming.
 pub fn is_ahead_of_a_column(step: &Step) -> bool {
-    let stream = step.stream;
+    let (stream, history) = (step.stream, step.stream.history);
     let Some(from) = &stream.cut else { return false };
-    let stamps = stream.seen.iter().filter_map(|(shard, at)| Some(stream.history.timeline(shard)?.stamp(at)));
+    let stamps = stream.seen.iter().filter_map(|(shard, at)| Some(history.timeline(shard)?.stamp(at)));
     let latest = stamps.max().unwrap_or_default();
-    let lacks_a_change = |(lens, aim): &(&Lens, &Aim)| {
-        from.shards().iter().any(|&(timeline, after)| {
-            let lacked = timeline.edits_between(after, after.max(timeline.position_by_stamp(latest)));
-            lacked.map(|index| timeline.edit(index)).any(|edit| sees(lens, aim, timeline, edit) != [false; 2])
+    let joining = joining_shards(step);
+    // A shard cannot join below where the client has seen it, nor below what the others need of it already.
+    let is_forced_past = |change: Stamp| {
+        let joined = joining.iter().filter(|(_, since)| **since <= latest);
+        joined.filter_map(|(shard, _)| history.timeline(*shard)).any(|timeline| {
+            let before = timeline.position_by_stamp(Stamp(change.0.saturating_sub(1)));
+            let mut frontier = stream.frontier.clone();
+            frontier.set(timeline.shard, before);
+            stream.seen.get(timeline.shard).is_some_and(|floor| before < floor)
+                || history.unmet_needs(&frontier).any(|need| need.of.shard == timeline.shard)
         })
     };
-    let aimed = stream.watches.values().flat_map(|(watch, aims)| watch.lenses().iter().zip(aims));
-    aimed.filter(lacks_a_change).any(|(lens, aim)| {
-        lens.columns_read(aim).any(|(id, column)| {
-            let had = from.row(id);
-            let named = had.map(|it| keys(column.read(&it.version.cells))).unwrap_or_default();
-            let since = had.map(|it| it.stamp()).unwrap_or_default();
-            let later = stream.history.life(id).into_iter().filter(|it| it.stamp() >= since);
-            later.filter(|it| it.stamp() <= latest).any(|it| {
-                let end = it.version.ended_by().map(|edit| it.timeline.edit(edit));
-                let deletion = end.filter(|edit| edit.after().is_none() && it.version.bound().is_none());
-                keys(column.read(&it.version.cells)) != named
-                    || deletion.is_some_and(|edit| it.timeline.stamp(edit.position) <= latest)
+    let mut aimed = stream.watches.values().flat_map(|(watch, aims)| watch.lenses().iter().zip(aims));
+    aimed.any(|(lens, aim)| {
+        let later_aims = later_aims(from, lens, aim, latest);
+        let is_lost = |timeline: &Timeline, edit: &Edit| {
+            let is_seen = |aim| sees(lens, aim, timeline, edit) != [false; 2];
+            let dropped = later_aims.iter().find(|(_, aim)| !is_seen(aim)).map(|(stamp, _)| *stamp);
+            is_seen(aim) && dropped.is_some_and(|it| timeline.stamp(edit.position) < it && is_forced_past(it))
+        };
+        !later_aims.is_empty()
+            && from.shards().iter().any(|&(timeline, after)| {
+                let lacked = timeline.edits_between(after, after.max(timeline.position_by_stamp(latest)));
+                lacked.into_iter().any(|index| is_lost(timeline, timeline.edit(index)))
             })
-        })
     })
 }
 
-/// S6. The shards outside the client's frontier that its queries may touch between the logical timestamp `since` and
-/// this frame: those of their areas, and those that the rows which they follow pass through.
-pub fn shards_that_may_join(step: &Step, since: Stamp) -> BTreeSet<ShardId> {
+/// A select's aim after each change that the client lacks of a row whose column it reads, up to `latest`, in order.
+fn later_aims(from: &Cut, lens: &Lens, aim: &Aim, latest: Stamp) -> Vec<(Stamp, Aim)> {
+    let history = from.history;
+    let mut stamps = BTreeSet::new();
+    for (id, _) in lens.columns_read(aim) {
+        let since = from.row(id).map(|it| it.stamp()).unwrap_or_default();
+        for it in history.life(id).into_iter().filter(|it| it.stamp() >= since) {
+            let end = it.version.ended_by().map(|edit| it.timeline.edit(edit).position);
+            let lacked = [it.version.from].into_iter().chain(end);
+            let lacked = lacked.filter(|at| from.frontier.get(it.timeline.shard).is_none_or(|had| had < *at));
+            stamps.extend(lacked.map(|at| it.timeline.stamp(at)).filter(|stamp| *stamp <= latest));
+        }
+    }
+    stamps.into_iter().filter_map(|stamp| Some((stamp, aim_at(from, lens, stamp)?))).collect()
+}
+
+/// A select's aim at a logical timestamp, with no shard earlier than the client has it.
+fn aim_at(from: &Cut, lens: &Lens, stamp: Stamp) -> Option<Aim> {
+    let mut frontier = from.history.frontier_by_stamp(stamp);
+    from.frontier.iter().for_each(|(shard, position)| frontier.raise(shard, position));
+    Some(lens.aim(&from.history.cut(&frontier)?))
+}
+
+/// S6. The shards that join the client's frontier by what has committed before this frame, each with the logical
+/// timestamp of the change that brings it in.
+pub fn joining_shards(step: &Step) -> BTreeMap<ShardId, Stamp> {
     let (stream, history) = (step.stream, step.stream.history);
     let grid = &history.setting.grid;
-    let is_current = |timeline: &Timeline, version: &Version| {
+    let mut shards = BTreeMap::new();
+    let Some(from) = &stream.cut else { return shards };
+    let lacked = from.shards().iter().filter(|(timeline, had)| *had < timeline.last());
+    let Some(first) = lacked.map(|(timeline, had)| timeline.stamp(had.next())).min() else { return shards };
+    let has_committed = |timeline: &Timeline, position| {
         let commits = &timeline.log.commit_times;
-        let made = version.made_by().map(|edit| timeline.edit(edit).position).unwrap_or_default();
-        let commit = commits.get(commits.partition_point(|(last, _)| *last < made));
-        version.ended_by().is_none_or(|edit| timeline.stamp(timeline.edit(edit).position) >= since)
-            && commit.is_none_or(|(_, committed)| *committed <= step.now)
+        let commit = commits.get(commits.partition_point(|(last, _)| *last < position));
+        commit.is_none_or(|(_, committed)| *committed <= step.now)
     };
-    let mut shards = BTreeSet::new();
-    for (lens, aim) in stream.watches.values().flat_map(|(watch, aims)| watch.lenses().iter().zip(aims)) {
+    let stands_after = |Held { timeline, version }: Held, since| {
+        version.ended_by().is_none_or(|edit| timeline.stamp(timeline.edit(edit).position) >= since)
+            && has_committed(timeline, version.from)
+    };
+    let places = |it: Held| it.version.bound().map(|(to, _)| to).into_iter().chain([it.timeline.shard]);
+    let mut join = |shard, stamp: Stamp| {
+        if !stream.frontier.contains(shard) {
+            shards.entry(shard).and_modify(|it: &mut Stamp| *it = stamp.min(*it)).or_insert(stamp);
+        }
+    };
+    for (lens, start) in stream.watches.values().flat_map(|(watch, aims)| watch.lenses().iter().zip(aims)) {
         let (mut rows, mut owners) = (BTreeSet::new(), BTreeSet::new());
-        let mut aims = vec![aim.clone()];
-        while let Some(aim) = aims.pop() {
-            let mut held = Vec::new();
+        let mut aims = BTreeMap::from([(Stamp(0), start.clone())]);
+        while let Some((aimed, aim)) = aims.pop_first() {
+            let since = aimed.max(first);
             for id in lens.anchors(&aim).filter(|id| rows.insert(*id)) {
-                shards.insert(grid.home(id.key()));
+                // A row that a column has come to name is traced back from where it is now, by way of its home.
+                let is_traced = aimed > Stamp(0);
+                if is_traced {
+                    join(grid.home(id.key()), since);
+                }
+                let had = from.row(id).filter(|_| !is_traced).map(|it| it.stamp()).unwrap_or_default();
                 let is_read = lens.columns_read(&aim).any(|(row, _)| row == id);
-                for it in history.life(id).into_iter().filter(|it| is_current(it.timeline, it.version)) {
-                    held.push((it.timeline, it.version));
-                    if let Shape::Around { .. } = lens.shape {
-                        shards.extend(lens.centred_on(it.version.point()).area.zones(grid));
+                for it in
+                    history.life(id).into_iter().filter(|it| it.stamp() >= had && stands_after(*it, since))
+                {
+                    let stamp = it.stamp().max(since);
+                    places(it).for_each(|shard| join(shard, if is_traced { since } else { stamp }));
+                    let zones = lens.centred_on(it.version.point()).area.zones(grid);
+                    zones.into_iter().for_each(|zone| join(zone, stamp));
+                    let end = it.version.ended_by().map(|edit| it.timeline.edit(edit));
+                    if let Some(deletion) =
+                        end.filter(|edit| edit.after().is_none() && it.version.bound().is_none())
+                        && has_committed(it.timeline, deletion.position)
+                    {
+                        join(grid.home(id.key()), it.timeline.stamp(deletion.position));
                     }
                     if is_read {
-                        let cut = history.cut(&history.frontier_by_stamp(it.stamp().max(since)));
-                        aims.extend(cut.map(|cut| lens.aim(&cut)));
+                        aims.extend(aim_at(from, lens, stamp).map(|aim| (stamp, aim)));
                     }
                 }
             }
             if let Shape::OwnedBy(owner) = *lens.shape(&aim)
                 && owners.insert(owner)
             {
-                let owned = history.timelines().flat_map(|it| it.owned_by(owner).map(move |row| (it, row)));
-                held.extend(owned.filter(|(timeline, version)| is_current(timeline, version)));
-            }
-            for (timeline, version) in held {
-                shards.extend(version.bound().map(|(to, _)| to).into_iter().chain([timeline.shard]));
+                let owned = history.timelines().flat_map(|timeline| {
+                    timeline.owned_by(owner).map(move |version| Held { timeline, version })
+                });
+                for it in owned.filter(|it| stands_after(*it, since)) {
+                    places(it).for_each(|shard| join(shard, it.stamp().max(since)));
+                }
             }
         }
     }
-    shards.retain(|shard| !stream.frontier.contains(*shard));
     shards
 }
 

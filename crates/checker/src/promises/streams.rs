@@ -4,7 +4,7 @@ use super::flaws::{Fault, Flaw};
 use super::{pivots, progress};
 use crate::stream::{Presented, Step, Stream};
 use crate::{Promise, Verdict, Violation};
-use zonedb_model::{Frontier, Position, ShardId, Stamp};
+use zonedb_model::{Frontier, Position, ShardId};
 use zonedb_protocol::{At, ErrorCode, Reset, SubscriptionId};
 
 impl Flaw {
@@ -224,7 +224,7 @@ fn needless_snapshot(step: &Step) -> Option<&'static str> {
 }
 
 /// Whether some transaction that the client lacked was older than the retention when the snapshot came.
-/// One that committed late is as old as the transactions with later logical timestamps in the shards that could join.
+/// That includes what a joining shard has after the logical timestamp at which it joins.
 fn may_have_expired(step: &Step) -> bool {
     let history = step.stream.history;
     let latest = history.setting.wall(step.now) + history.setting.clock_error;
@@ -242,13 +242,8 @@ fn may_have_expired(step: &Step) -> bool {
     if !history.covers(frontier) || frontier.iter().any(is_old) {
         return true;
     }
-    let lacked = frontier.iter().filter_map(|(shard, had)| {
-        history.timeline(shard).filter(|it| had < it.last()).map(|it| it.stamp(had.next()))
-    });
-    lacked.min().is_some_and(|stamp| {
-        let joining = pivots::shards_that_may_join(step, stamp);
-        let mut others = history.timelines().filter(|it| joining.contains(&it.shard));
-        others.any(|it| is_old((it.shard, it.position_by_stamp(Stamp(stamp.0.saturating_sub(1))))))
+    pivots::joining_shards(step).into_iter().any(|(shard, pivot)| {
+        history.timeline(shard).is_some_and(|timeline| is_old((shard, timeline.position_by_stamp(pivot))))
     })
 }
 
