@@ -15,7 +15,7 @@ use zonedb_model::{Cells, Frontier, Grid, RowId, Stamp};
 
 /// A selection is crowded where it has more than this many changes within that many microseconds. Each frame costs a search
 /// of the whole result. So a crowd whose clients needed a frame for each row that crosses their bounds
-/// would never catch up, and in a crowd a frame runs on for that long instead (queries-261, queries-481).
+/// would never catch up, and in a crowd a frame runs on until it spans that long instead (queries-261, queries-481).
 const CROWD_CHANGES: usize = 8;
 const CROWD_MICROS: u64 = 1_000_000;
 
@@ -53,10 +53,10 @@ impl Stream {
     }
 }
 
-/// How far a frame runs on after a pivot in a selection that has these changes next.
-fn end_of_crowd<'a>(pivot: Stamp, mut changes: impl Iterator<Item = &'a Event>) -> Stamp {
-    let end = Stamp(pivot.0 + CROWD_MICROS);
-    if changes.nth(CROWD_CHANGES).is_some_and(|event| event.stamp <= end) { end } else { pivot }
+/// Where a frame that `began` at one stamp ends for a pivot, in a selection that has these changes next.
+fn end_of_crowd<'a>(began: Stamp, pivot: Stamp, mut changes: impl Iterator<Item = &'a Event>) -> Stamp {
+    let is_crowded = changes.nth(CROWD_CHANGES).is_some_and(|event| event.stamp.0 <= pivot.0 + CROWD_MICROS);
+    if is_crowded { Stamp(began.min(pivot).0 + CROWD_MICROS).max(pivot) } else { pivot }
 }
 
 pub(super) struct Bound<'s> {
@@ -79,11 +79,12 @@ impl<'s> Bound<'s> {
     /// The stamp at which the frame from `start` must end. It looks no further than `until`.
     fn first_pivot(&self, start: &Frontier, end: &Cut, until: Option<Stamp>) -> Option<Stamp> {
         let goes_beyond = |stamp| end.iter().any(|(mirror, upto)| mirror.history.stamp_at(upto) > stamp);
+        let began = start.iter().map(|(shard, after)| end.at(shard).0.history.stamp_at(after)).max()?;
         // A frame that is crowded from its first change to its end has no pivot that would count.
         let (near, whole) = self.lenses.unzip();
         let mut changes = self.changes(start, end, until);
         let first = changes.next()?.stamp;
-        if !goes_beyond(end_of_crowd(first, changes)) {
+        if !goes_beyond(end_of_crowd(began, first, changes)) {
             return None;
         }
         // Until the result is short, only the changes within the bound matter. In a crowd those are a small part.
@@ -97,7 +98,7 @@ impl<'s> Bound<'s> {
             }
             let (gain, is_beyond) = self.weigh(event);
             if let Some(pivot) = short_since.filter(|_| is_beyond) {
-                let later = end_of_crowd(pivot, changes);
+                let later = end_of_crowd(began, pivot, changes);
                 return (later == pivot || goes_beyond(later)).then_some(later);
             }
             surplus += gain;

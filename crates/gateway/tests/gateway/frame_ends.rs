@@ -142,6 +142,29 @@ fn changes_beyond_a_nearest_k_that_stays_full_take_no_frames_of_their_own() {
     assert_eq!(world.frames().filter(|frame| !frame.sections.is_empty()).count(), 1);
 }
 
+/// Each sign that becomes the nearest changes fifty times a second, but the result loses a row only every 2 s.
+#[test]
+fn a_resume_has_the_changes_of_busy_rows_that_become_the_nearest_over_a_second_apart() {
+    let mut world = watching(WEST, None, &[]);
+    (1..=4).for_each(|key| sign(&mut world, key, at(100 + key as i32), "first"));
+    world.subscribe("closest", [at(100)]);
+    world.pass(1);
+    let mut said = Vec::new();
+    world.pace = std::time::Duration::from_millis(20);
+    let heard = missed(world, |world| {
+        for key in 1..=4 {
+            said.extend((key > 1).then(|| "first".to_owned()));
+            for words in (0..100).map(|count| format!("{key}: {count}")) {
+                world.update(world.row("sign", key, &[("text", text(&words))]));
+                said.push(words);
+            }
+            world.delete(world.row("sign", key, &[]).id);
+        }
+    });
+    assert_eq!(heard.len(), said.len(), "a change was skipped");
+    assert_eq!(heard, said);
+}
+
 /// A busy gateway gives a client about ten frames a second, so one that needed more would fall behind for good.
 #[test]
 fn a_nearest_k_that_loses_a_row_fifty_times_a_second_needs_few_frames() {
