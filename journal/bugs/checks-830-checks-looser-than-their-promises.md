@@ -65,7 +65,7 @@ A second independent reviewer, who wrote none of these changes, read each file o
 | `logs.rs` | Looser in C4 | [logic-131](logic-131-subscribers-see-a-large-owners-steps.md): an owner may move ahead of its rows. That is narrow: only a move, only above the limit, and only with `--focus owners`. `results.rs` checks that no subscriber can tell |
 | `post.rs` | Stricter in L1 and for gifts, and looser for a forwarded message | [calls-440](calls-440-snapshot-lacks-row-that-request-sent.md) and [queries-530](queries-530-snapshot-lacks-gift-on-its-way.md): its steps may rise, up to what its shard needs. That is nearly as narrow as it can be. After a gift, or if the step is older than the record, they may rise in any shard |
 | `progress.rs` | Stricter for calls, and looser for frames | [queries-4](queries-4-reset-empties-shared-results.md), [checks-482](checks-482-cut-waits-until-an-unsubscription.md) and [queries-260](queries-260-zone-is-ahead-of-the-shared-table.md) need the wait for the shared shard, and [checks-6](checks-6-l3-saw-only-a-frames-ends.md) the shards that a stream passed. Each is as narrow as the words of L3 |
-| `streams.rs` | Stricter for a cut that leaves out a shared table, and looser for the reset `Expired` | [queries-151](queries-151-joining-zone-has-lost-the-past.md) and [queries-441](queries-441-forced-frame-skips-a-members-last-changes.md). **Neither excuse is as narrow as it can be:** see below |
+| `streams.rs` | Stricter for a cut that leaves out a shared table, and looser for the reset `Expired` | [queries-151](queries-151-joining-zone-has-lost-the-past.md) and [queries-441](queries-441-forced-frame-skips-a-members-last-changes.md). Neither excuse was as narrow as it could be, and both have since been narrowed: see below |
 | `ticks.rs` | Stricter for each row, and looser in the order of rows | [logic-21](logic-21-late-pass-runs-rows-twice.md). It is narrow: the order may begin again once in a period, under the same interval, and only up to the first row |
 | `timers.rs` | Looser after a logged `Rewind` | [hooks-180](hooks-180-repeating-timer-repeats-a-time.md). It is narrow: never to before that transaction's time, and never twice for one time |
 | `stream.rs` | Looser for a token of another definition | [checks-8](checks-8-old-token-taken-for-current.md). It is narrow: such a token is not the current one |
@@ -82,7 +82,18 @@ A second independent reviewer, who wrote none of these changes, read each file o
 | `ambush.rs`, `faults.rs`, `game.rs`, `gateways.rs`, `revisions.rs`, `sharing.rs`, `twins.rs`, `bot/mod.rs`, `failed-seeds.txt` | Yes | They add faults and games. No failed seed was removed |
 | `tests/seeds.rs` | Five planted bugs are now sought with another `--focus`, and one was replaced | [access-10](access-10-offline-while-playing.md) made that one harmless. Of the five, acknowledging before the sync was measured: it breaks C3 in 20 of the first 1,000 ordinary seeds, though in none of the first 200, and 40 of 100 fail with its new focus |
 
-The two excuses of S6 would let a needless reset pass, but no wrong result. They have not been narrowed.
+The two excuses of S6 would have let a needless reset pass, but no wrong result. They were narrowed after this review.
 
-- A client that is ahead of a column is excused if it lacks any change of what the column named, up to the latest timestamp that it has seen. The guarantee allows the reset only for a change from before the column's own, and only if a floor or a joining zone forces the frame.
-- A zone that has lost the past is an excuse if it may join, which always includes the home of a followed row. The guarantee allows the reset only for a zone that does join, and goes by the pivot's timestamp, where the check goes by the earliest that the client lacks.
+- A client that was ahead of a column was excused if it lacked any change of what the column named. That change must now be earlier than the one by which the column stops naming it, and a joining zone must force the frame past the latter, by the client's floor or by what the frontier needs of it.
+- A zone that had lost the past was an excuse if it might join, which always included the home of a followed row. Now a committed change must bring it in, and what it has lost must be later than that change. A followed row's home joins only at the row's deletion. A row that a column comes to name also brings in its home and every zone that it has been in since, because the gateway traces it back through those.
+
+These tests in `crates/sim/tests/checks.rs` failed with the wider excuses:
+
+- `s6_allows_no_reset_for_a_change_that_came_after_its_column_dropped_the_row`
+- `s6_allows_no_reset_for_a_change_of_a_row_that_its_column_goes_on_naming`
+- `s6_allows_no_reset_of_a_client_that_is_ahead_only_in_a_zone_that_does_not_join`
+- `s6_allows_no_reset_for_a_past_that_a_joining_zone_lost_from_before_the_pivot`
+- `s6_allows_a_reset_for_the_lost_past_of_a_followed_rows_home_only_if_the_row_is_deleted`
+
+The scene of `s6_allows_a_reset_of_a_client_that_is_ahead_of_a_column_only_if_it_would_miss_a_change` had no joining zone, so it asserted one of the needless excuses. It now has one.
+The check still does not ask that the zone joins in the very next frame, only by a change that had committed before the reset.

@@ -23,7 +23,7 @@ after a node's restart or on a gateway that had been cut off, and the simulator 
 The second no longer has ages to go by, and so is the test that was expected to fail.
 
 The check of S2 no longer excuses a skipped change that committed before its pivot. The check of S6 accepts the reset if a zone outside the frontier has a transaction that is older than the retention,
-and is stamped no earlier than one that the client lacked. The zone must be one that may join: the client's areas reach it, or a row that the client follows passes through it or has its home there.
+and is stamped after the change that brings that zone in ([checks-830](checks-830-checks-looser-than-their-promises.md)).
 
 ## Cost
 

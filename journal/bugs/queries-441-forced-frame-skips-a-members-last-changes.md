@@ -26,7 +26,7 @@ Seed 735057 with `--focus sessions` shows the bug at commit `d283cc98`. The clie
 With only this fix and its check applied to that commit, the stream is reset there and the seed passes. Later commits run that seed differently.
 
 The check of R7 no longer excuses a frame that a floor has forced. The checks of S6, in the checker and in the audit, accept the reset only if the client had had a later transaction than a change of an aiming column that it lacked.
-It must also have lacked a change of what the column named. In the audit, that must be an earlier change, of something that the column stops naming.
+It must also have lacked an earlier change of something that the column stops naming. In the checker, a joining zone must also force the frame past the column's change.
 
 ## Cost
 
