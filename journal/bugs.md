@@ -504,7 +504,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [access-1961](bugs/access-1961-new-provider-key-is-refused-for-good.md) | A JWT that a provider's new key has signed can be refused for good | fixed |
 | [backup-1962](bugs/backup-1962-restore-into-a-finished-load.md) | A load that has finished cannot be resumed in a world that is restored to its middle | fixed |
 | [backup-1964](bugs/backup-1964-resumed-load-cannot-write-its-record.md) | A load that was resumed in a restored world began anew if it could not write `FILE.resume` | fixed |
-| [queries-1963](bugs/queries-1963-slow-catching-up-fetches-mirrors-again.md) | A gateway that is short of processor time takes minutes to catch up with a large owner's moves | open |
+| [queries-1963](bugs/queries-1963-slow-catching-up-fetches-mirrors-again.md) | A gateway that is short of processor time takes minutes to catch up with a large owner's moves | partly fixed |
 | [checks-2210](bugs/checks-2210-a-burst-is-shed-on-a-busy-machine.md) | A test of a stopped zone failed on a busy machine, because a part of its burst was shed | fixed |
 | [checks-1900](bugs/checks-1900-a-tests-port-is-in-use.md) | A server in a test cannot listen on the port that was reserved for it | fixed |
 | [edges-1920](bugs/edges-1920-stopping-gateway-closes-idle-clients.md) | A stopping gateway closed its idle direct clients at once | fixed |
@@ -522,7 +522,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-2081](bugs/clients-2081-variant-ignores-getters.md) | The TypeScript client sent a variant's default for a field that a getter returns | fixed |
 | [clients-2040](bugs/clients-2040-use-query-ignores-getters-of-objects.md) | `useQuery` ignores an argument that a class's getter returns, if that is an object or a list | fixed |
 | [access-2041](bugs/access-2041-making-room-takes-quadratic-memory.md) | After an upgrade of Wolfmarch, a player who was buried in offers gets nobody else's | fixed |
-| [queries-2042](bugs/queries-2042-a-query-removed-while-away-resets-the-others.md) | A client that is away while a publish removes one of its queries is reset in all of them | open |
+| [queries-2042](bugs/queries-2042-a-query-removed-while-away-resets-the-others.md) | A client that is away while a publish removes one of its queries is reset in all of them | fixed |
 | [backup-2060](bugs/backup-2060-partial-outage-loses-the-buffer.md) | A passing outage of part of the store made the agent throw away its buffer | fixed |
 | [backup-2061](bugs/backup-2061-unreadable-game-is-not-reported.md) | A game that stayed unreadable was not reported, and the agent started over at every look | fixed |
 | [backup-2062](bugs/backup-2062-purge-of-a-dropped-copy.md) | After a restore had mended a world, the purge of a dropped copy deleted the living row | fixed |

@@ -20,7 +20,7 @@ A subscription that a publish fails, for its role, for a limit or because its qu
 
 ## Cost
 
-None. A client that is away during a publish that removes one of its queries still gets a reset when it resumes, because its token's seal covers that query's definition. That is [queries-2042](queries-2042-a-query-removed-while-away-resets-the-others.md), which is open.
+None. A client that was away during such a publish still got a reset when it resumed, which was [queries-2042](queries-2042-a-query-removed-while-away-resets-the-others.md).
 
 ## Review
 

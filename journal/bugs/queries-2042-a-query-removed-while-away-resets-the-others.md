@@ -1,6 +1,6 @@
 # queries-2042: A client that is away while a publish removes one of its queries is reset in all of them
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -14,16 +14,16 @@ A token's seal has one digest of the definitions of all its queries. It also has
 
 ## Fix
 
-There is none yet, and none was built. [promises-3](promises-3-lost-role-cuts-other-queries.md) fixed this for a lost role by planning the refused query all the same, but a removed query has no definition to plan from.
+A seal for two or more queries now ends with an index, which has each query's fingerprint and the size of its part (`stream/seal.rs`). A gateway knows the index by its fingerprints matching the seal's digest.
+It takes out the parts of the queries that it cannot plan, and then judges the rest as before. So a query that the same publish redefined still resets the stream.
 
-- Skipping the digest would let a query that the same publish redefined go on with its old rows. That would be a wrong answer, which is worse than a reset that the client is told of.
-- Keeping earlier games in a gateway's memory would not help a gateway that started after the publish.
-- A seal with a digest and a length for each query would fix it. That is a new format of the seal, which must be read beside the earlier ones, and it adds about 9 bytes to every frame for each query.
+A seal without an index is read as before. That is one of an earlier release, or one in which a query's aim takes over 65,535 bytes or has over 255 nearest Ks. Such a token still gets the reset.
 
 ## Test
 
-`a_query_that_a_publish_removes_while_its_client_is_away_cuts_no_other` in `crates/gateway/tests/gateway/publishing.rs` is expected to fail. It first shows that a publish which makes the query require a role resets nothing.
+`a_query_that_a_publish_removes_while_its_client_is_away_cuts_no_other` in `crates/gateway/tests/gateway/publishing.rs` was the test that was expected to fail.
+`whichever_query_is_removed_while_its_client_is_away_the_others_go_on_as_they_were_aimed`, beside it, removes each of five kinds of query in turn, with and without redefining another. The case was not run on real processes.
 
 ## Cost
 
-None.
+Each frame of a client with two or more subscriptions is 11 bytes longer for each of them.

@@ -50,6 +50,8 @@ pub struct Pace {
     gift_via: Option<ShardId>,
     /// The mirrors that it has asked for meanwhile. Those that come first must outlast the wait for the rest.
     asked: BTreeMap<ShardId, Sieve>,
+    /// Its last frame was cut short.
+    is_catching_up: bool,
     /// While the try without snapshots goes on over several turns: the shard, if any, that the try with them lacked.
     first_try: Option<Option<ShardId>>,
     /// What the client was last told that it is waiting for.
@@ -68,6 +70,7 @@ impl Pace {
             waiting: None,
             gift_via: None,
             asked: BTreeMap::new(),
+            is_catching_up: false,
             first_try: None,
             stalled: Vec::new(),
         }
@@ -285,6 +288,7 @@ impl Connection {
                 }
                 Ok(Some(progress)) => {
                     waiting_for = waiting_for.or(progress.held_by);
+                    self.pace.is_catching_up = progress.is_cut_short;
                     goes_on = progress.is_cut_short && waiting_for.is_none() && !self.stream.is_starting();
                     self.deliver(cx, services, progress, oldest);
                     break;
@@ -470,6 +474,11 @@ impl Connection {
             feeds.pin(now, shard, position);
         }
         self.pace.asked.iter().for_each(|(shard, sieve)| feeds.keep(now, *shard, *sieve));
+        if self.pace.is_catching_up && !self.is_blocked {
+            let round = (now.0 / UPKEEP_EVERY.as_micros() as u64) as usize;
+            let revisited = self.stream.mirrors_to_revisit(feeds, round);
+            revisited.into_iter().for_each(|(shard, sieve)| feeds.keep(now, shard, sieve));
+        }
         if !self.is_leaving(now) {
             self.stream
                 .zones_ahead(&grid)

@@ -125,6 +125,7 @@ impl Connection {
         }
         // The seal is for all the token's queries, so one whose role is gone is dropped only once that has been opened.
         let (mut queries, mut failed) = (Vec::new(), Vec::new());
+        let ids: Vec<_> = subscriptions.iter().map(|subscription| subscription.id).collect();
         for subscription in subscriptions {
             let (id, allowed) = (subscription.id, self.check_role(cx, &subscription));
             let plan = self.plan_for_anyone(cx, &subscription, queries.iter().map(|(_, plan)| plan));
@@ -136,7 +137,7 @@ impl Connection {
         let mut stream = std::mem::take(&mut self.stream);
         // Anyone can send a bad token, so its snapshots count like those of new subscriptions.
         let sealer = self.sealer(cx, &frontier, &seal);
-        let resumed = stream.resume(&sealer, frontier, &seal, queries, |subscription, plan| {
+        let resumed = stream.resume(&sealer, frontier, &seal, &ids, queries, |subscription, plan| {
             !forbidden.contains(&subscription.id)
                 && (paid_for.contains(&subscription.id)
                     || self

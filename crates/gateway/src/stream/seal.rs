@@ -69,6 +69,10 @@ impl TokenKeys {
     }
 }
 
+/// A seal for several queries ends with an *index*, by which the others can go on if one is no longer in the game. Each
+/// entry has a query's fingerprint, the length of its aim, and the number of its reaches.
+const INDEX_ENTRY_BYTES: usize = 8 + 2 + 1;
+
 /// The plaintext of a seal. Whatever a query can hide has a fixed width, so that the length reveals nothing either.
 #[derive(Serialize, Deserialize)]
 struct Aim {
@@ -184,16 +188,69 @@ impl Sealer<'_> {
         };
         scratch.clear();
         codec::append(&aim, scratch);
-        stream.live.iter().for_each(|query| append_aim_of(&query.plan, scratch));
+        let mut lengths = SmallVec::<[_; 8]>::new();
+        for query in &stream.live {
+            let start = scratch.len();
+            append_aim_of(&query.plan, scratch);
+            lengths.push(scratch.len() - start);
+        }
         scratch.extend_from_slice(&stream.horizon.to_le_bytes());
         stream.append_entangled(scratch);
         if self.branch != Branch::default() {
             codec::append(&self.branch, scratch);
         }
+        if stream.live.len() > 1 {
+            self.append_index(&stream.live, &lengths, scratch);
+        }
         let tag = self.tag(&self.keys.authentication, &stream.frontier, scratch);
         self.apply_keystream(tag, scratch);
         scratch.extend_from_slice(&tag.to_le_bytes());
         scratch
+    }
+
+    /// Appends an entry for each query, given the lengths of their aims, or none at all if one would not fit.
+    fn append_index(&self, queries: &[Query], lengths: &[usize], out: &mut Vec<u8>) {
+        let start = out.len();
+        for (Query { plan, .. }, length) in queries.iter().zip(lengths) {
+            let reaches = plan.selections.iter().filter(|selection| selection.nearest().is_some()).count();
+            let (Ok(length), Ok(reaches)) = (u16::try_from(*length), u8::try_from(reaches)) else {
+                return out.truncate(start);
+            };
+            out.extend(self.keys.fingerprint(plan).to_le_bytes());
+            out.extend(length.to_le_bytes());
+            out.push(reaches);
+        }
+    }
+
+    /// Takes the index off an opened seal for the subscriptions `ids`, and leaves the seal as if it had been made for
+    /// only those that `is_kept`. An index is known by matching the digest. A seal without one is left as it is.
+    fn narrow(
+        &self,
+        (aim, rest, key): &mut (Aim, Vec<u8>, &[u8; 16]),
+        ids: &[SubscriptionId],
+        is_kept: impl Fn(SubscriptionId) -> bool,
+    ) -> Option<()> {
+        let (mut body, index) = rest.split_at(rest.len().checked_sub(ids.len() * INDEX_ENTRY_BYTES)?);
+        let entries = ids.iter().zip(index.as_chunks::<INDEX_ENTRY_BYTES>().0).map(|(id, entry)| {
+            let [fingerprint @ .., low, high, reaches] = *entry;
+            (*id, u64::from_le_bytes(fingerprint), u16::from_le_bytes([low, high]), reaches)
+        });
+        let fingerprints = entries.clone().map(|(id, fingerprint, ..)| (id, fingerprint));
+        if self.digest(key, fingerprints.clone()) != aim.queries_digest {
+            return None;
+        }
+        let (mut sealed_reaches, mut aims, mut reaches) = (&aim.reaches[..], Vec::new(), SmallVec::new());
+        for (id, _, length, count) in entries {
+            let (its_aim, its_reaches) =
+                (body.split_off(..usize::from(length))?, sealed_reaches.split_off(..usize::from(count))?);
+            if is_kept(id) {
+                aims.extend_from_slice(its_aim);
+                reaches.extend_from_slice(its_reaches);
+            }
+        }
+        aim.queries_digest = self.digest(key, fingerprints.filter(|(id, _)| is_kept(*id)));
+        (aim.reaches, *rest) = (reaches, [&aims, body].concat());
+        Some(())
     }
 
     /// Whether some gateway made this seal with these keys, for this caller and this frontier.
@@ -279,17 +336,21 @@ impl Stream {
     }
 
     /// Takes up a token. If it is not good for these queries, the stream is reset instead, and says why. It
-    /// then begins only those that `admits` allows.
+    /// then begins only those that `admits` allows. `ids` are all the token's subscriptions, in order, and `queries`
+    /// are those of them that can still be planned.
     pub fn resume(
         &mut self,
         sealer: &Sealer,
         frontier: Frontier,
         seal: &[u8],
+        ids: &[SubscriptionId],
         mut queries: Vec<(Subscription, Plan)>,
         mut admits: impl FnMut(&Subscription, &Plan) -> bool,
     ) -> Resumed {
         queries.sort_by_key(|(subscription, _)| subscription.id);
-        let aim = sealer.open(&frontier, seal);
+        let mut aim = sealer.open(&frontier, seal);
+        let is_planned = |id| queries.binary_search_by_key(&id, |(subscription, _)| subscription.id).is_ok();
+        aim.as_mut().and_then(|opened| sealer.narrow(opened, ids, is_planned));
         let is_authentic = aim.is_some();
         if is_authentic {
             self.frontier = frontier;
@@ -337,6 +398,9 @@ impl Stream {
             self.frontier = self.frontier.iter().map(|(shard, position)| (shard, position.next())).collect();
         }
         self.anchors = anchors.into_iter().map(Anchor::from).collect();
+        if self.live.len() < ids.len() {
+            self.drop_unused_anchors();
+        }
         (self.may_shrink, self.owes_frame) = (true, true);
         (self.horizon, self.is_unverified) = (horizon, true);
         Resumed::Yes

@@ -61,6 +61,28 @@ impl Stream {
         arrivals.into_iter().map(want).collect()
     }
 
+    /// The mirrors that it has left and will read again, since a row that it follows has gone back there.
+    /// There may be no time to look at all, so each `round` begins with another.
+    pub fn mirrors_to_revisit(&self, feeds: &Feeds, round: usize) -> Vec<(ShardId, Sieve)> {
+        let left = self.floors.iter().filter(|(shard, _)| !self.frontier.contains(*shard));
+        let mut left: Vec<_> = left.filter_map(|(shard, at)| Some((feeds.mirror(shard)?, at))).collect();
+        let (Some(first), has_time) = (round.checked_rem(left.len()), lookahead(&feeds.work)) else {
+            return Vec::new();
+        };
+        left.rotate_left(first);
+        let reads = Reads::new(self.live.iter().map(|query| &query.plan), &self.anchors, &feeds.world().grid);
+        let revisited = left.into_iter().filter_map(|(mirror, left_at)| {
+            let after = left_at.clamp(mirror.history.oldest(), mirror.head());
+            let row =
+                self.anchors.iter().map(|anchor| anchor.row).take_while(|_| has_time()).find(|row| {
+                    counted_marks(&mirror.history, after, mirror.head(), Clue::Row(*row), &feeds.work)
+                        .any(|(mark, _)| mark.id == *row)
+                })?;
+            Some((mirror.shard, reads.sieve(mirror.shard) | Sieve::of_row(row)))
+        });
+        revisited.collect()
+    }
+
     /// The zones that a view could soon reach, if it goes on moving.
     pub fn zones_ahead(&self, grid: &Grid) -> impl Iterator<Item = ShardId> {
         let selections = self.live.iter().flat_map(|query| &query.plan.selections);

@@ -58,7 +58,7 @@ pub struct World {
     /// Each with the last position that it has had, or what picture it is waiting for.
     feeds: Vec<(FeedId, Start, Sieve)>,
     clock: u64,
-    client: ConnectionId,
+    pub client: ConnectionId,
     subscriptions: Vec<Subscription>,
 }
 

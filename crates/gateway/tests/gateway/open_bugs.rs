@@ -1,9 +1,8 @@
 //! Bugs of streams that are still open. Each test asserts what is promised, and is expected to fail.
 
-use crate::logs::{World, at, text};
+use crate::logs::{at, text};
 use crate::resuming::*;
 use std::time::Duration;
-use zonedb_model::Frontier;
 
 /// queries-150, which is open. The zones' nodes have not been in touch since those of one zone started, not even
 /// through a gateway.
@@ -39,30 +38,9 @@ fn a_resume_has_the_changes_of_a_row_that_became_the_nearest_in_a_crowd() {
     assert_eq!(heard.len(), 41, "a change was skipped");
 }
 
-/// queries-1963, which is open. The east's silence stands for the time that a picture with a large past takes.
+/// What is left of queries-1963.
 #[test]
 #[should_panic(expected = "a mirror was fetched twice")]
-fn a_stream_that_catches_up_slowly_fetches_each_zone_that_its_row_passed_once() {
-    let mut world = World::new(GAME, |config| config.limits.changes_a_frame = 2);
-    let sign = |world: &World, zone| world.row("sign", 7, &[("at", at(middle(zone))), ("text", text(""))]);
-    world.insert(WEST, sign(&world, WEST));
-    world.subscribe("track", []);
-    world.pass(1);
-    let (token, row) = (world.token(), sign(&world, WEST).id);
-    for (from, to) in [(WEST, MIDDLE), (MIDDLE, WEST), (WEST, EAST), (EAST, MIDDLE)] {
-        (0..9).for_each(|count| world.update(world.row("sign", 7, &[("text", text(&count.to_string()))])));
-        world.travel(from, to, sign(&world, to));
-    }
-    world.update(world.row("sign", 7, &[("text", text("last"))]));
-    world.silent.push(EAST);
-    world.resume(token, Frontier::default());
-    let mut is_mirrored = Vec::new();
-    for second in 0..30 {
-        world.silent.retain(|_| second < 20);
-        world.pass(1);
-        is_mirrored.push(world.has_feed_of(MIDDLE, row));
-    }
-    assert_eq!(world.heard().last().map(String::as_str), Some("last"));
-    is_mirrored.dedup();
-    assert!(!is_mirrored.ends_with(&[true, false, true]), "a mirror was fetched twice");
+fn a_stream_that_catches_up_through_a_full_socket_fetches_each_zone_that_its_row_passed_once() {
+    assert!(!fetches_a_mirror_twice(true), "a mirror was fetched twice");
 }

@@ -193,9 +193,7 @@ fn a_query_that_a_publish_takes_away_fails_and_cuts_no_other() {
     }
 }
 
-/// This shows queries-2042, which is open.
 #[test]
-#[should_panic(expected = "the query that remains was reset")]
 fn a_query_that_a_publish_removes_while_its_client_is_away_cuts_no_other() {
     let inspect = "export const inspect = query({}, (q) => q.from(sign).keys(2))";
     let resumes_after = |after: &str| {
@@ -211,4 +209,49 @@ fn a_query_that_a_publish_removes_while_its_client_is_away_cuts_no_other() {
     };
     assert!(resumes_after(&format!("{inspect}.requires('gm')")), "a new role must reset nothing");
     assert!(resumes_after(""), "the query that remains was reset");
+}
+
+/// Each query has a part of the seal: a reach, a cutoff, what a column names, or a followed row.
+#[test]
+fn whichever_query_is_removed_while_its_client_is_away_the_others_go_on_as_they_were_aimed() {
+    use crate::resuming::{EAST, GAME, WEST, decree, key_at_home_in, watching};
+    let names = ["closest", "first", "hall", "track", "nearest"];
+    let game = GAME.to_owned()
+        + "export const nearest = query({}, (q) => q.from(sign).within(30).of(player, q.caller).nearest(1));";
+    let story = |published: String| {
+        let guild = key_at_home_in(EAST);
+        let mut world = watching(WEST, Some(guild), &[]);
+        let publish = |world: &mut World, game: &str| {
+            world.schema = World::new(game, |_| {}).schema;
+            world.rig.publish(world.schema.clone());
+            world.pass(1);
+        };
+        publish(&mut world, &game);
+        let owner = world.owner("player", 1);
+        let places = [at(101), at(102), owner.clone(), owner, at(257), at(258), at(400)];
+        for (key, place) in (1..).zip(places) {
+            world.insert(WEST, world.row("sign", key, &[("at", place), ("text", text(""))]));
+        }
+        names.iter().for_each(|name| world.subscribe(name, (*name == "closest").then(|| at(100))));
+        world.pass(1);
+        let token = world.token();
+        publish(&mut world, &published);
+        for (key, words) in (1..).zip(["closest", "far", "first", "second", "nearest", "far", "track"]) {
+            world.update(world.row("sign", key, &[("text", text(words))]));
+        }
+        decree(&mut world, EAST, guild, "hall");
+        world.resume(token, Frontier::default());
+        world.pass(3);
+        let mut heard = world.heard();
+        heard.sort();
+        (heard, world.frames().any(|frame| frame.reset.is_some()))
+    };
+    for removed in names {
+        let without = game.replace(&format!("export const {removed} ="), &format!("const {removed} ="));
+        let mut others: Vec<_> = names.iter().filter(|it| **it != removed).map(|it| it.to_string()).collect();
+        others.sort();
+        assert_eq!(story(without.clone()), (others, false), "without {removed}");
+        let (_, is_reset) = story(without.replace("keys(7)", "keys(6)").replace("limit(1)", "limit(2)"));
+        assert!(is_reset, "a query that was redefined went on");
+    }
 }

@@ -749,3 +749,60 @@ fn a_frontier_keeps_the_zone_of_a_row_that_has_yet_to_follow_its_owner() {
     world.pass(1);
     assert_eq!(world.heard(), ["listing"]);
 }
+
+/// Whether a client that resumes needs the middle zone's mirror fetched twice, if its socket `is_full` for a while.
+/// The east's silence stands for the time that a picture with a large past takes.
+pub fn fetches_a_mirror_twice(is_full: bool) -> bool {
+    let mut world = World::new(GAME, |config| config.limits.changes_a_frame = 2);
+    let sign = |world: &World, zone| world.row("sign", 7, &[("at", at(middle(zone))), ("text", text(""))]);
+    world.insert(WEST, sign(&world, WEST));
+    world.subscribe("track", []);
+    world.pass(1);
+    let (token, row) = (world.token(), sign(&world, WEST).id);
+    for (from, to) in [(WEST, MIDDLE), (MIDDLE, WEST), (WEST, EAST), (EAST, MIDDLE)] {
+        (0..9).for_each(|count| world.update(world.row("sign", 7, &[("text", text(&count.to_string()))])));
+        world.travel(from, to, sign(&world, to));
+    }
+    world.update(world.row("sign", 7, &[("text", text("last"))]));
+    world.silent.push(EAST);
+    world.resume(token, Frontier::default());
+    let mut is_mirrored = Vec::new();
+    for second in 0..30 {
+        world.silent.retain(|_| second < 20);
+        world.pass(1);
+        match second {
+            1 if is_full => world.rig.gateway.on_blocked(world.client),
+            19 if is_full => world.rig.gateway.on_drained(world.rig.now, world.client),
+            _ => {}
+        }
+        is_mirrored.push(world.has_feed_of(MIDDLE, row));
+    }
+    assert_eq!(world.heard().last().map(String::as_str), Some("last"));
+    is_mirrored.dedup();
+    is_mirrored.windows(3).any(|it| it == [true, false, true])
+}
+
+#[test]
+fn a_stream_that_catches_up_slowly_fetches_each_zone_that_its_row_passed_once() {
+    assert!(!fetches_a_mirror_twice(false), "a mirror was fetched twice");
+}
+
+#[test]
+fn a_stream_that_catches_up_slowly_keeps_no_zone_that_its_row_has_left_for_good() {
+    let mut world = World::new(GAME, |config| config.limits.changes_a_frame = 2);
+    let sign = |world: &World, zone| world.row("sign", 7, &[("at", at(middle(zone))), ("text", text(""))]);
+    world.insert(WEST, sign(&world, WEST));
+    world.subscribe("track", []);
+    world.pass(1);
+    let (token, row) = (world.token(), sign(&world, WEST).id);
+    for (from, to) in [(WEST, MIDDLE), (MIDDLE, WEST), (WEST, EAST)] {
+        (0..9).for_each(|count| world.update(world.row("sign", 7, &[("text", text(&count.to_string()))])));
+        world.travel(from, to, sign(&world, to));
+    }
+    world.silent.push(EAST);
+    world.resume(token, Frontier::default());
+    world.pass(1);
+    assert!(world.has_feed_of(MIDDLE, row));
+    world.pass(20);
+    assert!(!world.has_feed_of(MIDDLE, row));
+}
