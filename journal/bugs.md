@@ -523,6 +523,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-2040](bugs/clients-2040-use-query-ignores-getters-of-objects.md) | `useQuery` ignores an argument that a class's getter returns, if that is an object or a list | fixed |
 | [access-2041](bugs/access-2041-making-room-takes-quadratic-memory.md) | After an upgrade of Wolfmarch, a player who was buried in offers gets nobody else's | fixed |
 | [queries-2042](bugs/queries-2042-a-query-removed-while-away-resets-the-others.md) | A client that is away while a publish removes one of its queries is reset in all of them | fixed |
+| [queries-2390](bugs/queries-2390-forced-frame-skips-a-change-between-two-of-a-list.md) | A forced frame skips a row's change from between two changes of the list that names it | fixed |
 | [backup-2060](bugs/backup-2060-partial-outage-loses-the-buffer.md) | A passing outage of part of the store made the agent throw away its buffer | fixed |
 | [backup-2061](bugs/backup-2061-unreadable-game-is-not-reported.md) | A game that stayed unreadable was not reported, and the agent started over at every look | fixed |
 | [backup-2062](bugs/backup-2062-purge-of-a-dropped-copy.md) | After a restore had mended a world, the purge of a dropped copy deleted the living row | fixed |

@@ -12,12 +12,12 @@ use super::survey::{Survey, index_of};
 use super::{Lack, Stream};
 use crate::feeds::{Feeds, Want};
 use crate::mirror::{Clue, Event, Mark};
-use crate::plan::{Reference, Selection};
+use crate::plan::{Reference, Resolved, Selection};
 use crate::work::Step;
 use zonedb_model::feed::Since;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Field;
-use zonedb_model::{Frontier, Grid, RowId, Sieve, Stamp};
+use zonedb_model::{FastMap, FastSet, Frontier, Grid, Key, RowId, Sieve, Stamp};
 
 impl Stream {
     /// The stamp at which a frame must end that would otherwise go to `end`, if there is a pivot on the way.
@@ -76,19 +76,34 @@ impl Stream {
         let path = |row: &RowId| &survey.paths[index_of(&self.anchors, *row)];
         let skips = |(selection, then): (&Selection, &Selection)| {
             let Some(reference) = &selection.reference else { return false };
-            let columns = reference.found.through.iter().zip(&reference.columns);
-            let changes =
-                columns.filter_map(|(row, (_, column))| path(row).iter().find(|it| renames(column, it)));
-            let Some(before) = changes.map(|event| Stamp(event.stamp.0 - 1)).min() else { return false };
-            let is_lost = |row: RowId| match selection.owner() {
-                Some(_) => selection.lasting_owner(then).is_none(),
-                None => {
-                    let named = then.reference.as_ref().map_or(&[][..], |it| &it.found.keys);
-                    !named.contains(&row.key()) || then.has_lapsed(row)
+            let Resolved { through, keys } = &reference.found;
+            // When each key first stopped being named. A list's first change may drop none.
+            let mut dropped = FastMap::<Key, Stamp>::default();
+            for (level, (row, (_, column))) in through.iter().zip(&reference.columns).enumerate() {
+                let needed = |key: &Key| through.get(level + 1).map_or(*key, |next| next.key());
+                for event in path(row).iter().filter(|it| renames(column, it)) {
+                    let named: FastSet<_> = Reference::keys_in(column, event.new.as_ref()).collect();
+                    survey.end.work.add(Step::Change, named.len());
+                    for key in keys.iter().filter(|key| !named.contains(&needed(key))) {
+                        let first = dropped.entry(*key).or_insert(event.stamp);
+                        *first = event.stamp.min(*first);
+                    }
                 }
+            }
+            let Some(last) = dropped.values().max() else { return false };
+            let is_lost = |event: &Event| {
+                let key = selection.owner().unwrap_or(event.id).key();
+                let is_left_out = match selection.owner() {
+                    Some(_) => selection.lasting_owner(then).is_none(),
+                    None => {
+                        let named = then.reference.as_ref().map_or(&[][..], |it| &it.found.keys);
+                        !named.contains(&key) || then.has_lapsed(event.id)
+                    }
+                };
+                is_left_out && dropped.get(&key).is_some_and(|stamp| event.stamp < *stamp)
             };
             let bound = Bound::new(selection, &self.anchors, None, grid);
-            bound.changes(&self.frontier, &survey.end, Some(before)).any(|event| is_lost(event.id))
+            bound.changes(&self.frontier, &survey.end, Some(Stamp(last.0 - 1))).any(is_lost)
         };
         survey.next.0.iter().any(|(id, next)| {
             let query = self.live.iter().find(|query| query.subscription.id == *id);

@@ -365,6 +365,37 @@ fn a_member_does_not_miss_its_guilds_last_words_in_silence_if_a_floor_forces_a_l
     assert_eq!(world.heard(), [""; 0]);
 }
 
+/// The column's first change only adds a key. A floor forces the frame past both that and the change that drops one.
+#[test]
+fn a_forced_frame_does_not_skip_a_change_from_between_two_changes_of_a_list() {
+    let game = GAME
+        .replace("guild: t.key().optional() }", "guild: t.key().optional(), marks: t.list(t.key()) }")
+        + "export const marked = query({}, (q) => q.from(sign).keys(q.row(player, q.caller).marks));";
+    let marks = |keys: &[i64]| ("marks", Value::List(keys.iter().copied().map(Value::Int).collect()));
+    for is_in_time in [true, false] {
+        let mut world = World::new(&game, |_| {});
+        world.insert(WEST, world.row("player", 1, &[("at", at(middle(WEST))), marks(&[7])]));
+        (7..=8).for_each(|key| sign(&mut world, key, at(10), "first"));
+        ["around", "marked"].into_iter().for_each(|query| world.subscribe(query, []));
+        world.pass(1);
+        let token = world.token();
+        step(&mut world, 500);
+        let mut changes = [
+            world.row("player", 1, &[marks(&[7, 8])]),
+            world.row("sign", 7, &[("text", text("changed"))]),
+            world.row("player", 1, &[marks(&[8])]),
+        ];
+        changes[1..].rotate_left(usize::from(!is_in_time));
+        changes.into_iter().for_each(|change| world.update(change));
+        world.hear_from(MIDDLE, WEST);
+        world.resume(token, [world.head(MIDDLE)].into_iter().collect());
+        world.pass(3);
+        assert_eq!(world.heard(), ["first"]);
+        let is_reset = world.frames().any(|frame| frame.reset == Some(Reset::Expired));
+        assert_eq!(is_reset, is_in_time, "only a change that was owed needs a reset");
+    }
+}
+
 #[test]
 fn a_gateway_tells_the_nodes_the_latest_timestamp_that_it_has_seen() {
     let mut world = watching(WEST, Some(key_at_home_in(EAST)), &["hall"]);
