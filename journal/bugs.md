@@ -446,14 +446,14 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-1161](bugs/replication-1161-border-snapshots-flood-a-slow-link.md) | Snapshots of the rows near borders flood a slow link for ever | fixed |
 | [checks-1180](bugs/checks-1180-test-counts-the-attacker-as-honest.md) | A test of endless scripts failed now and then, because it counted the attacker among the honest players | fixed |
 | [logic-1200](bugs/logic-1200-free-steps-let-guests-hold-a-node.md) | With no steps charged for bytes or the log, a few guests get bystanders' calls refused | fixed |
-| [logic-1201](bugs/logic-1201-tick-changed-tables-before-the-upgrade.md) | A row is ticked twice in one period if its tick went to another table before the upgrade | open |
+| [logic-1201](bugs/logic-1201-tick-changed-tables-before-the-upgrade.md) | A row is ticked twice in one period if its tick went to another table before the upgrade | fixed |
 | [backup-1220](bugs/backup-1220-standby-exits-after-a-loss-of-data.md) | A standby agent exited when its own world accepted a loss of data | partly fixed |
 | [backup-1221](bugs/backup-1221-loss-before-a-start-over-is-no-gap.md) | No gap was reported for lost objects from before the agent started over | fixed |
 | [backup-1222](bugs/backup-1222-gap-for-a-lost-game-ends-early.md) | The gap for a lost game ended too early | fixed |
 | [calls-1240](bugs/calls-1240-zone-tick-outruns-calls.md) | Calls can miss a row that a zone's tick sends on as soon as it arrives | partly fixed |
 | [calls-1980](bugs/calls-1980-waited-calls-starve-their-row.md) | Calls that had waited for their row held off its timers and messages | fixed |
-| [calls-2100](bugs/calls-2100-writes-in-place-keep-a-row-walking.md) | Calls that only write in place kept a row walking, and so held off its timers | partly fixed |
-| [calls-1981](bugs/calls-1981-messages-to-itself-hold-off-timers.md) | A row that moves by messages to itself fires none of its timers until it stops | open |
+| [calls-2100](bugs/calls-2100-writes-in-place-keep-a-row-walking.md) | Calls that only write in place kept a row walking, and so held off its timers | fixed |
+| [calls-1981](bugs/calls-1981-messages-to-itself-hold-off-timers.md) | A row that moves by messages to itself fires none of its timers until it stops | partly fixed |
 | [checks-1241](bugs/checks-1241-deposed-twin-counts-as-leader.md) | The simulator took a deposed twin for a leader while its group was between two others | fixed |
 | [replication-1260](bugs/replication-1260-a-directory-behind-its-nodes-map.md) | A directory that has lost commits makes changes that no node takes | partly fixed |
 | [backup-1280](bugs/backup-1280-waiting-agent-reports-nothing.md) | An agent that waited for a replica served no age, and told `zonedb status` nothing | fixed |
@@ -500,6 +500,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-2170](bugs/hooks-2170-a-dead-witness-prevents-a-vote.md) | A machine that was down kept a wrong clock from being outvoted | fixed |
 | [hooks-2171](bugs/hooks-2171-restarted-node-takes-overruled-clocks.md) | A node that restarts while the directory is down can take the time of two overruled clocks | open |
 | [replication-1700](bugs/replication-1700-a-damaged-timestamp-stops-a-writer.md) | A damaged logical timestamp from another server stops a zone's writer | fixed |
+| [replication-2401](bugs/replication-2401-damaged-envelope-timestamp.md) | A damaged timestamp in an envelope or an acknowledgement overflowed in a zone's writer | fixed |
 | [logic-1960](bugs/logic-1960-timer-of-a-request-cannot-be-cancelled.md) | A timer cannot be cancelled after a publish has turned its handler into a request | fixed |
 | [access-1961](bugs/access-1961-new-provider-key-is-refused-for-good.md) | A JWT that a provider's new key has signed can be refused for good | fixed |
 | [backup-1962](bugs/backup-1962-restore-into-a-finished-load.md) | A load that has finished cannot be resumed in a world that is restored to its middle | fixed |
@@ -516,6 +517,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [checks-1940](bugs/checks-1940-audit-no-longer-makes-a-row-forget.md) | The full audit exited with 2, because its fast clocks no longer made a row forget | fixed |
 | [checks-1941](bugs/checks-1941-audits-flood-is-only-throttled.md) | The full audit exited with 2, because its flood was throttled before it could overload a zone | fixed |
 | [backup-1901](bugs/backup-1901-mended-row-follows-a-former-owner.md) | After a restore has mended a world, a row can be sent after its former owner | fixed |
+| [backup-2400](bugs/backup-2400-doubled-row-follows-another-owner.md) | In a running world, a doubled row was sent after the owner of its other copy | fixed |
 | [checks-1942](bugs/checks-1942-another-program-takes-the-audits-port.md) | The audit reports a broken promise if another program takes a stopped server's port | fixed |
 | [hooks-2080](bugs/hooks-2080-held-welcome-gets-healthy-calls-refused.md) | A wait for the `Welcome` got calls to a healthy, slow zone refused | fixed |
 | [hooks-1943](bugs/hooks-1943-held-welcome-delays-a-refusal.md) | A call that had waited for its `Welcome` was refused after up to 3 s | fixed |

@@ -1,6 +1,6 @@
 # calls-1981: A row that moves by messages to itself fires none of its timers until it stops
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -14,15 +14,27 @@ The message is in the envelope just behind the row's. A writer runs a message as
 
 ## Fix
 
-None has been built. Two were considered.
+Two simpler fixes were considered and not built.
 
 - Changing the order of a writer's chores would not help, since the message is run on arrival and not as a chore.
 - Firing a row's overdue timers before each message would turn the bug round. An interval that moves the row is overdue at every arrival, so the messages that travel just behind the row, which run today, would never run.
 
-Timers and messages must therefore take turns, and whose turn it is must travel with the row. That changes the format of a row's papers in the log and in checkpoints.
+Timers and messages must therefore take turns, and whose turn it is must travel with the row. The count of the row's journeys already does.
+Before a message runs on a row that has made an even number of journeys, the writer now fires the zone's first timer, if that is over 250 ms overdue and is on that row or on one that it owns (`fire_timer_before` in `chores.rs`).
+If the timer moves the row, the message follows just behind it, and goes first at the next arrival. At most one timer goes before each message. Timers keep their order, and so do messages.
 
-To avoid the bug, move the row with a timer.
+On real processes the tester's timer now fires 0.26 s late.
+
+**What is left.** If the handler also moves rows that its row does not own, their timers still wait until the walk stops. Letting any row's timer go first was not built: it could send a row on when it is the turn of that row's messages.
+To avoid the bug, move such a group with a timer.
 
 ## Test
 
-`a_row_that_moves_by_messages_to_itself_fires_its_timers` in `crates/node/tests/node/chases.rs` is expected to fail.
+`a_row_that_moves_by_messages_to_itself_fires_its_timers` in `crates/node/tests/node/chases.rs` fails without the fix. So do these in `crates/shard/tests/shard/pursuit.rs`:
+`a_row_that_moves_by_messages_fires_a_timer_once_and_not_early`, `a_row_whose_owner_moves_by_messages_fires_its_timer` and `a_timer_and_ordered_messages_that_both_move_their_row_take_turns`.
+
+`a_row_that_the_messages_of_another_row_move_along_fires_its_timer`, in the same file, is expected to fail.
+
+## Cost
+
+No format changes. The timers of such a row are about 250 ms late, and at most one fires for each message at every second border. A message can take one more border to reach a row that an overdue timer moves.

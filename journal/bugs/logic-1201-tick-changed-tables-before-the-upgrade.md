@@ -1,6 +1,6 @@
 # logic-1201: A row is ticked twice in one period if its tick went to another table before the upgrade
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,16 +13,23 @@ For a tick that an earlier release had run, a zone took the table from the last 
 
 ## Fix
 
-One attempt was built and undone. A tick that an earlier release had run counted as having run for every table, so every departing row took its periods along. The test then passed, and so did the tester's scene.
+The first attempt was built and undone. A tick that an earlier release had run counted as having run for every table, so every departing row took its periods along. The test then passed, and so did the tester's scene.
 But that changed every upgraded world that has ticks. A walking player could end another table's pass ([logic-1481](logic-1481-walker-ends-a-pass.md)). Carrying the periods with the tick's declared interval cured most of that,
 and made zones keep a record of each deleted row for a whole interval ([logic-1582](logic-1582-periods-of-deleted-rows-fill-memory.md)). Both are worse than this bug.
 
-Release 0.2 did not record for which tables a tick has run, so any fix must treat all its ticks alike. One could carry their periods only until the period of the upgrade has ended, but the interval of an earlier table's tick is not recorded either.
+The second attempt keeps nothing for each row (`tick_upgrade.rs`). At the upgrade a zone lists each tick that it has run, with the table of its last run and the time of the zone's last transaction.
+A tick of that name for any *other* table then runs no row in a period that had begun by that time. A writer sends the list to another zone once, ahead of the first rows that it sends there, and that zone adds it to its own.
+A tick that has kept its table is never affected, so logic-1481 does not come back.
+
+**What release 0.2 did not record.** That release allowed a row that crossed a border to run in both zones, and kept no record of it. A row that had left its zone *before* the upgrade can therefore still have a second run in the period of the upgrade.
+So can a row whose run release 0.2 forgot because a publish changed the tick's interval. Both are known from reading the code. The old data is the same as for a row that has not had its run, so the only cure is to skip that period for every row of every upgraded world. That was not built.
 
 ## Test
 
-`a_row_is_not_run_again_in_the_same_period_if_its_tick_went_to_another_table_before_an_upgrade`, in `crates/shard/tests/shard/ticks.rs`, is expected to fail.
+`a_row_is_not_run_again_in_the_same_period_if_its_tick_went_to_another_table_before_an_upgrade`, in `crates/shard/tests/shard/ticks.rs`, fails without the fix. The tests of logic-1481, logic-1582 and logic-1583 still pass.
+On real processes that were upgraded from release 0.2, the player ends with 200 gold without the fix, and with 100 gold with it.
 
 ## Cost
 
-None.
+Logs and checkpoints have a new record, and there is a new kind of envelope. In an upgraded world that has ticks, each writer sends one such envelope to each zone to which it sends rows, and another whenever its list changes.
+If a tick's name has ever changed tables, rows that had not had their run can miss the period of the upgrade.

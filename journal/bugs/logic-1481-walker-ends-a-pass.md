@@ -13,7 +13,7 @@ That attempt gave every departing row the periods of every tick that release 0.2
 
 ## Fix
 
-The attempt was undone, and logic-1201 is open again. Before that, rows were made to carry each tick's periods with the interval that the game declares.
+The attempt was undone, and logic-1201 was later fixed in another way. Before that, rows were made to carry each tick's periods with the interval that the game declares.
 That caused [logic-1582](logic-1582-periods-of-deleted-rows-fill-memory.md), and another tester found that this bug remained if the player walked while the tick was briefly unpublished (logic-1583). It was undone too.
 
 ## Test

@@ -13,7 +13,7 @@ An attempt to fix [logic-1201](logic-1201-tick-changed-tables-before-the-upgrade
 
 ## Fix
 
-Both changes were undone, and logic-1201 is open again.
+Both changes were undone, and logic-1201 was later fixed in another way.
 
 ## Test
 

@@ -33,4 +33,4 @@ If such a tick last ran before the upgrade, the next zone soon takes the row's p
 
 ## Review
 
-An independent tester upgraded real processes from release 0.2 in five ways. Four held, and the fifth is [logic-1201](logic-1201-tick-changed-tables-before-the-upgrade.md), which is open.
+An independent tester upgraded real processes from release 0.2 in five ways. Four held, and the fifth is [logic-1201](logic-1201-tick-changed-tables-before-the-upgrade.md), which has since been fixed.

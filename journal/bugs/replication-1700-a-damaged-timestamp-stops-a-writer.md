@@ -31,4 +31,4 @@ It does not make a damaged reading harmless, and the review found two limits. Ea
 - A reading just under 2^63 is taken up, and the clock then runs past the bound. In a trial on `StampClock`, a node that had heard 2^63 - 1 was ignored by another 50 ms later, and after a restart it ignored its own log and went by its wall clock.
   Each shard's timestamps still rise, and nothing stops. But the nodes' clocks never agree again, so zones that exchange no message lose their order, as in [queries-150](queries-150-access-ends-by-the-clocks.md). Any fixed bound has such an edge.
   A smaller damaged reading only puts all nodes' clocks ahead together.
-- The timestamp of an envelope from another node does not pass through this clock. `Transaction::follow` adds 1 to it with no bound, so the largest number would still overflow there. That was found by reading the code, and the test of damaged messages sends only what a gateway can.
+- The timestamp of an envelope from another node does not pass through this clock. `Transaction::follow` adds 1 to it with no bound, so the largest number would still overflow there. That was found by reading the code, and the test of damaged messages sends only what a gateway can. It has since been fixed as [replication-2401](replication-2401-damaged-envelope-timestamp.md).

@@ -1,6 +1,7 @@
 //! What a writer does unasked: errands, timers, ticks, and forgetting what nobody will ask about again.
 
 use crate::delays::{self, Turn};
+use crate::index::owner_of;
 use crate::leases::{Gateways, check_leases};
 use crate::limits::{BATCH_BYTES, CHORES_PER_TICK, rows_per_pruning};
 use crate::mail::{Content, Errand};
@@ -12,8 +13,13 @@ use crate::ticks::run_ticks;
 use crate::timers::review_timers;
 use crate::transaction::Transaction;
 use std::collections::BTreeMap;
-use zonedb_model::log::Cause;
+use std::sync::Arc;
+use std::time::Duration;
+use zonedb_model::log::{Cause, Letter};
 use zonedb_model::{CallId, RowId, Timestamp, rare};
+
+/// A timer that is more overdue than this takes turns with the messages to its row.
+const TIMER_DELAY_MAX: Duration = Duration::from_millis(250);
 
 pub fn next_deadline(state: &State, writer: &Writer, wall: Timestamp) -> Option<Timestamp> {
     let errand = state.books.errands.front().map(|_| Timestamp(0));
@@ -81,6 +87,13 @@ fn run_errands(state: &mut State, writer: &mut Writer, context: &mut Context) ->
             return count;
         }
         let before = writer.tail.bytes();
+        if let (Errand::Letter(letter), Turn::Now) = (&*errand, turn) {
+            fire_timer_before(state, writer, context, letter);
+            if !state.books.errands.front().is_some_and(|first| Arc::ptr_eq(first, &errand)) {
+                // The timer has deleted a large owner, whose rows go first.
+                return count + 1;
+            }
+        }
         Transaction::new(state, writer, context.wall).run_errand(context, &errand, turn);
         if writer.tail.bytes() - before > BATCH_BYTES {
             return count + 1;
@@ -100,6 +113,27 @@ fn fire_timers(state: &mut State, writer: &mut Writer, context: &mut Context) ->
         }
     }
     CHORES_PER_TICK
+}
+
+/// Fires the shard's first timer if it is long overdue, and this message could take its row away.
+/// A row that its messages send on at every arrival would otherwise fire no timer, and nor would the rows that it owns.
+///
+/// A timer can send its row on too, so it goes first only after every second journey. The message then travels just behind
+/// the row, and goes first at the next arrival. The message keeps its turn whatever the timer costs, so timers cannot starve it.
+pub fn fire_timer_before(state: &mut State, writer: &mut Writer, context: &mut Context, letter: &Letter) {
+    let Some((_, row)) = writer.agenda.first().filter(|(due, _)| context.wall - *due > TIMER_DELAY_MAX)
+    else {
+        return;
+    };
+    let addressee = letter.addressee();
+    let fires = (row == addressee || state.rows.get(&row).and_then(owner_of) == Some(addressee))
+        && state.books.trails.get(&addressee).is_some_and(|trail| trail.hops.is_multiple_of(2))
+        && !state.is_busy()
+        && writer.take_turn_of_timer(state, context, row) == Turn::Now;
+    if fires {
+        rare!("shard: a timer goes before a message");
+        Transaction::new(state, writer, context.wall).fire_timer(context, row);
+    }
 }
 
 /// The row whose timer is the first that is due.

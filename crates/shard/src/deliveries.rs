@@ -68,6 +68,10 @@ impl Transaction<'_> {
                 self.close_gifts(*position, owners, needs);
                 Cause::Upkeep
             }
+            Content::OldTicks(old) => {
+                self.learn_old_ticks(old);
+                Cause::Upkeep
+            }
             Content::Came(owner) => {
                 self.stop_withholding(*owner);
                 Cause::Upkeep

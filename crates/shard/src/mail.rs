@@ -8,6 +8,7 @@
 //! it is the first that has not been taken, and one counts as taken only if it is older than the taking.
 
 use crate::papers::Papers;
+use crate::tick_upgrade::OldTick;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -59,6 +60,8 @@ pub enum Content {
         owners: Vec<RowId>,
         needs: Frontier,
     },
+    /// An earlier release may have run these ticks for the rows that come after this.
+    OldTicks(Vec<OldTick>),
 }
 
 /// What has set some rows moving. The first two variants are encoded as the `Option` that logs once had here.
@@ -156,7 +159,7 @@ pub enum Reception {
     Taken,
     /// It was taken before. Answer with `Shard::ack`.
     Repeat,
-    /// Something that came before it is missing here, an envelope or a game, so it was dropped.
+    /// Something that came before it is missing here, an envelope or a game, or it is damaged. So it was dropped.
     Gap,
     /// It is the next, but its handler is throttled, or a large deletion is under way. Offer it again later.
     Later,

@@ -260,6 +260,7 @@ impl Transaction<'_> {
         plan.following.into_iter().for_each(|errand| self.queue_following(errand));
         plan.detained.into_iter().for_each(|(row, to)| self.detain(row, to));
         for (to, rows) in plan.departures {
+            self.tell_old_ticks(to);
             let rows = rows.into_iter().map(|row| self.depart(row, to, schema)).collect();
             self.post(to, Content::Bundle { rows, origin: plan.origin });
         }

@@ -15,6 +15,7 @@ use crate::sizes::MoveBudgets;
 use crate::state::{Note, State};
 use crate::tail::Tail;
 use crate::tick_health::TickHealth;
+use crate::tick_upgrade::list_old_ticks;
 use crate::ticks::{Ticks, run_start_hooks};
 use crate::timers::Agenda;
 use crate::transaction::Transaction;
@@ -39,6 +40,9 @@ use zonedb_model::{GatewayId, Grid, Position, RowId, Seq, ShardId, Stamp, Timest
 
 /// More rows than this would push each other out of the cache.
 const EXPECTED_MAX: usize = 256;
+/// A later logical timestamp from another shard is damaged, and could leave no room to count on. This is far above any
+/// reading that a node's clock takes up, so that no timestamp which follows such a reading is refused.
+const STAMP_MAX: Stamp = Stamp(3 << 62);
 
 /// What a writer is lent for each input. `game_version`, `schema` and `logic` must be of one published game.
 pub struct Context<'a> {
@@ -96,6 +100,8 @@ pub struct Writer {
     pub followed_game: u64,
     pub ticks: Ticks,
     pub tick_health: TickHealth,
+    /// The shards to which this writer has sent the present `Books::old_ticks`.
+    pub told_old_ticks: BTreeSet<ShardId>,
     pub borders: Option<Box<Borders>>,
     pub lease_watch: LeaseWatch,
     pub detours: Detours,
@@ -313,6 +319,7 @@ impl Shard {
             followed_game: 0,
             ticks: Ticks::default(),
             tick_health: TickHealth::default(),
+            told_old_ticks: BTreeSet::new(),
             borders: None,
             lease_watch: LeaseWatch::new(&self.state),
             detours: Detours::of(&self.state),
@@ -393,6 +400,9 @@ impl Shard {
         envelope: &Envelope,
         game_version: u64,
     ) -> Reception {
+        if envelope.stamp.max(self.writing().1.senders_shared_version.stamp) > STAMP_MAX {
+            return Reception::Gap;
+        }
         if context.is_behind(game_version.max(self.game_version())) {
             rare!("shard: an envelope waits for a later game");
             return Reception::Later;
@@ -416,8 +426,8 @@ impl Shard {
             rare!("shard: envelope repeated");
             return Reception::Repeat;
         }
-        if envelope.row_ids().any(|id| state.may_be_condemned(id)) {
-            // Only lost transactions double a row. This copy is about to be purged.
+        if envelope.row_ids().any(|id| state.may_be_condemned(id) || state.is_to_follow(id)) {
+            // Only lost transactions double a row. This copy is about to be purged, or sent after its owner.
             return Reception::Later;
         }
         if crate::doubles::has_key_of_another_row(state, envelope) {
@@ -432,6 +442,9 @@ impl Shard {
         if state.is_deleting() || turn == Turn::Later {
             return Reception::Later;
         }
+        if let (Some(letter), Turn::Now) = (envelope.letter(), turn) {
+            chores::fire_timer_before(state, writer, context, letter);
+        }
         Transaction::new(state, writer, context.wall).open(context, envelope, turn);
         Reception::Taken
     }
@@ -439,7 +452,7 @@ impl Shard {
     /// Releases what the acknowledgement covers. Old and repeated ones do nothing.
     pub fn acknowledge(&mut self, wall: Timestamp, ack: Ack) {
         let (state, writer) = self.writing();
-        if ack.to == state.id {
+        if ack.to == state.id && ack.stamp <= STAMP_MAX {
             deliveries::acknowledge(state, writer, wall, ack);
         }
     }
@@ -640,6 +653,9 @@ impl Shard {
         self.meet_game(context.game_version);
         self.follow_game(context.game_version, context.schema);
         let (state, writer) = self.writing();
+        if !state.books.ticks.is_empty() {
+            list_old_ticks(state, writer, context.wall);
+        }
         chores::chase_strays(state, writer, context);
         !writer.ticks.is_starting(context.wall) || run_start_hooks(state, writer, context)
     }

@@ -16,6 +16,7 @@ use crate::payers::Payer;
 use crate::sessions::Earlier;
 use crate::shared::UploadProgress;
 use crate::tick_past::Past;
+use crate::tick_upgrade::OldTick;
 use crate::ticks::LastRun;
 use crate::timers::Timer;
 use serde::{Deserialize, Serialize};
@@ -107,6 +108,9 @@ pub struct Books {
     /// For each of `ticks`, by its index: the tables for whose rows it has ever run, each with its last interval there.
     #[serde(skip)]
     pub tick_tables: FastMap<(usize, TableId), Interval>,
+    /// The ticks that an earlier release has run, here or where rows have come from. It is set before any tick takes effect.
+    #[serde(skip)]
+    pub old_ticks: Option<Vec<OldTick>>,
     /// The jobs that are never dropped from `loads`, because they may yet be resumed.
     #[serde(skip)]
     pub held_jobs: FastMap<u64, ()>,
@@ -205,6 +209,7 @@ pub enum Note {
     TickTable((usize, TableId), Option<Interval>),
     Gift((Position, RowId), Option<Gift>),
     Landings(Position, Option<Frontier>),
+    OldTicks(Option<Vec<OldTick>>),
 }
 
 /// How to take back one step. They are applied last first.
@@ -432,6 +437,7 @@ impl Books {
         notes.extend(self.withheld.iter().map(|(owner, count)| Note::Withheld(*owner, Some(*count))));
         notes.extend(self.tick_pasts.iter().map(|(index, past)| Note::TickPast(*index, Some(past.clone()))));
         notes.extend(self.tick_tables.iter().map(|(at, interval)| Note::TickTable(*at, Some(*interval))));
+        notes.extend(self.old_ticks.clone().map(|old| Note::OldTicks(Some(old))));
         notes.extend(self.detained.keys().map(|row| Note::Detained(*row, Some(()))));
         notes.extend(self.expected.keys().map(|it| Note::Expected(*it, Some(()))));
         notes.extend(self.gifts.iter().map(|(at, gift)| Note::Gift(*at, Some(*gift))));
@@ -470,6 +476,7 @@ impl Books {
             Note::EarlyReleased(row, slot) => self.release_early(row, slot)?,
             Note::TickPast(at, new) => Undo::Note(Note::TickPast(at, put(&mut self.tick_pasts, at, new))),
             Note::TickTable(at, new) => Undo::Note(Note::TickTable(at, put(&mut self.tick_tables, at, new))),
+            Note::OldTicks(new) => Undo::Note(Note::OldTicks(replace(&mut self.old_ticks, new))),
             Note::TickPeriodOver(index, interval) => self.end_tick_period(index, interval)?,
             Note::HeldJob(job, new) => Undo::Note(Note::HeldJob(job, put(&mut self.held_jobs, job, new))),
             Note::VisitedByDeleted(shard, new) => {

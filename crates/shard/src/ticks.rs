@@ -18,6 +18,7 @@ use crate::state::{Books, Note, State, Undo};
 use crate::tick_pace::Pace;
 use crate::tick_past::Past;
 use crate::tick_turns::UNKNOWN_INTERVAL;
+use crate::tick_upgrade::list_old_ticks;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -42,8 +43,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 pub struct LastRun {
     pub(crate) name: String,
     /// The start of its period.
-    period: Timestamp,
-    row: RowId,
+    pub(crate) period: Timestamp,
+    pub(crate) row: RowId,
 }
 
 /// A writer's schedule for the functions of the game that it runs.
@@ -272,7 +273,9 @@ impl Tick {
             if let Some(row) = self.next_row(state, context.wall).filter(is_here) {
                 // The clock may have been set back since the pass began, and no run comes before its period.
                 let wall = self.period.map_or(context.wall, |period| period.max(context.wall));
-                if !state.had_turn_elsewhere(row, &self.name, self.interval, wall) {
+                if !state.had_turn_elsewhere(row, &self.name, self.interval, wall)
+                    && !state.had_turn_unrecorded(row, &self.name, self.interval, wall)
+                {
                     let before = writer.tail.bytes();
                     Transaction::new(state, writer, wall).run_tick(context, self, row);
                     self.pace.charge(writer.tail.bytes() - before, context.wall);
@@ -368,6 +371,7 @@ impl Transaction<'_> {
         if let Some(index) = pass.record {
             self.note(Note::TickContinued(index, row));
         } else {
+            list_old_ticks(self.state, self.writer, self.wall);
             let is_over = |last: &LastRun| last.name == *name && (last.period != period || last.row >= row);
             if let Some(index) = self.state.books.ticks.iter().position(is_over) {
                 self.note(Note::TickPeriodOver(index, *interval));

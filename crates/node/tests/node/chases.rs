@@ -145,8 +145,8 @@ fn chasing_calls_whose_messages_move_their_row_do_not_hold_off_its_timer() {
     assert_eq!(race.logged("rang"), 1);
 }
 
+/// Bug calls-1981.
 #[test]
-#[should_panic(expected = "calls-1981")]
 fn a_row_that_moves_by_messages_to_itself_fires_its_timers() {
     let mut race = Race::new(&format!(
         r#"{} export const bell = handler({{}}, (ctx) => ctx.log("rang"));

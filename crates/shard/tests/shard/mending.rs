@@ -7,8 +7,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use zonedb_model::leg::CallSite;
 use zonedb_model::request::{Answer, Ask, Decline};
-use zonedb_model::{ColumnId, Seq, ShardId, Timestamp, Value};
-use zonedb_shard::{Limits, Shard};
+use zonedb_model::shared::Version;
+use zonedb_model::{ColumnId, Place, Position, Seq, ShardId, Stamp, Timestamp, Value};
+use zonedb_shard::{Ack, Limits, Reception, Shard};
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -306,6 +307,60 @@ fn a_running_world_keeps_the_copy_of_a_doubled_player_that_was_played_with_the_r
         assert_eq!(Vec::from_iter(items.map(|(shard, ..)| shard)), [D; 3]);
         world.call(key, "quit", &[]).unwrap();
         world.call(key, "join", &[middle(C)]).unwrap();
+    }
+}
+
+/// Bug backup-2400. A dropped item comes to the zone from which its other copy has yet to follow a large owner.
+#[test]
+fn a_doubled_row_is_not_sent_after_the_owner_of_its_other_copy() {
+    let mut world = World::running_within(
+        Limits { carried_bytes: 0, ..Limits::default() },
+        r#"import { call, t, table } from "zonedb";
+        export const thing = table({ id: t.key(), at: t.position() });
+        export const item = table({ id: t.key(), at: t.positionOrOwner(thing) });
+        export const join = call(thing, { at: t.point() }, (ctx, { at }) => { ctx.insert(thing, { id: ctx.caller, at }); });
+        export const move = call(thing, { at: t.point() }, (ctx, { at }) => ctx.update(thing, ctx.key, { at }));
+        export const make = call(thing, {}, (ctx) => { ctx.insert(item, { id: ctx.key, at: { owner: ctx.key } }); });
+        export const pass = call(thing, { owner: t.key() }, (ctx, at) => ctx.update(item, ctx.key, { at }));
+        export const drop = call(thing, { at: t.point() }, (ctx, { at }) => ctx.update(item, ctx.key, { at }));"#,
+    );
+    let (giver, taker) = (world.join(A, A), world.join(B, B));
+    world.call(giver, "make", &[]).unwrap();
+    forget(&mut world, A, |world| _ = world.call(giver, "pass", &[Value::Int(taker as i64)]).unwrap());
+    begin(&mut world, B, taker, "move", &[middle(C)]).unwrap();
+    begin(&mut world, A, giver, "drop", &[middle(B)]).unwrap();
+    world.carry(A, B);
+    world.settle();
+    let on_the_ground = world.rows().into_iter().filter(|(_, id, cells)| {
+        id.table() != player(giver).table() && matches!(cells.place(), Place::At(_))
+    });
+    assert_eq!(Vec::from_iter(on_the_ground.map(|(shard, ..)| shard)), [B]);
+}
+
+/// Bug replication-2401. The sender repeats its envelope, and the receiver its acknowledgement.
+#[test]
+fn an_envelope_or_an_acknowledgement_with_an_impossible_timestamp_is_dropped() {
+    for stamp in [u64::MAX, u64::MAX - 1].map(Stamp) {
+        let (mut world, key, _) = pair();
+        begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
+        let mut envelope = world.zone(A).writer.envelopes(B, Seq(0)).next().unwrap().clone();
+        envelope.stamp = stamp;
+        world.lend(B, |writer, context| {
+            assert_eq!(writer.receive(context, None, &envelope, 1), Reception::Gap)
+        });
+        envelope.stamp = Stamp(1);
+        world.lend(B, |writer, context| {
+            writer.set_senders_shared_version(Version { position: Position(1), stamp });
+            assert_eq!(writer.receive(context, None, &envelope, 1), Reception::Gap);
+            writer.set_senders_shared_version(Version::default());
+        });
+        world.carry(A, B);
+        world.commit(B);
+        let ack = Ack { stamp, ..world.zone(B).writer.ack(A).unwrap() };
+        world.lend(A, |writer, context| writer.acknowledge(context.wall, ack));
+        assert_eq!(world.zone(A).writer.destinations(), [B]);
+        world.call(key, "move", &[middle(A)]).unwrap();
+        assert_eq!(world.holder(player(key)), Some(A));
     }
 }
 

@@ -288,3 +288,80 @@ fn a_search_finds_a_row_in_transit_unless_its_destination_has_stopped() {
     world.settle();
     assert_eq!(finders(&mut world), [B]);
 }
+
+/// Bug calls-1981. The row moves by a message from its last zone, by an ordered one, or by one within its zone.
+#[test]
+fn a_row_that_moves_by_messages_fires_a_timer_once_and_not_early() {
+    let by_two_messages =
+        "export const run = handler({}, (ctx) => { step(ctx, ctx.get(thing, ctx.key)); again(ctx); });
+        export const relay = handler({}, (ctx) => ctx.send(thing, ctx.key, run, {}));
+        const again = (ctx) => ctx.send(thing, ctx.key, relay, {});
+        export const start = call(thing, {}, again);";
+    for source in [BY_MESSAGES, BY_ORDERED_MESSAGES, by_two_messages] {
+        let armed = "call(thing, {}, (ctx) => { ctx.setTimer(thing, ctx.key, got, 400, {}); again(ctx); })";
+        let mut race = Race::new(&source.replace("call(thing, {}, again)", armed));
+        race.run(9);
+        assert_eq!(race.count(HITS), 0, "{source}");
+        race.run(20);
+        assert_eq!(race.count(HITS), 1, "{source}");
+        let before = race.count(STEPS);
+        race.run(20);
+        assert_eq!([HITS, STEPS].map(|column| race.count(column)), [1, before + 20], "{source}");
+    }
+}
+
+#[test]
+fn a_row_whose_owner_moves_by_messages_fires_its_timer() {
+    let armed = "call(thing, {}, (ctx) => {
+        ctx.setTimer(item, ctx.insert(item, { at: { owner: ctx.key } }), wear, 400, {});
+        again(ctx);
+    });
+    export const wear = handler({}, (ctx) => {
+        ctx.update(thing, ctx.get(item, ctx.key).at.owner, { hits: 1 });
+    })";
+    let mut race = Race::new(&BY_MESSAGES.replace("call(thing, {}, again)", armed));
+    race.run(29);
+    assert_eq!(race.count(HITS), 1);
+}
+
+/// What is left of calls-1981.
+#[test]
+#[should_panic(expected = "calls-1981")]
+fn a_row_that_the_messages_of_another_row_move_along_fires_its_timer() {
+    let mut race = Race::new(
+        "const again = (ctx) => ctx.send(thing, ctx.key, run, {});
+        export const run = handler({}, (ctx) => { ctx.all(thing).forEach((row) => step(ctx, row)); again(ctx); });
+        export const ring = handler({}, (ctx) => ctx.all(thing).forEach(({ id }) => ctx.update(thing, id, { hits: 1 })));
+        export const start = call(thing, {}, (ctx) => {
+          ctx.setTimer(thing, ctx.insert(thing, { at: ctx.get(thing, ctx.key).at }), ring, 400, {});
+          again(ctx);
+        });",
+    );
+    race.run(100);
+    assert!(race.count(STEPS) >= 100);
+    assert_eq!(race.count(HITS), 1, "calls-1981: the timer has not fired");
+}
+
+/// Commits are so slow here that the timer is long overdue at every arrival. The messages count themselves in `hits`.
+#[test]
+fn a_timer_and_ordered_messages_that_both_move_their_row_take_turns() {
+    let mut race = Race::new(
+        "export const run = handler({}, (ctx) => step(ctx, ctx.get(thing, ctx.key)));
+        export const nth = handler({ n: t.int() }, (ctx, { n }) => {
+          if (ctx.get(thing, ctx.key).hits === n) count(ctx);
+          step(ctx, ctx.get(thing, ctx.key));
+        }).ordered();
+        export const start = call(thing, {}, (ctx) => {
+          ctx.setInterval(thing, ctx.key, run, 16, {});
+          for (let n = 0; n < 40; n++) ctx.send(thing, ctx.key, nth, { n });
+        });",
+    );
+    let before = [STEPS, HITS].map(|column| race.count(column));
+    for _ in 0..20 {
+        race.world.wall = race.world.wall + Duration::from_secs(1);
+        race.run(1);
+    }
+    assert_eq!([STEPS, HITS].map(|column| race.count(column)), [before[0] + 20, before[1] + 10]);
+    race.run(100);
+    assert_eq!(race.count(HITS), 40);
+}

@@ -601,8 +601,9 @@ fn a_row_that_moves_while_its_tick_is_gone_or_changed_is_not_run_again_in_the_sa
 fn upgrade(world: &mut World, shard: ShardId, intervals: &[Interval]) {
     let mut checkpoint = world.zone(shard).follower.image().encode().to_vec();
     let tables = intervals.iter().map(|it| codec::encode(&((0_usize, player(1).table()), Some(*it))).len());
+    let old_ticks = codec::encode(&Some(Vec::<()>::new())).len();
     // They are the last notes, and one byte before each says which kind of note it is.
-    checkpoint.truncate(checkpoint.len() - tables.map(|bytes| bytes + 1).sum::<usize>());
+    checkpoint.truncate(checkpoint.len() - tables.chain([old_ticks]).map(|bytes| bytes + 1).sum::<usize>());
     world.start_from(Shard::restore(shard, GRID, &checkpoint).unwrap());
 }
 
@@ -635,9 +636,8 @@ fn a_row_is_not_run_again_in_the_same_period_if_its_tick_last_ran_before_an_upgr
     }
 }
 
-/// Bug logic-1201, which is open.
+/// Bug logic-1201.
 #[test]
-#[should_panic(expected = "paid twice")]
 fn a_row_is_not_run_again_in_the_same_period_if_its_tick_went_to_another_table_before_an_upgrade() {
     const OTHER: &str = "export const other = table({ id: t.key(), count: t.int().default(0) });
         export const fill = onZoneStart((ctx) => { if (ctx.zone.column === 0) ctx.insert(other, {}); });";
@@ -660,10 +660,16 @@ fn a_row_is_not_run_again_in_the_same_period_if_its_tick_went_to_another_table_b
         world.wait(5);
         upgrade(&mut world, A, intervals);
         publish(&mut world, OTHER);
-        world.call(key, "move", &[middle(B)]).unwrap();
-        world.keep_busy(B, 300);
+        for zone in [B, SHARDS[2]] {
+            world.call(key, "move", &[middle(zone)]).unwrap();
+            world.keep_busy(zone, 300);
+            world.fail_over(zone);
+        }
         publish(&mut world, &format!("{OTHER}{WAGE}"));
-        assert_eq!(int(&world.find(player(key)).unwrap().1, COUNT), 1, "paid twice after `{elsewhere}`");
+        let paid = |world: &World| int(&world.find(player(key)).unwrap().1, COUNT);
+        assert_eq!(paid(&world), 1, "paid twice after `{elsewhere}`");
+        pass(&mut world, 3_600_000);
+        assert_eq!(paid(&world), 2);
     }
 }
 
@@ -704,7 +710,7 @@ fn walk_into_a_pass_after_an_upgrade(is_unpublished_meanwhile: bool) {
     assert_eq!(counts(&world, B).iter().sum::<i64>(), 2);
 }
 
-/// Bug logic-1582. The record of an `everyZone` names no table, so it is the same as one that release 0.2 made.
+/// Bug logic-1582.
 #[test]
 fn a_tick_of_the_zone_makes_no_zone_keep_a_record_of_rows_that_have_crossed_a_border_and_been_deleted() {
     const ROWS: usize = 100;
@@ -713,6 +719,9 @@ fn a_tick_of_the_zone_makes_no_zone_keep_a_record_of_rows_that_have_crossed_a_bo
     let [without, with] = ["", DAILY].map(|tick| {
         let mut world = world(&format!("{LEAVE}{tick}"));
         world.settle();
+        if !tick.is_empty() {
+            upgrade(&mut world, A, &[]);
+        }
         for key in (0..ROWS).map(|index| key_at(A, index)) {
             world.call(key, "join", &[middle(A)]).unwrap();
             world.call(key, "move", &[middle(B)]).unwrap();
