@@ -47,7 +47,7 @@ The wait changes no rule of voting. These are the cases that the rules must meet
 | No other clock has confirmed or overruled its own | Goes by its own clock, and does not wait | hooks-9 |
 | It is paused or suspended, and most machines are heard | Takes the new time after a round trip | This one |
 | Its clock leaps, rightly or wrongly, and most machines are silent | Waits until enough are back | This one, hooks-1680 |
-| A suspension is miscounted, and one confirmed clock is heard | Takes that clock's time, after 3 s | hooks-1680, hooks-2020 |
+| A suspension is miscounted, and one confirmed clock is heard | Waits until most clocks agree, or its own is corrected | hooks-1680, hooks-2020 |
 
 A machine whose wall clock has not yet been stepped after such a pause shows no sign of it. It is a wrong clock like any other, which others outvote if they are most.
 

@@ -1,8 +1,9 @@
 # hooks-1680: A suspension that the operating system miscounts passes for true time, and timers fire early
 
-**Status:** partly fixed
+**Status:** fixed
 
-What is left is [hooks-2022](hooks-2022-a-tie-ends-the-wait-for-the-time.md), on two machines. The fix caused [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md) and [hooks-2023](hooks-2023-zones-wait-for-the-time.md), which are partly open too.
+What was left of it was [hooks-2022](hooks-2022-a-tie-ends-the-wait-for-the-time.md), which is fixed. The fix caused [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md), which is fixed too, and [hooks-2023](hooks-2023-zones-wait-for-the-time.md), which is partly open.
+Since then, a node that wakes no longer goes by one clock against another, as described below, but waits. The test of that has been replaced, as the file of hooks-2020 says.
 
 ## How it showed
 

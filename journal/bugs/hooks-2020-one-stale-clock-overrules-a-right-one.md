@@ -1,6 +1,6 @@
 # hooks-2020: After a suspension, a node with a right clock takes the time of one stale clock
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -21,19 +21,26 @@ And a node waits 3 s for more clocks before it writes by a time that is neither 
 We rejected letting a time lapse when the clock that showed it is no longer confirmed. A node with a wrong clock would then go back to it whenever the directory's node restarted.
 We also rejected asking every node, because a step of all clocks would make every pair of nodes connect.
 
-**What is left.** If no third clock is heard within those 3 s, the node still takes the stale time, until a third is heard or the stale clock is stepped. Before the fix of hooks-1680, only the stale machine's zones went by it.
-The node has the same input as one that has miscounted a suspension and hears one right clock, which is hooks-1680. Only a wait is right in both, and it would stop zones whenever a clock was wrong while one of three machines was down.
+That left the case in which no third clock is heard within those 3 s. The node then has the same input as one that has miscounted a suspension and hears one right clock, which is hooks-1680. So no choice of a time is right in both, and only a wait is.
+
+**The second fix is that wait.** After a suspension of over 10 s, a node writes only by a time that is confirmed: that of a majority of the machines that it asks, or its own if a confirmed clock agrees. One clock against another no longer ends the wait, unless the node has nobody to ask.
+The 3 s now apply only after a jump. Since [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md), a node asks up to eight machines.
+
+The stale machine itself shows no sign of its pause. It goes by its own clock until most others outvote it, and so does a node that starts and hears only that machine. That is part of [hooks-2361](hooks-2361-wrong-clocks-are-most-of-a-few.md).
 
 ## Test
 
-In `crates/node/tests/node/clocks.rs`, `a_node_that_wakes_with_a_right_clock_does_not_take_the_time_of_one_stale_clock` fails without the fix. `nor_does_it_while_the_third_machine_is_down` shows what is left, and is expected to fail.
-`after_a_long_suspension_one_confirmed_clock_overrules_a_node_only_if_no_other_is_heard_for_3_s` in `crates/model/src/agreed_time.rs` covers the 3 s. It replaces a case which expected that time at once.
-On real processes the tester's case now holds, and the case with the third machine down still fails.
+In `crates/node/tests/node/clocks.rs`, `a_node_that_wakes_with_a_right_clock_does_not_take_the_time_of_one_stale_clock` fails without the first fix, and `nor_does_it_while_the_third_machine_is_down` without the second.
+On real processes with one replica and the third machine down, the timers of the waking node's 4 zones fired early before the second fix, and none after it. Those of the stale machine's zones still do. With three replicas, timers still fired early in 10 of 12 zones. We take those for the zones that the stale machine wrote after the elections, but did not check that.
+
+Four tests demanded that a node write after hearing one clock against its own, which contradicts the latter test. They still forbid a wrong time for as long as before, and now demand a write once a third machine is heard or a clock is corrected.
+They are `a_node_that_wakes_with_a_wrong_clock_and_hears_one_machine_writes_once_two_clocks_agree`, the suspension in `the_directory_s_node_waits_for_the_time_although_it_shares_no_group`, and the two tests whose names begin with `after_a_long_suspension` in `crates/model/src/agreed_time.rs`.
 
 ## Cost
 
-A node that wakes with a wrong clock, and hears no majority, serves 3 s later. With fewer than three replicas, it exchanges heartbeats with up to two more nodes until its clock is corrected.
+Availability: if a node wakes, and its clock and the others that it hears have no majority, its zones wait until another machine is back or a clock is corrected. They used to go on after 3 s. That adds to [hooks-2023](hooks-2023-zones-wait-for-the-time.md).
+With fewer than three replicas, the node exchanges heartbeats with more nodes until its clock is corrected.
 
 ## Review
 
-An independent tester's review is in [hooks-2021](hooks-2021-directorys-node-stops-waiting-for-the-time.md). It found [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md).
+An independent tester's review of the first fix is in [hooks-2021](hooks-2021-directorys-node-stops-waiting-for-the-time.md). It found [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md).

@@ -1,6 +1,6 @@
 # hooks-2022: A node that waits for the time takes its own wrong clock when the one machine that it hears restarts
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -15,18 +15,19 @@ The node heard only the directory's machine, whose clock no other had confirmed 
 
 After a leap, a node keeps time with two other machines, by the rule in [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md). One clock against its own then no longer ends the wait.
 
-**What is left.** If only two machines hold replicas, the tie still goes to the node's own clock. The node has the same input as one that has woken with a right clock, and hears a machine that starts with a wrong one.
-To wait is right in both, but would stop the zones until an operator had set a clock. We have not tried preferring the clock that has not leapt, which is wrong in the second case.
+That left two machines, where the tie still went to the node's own clock. The node has the same input as one that has woken with a right clock, and hears a machine that starts with a wrong one.
+So we did not build a rule that prefers the clock that has not leapt, which is wrong in the second case. The node now waits in both, by the second fix of [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md).
 
 ## Test
 
-In `crates/node/tests/node/clocks.rs`, `a_node_that_waits_for_the_time_does_not_take_its_own_when_another_restarts` fails without the fix. `nor_does_one_of_two_machines` shows what is left, and is expected to fail.
-On real processes the tester's case now holds, and the case of two machines still fails.
+In `crates/node/tests/node/clocks.rs`, `a_node_that_waits_for_the_time_does_not_take_its_own_when_another_restarts` fails without the first fix, and `nor_does_one_of_two_machines` without the second.
+The latter used to demand a write by the other machine's time, and now demands one once the wrong clock is corrected. `nor_does_it_take_the_time_of_a_machine_that_restarts_with_a_wrong_clock` is the other run with the same input.
+On real processes with two machines, the timers of 6 zones fired early before the second fix, and none after it.
 
 ## Cost
 
-The node waits on at such a tie while the third machine is down.
+Availability: the node waits on at such a tie while the third machine is down. On two machines, it waits until one of the clocks is corrected.
 
 ## Review
 
-An independent tester's review is in [hooks-2021](hooks-2021-directorys-node-stops-waiting-for-the-time.md). It found [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md).
+An independent tester's review of the first fix is in [hooks-2021](hooks-2021-directorys-node-stops-waiting-for-the-time.md). It found [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md).

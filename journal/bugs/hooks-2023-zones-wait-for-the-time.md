@@ -16,7 +16,7 @@ After a leap of its clock, a node writes nothing until other machines have shown
 
 A node now asks a second machine, by the rule in [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md). One machine of three that is down then holds up no other for over 3 s, if the two that are left agree or one of them has a confirmed time.
 
-**What is left.** The zones still wait while over half of the machines that their node asks are down or show another time, as when the other of two machines is down. [The guarantees](../../docs/guarantees.md) say exactly when the wait ends.
+**What is left.** After a suspension, the zones also wait while no majority of clocks agrees, since the second fix of hooks-2020. They still wait while over half of the machines that their node asks are down or show another time, as when the other of two machines is down. [The guarantees](../../docs/guarantees.md) say exactly when the wait ends.
 That is the price of those fixes, and we keep them because a timer that fires early cannot be taken back. The file of hooks-1580 shows that no choice of a time is safe. We have not tried handing the zones over.
 
 ## Test

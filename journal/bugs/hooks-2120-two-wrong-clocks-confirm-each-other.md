@@ -1,6 +1,6 @@
 # hooks-2120: Two clocks of six that jump alike confirm each other, and timers fire early
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,18 +13,26 @@ After a leap of its clock, a node asked only two other machines for the time. On
 
 ## Fix
 
-One attempt was built and undone. With fewer than three replicas, a node asked up to eight other machines, and so did a node that was about to be outvoted. The tests then passed, and so did the tester's case and its variants.
+The first attempt was built and undone. With fewer than three replicas, a node asked up to eight other machines, and so did a node that was about to be outvoted. The tests then passed, and so did the tester's case and its variants.
 But another independent tester found that it caused [hooks-2170](hooks-2170-a-dead-witness-prevents-a-vote.md), which needs only one paused machine and one that is down. It also widened [hooks-2171](hooks-2171-restarted-node-takes-overruled-clocks.md), and made zones wait in more cases. That was worse than this bug, which needs two clocks that are wrong alike.
 
 We rejected giving no vote to a clock that has jumped while its own node does not go by it. After a step of all clocks, no node would be the first to go by it. Nor would that cover two machines that miscount a suspension alike.
 
-The fix of hooks-2020 is kept, because the bugs that it cures need only one wrong clock. What is left to try is to ask more machines, but not to count one that is asked only for the time and does not answer.
+The second attempt is the fix. A node whose clock has leapt asks up to eight other machines, but one that is about to be outvoted asks none, so hooks-2170 cannot return.
+Those that are asked are protected by the rule of [hooks-2171](hooks-2171-restarted-node-takes-overruled-clocks.md): a node that only asks has no vote until its clock is confirmed.
+A machine that is asked and does not answer still counts. Otherwise a few wrong clocks that were cut off from the rest would be a majority again.
+
+We compared the old and the new rules on the nodes' cores, in 600 random runs with 2 to 7 machines and 1 to 3 replicas. Up to half of the clocks jumped ahead or back, miscounted a suspension, stood still or started wrong, while up to two machines were down and one restarted.
+The new rules were those of this bug, hooks-2020, hooks-2171 and hooks-2360 together. They kept a node from writing by a wrong time in 70 runs. They let another node do so in 6, in each of which exactly half of the clocks were wrong alike, and some node did so under the old rules too.
+In 28 runs a node waited that used to serve. Every run recovered once all clocks were right. Some node still wrote by a wrong time in 192 runs, against 248. In 141 of them a machine's clocks had stood still. What is left is [hooks-2361](hooks-2361-wrong-clocks-are-most-of-a-few.md).
 
 ## Test
 
-In `crates/node/tests/node/clocks.rs`, `two_clocks_of_six_that_leap_alike_do_not_confirm_each_other` and `three_such_clocks_of_eight_do_not_outvote_a_node_that_they_ask` are expected to fail.
+In `crates/node/tests/node/clocks.rs`, `two_clocks_of_six_that_leap_alike_do_not_confirm_each_other` and `three_such_clocks_of_eight_do_not_outvote_a_node_that_they_ask` fail without the fix.
 `a_leap_of_all_six_clocks_is_followed` checks that a step of all clocks settles.
+On real processes the tester's case now holds, and so do its variant with a miscounted suspension and the case of hooks-2170.
 
 ## Cost
 
-None.
+With fewer than three replicas, a node whose clock has leapt exchanges heartbeats with up to eight machines, until it goes by its own clock again.
+Availability: its zones wait while over half of those are down, even if the two that it used to ask are up. That adds to [hooks-2023](hooks-2023-zones-wait-for-the-time.md).

@@ -17,8 +17,8 @@ The attempt was undone. The tester's case holds again on real processes.
 
 ## Test
 
-It has no test of its own, since the code that had the bug is gone.
+`a_machine_that_is_down_does_not_keep_two_clocks_from_outvoting_a_third` in `crates/node/tests/node/clocks.rs` is the tester's case on the nodes' cores. It was written after the attempt had been undone, and found [hooks-2360](hooks-2360-a-dead-neighbour-prevents-a-vote.md).
 
 ## Cost
 
-hooks-2120 is open again.
+hooks-2120 was open again, until a second attempt fixed it.

@@ -1,6 +1,6 @@
 # hooks-2171: A node that restarts while the directory is down can take the time of two overruled clocks
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -14,12 +14,16 @@ A node that has just started counts them although their own nodes do not go by t
 
 ## Fix
 
-None has been tried. The attempt at hooks-2120 exposed up to eight machines in this way, and has been undone. A node that has just started could give no vote to a clock that has jumped while its own node does not go by it.
+With fewer than three replicas, a node that only asks another for the time has no vote there until its own clock is confirmed. Those that ask are the ones whose clocks have leapt, so they are no fair sample.
+The directory's writer still counts them, because every node asks it.
+
+A first version gave them no vote even once they were confirmed. The comparison in [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md) showed that one stale clock of three was then no longer outvoted.
 
 ## Test
 
-`a_node_that_restarts_while_the_directory_is_down_does_not_go_by_overruled_clocks`, in `crates/node/tests/node/clocks.rs`, is expected to fail. The test after it is its control.
+In `crates/node/tests/node/clocks.rs`, `a_node_that_restarts_while_the_directory_is_down_does_not_go_by_overruled_clocks` fails without the fix.
+`a_node_that_only_asks_for_the_time_has_a_vote_once_its_clock_is_confirmed` covers the fault of the first version. On real processes the tester's case now holds.
 
 ## Cost
 
-None.
+None. Wrong clocks that share a zone with the node can still outvote it, which is [hooks-2361](hooks-2361-wrong-clocks-are-most-of-a-few.md).

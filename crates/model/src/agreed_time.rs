@@ -48,6 +48,8 @@ pub struct AgreedTime {
     outvoted_since: Option<Moment>,
     /// When its clock last leapt, for as long as the node is unsure.
     leapt_at: Option<Moment>,
+    /// It has been unsure ever since a long suspension, so it has no earlier time to fall back on.
+    has_slept: bool,
     /// Since when it has been unsure only because it waits for more clocks.
     settled_since: Option<Moment>,
     /// It has been unsure or overruled ever since its clock leapt.
@@ -81,6 +83,7 @@ impl AgreedTime {
             is_guessed,
             outvoted_since,
             leapt_at,
+            has_slept: false,
             settled_since,
             needs_witnesses,
         }
@@ -97,7 +100,7 @@ impl AgreedTime {
     pub fn read(&mut self, own: Reading, peers: impl FnOnce() -> Vec<Option<PeerClock>>) -> Timestamp {
         self.own = own;
         if self.is_own_confirmed() {
-            (self.leapt_at, self.needs_witnesses) = (None, false);
+            (self.leapt_at, self.has_slept, self.needs_witnesses) = (None, false, false);
             return own.1;
         }
         let peers = peers();
@@ -108,10 +111,13 @@ impl AgreedTime {
         if !self.is_confirmed {
             self.seek_confirmation(peers.clone());
         }
-        if self.leapt_at.is_some_and(|at| self.is_own_confirmed() || self.is_settled_since(at, peers)) {
+        // One clock against another shows only that one of them is wrong.
+        let is_in_dispute = self.has_slept && !self.is_confirmed && peers.clone().next().is_some();
+        let is_settled = |at| self.is_own_confirmed() || !is_in_dispute && self.is_settled_since(at, peers);
+        if self.leapt_at.is_some_and(is_settled) {
             let since = *self.settled_since.get_or_insert(own.0);
             if self.is_confirmed || !self.is_overruled() || own.0 - since >= MORE_AWAITED_FOR {
-                self.leapt_at = None;
+                (self.leapt_at, self.has_slept) = (None, false);
             }
         } else {
             self.settled_since = None;
@@ -139,12 +145,13 @@ impl AgreedTime {
 
     /// The steady clock has stood still for `span`. A reading that is carried forward by it must make up for that.
     ///
-    /// A machine may measure the span by a wrong clock. So after a long one the node decides on the time as at a start. It
-    /// then returns true, and all readings of other clocks must be dropped.
+    /// A machine may measure the span by a wrong clock. So after a long one the node decides on the time as at a start, and
+    /// is unsure until that is confirmed. It then returns true, and all readings of other clocks must be dropped.
     pub fn on_suspended(&mut self, span: Duration) -> bool {
         (self.own.1, self.kept.1) = (self.own.1 + span, self.kept.1 + span);
         let has_leapt = span > TOLERANCE && self.leap(self.own.0);
         self.is_confirmed &= !has_leapt;
+        self.has_slept |= has_leapt;
         has_leapt
     }
 
@@ -154,8 +161,8 @@ impl AgreedTime {
         self.leapt_at.is_some()
     }
 
-    /// Whether its clock has leapt, and it has been unable to go by that clock since. It should then be in touch with two
-    /// other machines at least, since one alone can only tie with it.
+    /// Whether its clock has leapt, and it has been unable to go by that clock since. It should then be in touch with more
+    /// machines, since one alone can only tie with it, and a few wrong clocks can be most of a few.
     pub fn needs_witnesses(&self) -> bool {
         self.needs_witnesses
     }
@@ -336,7 +343,9 @@ mod tests {
             (&[Confirmed(3600), Unheard][..], Some(3600)),
             (&[New(3600), Unheard], Some(3600)),
             (&[New(60), New(60)], Some(60)),
-            (&[New(60), New(900)], Some(3600)),
+            (&[New(60), New(900)], None),
+            (&[New(60)], None),
+            (&[Confirmed(60)], None),
             (&[New(60), Unheard], None),
             (&[Unheard, Unheard], None),
             (&[], Some(3600)),
@@ -351,17 +360,27 @@ mod tests {
 
     /// Bug hooks-2020.
     #[test]
-    fn after_a_long_suspension_one_confirmed_clock_overrules_a_node_only_if_no_other_is_heard_for_3_s() {
-        for (third, expected) in [(Unheard, 60), (New(3600), 3600)] {
+    fn after_a_long_suspension_one_confirmed_clock_does_not_overrule_a_node() {
+        for (third, expected) in [(New(60), 60), (New(3600), 3600)] {
             let mut node = Node::new(0);
             assert_eq!(node.times(0, &[New(0); 2]), [0]);
             assert!(node.0.on_suspended(Duration::from_secs(3600)));
             node.times::<9>(3600, &[Unheard; 2]);
-            node.times::<3>(3600, &[Confirmed(60), Unheard]);
+            node.times::<9>(3600, &[Confirmed(60), Unheard]);
             assert!(node.0.is_unsure());
             assert_eq!(node.poll(3600, &[Confirmed(60), third]), expected);
             assert_eq!((node.0.is_unsure(), node.0.needs_witnesses()), (false, expected == 60));
         }
+    }
+
+    #[test]
+    fn after_a_jump_a_node_waits_3_s_for_more_clocks_if_no_majority_has_confirmed_its_time() {
+        let mut node = Node::new(100);
+        assert_eq!(node.times(100, &[Confirmed(0), Unheard]), [0]);
+        node.poll(3600, &[Silent(0), Unheard]);
+        node.times::<3>(3600, &[Confirmed(0), Unheard]);
+        assert!(node.0.is_unsure());
+        assert_eq!((node.poll(3600, &[Confirmed(0), Unheard]), node.0.is_unsure()), (0, false));
     }
 
     /// Bug hooks-1580.

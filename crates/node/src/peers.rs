@@ -92,6 +92,9 @@ pub struct Peers {
     me: NodeId,
     pub badge: Badge,
     pub clock: StampClock,
+    /// A node that only asks this one for the time has no vote until its clock is confirmed. Those whose clocks have leapt
+    /// are the ones that ask, so they could be most of the machines that this node hears, however few they are.
+    pub ignores_askers: bool,
     links: FastMap<NodeId, Link>,
     urgent: Vec<NodeId>,
     /// The headers that have come since the node last read its clocks.
@@ -115,6 +118,7 @@ impl Peers {
             me,
             badge,
             clock,
+            ignores_askers: false,
             links,
             urgent,
             undated,
@@ -232,8 +236,8 @@ impl Peers {
     pub fn wall_clocks(&self, map: &Map, judged: NodeId, own: Option<PeerClock>) -> Vec<Option<PeerClock>> {
         let machine = |node| map.nodes.get(&node).map(|member| member.machine.as_str());
         let mut latest = BTreeMap::<_, Option<PeerClock>>::new();
-        for (node, clock) in self.links.iter().map(|(node, link)| (*node, link.wall)).chain([(self.me, own)])
-        {
+        let voters = self.links.iter().filter(|(_, link)| self.has_vote(link));
+        for (node, clock) in voters.map(|(node, link)| (*node, link.wall)).chain([(self.me, own)]) {
             let Some(name) = machine(node) else { continue };
             let slot = latest.entry(name).or_default();
             if clock.map(|it| it.reading) > slot.map(|it| it.reading) {
@@ -245,6 +249,18 @@ impl Peers {
             .filter(|(name, _)| Some(*name) != machine(judged))
             .map(|(_, clock)| clock)
             .collect()
+    }
+
+    /// Whether the node at the other end counts towards a majority of clocks. One that is only sent an item now and then, such
+    /// as a neighbouring zone's, counts only with a reading. It may be down, and would then upset every vote.
+    fn has_vote(&self, link: &Link) -> bool {
+        if link.shared_until.max(link.keeps_time_until) > self.waking {
+            true
+        } else if link.expects_until > self.waking {
+            !self.ignores_askers || link.wall.is_some_and(|clock| clock.is_confirmed)
+        } else {
+            link.wall.is_some()
+        }
     }
 
     /// The time of each node that it has heard, less any jump ahead which that node doubts.

@@ -480,10 +480,10 @@ fn nor_does_one_that_is_told_of_a_suspension_rightly_or_wrongly() {
     [40, 0].into_iter().for_each(|truth| leap_while_most_fall_silent(true, truth));
 }
 
-/// Bug hooks-1680. With one replica, a node hears only the directory's.
+/// Bug hooks-1680. The node has the same input as in `nor_does_it_while_the_third_machine_is_down`, where its clock is right.
 #[test]
-fn a_node_that_wakes_with_a_wrong_clock_writes_by_the_time_of_the_one_machine_that_it_hears() {
-    for replicas in [1, 3] {
+fn a_node_that_wakes_with_a_wrong_clock_and_hears_one_machine_writes_once_two_clocks_agree() {
+    for (replicas, is_corrected) in [(1, false), (3, false), (1, true), (3, true)] {
         let mut rig = ticking_in(Shape { replicas, columns: 8, ..Shape::default() });
         rig.run(ms(1000));
         rig.hosts[1].paused = true;
@@ -491,6 +491,11 @@ fn a_node_that_wakes_with_a_wrong_clock_writes_by_the_time_of_the_one_machine_th
         rig.hosts[2].crash();
         (rig.hosts[1].paused, rig.hosts[1].clock_error) = (false, ms(3_600_000));
         rig.hosts[1].node.as_mut().unwrap().on_suspended(ms(3_600_000));
+        write_only_by(&mut rig, &[1], 0, 6000);
+        match is_corrected {
+            true => rig.hosts[1].clock_error = Duration::ZERO,
+            false => rig.restart(2),
+        }
         assert!(write_only_by(&mut rig, &[1], 0, 6000), "it writes nothing with {replicas} replicas");
     }
 }
@@ -522,14 +527,17 @@ fn a_node_that_wakes_with_a_right_clock_does_not_take_the_time_of_one_stale_cloc
     }
 }
 
-/// What is left of hooks-2020. The node has the same input as one that has miscounted a suspension.
+/// Bug hooks-2020. The node has the same input as one that has miscounted a suspension.
 #[test]
-#[should_panic(expected = "node 1 writes by a time 0 s ahead")]
 fn nor_does_it_while_the_third_machine_is_down() {
-    let mut rig = ticking_on(3, 3);
-    rig.hosts[2].crash();
-    wake(&mut rig, 1, 40);
-    write_only_by(&mut rig, &[1], 40, 6000);
+    for replicas in [1, 3] {
+        let mut rig = ticking_on(3, replicas);
+        rig.hosts[2].crash();
+        wake(&mut rig, 1, 40);
+        write_only_by(&mut rig, &[1], 40, 6000);
+        rig.hosts[0].clock_error = ms(40_000);
+        assert!(write_only_by(&mut rig, &[1], 40, 1000), "it writes nothing");
+    }
 }
 
 /// Bug hooks-2021.
@@ -544,8 +552,12 @@ fn the_directory_s_node_waits_for_the_time_although_it_shares_no_group() {
             false => rig.hosts[0].clock_error = ms(3_600_000),
         }
         write_only_by(&mut rig, &[0], 0, 8000);
-        // One of them is enough.
+        // After a jump, one of them is enough. After a suspension, one clock against its own decides nothing.
         rig.hosts[2].paused = false;
+        if is_told {
+            write_only_by(&mut rig, &[0], 0, 12_000);
+            rig.hosts[1].paused = false;
+        }
         assert!(write_only_by(&mut rig, &[0], 0, 12_000), "it writes nothing");
     }
 }
@@ -558,6 +570,11 @@ fn wake_while_the_directory_restarts(machines: usize) {
     wake(&mut rig, 2, 3600);
     write_only_by(&mut rig, &[2], 0, 12_000);
     rig.restart(0);
+    if machines == 2 {
+        // Only the correction of a clock can end the tie.
+        write_only_by(&mut rig, &[2], 0, 12_000);
+        rig.hosts[2].clock_error = Duration::ZERO;
+    }
     assert!(write_only_by(&mut rig, &[2], 0, 12_000), "it writes nothing");
 }
 
@@ -567,11 +584,23 @@ fn a_node_that_waits_for_the_time_does_not_take_its_own_when_another_restarts() 
     wake_while_the_directory_restarts(3);
 }
 
-/// What is left of hooks-2022.
+/// Bug hooks-2022.
 #[test]
-#[should_panic(expected = "node 2 writes by a time 3600 s ahead")]
 fn nor_does_one_of_two_machines() {
     wake_while_the_directory_restarts(2);
+}
+
+/// The node has the same input as in the test above, but here the clock that has not leapt is the wrong one.
+#[test]
+fn nor_does_it_take_the_time_of_a_machine_that_restarts_with_a_wrong_clock() {
+    let mut rig = ticking_on(2, 1);
+    rig.hosts[..2].iter_mut().for_each(|host| host.crash());
+    rig.run(ms(100));
+    wake(&mut rig, 2, 3600);
+    rig.restart(0);
+    write_only_by(&mut rig, &[2], 3600, 12_000);
+    rig.hosts[0].clock_error = ms(3_600_000);
+    assert!(write_only_by(&mut rig, &[2], 3600, 1000), "it writes nothing");
 }
 
 /// The machine of the directory's only replica is down, and another node's clock leaps ahead by 15 s.
@@ -621,7 +650,6 @@ fn leap_alike(nodes: u32, hosts: &[usize], is_told: bool, gap: u64) {
 
 /// Bug hooks-2120.
 #[test]
-#[should_panic(expected = "node 2 writes by a time 3600 s ahead")]
 fn two_clocks_of_six_that_leap_alike_do_not_confirm_each_other() {
     for other in 2..6 {
         for (is_told, gap) in [(false, 4000), (false, 0), (true, 0)] {
@@ -632,7 +660,6 @@ fn two_clocks_of_six_that_leap_alike_do_not_confirm_each_other() {
 
 /// Bug hooks-2120. A node that they ask hears only them and the directory's, unless it asks others too.
 #[test]
-#[should_panic(expected = "node 1 writes by a time 3599 s ahead")]
 fn three_such_clocks_of_eight_do_not_outvote_a_node_that_they_ask() {
     leap_alike(8, &[5, 6, 7], true, 0);
 }
@@ -650,7 +677,6 @@ fn two_overruled_clocks_of_six() -> Rig {
 
 /// Bug hooks-2171. The node hears only the two, which ask it for the time.
 #[test]
-#[should_panic(expected = "node 1 writes by a time 3")]
 fn a_node_that_restarts_while_the_directory_is_down_does_not_go_by_overruled_clocks() {
     let mut rig = two_overruled_clocks_of_six();
     rig.hosts[0].crash();
@@ -663,6 +689,43 @@ fn nor_does_one_that_restarts_while_the_directory_is_up() {
     let mut rig = two_overruled_clocks_of_six();
     rig.restart(1);
     assert!(write_only_by(&mut rig, &[1], 0, 12_000), "it writes nothing");
+}
+
+/// Bugs hooks-2170 and hooks-2360. The directory's machine is paused for 25 s, and its clocks stand still.
+#[test]
+fn a_machine_that_is_down_does_not_keep_two_clocks_from_outvoting_a_third() {
+    for down in 1..4 {
+        let mut rig = ticking_in(Shape { nodes: 4, replicas: 1, columns: 8, ..Shape::default() });
+        rig.hosts[down].crash();
+        rig.run(ms(8000));
+        rig.hosts[0].paused = true;
+        rig.run(ms(25_000));
+        (rig.hosts[0].paused, rig.hosts[0].stood_still) = (false, ms(25_000));
+        rig.run(ms(4000));
+        assert!(write_only_by(&mut rig, &[0], 0, 8000), "it writes nothing");
+    }
+}
+
+/// All three machines have stood still for 40 s, and only two know it. The third has no link to the second but for that.
+#[test]
+fn a_node_that_only_asks_for_the_time_has_a_vote_once_its_clock_is_confirmed() {
+    let mut rig = ticking_on(3, 1);
+    [0, 1].into_iter().for_each(|host| wake(&mut rig, host, 40));
+    rig.run(ms(4000));
+    assert!(write_only_by(&mut rig, &[2], 40, 4000), "it writes nothing");
+}
+
+/// Bug hooks-2361. With one replica, a node that starts hears only the directory's machine.
+#[test]
+#[should_panic(expected = "node 5 writes by a time 3")]
+fn a_node_that_starts_with_the_same_wrong_clock_as_the_directory_s_does_not_go_by_it() {
+    let mut rig = ticking_in(Shape { nodes: 6, replicas: 1, columns: 8, ..Shape::default() });
+    rig.hosts[0].clock_error = ms(3_600_000);
+    rig.run(ms(4000));
+    rig.hosts[5].crash();
+    rig.hosts[5].clock_error = ms(3_600_000);
+    rig.restart(5);
+    write_only_by(&mut rig, &[5], 0, 6000);
 }
 
 #[test]

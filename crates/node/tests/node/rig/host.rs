@@ -21,6 +21,8 @@ pub struct Host {
     pub disk_full: bool,
     /// How far its wall clock is ahead, unless it has a `load`.
     pub clock_error: Duration,
+    /// For how long all its clocks have stood still while it was paused.
+    pub stood_still: Duration,
     pub paused: bool,
     pub deaf: bool,
     pub mute: bool,
@@ -114,6 +116,7 @@ impl Host {
             sync_time: Duration::from_millis(1),
             disk_full: false,
             clock_error: Duration::ZERO,
+            stood_still: Duration::ZERO,
             paused: false,
             deaf: false,
             mute: false,
@@ -183,6 +186,7 @@ impl Host {
         if self.paused || self.node.is_none() {
             return Vec::new();
         }
+        let now = Moment(now.0 - self.stood_still.as_micros() as u64);
         if now < self.busy_until {
             return self.run_watchdog(now);
         }
