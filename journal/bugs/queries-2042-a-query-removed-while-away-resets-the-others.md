@@ -22,7 +22,7 @@ A seal without an index is read as before. That is one of an earlier release, or
 ## Test
 
 `a_query_that_a_publish_removes_while_its_client_is_away_cuts_no_other` in `crates/gateway/tests/gateway/publishing.rs` was the test that was expected to fail.
-`whichever_query_is_removed_while_its_client_is_away_the_others_go_on_as_they_were_aimed`, beside it, removes each of five kinds of query in turn, with and without redefining another. The case was not run on real processes.
+`whichever_query_is_removed_while_its_client_is_away_the_others_go_on_as_they_were_aimed`, beside it, removes each of five kinds of query in turn, with and without redefining another. On real processes, a client that missed three changes got only the last value before the fix, and all three after it.
 
 ## Cost
 

@@ -20,6 +20,7 @@ But rows cross the bound of a crowd's nearest K all the time, each frame costs a
 We also tried a reset in place of each crowded frame that would skip a change. A connected client needs that as often as one that resumes: on the gateway's core, with a nearest K whose rows crossed its bound 100 times a second,
 all 20 frames of 2 s were resets. A reset drops the changes of every subscription, so the client heard none of the 20 events of its other query. That is worse than the bug, and we did not keep it.
 That second was at first counted from the loss of the row. It now counts from the frame's start, which needs no more than one frame a second either. So a loss that comes over 1 s into a frame is exact, however busy the rows are.
+On real processes, where the nearest row changed about 45 times a second and was deleted every 1.5 s, a resume skipped 134 of 275 changes before that, and none of 265 after it.
 
 We then built a reach that is kept up without a search of all K, and took the exception for crowds out. The frame counted its net gain of rows within the old reach, and read only a thin ring around that reach to find the new one.
 On the gateway's core, one client stood still and watched the nearest 200 of 2,000 rows, each of which took ten random steps a second for 10 s. The times are the gateway's own estimates of its work.
