@@ -30,9 +30,9 @@
 
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::time::Duration;
-use zonedb_model::backup::{Gap, Tip};
+use zonedb_model::backup::{Gap, Mark, Tip};
 use zonedb_model::map::World;
 use zonedb_model::{HistoryId, Position, ShardId, Stamp, Timestamp, codec};
 
@@ -80,6 +80,14 @@ pub struct Segment {
     pub logs: Vec<(ShardId, Bytes)>,
     /// By shard: how far the cut of `point` may go. Format 1 has none.
     pub limits: Vec<Limit>,
+    /// A mark that the world's directory had committed. A segment that has none ends before this field.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "unless_ended")]
+    pub mark: Option<Mark>,
+}
+
+/// The frame's checksum has shown that the body is whole, so it can only fail for the lack of this field.
+fn unless_ended<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Mark>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or(None))
 }
 
 /// A shard's last committed transaction at a point's second survey, which begins when the first has ended.

@@ -5,16 +5,17 @@
 //! The nodes also know if they have all moved at once, and if their secret changed then.
 //!
 //! A copy may have the same token and addresses. So an agent that starts also compares the world's logs with the backup's, and
-//! does not put its own moments after those of a history that its world lacks.
+//! does not put its own moments after those of a history that its world lacks. Logs are trimmed, so it also looks for the
+//! backup's last [`Mark`] in the directory, which never is.
 
 use crate::agent::survey;
-use crate::format::{self, Catalog, Defect};
+use crate::format::{self, Catalog, Defect, Segment};
 use crate::{Backup, Error, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_model::backup::{Comparison, Tip};
+use zonedb_model::backup::{Comparison, DirectorySurvey, Mark, Tip};
 use zonedb_model::fencing::Branch;
-use zonedb_model::{NodeId, Position, ShardId};
+use zonedb_model::{NodeId, ShardId};
 
 /// How an agent reaches its world.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,6 +46,8 @@ impl Origin {
 pub struct LogEnds {
     /// What to ask the nodes about.
     pub tips: Vec<(ShardId, Tip)>,
+    /// The mark of the last intact segment.
+    pub mark: Option<Mark>,
     /// The last segment in the store when these were read.
     pub segment: Option<u64>,
     is_of_earlier_release: bool,
@@ -69,14 +72,42 @@ impl LogEnds {
             if differing.contains(&shard)
                 || is_behind && (findings[index].is_confirmed || gone == Some(index))
             {
-                return Err(self.refusal(shard, tip.position));
+                let at = tip.position;
+                return Err(self.refusal(&format!(
+                    "a transaction that this world lacks, at position {at} of shard {shard}"
+                )));
             }
             unknown = unknown.or(is_behind.then_some(shard));
         }
         Ok(unknown)
     }
 
-    fn refusal(&self, shard: ShardId, position: Position) -> Error {
+    /// Fails if the answers show that the world lacks the mark. Otherwise it returns whether an agent may start without asking
+    /// again. They must have been asked after the store was read.
+    ///
+    /// While the directory has no writer with a majority, it is enough that every log is known to pass through its tip.
+    pub fn judge_mark(&self, answers: &BTreeMap<NodeId, Comparison>) -> Result<bool> {
+        let Some(mark) = self.mark else { return Ok(true) };
+        let replica = |node: &NodeId| answers.get(node)?.survey.directory.as_ref();
+        let replicas = || answers.keys().filter_map(replica);
+        if replicas().flat_map(|it| &it.marks).any(|it| it.series == mark.series && it.number >= mark.number)
+        {
+            return Ok(true);
+        }
+        let is_confirmed = |writer: &DirectorySurvey| {
+            survey::has_majorities(&writer.quorums, |voter| {
+                replica(voter).is_some_and(|it| it.term <= writer.term)
+            })
+        };
+        if replicas().any(is_confirmed) {
+            return Err(self
+                .refusal("a mark that this world lacks, which the backup's agent had put in the directory"));
+        }
+        let matching = BTreeSet::from_iter(answers.values().flat_map(|it| &it.matching));
+        Ok(self.tips.iter().all(|(shard, _)| matching.contains(shard)))
+    }
+
+    fn refusal(&self, what: &str) -> Error {
         let otherwise = match self.is_of_earlier_release {
             true => String::new(),
             false => format!(
@@ -85,9 +116,8 @@ impl LogEnds {
             ),
         };
         Error::Unusable(format!(
-            "that place holds a transaction that this world lacks, at position {position} of shard {shard}. This world \
-             seems to be a copy or to have lost data, or a copy has been backed up there: give it an empty folder or \
-             prefix{otherwise}"
+            "that place holds {what}. This world seems to be a copy or to have lost data, or a copy has been backed up \
+             there: give it an empty folder or prefix{otherwise}"
         ))
     }
 }
@@ -97,8 +127,8 @@ impl Backup<'_> {
     pub fn log_ends(&self) -> Result<LogEnds> {
         let none = LogEnds { segment: self.last, ..LogEnds::default() };
         let catalog = self.catalog()?;
-        self.check_all_were_read()?;
-        catalog.map_or(Ok(none), |catalog| self.ends_in(&catalog))
+        let ends = catalog.map_or(Ok(none), |catalog| self.ends_in(&catalog))?;
+        self.check_all_were_read().map(|()| ends)
     }
 
     /// There are none if an operator has vouched for the next world, by deleting the origin.
@@ -107,7 +137,11 @@ impl Backup<'_> {
         let is_of_earlier_release = !has_origin && self.is_of_earlier_release()?;
         let tips = (0..).map(ShardId).zip(&catalog.tips).filter_map(|(shard, tip)| Some((shard, (*tip)?)));
         let counts = |(_, tip): &(_, Tip)| tip.position.0 > 0 && (has_origin || is_of_earlier_release);
-        Ok(LogEnds { tips: tips.filter(counts).collect(), segment: self.last, is_of_earlier_release })
+        let numbers = (self.first..self.last.filter(|_| has_origin).map_or(0, |last| last + 1)).rev();
+        let mark =
+            self.first_found(numbers, |name| Ok(self.read::<Segment>(name)?.ok().map(|it| it.mark)))?;
+        let mark = mark.and_then(|(_, mark)| mark);
+        Ok(LogEnds { tips: tips.filter(counts).collect(), mark, segment: self.last, is_of_earlier_release })
     }
 
     /// Records where the backup is taken from. It fails if that may be a copy of the world that it was taken from so far.

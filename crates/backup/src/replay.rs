@@ -86,7 +86,7 @@ impl Backup<'_> {
         for numbers in numbers.chunks(threads) {
             for (number, segment) in numbers.iter().zip(in_parallel(threads, numbers, |it| self.segment(*it)))
             {
-                let Segment { point, logs, catalog, limits } = segment?;
+                let Segment { point, logs, catalog, limits, .. } = segment?;
                 (replay.segment, replay.limits) = (*number, limits);
                 logs.into_iter().try_for_each(|(shard, batches)| replay.queue(shard, &batches))?;
                 visit(&mut replay, point.zip(catalog.newest))?;

@@ -16,7 +16,9 @@ pub enum Verdict {
     Passed,
     /// No replica of this shard has answered that has reached the end of the backup.
     Unknown(ShardId),
-    /// The world lacks a stored transaction.
+    /// A log has been trimmed beyond the end of the backup, and the directory has yet to say whether it has the mark.
+    AwaitsDirectory,
+    /// The world lacks a stored transaction, or the stored mark.
     Refused(Error),
 }
 
@@ -69,13 +71,19 @@ impl Standby {
 
     /// Judges what the nodes have said of the tips of `ends`. They must have been asked after the store was read.
     pub fn judge(&mut self, ends: &LogEnds, answers: BTreeMap<NodeId, Comparison>) -> Verdict {
+        // A process that knows the backup for its world's must not be stopped by a loss of data in the directory alone.
+        let is_marked = if self.has_passed { Ok(true) } else { ends.judge_mark(&answers) };
         let standing = self.refused.take().filter(|(tips, _)| *tips == ends.tips);
         match standing.map_or_else(|| ends.judge(answers), |(_, error)| Err(error)) {
             Ok(Some(shard)) => Verdict::Unknown(shard),
-            Ok(None) => {
-                (self.has_passed, self.has_seen_loss) = (true, false);
-                Verdict::Passed
-            }
+            Ok(None) => match is_marked {
+                Ok(true) => {
+                    (self.has_passed, self.has_seen_loss) = (true, false);
+                    Verdict::Passed
+                }
+                Ok(false) => Verdict::AwaitsDirectory,
+                Err(error) => Verdict::Refused(error),
+            },
             Err(_) if self.has_seen_loss => Verdict::Passed,
             Err(error) => {
                 self.refused = Some((ends.tips.clone(), error.clone()));

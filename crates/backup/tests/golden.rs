@@ -82,7 +82,7 @@ fn a_backup_that_an_earlier_release_wrote_is_continued_only_by_a_world_that_has_
             takeover: None,
         };
         let survey = Survey { replicas: shards.iter().map(replica).collect(), ..Survey::default() };
-        ends.judge([(NodeId(1), Comparison { survey, differing: Vec::new() })].into())
+        ends.judge([(NodeId(1), Comparison { survey, differing: Vec::new(), matching: Vec::new() })].into())
     };
     assert_eq!(judge(0), Ok(None));
     assert!(!judge(1).expect_err("the copy has taken the backup").to_string().contains("origin"));

@@ -38,6 +38,8 @@ pub enum BackupOrder {
     Found(Box<crate::map::Map>),
     /// Asks whether the logs pass through these tips. Answered with `Compared`.
     Compare(Vec<(ShardId, Tip)>),
+    /// Asks the directory's writer to record a mark, which a later survey shows if it has. Answered with `Response::Pending`.
+    Mark(Mark),
 }
 
 /// The answer to a [`BackupOrder`].
@@ -64,6 +66,29 @@ pub struct Comparison {
     pub survey: Survey,
     /// The shards that have committed another transaction at their tip's position, and have not yet trimmed it.
     pub differing: Vec<ShardId>,
+    /// The shards whose logs are known to pass through their tips.
+    pub matching: Vec<ShardId>,
+}
+
+/// A count that a backup's agent raises in the directory, and then stores in the backup. A copy of the world that was made
+/// before then has a lower one, however far its logs have been trimmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Random, so that the backups of one world do not share a count.
+    pub series: u32,
+    /// It rises by one with each moment.
+    pub number: u64,
+}
+
+/// A replica of the directory in a [`Survey`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DirectorySurvey {
+    /// Its Raft term.
+    pub term: u64,
+    /// As in [`ReplicaSurvey::quorums`].
+    pub quorums: Vec<Vec<NodeId>>,
+    /// The highest mark of each series that it knows to be committed.
+    pub marks: Vec<Mark>,
 }
 
 /// Where a copy of a shard's log ends.
@@ -98,6 +123,8 @@ pub struct Survey {
     pub last_command: u64,
     /// Its replicas of shards, except those that have restarted and do not yet know their group's term.
     pub replicas: Vec<ReplicaSurvey>,
+    /// Its replica of the directory, with the same exception.
+    pub directory: Option<DirectorySurvey>,
 }
 
 /// One replica in a [`Survey`].

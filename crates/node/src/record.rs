@@ -4,6 +4,7 @@
 
 use crate::members::Members;
 use bytes::Bytes;
+use zonedb_model::backup::Mark;
 use zonedb_model::codec::{self, Malformed, put_varint, take_bytes, take_varint};
 use zonedb_model::log::Batch;
 use zonedb_model::{Position, Stamp};
@@ -18,6 +19,8 @@ pub enum Payload<'a> {
     Founding(&'a [u8]),
     /// A command for the directory.
     Command(&'a [u8]),
+    /// A backup's mark, for the directory.
+    Mark(Mark),
 }
 
 /// A [`Batch`], read where it lies.
@@ -52,6 +55,7 @@ const MEMBERS: u64 = 1;
 const BATCH: u64 = 2;
 const FOUNDING: u64 = 3;
 const COMMAND: u64 = 4;
+const MARK: u64 = 5;
 
 pub fn encode(term: u64, payload: &Payload) -> Bytes {
     match payload {
@@ -63,6 +67,7 @@ pub fn encode(term: u64, payload: &Payload) -> Bytes {
         ),
         Payload::Founding(state) => pack(&[term, FOUNDING], &[state]),
         Payload::Command(command) => pack(&[term, COMMAND], &[command]),
+        Payload::Mark(mark) => pack(&[term, MARK], &[&codec::encode(mark)]),
     }
 }
 
@@ -84,6 +89,7 @@ pub fn decode(mut rest: &[u8]) -> Result<(u64, Payload<'_>), Malformed> {
         BATCH => Payload::Batch(decode_batch(rest)?),
         FOUNDING => Payload::Founding(rest),
         COMMAND => Payload::Command(rest),
+        MARK => Payload::Mark(codec::decode(rest)?),
         _ => return Err(Malformed),
     };
     if term == 0 { Err(Malformed) } else { Ok((term, payload)) }

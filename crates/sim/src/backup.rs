@@ -119,7 +119,9 @@ impl Sim {
         let running =
             self.nodes.iter().enumerate().filter_map(|(index, it)| Some((index, it.core.as_ref()?)));
         let answers = running.map(|(index, core)| (node_id(index), core.compare_logs(&ends.tips)));
-        ends.judge(answers.collect()).expect("the world has all that was backed up");
+        let answers = answers.collect();
+        ends.judge_mark(&answers).expect("the directory has the backup's mark");
+        ends.judge(answers).expect("the world has all that was backed up");
     }
 
     fn is_cut_off_from(&self, node: Peer) -> bool {

@@ -5,6 +5,7 @@
 
 mod bases;
 mod logs;
+mod marks;
 pub(crate) mod survey;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use crate::{Loss, Resumption};
 use bases::NewBase;
 use bytes::Bytes;
 use logs::{LogRead, Source};
+use marks::Marks;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -139,6 +141,7 @@ pub struct Agent {
     games: BTreeMap<u64, (GameRef, bool)>,
     /// The version of the map that recorded the last command which has been read.
     last_command: u64,
+    marks: Marks,
 
     /// The number, the logs and the catalog of the segment that is being filled.
     next_segment: u64,
@@ -163,7 +166,7 @@ pub struct Agent {
 impl Agent {
     /// `resumption` must be for the world of `map`. `random` must differ from start to start.
     pub fn new(settings: Settings, map: Map, resumption: Resumption, now: Moment, random: u32) -> Self {
-        let Resumption { next_segment, catalog, restorable, .. } = resumption;
+        let Resumption { next_segment, catalog, restorable, ends } = resumption;
         let lost = catalog.newest.filter(|newest| restorable != Some(newest.time));
         let lost_since = lost.and_then(|_| restorable.or(oldest_kept(&catalog, settings.keep)));
         let mut agent = Self {
@@ -187,6 +190,7 @@ impl Agent {
             answered: BTreeMap::new(),
             games: BTreeMap::new(),
             last_command: 0,
+            marks: Marks::new(ends.mark, random),
             next_segment,
             logs: Vec::new(),
             log_bytes: 0,
@@ -268,6 +272,8 @@ impl Agent {
             Message::Response { response: Response::Commands(commands), .. } => self.on_commands(commands),
             Message::Response { ticket, response: Response::Backup(response) } => match response {
                 BackupResponse::Survey(answer) => {
+                    // A survey may have ended before the directory's writer answers.
+                    self.marks.on_survey(node, &answer);
                     if let Some(survey) = self.survey.as_mut().filter(|survey| survey.ticket == ticket) {
                         survey.answers.insert(node, answer);
                         survey.has_news = true;
@@ -321,7 +327,15 @@ impl Agent {
     pub fn poll(&mut self, now: Moment, wall: Timestamp) -> Moment {
         (self.now, self.wall) = (now, wall);
         self.complete_base();
+        let was_surveying = self.survey.is_some();
         self.conclude_survey();
+        // A world that has this mark has all that the moment's surveys have found.
+        if was_surveying
+            && self.survey.is_none()
+            && let Some((node, mark)) = self.marks.next()
+        {
+            self.order(node, BackupOrder::Mark(mark));
+        }
         self.seal_points();
         let is_survey_due = self.survey.is_none() && now >= self.next_survey;
         // Otherwise a small buffer would fill with logs that are not yet on their way to the store.
@@ -629,7 +643,8 @@ impl Agent {
             self.note_point(point);
         }
         let (logs, limits) = (std::mem::take(&mut self.logs), limits.unwrap_or_default());
-        let segment = Segment { catalog: self.catalog.clone(), point, logs, limits };
+        let segment =
+            Segment { catalog: self.catalog.clone(), point, logs, limits, mark: self.marks.committed };
         self.upload(Object::Segment(self.next_segment, Arc::new(segment)));
         (self.next_segment, self.log_bytes) = (self.next_segment + 1, 0);
     }

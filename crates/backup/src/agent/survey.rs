@@ -75,6 +75,12 @@ pub fn has_lost_shard(answers: &BTreeMap<NodeId, Survey>, shard: usize, findings
     shard > 0 && on_maps == Some(shard) && findings.len() == shard + 1 && findings[shard].holders.is_empty()
 }
 
+/// Whether a replica with these quorums is a writer, and a majority of each follows it.
+pub fn has_majorities(quorums: &[Vec<NodeId>], follows: impl Fn(&&NodeId) -> bool) -> bool {
+    let has_majority = |voters: &Vec<NodeId>| voters.iter().filter(&follows).count() * 2 > voters.len();
+    !quorums.is_empty() && quorums.iter().all(has_majority)
+}
+
 fn judge(shard: usize, mut replicas: Vec<(NodeId, &ReplicaSurvey)>) -> Finding {
     // Neighbouring shards prefer different followers, which spreads the reading over the nodes.
     let turn = shard % replicas.len().max(1);
@@ -83,8 +89,7 @@ fn judge(shard: usize, mut replicas: Vec<(NodeId, &ReplicaSurvey)>) -> Finding {
     let is_confirmed = |writer: &ReplicaSurvey| {
         let follows =
             |voter: &&NodeId| replicas.iter().any(|(node, it)| node == *voter && it.term <= writer.term);
-        let has_majority = |voters: &Vec<NodeId>| voters.iter().filter(follows).count() * 2 > voters.len();
-        !writer.quorums.is_empty() && writer.quorums.iter().all(has_majority)
+        has_majorities(&writer.quorums, follows)
     };
     let furthest = replicas.iter().map(|(_, replica)| replica).max_by_key(|it| (it.committed, it.term));
     let writer = replicas.iter().map(|(_, replica)| replica).find(|it| is_confirmed(it));

@@ -1,5 +1,6 @@
 //! The agent's status, a verification and a restore agree on which moments can be restored, whatever has happened.
 
+mod marks;
 mod open_bugs;
 mod rig;
 mod unreadable;
@@ -596,7 +597,7 @@ fn a_copy_with_a_secret_of_its_own_cannot_claim_the_backup_whatever_its_token_an
 fn a_copy_with_the_same_addresses_and_admin_token_cannot_claim_the_backup() {
     for (rows, has_trimmed) in [(0, false), (0, true), (1, false), (3, false)] {
         assert!(
-            open_bugs::backup_withstands_copy(rows, has_trimmed),
+            open_bugs::backup_withstands_copy(rows, has_trimmed, true),
             "a copy with {rows} rows has taken the backup"
         );
     }
@@ -698,7 +699,9 @@ fn a_world_that_lacks_the_shared_shard_is_refused_only_if_the_backup_has_transac
     rig.start_process().unwrap();
     let mut ends = rig.backup().log_ends().unwrap();
     rig.shards.pop();
-    let answers = || [(NodeId(1), Comparison { survey: rig.survey(), differing: Vec::new() })].into();
+    let answers = || {
+        [(NodeId(1), Comparison { survey: rig.survey(), differing: Vec::new(), matching: Vec::new() })].into()
+    };
     assert_eq!(ends.judge(answers()), Ok(None));
     ends.tips.push((ShardId(2), Tip::new(Position(1), Stamp(1))));
     assert!(ends.judge(answers()).is_err());

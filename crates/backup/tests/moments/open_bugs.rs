@@ -51,16 +51,20 @@ fn a_store_that_was_emptied_while_no_agent_ran_has_a_gap() {
 }
 
 /// The agent of a copy with the original's addresses and admin token is started, after the original has made one row and the
-/// copy so many. Returns whether the newest moment is still the original's.
-pub fn backup_withstands_copy(rows: usize, has_trimmed: bool) -> bool {
+/// copy so many. Returns whether the newest moment is still the original's. If the copy `has_marks`, only its logs can give it
+/// away.
+pub fn backup_withstands_copy(rows: usize, has_trimmed: bool, has_marks: bool) -> bool {
     let (mut rig, live) = (Rig::new(), key_at(1, 0));
     rig.start_process().unwrap();
-    let copied = rig.shards[1].1.len();
+    let (copied, marks) = (rig.shards[1].1.len(), rig.marks.clone());
     rig.plant(live, 1);
     rig.run(4);
     assert_eq!(keys(&rig.restore(Target::Latest).unwrap()), [live]);
 
-    // From here on the nodes are the copy's. Only their logs differ from the original's.
+    // From here on the nodes are the copy's.
+    if !has_marks {
+        rig.marks = marks;
+    }
     rig.go_back(1, copied);
     (1..=rows).for_each(|n| rig.plant(key_at(1, n), 1));
     rig.has_trimmed = has_trimmed;
@@ -68,14 +72,6 @@ pub fn backup_withstands_copy(rows: usize, has_trimmed: bool) -> bool {
         rig.run(20);
     }
     keys(&rig.restore(Target::Latest).unwrap()) == [live]
-}
-
-/// backup-11 is open in this part. A copy that has overtaken the backup and trimmed its logs looks like the original after
-/// its agent has been away.
-#[test]
-#[should_panic(expected = "the copy has taken the backup")]
-fn a_copy_that_has_overtaken_the_backup_and_trimmed_its_logs_cannot_claim_it() {
-    assert!(backup_withstands_copy(3, true), "the copy has taken the backup");
 }
 
 /// backup-10 is open in this part: a line of restores that has used up its range goes on in that of another world.

@@ -6,7 +6,8 @@ use zonedb_backup::{
     Agent, Backup, Effect, Error, Inspection, MemoryStore, Origin, Restored, Settings, Store, Target, Upload,
 };
 use zonedb_model::backup::{
-    BackupOrder, BackupResponse, Comparison, LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, Tip,
+    BackupOrder, BackupResponse, Comparison, DirectorySurvey, LogPage, Mark, Piece, ReplicaSurvey,
+    SnapshotPage, Survey, Tip,
 };
 use zonedb_model::log::Batch;
 use zonedb_model::logic::{Entry, Host, Logic};
@@ -80,6 +81,10 @@ pub struct Rig {
     pub withholds_logs: bool,
     /// The node cannot compare its logs with the backup's, because it has trimmed them.
     pub has_trimmed: bool,
+    /// What the directory has committed, by series.
+    pub marks: BTreeMap<u32, u64>,
+    /// The directory has no writer.
+    pub is_directory_stopped: bool,
     /// What the next survey says of one shard, as if its node had answered before the others.
     pub early_answer: Option<ReplicaSurvey>,
 }
@@ -124,6 +129,8 @@ impl Rig {
             takeovers: BTreeMap::new(),
             withholds_logs: false,
             has_trimmed: false,
+            marks: BTreeMap::new(),
+            is_directory_stopped: false,
             early_answer: None,
         };
         rig.shards.iter_mut().for_each(|(shard, _)| shard.lead(Limits::default(), 0));
@@ -143,6 +150,7 @@ impl Rig {
         let ends = Backup::resume(&self.store, &self.map.world)?.ends;
         let unknown = ends.judge(self.compare(&ends.tips))?;
         if unknown.is_none() {
+            assert!(ends.judge_mark(&self.compare(&ends.tips))?, "it would wait for the directory");
             let (tokens, nodes) = ([1].into(), ["node".to_owned()].into());
             self.backup().claim(&Origin { tokens, nodes, branch: Default::default() }, &mut None)?;
             self.restart(0);
@@ -158,7 +166,12 @@ impl Rig {
             !self.has_trimmed && there.is_some_and(|it| Tip::new(it.last(), it.stamp) != *tip)
         };
         let differing = tips.iter().filter(differs).map(|it| it.0).collect();
-        [(NODE, Comparison { survey: self.survey(), differing })].into()
+        let matches = |it: &&(ShardId, Tip)| {
+            let end = self.shards.get(usize::from(it.0.0)).map(|(shard, _)| shard.position());
+            !self.has_trimmed && !differs(it) && end >= Some(it.1.position)
+        };
+        let matching = tips.iter().filter(matches).map(|it| it.0).collect();
+        [(NODE, Comparison { survey: self.survey(), differing, matching })].into()
     }
 
     pub fn resume(&mut self, inspection: &mut Inspection) {
@@ -320,6 +333,12 @@ impl Rig {
                     piece: Piece::of(&bytes, 0, 1 << 30),
                 })
             }
+            BackupOrder::Mark(Mark { series, number }) => {
+                if !self.is_directory_stopped {
+                    self.marks.entry(series).and_modify(|it| *it = number.max(*it)).or_insert(number);
+                }
+                return Message::Response { ticket, response: Response::Pending };
+            }
             other => panic!("the agent has sent {other:?}"),
         };
         Message::Response { ticket, response: Response::Backup(response) }
@@ -347,6 +366,11 @@ impl Rig {
             minted: shards().map(Shard::minted).max().unwrap(),
             last_command: 0,
             replicas: shards().map(replica).collect(),
+            directory: Some(DirectorySurvey {
+                term: 1,
+                quorums: Vec::from_iter((!self.is_directory_stopped).then(|| vec![NODE])),
+                marks: self.marks.iter().map(|(&series, &number)| Mark { series, number }).collect(),
+            }),
         }
     }
 

@@ -148,3 +148,22 @@ fn the_shared_shard_is_not_placed_on_the_first_nodes_to_report() {
     assert!(added.unwrap().nodes().all(|node| idle.contains(&node)), "{added:?}");
     assert_eq!(stage.responses, [(1, Response::Published { game_version: 1 })]);
 }
+
+/// Bug backup-11.
+#[test]
+fn a_snapshot_keeps_the_commands_and_the_marks_that_were_raised_last() {
+    use zonedb_model::backup::Mark;
+    let mut stage = Stage::new(1, 1, 3);
+    stage.run(5);
+    stage.order(publish("first", 0));
+    let mut directory = stage.directory;
+    let (earlier, map) = (directory.snapshot(), directory.map().clone());
+    for series in 1..1000 {
+        directory.raise(Mark { series, number: 1 });
+        directory.raise(Mark { series: 0, number: 1000 - u64::from(series) });
+    }
+    let restored = zonedb_directory::Directory::restore(&directory.with_map(map).snapshot()).unwrap();
+    assert_eq!((restored.marks(), restored.commands()), (directory.marks(), directory.commands()));
+    assert_eq!((restored.marks().len(), restored.marks()[255]), (256, Mark { series: 0, number: 999 }));
+    assert!(!restored.commands().is_empty() && restored.snapshot().starts_with(&earlier));
+}

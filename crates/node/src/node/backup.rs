@@ -61,16 +61,21 @@ impl Node {
             BackupOrder::Claim(history) => return self.on_claim(history),
             BackupOrder::Found(map) => return self.found_restored(*map),
             BackupOrder::Compare(tips) => BackupResponse::Compared(self.compare_logs(&tips)),
+            BackupOrder::Mark(mark) => {
+                if let Some(directory) = self.replicas.touch(GroupId::DIRECTORY) {
+                    directory.propose_mark(&mut self.commons, mark);
+                }
+                return Response::Pending;
+            }
         })
     }
 
     /// How this node's logs stand to the tips of a backup.
     pub fn compare_logs(&self, tips: &[(ShardId, Tip)]) -> Comparison {
-        let differs = |(shard, tip): &&(ShardId, Tip)| {
-            let replica = Self::group_of(*shard).and_then(|group| self.replicas.get(group));
-            replica.is_some_and(|it| it.differs_from(*tip))
-        };
-        Comparison { survey: self.survey(), differing: tips.iter().filter(differs).map(|it| it.0).collect() }
+        let passes =
+            |(shard, tip): &(ShardId, Tip)| self.replicas.get(Self::group_of(*shard)?)?.passes_through(*tip);
+        let those = |answer| tips.iter().filter(|it| passes(it) == Some(answer)).map(|it| it.0).collect();
+        Comparison { survey: self.survey(), differing: those(false), matching: those(true) }
     }
 
     fn commands(&self) -> &[Command] {
@@ -84,6 +89,7 @@ impl Node {
             shard_count: map.placements.len(),
             game_version: map.game_version,
             last_command: self.commands().last().map_or(0, |command| command.map_version),
+            directory: self.replicas.get(GroupId::DIRECTORY).and_then(Replica::survey_directory),
             ..Survey::default()
         };
         for (replica, game_version, minted) in

@@ -110,6 +110,7 @@ impl Replica {
                     node.learn(MapUpdate::Deltas(vec![delta]));
                 }
             }
+            (Payload::Mark(mark), Machine::Directory(Some(directory))) => directory.raise(mark),
             _ => {}
         }
         if let Machine::Directory(Some(directory)) = &self.machine

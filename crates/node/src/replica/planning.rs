@@ -7,16 +7,18 @@ use crate::record::Payload;
 use zonedb_directory::{Directory, Effect, Planner};
 use zonedb_model::command::Command;
 use zonedb_model::operator::{DirectoryOrder, Response};
-use zonedb_model::{Message, Moment, codec};
+use zonedb_model::{Message, Moment};
 
 impl Replica {
     pub(super) fn start_planning(&mut self, node: &mut Commons) {
         // A node's map is ahead of a new writer's only if the directory has lost commits. Nodes would ignore its changes.
         if !matches!(&self.machine, Machine::Directory(Some(it)) if it.map().version >= node.atlas.version())
         {
-            let mut state = Directory::new(node.map().clone()).snapshot();
-            self.commands().iter().for_each(|command| codec::append(command, &mut state));
-            self.propose(node, &Payload::Founding(&state));
+            let directory = match &self.machine {
+                Machine::Directory(Some(it)) => it.with_map(node.map().clone()),
+                _ => Directory::new(node.map().clone()),
+            };
+            self.propose(node, &Payload::Founding(&directory.snapshot()));
         }
         tracing::info!(term = self.raft.term, "now the directory's writer");
         let mut planner = Planner::new(node.config.planning.clone(), node.now);

@@ -2,7 +2,7 @@
 
 use crate::rig::{Rig, Shape, ZONE, ms};
 use bytes::Bytes;
-use zonedb_model::backup::{BackupOrder, BackupResponse, Piece, StagedPiece, Tip};
+use zonedb_model::backup::{BackupOrder, BackupResponse, Mark, Piece, StagedPiece, Tip};
 use zonedb_model::map::Map;
 use zonedb_model::operator::{Order, Response, Role};
 use zonedb_model::{HistoryId, Position, ShardId, Stamp};
@@ -222,4 +222,26 @@ fn a_node_says_that_its_log_differs_only_where_it_has_another_transaction() {
         report.trimmed.iter().any(|(shard, trimmed)| *shard == ZONE && *trimmed > position)
     });
     assert!(!differs(&mut rig, position, stamp) && !differs(&mut rig, position, other));
+}
+
+/// Bug backup-11.
+#[test]
+fn a_mark_never_falls_and_outlasts_a_restart() {
+    let mut rig = Rig::new(Shape { columns: 1, retention: ms(1000), ..Shape::default() });
+    let survey = |rig: &Rig, node: usize| rig.hosts[node].node.as_ref().unwrap().compare_logs(&[]).survey;
+    let raise = |rig: &mut Rig, series, number| {
+        (0..3)
+            .for_each(|node| _ = rig.order(node, Order::Backup(BackupOrder::Mark(Mark { series, number }))));
+        rig.run(ms(50));
+    };
+    raise(&mut rig, 1, 7);
+    raise(&mut rig, 1, 6);
+    (1..=40).for_each(|number| raise(&mut rig, 2, number));
+    let marks = [Mark { series: 1, number: 7 }, Mark { series: 2, number: 40 }];
+    for node in 0..3 {
+        rig.restart(node);
+        rig.until("the marks are back", ms(20_000), |rig| {
+            survey(rig, node).directory.is_some_and(|it| it.marks == marks)
+        });
+    }
 }

@@ -222,13 +222,17 @@ async fn compare<A: Future<Output = Answers>, R: Future<Output = ()>>(
 ) -> Result<(), Error> {
     let (began, mut ends, mut logged) = (Instant::now(), first.clone(), String::new());
     loop {
-        let answers = if ends.tips.is_empty() { Answers::new() } else { ask(ends.tips.clone()).await };
+        let needs_nothing = ends.tips.is_empty() && ends.mark.is_none();
+        let answers = if needs_nothing { Answers::new() } else { ask(ends.tips.clone()).await };
         let trouble = match standby.judge(&ends, answers) {
             Verdict::Passed => return Ok(()),
             Verdict::Refused(error) if !standby.has_passed() => return Err(error),
             Verdict::Refused(error) => error.to_string(),
             Verdict::Unknown(shard) => {
                 format!("waiting for a replica of shard {shard} that has reached the end of the backup")
+            }
+            Verdict::AwaitsDirectory => {
+                "waiting for the directory, which alone can show that this world is not a copy".to_owned()
             }
         };
         if std::mem::replace(&mut logged, trouble.clone()) != trouble {
@@ -264,7 +268,7 @@ async fn watch_history<A: Future<Output = Answers>>(
             Verdict::Refused(error) if refused_at.is_some_and(|it| it != ends.segment) => return error,
             Verdict::Refused(_) => refused_at = Some(ends.segment),
             Verdict::Passed => refused_at = None,
-            Verdict::Unknown(_) => {}
+            Verdict::Unknown(_) | Verdict::AwaitsDirectory => {}
         }
     }
 }
@@ -455,7 +459,7 @@ mod tests {
     /// A world that has other transactions than the backup, and of which nothing else is known.
     async fn ask_other_world(tips: Tips) -> Answers {
         let differing = tips.iter().map(|it| it.0).collect();
-        [(NodeId(1), Comparison { survey: Default::default(), differing })].into()
+        [(NodeId(1), Comparison { survey: Default::default(), differing, matching: Vec::new() })].into()
     }
 
     fn add_segment(store: &Arc<dyn Store>) {
