@@ -161,6 +161,10 @@ pub struct Agent {
     store_trouble: Option<String>,
     /// How many looks at the store have failed in a row, and why the last did.
     failed_looks: (usize, String),
+    /// The same for the rest of the upkeep, on which the newest moment does not depend.
+    failed_tidyings: (usize, String),
+    /// The newest moment when the first of those looks failed.
+    unchecked_after: Option<Timestamp>,
 }
 
 impl Agent {
@@ -202,6 +206,8 @@ impl Agent {
             unstored_bytes: 0,
             store_trouble: None,
             failed_looks: Default::default(),
+            failed_tidyings: Default::default(),
+            unchecked_after: None,
         };
         if agent.catalog.bases.is_empty() {
             agent.catalog.break_log();
@@ -318,9 +324,18 @@ impl Agent {
         self.store_trouble = Some(why);
     }
 
-    /// A look at what the store holds has ended. Operators are told if two in a row fail, since damage then goes unnoticed.
+    /// A look at what the newest moment rests on has ended. If two in a row fail, a restore may fail too. Operators are then
+    /// told why, and no moment since the first counts until a look succeeds.
     pub fn on_looked(&mut self, failure: Option<String>) {
+        if self.failed_looks.0 == 0 {
+            self.unchecked_after = self.restorable;
+        }
         self.failed_looks = failure.map(|why| (self.failed_looks.0 + 1, why)).unwrap_or_default();
+    }
+
+    /// An attempt to delete what has expired, and to look at older moments, has ended. Operators are told if two in a row fail.
+    pub fn on_tidied(&mut self, failure: Option<String>) {
+        self.failed_tidyings = failure.map(|why| (self.failed_tidyings.0 + 1, why)).unwrap_or_default();
     }
 
     /// Does what is due, and returns when it next has something to do. Call it after any input.
@@ -358,9 +373,10 @@ impl Agent {
         self.effects.drain(..)
     }
 
-    /// How the backup stood at the last poll. Only what is in the store counts.
+    /// How the backup stood at the last poll. Only what is in the store counts, and only while that can be checked.
     pub fn status(&self) -> BackupStatus {
-        let newest = self.restorable;
+        let newest = if self.failed_looks.0 > 1 { self.unchecked_after } else { self.restorable };
+        let failed_upkeep = [&self.failed_looks, &self.failed_tidyings].into_iter().find(|it| it.0 > 1);
         let age = newest.map_or(self.now - self.started, |time| self.wall - time);
         let first_base =
             self.new_base.as_ref().filter(|_| self.catalog.bases.is_empty()).map(NewBase::progress);
@@ -369,8 +385,7 @@ impl Agent {
             .or(first_base
                 .map(|(stored, all)| format!("the first snapshots are being stored ({stored} of {all})")))
             .or((self.segments.len() > 2).then(|| "the store is slow".to_owned()))
-            .or((self.failed_looks.0 > 1)
-                .then(|| format!("it cannot be checked or tidied: {}", self.failed_looks.1)));
+            .or(failed_upkeep.map(|(_, why)| format!("it cannot be checked or tidied: {why}")));
         let (gaps, gap_count) = (self.stored.gaps.clone(), self.stored.gap_count);
         let (location, age_limit) =
             (self.settings.location.clone().unwrap_or_default(), self.settings.gap_min());

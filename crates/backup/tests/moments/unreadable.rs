@@ -224,9 +224,8 @@ fn no_unreadable_segment_makes_a_restored_world_mint_a_key_of_the_old_one() {
     assert!(restores > 0);
 }
 
-/// backup-1840 is open in this part: if starting over does not help, the status has only a trouble.
+/// Starting over does not help.
 #[test]
-#[should_panic(expected = "the backup counts as current")]
 fn a_backup_whose_snapshots_stay_unreadable_is_not_current() {
     let ((mut rig, _), mut inspection) = (long_log(), Inspection::default());
     let fails = |name: &str| name.starts_with("bases");
@@ -238,4 +237,18 @@ fn a_backup_whose_snapshots_stay_unreadable_is_not_current() {
     let status = rig.agent.status();
     assert!(with(&rig, fails, |it| it.restore(Target::Latest)).is_err() && status.trouble.is_some());
     assert!(!status.is_current(), "the backup counts as current");
+    assert_eq!(look(&mut rig, &mut inspection, |_| false), Ok(true));
+    rig.agent.on_looked(None);
+    assert!(rig.agent.status().is_current());
+}
+
+#[test]
+fn a_backup_stays_current_after_one_failed_look_and_while_it_only_cannot_be_tidied() {
+    let mut rig = Rig::new();
+    rig.agent.on_looked(Some("why".into()));
+    for _ in 0..2 {
+        rig.agent.on_tidied(Some("why".into()));
+        rig.run(15);
+    }
+    assert!(rig.agent.status().is_current() && rig.agent.status().trouble.is_some());
 }

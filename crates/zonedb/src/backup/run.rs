@@ -29,6 +29,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const METRICS_EVERY: Duration = Duration::from_millis(250);
 /// The longest time between two looks at what the store holds.
 const UPKEEP_EVERY: Duration = Duration::from_secs(60);
+/// The same while the backup does not count as current for lack of one.
+const RECHECK_AFTER: Duration = Duration::from_secs(10);
 /// An agent that has lost a race takes over once the other has stored nothing for this many intervals.
 const STANDBY_INTERVALS: u32 = 4;
 /// How often an agent that stands by compares its world's logs with what the other stores.
@@ -36,6 +38,9 @@ const COMPARE_EVERY: Duration = Duration::from_secs(10);
 
 /// What outlasts each agent of this process: the origin that it last recorded, and what it has found in the store.
 type Memory = Arc<Mutex<(Option<Origin>, Inspection)>>;
+
+/// Fails if what the newest moment rests on could not be checked. Otherwise it has the outcome of the rest of the upkeep.
+type Look = Result<Result<Option<Loss>, Error>, Error>;
 
 /// What the nodes are asked about when their logs are compared, and what they answer.
 type Tips = Vec<(ShardId, Tip)>;
@@ -345,7 +350,10 @@ async fn drive(
             () = &mut upkeep => return Ok(()),
             Some(look) = looks.recv() => {
                 driver.agent.on_looked(look.as_ref().err().map(Error::to_string));
-                look.into_iter().flatten().for_each(|loss| driver.agent.note_loss(loss));
+                if let Ok(tidied) = look {
+                    driver.agent.on_tidied(tidied.as_ref().err().map(Error::to_string));
+                    tidied.into_iter().flatten().for_each(|loss| driver.agent.note_loss(loss));
+                }
             }
             _ = ticks.tick() => {
                 origins.send_replace(origin(&args.access, driver.agent.map(), branch));
@@ -363,28 +371,33 @@ async fn keep_tidy(
     keep: Duration,
     origins: watch::Receiver<Origin>,
     is_behind: watch::Receiver<bool>,
-    looks: mpsc::UnboundedSender<Result<Option<Loss>, Error>>,
+    looks: mpsc::UnboundedSender<Look>,
 ) {
+    let mut failures = 0;
     loop {
-        sleep((keep / 4).clamp(RETRY_AFTER, UPKEEP_EVERY)).await;
+        let longest = if failures > 1 { RECHECK_AFTER } else { UPKEEP_EVERY };
+        sleep((keep / 4).clamp(RETRY_AFTER, longest)).await;
         let (store, memory, origin) = (store.clone(), memory.clone(), origins.borrow().clone());
         let is_behind = is_behind.clone();
         let tidy = move || {
             let (claimed, inspection) = &mut *memory.lock().expect("no holder of this lock panics");
             let mut backup = Backup::open(&*store)?;
             backup.claim(&origin, claimed)?;
-            backup.prune(keep)?;
+            // A store that refuses deletions may still restore everything.
+            let pruned = backup.prune(keep);
             let is_intact = backup.inspect(inspection, || *is_behind.borrow())?;
-            is_intact.then(|| backup.find_loss(inspection)).transpose()
+            Ok(is_intact.then(|| pruned.and_then(|_| backup.find_loss(inspection))))
         };
-        match blocking(tidy).await {
-            Ok(Some(loss)) => _ = looks.send(Ok(loss)),
-            Err(error @ Error::Store(_)) => {
-                tracing::warn!("cannot check the backup, or delete what has expired: {error}");
-                _ = looks.send(Err(error));
+        let Some(look): Option<Look> = blocking(tidy).await.transpose() else { return };
+        match &look {
+            Ok(Ok(_)) => {}
+            Err(error @ Error::Store(_)) | Ok(Err(error @ Error::Store(_))) => {
+                tracing::warn!("cannot check the backup, or delete what has expired: {error}")
             }
-            Ok(None) | Err(_) => return,
+            Err(_) | Ok(Err(_)) => return,
         }
+        failures = if look.is_ok() { 0 } else { failures + 1 };
+        _ = looks.send(look);
     }
 }
 
