@@ -91,6 +91,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-11](bugs/replication-11-failed-publish-lands-later.md) | A publish that had failed took effect later by itself | fixed |
 | [backup-9](bugs/backup-9-resumed-load-doubles-rows.md) | An interrupted load that was run again doubled rows | fixed |
 | [backup-10](bugs/backup-10-keys-minted-twice.md) | A restored world minted keys that another world of the same past had minted | partly fixed |
+| [backup-2341](bugs/backup-2341-two-backups-give-the-same-keys.md) | The first restores from two backups of one world minted the same keys | partly fixed |
 | [backup-29](bugs/backup-29-loaded-key-minted-again.md) | A world minted the key of a row that had come from another grid | fixed |
 | [hooks-1](bugs/hooks-1-late-arrival.md) | A late arrival brings back a player who has gone | fixed |
 | [hooks-2](bugs/hooks-2-old-reports.md) | `onDisconnect` deletes a player who has been playing for 11 s | fixed |
@@ -458,7 +459,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-1260](bugs/replication-1260-a-directory-behind-its-nodes-map.md) | A directory that has lost commits makes changes that no node takes | partly fixed |
 | [backup-1280](bugs/backup-1280-waiting-agent-reports-nothing.md) | An agent that waited for a replica served no age, and told `zonedb status` nothing | fixed |
 | [backup-1281](bugs/backup-1281-search-reads-every-missing-segment.md) | A look for lost objects asked the store for every missing segment | fixed |
-| [backup-1840](bugs/backup-1840-unreadable-object-stops-every-restore.md) | An object that could not be read stopped every restore, and the status said that the backup was current | partly fixed |
+| [backup-1840](bugs/backup-1840-unreadable-object-stops-every-restore.md) | An object that could not be read stopped every restore, and the status said that the backup was current | fixed |
 | [backup-1841](bugs/backup-1841-time-early-in-a-gap-is-not-refused.md) | `--at` took a time in the first 10 s of a gap | fixed |
 | [backup-1842](bugs/backup-1842-start-without-origin-reads-every-missing-segment.md) | Without `origin`, an agent that started asked the store for every missing segment | fixed |
 | [backup-1843](bugs/backup-1843-share-ignores-the-sign-of-zero.md) | `zonedb share` took -0.0 for 0.0, and kept the old value | fixed |

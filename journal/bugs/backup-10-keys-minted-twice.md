@@ -15,7 +15,7 @@ A shard that was added after a restore counted from 0. The offsets of restores a
 Every restored world has a shared shard from the start. Each restored shard stores the end of its range of keys, and restore number n from its backup gets 1/((n+1)(n+2)) of what is left of that range.
 
 A shard has 2^38 keys, and backups do not know of each other, so no rule can give every world of every family a range of its own: sixty restores from each of seven generations are already more worlds than keys.
-Once a range is used up, which takes a chain of about ten first restores or four second ones, a restore goes on beyond it and warns. It still mints no key of the worlds that it descends from.
+Once a range is used up, which takes a chain of about eight first restores (see [backup-2341](backup-2341-two-backups-give-the-same-keys.md)) or four second ones, a restore goes on beyond it and warns. It still mints no key of the worlds that it descends from.
 
 ## Test
 

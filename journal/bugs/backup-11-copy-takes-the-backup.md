@@ -25,6 +25,15 @@ the newest moments would hide transactions that only the backup has, and the ret
 It stops if a replica has committed another transaction there, or if a writer with a majority has not got that far. A backup of an earlier release is compared in the same way.
 An agent that stands by repeats the comparison every 10 s, so the live world's agent stops with an error if a copy's has got in and goes on writing. An agent that is running still follows its own world through a loss of data.
 
+The comparison accepted a copy that had overtaken the backup and trimmed its logs, because the live world does that whenever its agent is away for long. So the backup also has a *mark*, which is a random series and a count.
+After each moment's surveys the agent asks the directory's writer to raise the count, and each segment carries the count that the writer last said was committed. A process that starts is refused if a writer of the directory with a majority has a lower one.
+
+- The directory has a mark before the store does and never lowers it, so a crash between the two writes, a late order or a second agent cannot get the world refused.
+- A moment is stored after the next one's surveys, which normally show its mark. So a copy that has the mark has that moment's transactions.
+- Nothing waits for a mark, so the backup goes on while the directory is stopped. A starting agent needs any one replica that has the mark, or else logs that are all seen to pass through the backup's end.
+- A running agent follows a loss of data in the directory with its next segment. A process that has once passed, such as a standby, does not look at marks again.
+- A mark is an entry in the directory's log, but no part of the map or of the record of commands. Each backup has a series of its own. A backup without `origin` or without a mark begins a new one.
+
 ## Test
 
 `the_agent_of_a_copy_of_the_world_is_refused_the_backup_of_the_original`, `a_copy_of_the_world_cannot_claim_its_backup_and_the_world_itself_can_through_changes_that_an_agent_follows`,
@@ -34,6 +43,10 @@ For the comparison: `a_copy_with_the_same_addresses_and_admin_token_cannot_claim
 `a_backup_that_an_earlier_release_wrote_is_continued_only_by_a_world_that_has_its_last_transactions` and `a_node_says_that_its_log_differs_only_where_it_has_another_transaction`.
 On real processes there is `the_agent_of_a_copy_with_the_same_addresses_and_token_is_refused_the_backup_of_the_original`. The simulator makes the comparison whenever its agent starts, and fails if a sound world would be refused.
 
+The mark's tests are in `crates/backup/tests/moments/marks.rs`. `a_copy_that_has_overtaken_the_backup_and_trimmed_its_logs_cannot_claim_it` was expected to fail until then.
+There are also `a_mark_never_falls_and_outlasts_a_restart` and `a_snapshot_keeps_the_commands_and_the_marks_that_were_raised_last`, and the simulator checks the mark as it does the logs.
+On three real nodes, a copy that had run until its logs were trimmed took the backup before this change, and was refused after it.
+
 ## Cost
 
 The backup has one more object, which earlier releases ignore. If the admin token is replaced, or every address changes, while no agent runs, the next agent stops with an error until the operator deletes that object.
@@ -41,6 +54,9 @@ A live world whose nodes have all changed their addresses at once under release 
 
 A world that has lost stored transactions while no agent ran has no new moments until the operator gives it a new location or deletes `origin`.
 An agent starts only once some replica of every shard has answered that has reached the end of the backup. A node that does not answer delays its start by 1 s. Nodes take one more order.
+
+The mark costs the directory one commit for each moment, and adds a kind of record to its log, a field to surveys and up to 16 bytes to a segment. A world whose directory alone has lost data while no agent ran is now refused too.
+So is one for which 256 other series have been begun since its agent last ran. An agent that starts waits for the directory if no replica that answers has the mark and a log has been trimmed beyond the backup's end.
 
 ## Review
 
@@ -53,12 +69,15 @@ An independent tester reran the first case on real processes after the branch wa
 An independent tester of the comparison restarted the agent 441 times on real processes, while nodes were killed, paused, wiped and drained, and saw no false refusal. Four copies that had diverged were refused.
 It read the tests that the fix changed, and found each at least as strict as before. It found [backup-1220](backup-1220-standby-exits-after-a-loss-of-data.md) and [backup-1280](backup-1280-waiting-agent-reports-nothing.md), which the comparison caused.
 
-**Still open:** a copy at the live world's addresses, with its admin token or with a backup of an earlier release, is accepted if each of its shards meets one of two conditions.
+The mark has had no independent review yet.
 
-- It has the backup's last transaction, because the copy was made after that. The copy then lacks nothing that is stored, and is just what the live world would be after a restart. Nothing in the backup or the copy says that another world is running.
-- It has overtaken the backup, and has trimmed its log beyond the backup's end. So does the live world whenever its agent is away for longer than the nodes keep their logs.
-  Refusing that would stop a backup after every such outage. Comparing the age of the backup with the retention was rejected, because one wrong clock would stop the live world's agent.
-  A mark that the agent renews in the directory would outlast trimming. It has not been built, since it would make the backup write to the world that it copies.
+**Still open:** a copy at the live world's addresses, with its admin token or with a backup of an earlier release, is accepted if its logs pass and it meets one of these conditions.
 
-In both cases the newest moments become the copy's, and the live world's earlier ones can be restored with `--at` until they expire. The live world's agent stops with an error, unless its own logs pass in the same way.
-`a_copy_that_has_overtaken_the_backup_and_trimmed_its_logs_cannot_claim_it` and `a_copy_with_the_same_addresses_and_another_token_cannot_claim_a_backup_that_an_earlier_release_wrote` are expected to fail.
+- It has the backup's last mark, because it was made after the newest moment. It then lacks nothing that can be restored. The copy and the backup are exactly what the live world and its backup would be after a restart, so no rule can refuse one and accept the other.
+- The backup has no mark, because only an earlier release has written to it. Nothing in such a backup says more than its logs do, and the live world looks the same after the upgrade. This ends within seconds of the first start of the live world's agent.
+- It was made while the agent could not raise the mark, because the directory was stopped or out of reach, and that lasted until the backup's end. Storing no moments meanwhile would close this, but would lose the live world's own transactions just when it is in trouble.
+- Its directory has no writer when its agent starts, and every log is seen to pass through the backup's end. It then lacks nothing that is stored.
+- Its agent has been writing to a copy of the backup itself, and has raised the shared series of marks beyond the live backup's.
+
+The newest moments then become the copy's, and the live world's earlier ones can be restored with `--at` until they expire. The live world's agent stops with an error, unless its own logs pass.
+`a_copy_with_the_same_addresses_and_another_token_cannot_claim_a_backup_that_an_earlier_release_wrote` is expected to fail.

@@ -1,6 +1,6 @@
 # backup-1840: An object that could not be read stopped every restore, and the status said that the backup was current
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -22,22 +22,25 @@ A segment, a snapshot or a game is *unreadable* if three reads of it fail, and t
 
 Calling every failed read damage was considered and rejected. An unreadable `oldest` would count as none, and a read that failed once could make an agent continue the log from an earlier catalog.
 
-**Still open:** if starting over does not help, or more than 16 objects or one of `cluster`, `newest` and `oldest` cannot be read, restores fail. The status then has a trouble, but it lists no gap and its age does not rise, so an alert on the metrics stays silent (B2).
-The agent cannot tell whether those reads fail for everyone or only for itself, nor for how long, and a gap that it has recorded is never taken back. Letting the age rise meanwhile has not been tried.
+That left a backup that counted as current although restores failed, if starting over did not help, or more than 16 objects or one of `cluster`, `newest` and `oldest` could not be read.
+So after two failed looks in a row, the status counts no moment since the first. The age rises, the backup is not current, and the agent looks again every 10 s until a look succeeds.
+No gap is recorded, because the reads may fail only for the agent or only for a time, and a gap is never taken back. A failure to delete what has expired, or to list older moments, is only a trouble, and no longer prevents the look.
 
 ## Test
 
 `crates/backup/tests/moments/unreadable.rs`. Five of its first six tests fail without the fix. The sixth guards the rule about the last segment.
-`a_backup_whose_snapshots_stay_unreadable_is_not_current`, in the same file, is expected to fail.
+`a_backup_whose_snapshots_stay_unreadable_is_not_current`, in the same file, was expected to fail until the age rose. `a_backup_stays_current_after_one_failed_look_and_while_it_only_cannot_be_tidied` guards against false alarms. On real processes with an unreadable `cluster`, the backup stayed current before that change. After it, it was behind until the object could be read again.
 
 ## Cost
 
 A read that fails is made up to three times, with a read of `cluster` after each. An object that becomes readable again may have cost one set of snapshots, and a gap whose moments can be restored after all.
 
-An unreadable `cluster`, `newest` or `oldest` still fails a restore, and an unreadable `origin` or last segment keeps an agent from starting. The error names the file, which can be deleted. If one of those, or more than 16 objects, keep the agent from checking the backup, the status has that as its trouble, but the age does not rise.
+An unreadable `cluster`, `newest` or `oldest` still fails a restore, and an unreadable `origin` or last segment keeps an agent from starting. The error names the file, which can be deleted. If one of those, or more than 16 objects, keep the agent from checking the backup, the status says so and the age rises, even if others can restore it. With the default flags that begins after two minutes, and again two minutes after a new agent starts.
 
 ## Review
 
 An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held. In 2,500 exports with objects that were unreadable, always or now and then, none chose a wrong moment. Two agents on a store that failed 80% of reads left a backup that verified.
 
 The tester found [backup-2060](backup-2060-partial-outage-loses-the-buffer.md), which this fix had caused, and [backup-2061](backup-2061-unreadable-game-is-not-reported.md), which it had left. A suspicion of the tester's led to [backup-2064](backup-2064-unreadable-segment-hides-used-keys.md), which it had also caused.
+
+The rising age has had no independent review yet.

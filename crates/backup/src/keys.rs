@@ -2,7 +2,9 @@
 //!
 //! A shard mints its keys by counting, and has a range of counts to itself. In a founded world that is all there are. A
 //! restore is given a part of what its backup's world has left: the first gets half, the second a sixth, the third a
-//! twelfth, and so on. So the ranges of any two worlds in a family are apart, however they are related.
+//! twelfth, and so on. So the ranges of any two worlds in a family are apart, however they are related, if each world has
+//! one backup. Two backups of one world do not know of each other and give out the same ranges, so a restored world begins
+//! at a random place in its range.
 
 use crate::format::{self, number_in};
 use crate::{Backup, Error, Restored, Result};
@@ -20,6 +22,20 @@ const KEYS_A_SHARD: u64 = Key::FIRST_MINTED / ShardId::LIMIT as u64 - 1;
 fn part(left: Range<u64>, number: u64) -> Range<u64> {
     let border = |number: u64| left.end - (left.end - left.start) / number.saturating_add(1);
     border(number)..border(number.saturating_add(1))
+}
+
+impl Restored {
+    /// Moves each shard's counter to a random place in the first quarter of the range that [`Backup::skip_used_keys`] gave it.
+    /// It takes nothing from the last `KEYS_SKIPPED` keys of a range, so the warning of a small one stays true.
+    pub fn scatter_keys(&mut self, random: u64) {
+        for shard in &mut self.shards {
+            let Some(limit) = shard.key_limit() else { continue };
+            let spare = limit.saturating_sub(shard.minted() + KEYS_SKIPPED) / 4;
+            // The same fraction in every shard keeps their counts close, which a later restore makes use of.
+            let skipped = (u128::from(spare) * u128::from(random)) >> u64::BITS;
+            shard.give_keys(shard.minted() + skipped as u64..limit);
+        }
+    }
 }
 
 impl Backup<'_> {

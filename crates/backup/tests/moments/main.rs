@@ -707,6 +707,19 @@ fn a_world_that_lacks_the_shared_shard_is_refused_only_if_the_backup_has_transac
     assert!(ends.judge(answers()).is_err());
 }
 
+/// Bug backup-2341.
+#[test]
+fn restores_from_two_backups_of_one_world_begin_far_apart_and_within_their_range() {
+    let whole = open_bugs::keys_of_a_first_restore(0);
+    let mut starts = Vec::from_iter((1..=8u64).map(|n| {
+        let keys = open_bugs::keys_of_a_first_restore(n.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        assert!(keys.end == whole.end && (whole.start..whole.start + whole.end / 4).contains(&keys.start));
+        keys.start
+    }));
+    starts.sort_unstable();
+    assert!(starts.windows(2).all(|pair| pair[1] - pair[0] > 1_000_000), "two worlds mint the same keys");
+}
+
 /// Bug backup-1140.
 #[test]
 fn a_verification_reports_a_damaged_origin() {

@@ -47,6 +47,7 @@ pub async fn run(args: Args) -> Result<()> {
         let mut restored = backup.restore(when.target())?;
         let positions: Vec<_> = restored.shards.iter().map(|shard| shard.position()).collect();
         let number = backup.skip_used_keys(&mut restored)?;
+        restored.scatter_keys(zonedb_net::random());
         anyhow::Ok((restored, positions, number))
     };
     let (restored, positions, number) = blocking(rebuild).await.context(UNCHANGED)?;
