@@ -88,7 +88,7 @@ impl LogEnds {
     /// While the directory has no writer with a majority, it is enough that every log is known to pass through its tip.
     pub fn judge_mark(&self, answers: &BTreeMap<NodeId, Comparison>) -> Result<bool> {
         let Some(mark) = self.mark else { return Ok(true) };
-        let replica = |node: &NodeId| answers.get(node)?.survey.directory.as_ref();
+        let replica = |node: &NodeId| answers.get(node)?.survey.directory.as_deref();
         let replicas = || answers.keys().filter_map(replica);
         if replicas().flat_map(|it| &it.marks).any(|it| it.series == mark.series && it.number >= mark.number)
         {

@@ -56,7 +56,7 @@ pub enum BackupResponse {
     /// The node has all the bytes of the replica, and is storing them. Ask again soon.
     Storing,
     /// How the node's logs stand to the tips.
-    Compared(Comparison),
+    Compared(Box<Comparison>),
 }
 
 /// How one node's logs stand to the tips of a backup.
@@ -124,7 +124,7 @@ pub struct Survey {
     /// Its replicas of shards, except those that have restarted and do not yet know their group's term.
     pub replicas: Vec<ReplicaSurvey>,
     /// Its replica of the directory, with the same exception.
-    pub directory: Option<DirectorySurvey>,
+    pub directory: Option<Box<DirectorySurvey>>,
 }
 
 /// One replica in a [`Survey`].

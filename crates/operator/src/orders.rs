@@ -65,7 +65,7 @@ impl Operator {
         let (map, order) = (self.map().await?, Order::Backup(BackupOrder::Compare(tips.to_vec())));
         let answers = self.order_each(map.nodes.keys().map(|node| (*node, order.clone())), limit).await;
         let compared = |(node, answer)| match answer {
-            Some(Response::Backup(BackupResponse::Compared(it))) => Some((node, it)),
+            Some(Response::Backup(BackupResponse::Compared(it))) => Some((node, *it)),
             _ => None,
         };
         Ok(answers.into_iter().filter_map(compared).collect())

@@ -89,8 +89,9 @@ fn a_deposed_writer_of_the_directory_gets_no_world_refused() {
         let answer = |(node, term): (u32, &u64)| {
             let mut answer = rig.compare(&ends.tips).pop_first().unwrap().1;
             let quorums = Vec::from_iter((node == 1).then(|| [1, 2, 3].map(NodeId).to_vec()));
-            answer.survey.directory =
-                Some(zonedb_model::backup::DirectorySurvey { term: *term, quorums, marks: Vec::new() });
+            answer.survey.directory = Some(
+                zonedb_model::backup::DirectorySurvey { term: *term, quorums, marks: Vec::new() }.into(),
+            );
             (NodeId(node), answer)
         };
         ends.judge_mark(&(1..).zip(terms).map(answer).collect())

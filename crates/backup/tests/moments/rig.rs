@@ -366,11 +366,11 @@ impl Rig {
             minted: shards().map(Shard::minted).max().unwrap(),
             last_command: 0,
             replicas: shards().map(replica).collect(),
-            directory: Some(DirectorySurvey {
+            directory: Some(Box::new(DirectorySurvey {
                 term: 1,
                 quorums: Vec::from_iter((!self.is_directory_stopped).then(|| vec![NODE])),
                 marks: self.marks.iter().map(|(&series, &number)| Mark { series, number }).collect(),
-            }),
+            })),
         }
     }
 

@@ -60,7 +60,7 @@ impl Node {
             BackupOrder::Stage(piece) => return self.stage(piece),
             BackupOrder::Claim(history) => return self.on_claim(history),
             BackupOrder::Found(map) => return self.found_restored(*map),
-            BackupOrder::Compare(tips) => BackupResponse::Compared(self.compare_logs(&tips)),
+            BackupOrder::Compare(tips) => BackupResponse::Compared(self.compare_logs(&tips).into()),
             BackupOrder::Mark(mark) => {
                 if let Some(directory) = self.replicas.touch(GroupId::DIRECTORY) {
                     directory.propose_mark(&mut self.commons, mark);
@@ -89,7 +89,11 @@ impl Node {
             shard_count: map.placements.len(),
             game_version: map.game_version,
             last_command: self.commands().last().map_or(0, |command| command.map_version),
-            directory: self.replicas.get(GroupId::DIRECTORY).and_then(Replica::survey_directory),
+            directory: self
+                .replicas
+                .get(GroupId::DIRECTORY)
+                .and_then(Replica::survey_directory)
+                .map(Box::new),
             ..Survey::default()
         };
         for (replica, game_version, minted) in
