@@ -37,6 +37,7 @@ All 960 calls also committed in a run in which each node was killed in turn.
 
 `calls_and_lookups_catch_a_row_that_moves_on_at_once` in `crates/node/tests/node/chases.rs` shows the fix, and that file also tests the bounds and a change of writer. It replaces three tests of the shard alone, which cannot keep a request.
 `a_row_that_keeps_leaving_is_chased_until_a_request_has_got_ahead_of_it` tests the gateway's part, and `a_chasing_call_is_sent_on_at_once_and_moves_no_row_after_it_has_waited` the shard's.
+Both have been seen to fail with their part of the fix taken out: the first when the gateway never begins a chase, and the second both when the writer holds a chasing request until the commit, and when it lets a call that has waited move its row.
 
 Two tests in `crates/shard/tests/shard/pursuit.rs` are expected to fail: `messages_catch_a_row_that_moves_on_at_once` and `gifts_catch_an_owner_that_moves_on_at_once`.
 

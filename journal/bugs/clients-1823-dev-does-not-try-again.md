@@ -16,7 +16,7 @@ After a failed publish, it also tries again when the time of modification of any
 
 ## Test
 
-`saving_the_same_text_tries_a_failed_publish_again` in `crates/zonedb/tests/cluster/dev.rs`. Its steps publish nothing without the fix.
+`saving_the_same_text_tries_a_failed_publish_again` in `crates/zonedb/tests/cluster/dev.rs`. It has been seen to fail with the fix taken out, and to pass with it.
 
 ## Cost
 
