@@ -547,3 +547,5 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [checks-2410](bugs/checks-2410-planted-fault-trips-another-check.md) | A good run of the audit can fail, because a planted fault breaks two promises | fixed |
 | [logic-2411](bugs/logic-2411-endless-start-hook-runs-twice.md) | A start hook that ran out of time did so twice in every zone | fixed |
 | [logic-2412](bugs/logic-2412-first-tries-take-the-whole-thread.md) | The first tries of a slow start hook take a node's whole thread | open |
+| [backup-2343](bugs/backup-2343-share-matches-too-early.md) | `zonedb share` said that the tables matched, and an interrupted change then overwrote them | fixed |
+| [backup-2344](bugs/backup-2344-publish-running-already-too-early.md) | `zonedb publish` said that the game was running, and an interrupted publish then replaced it | fixed |

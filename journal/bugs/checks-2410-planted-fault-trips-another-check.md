@@ -25,4 +25,4 @@ None.
 
 ## Review
 
-REVIEW
+An independent reviewer judged the planted fault as strict as before, and the cause plausible. The test fails with the old planter, and with each of three weakened checkers.

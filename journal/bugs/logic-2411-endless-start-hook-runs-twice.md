@@ -25,4 +25,4 @@ In such a small zone, the time to build an index counts against a tick's or a st
 
 ## Review
 
-REVIEW
+An independent tester found nothing on real processes. A hook that uses 50 indexes ran once in zones of 0, 1,000 and 30,000 rows, an endless hook and tick committed nothing, and the scripts of logic-2 and logic-8 held.

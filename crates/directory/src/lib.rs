@@ -17,5 +17,5 @@ mod regions;
 mod state;
 
 pub use founding::{FoundingError, found};
-pub use planner::{Effect, Planner, Settings};
+pub use planner::{Effect, ORDER_KEPT_FOR, Planner, Settings};
 pub use state::Directory;

@@ -22,7 +22,7 @@ const PROPOSAL_LOST_AFTER: Duration = Duration::from_secs(2);
 /// `PARTITION_HOLD`, as any other gateway does from the end of its `GATEWAY_HOLD`.
 const PARTITION_TIMEOUT: Duration = PARTITION_HOLD.saturating_sub(GATEWAY_HOLD).saturating_add(LEASE);
 /// An order is judged for this long. Its sender must then ask again, so one that has been given up has no effect later.
-const ORDER_KEPT_FOR: Duration = Duration::from_secs(1);
+pub const ORDER_KEPT_FOR: Duration = Duration::from_secs(1);
 /// Further orders are dropped, and their senders ask again.
 const ORDERS_MAX: usize = 2048;
 

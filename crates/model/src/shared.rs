@@ -81,8 +81,8 @@ impl Upload {
     /// The rejection of a change that lost a race with another. It may be worked out and sent anew.
     pub const CONFLICT: &str = "the shared tables were changed by someone else meanwhile";
 
-    /// Cuts a change into parts of about `part_bytes`. A world's first change has a part even if it has no edits, because
-    /// start hooks may be waiting for a version.
+    /// Cuts a change into parts of about `part_bytes`. It has a part even if it has no edits, because another change may
+    /// be under way. That part makes a version only in a world that has none, for which start hooks may be waiting.
     pub fn parts(
         job: u64,
         base: Position,
@@ -99,7 +99,7 @@ impl Upload {
             is_last: false,
             edits: Vec::new(),
         };
-        parts.extend((edits.is_empty() && base == Position(0)).then(|| part(0)));
+        parts.extend(edits.is_empty().then(|| part(0)));
         for edit in edits {
             if room == 0 {
                 parts.push(part(parts.len()));

@@ -80,6 +80,10 @@ impl Transaction<'_> {
         if let Err(why) = self.check_upload(schema, upload) {
             return self.answer(Cause::Upkeep, Outcome::Rejected(why));
         }
+        if upload.index == 0 && upload.is_last && upload.edits.is_empty() && version != Position(0) {
+            // It changes nothing, and only confirms that its tables are as they were at its base.
+            return self.answer(Cause::Upkeep, Outcome::Committed(Value::Int(version.0 as i64)));
+        }
 
         if upload.index == 0 {
             for index in self.state.books.staged.keys().copied().collect::<Vec<_>>() {

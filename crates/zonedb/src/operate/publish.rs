@@ -3,6 +3,7 @@
 use crate::access::Access;
 use anyhow::{Result, anyhow};
 use std::path::PathBuf;
+use zonedb_directory::ORDER_KEPT_FOR;
 use zonedb_model::schema::Game;
 use zonedb_script::Sources;
 
@@ -24,18 +25,32 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let sources = Sources::read(&args.game)?;
     let operator = super::reach(&args.access).await?;
-    let map = operator.latest_map().await?;
-    let game = zonedb_script::compile(&sources, Some(&map.game))
-        .and_then(|game| check_handlers(&map.game, &game, &args.break_handlers).map(|()| game))
-        .map_err(|why| anyhow!("{why}\nNothing was published, and the cluster runs what it ran before."))?;
-    if game == *map.game {
-        println!("This game is running already, as version {}.", map.game_version);
-    } else if args.check {
-        println!("This game may be published.");
-    } else {
-        println!("Published as version {}.", operator.publish(game, map.game_version).await?);
+    let mut map = operator.latest_map().await?;
+    loop {
+        let game = zonedb_script::compile(&sources, Some(&map.game))
+            .and_then(|game| check_handlers(&map.game, &game, &args.break_handlers).map(|()| game))
+            .map_err(|why| {
+                anyhow!("{why}\nNothing was published, and the cluster runs what it ran before.")
+            })?;
+        let version = map.game_version;
+        if game == *map.game {
+            if !args.check {
+                // An interrupted publish may still take effect. After this wait, it does so before the record or never.
+                tokio::time::sleep(ORDER_KEPT_FOR).await;
+                operator.record("republish", &format!("the game of version {version}")).await?;
+                map = operator.latest_map().await?;
+            }
+            if map.game_version != version {
+                continue;
+            }
+            println!("This game is running already, as version {version}.");
+        } else if args.check {
+            println!("This game may be published.");
+        } else {
+            println!("Published as version {}.", operator.publish(game, version).await?);
+        }
+        return Ok(());
     }
-    Ok(())
 }
 
 fn check_handlers(old: &Game, new: &Game, allowed: &[String]) -> Result<(), String> {

@@ -2,8 +2,10 @@
 
 use crate::harness::{Cluster, Shape, eventually};
 use serde_json::{Value as Json, json};
+use std::time::Duration;
 use zonedb_client::{Client, Error};
 use zonedb_model::{Cells, Key, Value};
+use zonedb_operator::Operator;
 use zonedb_protocol::ErrorCode;
 use zonedb_script::Sources;
 
@@ -115,4 +117,38 @@ async fn floats_are_exact_through_json_calls_and_loads() {
     assert!(cluster.cli(&["load", "rows.jsonl"]).await.status.success());
     let fair = client.subscribe("fair", json!({})).await.unwrap();
     eventually("the row to match", async || (fair.rows().len() == 1).then_some(())).await;
+}
+
+/// Starts a change while every sync takes 300 ms, and gives up on it as Ctrl-C would.
+pub async fn interrupt<T>(cluster: &mut Cluster, change: impl AsyncFnOnce(&Operator) -> T) {
+    for node in &mut cluster.nodes {
+        node.switch_now("slow_disk 300").await;
+    }
+    _ = tokio::time::timeout(Duration::from_millis(50), change(&cluster.operator)).await;
+}
+
+/// Bug backup-2344.
+#[tokio::test]
+async fn publishing_the_running_game_undoes_a_publish_that_was_interrupted() {
+    let (mut cluster, _client) = start().await;
+    let good = cluster.operator.latest_map().await.unwrap().game.clone();
+    let bad = format!("{GAME} export const cheat = call(player, {{}}, () => {{}});");
+    let bad = zonedb_script::compile(&Sources::single(&bad), Some(&good)).unwrap();
+    // The directory takes no order while it commits the record, and then takes the publish and the next command's together.
+    let change = async |operator: &Operator| {
+        let publish = async {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            operator.publish(bad, 1).await
+        };
+        tokio::join!(operator.record("test", "keeps the directory busy"), publish)
+    };
+    interrupt(&mut cluster, change).await;
+    publish(&cluster, GAME).await.unwrap();
+    cluster.operator.record("test", "everything before this has committed").await.unwrap();
+    let running = cluster.operator.latest_map().await.unwrap().game.clone();
+    assert!(running.schema.call_named("cheat").is_none(), "the interrupted publish is in force");
+
+    // The race above is not always met, so this also checks that such a publish goes through the directory's log.
+    publish(&cluster, GAME).await.unwrap();
+    assert_eq!(cluster.operator.commands().await.unwrap().last().unwrap().name, "republish");
 }

@@ -267,3 +267,19 @@ async fn a_change_is_listed_among_the_commands_while_a_node_still_lacks_it() {
         ended = share(&cluster, block("json")) => assert!(is_listed().await.is_some(), "{ended:?}"),
     }
 }
+
+/// Bug backup-2343.
+#[tokio::test]
+async fn sharing_the_present_rows_undoes_a_change_that_was_interrupted() {
+    let mut cluster = Cluster::start(Shape { game: Some(game()), ..Shape::default() }).await;
+    let good = wares(1, 100, 0);
+    share(&cluster, &good).await.unwrap();
+    let contents = |text: &str| zonedb_protocol::json::shared_contents(&game().schema, text).unwrap();
+    let (bad, wanted) = (contents(&wares(1, 0, 0)), contents(&good));
+    crate::publishing::interrupt(&mut cluster, async |operator| operator.share(&bad).await).await;
+    share(&cluster, &good).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let again = cluster.operator.share(&wanted).await.unwrap();
+    assert_eq!(again.written, 0, "the interrupted change is in force");
+    assert_eq!(cluster.operator.share(&wanted).await.unwrap().version, again.version);
+}
