@@ -549,3 +549,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [logic-2412](bugs/logic-2412-first-tries-take-the-whole-thread.md) | The first tries of a slow start hook take a node's whole thread | open |
 | [backup-2343](bugs/backup-2343-share-matches-too-early.md) | `zonedb share` said that the tables matched, and an interrupted change then overwrote them | fixed |
 | [backup-2344](bugs/backup-2344-publish-running-already-too-early.md) | `zonedb publish` said that the game was running, and an interrupted publish then replaced it | fixed |
+| [queries-2346](bugs/queries-2346-gateway-joins-two-histories.md) | After an accepted loss of data, a running gateway serves a mix of two histories | fixed |
+| [queries-2345](bugs/queries-2345-gateway-aborts-after-a-loss.md) | A gateway aborts after an accepted loss of data | fixed |
+| [queries-2420](bugs/queries-2420-token-of-lost-transactions-is-believed.md) | A token of lost transactions is believed if another of its zones has gone on | open |
+| [backup-2421](bugs/backup-2421-node-keeps-lost-shared-tables.md) | Zones read a version of the shared tables that the shared shard has lost | open |

@@ -508,7 +508,22 @@ impl Gateway {
         &mut self.services.as_mut().expect("it has a map").fairness
     }
 
+    /// After a loss of data, drops the mirrors of what was lost, and ends the connections that have read them.
+    fn forget_lost_transactions(&mut self) {
+        let services = self.services.as_mut().expect("it has a map");
+        let shards = services.feeds.drop_diverged(&mut self.cx);
+        if shards.is_empty() {
+            return;
+        }
+        rare!("gateway: a mirror has transactions that its shard has lost");
+        services.workbench = Workbench::default();
+        for client in self.clients.iter().map(|connection| connection.client).collect::<Vec<_>>() {
+            self.with(client, |connection, cx, services| connection.on_loss(cx, services, &shards));
+        }
+    }
+
     fn upkeep(&mut self) {
+        self.forget_lost_transactions();
         if !self.kicks.is_empty() {
             self.carry_out_kicks();
         }

@@ -38,6 +38,9 @@ pub enum Start {
     After(Position),
     /// A picture of now, with the past back to `Since` or as far as it is retained, and then batches.
     Picture(Option<Since>),
+    /// Like `After`, for a reader that knows the stamp at that position. The feed ends as `Diverged`, and has sent
+    /// nothing, if the replica's committed log cannot have that transaction.
+    AfterStamped(Position, Stamp),
 }
 
 /// Every transaction after this one.
@@ -112,4 +115,6 @@ pub enum Ending {
     Trimmed,
     /// The node has too many pictures to send. Another replica may have fewer. Auditors are never told this.
     Busy,
+    /// The shard has lost the transaction that `Start::AfterStamped` named, and has committed others since.
+    Diverged,
 }

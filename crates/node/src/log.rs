@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
-use zonedb_model::codec::Malformed;
+use zonedb_model::codec::{self, Malformed};
+use zonedb_model::log::Txn;
 use zonedb_model::{Moment, Position, Stamp};
 
 /// Of two logs, the one that ends at the greater is the more up to date.
@@ -115,6 +116,25 @@ impl Log {
     /// The index of the first entry that is not `before`, which must hold for a prefix of the log.
     pub fn first_not(&self, before: impl Fn(&Slot) -> bool) -> u64 {
         self.base.id.index + 1 + self.slots.partition_point(before) as u64
+    }
+
+    /// Whether the entries through `committed` prove that the transaction at `position` does not have this stamp, and never
+    /// will. Stamps rise along a log, so one that is merely behind proves nothing.
+    pub fn contradicts(&self, committed: u64, position: Position, stamp: Stamp) -> bool {
+        let next = self.first_not(|slot| slot.position <= position).min(committed + 1);
+        let Some(last) = self.base_at(next - 1).filter(|last| last.position <= position) else {
+            return false;
+        };
+        if last.position == position {
+            return last.stamp != stamp;
+        }
+        match self.slot(next).filter(|_| next <= committed).map(Slot::payload) {
+            Some(Payload::Batch(batch)) => {
+                let txn = codec::each::<Txn>(batch.txns).nth((position.0 - batch.first.0) as usize);
+                matches!(txn, Some(Ok(txn)) if txn.stamp != stamp)
+            }
+            _ => last.stamp >= stamp,
+        }
     }
 
     /// The membership in force.

@@ -28,6 +28,8 @@ impl Picture {
         let past = start.min(applied + 1)..applied + 1;
         let (mut outline, rows, condemned) = shard.picture(detail.sieve);
         outline.stamp_before_past = log.base_at(past.start - 1).expect("the past is within the log").stamp;
+        // A reader may come back with this stamp, and it is then compared with a log's.
+        outline.stamp = log.base_at(applied).expect("what is applied is within the log").stamp;
         Self { detail, rows, condemned, past, outline, parts: 0 }
     }
 

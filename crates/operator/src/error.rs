@@ -27,6 +27,8 @@ pub enum Error {
     TimedOut(String),
     #[error("shard {shard} no longer keeps what follows position {after}: start from a picture instead")]
     Trimmed { shard: ShardId, after: Position },
+    #[error("shard {shard} has lost transactions that were already read: start again from a picture")]
+    Diverged { shard: ShardId },
     /// Counting from 1. The rows before it may have been loaded.
     #[error("row {number} cannot be loaded: {why}")]
     BadRow { number: u64, why: String },

@@ -533,6 +533,27 @@ impl Connection {
         Ok(())
     }
 
+    /// These shards have lost transactions, and their mirrors are gone. A client that has read one must connect again,
+    /// since an edge lets no stream go back within a connection. It is first given a token that no gateway will believe.
+    pub fn on_loss(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+        shards: &[ShardId],
+    ) -> Result<(), Farewell> {
+        self.stream.discard_work();
+        let Some(shard) = shards.iter().find(|shard| self.stream.frontier().contains(**shard)) else {
+            return Ok(());
+        };
+        let sealer =
+            Sealer { keys: &cx.token_keys, history: cx.history(), branch: cx.branch, caller: self.caller };
+        if self.is_welcomed() {
+            let frame = self.stream.void_token(&sealer, &mut services.workbench);
+            cx.effects.tell(self.id, ServerMessage::Frame(frame));
+        }
+        Err(Error::new(ErrorCode::Unavailable, format!("shard {shard} has lost transactions")).into())
+    }
+
     fn leave_stopped_zones(&mut self, cx: &mut Context, services: &mut Services, stopped: &[ShardId]) {
         let Services { feeds, workbench, .. } = services;
         let request = Request {

@@ -206,6 +206,19 @@ impl Feeds {
         self.developing.iter().copied().min_by_key(left)
     }
 
+    /// Drops the mirrors of transactions that their shards have lost, and returns those shards.
+    pub fn drop_diverged(&mut self, cx: &mut Context) -> Vec<ShardId> {
+        let has_diverged = |shard: &ShardId| {
+            self.supplies[usize::from(shard.0)].as_ref().is_some_and(|it| it.has_diverged())
+        };
+        let shards: Vec<_> = self.supplied.extract_if(.., has_diverged).collect();
+        for shard in &shards {
+            self.supplies[usize::from(shard.0)].take().expect("it was supplied").close(cx);
+            self.version += 1;
+        }
+        shards
+    }
+
     /// Call every few tens of milliseconds. Streams say what they want about once a `round` of the sweep.
     pub fn upkeep(&mut self, cx: &mut Context, round: Duration) {
         let now = cx.now;

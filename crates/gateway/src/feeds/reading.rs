@@ -29,6 +29,8 @@ pub struct Reading {
     picture: Option<Box<Picture>>,
     /// From then until it is a mirror.
     development: Option<Box<Development>>,
+    /// The last transaction that it has been sent. A replica checks that before it sends the next.
+    tip: Option<(Position, Stamp)>,
     state: State,
     /// When the feed began to fail, and when it last did.
     trouble: Option<(Moment, Moment)>,
@@ -46,14 +48,27 @@ enum State {
     },
     /// The log no longer has what comes after the mirror's head.
     LeftBehind,
+    /// The shard has lost transactions that the mirror has.
+    Diverged,
 }
 
 impl Reading {
     /// Asks `node` for a picture. The feed's `opening` is ignored.
     pub fn start(cx: &mut Context, id: FeedId, node: NodeId, sieve: Sieve, since: Option<Since>) -> Self {
         let (mirror, picture, development, state) = (None, None, None, State::LeftBehind);
-        let mut reading =
-            Self { mirror, id, node, sieve, since, picture, development, state, trouble: None, refusals: 0 };
+        let mut reading = Self {
+            mirror,
+            id,
+            node,
+            sieve,
+            since,
+            picture,
+            development,
+            tip: None,
+            state,
+            trouble: None,
+            refusals: 0,
+        };
         reading.open(cx);
         reading
     }
@@ -118,6 +133,19 @@ impl Reading {
         self.state == State::LeftBehind
     }
 
+    pub fn has_diverged(&self) -> bool {
+        self.state == State::Diverged
+    }
+
+    /// Whether a later mirror of the shard has another transaction in the place of this one's last. The stamp that a
+    /// mirror gives a blank may be too early, but is never too late.
+    pub fn is_contradicted_by(&self, later: &Mirror) -> bool {
+        self.tip.is_some_and(|(position, stamp)| {
+            (later.history.oldest().next()..=later.head()).contains(&position)
+                && later.history.stamp_at(position) > stamp
+        })
+    }
+
     /// Whether no replica of the shard has known of a writer for `span`.
     pub fn is_stalled(&self, now: Moment, span: Duration) -> bool {
         self.trouble.is_some_and(|(first, last)| last - first >= span && now - last < TROUBLE_LASTS)
@@ -138,6 +166,7 @@ impl Reading {
             return self.reopen(cx);
         }
         self.trouble = None;
+        self.tip = self.tip.max(Some((batch.last(), batch.stamp)));
         let Some(mirror) = &mut self.mirror else {
             return self.development.as_mut().expect("it has a head").add(batch);
         };
@@ -164,6 +193,7 @@ impl Reading {
             || Picture::new(shard, self.sieve, grid.area(shard)).listing_rows(shard == grid.shared_shard());
         let mut picture = self.picture.take().unwrap_or_else(|| Box::new(blank()));
         let Some(outline) = picture.add(part) else { return self.picture = Some(picture) };
+        self.tip = Some((outline.position, outline.stamp));
         match picture.finish(outline) {
             Ok(development) => {
                 self.development = Some(development.into());
@@ -186,6 +216,7 @@ impl Reading {
             Ending::NotHere(writer) => self.fail(cx, writer),
             Ending::Leaderless => self.fail(cx, None),
             Ending::Busy => self.try_elsewhere(cx),
+            Ending::Diverged => self.state = State::Diverged,
             Ending::Trimmed => {
                 rare!("gateway: a mirror is behind a replica's log");
                 self.state = State::LeftBehind;
@@ -276,7 +307,10 @@ impl Reading {
         cx.feed_openings += 1;
         (self.id.opening, self.state) = (cx.feed_openings, State::Open { heard: cx.now });
         self.picture = None;
-        let start = self.head().map_or(Start::Picture(self.since), Start::After);
+        let start = match (self.head(), self.tip) {
+            (Some(head), Some((position, stamp))) if head == position => Start::AfterStamped(head, stamp),
+            (head, _) => head.map_or(Start::Picture(self.since), Start::After),
+        };
         let open = FeedRequest::Open { feed: self.id, start, stories: false, sieve: self.sieve };
         cx.cluster.reach(cx.now, self.node, &mut cx.effects);
         cx.effects.send(self.node, Message::FeedRequest(open));

@@ -111,8 +111,18 @@ impl Supply {
         }
     }
 
+    /// Whether it holds transactions that the shard has lost. It is then of no further use.
+    pub fn has_diverged(&self) -> bool {
+        let later = self.coming.as_ref().and_then(|coming| coming.mirror.as_ref());
+        self.serving.iter().chain(self.coming.as_deref()).any(Reading::has_diverged)
+            || self.serving.as_ref().zip(later).is_some_and(|(old, later)| old.is_contradicted_by(later))
+    }
+
     /// Call after either reading has had news.
     pub fn settle(&mut self, cx: &mut Context) {
+        if self.has_diverged() {
+            return;
+        }
         let is_left_behind = match &self.coming {
             Some(coming) => coming.is_left_behind(),
             None => self.serving.as_ref().is_some_and(Reading::is_left_behind),

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use zonedb_model::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, FeedRequest, Part, Start};
 use zonedb_model::log::Batch;
 use zonedb_model::sifting::{Digest, Sifted};
-use zonedb_model::{Message, Moment, NodeId, Peer, Position, ShardId, Sieve, rare};
+use zonedb_model::{Message, Moment, NodeId, Peer, Position, ShardId, Sieve, Stamp, rare};
 
 pub struct Feeds {
     /// No list is empty.
@@ -29,6 +29,8 @@ struct Upstream {
     sieve: Sieve,
     /// Where a reader would have to start to get what comes next. It is `None` in the middle of a snapshot.
     next: Option<Start>,
+    /// The stamp at that position, if it is known. Readers of a lost history must not share a feed with the others.
+    stamp: Option<Stamp>,
     readers: Vec<Reader>,
 }
 
@@ -93,7 +95,8 @@ impl Feeds {
             let track = replaced.map(|it| it.id.track).or_else(|| (0..=u8::MAX).find(is_free));
             let id =
                 FeedId { shard, track: track.expect("a thread reads on two tracks at most"), opening: 0 };
-            let mut upstream = Upstream { id, sieve: reader.sieve, next: None, readers: vec![reader] };
+            let mut upstream =
+                Upstream { id, sieve: reader.sieve, next: None, stamp: None, readers: vec![reader] };
             upstream.open(node, start, &mut self.openings, out);
             upstreams.push(upstream);
         }
@@ -169,7 +172,8 @@ impl Feeds {
             self.backlogs[reader.thread] += size_of::<Output>() + own.txns.len();
             tell(out, reader.thread, node, FeedEvent::Batch { feed: reader.id, batch: own, game_version });
         }
-        upstream.advance(Position(batch.first.0.saturating_add(batch.count.into()).saturating_sub(1)));
+        let last = Position(batch.first.0.saturating_add(batch.count.into()).saturating_sub(1));
+        upstream.advance(last, Some(batch.stamp));
         self.merge(node, feed, out);
     }
 
@@ -184,7 +188,7 @@ impl Feeds {
         let Some(upstream) = find(&mut self.zones, node, feed) else { return };
         upstream.next.take_if(|next| matches!(next, Start::Picture(_)));
         if let Part::End(outline) = &part {
-            upstream.advance(outline.position);
+            upstream.advance(outline.position, Some(outline.stamp));
         }
         for (reader, part) in upstream.readers.iter().zip(std::iter::repeat_n(part, upstream.readers.len())) {
             tell(out, reader.thread, node, FeedEvent::Part { feed: reader.id, index, part, game_version });
@@ -197,7 +201,7 @@ impl Feeds {
         for (feed, sent) in feeds {
             let Some(upstream) = find(&mut self.zones, node, feed) else { continue };
             // If the last batch was lost, the readers that ask for it again must not be given this upstream.
-            sent.into_iter().for_each(|sent| upstream.advance(sent));
+            sent.into_iter().for_each(|sent| upstream.advance(sent, None));
             for reader in &mut upstream.readers {
                 if std::mem::take(&mut reader.is_renewing) {
                     by_thread.entry(reader.thread).or_default().push((reader.id, sent));
@@ -212,9 +216,10 @@ impl Feeds {
         let Some(upstreams) = self.zones.get_mut(&(node, feed.shard)).filter(|it| it.len() > 1) else {
             return;
         };
-        let next = upstreams.iter().find(|it| it.id == feed).and_then(|it| it.next);
-        let Some(next @ Start::After(_)) = next else { return };
-        let mut met: Vec<_> = upstreams.iter_mut().filter(|it| it.next == Some(next)).collect();
+        let reached = upstreams.iter().find(|it| it.id == feed).map(|it| (it.next, it.stamp));
+        let Some((Some(next @ Start::After(_)), stamp)) = reached else { return };
+        let is_level = |it: &Upstream| it.next == Some(next) && (it.stamp.is_none() || it.stamp == stamp);
+        let mut met: Vec<_> = upstreams.iter_mut().filter(|it| is_level(it)).collect();
         if met.len() < 2 {
             return;
         }
@@ -240,11 +245,12 @@ impl Feeds {
         }
         for upstream in upstreams.iter_mut() {
             let (has, wanted) = (upstream.sieve.opened(), upstream.wanted());
-            if let Some(next @ Start::After(_)) = upstream.next
+            if let Some(next @ Start::After(position)) = upstream.next
                 && (!has.includes(wanted) || has.has_a_table_beyond(wanted))
             {
                 rare!("hub: a shared feed gets another filter");
                 upstream.sieve = wanted;
+                let next = upstream.stamp.map_or(next, |stamp| Start::AfterStamped(position, stamp));
                 upstream.open(node, next, &mut self.openings, out);
             }
         }
@@ -257,7 +263,8 @@ impl Feeds {
 impl Upstream {
     fn open(&mut self, node: NodeId, start: Start, openings: &mut u64, out: &mut Outputs) {
         *openings += 1;
-        (self.id.opening, self.next) = (*openings, Some(start));
+        let (next, stamp) = split(start);
+        (self.id.opening, self.next, self.stamp) = (*openings, Some(next), stamp);
         ask(out, node, FeedRequest::Open { feed: self.id, start, stories: false, sieve: self.sieve });
     }
 
@@ -265,9 +272,13 @@ impl Upstream {
     fn suits(&self, start: Start, sieve: Sieve) -> bool {
         let has_rows = match start {
             Start::Picture(_) => self.sieve == sieve,
-            Start::After(_) => self.sieve.opened().includes(sieve.opened()),
+            Start::After(_) | Start::AfterStamped(..) => self.sieve.opened().includes(sieve.opened()),
         };
-        has_rows && self.next == Some(start) && !self.readers.is_empty()
+        let (next, stamp) = split(start);
+        has_rows
+            && self.next == Some(next)
+            && (stamp.is_none() || stamp == self.stamp)
+            && !self.readers.is_empty()
     }
 
     /// The rows whose changes its readers need.
@@ -275,10 +286,18 @@ impl Upstream {
         self.readers.iter().fold(Sieve::default(), |all, reader| all | reader.sieve.opened())
     }
 
-    fn advance(&mut self, position: Position) {
+    fn advance(&mut self, position: Position, stamp: Option<Stamp>) {
         if !matches!(self.next, Some(Start::After(had)) if had >= position) {
-            self.next = Some(Start::After(position));
+            (self.next, self.stamp) = (Some(Start::After(position)), stamp);
         }
+    }
+}
+
+/// A start without its stamp, and that stamp.
+fn split(start: Start) -> (Start, Option<Stamp>) {
+    match start {
+        Start::AfterStamped(position, stamp) => (Start::After(position), Some(stamp)),
+        other => (other, None),
     }
 }
 

@@ -103,6 +103,10 @@ fn after(position: u64) -> Start {
     Start::After(Position(position))
 }
 
+fn stamped(position: u64) -> Start {
+    Start::AfterStamped(Position(position), Stamp(position))
+}
+
 fn tables(tables: &[u16]) -> Sieve {
     Sieve::of(tables.iter().copied().map(TableId))
 }
@@ -147,6 +151,23 @@ fn a_thread_hears_of_a_node_that_is_busy_with_another_threads_feed() {
     assert_eq!(rig.delivered[1], vec![News::Heard; 6]);
 }
 
+/// Bug queries-2346.
+#[test]
+fn a_thread_shares_a_feed_only_if_it_has_the_same_transaction_at_its_position() {
+    let mut rig = Rig::new(BACKLOG_BYTES);
+    let live = rig.open(0, after(0), Sieve::ALL).unwrap();
+    rig.batch(live, 1, 1);
+    assert_eq!(rig.open(1, stamped(1), Sieve::ALL), None);
+    let lost = Start::AfterStamped(Position(2), Stamp(99));
+    rig.open(2, lost, Sieve::ALL);
+    assert_eq!(rig.opened().unwrap().1, lost);
+    rig.batch(live, 2, 1);
+    assert_eq!(rig.hub.shared_feeds(), 2);
+    assert!(rig.open(2, lost, Sieve::ALL).is_some());
+    rig.batch(live, 3, 1);
+    assert_eq!([1, 2].map(|thread| rig.positions(thread)), [vec![2, 3], vec![]]);
+}
+
 #[test]
 fn a_late_thread_gets_its_own_snapshot_and_backlog_and_then_the_same_bytes_as_the_first() {
     let mut rig = Rig::new(BACKLOG_BYTES);
@@ -182,7 +203,7 @@ fn a_shared_feed_has_the_union_of_its_threads_filters_for_as_long_as_they_read_i
     let feeds = [0, 1].map(|thread| rig.open(thread, after(0), tables(&[thread as u16])).unwrap());
     (0..2).for_each(|table| rig.batch(feeds[usize::from(table)], 1, table));
     let (both, start, sieve) = rig.opened().unwrap();
-    assert_eq!((start, sieve, rig.hub.shared_feeds()), (after(1), tables(&[0, 1]), 1));
+    assert_eq!((start, sieve, rig.hub.shared_feeds()), (stamped(1), tables(&[0, 1]), 1));
     // This was filtered before the node heard of the wider filter.
     rig.batch(feeds[0], 2, 0);
     (2..=5).for_each(|position| rig.batch(both, position, (position % 2) as u16));
@@ -191,7 +212,7 @@ fn a_shared_feed_has_the_union_of_its_threads_filters_for_as_long_as_they_read_i
 
     rig.thread_sends(0, Message::FeedRequest(FeedRequest::Close(OWN)));
     let (last, start, sieve) = rig.opened().unwrap();
-    assert_eq!((start, sieve), (after(5), tables(&[1])));
+    assert_eq!((start, sieve), (stamped(5), tables(&[1])));
     rig.thread_sends(1, Message::FeedRequest(FeedRequest::Close(OWN)));
     assert!(rig.has_closed(last) && rig.hub.shared_feeds() == 0);
 }

@@ -23,7 +23,7 @@ use std::hash::Hasher;
 use zonedb_model::fencing::Branch;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, HistoryId, Key, Point, RowId, Seq, ShardId, Stamp, codec, rare};
-use zonedb_protocol::{Reset, Subscription, SubscriptionId};
+use zonedb_protocol::{Frame, Reset, Subscription, SubscriptionId};
 
 /// The keys that protect tokens. They are the same on every gateway of a cluster.
 pub struct TokenKeys {
@@ -333,6 +333,14 @@ impl Stream {
         }
         self.untold = Stamp(0);
         workbench.shelf.put(request.sealer.seal(self, &mut workbench.bytes))
+    }
+
+    /// A last frame, which changes nothing but the token. No transaction is under that token's horizon, so it fails
+    /// when it is verified.
+    pub fn void_token(&mut self, sealer: &Sealer, workbench: &mut Workbench) -> Frame {
+        self.horizon = 0;
+        let seal = workbench.shelf.put(sealer.seal(self, &mut workbench.bytes));
+        Frame { frontier: self.frontier.clone(), seal, ..Frame::default() }
     }
 
     /// Takes up a token. If it is not good for these queries, the stream is reset instead, and says why. It

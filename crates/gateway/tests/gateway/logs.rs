@@ -385,9 +385,18 @@ impl Log {
         Some(Batch { first, count: txns.len() as u32, stamp, txns: bytes.into(), ..Batch::default() })
     }
 
+    fn contradicts(&self, position: Position, stamp: Stamp) -> bool {
+        let found = self.txns.iter().position(|txn| txn.stamp >= stamp);
+        found.is_some_and(|index| (index as u64 + 1, self.txns[index].stamp) != (position.0, stamp))
+            && position > Position(0)
+    }
+
     fn feed(&self, feed: FeedId, sieve: Sieve, start: Start) -> Vec<FeedEvent> {
         let skipped = match start {
-            Start::After(position) => {
+            Start::AfterStamped(position, stamp) if self.contradicts(position, stamp) => {
+                return vec![FeedEvent::Ended { feed, why: Ending::Diverged }];
+            }
+            Start::After(position) | Start::AfterStamped(position, _) => {
                 return Vec::from_iter(
                     self.after(position.0 as usize, sieve).map(|batch| FeedEvent::Batch {
                         feed,

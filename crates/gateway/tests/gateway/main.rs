@@ -9,6 +9,7 @@ mod large_results;
 mod limits;
 mod logs;
 mod long_work;
+mod losses;
 mod open_bugs;
 mod own_writes;
 mod presence;

@@ -14,7 +14,7 @@ use crate::wire::Health;
 use std::time::Duration;
 use zonedb_model::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, Part, Since, Start};
 use zonedb_model::planted::Bug;
-use zonedb_model::{Message, Moment, Peer, Position, rare};
+use zonedb_model::{Message, Moment, Peer, Position, Stamp, rare};
 
 /// A replica that has had no leader for this long sends its readers elsewhere.
 const LEADERLESS_MAX: Duration = Duration::from_millis(600);
@@ -49,6 +49,8 @@ struct Cursor {
     /// The next entry to read.
     next: u64,
     sent: Position,
+    /// The stamp that its reader has at `sent`, until the log has been found to have it too.
+    claimed: Option<Stamp>,
     /// It has once read all that was applied, and has been sent each batch as it came since.
     level: bool,
     /// What it has read and not sent, and until when that may wait.
@@ -68,13 +70,14 @@ impl Replica {
                 return end(node, reader, id, Ending::NotHere(self.writer_hint(node)));
             }
             Start::Picture(since) => Stage::Queued(since),
-            Start::After(sent) if sent < self.log().base().position => {
+            Start::After(sent) | Start::AfterStamped(sent, _) if sent < self.log().base().position => {
                 rare!("node: a feed asked for what was trimmed");
                 return end(node, reader, id, Ending::Trimmed);
             }
-            Start::After(sent) => {
+            Start::After(sent) | Start::AfterStamped(sent, _) => {
+                let claimed = if let Start::AfterStamped(_, stamp) = start { Some(stamp) } else { None };
                 let next = self.log().first_not(|slot| slot.position <= sent).min(self.applied + 1);
-                Stage::Batches(Cursor::new(next, sent))
+                Stage::Batches(Cursor { claimed, ..Cursor::new(next, sent) })
             }
         };
         let feed = Feed { reader, id, detail, renewed: node.now, stage };
@@ -131,6 +134,14 @@ impl Replica {
     }
 
     pub(super) fn tend_feeds(&mut self, node: &mut Commons) {
+        let (log, applied) = (self.raft.store(), self.applied);
+        for feed in self.feeds.extract_if(.., |feed| feed.has_diverged(log, applied)) {
+            rare!("node: a reader has transactions that the shard has lost");
+            end(node, feed.reader, feed.id, Ending::Diverged);
+        }
+        if let Some(seen) = self.feeds.iter().filter_map(|feed| Some(feed.claim()?.0)).max() {
+            self.commit_if_behind(node, seen);
+        }
         if !self.may_serve(node) {
             self.end_feeds(node);
         } else if let Some(why) = self.why_stranded(node) {
@@ -230,7 +241,7 @@ impl Replica {
 
 impl Cursor {
     fn new(next: u64, sent: Position) -> Self {
-        Self { next, sent, level: false, parcel: Parcel::default(), due: None }
+        Self { next, sent, claimed: None, level: false, parcel: Parcel::default(), due: None }
     }
 }
 
@@ -243,6 +254,16 @@ impl Feed {
             Stage::Batches(_) => Some(Owed::Backlog),
             Stage::Queued(_) | Stage::Picture(_) => Some(Owed::Picture),
         }
+    }
+
+    /// The last transaction that its reader has, unless the log is known to have that too.
+    fn claim(&self) -> Option<(Position, Stamp)> {
+        let Stage::Batches(cursor) = &self.stage else { return None };
+        Some((cursor.sent, cursor.claimed?))
+    }
+
+    fn has_diverged(&self, log: &Log, applied: u64) -> bool {
+        self.claim().is_some_and(|(position, stamp)| log.contradicts(applied, position, stamp))
     }
 
     fn due(&self) -> Option<Moment> {
@@ -276,7 +297,14 @@ impl Feed {
         most: usize,
         digests: &mut Digests<'log>,
     ) -> usize {
+        let has_diverged = self.has_diverged(log, applied);
         let Stage::Batches(cursor) = &mut self.stage else { return 0 };
+        if has_diverged {
+            // It is owed nothing, and `tend_feeds` ends it.
+            cursor.level = true;
+            return 0;
+        }
+        cursor.claimed.take_if(|_| log.base_at(applied).is_some_and(|last| last.position >= cursor.sent));
         let mut work = 0;
         loop {
             let more = cursor.next <= applied && work < most;

@@ -219,6 +219,20 @@ impl Replica {
         Ok((shard.uncommitted_bytes() - uncommitted) as u64)
     }
 
+    /// A writer whose log ends before what a reader has `seen` has been deposed, or else its shard has lost transactions.
+    /// It makes an empty transaction. That commits only in the second case, and its stamp then shows the loss.
+    pub(super) fn commit_if_behind(&mut self, node: &mut Commons, seen: Position) {
+        let is_behind = |shard: &Shard| shard.position() < seen && shard.position() == shard.committed();
+        if !self.shard().is_some_and(is_behind) || self.admit(node).is_err() {
+            return;
+        }
+        let (shard, game) = (self.machine.shard(), node.game.as_mut().expect("it was admitted"));
+        let request = Request { ticket: 0, shard: shard.id(), awaiting: None, ask: Ask::Head(shard.id()) };
+        let work = Work::Request(Usage::default());
+        shard.set_clock(node.peers.stamp());
+        shard.request(&mut game.context(node.wall, node.shared.copy.as_ref(), request.shard, work), &request);
+    }
+
     /// Runs what is due, and proposes what has been run. Returns when there is more to do.
     pub(super) fn write(&mut self, node: &mut Commons) -> Option<Moment> {
         let sealed = self.writer.as_ref()?.sealed;

@@ -4,7 +4,7 @@ use crate::rig::{Rig, Shape, TEST, ZONE, ms, open};
 use zonedb_model::feed::{Ending, FeedEvent, FeedId, Part, Since, Start};
 use zonedb_model::log::Batch;
 use zonedb_model::operator::{DirectoryOrder, Order, Role};
-use zonedb_model::{Message, NodeId, Position, ShardId};
+use zonedb_model::{Message, NodeId, Position, ShardId, Stamp};
 use zonedb_node::Recovered;
 use zonedb_node::wire::Note;
 
@@ -70,6 +70,51 @@ fn a_replica_that_took_a_snapshot_has_the_retained_past_and_no_more() {
     assert!(matches!(&events[0], FeedEvent::Batch { batch, .. } if batch.first == token.next()));
     let events = read(&mut rig, 1, Start::After(Position(1)));
     assert!(matches!(events[..], [FeedEvent::Ended { why: Ending::Trimmed, .. }]));
+}
+
+/// Whether the feed is ended as diverged. It must then have sent nothing.
+fn diverges(rig: &mut Rig, node: usize, position: Position, stamp: Stamp) -> bool {
+    let opening = rig.now.0;
+    let mut events = read(rig, node, Start::AfterStamped(position, stamp));
+    rig.run(ms(1500));
+    events.extend(rig.received.drain(..).filter_map(feed_event));
+    events.retain(|event| {
+        matches!(event, FeedEvent::Batch { feed, .. } | FeedEvent::Ended { feed, .. } if feed.opening == opening)
+    });
+    let has_ended =
+        events.iter().any(|event| matches!(event, FeedEvent::Ended { why: Ending::Diverged, .. }));
+    assert!(!has_ended || events.len() == 1);
+    has_ended
+}
+
+/// Bug queries-2346.
+#[test]
+fn a_feed_continues_only_from_a_transaction_that_the_log_has() {
+    let mut rig = Rig::new(Shape::default());
+    rig.run(ms(1000));
+    let ([writer, follower, _], start) = (rig.cast(), rig.auditor.end(ZONE));
+    let events = read(&mut rig, writer, Start::After(start.previous()));
+    let FeedEvent::Batch { batch, .. } = &events[0] else { panic!("{events:?}") };
+    for (position, txn) in (batch.first.0..).map(Position).zip(batch.txns()).take(4) {
+        let stamp = txn.unwrap().stamp;
+        for node in [writer, follower] {
+            assert!(!diverges(&mut rig, node, position, stamp));
+            assert!(diverges(&mut rig, node, position, Stamp(stamp.0 - 1)));
+        }
+    }
+}
+
+/// Bug queries-2346. Nobody calls the zone, so its writer has to make the transaction that shows the loss.
+#[test]
+fn a_quiet_zone_ends_the_feed_of_a_reader_that_has_more_than_its_writer() {
+    let mut rig = Rig::new(Shape::default());
+    rig.players.active = false;
+    rig.run(ms(3000));
+    let ([writer, follower, _], end) = (rig.cast(), rig.auditor.end(ZONE));
+    let (ahead, stamp) = (Position(end.0 + 5), Stamp(rig.auditor.last_stamp(ZONE).0 + 5));
+    assert!(!diverges(&mut rig, follower, ahead, stamp), "a follower may merely be behind");
+    assert!(diverges(&mut rig, writer, ahead, stamp));
+    assert_eq!(rig.auditor.end(ZONE), end.next());
 }
 
 #[test]

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use zonedb_model::feed::{Part, Start};
 use zonedb_model::log::{Batch, Story, Txn};
-use zonedb_model::{Position, Row, ShardId, codec};
+use zonedb_model::{Position, Row, ShardId, Stamp, codec};
 
 /// Something was lost or garbled, so the feed must be opened again.
 #[derive(Debug, PartialEq)]
@@ -17,6 +17,8 @@ type Step = Result<Option<Tailed>, Trouble>;
 pub struct Cursor {
     /// `None` until the picture is whole.
     at: Option<Position>,
+    /// The stamp there, once it has been sent anything.
+    stamp: Option<Stamp>,
     parts: u32,
     rows: Vec<Row>,
 }
@@ -35,8 +37,11 @@ impl Cursor {
 
     /// Drops any half of a picture, and says where a new feed should start.
     pub fn restart(&mut self) -> Start {
-        *self = Self { at: self.at, ..Self::default() };
-        self.at.map_or(Start::Picture(None), Start::After)
+        *self = Self { at: self.at, stamp: self.stamp, ..Self::default() };
+        match (self.at, self.stamp) {
+            (Some(at), Some(stamp)) => Start::AfterStamped(at, stamp),
+            (at, _) => at.map_or(Start::Picture(None), Start::After),
+        }
     }
 
     pub fn on_part(&mut self, shard: ShardId, index: u32, part: Part) -> Step {
@@ -51,7 +56,7 @@ impl Cursor {
             Part::Rows(rows) => self.rows.extend(rows),
             Part::Past(_) | Part::Condemned(_) => {}
             Part::End(outline) => {
-                self.at = Some(outline.position);
+                (self.at, self.stamp) = (Some(outline.position), Some(outline.stamp));
                 return Ok(Some(Tailed::Picture { shard, rows: std::mem::take(&mut self.rows), outline }));
             }
         }
@@ -69,7 +74,7 @@ impl Cursor {
             skip::<Story>(&mut batch.stories, repeated)?;
             (batch.first, batch.count) = (next, batch.count - repeated as u32);
         }
-        self.at = Some(batch.last());
+        (self.at, self.stamp) = (Some(batch.last()), Some(batch.stamp));
         Ok(Some(Tailed::Batch { shard, batch }))
     }
 
@@ -91,9 +96,9 @@ fn skip<T: DeserializeOwned>(section: &mut Bytes, count: u64) -> Result<(), Trou
 #[cfg(test)]
 mod tests {
     use super::*;
+    use zonedb_model::Timestamp;
     use zonedb_model::feed::Outline;
     use zonedb_model::log::Cause;
-    use zonedb_model::{Stamp, Timestamp};
 
     const SHARD: ShardId = ShardId(3);
 
@@ -122,7 +127,7 @@ mod tests {
         assert_eq!(cursor.on_batch(SHARD, batch(8..=9)), Err(Trouble));
         assert_eq!(cursor.on_sent(Some(Position(6))), Ok(None));
         assert_eq!(cursor.on_sent(Some(Position(7))), Err(Trouble));
-        assert_eq!(cursor.restart(), Start::After(Position(6)));
+        assert_eq!(cursor.restart(), Start::AfterStamped(Position(6), Stamp(6)));
     }
 
     #[test]

@@ -281,6 +281,9 @@ impl Task {
                 // Twice round the replicas, since a try may have failed for another reason.
                 let tries = 2 * usize::from(self.map().world.replicas);
                 let Some(feed) = self.current(id) else { return Ok(()) };
+                if why == Ending::Diverged {
+                    return Err(Error::Diverged { shard: id.shard });
+                }
                 feed.trimmed += usize::from(why == Ending::Trimmed);
                 if let Some(after) = feed.cursor.at().filter(|_| feed.trimmed >= tries) {
                     return Err(Error::Trimmed { shard: id.shard, after });

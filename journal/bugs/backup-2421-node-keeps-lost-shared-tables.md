@@ -1,0 +1,23 @@
+# backup-2421: Zones read a version of the shared tables that the shared shard has lost
+
+**Status:** open
+
+## How it showed
+
+It was found by reading, during the fix of [queries-2346](queries-2346-gateway-joins-two-histories.md), and confirmed on four real nodes. The shared shard lost a version by `zonedb stop-waiting --accept-data-loss`, while a node without a replica of it kept running.
+A call then read the lost row, and `zonedb export` showed the earlier one.
+
+## Cause
+
+Nodes keep the shared tables in memory, name a version by its position alone, and take the highest from any other node. So the lost version spreads again, and later changes are applied on top of it.
+No promise covers the time after two of a shard's three disks are lost.
+
+## Fix
+
+None was built. Versions would have to be able to go back, in the nodes' copies and in each zone that has logged its use of one.
+The runbook says to stop all the remaining nodes and start them again before the override. With that step, the same case reads the row that the shard has.
+A zone that has used the lost version then waits for the shared shard to regain that position, like the snapshots of [backup-241](backup-241-running-world-after-lost-transactions.md). That was not run.
+
+## Test
+
+`known-bugs/backup/node_keeps_lost_shared_tables.py` is expected to fail. With `--control` it follows the runbook, and holds.

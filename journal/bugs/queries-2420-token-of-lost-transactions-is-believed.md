@@ -1,0 +1,22 @@
+# queries-2420: A token of lost transactions is believed if another of its zones has gone on
+
+**Status:** open
+
+## How it showed
+
+It was found by reading, during the fix of [queries-2346](queries-2346-gateway-joins-two-histories.md), and a test confirms it. A client resumes without a reset, and keeps a row that its zone has lost.
+
+## Cause
+
+A token has one horizon for all its zones, which is their latest stamp to about a second. A gateway rejects the token if a transaction at its positions is later than that.
+If another zone takes the horizon past the new transaction that has the lost one's position, the token passes. The client must get such a token before its gateway learns of the loss, and leave before it gets the void one.
+So it leaves within about a second of the zone's return, or its gateway cannot reach the zone. No promise covers the time after two of a shard's three disks are lost.
+
+## Fix
+
+None was built. A token would need a stamp for each zone, which lengthens every frame. A mirror also does not know the stamps of the transactions that its sieve has emptied.
+The runbook says to stop gateways that cannot reach the nodes, and to restore the world, which resets every client.
+
+## Test
+
+`a_token_of_lost_transactions_gets_a_reset_although_another_of_its_zones_has_gone_on`, in `crates/gateway/tests/gateway/losses.rs`, is expected to fail.
