@@ -107,6 +107,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-11](bugs/clients-11-live-without-a-connection.md) | A client with no connection said that it was live | fixed |
 | [clients-12](bugs/clients-12-states-out-of-order.md) | Listeners heard the states in the wrong order | fixed |
 | [clients-13](bugs/clients-13-react-ready-without-result.md) | `useQuery` was ready when the client had no result | fixed |
+| [clients-2320](bugs/clients-2320-rows-of-another-world-are-restored.md) | Rows that were saved in another world counted as a whole result | fixed |
+| [clients-2440](bugs/clients-2440-restore-lowers-floors.md) | A restore of results that did not fit lowered the client's floors | fixed |
 | [clients-17](bugs/clients-17-subscribe-hides-write-errors.md) | `zonedb subscribe` succeeded when it could not write | fixed |
 | [clients-19](bugs/clients-19-inherited-names.md) | Names that every object inherits broke the TypeScript client | fixed |
 | [clients-20](bugs/clients-20-react-dropped-query.md) | A React page crashed on a query that a publish had removed | fixed |
@@ -235,6 +237,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-18](bugs/backup-18-log-stops-at-rotation.md) | `zonedb log --follow` stopped in silence when the admin token was rotated | fixed |
 | [clients-4](bugs/clients-4-a-c-game-that-updates-between-one-and.md) | A C# game that updated between one and four times a second never left a dead server | fixed |
 | [clients-25](bugs/clients-25-a-c-client-stops-with-no-server-answers.md) | A C# client stopped with "no server answers" if the game loaded for 15 s after its first update | fixed |
+| [clients-2441](bugs/clients-2441-large-token-stops-a-guest.md) | A client with over 32 subscriptions stopped when its player became a guest | fixed |
 | [access-320](bugs/access-320-token-ahead-of-the-log-waits.md) | After a world is put back to a copy, a token that is ahead of the log gets no answer at an edge | fixed |
 | [calls-280](bugs/calls-280-given-row-circles-between-zones.md) | A row that is given to an owner in a stopped zone can circle between two healthy zones | fixed |
 | [calls-420](bugs/calls-420-early-message-waits-for-a-stopped-home.md) | A message that is sent just after its row's home has stopped waits for that home | open |
@@ -283,6 +286,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [promises-470](bugs/promises-470-w15-durability-needs-replicas.md) | C3 was promised whatever the number of replicas, and beside a replaced node (W15) | withdrawn |
 | [promises-506](bugs/promises-506-order-among-different-payers.md) | A throttled function's timers and messages no longer keep their order among different payers | open |
 | [storage-600](bugs/storage-600-status-advises-founding-a-cluster-that-lost-its-files.md) | When every node has lost its files, `zonedb status` advises founding a cluster | fixed |
+| [calls-2442](bugs/calls-2442-http-call-is-closed-before-its-504.md) | A call over HTTP whose exchange took 30 s was closed without its 504 | fixed |
 
 ## The project's own checks
 
@@ -544,6 +548,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-2371](bugs/backup-2371-interrupted-rerun-hides-the-job.md) | A load that was interrupted again in a restored world made its rows twice after a second restore | fixed |
 | [backup-2140](bugs/backup-2140-missed-release-swallows-a-later-load.md) | After a zone had missed the end of a load, a restored world skipped a deliberate load of that file | fixed |
 | [backup-2141](bugs/backup-2141-concurrent-loads-overwrite-their-record.md) | Loads of one file into several worlds at once overwrote each other's lines in `FILE.resume` | fixed |
+| [backup-2443](bugs/backup-2443-record-of-a-load-is-not-synced.md) | A power cut could lose the record of a load in `FILE.resume` | fixed |
 | [checks-2410](bugs/checks-2410-planted-fault-trips-another-check.md) | A good run of the audit can fail, because a planted fault breaks two promises | fixed |
 | [logic-2411](bugs/logic-2411-endless-start-hook-runs-twice.md) | A start hook that ran out of time did so twice in every zone | fixed |
 | [logic-2412](bugs/logic-2412-first-tries-take-the-whole-thread.md) | The first tries of a slow start hook take a node's whole thread | open |

@@ -196,7 +196,7 @@ namespace ZoneDb
 
         /// <summary>
         /// Goes offline, and back to what <see cref="Save"/> gave. In a new client, first subscribe as the old one did, in the same
-        /// order. With null, or with what was saved for other queries or another player, the next connection takes snapshots.
+        /// order. With null, or with what was saved for other queries, another player or another world, the next connection takes snapshots.
         /// </summary>
         public void Restore(SavedResults saved)
         {

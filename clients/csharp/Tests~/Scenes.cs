@@ -119,7 +119,7 @@ namespace ZoneDb.Tests
         Dictionary<string, object> HeldRows()
         {
             var held = new Dictionary<string, object>();
-            foreach (var result in core.Stream.Save().Rows)
+            foreach (var result in core.Stream.CopyRows())
                 foreach (var row in result.Value) held[$"{result.Key} {row.Table.Name} {row.Key}"] = Json.Of(row);
             return held;
         }

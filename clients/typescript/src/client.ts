@@ -200,7 +200,7 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
 
   /**
    * Goes offline, and back to what `save` gave. In a new client, first subscribe as the old one did, in the same order.
-   * With nothing, or with what was saved for other queries or another player, the next connection takes snapshots.
+   * With nothing, or with what was saved for other queries, another player or another world, the next connection takes snapshots.
    */
   restore(saved?: Saved): void {
     this.goOffline();

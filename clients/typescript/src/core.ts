@@ -33,6 +33,8 @@ export class Core {
   stalled: number[] = [];
   /** This connection began with a token, and has had no frame yet. */
   resuming = false;
+  /** The same, but also during a move. */
+  private hasOfferedToken = false;
   /** A credential that is known to name the last welcome's caller. */
   private acceptedCredential?: string;
   /** The credential in this connection's hello. */
@@ -96,7 +98,8 @@ export class Core {
     if (!attempt) return;
     if (link.isOpen) this.leave(now, "silent");
     const changes = stream.reconcile();
-    this.resuming = stream.token !== undefined && !link.isMoving;
+    this.hasOfferedToken = stream.token !== undefined;
+    this.resuming = this.hasOfferedToken && !link.isMoving;
     this.offeredCredential = config.credential;
     const connection = link.open(now, attempt, stream.token);
     this.send({
@@ -186,7 +189,7 @@ export class Core {
     if (!this.world) throw new Malformed();
     if (frame.reset) this.events.push({ type: "reset", why: frame.reset });
     else if (this.resuming) this.events.push({ type: "resumed" });
-    this.resuming = false;
+    this.resuming = this.hasOfferedToken = false;
     this.stream.apply(frame, this.world.schema);
     this.events.push({ type: "frame" });
   }
@@ -245,6 +248,9 @@ export class Core {
 
   private onGoodbye(now: number, error: Refusal): void {
     if (error.code === "unavailable" && this.link.beginMove(now)) return;
+    // The last player's token may be too large for this one. The next hello goes without it.
+    if (error.code === "protocol" && this.hasOfferedToken && !this.stream.token)
+      return this.fail(now, "goodbye");
     const isFinal =
       error.code === "limit"
         ? this.link.isWelcomed && this.link.isEvictedAgain(now)

@@ -52,6 +52,8 @@ export class Stream {
   private lastId = 0;
   /** The one that its positions are of. */
   private history: number | undefined;
+  /** Its results, if it has any, are of an earlier history, and only wait for their reset. */
+  private isOutdated = false;
   /** The player whom its results are for. */
   private caller: Key | undefined;
   private seal: Uint8Array = new Uint8Array();
@@ -125,7 +127,9 @@ export class Stream {
 
   /** Forgets the positions of any other history. The results stay until the reset that is sure to come. */
   enter(history: number): void {
-    if ((this.history ?? history) !== history) [this.frontier, this.floors] = [new Map(), new Map()];
+    if ((this.history ?? history) !== history) {
+      [this.frontier, this.floors, this.isOutdated] = [new Map(), new Map(), true];
+    }
     this.history = history;
   }
 
@@ -148,7 +152,7 @@ export class Stream {
   }
 
   save(): Saved {
-    const held = this.entries.filter((entry) => entry.result);
+    const held = this.entries.filter((entry) => entry.result && !this.isOutdated);
     return {
       entries: structuredClone(held.map(({ request, result, sortings }) => ({ request, result, sortings }))),
       history: this.history,
@@ -161,21 +165,22 @@ export class Stream {
 
   restore(saved: Saved): void {
     this.discard();
+    this.history ??= saved.history;
+    if (this.history !== saved.history) return;
+    if (!this.fits(saved)) {
+      for (const [shard, position] of [...saved.floors, ...saved.frontier])
+        raise(this.floors, shard, position);
+      return;
+    }
     [this.frontier, this.floors, this.seal] = [saved.frontier, new Map(saved.floors), saved.seal];
-    const present = this.history;
-    this.history = saved.history;
-    if (present !== undefined) this.enter(present);
-    if (!this.fits(saved)) return this.discard();
     this.caller ??= saved.caller;
-    // The results of another history only wait for their reset.
-    const isTrue = this.history === saved.history;
     for (const { request, result, sortings } of structuredClone(saved.entries)) {
       if (!this.entry(request.id)) this.entries.push({ request, intent: "unwanted" });
       const entry = this.entry(request.id)!;
       [entry.result, entry.sortings] = [result, sortings];
       this.lastId = Math.max(this.lastId, request.id);
       this.report(rowsOf(entry).map((found) => ({ ...found, old: undefined, row: found.old })));
-      if (isTrue && !entry.wasReady) this.reportReady(entry);
+      if (!entry.wasReady) this.reportReady(entry);
     }
     this.entries.sort((a, b) => a.request.id - b.request.id);
   }
@@ -254,7 +259,7 @@ export class Stream {
       this.floors.delete(shard);
       this.disbelieved.delete(shard);
     }
-    [this.frontier, this.seal] = [frontier, seal];
+    [this.frontier, this.seal, this.isOutdated] = [frontier, seal, false];
   }
 
   private reportReady(entry: Entry): void {

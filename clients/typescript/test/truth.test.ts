@@ -116,6 +116,17 @@ test("React's result is loading while the client has none", async (t) => {
   assert.deepEqual(await statuses(), ["ready", "ready"]);
 });
 
+test("React's result is loading after a restore of what was saved in another world", async (t) => {
+  const { server, db, watch, resultOf } = await start(t);
+  watch("near");
+  await setImmediate();
+  server.frame({ id: 1, fresh: true, key: 7 });
+  const saved = db.save();
+  db.restore({ ...saved, history: saved.history! + 1 });
+  await setImmediate();
+  assert.deepEqual([resultOf("near").status, resultOf("near").rows.hero], ["loading", []]);
+});
+
 test("React's result of a query that the game lacks has no rows in any table", async (t) => {
   const { db, watch, resultOf } = await start(t);
   assert.deepEqual(react.emptyResult(db, "gone").rows.hero, []);

@@ -361,7 +361,7 @@ fn a_token_that_is_restored_in_another_history_brings_no_positions() {
     rig.core.restore(saved);
     rig.core.go_online(rig.now);
     let (hello, _) = rig.open(2);
-    assert_eq!((hello.floors, hello.token.unwrap().frontier), Default::default());
+    assert!(hello.floors.is_empty() && hello.token.is_none(), "{hello:?}");
 }
 
 #[test]

@@ -34,6 +34,8 @@ namespace ZoneDb
         string acceptedCredential;
         /// <summary>The credential in this connection's hello.</summary>
         string offeredCredential = "";
+        /// <summary>Like <see cref="IsResuming"/>, but also during a move.</summary>
+        bool hasOfferedToken;
         double welcomedAt;
         /// <summary>Why the client went offline for good, until it goes online again.</summary>
         Refusal stopped;
@@ -105,7 +107,8 @@ namespace ZoneDb
             if (Link.IsOpen) Leave(now, Disconnect.Silent);
             var requests = Stream.Reconcile();
             var token = Stream.MakeToken();
-            IsResuming = token != null && !Link.IsMoving;
+            hasOfferedToken = token != null;
+            IsResuming = hasOfferedToken && !Link.IsMoving;
             offeredCredential = Credential;
             int connection = Link.Open(now, attempt, token);
             Send(ClientMessage.Hello(Credential, session, connection, attempt.IsRedirected, World, Stream.Floors, Calls.Answered, token));
@@ -191,7 +194,7 @@ namespace ZoneDb
             if (World == null) throw new ViolationException();
             if (frame.Reset.HasValue) Tell(EventKind.Reset, frame.Reset.Value);
             else if (IsResuming) Tell(EventKind.Resumed);
-            IsResuming = false;
+            IsResuming = hasOfferedToken = false;
             Stream.Apply(frame, World.Schema);
             Tell(EventKind.Frame);
         }
@@ -260,6 +263,8 @@ namespace ZoneDb
             bool isFinal = error.Code == ErrorCode.Limit
                 ? Link.IsWelcomed && Link.IsEvictedAgain(now)
                 : error.Code == ErrorCode.Protocol || error.Code == ErrorCode.Unauthorized || error.Code == ErrorCode.Forbidden;
+            // The last player's token may be too large for this one. The next hello goes without it.
+            if (error.Code == ErrorCode.Protocol && hasOfferedToken && Stream.MakeToken() == null) isFinal = false;
             if (isFinal)
             {
                 Stop(error, Disconnect.Goodbye);

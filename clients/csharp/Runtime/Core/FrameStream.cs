@@ -50,6 +50,8 @@ namespace ZoneDb
         readonly Writer seal = new Writer();
         int lastId;
         long? history, caller;
+        /// <summary>Whether its results, if it has any, are of an earlier history, and only wait for their reset.</summary>
+        bool isOutdated;
 
         public FrameStream(List<Event> events) { this.events = events; }
 
@@ -60,7 +62,7 @@ namespace ZoneDb
         public Result ResultOf(int id) => Find(id)?.Result;
 
         /// <summary>The token, or null if there are no results.</summary>
-        public Token MakeToken() => entries.Any(entry => entry.Result != null) ? CopyToken() : null;
+        public Token MakeToken() => entries.Any(entry => entry.Result != null) ? CopyToken(entry => entry.Result != null) : null;
 
         public Request Subscribe(string query, byte[] arguments)
         {
@@ -119,6 +121,7 @@ namespace ZoneDb
             {
                 Frontier.Clear();
                 Floors.Clear();
+                isOutdated = true;
             }
             history = present;
         }
@@ -147,10 +150,14 @@ namespace ZoneDb
             caller = present;
         }
 
+        /// <summary>The rows of each result, by id.</summary>
+        public Dictionary<int, Row[]> CopyRows() =>
+            entries.Where(entry => entry.Result != null).ToDictionary(entry => entry.Request.Id, entry => entry.Result.AllRows.ToArray());
+
         public SavedResults Save() => new SavedResults
         {
-            Token = CopyToken(),
-            Rows = entries.Where(entry => entry.Result != null).ToDictionary(entry => entry.Request.Id, entry => entry.Result.AllRows.ToArray()),
+            Token = CopyToken(entry => entry.Result != null && !isOutdated),
+            Rows = isOutdated ? new Dictionary<int, Row[]>() : CopyRows(),
             Floors = Floors.Copy(),
             History = history,
             Caller = caller,
@@ -159,17 +166,17 @@ namespace ZoneDb
         public void Restore(SavedResults saved)
         {
             Discard();
+            history = history ?? saved.History;
+            if (history != saved.History) return;
+            if (!Fits(saved))
+            {
+                Floors.Raise(saved.Floors);
+                Floors.Raise(saved.Token.Frontier);
+                return;
+            }
             Frontier.Become(saved.Token.Frontier);
             Floors.Become(saved.Floors);
             seal.Clear().Append(new ArraySegment<byte>(saved.Token.Seal));
-            long? present = history;
-            history = saved.History;
-            if (present.HasValue) SetHistory(present.Value);
-            if (!Fits(saved))
-            {
-                Discard();
-                return;
-            }
             caller = caller ?? saved.Caller;
             foreach (var request in saved.Token.Subscriptions)
             {
@@ -179,8 +186,7 @@ namespace ZoneDb
                 lastId = Math.Max(lastId, request.Id);
                 foreach (var row in saved.Rows[request.Id]) changes.Add(new Change(request.Id, null, row));
                 ReportChanges();
-                // The results of another history only wait for their reset.
-                if (history == saved.History && !entry.WasReady) ReportReady(entry);
+                if (!entry.WasReady) ReportReady(entry);
             }
             entries.Sort((one, other) => one.Request.Id.CompareTo(other.Request.Id));
         }
@@ -274,11 +280,12 @@ namespace ZoneDb
             }
             Frontier.Become(frame.Frontier);
             seal.Clear().Append(frame.Seal);
+            isOutdated = false;
         }
 
-        Token CopyToken() => new Token
+        Token CopyToken(Func<Entry, bool> isIncluded) => new Token
         {
-            Subscriptions = entries.Where(entry => entry.Result != null).Select(entry => entry.Request).ToList(),
+            Subscriptions = entries.Where(isIncluded).Select(entry => entry.Request).ToList(),
             Frontier = Frontier.Copy(),
             Seal = seal.ToArray(),
         };

@@ -41,7 +41,8 @@ impl Core {
             answered: self.calls.answered().clone(),
             token,
         };
-        self.resuming = hello.token.is_some() && !self.link.is_moving;
+        self.has_offered_token = hello.token.is_some();
+        self.resuming = self.has_offered_token && !self.link.is_moving;
         let is_tried = self.world.as_ref().is_some_and(|world| world.credential == hello.credential);
         self.untried_credential = (!is_tried).then(|| hello.credential.clone());
         self.effects.push_back(Effect::Send(ClientMessage::Hello(Box::new(hello))));
@@ -154,6 +155,7 @@ impl Core {
             return self.violated(now, Violation::Malformed, observer);
         };
         let had_events = self.events.len();
+        self.has_offered_token = false;
         let resumed = std::mem::take(&mut self.resuming).then_some(Event::Resumed);
         self.events.extend(frame.reset.map(Event::Reset).or(resumed));
         if let Err(violation) = self.stream.apply(frame, schema, observer, &mut self.events) {
@@ -236,6 +238,8 @@ impl Core {
 
     fn on_goodbye(&mut self, now: Moment, error: Error) {
         let is_final = match error.code {
+            // The last player's token may be too large for this one. The next `Hello` goes without it.
+            ErrorCode::Protocol if self.has_offered_token => self.stream.token().is_some(),
             ErrorCode::Protocol | ErrorCode::Unauthorized | ErrorCode::Forbidden => true,
             ErrorCode::Limit => self.link.is_welcomed() && self.link.is_evicted_again(now),
             _ => false,

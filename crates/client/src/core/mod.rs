@@ -40,6 +40,8 @@ pub struct Core {
     stalled: Vec<ShardId>,
     /// This connection began with a token, and has had no frame yet.
     resuming: bool,
+    /// The same, but also during a move.
+    has_offered_token: bool,
     /// The credential in this connection's `Hello`, unless it is the one that the last `Welcome` accepted.
     untried_credential: Option<String>,
     /// Why the client went offline by itself, until it goes online again.
@@ -73,6 +75,7 @@ impl Core {
             world: None,
             stalled: Vec::new(),
             resuming: false,
+            has_offered_token: false,
             untried_credential: None,
             stopped: None,
             effects: VecDeque::new(),
@@ -143,7 +146,8 @@ impl Core {
     }
 
     /// Goes offline, and back to what `save` gave. The subscriptions that are wanted stay the same.
-    /// If it was saved for another player, or one of its ids stands for another query here, the client takes snapshots.
+    /// If it was saved for another player or in another history, or one of its ids stands for another query here,
+    /// the client takes snapshots.
     pub fn restore(&mut self, saved: Saved) {
         self.go_offline();
         self.stream.restore(saved, &mut self.events);

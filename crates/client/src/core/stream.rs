@@ -22,6 +22,8 @@ pub(super) struct Stream {
     last_id: u32,
     /// The one that its positions are of.
     history: Option<HistoryId>,
+    /// Its results, if it has any, are of an earlier history, and only wait for their reset.
+    is_outdated: bool,
     /// The player whom its results are for.
     caller: Option<Key>,
     /// The schema as of the last frame. A newer one may show columns that the results do not have yet.
@@ -176,6 +178,7 @@ impl Stream {
     pub fn enter(&mut self, history: HistoryId) {
         if self.history.replace(history).is_some_and(|before| before != history) {
             (self.frontier, self.floors) = Default::default();
+            self.is_outdated = true;
         }
     }
 
@@ -210,6 +213,7 @@ impl Stream {
         Saved {
             results: self
                 .results()
+                .filter(|_| !self.is_outdated)
                 .map(|(subscription, rows)| (subscription.clone(), rows.clone()))
                 .collect(),
             history: self.history,
@@ -223,24 +227,23 @@ impl Stream {
 
     pub fn restore(&mut self, saved: Saved, events: &mut VecDeque<Event>) {
         self.discard();
-        let fits = self.fits(&saved);
+        self.history = self.history.or(saved.history);
+        if self.history != saved.history {
+            return;
+        }
+        if !self.fits(&saved) {
+            let seen = saved.floors.iter().chain(saved.frontier.iter());
+            return seen.for_each(|(shard, position)| self.floors.raise(shard, position));
+        }
         (self.frontier, self.floors, self.seal) = (saved.frontier, saved.floors, saved.seal);
-        if let Some(present) = std::mem::replace(&mut self.history, saved.history) {
-            self.enter(present);
-        }
-        if !fits {
-            return self.discard();
-        }
         (self.caller, self.schema) = (self.caller.or(saved.caller), saved.schema);
-        // The results of another history only wait for their reset.
-        let is_true = self.history == saved.history;
         for (subscription, rows) in saved.results {
             let id = subscription.id;
             self.last_id = self.last_id.max(id.0);
             match self.entry(id) {
                 Some(entry) => {
                     entry.rows = Some(rows);
-                    if is_true && !entry.was_ready {
+                    if !entry.was_ready {
                         entry.report_ready(events);
                     }
                 }
@@ -337,6 +340,7 @@ impl Stream {
         self.frontier.clone_from(&frame.frontier);
         self.seal.clear();
         self.seal.extend_from_slice(&frame.seal);
+        self.is_outdated = false;
     }
 
     fn entry(&mut self, id: SubscriptionId) -> Option<&mut Entry> {

@@ -4,6 +4,7 @@
 
 mod failover;
 mod histories;
+mod misfits;
 mod ordered;
 mod recorder;
 mod version_2;
@@ -399,7 +400,8 @@ fn the_shared_vectors_are_what_this_client_does() {
         .chain(failover::scenes())
         .chain(version_2::scenes())
         .chain([ordered::scene()])
-        .chain(histories::scenes());
+        .chain(histories::scenes())
+        .chain(misfits::scenes());
     let scenes: Vec<_> = scenes.map(|scene| scene.finish()).collect();
     let text = format!("[\n{}\n]\n", scenes.join(",\n"));
     serde_json::from_str::<Json>(&text).unwrap();

@@ -248,7 +248,15 @@ fn update_lines(path: &Path, change: impl FnOnce(&mut Vec<String>)) -> Result<()
         file.sync_all()?;
         std::fs::rename(temporary, path)
     };
-    write().with_context(|| format!("cannot update {}", path.display()))
+    write().with_context(|| format!("cannot update {}", path.display()))?;
+    // The next run will read the new lines in any case, so this one must not go on as if it had not written them.
+    if let Err(why) = File::open(path.with_file_name(".")).and_then(|folder| folder.sync_all()) {
+        eprintln!(
+            "A power cut may undo a change to {}, whose folder cannot be synced: {why}",
+            path.display()
+        );
+    }
+    Ok(())
 }
 
 fn sha256(path: &Path) -> std::io::Result<String> {

@@ -23,7 +23,8 @@ const HANDSHAKES_MIN: usize = 256;
 const HANDSHAKES_MAX: usize = 16_384;
 /// Plain HTTP requests in progress. Each holds a socket, and perhaps a file.
 const REQUESTS_MAX: usize = 256;
-const REQUEST_LIMIT: Duration = Duration::from_secs(30);
+/// Longer than a gateway's 30 s of waiting for an exchange, so that a call over HTTP is told *unknown*.
+const REQUEST_LIMIT: Duration = Duration::from_secs(35);
 const BYTES_A_READ: usize = 2048;
 
 /// What all connections that are not yet WebSockets share.
@@ -114,4 +115,42 @@ async fn refuse(stream: &mut Stream, response: &str) -> io::Result<()> {
     stream.write_all(response.as_bytes()).await?;
     stream.shutdown().await?;
     tokio::io::copy(stream, &mut tokio::io::sink()).await.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sockets::sources::Limits;
+    use std::io::{Read, Write};
+
+    /// The gateway answers *unknown* at its first upkeep after an exchange has taken 30 s.
+    #[tokio::test(start_paused = true)]
+    async fn a_request_outlasts_the_wait_for_an_exchange() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        // The clock stands still while a blocking task runs, and this one ends when the request has been read.
+        let (is_read, reading) = std::sync::mpsc::channel();
+        tokio::task::spawn_blocking(move || reading.recv());
+        let answer = async move || {
+            is_read.send(()).unwrap();
+            tokio::time::sleep(Duration::from_secs(31)).await;
+            axum::http::StatusCode::GATEWAY_TIMEOUT
+        };
+        let opener = Opener {
+            proxy_protocol: false,
+            tls: None,
+            origins: Origins::new(Vec::new(), address, &format!("ws://{address}")),
+            router: Router::new().fallback(answer),
+            sources: Sources::new(Limits::default(), 1),
+            handshakes: Roster::default(),
+            requests: Roster::default(),
+            workers: Vec::new(),
+            connections_max: 1,
+        };
+        let (mut client, mut response) = (std::net::TcpStream::connect(address).unwrap(), String::new());
+        client.write_all(b"POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n").unwrap();
+        opener.open(listener.accept().await.unwrap().0, address.ip()).await.unwrap();
+        client.read_to_string(&mut response).unwrap();
+        assert!(response.starts_with("HTTP/1.1 504"), "{response}");
+    }
 }

@@ -5,11 +5,11 @@
 
 #![cfg(target_os = "linux")]
 
-use crate::harness::{Cluster, Shape, eventually};
+use crate::harness::{ADMIN_TOKEN, Cluster, Shape, eventually, zonedb};
 use crate::lost_files::{ROWS, fill, shape};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use zonedb_client::json;
 use zonedb_model::{Key, Place, ShardId};
@@ -19,12 +19,7 @@ const SHARD: ShardId = ShardId(0);
 #[tokio::test]
 async fn all_that_was_acknowledged_is_in_what_the_system_was_asked_to_sync() {
     let mut cluster = Cluster::start(Shape { nodes: 1, replicas: 1, gateways: 1, ..shape() }).await;
-    let (library, durable) = (cluster.folder().join("syncs.so"), cluster.folder().join("durable"));
-    // The build needs a C compiler anyway, for QuickJS.
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/syncs.c");
-    let built = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
-    assert!(built.unwrap().success());
-    fs::create_dir(&durable).unwrap();
+    let (library, durable) = prepare_watch(cluster.folder());
     let node = &mut cluster.nodes[0];
     node.kill();
     // What was written before the watch began counts as durable.
@@ -61,6 +56,38 @@ async fn all_that_was_acknowledged_is_in_what_the_system_was_asked_to_sync() {
     assert_eq!(rows.len(), ROWS);
     let place = rows.iter().find(|row| row.id.key() == Key(1)).unwrap().cells.place();
     assert!(matches!(place, Place::At(at) if at.x == 10_000), "the last move is lost: {place:?}");
+}
+
+#[tokio::test]
+async fn the_record_of_a_load_is_in_what_the_system_was_asked_to_sync() {
+    let cluster = Cluster::start(Shape { nodes: 1, replicas: 1, gateways: 0, ..Shape::default() }).await;
+    let (library, durable) = prepare_watch(cluster.folder());
+    let (before, after) = (cluster.folder().join("before"), cluster.folder().join("after"));
+    fs::create_dir(&before).unwrap();
+    let prop = json!({ "table": "prop", "row": { "at": { "x": 1, "y": 1 }, "payload": "" } });
+    fs::write(before.join("rows.jsonl"), prop.to_string()).unwrap();
+    note_as_durable(&before, &durable);
+
+    let mut load = tokio::process::Command::from(zonedb());
+    load.args(["load", "rows.jsonl", "--join", &cluster.join(), "--admin-token", ADMIN_TOKEN]);
+    load.current_dir(&before).env("LD_PRELOAD", library).env("DURABLE", &durable);
+    let output = load.output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+
+    rebuild(&durable, &fs::metadata(&before).unwrap().ino().to_string(), &after);
+    let record = |folder: &Path| fs::read_to_string(folder.join("rows.jsonl.resume"));
+    assert_eq!(record(&after).ok(), Some(record(&before).unwrap()));
+}
+
+/// Returns the library to preload, and the folder for its copies.
+fn prepare_watch(folder: &Path) -> (PathBuf, PathBuf) {
+    let (library, durable) = (folder.join("syncs.so"), folder.join("durable"));
+    // The build needs a C compiler anyway, for QuickJS.
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/syncs.c");
+    let built = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+    assert!(built.unwrap().success());
+    fs::create_dir(&durable).unwrap();
+    (library, durable)
 }
 
 fn note_as_durable(path: &Path, durable: &Path) {
