@@ -550,6 +550,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-2141](bugs/backup-2141-concurrent-loads-overwrite-their-record.md) | Loads of one file into several worlds at once overwrote each other's lines in `FILE.resume` | fixed |
 | [backup-2443](bugs/backup-2443-record-of-a-load-is-not-synced.md) | A power cut could lose the record of a load in `FILE.resume` | fixed |
 | [checks-2410](bugs/checks-2410-planted-fault-trips-another-check.md) | A good run of the audit can fail, because a planted fault breaks two promises | fixed |
+| [calls-2490](bugs/calls-2490-call-passes-for-a-run-of-the-zone.md) | A call or a request to one of the last keys escaped two limits | fixed |
+| [calls-2491](bugs/calls-2491-birth-ahead-ties-a-row-for-30-s.md) | A caller who dates its calls ahead ties a row to its last zone for 30 s | open |
+| [replication-2492](bugs/replication-2492-follower-before-its-disk-has-synced.md) | A refilled replica counted as a follower before its disk had synced | fixed |
 | [logic-2411](bugs/logic-2411-endless-start-hook-runs-twice.md) | A start hook that ran out of time did so twice in every zone | fixed |
 | [logic-2412](bugs/logic-2412-first-tries-take-the-whole-thread.md) | The first tries of a slow start hook take a node's whole thread | open |
 | [backup-2343](bugs/backup-2343-share-matches-too-early.md) | `zonedb share` said that the tables matched, and an interrupted change then overwrote them | fixed |

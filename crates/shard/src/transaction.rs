@@ -185,10 +185,12 @@ impl<'a> Transaction<'a> {
             return Err("it moves a row that owns much and has lately left this zone too often".into());
         }
         let is_completing = scene.is_completing(entry);
+        // A call or a request runs on any key that it names, even one that stands for a zone.
+        let is_for_zone = matches!(entry, Entry::Tick(_)) && scene.row.is_zone();
         if !is_completing {
-            self.check_owners(&effects, scene.row.is_zone())?;
+            self.check_owners(&effects, is_for_zone)?;
         }
-        let mut plan = self.plan(effects, scene.origin, is_completing || scene.row.is_zone())?;
+        let mut plan = self.plan(effects, scene.origin, is_completing || is_for_zone)?;
         for moved in moves.into_iter().filter(|_| !(self.is_blocked && is_completing)) {
             self.writer.move_budgets.charge(moved.row.key(), moved.bytes, self.wall);
             plan.detained.extend(moved.is_beyond_rate.then_some((moved.row, moved.to)));

@@ -58,7 +58,7 @@ impl Replica {
         }
         let starting = self.leading.is_some() && self.writer.is_none() && self.planner.is_none();
         if (starting || !self.caught_up) && self.is_level() {
-            self.caught_up = true;
+            self.note_caught_up();
             match &self.machine {
                 Machine::Shard(_) if starting => self.start_writing(node),
                 Machine::Directory(_) if starting => self.start_planning(node),

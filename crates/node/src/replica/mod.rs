@@ -270,7 +270,7 @@ impl Replica {
             Role::CatchingUp
         } else if self.leader().is_none() || self.leading.is_some() {
             Role::Electing
-        } else if self.caught_up {
+        } else if self.has_caught_up_on_disk() {
             Role::Follower
         } else {
             Role::CatchingUp

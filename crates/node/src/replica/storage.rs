@@ -39,6 +39,8 @@ pub struct Storage {
     vote: (u64, u64),
     vote_write: WriteId,
     last_write: WriteId,
+    /// What `last_write` was when the replica last caught up.
+    catch_up_write: WriteId,
     /// Where the log ends in each write that is not yet durable.
     unsynced: VecDeque<(WriteId, EntryId)>,
     held: VecDeque<(WriteId, Seat, Note)>,
@@ -200,6 +202,16 @@ impl Replica {
 
     pub(super) fn is_synced(&self, node: &Commons) -> bool {
         node.writes.is_synced(self.storage.last_write)
+    }
+
+    pub(super) fn note_caught_up(&mut self) {
+        (self.caught_up, self.storage.catch_up_write) = (true, self.storage.last_write);
+    }
+
+    /// Whether it has caught up, and all that it took for that is durable. Later writes may be under way.
+    pub(super) fn has_caught_up_on_disk(&self) -> bool {
+        let Storage { unsynced, catch_up_write, .. } = &self.storage;
+        self.caught_up && unsynced.front().is_none_or(|(write, _)| write > catch_up_write)
     }
 
     /// Sends a note once what it vouches for is durable.

@@ -284,3 +284,30 @@ fn a_shared_shard_that_was_placed_on_a_dead_node_is_placed_afresh() {
     assert!(was_on_dead);
     rig.finish();
 }
+
+/// `zonedb status --check` counts followers, and an operator takes the next disk away once it passes (replication-2492).
+#[test]
+fn a_refilled_replica_is_no_follower_until_its_disk_has_what_it_lost() {
+    use crate::rig::ZONE;
+    use zonedb_model::operator::Role;
+    for sync_time in [ms(50), ms(300), ms(1000)] {
+        let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+        let [writer, wiped, _] = rig.cast();
+        let end = |rig: &Rig, node: usize| {
+            rig.hosts[node].disk.groups.get(&ZONE.into()).map_or(0, |it| it.first + it.records.len() as u64)
+        };
+        let lost = end(&rig, wiped).min(end(&rig, writer));
+        (rig.hosts[wiped].disk, rig.hosts[wiped].sync_time) = (Default::default(), sync_time);
+        rig.restart(wiped);
+        rig.until("it follows", ms(30_000), |rig| rig.role(wiped) == Some(Role::Follower));
+        let durable = end(&rig, wiped);
+        assert!(durable >= lost, "it is a follower with {durable} of {lost} entries on its disk");
+        // Later writes are always under way, and must not take that role from it.
+        for _ in 0..100 {
+            rig.run(ms(10));
+            assert_eq!(rig.role(wiped), Some(Role::Follower));
+        }
+        rig.hosts[wiped].sync_time = ms(1);
+        rig.finish();
+    }
+}

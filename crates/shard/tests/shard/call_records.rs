@@ -276,3 +276,31 @@ fn large_outcomes_are_kept_up_to_their_caller_s_quota_and_further_calls_do_not_r
         assert!(offer(&mut world, A, call) == first, "a call lost its first answer");
     }
 }
+
+/// This shows calls-2491, which is open.
+#[test]
+#[should_panic(expected = "a new call needs the zone that the row has left")]
+fn one_caller_who_dates_its_calls_ahead_does_not_tie_a_row_to_its_old_zone() {
+    // The second time, its sessions take more than any move carries.
+    for (sessions, bytes) in [(3, 16_000), (100, 16_000)] {
+        let mut world = World::running(&format!(
+            "import {{ call, t, table }} from 'zonedb';
+            export const player = table({{ id: t.key(), at: t.position() }});
+            export const join = call(player, {{ at: t.point() }}, (ctx, args) =>
+                void ctx.insert(player, {{ id: ctx.caller, at: args.at }}));
+            export const move = call(player, {{ at: t.point() }}, (ctx, args) =>
+                void ctx.update(player, ctx.caller, {{ at: args.at }}));
+            export const mark = call(player, {{ count: t.int() }}, () => 'x'.repeat({bytes}));"
+        ));
+        let key = world.join(A, A);
+        for session in 0..sessions {
+            let call = mark(&mut world, key, VISITOR, session);
+            world.send(&Call { born: call.born + Duration::from_millis(29_500), ..call });
+        }
+        world.call(key, "move", &[middle(B)]).unwrap();
+        world.wait(20);
+        let call = mark(&mut world, key, VISITOR + 1, 1);
+        let is_tied = matches!(offer(&mut world, B, call), Err(Decline::SearchFirst(_)));
+        assert!(!is_tied, "a new call needs the zone that the row has left, after {sessions} sessions");
+    }
+}

@@ -4,8 +4,8 @@ use crate::game::{ITEM, player};
 use crate::world::{SHARDS, World, middle, point};
 use nix::time::ClockId;
 use std::time::Duration;
-use zonedb_model::request::{Answer, Ask, Decline, Limit, Outcome};
-use zonedb_model::{Position, ShardId, Value};
+use zonedb_model::request::{Answer, Ask, Call, Decline, Limit, Outcome};
+use zonedb_model::{Key, Position, RowId, ShardId, Value};
 use zonedb_shard::Limits;
 
 const A: ShardId = SHARDS[0];
@@ -258,4 +258,37 @@ fn deleting_an_owner_takes_no_more_work_in_a_game_with_many_owned_tables() {
     };
     let (one, many) = (cost(1), cost(1000));
     assert!(2 * many < 5 * one, "{many:?} against {one:?}");
+}
+
+/// The last keys stand for the zones themselves, whose ticks are spared some limits (calls-2490).
+#[test]
+fn a_call_or_a_request_cannot_escape_the_limits_by_naming_the_key_that_stands_for_a_zone() {
+    let mut world = World::running_within(
+        Limits { transaction_bytes: 40_000, ..Limits::default() },
+        "import { call, request, t, table } from 'zonedb';
+        export const player = table({ id: t.key(), at: t.position() });
+        export const note = table({ id: t.key(), at: t.position(), text: t.string() });
+        const write = (ctx, { count }) => {
+            for (let i = 0; i < count; i++) ctx.insert(note, { at: ctx.zone.centre, text: 'x'.repeat(1000) });
+        };
+        export const direct = call(player, { to: t.key(), count: t.int() }, write).addressedTo('to');
+        export const asked = request({ count: t.int() }, write);
+        export const indirect = call(player, { to: t.key(), count: t.int() }, (ctx, { to, count }) => {
+            ctx.ask(player, to, asked, { count });
+        });",
+    );
+    let (first, mut escaped) = (RowId::of_zone(A).key().0, Vec::new());
+    for key in [first - 1, first, first + 1, Key::LIMIT - 1] {
+        for (name, row) in [("direct", player(key)), ("indirect", player(1))] {
+            for (count, expected) in [(10, 10), (100, 0)] {
+                let before = world.rows().len();
+                let call = world.new_call(1, name, &[Value::Int(key as i64), Value::Int(count)]);
+                world.send(&Call { row, ..call });
+                world.settle();
+                let made = world.rows().len() - before;
+                escaped.extend((made != expected).then_some((name, key, made)));
+            }
+        }
+    }
+    assert_eq!(escaped, []);
 }
