@@ -14,7 +14,7 @@ mod tail;
 mod writers;
 
 pub use error::{Error, Result};
-pub use load::{LastKeys, LoadJob};
+pub use load::{LastKeys, LoadJob, Loaded};
 pub use shared::Shared;
 pub use staging::ShardImage;
 pub use status::Status;

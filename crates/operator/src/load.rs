@@ -7,8 +7,8 @@
 
 use crate::{Error, Operator, Result};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use zonedb_model::map::Map;
 use zonedb_model::operator::{DirectoryOrder, Response};
 use zonedb_model::request::{AroundLoad, Ask, Load, NewRow, Outcome};
-use zonedb_model::{Key, NodeId, Place, RowId, ShardId, Value, schema};
+use zonedb_model::{Key, NodeId, Place, Position, RowId, ShardId, Value, schema};
 
 /// A load is one transaction, and its writer runs no call meanwhile.
 const LOAD_ROWS_MAX: usize = 1000;
@@ -51,6 +51,16 @@ impl LoadJob {
     }
 }
 
+/// What one run of a job has come to.
+pub struct Loaded {
+    /// How many rows the job has, including those that earlier runs made.
+    pub count: u64,
+    /// The shards that were given rows.
+    pub shards: BTreeSet<ShardId>,
+    /// Whether this run made any of the rows. For a job that is not held, it is true if there are any.
+    pub has_made_rows: bool,
+}
+
 /// The last of some keys that each shard of a world would mint.
 #[derive(Default)]
 pub struct LastKeys(BTreeMap<ShardId, Key>);
@@ -72,17 +82,13 @@ impl Operator {
     /// that key's home, so it may still be on its way to its zone when this returns.
     pub async fn load(&self, rows: impl IntoIterator<Item = NewRow>) -> Result<u64> {
         let job = LoadJob::new(&*self.map().await?);
-        self.try_load(job, rows.into_iter().map(Ok)).await.map(|(count, _)| count)
+        self.try_load(job, rows.into_iter().map(Ok)).await.map(|loaded| loaded.count)
     }
 
     /// The same, from a source that may say why it has no next row.
     ///
-    /// It also returns the shards that were given rows. To finish a load that was interrupted, give its `job` again with exactly the same rows.
-    pub async fn try_load(
-        &self,
-        job: LoadJob,
-        rows: impl Iterator<Item = Parsed>,
-    ) -> Result<(u64, BTreeSet<ShardId>)> {
+    /// To finish a load that was interrupted, give its `job` again with exactly the same rows.
+    pub async fn try_load(&self, job: LoadJob, rows: impl Iterator<Item = Parsed>) -> Result<Loaded> {
         let map = self.latest_map().await?;
         let (mut loader, mut count) = (Loader::new(self, &map, job), 0);
         for routed in routed(&map, rows) {
@@ -93,7 +99,7 @@ impl Operator {
             loader.push(shard, row);
             count += 1;
         }
-        loader.finish().await.map(|shards| (count, shards))
+        loader.finish(count).await
     }
 
     /// How many zones hold this job or this receipt.
@@ -164,11 +170,12 @@ impl Operator {
         Ok(last)
     }
 
-    /// Sends one load until it has committed. `writer` is where to try first, and is left at where that was.
-    async fn deliver(&self, shard: ShardId, load: Load, writer: &mut NodeId) -> Result<()> {
+    /// Sends one load until it has committed, and returns that position. `writer` is where to try first, and is left at where that was.
+    async fn deliver(&self, shard: ShardId, load: Load, writer: &mut NodeId) -> Result<Position> {
         let count = load.rows.len();
-        match self.ask_writer(shard, Ask::Load(load), writer).await? {
-            Outcome::Committed(_) | Outcome::Pending => Ok(()),
+        let (outcome, position) = self.ask_writer_for_position(shard, Ask::Load(load), writer).await?;
+        match outcome {
+            Outcome::Committed(_) | Outcome::Pending => Ok(position),
             Outcome::Rejected(why) | Outcome::Failed(why) => Err(Error::RowsRejected { shard, count, why }),
         }
     }
@@ -227,7 +234,9 @@ struct Loader<'a> {
     /// By shard.
     lanes: Vec<Lane>,
     in_flight: Arc<Window>,
-    deliveries: JoinSet<Result<()>>,
+    /// Each says whether it made its rows.
+    deliveries: JoinSet<Result<bool>>,
+    has_made_rows: bool,
 }
 
 /// How many loads may be under way. It grows by one with each that is quick, and shrinks by one with each that is not.
@@ -262,6 +271,8 @@ struct Lane {
     bytes: usize,
     /// How many parts have been cut.
     parts: u64,
+    /// Where this run asked the shard to hold the job. A part that committed before that was made by an earlier run.
+    held_at: Arc<OnceLock<Position>>,
     /// Gives the shard's writer once the latest part has committed. It is closed if that part has failed.
     writer: oneshot::Receiver<NodeId>,
 }
@@ -271,7 +282,7 @@ impl<'a> Loader<'a> {
         let lane = |first_writer| {
             let (ready, writer) = oneshot::channel();
             _ = ready.send(first_writer);
-            Lane { rows: Vec::new(), bytes: 0, parts: 0, writer }
+            Lane { rows: Vec::new(), bytes: 0, parts: 0, held_at: Arc::default(), writer }
         };
         Self {
             operator,
@@ -280,6 +291,7 @@ impl<'a> Loader<'a> {
             lanes: map.placements.iter().map(|placement| lane(placement.writer)).collect(),
             in_flight: Arc::new(Window::new()),
             deliveries: JoinSet::new(),
+            has_made_rows: false,
         }
     }
 
@@ -310,44 +322,47 @@ impl<'a> Loader<'a> {
         (lane.bytes, lane.parts) = (0, lane.parts + 1);
         let (committed, next) = oneshot::channel();
         let previous = std::mem::replace(&mut lane.writer, next);
+        let held_at = lane.held_at.clone();
         let (operator, map, in_flight) = (self.operator.clone(), self.map.clone(), self.in_flight.clone());
         self.deliveries.spawn(async move {
             // The part that failed reports the error.
-            let Ok(mut writer) = previous.await else { return Ok(()) };
+            let Ok(mut writer) = previous.await else { return Ok(false) };
             if let Some(hold) = hold {
-                operator.ask_writer(shard, Ask::AroundLoad(hold), &mut writer).await?;
+                _ = held_at.set(
+                    operator.ask_writer_for_position(shard, Ask::AroundLoad(hold), &mut writer).await?.1,
+                );
             }
             operator.skip_keys(&map, shard, load.rows.iter().filter_map(|row| row.key).collect()).await?;
-            in_flight.run(operator.deliver(shard, load, &mut writer)).await?;
+            let position = in_flight.run(operator.deliver(shard, load, &mut writer)).await?;
             _ = committed.send(writer);
-            Ok(())
+            Ok(held_at.get().is_none_or(|held_at| position > *held_at))
         });
         // Whoever makes the rows may share a thread with those who send them.
         tokio::task::yield_now().await;
         self.wait_for_all_but(LOADS_QUEUED_MAX).await
     }
 
-    /// Returns the shards that were given rows.
-    async fn finish(mut self) -> Result<BTreeSet<ShardId>> {
+    async fn finish(mut self, count: u64) -> Result<Loaded> {
         for shard in 0..self.lanes.len() {
             if !self.lanes[shard].rows.is_empty() {
                 self.send(ShardId(shard as u16)).await?;
             }
         }
         self.wait_for_all_but(0).await?;
-        Ok((0..)
+        let shards = (0..)
             .map(ShardId)
             .zip(&self.lanes)
             .filter(|(_, lane)| lane.parts > 0)
             .map(|(shard, _)| shard)
-            .collect())
+            .collect();
+        Ok(Loaded { count, shards, has_made_rows: self.has_made_rows })
     }
 
     async fn wait_for_all_but(&mut self, count: usize) -> Result<()> {
         while self.deliveries.len() > count
             && let Some(delivered) = self.deliveries.join_next().await
         {
-            delivered.expect("a delivery does not panic")?;
+            self.has_made_rows |= delivered.expect("a delivery does not panic")?;
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use zonedb_model::request::NewRow;
 use zonedb_model::schema::Schema;
-use zonedb_operator::{Error, LoadJob, Operator};
+use zonedb_operator::{Error, LoadJob, Loaded, Operator};
 use zonedb_protocol::json;
 
 const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
@@ -30,6 +30,9 @@ FILE.resume, which stays afterwards in case the world is restored to the middle 
 Standard input and pipes cannot be resumed, so save a large load to a file first."#;
 
 const INCOMPLETE: &str = "only some of the rows may have been loaded";
+/// A run that was killed just after it had reported success leaves the same record as one that was killed just before.
+const NOTHING_NEW: &str = "This run made no rows, because an earlier run had made them all. If you meant to load them a \
+                           second time, run this again once it has succeeded.";
 
 /// Goes before the line of a job that has made all its rows, but has not reported success.
 const LOADED: &str = "loaded ";
@@ -71,7 +74,7 @@ pub async fn run(args: Args) -> Result<()> {
     let loaded = operator.try_load(job, rows).await;
     spinner.finish_and_clear();
     let Some(progress) = progress else {
-        println!("Loaded {} rows.", loaded.context(INCOMPLETE)?.0);
+        println!("Loaded {} rows.", loaded.context(INCOMPLETE)?.count);
         return Ok(());
     };
     let advice = match loaded {
@@ -81,12 +84,16 @@ pub async fn run(args: Args) -> Result<()> {
         }
         _ => "Run this again with the same file, to load just the rest",
     };
-    let (count, shards) = loaded.with_context(|| format!("{INCOMPLETE}. {advice}"))?;
+    let Loaded { count, shards, has_made_rows } =
+        loaded.with_context(|| format!("{INCOMPLETE}. {advice}"))?;
     let end = async {
         // A record that cannot be written must fail the load before it has reported success.
         progress.mark(LOADED, "")?;
         // Each run has a receipt of its own, because one that fails from here on may have left it too.
         let receipt = operator.leave_receipt(&shards).await?;
+        if count > 0 && !has_made_rows {
+            eprintln!("{NOTHING_NEW}");
+        }
         // This comes first, or a command that was killed could have finished without saying so.
         println!("Loaded {count} rows.");
         progress.mark(FINISHED, &format!("receipt {receipt} zones {} ", shards.len()))

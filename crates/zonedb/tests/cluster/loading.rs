@@ -332,6 +332,48 @@ pub async fn fail_at_the_end(cluster: &Cluster, file: &str) {
     assert!(!load.stdout(full).status().await.unwrap().success());
 }
 
+/// Whether a load, which must succeed, says that it made no rows.
+async fn says_it_made_no_rows(cluster: &Cluster, file: &str) -> bool {
+    let output = cluster.cli(&["load", file]).await;
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8_lossy(&output.stderr).contains("This run made no rows")
+}
+
+/// Bug backup-2202.
+#[tokio::test]
+async fn a_load_says_that_it_made_no_rows_only_if_an_earlier_run_had_made_them_all() {
+    let cluster = Cluster::start(forest(1, 1)).await;
+    let file = write_rows(&cluster, (0..1500).map(|_| tree(None)));
+    fail_at_the_end(&cluster, &file).await;
+    assert!(says_it_made_no_rows(&cluster, &file).await, "it made no rows, and did not say so");
+    assert_eq!(count_rows(&cluster).await, 1500);
+    assert!(!says_it_made_no_rows(&cluster, &file).await);
+    assert_eq!(count_rows(&cluster).await, 3000);
+
+    // The record says that a job has made all its rows, but this world lacks them.
+    let record = format!("{file}.resume");
+    fail_at_the_end(&cluster, &file).await;
+    let lines = std::fs::read_to_string(&record).unwrap();
+    std::fs::write(&record, format!("{} job 7 part 1000\n", lines.rsplit_once(" job ").unwrap().0)).unwrap();
+    assert!(!says_it_made_no_rows(&cluster, &file).await);
+    assert_eq!(count_rows(&cluster).await, 6000);
+}
+
+/// backup-2202 is open: the record is put back as it was when the command printed "Loaded", which is what a kill then leaves.
+#[tokio::test]
+#[should_panic(expected = "a deliberate second load made no rows")]
+async fn a_load_that_was_killed_just_after_it_reported_success_is_over() {
+    let cluster = Cluster::start(forest(1, 1)).await;
+    let file = write_one_row(&cluster);
+    succeed(&cluster, &["load", &file]).await;
+    let record = format!("{file}.resume");
+    let line = std::fs::read_to_string(&record).unwrap();
+    let world = line.strip_prefix("finished ").unwrap().split_once(" receipt ").unwrap().0;
+    std::fs::write(&record, format!("loaded {world} rows {}", line.split_once(" rows ").unwrap().1)).unwrap();
+    succeed(&cluster, &["load", &file]).await;
+    assert_eq!(count_rows(&cluster).await, 2, "a deliberate second load made no rows");
+}
+
 /// Bug backup-2370. The second cluster plays the first after it has lost the load.
 #[tokio::test]
 async fn a_load_that_failed_at_its_end_makes_the_rows_that_its_world_has_lost_since() {
