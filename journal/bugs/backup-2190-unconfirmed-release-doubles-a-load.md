@@ -25,7 +25,7 @@ The fix of [backup-2201](backup-2201-second-restore-doubles-a-load.md) has since
 
 ## Cost
 
-A command that is killed just after it has printed "Loaded" leaves the same record as one that failed. So the next load of that file, now also in a restored world, only finishes it, and makes no rows. It says that it is continuing a load.
+A command that is killed just after it has printed "Loaded" leaves the same record as one that failed. So the next load of that file, now also in a restored world, only finishes it, and makes no rows. That is [backup-2202](backup-2202-killed-load-swallows-the-next.md).
 
 ## Review
 

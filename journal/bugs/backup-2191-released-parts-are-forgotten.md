@@ -26,6 +26,7 @@ On real processes, with 1,030 other loads and a restore, the case made 30 rows o
 Each load of a file leaves its job's number, its last part's number and a receipt for good in every zone that it gives rows. Each receipt also lets the zone remember one more load from a pipe.
 A zone searches that list for each part that it is sent, so something that loads rows all day long should use a pipe, which leaves nothing for good.
 A load that failed after its last row now sends all its rows again when it is resumed, which takes longer than the release did.
+In a restored world, each load of a file asks the zones about every job of that file which the world has inherited. With 1,100 such jobs, an independent tester measured about 6 s for each load, against 0.1 s.
 
 ## Review
 

@@ -31,7 +31,7 @@ After every load that succeeded, the world had exactly the expected rows. The sa
 ## Cost
 
 A `finished` line is about 35 bytes longer. A load into a restored world asks every zone twice about each inherited job of that file, and no longer once.
-The cost that backup-2190 gives remains: a command that is killed between printing "Loaded" and writing its line counts as unfinished.
+[backup-2202](backup-2202-killed-load-swallows-the-next.md) remains: a command that is killed between printing "Loaded" and writing its line counts as unfinished.
 
 ## Review
 

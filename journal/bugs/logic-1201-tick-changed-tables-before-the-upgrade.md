@@ -22,7 +22,7 @@ A tick of that name for any *other* table then runs no row in a period that had 
 A tick that has kept its table is never affected, so logic-1481 does not come back.
 
 **What release 0.2 did not record.** That release allowed a row that crossed a border to run in both zones, and kept no record of it. A row that had left its zone *before* the upgrade can therefore still have a second run in the period of the upgrade.
-So can a row whose run release 0.2 forgot because a publish changed the tick's interval. Both are known from reading the code. The old data is the same as for a row that has not had its run, so the only cure is to skip that period for every row of every upgraded world. That was not built.
+So can a row whose run release 0.2 forgot because a publish changed the tick's interval. Both are [logic-2500](logic-2500-row-is-ticked-twice-at-the-upgrade.md).
 
 ## Test
 

@@ -673,6 +673,42 @@ fn a_row_is_not_run_again_in_the_same_period_if_its_tick_went_to_another_table_b
     }
 }
 
+/// A world whose first zones start from checkpoints that commit 501c02f wrote. It had paid `WAGE` to the first two players
+/// of zone `A`, 5 s ago. Returns the second of them too.
+fn upgraded(checkpoints: &[&[u8]]) -> (World, u64) {
+    let mut world = world("");
+    world.wall = world.wall + Duration::from_secs(7);
+    world.game_version = 3;
+    for (shard, checkpoint) in SHARDS.into_iter().zip(checkpoints) {
+        world.start_from(Shard::restore(shard, GRID, checkpoint).unwrap());
+    }
+    let key = key_at(A, 1);
+    // The checkpoints record the first three calls, so those numbers are taken.
+    (0..3).for_each(|_| _ = world.new_call(key, "move", &[middle(B)]));
+    assert_eq!(int(&world.find(player(key)).unwrap().1, COUNT), 1);
+    (world, key)
+}
+
+/// logic-2500 is open. Under release 0.2, the player was paid and then went to `B`.
+#[test]
+#[should_panic(expected = "paid twice in the period of the upgrade")]
+fn a_row_that_crossed_a_border_before_an_upgrade_is_not_run_again_in_that_period() {
+    let (mut world, _) =
+        upgraded(&[include_bytes!("release-0.2/crossed-0.bin"), include_bytes!("release-0.2/crossed-1.bin")]);
+    publish(&mut world, WAGE);
+    assert_eq!(counts(&world, B), [1], "paid twice in the period of the upgrade");
+}
+
+/// logic-2500 is open. Under release 0.2, `WAGE` then became a tick of every second that paid only the first player.
+#[test]
+#[should_panic(expected = "paid twice in the period of the upgrade")]
+fn a_row_is_not_run_again_in_the_same_period_if_its_ticks_interval_changed_before_an_upgrade() {
+    let (mut world, key) = upgraded(&[include_bytes!("release-0.2/interval-0.bin")]);
+    world.call(key, "move", &[middle(B)]).unwrap();
+    publish(&mut world, WAGE);
+    assert_eq!(counts(&world, B), [1], "paid twice in the period of the upgrade");
+}
+
 /// Bug logic-1481.
 #[test]
 fn a_row_that_walks_in_after_an_upgrade_does_not_end_the_pass_of_another_tables_tick() {
