@@ -498,15 +498,17 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-1581](bugs/hooks-1581-slow-network-makes-a-clock-wrong.md) | A slow network makes a clock that is within the tolerance a `WRONG CLOCK` for good | fixed |
 | [queries-1640](bugs/queries-1640-a-frame-searches-for-ever.md) | A stream whose query reads a column through another row searches for ever, and sends no further frame | fixed |
 | [hooks-1680](bugs/hooks-1680-miscounted-suspension-passes-for-true-time.md) | A suspension that the operating system miscounts passes for true time, and timers fire early | fixed |
-| [hooks-2020](bugs/hooks-2020-one-stale-clock-overrules-a-right-one.md) | After a suspension, a node with a right clock takes the time of one stale clock | fixed |
+| [hooks-2020](bugs/hooks-2020-one-stale-clock-overrules-a-right-one.md) | After a suspension, a node with a right clock takes the time of one stale clock | partly fixed |
 | [hooks-2021](bugs/hooks-2021-directorys-node-stops-waiting-for-the-time.md) | With one replica, the directory's node stops waiting for the time after 3 s | fixed |
 | [hooks-2022](bugs/hooks-2022-a-tie-ends-the-wait-for-the-time.md) | A node that waits for the time takes its own wrong clock when the one machine that it hears restarts | fixed |
 | [hooks-2023](bugs/hooks-2023-zones-wait-for-the-time.md) | After a leap of its clock, a node's zones wait for machines that they do not use | partly fixed |
-| [hooks-2120](bugs/hooks-2120-two-wrong-clocks-confirm-each-other.md) | Two clocks of six that jump alike confirm each other, and timers fire early | fixed |
+| [hooks-2120](bugs/hooks-2120-two-wrong-clocks-confirm-each-other.md) | Two clocks of six that jump alike confirm each other, and timers fire early | open |
 | [hooks-2170](bugs/hooks-2170-a-dead-witness-prevents-a-vote.md) | A machine that was down kept a wrong clock from being outvoted | fixed |
-| [hooks-2171](bugs/hooks-2171-restarted-node-takes-overruled-clocks.md) | A node that restarts while the directory is down can take the time of two overruled clocks | fixed |
+| [hooks-2171](bugs/hooks-2171-restarted-node-takes-overruled-clocks.md) | A node that restarts while the directory is down can take the time of two overruled clocks | open |
 | [hooks-2360](bugs/hooks-2360-a-dead-neighbour-prevents-a-vote.md) | A neighbouring zone's machine that is down keeps a wrong clock from being outvoted | fixed |
 | [hooks-2361](bugs/hooks-2361-wrong-clocks-are-most-of-a-few.md) | Wrong clocks can be most of the few that a node hears | open |
+| [hooks-2450](bugs/hooks-2450-a-node-that-starts-ignores-two-right-clocks.md) | A node that started with a wrong clock ignored the two right clocks that it heard | fixed |
+| [hooks-2452](bugs/hooks-2452-dead-machines-stop-every-live-zone.md) | With right clocks, dead machines stopped every live zone after a suspension | fixed |
 | [replication-1700](bugs/replication-1700-a-damaged-timestamp-stops-a-writer.md) | A damaged logical timestamp from another server stops a zone's writer | fixed |
 | [replication-2401](bugs/replication-2401-damaged-envelope-timestamp.md) | A damaged timestamp in an envelope or an acknowledgement overflowed in a zone's writer | fixed |
 | [logic-1960](bugs/logic-1960-timer-of-a-request-cannot-be-cancelled.md) | A timer cannot be cancelled after a publish has turned its handler into a request | fixed |

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-What was left of it was [hooks-2022](hooks-2022-a-tie-ends-the-wait-for-the-time.md), which is fixed. The fix caused [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md), which is fixed too, and [hooks-2023](hooks-2023-zones-wait-for-the-time.md), which is partly open.
+What was left of it was [hooks-2022](hooks-2022-a-tie-ends-the-wait-for-the-time.md), which is fixed. The fix caused [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md) and [hooks-2023](hooks-2023-zones-wait-for-the-time.md), which are partly open.
 Since then, a node that wakes no longer goes by one clock against another, as described below, but waits. The test of that has been replaced, as the file of hooks-2020 says.
 
 ## How it showed

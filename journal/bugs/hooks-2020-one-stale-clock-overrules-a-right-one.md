@@ -1,6 +1,6 @@
 # hooks-2020: After a suspension, a node with a right clock takes the time of one stale clock
 
-**Status:** fixed
+**Status:** partly fixed
 
 ## How it showed
 
@@ -24,14 +24,15 @@ We also rejected asking every node, because a step of all clocks would make ever
 That left the case in which no third clock is heard within those 3 s. The node then has the same input as one that has miscounted a suspension and hears one right clock, which is hooks-1680. So no choice of a time is right in both, and only a wait is.
 
 **The second fix is that wait.** After a suspension of over 10 s, a node writes only by a time that is confirmed: that of a majority of the machines that it asks, or its own if a confirmed clock agrees. One clock against another no longer ends the wait, unless the node has nobody to ask.
-The 3 s now apply only after a jump. Since [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md), a node asks up to eight machines.
+The 3 s now apply only after a jump.
 
-The stale machine itself shows no sign of its pause. It goes by its own clock until most others outvote it, and so does a node that starts and hears only that machine. That is part of [hooks-2361](hooks-2361-wrong-clocks-are-most-of-a-few.md).
+**What is left.** The stale machine itself has no sign of its pause. It goes by its own clock until most others outvote it, which one machine cannot do, so the timers that it sets fire early. [hooks-2361](hooks-2361-wrong-clocks-are-most-of-a-few.md) says why we have built no rule for that.
 
 ## Test
 
 In `crates/node/tests/node/clocks.rs`, `a_node_that_wakes_with_a_right_clock_does_not_take_the_time_of_one_stale_clock` fails without the first fix, and `nor_does_it_while_the_third_machine_is_down` without the second.
-On real processes with one replica and the third machine down, the timers of the waking node's 4 zones fired early before the second fix, and none after it. Those of the stale machine's zones still do. With three replicas, timers still fired early in 10 of 12 zones. We take those for the zones that the stale machine wrote after the elections, but did not check that.
+On real processes with one replica and the third machine down, the timers of the waking node's 4 zones fired early before the second fix, and none after it. Those of the stale machine's zones still do. With three replicas, timers still fired early in 10 of 12 zones. An independent tester confirmed that those are the zones that the stale machine writes.
+`nor_does_the_paused_machine_write_by_its_stale_clock` shows what is left, and is expected to fail.
 
 Four tests demanded that a node write after hearing one clock against its own, which contradicts the latter test. They still forbid a wrong time for as long as before, and now demand a write once a third machine is heard or a clock is corrected.
 They are `a_node_that_wakes_with_a_wrong_clock_and_hears_one_machine_writes_once_two_clocks_agree`, the suspension in `the_directory_s_node_waits_for_the_time_although_it_shares_no_group`, and the two tests whose names begin with `after_a_long_suspension` in `crates/model/src/agreed_time.rs`.
@@ -44,3 +45,7 @@ With fewer than three replicas, the node exchanges heartbeats with more nodes un
 ## Review
 
 An independent tester's review of the first fix is in [hooks-2021](hooks-2021-directorys-node-stops-waiting-for-the-time.md). It found [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md).
+
+Another independent tester attacked the second fix on real processes, and confirmed what is left. Suspensions of whole clusters of 1, 3, 4 and 12 machines held, and so did restarts on waking. A node asked up to eight machines in those runs, which has since been undone.
+With two machines asked again, we reran the cases with one replica. The waking node wrote by no wrong time, and suspensions of 4 and 12 machines and restarts on waking held.
+That tester also reviewed the changed tests, and found that none was merely loosened. `nor_does_it_while_the_third_machine_is_down` is stricter. The four that are named above were wrong, since they demanded a write on input where writing can break C9.

@@ -31,3 +31,4 @@ Availability: the node waits on at such a tie while the third machine is down. O
 ## Review
 
 An independent tester's review of the first fix is in [hooks-2021](hooks-2021-directorys-node-stops-waiting-for-the-time.md). It found [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md).
+Another independent tester attacked the second fix, as the file of [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md) says. That tester found that `nor_does_one_of_two_machines` was wrong before, since it demanded a write on input where writing can break C9.

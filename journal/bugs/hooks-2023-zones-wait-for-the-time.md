@@ -31,3 +31,4 @@ The fix costs only the heartbeats of hooks-2020.
 ## Review
 
 An independent tester's review is in [hooks-2021](hooks-2021-directorys-node-stops-waiting-for-the-time.md). It found [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md).
+Another found that an attempt at that bug made zones wait in more cases, which was [hooks-2452](hooks-2452-dead-machines-stop-every-live-zone.md). That attempt has been undone.

@@ -21,4 +21,4 @@ The attempt was undone. The tester's case holds again on real processes.
 
 ## Cost
 
-hooks-2120 was open again, until a second attempt fixed it.
+hooks-2120 is open again.

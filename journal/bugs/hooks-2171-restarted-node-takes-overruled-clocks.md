@@ -1,6 +1,6 @@
 # hooks-2171: A node that restarts while the directory is down can take the time of two overruled clocks
 
-**Status:** fixed
+**Status:** open
 
 ## How it showed
 
@@ -14,16 +14,23 @@ A node that has just started counts them although their own nodes do not go by t
 
 ## Fix
 
-With fewer than three replicas, a node that only asks another for the time has no vote there until its own clock is confirmed. Those that ask are the ones whose clocks have leapt, so they are no fair sample.
-The directory's writer still counts them, because every node asks it.
+One attempt was built and undone. With fewer than three replicas, a node that only asked another for the time had no vote there until its own clock was confirmed, except at the directory's writer.
+A first version gave it no vote even once it was confirmed. The comparison in [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md) showed that one stale clock of three was then no longer outvoted.
 
-A first version gave them no vote even once they were confirmed. The comparison in [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md) showed that one stale clock of three was then no longer outvoted.
+With the second version, the test and the tester's case passed. But it caused [hooks-2450](hooks-2450-a-node-that-starts-ignores-two-right-clocks.md), in which one wrong clock fires timers early, and that is worse than this bug.
+Nor did it cure this one. If the two wrong machines were then killed, or paused for 4 s, their readings counted for a moment before they were dropped. Under 100 calls a second, the node fired 54 to 361 timers early, in 3 of 4 runs with a kill. That was reported as hooks-2451, and is part of this bug.
+
+We have not tried making a node wait while its time is unconfirmed and most of the clocks that it hears contradict it.
 
 ## Test
 
-In `crates/node/tests/node/clocks.rs`, `a_node_that_restarts_while_the_directory_is_down_does_not_go_by_overruled_clocks` fails without the fix.
-`a_node_that_only_asks_for_the_time_has_a_vote_once_its_clock_is_confirmed` covers the fault of the first version. On real processes the tester's case now holds.
+In `crates/node/tests/node/clocks.rs`, `a_node_that_restarts_while_the_directory_is_down_does_not_go_by_overruled_clocks` is expected to fail, and the test after it is its control.
+`nor_does_any_other_that_restarts_while_the_directory_is_down` checks that the bug reaches no other machine. `a_node_that_only_asks_for_the_time_has_a_vote_once_its_clock_is_confirmed` covers the fault of the first version.
 
 ## Cost
 
-None. Wrong clocks that share a zone with the node can still outvote it, which is [hooks-2361](hooks-2361-wrong-clocks-are-most-of-a-few.md).
+None.
+
+## Review
+
+An independent tester attacked the attempt on real processes, and found hooks-2450 and hooks-2451.

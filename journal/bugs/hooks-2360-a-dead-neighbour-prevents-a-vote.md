@@ -23,3 +23,7 @@ A machine counts without a reading of its clock only if the two nodes exchange h
 ## Cost
 
 None.
+
+## Review
+
+An independent tester attacked this fix on real processes, together with the second fix of [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md). None of the bugs that were found came from this fix.

@@ -18,7 +18,7 @@ Only a node whose clock has leapt ahead asks more machines for the time, and wai
 
 ## Fix
 
-One attempt was built and undone. With fewer than three replicas, a node asked up to eight machines in its first second too. The test below then passed, and so did the other tests of clocks.
+One attempt was built and undone, on top of the second attempt at hooks-2120. With fewer than three replicas, a node asked up to eight machines in its first second too. The test below then passed, and so did the other tests of clocks.
 In 356 runs of the comparison, it kept a node from a wrong time in 17, but gave one a wrong time in 8. Some of those needed only one wrong clock: a node that started while the directory was down took the time of a stale machine, which it would not have heard before. So the attempt was worse than the bug.
 
 No rule can cure the start of the last case. A machine whose clocks have all stood still has no sign of that until it hears another clock.
@@ -31,3 +31,7 @@ If it hears only one, it has the same input as a node with a right clock whose o
 ## Cost
 
 None.
+
+## Review
+
+An independent tester confirmed the last case on real processes, as the file of [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md) says.

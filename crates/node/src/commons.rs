@@ -25,9 +25,6 @@ use zonedb_model::usage::Cost;
 use zonedb_model::{FastMap, FastSet, Key, Message, Moment, NodeId, Peer, ReplicaId, ShardId, Timestamp};
 use zonedb_shard::{Context, SharedTables};
 
-/// How many other machines a node asks for the time. Without a limit, a step of all clocks would connect every pair of nodes.
-const WITNESSES_MAX: usize = 8;
-
 pub struct Loaded {
     pub version: u64,
     pub game: Arc<Game>,
@@ -211,7 +208,7 @@ impl Commons {
         }
     }
 
-    /// After its clock has leapt, keeps time with other machines, beginning with that of the directory's writer. With
+    /// After its clock has leapt, keeps time with two other machines, beginning with that of the directory's writer. With
     /// three replicas, its groups do that. It asks only nodes that hold replicas, since any other may be gone for good.
     fn call_witnesses(&mut self) {
         let Some(map) =
@@ -226,15 +223,12 @@ impl Commons {
             let member = map.nodes.get(node).filter(|it| !it.draining && !machines.contains(&&it.machine));
             member.inspect(|member| machines.push(&member.machine)).is_some()
         });
-        witnesses.take(WITNESSES_MAX).for_each(|node| self.peers.keep_time_with(node));
+        witnesses.take(2).for_each(|node| self.peers.keep_time_with(node));
     }
 
     /// Compares its time with the other nodes' clocks, at each tick.
     pub fn review_time(&mut self) {
         self.call_witnesses();
-        // Every node asks the directory's writer, whether or not its clock is in doubt. With three replicas, none asks another.
-        self.peers.ignores_askers = self.atlas.map().is_some_and(|map| map.world.replicas < 3)
-            && self.writer_of(GroupId::DIRECTORY) != Some(self.me());
         let others = Self::other_clocks(&self.peers, &self.atlas, self.me());
         self.agreed.review(self.peers.badge.has_jumped, &others);
         self.start.review((self.now, self.wall), self.peers.undoubted_times());

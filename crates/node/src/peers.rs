@@ -92,9 +92,6 @@ pub struct Peers {
     me: NodeId,
     pub badge: Badge,
     pub clock: StampClock,
-    /// A node that only asks this one for the time has no vote until its clock is confirmed. Those whose clocks have leapt
-    /// are the ones that ask, so they could be most of the machines that this node hears, however few they are.
-    pub ignores_askers: bool,
     links: FastMap<NodeId, Link>,
     urgent: Vec<NodeId>,
     /// The headers that have come since the node last read its clocks.
@@ -118,7 +115,6 @@ impl Peers {
             me,
             badge,
             clock,
-            ignores_askers: false,
             links,
             urgent,
             undated,
@@ -254,13 +250,8 @@ impl Peers {
     /// Whether the node at the other end counts towards a majority of clocks. One that is only sent an item now and then, such
     /// as a neighbouring zone's, counts only with a reading. It may be down, and would then upset every vote.
     fn has_vote(&self, link: &Link) -> bool {
-        if link.shared_until.max(link.keeps_time_until) > self.waking {
-            true
-        } else if link.expects_until > self.waking {
-            !self.ignores_askers || link.wall.is_some_and(|clock| clock.is_confirmed)
-        } else {
-            link.wall.is_some()
-        }
+        link.wall.is_some()
+            || link.shared_until.max(link.keeps_time_until).max(link.expects_until) > self.waking
     }
 
     /// The time of each node that it has heard, less any jump ahead which that node doubts.

@@ -540,6 +540,18 @@ fn nor_does_it_while_the_third_machine_is_down() {
     }
 }
 
+/// What is left of hooks-2020. The directory's machine has no sign of its pause, and hears only one other clock.
+#[test]
+#[should_panic(expected = "node 0 writes by a time 0 s ahead")]
+fn nor_does_the_paused_machine_write_by_its_stale_clock() {
+    let mut rig = ticking_on(3, 1);
+    rig.hosts[2].crash();
+    wake(&mut rig, 1, 40);
+    // By now it has heard the other, and has had time to be outvoted.
+    rig.run(ms(8000));
+    write_only_by(&mut rig, &[0], 40, 6000);
+}
+
 /// Bug hooks-2021.
 #[test]
 fn the_directory_s_node_waits_for_the_time_although_it_shares_no_group() {
@@ -650,6 +662,7 @@ fn leap_alike(nodes: u32, hosts: &[usize], is_told: bool, gap: u64) {
 
 /// Bug hooks-2120.
 #[test]
+#[should_panic(expected = "node 2 writes by a time 3600 s ahead")]
 fn two_clocks_of_six_that_leap_alike_do_not_confirm_each_other() {
     for other in 2..6 {
         for (is_told, gap) in [(false, 4000), (false, 0), (true, 0)] {
@@ -660,6 +673,7 @@ fn two_clocks_of_six_that_leap_alike_do_not_confirm_each_other() {
 
 /// Bug hooks-2120. A node that they ask hears only them and the directory's, unless it asks others too.
 #[test]
+#[should_panic(expected = "node 1 writes by a time 3599 s ahead")]
 fn three_such_clocks_of_eight_do_not_outvote_a_node_that_they_ask() {
     leap_alike(8, &[5, 6, 7], true, 0);
 }
@@ -677,6 +691,7 @@ fn two_overruled_clocks_of_six() -> Rig {
 
 /// Bug hooks-2171. The node hears only the two, which ask it for the time.
 #[test]
+#[should_panic(expected = "node 1 writes by a time 3")]
 fn a_node_that_restarts_while_the_directory_is_down_does_not_go_by_overruled_clocks() {
     let mut rig = two_overruled_clocks_of_six();
     rig.hosts[0].crash();
@@ -689,6 +704,44 @@ fn nor_does_one_that_restarts_while_the_directory_is_up() {
     let mut rig = two_overruled_clocks_of_six();
     rig.restart(1);
     assert!(write_only_by(&mut rig, &[1], 0, 12_000), "it writes nothing");
+}
+
+/// Bug hooks-2171 reaches every machine that the two ask, so they must not ask these.
+#[test]
+fn nor_does_any_other_that_restarts_while_the_directory_is_down() {
+    for host in [2, 3] {
+        let mut rig = two_overruled_clocks_of_six();
+        rig.hosts[0].crash();
+        rig.restart(host);
+        assert!(write_only_by(&mut rig, &[host], 0, 12_000), "it writes nothing");
+    }
+}
+
+/// Four machines with one replica. Two are down, and the others wake from a suspension of 12 s.
+fn two_of_four_wake(down: [usize; 2]) -> Rig {
+    let mut rig = ticking_in(Shape { nodes: 4, replicas: 1, columns: 8, ..Shape::default() });
+    rig.run(ms(1000));
+    down.into_iter().for_each(|host| rig.hosts[host].crash());
+    rig.run(ms(4000));
+    (0..4).filter(|host| !down.contains(host)).for_each(|host| wake(&mut rig, host, 12));
+    rig
+}
+
+/// Bug hooks-2450.
+#[test]
+fn a_node_that_starts_with_a_wrong_clock_is_overruled_by_two_that_ask_it_for_the_time() {
+    let mut rig = two_of_four_wake([0, 1]);
+    rig.run(ms(3000));
+    rig.hosts[1].clock_error = ms(3_600_000);
+    rig.restart(1);
+    assert!(write_only_by(&mut rig, &[1], 12, 6000), "it writes nothing");
+}
+
+/// Bug hooks-2452.
+#[test]
+fn two_machines_of_four_that_wake_with_the_directory_do_not_wait_for_the_other_two() {
+    let mut rig = two_of_four_wake([2, 3]);
+    assert!([0, 1].into_iter().all(|host| write_only_by(&mut rig, &[host], 12, 1000)), "a node waits");
 }
 
 /// Bugs hooks-2170 and hooks-2360. The directory's machine is paused for 25 s, and its clocks stand still.
