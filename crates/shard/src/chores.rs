@@ -115,25 +115,31 @@ fn fire_timers(state: &mut State, writer: &mut Writer, context: &mut Context) ->
     CHORES_PER_TICK
 }
 
-/// Fires the shard's first timer if it is long overdue, and this message could take its row away.
+/// Fires a long overdue timer that this message could take away: the shard's first, or else the addressee's own first.
 /// A row that its messages send on at every arrival would otherwise fire no timer, and nor would the rows that it owns.
 ///
-/// A timer can send its row on too, so it goes first only after every second journey. The message then travels just behind
-/// the row, and goes first at the next arrival. The message keeps its turn whatever the timer costs, so timers cannot starve it.
+/// A timer can send its row on too, so it goes first only at half of the arrivals. The message then travels just behind
+/// the row, and goes first at a later one. The message keeps its turn whatever the timer costs, so timers cannot starve it.
 pub fn fire_timer_before(state: &mut State, writer: &mut Writer, context: &mut Context, letter: &Letter) {
-    let Some((_, row)) = writer.agenda.first().filter(|(due, _)| context.wall - *due > TIMER_DELAY_MAX)
-    else {
-        return;
-    };
+    let is_overdue = |due: Timestamp| context.wall - due > TIMER_DELAY_MAX;
+    let Some((_, first)) = writer.agenda.first().filter(|(due, _)| is_overdue(*due)) else { return };
     let addressee = letter.addressee();
-    let fires = (row == addressee || state.rows.get(&row).and_then(owner_of) == Some(addressee))
-        && state.books.trails.get(&addressee).is_some_and(|trail| trail.hops.is_multiple_of(2))
+    let row = if state.rows.get(&first).and_then(owner_of) == Some(addressee) { first } else { addressee };
+    let fires = writer.agenda.due(state, row).is_some_and(is_overdue)
+        && state.books.trails.get(&addressee).is_some_and(|trail| is_turn_of_timer(trail.hops))
         && !state.is_busy()
         && writer.take_turn_of_timer(state, context, row) == Turn::Now;
     if fires {
         rare!("shard: a timer goes before a message");
         Transaction::new(state, writer, context.wall).fire_timer(context, row);
     }
+}
+
+/// Whether a timer goes before a message after so many journeys. This is the Thue-Morse sequence. The count's own parity
+/// would never change for a row that makes two journeys at each move, as a gift to an owner who is away from home does.
+/// With either one or two journeys at each move, the answer is never the same three times running.
+fn is_turn_of_timer(hops: u64) -> bool {
+    hops.count_ones().is_multiple_of(2)
 }
 
 /// The row whose timer is the first that is due.

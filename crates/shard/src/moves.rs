@@ -365,6 +365,7 @@ impl Transaction<'_> {
             self.note(Note::Pointer(id, None));
         }
         if self.state.rows.contains_key(&id) || !id.key().is_minted() {
+            self.rule_out_old_ticks();
             self.note(Note::Trail(id, Some(papers.trail.clone().into())));
         } else {
             self.drop_trail(&papers.trail);

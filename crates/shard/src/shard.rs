@@ -653,9 +653,7 @@ impl Shard {
         self.meet_game(context.game_version);
         self.follow_game(context.game_version, context.schema);
         let (state, writer) = self.writing();
-        if !state.books.ticks.is_empty() {
-            list_old_ticks(state, writer, context.wall);
-        }
+        list_old_ticks(state, writer, context.wall, context.schema);
         chores::chase_strays(state, writer, context);
         !writer.ticks.is_starting(context.wall) || run_start_hooks(state, writer, context)
     }

@@ -108,7 +108,7 @@ pub struct Books {
     /// For each of `ticks`, by its index: the tables for whose rows it has ever run, each with its last interval there.
     #[serde(skip)]
     pub tick_tables: FastMap<(usize, TableId), Interval>,
-    /// The ticks that an earlier release has run, here or where rows have come from. It is set before any tick takes effect.
+    /// The ticks that an earlier release has run, here or where rows have come from. It is set before any tick takes effect or any row arrives.
     #[serde(skip)]
     pub old_ticks: Option<Vec<OldTick>>,
     /// The jobs that are never dropped from `loads`, because they may yet be resumed.

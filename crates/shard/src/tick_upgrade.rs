@@ -2,17 +2,22 @@
 //!
 //! That release kept only the last run of each tick. Before that run the tick's name may have stood for a tick of any other
 //! table, so such a tick runs in no period that had begun by the upgrade. A zone tells this to the zones to which it sends
-//! rows. It is kept for each zone and not for each row, and never concerns the table for which the tick last ran.
+//! rows. It is kept for each zone and not for each row.
+//!
+//! Nor did a row take its runs along when it crossed a border. So in the table for which the tick last ran, the rows that
+//! have ever crossed one are left out of a single period: that of the last transaction before the upgrade.
 
 use crate::mail::Content;
 use crate::shard::Writer;
 use crate::state::{Note, State};
+use crate::ticks::covers;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
-use zonedb_model::ticks::Interval;
+use zonedb_model::schema::Schema;
+use zonedb_model::ticks::{Interval, Schedule};
 use zonedb_model::{RowId, ShardId, TableId, Timestamp};
 
-/// A tick that an earlier release has run in some zone.
+/// A tick that an earlier release has run in some zone, or may have run for a row that came from another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OldTick {
     name: String,
@@ -20,37 +25,57 @@ pub struct OldTick {
     table: Option<TableId>,
     /// No such run was later.
     until: Timestamp,
+    /// When that zone made its last transaction before the upgrade.
+    stopped: Timestamp,
 }
 
 impl State {
     /// Whether an earlier release may have run this tick for the row in the period that contains `wall`, and left no record.
     #[inline]
     pub fn had_turn_unrecorded(&self, row: RowId, tick: &str, interval: Interval, wall: Timestamp) -> bool {
-        self.books.old_ticks.iter().flatten().any(|old| {
-            old.table != Some(row.table())
-                && old.name == tick
-                && !row.is_zone()
-                && interval.period_at(wall) <= old.until
+        self.books.old_ticks.iter().flatten().filter(|old| old.name == tick && !row.is_zone()).any(|old| {
+            let period = interval.period_at(wall);
+            old.table != Some(row.table()) && period <= old.until
+                || covers(interval.period_at(old.stopped), period, interval)
+                    && self.books.trails.contains_key(&row)
         })
     }
 }
 
-/// Lists the ticks that have run so far, unless there is a list. It must come before any run of a tick and any departure.
-pub fn list_old_ticks(state: &mut State, writer: &mut Writer, wall: Timestamp) {
-    if state.books.old_ticks.is_none() {
-        // A logical timestamp of release 0.2 is never before its transaction's time, but a wrong clock may have put it far ahead.
-        let until = Timestamp(state.stamp.0).min(wall);
-        let old = state.books.ticks.iter().map(|last| OldTick {
-            name: last.name.clone(),
-            table: (!last.row.is_zone()).then(|| last.row.table()),
-            until: until.max(last.period),
-        });
-        let note = Note::OldTicks(Some(old.collect()));
-        writer.tail.note(state, note);
+/// Lists the ticks that an earlier release may have run for the rows that are here, unless there is a list.
+#[inline]
+pub fn list_old_ticks(state: &mut State, writer: &mut Writer, wall: Timestamp, schema: &Schema) {
+    let books = &state.books;
+    // This release makes the list before it records a run or a trail, so these can only be from an earlier one.
+    if books.old_ticks.is_some() || books.ticks.is_empty() && books.trails.is_empty() {
+        return;
     }
+    // A logical timestamp of release 0.2 is never before its transaction's time, but a wrong clock may have put it far ahead.
+    let stopped = Timestamp(state.stamp.0).min(wall);
+    let run_here = books.ticks.iter().map(|last| OldTick {
+        name: last.name.clone(),
+        table: (!last.row.is_zone()).then(|| last.row.table()),
+        until: stopped.max(last.period),
+        stopped,
+    });
+    let others = schema.ticks().filter_map(|tick| match tick.schedule {
+        Schedule::EveryRow(_, table) if books.tick_index(&tick.name).is_none() => {
+            Some(OldTick { name: tick.name.clone(), table: Some(table), until: stopped, stopped })
+        }
+        _ => None,
+    });
+    let note = Note::OldTicks(Some(run_here.chain(others).collect()));
+    writer.tail.note(state, note);
 }
 
 impl Transaction<'_> {
+    /// Comes before the record of a tick's run or of a trail, so that neither is taken for an earlier release's.
+    pub fn rule_out_old_ticks(&mut self) {
+        if self.state.books.old_ticks.is_none() {
+            self.note(Note::OldTicks(Some(Vec::new())));
+        }
+    }
+
     /// Comes before rows are sent to a shard. Each writer sends the list there once, and again if it has changed.
     pub fn tell_old_ticks(&mut self, to: ShardId) {
         if let Some(old) = self.state.books.old_ticks.as_ref().filter(|old| !old.is_empty())
@@ -65,7 +90,9 @@ impl Transaction<'_> {
         let mut all = self.state.books.old_ticks.clone().unwrap_or_default();
         for new in theirs {
             match all.iter_mut().find(|old| (&old.name, old.table) == (&new.name, new.table)) {
-                Some(old) => old.until = old.until.max(new.until),
+                Some(old) => {
+                    (old.until, old.stopped) = (old.until.max(new.until), old.stopped.max(new.stopped))
+                }
                 None => all.push(new.clone()),
             }
         }

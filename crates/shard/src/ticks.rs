@@ -18,7 +18,6 @@ use crate::state::{Books, Note, State, Undo};
 use crate::tick_pace::Pace;
 use crate::tick_past::Past;
 use crate::tick_turns::UNKNOWN_INTERVAL;
-use crate::tick_upgrade::list_old_ticks;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -155,7 +154,7 @@ impl Ticks {
 
 /// Whether the period `ran` rules out a run in the period `current`. A period that is further ahead than the next one
 /// came from a clock that has since been corrected, and the tick does not wait for it.
-fn covers(ran: Timestamp, current: Timestamp, interval: Interval) -> bool {
+pub fn covers(ran: Timestamp, current: Timestamp, interval: Interval) -> bool {
     (current..=current + interval.duration()).contains(&ran)
 }
 
@@ -371,7 +370,7 @@ impl Transaction<'_> {
         if let Some(index) = pass.record {
             self.note(Note::TickContinued(index, row));
         } else {
-            list_old_ticks(self.state, self.writer, self.wall);
+            self.rule_out_old_ticks();
             let is_over = |last: &LastRun| last.name == *name && (last.period != period || last.row >= row);
             if let Some(index) = self.state.books.ticks.iter().position(is_over) {
                 self.note(Note::TickPeriodOver(index, *interval));

@@ -218,6 +218,12 @@ impl Agenda {
         self.queue.first().copied()
     }
 
+    /// The time for which a row is in the queue, if it is.
+    pub fn due(&self, state: &State, row: RowId) -> Option<Timestamp> {
+        let first = self.timers(state, row).first()?;
+        Some(self.put_off.get(&row).copied().unwrap_or(first.due))
+    }
+
     /// A row's timers, with the times at which this writer will fire them.
     pub fn timers<'a>(&'a self, state: &'a State, row: RowId) -> &'a [Timer] {
         self.unlogged.get(&row).map_or_else(|| state.timers_of(row), Vec::as_slice)

@@ -41,6 +41,16 @@ export const start = call(thing, {}, again);";
 const BY_ROW_TICK: &str =
     "export const run = everyRow(thing, 20, (ctx, row) => { if (row.steps) step(ctx, row); });
 export const start = call(thing, {}, (ctx) => step(ctx, ctx.get(thing, ctx.key)));";
+/// The runner takes along a row that it does not own, whose timer is due before that of the row that `target` returns.
+const WITH_A_PET: &str = "const again = (ctx) => ctx.send(thing, ctx.key, run, {});
+export const run = handler({}, (ctx) => { ctx.all(thing).forEach((row) => step(ctx, row)); again(ctx); });
+export const purr = handler({}, () => {});
+export const ring = handler({ id: t.key() }, (ctx, { id }) => ctx.update(thing, id, { hits: 1 }));
+export const start = call(thing, {}, (ctx) => {
+  ctx.setTimer(thing, ctx.insert(thing, { at: ctx.get(thing, ctx.key).at }), purr, 300, {});
+  ctx.setTimer(...target(ctx), ring, 400, { id: ctx.key });
+  again(ctx);
+});";
 const BY_ITSELF: [&str; 5] = [BY_INTERVAL, BY_TIMERS, BY_MESSAGES, BY_ORDERED_MESSAGES, BY_ROW_TICK];
 
 struct Race {
@@ -322,6 +332,66 @@ fn a_row_whose_owner_moves_by_messages_fires_its_timer() {
     let mut race = Race::new(&BY_MESSAGES.replace("call(thing, {}, again)", armed));
     race.run(29);
     assert_eq!(race.count(HITS), 1);
+}
+
+/// Bug calls-2481.
+#[test]
+fn the_earlier_timer_of_a_row_that_is_moved_along_does_not_hold_off_the_walkers_own() {
+    let mut race = Race::new(&format!("{WITH_A_PET} const target = (ctx) => [thing, ctx.key];"));
+    race.run(40);
+    assert_eq!(race.count(HITS), 1, "the timer has not fired");
+}
+
+/// What is left of calls-2481.
+#[test]
+#[should_panic(expected = "calls-2481")]
+fn the_earlier_timer_of_a_row_that_is_moved_along_does_not_hold_off_that_of_the_walkers_item() {
+    let target = "const target = (ctx) => [item, ctx.insert(item, { at: { owner: ctx.key } })];";
+    let mut race = Race::new(&format!("{WITH_A_PET}{target}"));
+    race.run(100);
+    assert!(race.count(STEPS) >= 100);
+    assert_eq!(race.count(HITS), 1, "calls-2481: the timer has not fired");
+}
+
+/// An item goes to and fro between two owners who are away from home, so each move takes two journeys. It is made in
+/// `first`, which decides whether its count of journeys is odd or even at each owner. Returns how often it has reported.
+fn toss(source: &str, first: ShardId, round: Duration) -> i64 {
+    let mut world = World::running(&format!(
+        "{HEAD} const args = {{ one: t.key(), two: t.key(), judge: t.key() }};
+        const pass = (ctx, {{ one, two }}) =>
+          ctx.update(item, ctx.key, {{ at: {{ owner: ctx.get(item, ctx.key).at.owner === one ? two : one }} }});
+        export const report = handler(args, (ctx, {{ judge }}) => ctx.send(thing, judge, got, {{}}));
+        export const light = call(thing, {{ one: t.key(), two: t.key() }}, (ctx, owners) => {{
+          begin(ctx, ctx.insert(item, {{ at: {{ owner: ctx.key }} }}), {{ ...owners, judge: ctx.key }});
+        }});
+        {source}"
+    ));
+    let owners = [world.join(C, A), world.join(SHARDS[3], B)];
+    let judge = world.join(A, first);
+    let mut race = Race { world, runner: judge, sender: judge };
+    race.call(first, judge, "light", &owners.map(|key| Value::Int(key as i64))).unwrap();
+    for _ in 0..60 {
+        race.world.wall = race.world.wall + round;
+        race.run(1);
+    }
+    int(&race.world.find(player(judge)).unwrap().1, HITS)
+}
+
+/// Bug calls-2481.
+#[test]
+fn a_row_whose_messages_move_it_by_two_journeys_at_a_time_fires_its_timer() {
+    let source = "export const run = handler(args, (ctx, it) => { pass(ctx, it); ctx.send(item, ctx.key, run, it); });
+        const begin = (ctx, id, it) => { ctx.setTimer(item, id, report, 400, it); ctx.send(item, id, run, it); };";
+    assert_eq!([B, C].map(|first| toss(source, first, Duration::ZERO)), [1, 1]);
+}
+
+/// Bug calls-2482. Commits are so slow here that the timer is long overdue at every arrival.
+#[test]
+fn a_row_whose_timer_moves_it_by_two_journeys_at_a_time_gets_its_messages() {
+    let source = "export const run = handler(args, (ctx, it) => { pass(ctx, it); ctx.send(item, ctx.key, report, it); });
+        const begin = (ctx, id, it) => ctx.setInterval(item, id, run, 16, it);";
+    let reports = [B, C].map(|first| toss(source, first, Duration::from_secs(1)));
+    assert!(reports.iter().all(|count| *count >= 25), "of 30 messages, {reports:?} have run");
 }
 
 /// What is left of calls-1981.

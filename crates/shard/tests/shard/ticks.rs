@@ -673,6 +673,9 @@ fn a_row_is_not_run_again_in_the_same_period_if_its_tick_went_to_another_table_b
     }
 }
 
+const CROSSED: [&[u8]; 2] =
+    [include_bytes!("release-0.2/crossed-0.bin"), include_bytes!("release-0.2/crossed-1.bin")];
+
 /// A world whose first zones start from checkpoints that commit 501c02f wrote. It had paid `WAGE` to the first two players
 /// of zone `A`, 5 s ago. Returns the second of them too.
 fn upgraded(checkpoints: &[&[u8]]) -> (World, u64) {
@@ -689,24 +692,62 @@ fn upgraded(checkpoints: &[&[u8]]) -> (World, u64) {
     (world, key)
 }
 
-/// logic-2500 is open. Under release 0.2, the player was paid and then went to `B`.
+/// Bugs logic-2500 and logic-2480. Under release 0.2, the player was paid and then went to `B`.
 #[test]
-#[should_panic(expected = "paid twice in the period of the upgrade")]
 fn a_row_that_crossed_a_border_before_an_upgrade_is_not_run_again_in_that_period() {
-    let (mut world, _) =
-        upgraded(&[include_bytes!("release-0.2/crossed-0.bin"), include_bytes!("release-0.2/crossed-1.bin")]);
+    let (mut world, _) = upgraded(&CROSSED);
     publish(&mut world, WAGE);
     assert_eq!(counts(&world, B), [1], "paid twice in the period of the upgrade");
 }
 
-/// logic-2500 is open. Under release 0.2, `WAGE` then became a tick of every second that paid only the first player.
+/// Bugs logic-2500 and logic-2480. Under release 0.2, `WAGE` then became a tick of every second that paid only the first player.
 #[test]
-#[should_panic(expected = "paid twice in the period of the upgrade")]
 fn a_row_is_not_run_again_in_the_same_period_if_its_ticks_interval_changed_before_an_upgrade() {
     let (mut world, key) = upgraded(&[include_bytes!("release-0.2/interval-0.bin")]);
     world.call(key, "move", &[middle(B)]).unwrap();
     publish(&mut world, WAGE);
     assert_eq!(counts(&world, B), [1], "paid twice in the period of the upgrade");
+}
+
+#[test]
+fn a_row_that_crossed_a_border_before_an_upgrade_is_left_out_of_that_period_everywhere_and_of_no_other() {
+    let (mut world, key) = upgraded(&CROSSED);
+    publish(&mut world, WAGE);
+    world.call(key, "move", &[middle(SHARDS[2])]).unwrap();
+    world.keep_busy(SHARDS[2], 300);
+    world.fail_over(SHARDS[2]);
+    world.wait(1);
+    assert_eq!(counts(&world, SHARDS[2]), [1]);
+    pass(&mut world, 3_600_000);
+    assert_eq!([counts(&world, A), counts(&world, SHARDS[2])], [[2], [2]]);
+}
+
+#[test]
+fn a_period_that_began_while_a_world_was_down_for_its_upgrade_leaves_no_row_out() {
+    let (mut world, _) = upgraded(&CROSSED);
+    world.wall = world.wall + Duration::from_secs(3600);
+    publish(&mut world, WAGE);
+    assert_eq!([counts(&world, A), counts(&world, B)], [[2], [2]]);
+}
+
+#[test]
+fn a_world_that_was_not_upgraded_runs_a_row_that_crossed_a_border_before_the_tick_was_published() {
+    let mut world = world("");
+    world.join(A, B);
+    world.replace_game(&format!("{HEAD}{WAGE}"));
+    SHARDS.into_iter().for_each(|shard| world.fail_over(shard));
+    world.wait(1);
+    assert_eq!(counts(&world, B), [1]);
+}
+
+/// What is left of logic-2500.
+#[test]
+#[should_panic(expected = "logic-2500")]
+fn a_row_that_crossed_a_border_is_not_run_again_if_its_tick_was_unpublished_during_an_upgrade() {
+    let (mut world, key) = upgraded(&CROSSED);
+    world.call(key, "move", &[middle(B)]).unwrap();
+    publish(&mut world, WAGE);
+    assert_eq!(counts(&world, B), [1], "logic-2500: paid twice in the period of the upgrade");
 }
 
 /// Bug logic-1481.
@@ -752,10 +793,10 @@ fn a_tick_of_the_zone_makes_no_zone_keep_a_record_of_rows_that_have_crossed_a_bo
     const ROWS: usize = 100;
     const LEAVE: &str = "export const leave = call(thing, {}, (ctx) => ctx.delete(thing, ctx.key));";
     const DAILY: &str = "export const daily = everyZone(86_400_000, (ctx) => { ctx.insert(thing, { at: ctx.zone.centre }); });";
-    let [without, with] = ["", DAILY].map(|tick| {
+    let [without, with, upgraded] = [("", false), (DAILY, false), (DAILY, true)].map(|(tick, upgrades)| {
         let mut world = world(&format!("{LEAVE}{tick}"));
         world.settle();
-        if !tick.is_empty() {
+        if upgrades {
             upgrade(&mut world, A, &[]);
         }
         for key in (0..ROWS).map(|index| key_at(A, index)) {
@@ -767,7 +808,9 @@ fn a_tick_of_the_zone_makes_no_zone_keep_a_record_of_rows_that_have_crossed_a_bo
         [A, B].map(|zone| world.zone(zone).follower.image().encode().len()).iter().sum::<usize>()
     });
     // The tick's own row and record take less than 2 bytes for each deleted row.
-    assert!(with < without + 2 * ROWS, "the zones hold {with} bytes, against {without} without the tick");
+    for with in [with, upgraded] {
+        assert!(with < without + 2 * ROWS, "the zones hold {with} bytes, against {without} without the tick");
+    }
 }
 
 #[test]
