@@ -92,7 +92,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-9](bugs/backup-9-resumed-load-doubles-rows.md) | An interrupted load that was run again doubled rows | fixed |
 | [backup-10](bugs/backup-10-keys-minted-twice.md) | A restored world minted keys that another world of the same past had minted | partly fixed |
 | [backup-2341](bugs/backup-2341-two-backups-give-the-same-keys.md) | The first restores from two backups of one world minted the same keys | partly fixed |
-| [logic-2500](bugs/logic-2500-row-is-ticked-twice-at-the-upgrade.md) | A row can be ticked twice in the period of the upgrade from release 0.2 | open |
+| [logic-2500](bugs/logic-2500-row-is-ticked-twice-at-the-upgrade.md), logic-2480 | A row can be ticked twice in the period of the upgrade from release 0.2 | partly fixed |
 | [backup-29](bugs/backup-29-loaded-key-minted-again.md) | A world minted the key of a row that had come from another grid | fixed |
 | [hooks-1](bugs/hooks-1-late-arrival.md) | A late arrival brings back a player who has gone | fixed |
 | [hooks-2](bugs/hooks-2-old-reports.md) | `onDisconnect` deletes a player who has been playing for 11 s | fixed |
@@ -460,6 +460,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [calls-1980](bugs/calls-1980-waited-calls-starve-their-row.md) | Calls that had waited for their row held off its timers and messages | fixed |
 | [calls-2100](bugs/calls-2100-writes-in-place-keep-a-row-walking.md) | Calls that only write in place kept a row walking, and so held off its timers | fixed |
 | [calls-1981](bugs/calls-1981-messages-to-itself-hold-off-timers.md) | A row that moves by messages to itself fires none of its timers until it stops | partly fixed |
+| [calls-2481](bugs/calls-2481-walker-still-fires-no-timer.md) | A row that moves by messages to itself could still fire none of its own timers | partly fixed |
+| [calls-2482](bugs/calls-2482-timer-starves-messages.md) | On slow disks, a timer that gave its row away held off that row's messages | fixed |
 | [checks-1241](bugs/checks-1241-deposed-twin-counts-as-leader.md) | The simulator took a deposed twin for a leader while its group was between two others | fixed |
 | [replication-1260](bugs/replication-1260-a-directory-behind-its-nodes-map.md) | A directory that has lost commits makes changes that no node takes | partly fixed |
 | [backup-1280](bugs/backup-1280-waiting-agent-reports-nothing.md) | An agent that waited for a replica served no age, and told `zonedb status` nothing | fixed |

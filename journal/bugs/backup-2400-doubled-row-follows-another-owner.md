@@ -22,3 +22,7 @@ An envelope waits while it has a row whose other copy is in such a list, as it a
 ## Cost
 
 Only a world that has lost transactions is affected. The envelope, and those behind it, wait until the stored copy has left. The row then stays doubled until its copies meet again or a restore drops one.
+
+## Review
+
+An independent tester read the fix, and did not attack it directly. The tester's six soak tests on real processes, with kills, pauses, backups and restores, all held.

@@ -23,9 +23,11 @@ Timers and messages must therefore take turns, and whose turn it is must travel 
 Before a message runs on a row that has made an even number of journeys, the writer now fires the zone's first timer, if that is over 250 ms overdue and is on that row or on one that it owns (`fire_timer_before` in `chores.rs`).
 If the timer moves the row, the message follows just behind it, and goes first at the next arrival. At most one timer goes before each message. Timers keep their order, and so do messages.
 
+That rule has since been changed in two ways. The turn no longer rests on the count's parity ([calls-2482](calls-2482-timer-starves-messages.md)), and the row's own timer need not be the zone's first ([calls-2481](calls-2481-walker-still-fires-no-timer.md)).
+
 On real processes the tester's timer now fires 0.26 s late.
 
-**What is left.** If the handler also moves rows that its row does not own, their timers still wait until the walk stops. Letting any row's timer go first was not built: it could send a row on when it is the turn of that row's messages.
+**What is left.** If the handler also moves rows that its row does not own, their timers still wait until the walk stops, and so do the later timers of the rows that it owns. Letting any row's timer go first was not built: it could send a row on when it is the turn of that row's messages.
 To avoid the bug, move such a group with a timer.
 
 ## Test
@@ -37,4 +39,8 @@ To avoid the bug, move such a group with a timer.
 
 ## Cost
 
-No format changes. The timers of such a row are about 250 ms late, and at most one fires for each message at every second border. A message can take one more border to reach a row that an overdue timer moves.
+No format changes. The timers of such a row are about 250 ms late, and at most one fires for each message at half of the borders. A message can take two more borders to reach a row that an overdue timer moves.
+
+## Review
+
+An independent tester ran six soak tests on real processes, with kills, pauses, backups and restores, on worlds that were new or upgraded from release 0.1 or 0.2. All held. The tester judged the changed tests to be at least as strict as before, and found calls-2481 and calls-2482.

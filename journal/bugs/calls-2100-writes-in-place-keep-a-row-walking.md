@@ -30,3 +30,5 @@ A row that walks by messages while one of its timers is over 1 s overdue is agai
 
 An independent tester measured that cost on real processes, and named it calls-2160. In an endless walk 137 of 148 calls were refused, against none before this fix and all before the fix of calls-1001. In a walk of 4.4 s it was 18, against none and 29.
 Rows that timers or ticks move, and rows without a timer, got no new refusals. The tester judged the fix better than its bug, because it is nowhere worse than release 0.2.
+
+That was before the fix of calls-1981, whose file has the later review.

@@ -21,8 +21,8 @@ The second attempt keeps nothing for each row (`tick_upgrade.rs`). At the upgrad
 A tick of that name for any *other* table then runs no row in a period that had begun by that time. A writer sends the list to another zone once, ahead of the first rows that it sends there, and that zone adds it to its own.
 A tick that has kept its table is never affected, so logic-1481 does not come back.
 
-**What release 0.2 did not record.** That release allowed a row that crossed a border to run in both zones, and kept no record of it. A row that had left its zone *before* the upgrade can therefore still have a second run in the period of the upgrade.
-So can a row whose run release 0.2 forgot because a publish changed the tick's interval. Both are [logic-2500](logic-2500-row-is-ticked-twice-at-the-upgrade.md).
+**What release 0.2 did not record.** That release allowed a row that crossed a border to run in both zones, and kept no record of it. A row that had left its zone *before* the upgrade could therefore still have a second run in the period of the upgrade.
+So could a row whose run release 0.2 forgot because a publish changed the tick's interval. Both are [logic-2500](logic-2500-row-is-ticked-twice-at-the-upgrade.md), whose fix extends the list to rows of the tick's own table.
 
 ## Test
 
@@ -33,3 +33,7 @@ On real processes that were upgraded from release 0.2, the player ends with 200 
 
 Logs and checkpoints have a new record, and there is a new kind of envelope. In an upgraded world that has ticks, each writer sends one such envelope to each zone to which it sends rows, and another whenever its list changes.
 If a tick's name has ever changed tables, rows that had not had their run can miss the period of the upgrade.
+
+## Review
+
+An independent tester ran six soak tests on real processes, with kills, pauses, backups and restores, on worlds that were new or upgraded from release 0.1 or 0.2. All held. The tester judged the changed tests to be at least as strict as before, and showed logic-2500 on real processes.

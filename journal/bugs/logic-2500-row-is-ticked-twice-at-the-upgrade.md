@@ -1,10 +1,10 @@
 # logic-2500: A row can be ticked twice in the period of the upgrade from release 0.2
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
-The fixer of [logic-1201](logic-1201-tick-changed-tables-before-the-upgrade.md) found it by reading. Both cases have since been shown on real processes that were upgraded from commit 501c02f.
+The fixer of [logic-1201](logic-1201-tick-changed-tables-before-the-upgrade.md) found it by reading. An independent tester found the first case too, and named it logic-2480. Both cases have since been shown on real processes that were upgraded from commit 501c02f.
 In each, a daily `everyRow` had paid a player 100 gold under release 0.2, and the player had 200 later that day, which breaks T1.
 
 1. The player crossed a border before the upgrade. Its new zone paid it again when it started.
@@ -18,24 +18,34 @@ Release 0.2 kept one record for each tick in a zone: the period and the row of i
 
 ## Fix
 
-None was built. What follows is an argument.
+The data does not say whether a row has had its run, so a cure must skip rows that may not have had it. T1 allows that. Skipping the period for every row was considered and not built, since it would end every pass that the upgrade interrupted.
 
-In the first case, the data does not say whether a row has had its run. A row that was paid and then crossed looks like one that crossed between the passes of two zones and was paid by neither, or one that a pass had yet to reach.
-The log's account of each run is trimmed after the retention, which is usually far shorter than a day. So the only cure is to skip the period of the upgrade for every row of every upgraded world.
-T1 would allow that. But each world would then lose the rest of a pass that the upgrade interrupted, and a daily tick would not run that day in any zone in which it had yet to run. That would harm more players than the bug does.
+The data does say whether a row has ever crossed a border, and only such rows are at risk. They are now left out of one period: the one in which their zone made its last transaction before the upgrade (`tick_upgrade.rs`).
+This uses the list of [logic-1201](logic-1201-tick-changed-tables-before-the-upgrade.md), which goes ahead of the rows that leave a zone, so it cures the second case too. A zone that never ran a tick lists those that the game declares at the upgrade.
+A zone knows that it was upgraded because it has records of ticks or of journeys but no list. This release writes an empty list before the first such record, so a world that was not upgraded skips nothing.
+Rows that crossed before the upgrade are not told apart from those that cross later in that period, as the tester had proposed. That would need a mark on each row as it moves on, and such marks caused [logic-1481](logic-1481-walker-ends-a-pass.md) and [logic-1582](logic-1582-periods-of-deleted-rows-fill-memory.md).
 
-In the second case, the old record is the same as that of a pass which has not reached the row. A cure must again skip the period for rows that may not have had their run, though here only for those that leave such a zone.
-That has not been tried. An earlier change to what departing rows take along after an upgrade caused [logic-1481](logic-1481-walker-ends-a-pass.md) and [logic-1582](logic-1582-periods-of-deleted-rows-fill-memory.md).
+On real processes, with release 0.2 killed, the tester's two players who had crossed end with 200 gold without the fix, and with 100 gold with it.
+
+**What is left.**
+
+- Release 0.2 can make the second run itself, whenever a zone gets a new writer. That happens while its nodes shut down in order. With the tester's script, which sends SIGTERM, one player still ended with 200 gold in five runs of six. In the two of those that recorded the time of each run, the second was made before release 0.2 had exited. No later release can prevent that.
+- A zone that never ran a tick does not list it if the game lacks it at the upgrade. If the tick comes back in that period, it can run again for a row that had crossed.
+- A row that is in transit at the upgrade is not covered if its destination has held no row that had crossed a border and has not run the tick, or has made no transaction in that period. This is known only from reading the code.
 
 ## Test
 
-`a_row_that_crossed_a_border_before_an_upgrade_is_not_run_again_in_that_period` and `a_row_is_not_run_again_in_the_same_period_if_its_ticks_interval_changed_before_an_upgrade`, in `crates/shard/tests/shard/ticks.rs`, are expected to fail.
-They start from checkpoints that commit 501c02f wrote.
+These are in `crates/shard/tests/shard/ticks.rs`. All but the test of a world that was not upgraded start from checkpoints that commit 501c02f wrote.
+
+- `a_row_that_crossed_a_border_before_an_upgrade_is_not_run_again_in_that_period`, `a_row_is_not_run_again_in_the_same_period_if_its_ticks_interval_changed_before_an_upgrade` and `a_row_that_crossed_a_border_before_an_upgrade_is_left_out_of_that_period_everywhere_and_of_no_other` fail without the fix.
+- `a_period_that_began_while_a_world_was_down_for_its_upgrade_leaves_no_row_out` and `a_world_that_was_not_upgraded_runs_a_row_that_crossed_a_border_before_the_tick_was_published` check that nothing else is skipped.
+- `a_row_that_crossed_a_border_is_not_run_again_if_its_tick_was_unpublished_during_an_upgrade` is expected to fail.
 
 ## Cost
 
-None.
+A row that has ever crossed a border, and that had not had its run when release 0.2 stopped, misses that one period. A zone whose clock is behind leaves it out of the period before too.
+Each entry of the list has one more timestamp, and each zone logs the empty list once, at its first arrival.
 
 ## Review
 
-Nobody but its author has checked the argument yet.
+Nobody but its author has checked the fix yet.

@@ -26,3 +26,7 @@ Timestamps in replicated logs and in copies of the shared tables are not checked
 ## Cost
 
 None.
+
+## Review
+
+An independent tester read the fix, and did not attack it directly. The tester's six soak tests on real processes, with kills, pauses, backups and restores, all held.
