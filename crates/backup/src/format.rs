@@ -26,7 +26,8 @@
 //! body      an LZ4 block of postcard data
 //! ```
 //!
-//! Any change to the types in this file needs a new [`VERSION`], and a new set of files in `tests/golden`.
+//! Any change to the types in this file needs a new set of files in `tests/golden`, and the earlier sets must still be read.
+//! It also needs a new [`VERSION`] if a release has written the present one.
 
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;

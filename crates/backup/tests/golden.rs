@@ -1,13 +1,14 @@
 //! A small backup of a real cluster, as each version of the format wrote it, and every way to spoil one object of it.
 //!
-//! `golden/make.sh` made the files. They are never made again: a new version of the format gets a new folder.
+//! `golden/make.sh` made the files. They are never made again: a change of the format gets a new folder.
+//! The segments of `format-2` have no mark, and those of `format-2-marked` have one as soon as the directory has committed it.
 
 use bytes::Bytes;
 use std::path::Path;
 use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use std::time::Duration;
 use zonedb_backup::{Backup, Error, MemoryStore, Origin, Restored, Store, Target};
-use zonedb_model::backup::{Comparison, ReplicaSurvey, Survey};
+use zonedb_model::backup::{Comparison, Mark, ReplicaSurvey, Survey};
 use zonedb_model::fencing::Branch;
 use zonedb_model::{NodeId, Position, Timestamp};
 use zonedb_shard::Shard;
@@ -22,7 +23,7 @@ fn load(folder: &Path, prefix: &str, store: &MemoryStore) {
     }
 }
 
-fn of_format(version: u32) -> MemoryStore {
+fn of_format(version: impl std::fmt::Display) -> MemoryStore {
     let store = MemoryStore::default();
     load(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/golden/format-{version}")), "", &store);
     store
@@ -101,6 +102,14 @@ fn a_copy_with_the_same_addresses_and_another_token_cannot_claim_a_backup_that_a
 #[test]
 fn format_2_is_restored() {
     check_contents(of_format(2));
+}
+
+#[test]
+fn format_2_with_marks_is_restored_and_only_it_has_a_mark() {
+    check_contents(of_format("2-marked"));
+    let mark = |version| Backup::open(&of_format(version)).unwrap().log_ends().unwrap().mark;
+    assert_eq!((mark("1"), mark("2")), (None, None));
+    assert_eq!(mark("2-marked"), Some(Mark { series: 1_531_032_372, number: 10 }));
 }
 
 fn check_contents(store: MemoryStore) {

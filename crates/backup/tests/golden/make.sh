@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Writes a small backup of a real cluster, for a new version of the format: make.sh PATH/TO/zonedb NEW-FOLDER
+# Writes a small backup of a real cluster, for a change of the format: make.sh PATH/TO/zonedb NEW-FOLDER
 set -euo pipefail
 zonedb=$(realpath "$1") backup=$(realpath "$2") driftmere=$(realpath "$(dirname "$0")/../../../../games/driftmere")
 work=$(mktemp -d)

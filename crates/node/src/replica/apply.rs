@@ -110,7 +110,10 @@ impl Replica {
                     node.learn(MapUpdate::Deltas(vec![delta]));
                 }
             }
-            (Payload::Mark(mark), Machine::Directory(Some(directory))) => directory.raise(mark),
+            (Payload::Mark(mark), Machine::Directory(Some(directory))) => {
+                directory.raise(mark);
+                self.progress.has_marked = true;
+            }
             _ => {}
         }
         if let Machine::Directory(Some(directory)) = &self.machine

@@ -24,6 +24,9 @@ const KEPT_FOR: Duration = Duration::from_secs(3);
 const KEPT_UNREAD_FOR: Duration = Duration::from_secs(30);
 /// The directory takes no mark while it has this many entries that are not committed.
 const UNCOMMITTED_MAX: u64 = 8;
+/// If its disks have been stuck since its last mark, the directory takes the next only this long after it. Marks can keep slow
+/// disks so busy that they count as stuck, and nodes give up on a dead gateway only after 8 s without that.
+const MARK_PAUSE: Duration = Duration::from_secs(30);
 
 /// The snapshot that a replica is making or holding for the backup agent.
 #[derive(Default)]
@@ -86,7 +89,13 @@ impl Replica {
     /// Proposes a backup's mark, if this replica writes the directory and that is committing.
     pub fn propose_mark(&mut self, node: &mut Commons, mark: Mark) {
         let uncommitted = self.raft.raft_log.last_index() - self.raft.raft_log.committed;
-        if self.planner().is_some() && !node.writes.has_failed() && uncommitted < UNCOMMITTED_MAX {
+        let is_paused = matches!(self.progress.last_mark, Some((at, true)) if node.now - at < MARK_PAUSE);
+        if self.planner().is_some()
+            && !node.writes.has_failed()
+            && uncommitted < UNCOMMITTED_MAX
+            && !is_paused
+        {
+            self.progress.last_mark = Some((node.now, false));
             self.propose(node, &Payload::Mark(mark));
         }
     }
