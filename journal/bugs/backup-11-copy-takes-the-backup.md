@@ -69,13 +69,15 @@ An independent tester reran the first case on real processes after the branch wa
 An independent tester of the comparison restarted the agent 441 times on real processes, while nodes were killed, paused, wiped and drained, and saw no false refusal. Four copies that had diverged were refused.
 It read the tests that the fix changed, and found each at least as strict as before. It found [backup-1220](backup-1220-standby-exits-after-a-loss-of-data.md) and [backup-1280](backup-1280-waiting-agent-reports-nothing.md), which the comparison caused.
 
-The mark has had no independent review yet.
+An independent tester of the mark started agents 348 times on real processes, with two locations and a standby, under kills, power loss, wipes, pauses, isolation and slow disks. None was refused, and every acknowledged call was in the export. The longest run took 4 minutes.
+The agents kept running after an accepted loss of data, a copy that had overtaken the backup was refused, and data folders of release 0.1 opened. The tester judged the changed tests to be at least as strict as before.
+It found [backup-2460](backup-2460-marks-stall-a-slow-directory.md), which the mark had caused, and that segments with a mark had no golden files. Those are now in `crates/backup/tests/golden/format-2-marked`.
 
 **Still open:** a copy at the live world's addresses, with its admin token or with a backup of an earlier release, is accepted if its logs pass and it meets one of these conditions.
 
 - It has the backup's last mark, because it was made after the newest moment. It then lacks nothing that can be restored. The copy and the backup are exactly what the live world and its backup would be after a restart, so no rule can refuse one and accept the other.
 - The backup has no mark, because only an earlier release has written to it. Nothing in such a backup says more than its logs do, and the live world looks the same after the upgrade. This ends within seconds of the first start of the live world's agent.
-- It was made while the agent could not raise the mark, because the directory was stopped or out of reach, and that lasted until the backup's end. Storing no moments meanwhile would close this, but would lose the live world's own transactions just when it is in trouble.
+- It was made while the agent could not raise the mark, because the directory was stopped, out of reach or [pausing its marks](backup-2460-marks-stall-a-slow-directory.md) for stuck disks, and that lasted until the backup's end. Storing no moments meanwhile would close this, but would lose the live world's own transactions just when it is in trouble.
 - Its directory has no writer when its agent starts, and every log is seen to pass through the backup's end. It then lacks nothing that is stored.
 - Its agent has been writing to a copy of the backup itself, and has raised the shared series of marks beyond the live backup's.
 

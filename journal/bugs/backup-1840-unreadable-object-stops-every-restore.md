@@ -43,4 +43,4 @@ An independent tester ran the script that first showed this bug against the fix,
 
 The tester found [backup-2060](backup-2060-partial-outage-loses-the-buffer.md), which this fix had caused, and [backup-2061](backup-2061-unreadable-game-is-not-reported.md), which it had left. A suspicion of the tester's led to [backup-2064](backup-2064-unreadable-segment-hides-used-keys.md), which it had also caused.
 
-The rising age has had no independent review yet.
+An independent tester of the rising age made snapshots unreadable on real processes. The backup was then no longer reported as current, and it recovered.

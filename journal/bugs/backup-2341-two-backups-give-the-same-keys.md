@@ -47,4 +47,4 @@ A restored world gives up an eighth of its range on average, and at most a quart
 
 ## Review
 
-It has had no independent review yet.
+An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held.

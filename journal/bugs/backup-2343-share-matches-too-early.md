@@ -24,4 +24,7 @@ One commit for a command that changes nothing.
 
 ## Review
 
-REVIEW
+An independent tester ran the script that first showed this bug against the fix, also with a large file, and the fix held. It interrupted 66 publishes and shares at random, and got no wrong answer.
+`zonedb dev`, six concurrent commands and a restored world behaved as they should. It judged the changed tests to be at least as strict as before.
+
+By reading alone, it noted that a share without edits does not cancel another command's upload whose last part is still on its way.

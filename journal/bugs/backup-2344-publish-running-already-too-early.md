@@ -24,4 +24,7 @@ A publish that changes nothing takes 1 s longer, and `zonedb commands` lists it 
 
 ## Review
 
-REVIEW
+An independent tester ran the script that first showed this bug against the fix, and the fix held. It interrupted 66 publishes and shares at random, and got no wrong answer.
+`zonedb dev`, six concurrent commands and a restored world behaved as they should. It judged the changed tests to be at least as strict as before.
+
+By reading alone, it noted that the answer "running already" does not wait for the nodes to load the game.
