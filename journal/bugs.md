@@ -529,6 +529,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [checks-1940](bugs/checks-1940-audit-no-longer-makes-a-row-forget.md) | The full audit exited with 2, because its fast clocks no longer made a row forget | fixed |
 | [checks-1941](bugs/checks-1941-audits-flood-is-only-throttled.md) | The full audit exited with 2, because its flood was throttled before it could overload a zone | fixed |
 | [backup-1901](bugs/backup-1901-mended-row-follows-a-former-owner.md) | After a restore has mended a world, a row can be sent after its former owner | fixed |
+| [backup-2520](bugs/backup-2520-mended-row-stays-behind-its-owner.md) | After a restore had mended a world, a row could stay in another zone than its owner | fixed |
 | [backup-2400](bugs/backup-2400-doubled-row-follows-another-owner.md) | In a running world, a doubled row was sent after the owner of its other copy | fixed |
 | [checks-1942](bugs/checks-1942-another-program-takes-the-audits-port.md) | The audit reports a broken promise if another program takes a stopped server's port | fixed |
 | [hooks-2080](bugs/hooks-2080-held-welcome-gets-healthy-calls-refused.md) | A wait for the `Welcome` got calls to a healthy, slow zone refused | fixed |

@@ -337,8 +337,15 @@ fn mend_orders(shards: &mut [Shard], latest: &FastMap<RowId, Whereabouts>) {
 
 /// Sends on the rows that were with a copy of their owner which has been dropped.
 fn chase_owners(state: &mut State) {
+    // A deletion leaves the rows that were given to its owner meanwhile, and another copy of that owner may live on.
+    let deleted = FastSet::from_iter(state.books.errands.after(Seq(0)).filter_map(|errand| match **errand {
+        Errand::Followed { owner, to: None } => Some(owner),
+        _ => None,
+    }));
     let is_stray = |(id, cells): &(&RowId, &Cells)| {
-        owner_of(cells).is_some_and(|owner| state.route(owner).is_some()) && !state.is_withheld(**id)
+        owner_of(cells).is_some_and(|owner| {
+            state.route(owner).is_some() && (deleted.contains(&owner) || !state.is_withheld(**id))
+        })
     };
     let strays = Vec::from_iter(state.rows.iter().filter(is_stray).map(|(id, _)| *id));
     for rows in strays.chunks(STRAYS_A_STEP) {

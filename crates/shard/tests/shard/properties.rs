@@ -204,6 +204,33 @@ fn after_a_restore_a_row_does_not_follow_the_owner_of_a_copy_that_was_dropped() 
     check_places(world).unwrap();
 }
 
+/// Bug backup-2520. An item is given to a large owner that is being deleted, and the restore brings back an older copy of it.
+#[test]
+fn after_a_restore_a_row_follows_an_owner_whose_later_copy_was_being_deleted() {
+    use Step::{Carry, Commit};
+    let [a, b, c, _] = SHARDS;
+    let call = |key, name, arg| Step::Call { key, session: 0, name, args: vec![arg] };
+    let (here, owner) = (|key, name| call(key, name, point(0, 0)), || Value::Row(player(0)));
+    let steps = [
+        vec![call(0, "join", point(1000, 0)), Commit(a), Carry(a, b), here(0, "join"), here(0, "join")],
+        vec![
+            here(0, "make"),
+            here(3, "join"),
+            here(0, "move"),
+            call(1, "make", owner()),
+            Commit(b),
+            Carry(b, a),
+        ],
+        vec![here(1, "join"), call(0, "quit", Value::Int(0)), call(2, "make", owner())],
+        vec![Commit(c), Carry(c, a), Commit(a)],
+    ];
+    let mut world = begin(steps.concat(), Limits { carried_bytes: 0, ..Limits::default() });
+    world.go_back(b, 0);
+    world.restore();
+    come_to_rest(&mut world);
+    check_places(world).unwrap();
+}
+
 proptest! {
     #[test]
     fn calls_run_once_wealth_is_conserved_and_every_row_ends_where_it_belongs(steps in steps()) {
