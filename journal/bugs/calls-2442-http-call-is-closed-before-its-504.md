@@ -13,7 +13,7 @@ A gateway waits 30 s for an exchange. An HTTP request also had 30 s, which began
 
 ## Fix
 
-An HTTP request has 35 s. One whose body takes over about 4 s to arrive can still be closed first.
+An HTTP request has 45 s. The first fix gave it 35 s, which was [too little](calls-2550-http-call-with-a-slow-first-step.md). One whose body takes over about 4 s to arrive can still be closed first.
 
 ## Test
 

@@ -464,6 +464,16 @@ fn t3_judges_a_search_although_a_row_outside_its_circle_is_in_two_starting_pictu
 /// or only `adds` a key. The client has had the second zone up to 450 ms, which then left its frontier.
 /// The friend is `created` at some time, and at 150 ms the traveller `visits` some zone.
 fn forbids_reset_ahead_of_a_column(created: Option<u64>, adds: bool, visits: Option<ShardId>) -> bool {
+    forbids_reset_ahead_of_changes(created, adds, visits, false)
+}
+
+/// The same. If it `undoes` that change, the column is as before from 300 ms on.
+fn forbids_reset_ahead_of_changes(
+    created: Option<u64>,
+    adds: bool,
+    visits: Option<ShardId>,
+    undoes: bool,
+) -> bool {
     let mut scene = Scene::new(&GAME.replace("t.key().optional()", "t.list(t.key()).optional()"));
     let mut locals = (100..).map(Key).filter(|key| GRID.home(*key) == ZONES[0]);
     let [friend, traveller, other] = [(); 3].map(|()| locals.next().unwrap());
@@ -480,7 +490,13 @@ fn forbids_reset_ahead_of_a_column(created: Option<u64>, adds: bool, visits: Opt
 
     let then = if adds { list(&[friend, traveller, other]) } else { list(&[traveller]) };
     let [old, new] = [list(&[friend, traveller]), then].map(|value| Cells::new([(ColumnId(1), value)]));
-    let mut changes = vec![(200, Change::Update { id: player(ME, ZONES[0]).id, old, new })];
+    let update = |old: &Cells, new: &Cells| Change::Update {
+        id: player(ME, ZONES[0]).id,
+        old: old.clone(),
+        new: new.clone(),
+    };
+    let mut changes = vec![(200, update(&old, &new))];
+    changes.extend(undoes.then(|| (300, update(&new, &old))));
     changes.extend(created.map(|time| (time, Change::Insert(player(friend, ZONES[0])))));
     changes.extend(visits.map(|to| {
         let transit = Transit { row: player(traveller, to), to, seq: Seq(1) };
@@ -496,6 +512,13 @@ fn forbids_reset_ahead_of_a_column(created: Option<u64>, adds: bool, visits: Opt
 fn s6_allows_a_reset_of_a_client_that_is_ahead_of_a_column_only_if_it_would_miss_a_change() {
     assert!(!forbids_reset_ahead_of_a_column(Some(100), false, Some(ZONES[1])));
     assert!(forbids_reset_ahead_of_a_column(None, false, Some(ZONES[1])));
+}
+
+#[test]
+fn s6_allows_a_reset_for_a_row_that_a_column_named_in_passing_only_if_the_frame_is_forced() {
+    assert!(!forbids_reset_ahead_of_changes(None, true, Some(ZONES[1]), true));
+    assert!(forbids_reset_ahead_of_changes(None, true, None, true));
+    assert!(forbids_reset_ahead_of_changes(None, false, Some(ZONES[1]), true));
 }
 
 #[test]

@@ -40,7 +40,8 @@ pub fn s2_as_aimed_then(step: &Step, verdict: &mut Verdict) {
 }
 
 /// S6. Whether the client's next frame is forced past a column's change, and so cannot bring an earlier change of
-/// something that the column then stops naming.
+/// something that the column then stops naming. If the column came to name that only in the same frame, the gateway
+/// has not followed it, and must assume such a change.
 pub fn is_ahead_of_a_column(step: &Step) -> bool {
     let (stream, history) = (step.stream, step.stream.history);
     let Some(from) = &stream.cut else { return false };
@@ -66,11 +67,20 @@ pub fn is_ahead_of_a_column(step: &Step) -> bool {
             let dropped = later_aims.iter().find(|(_, aim)| !is_seen(aim)).map(|(stamp, _)| *stamp);
             is_seen(aim) && dropped.is_some_and(|it| timeline.stamp(edit.position) < it && is_forced_past(it))
         };
-        !later_aims.is_empty()
-            && from.shards().iter().any(|&(timeline, after)| {
-                let lacked = timeline.edits_between(after, after.max(timeline.position_by_stamp(latest)));
-                lacked.into_iter().any(|index| is_lost(timeline, timeline.edit(index)))
-            })
+        let (mut before, mut gained) = (BTreeSet::from_iter(aim.named_rows()), BTreeSet::new());
+        let names_in_passing = later_aims.iter().any(|(stamp, aim)| {
+            let named = BTreeSet::from_iter(aim.named_rows());
+            let drops_one = gained.extract_if(.., |row| !named.contains(row)).count() > 0;
+            gained.extend(named.difference(&before).copied());
+            before = named;
+            drops_one && is_forced_past(*stamp)
+        });
+        names_in_passing
+            || !later_aims.is_empty()
+                && from.shards().iter().any(|&(timeline, after)| {
+                    let lacked = timeline.edits_between(after, after.max(timeline.position_by_stamp(latest)));
+                    lacked.into_iter().any(|index| is_lost(timeline, timeline.edit(index)))
+                })
     })
 }
 

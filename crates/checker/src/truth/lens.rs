@@ -45,6 +45,19 @@ pub struct Aim {
     cutoff: Option<(Value, RowId)>,
 }
 
+impl Aim {
+    /// The rows that columns name, including those whose columns are read next.
+    pub fn named_rows(&self) -> Vec<RowId> {
+        let Some((shape, read)) = &self.named else { return Vec::new() };
+        let named = match shape {
+            Shape::Rows(rows) => &rows[..],
+            Shape::OwnedBy(owner) => std::slice::from_ref(owner),
+            _ => &[],
+        };
+        read.iter().skip(1).chain(named).copied().collect()
+    }
+}
+
 #[derive(Clone, Debug)]
 struct Shown {
     table: TableId,

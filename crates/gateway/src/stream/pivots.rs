@@ -8,11 +8,12 @@ use super::area::Lens;
 use super::bounds::Bound;
 use super::cut::{Cut, counted_marks};
 use super::follow::{Anchor, Whereabouts, point_of};
+use super::references::first_drops;
 use super::survey::{Survey, index_of};
 use super::{Lack, Stream};
 use crate::feeds::{Feeds, Want};
 use crate::mirror::{Clue, Event, Mark};
-use crate::plan::{Reference, Resolved, Selection};
+use crate::plan::{Reference, Selection};
 use crate::work::Step;
 use zonedb_model::feed::Since;
 use zonedb_model::planted::Bug;
@@ -76,18 +77,14 @@ impl Stream {
         let path = |row: &RowId| &survey.paths[index_of(&self.anchors, *row)];
         let skips = |(selection, then): (&Selection, &Selection)| {
             let Some(reference) = &selection.reference else { return false };
-            let Resolved { through, keys } = &reference.found;
+            let through = &reference.found.through;
             // When each key first stopped being named. A list's first change may drop none.
             let mut dropped = FastMap::<Key, Stamp>::default();
             for (level, (row, (_, column))) in through.iter().zip(&reference.columns).enumerate() {
-                let needed = |key: &Key| through.get(level + 1).map_or(*key, |next| next.key());
-                for event in path(row).iter().filter(|it| renames(column, it)) {
-                    let named: FastSet<_> = Reference::keys_in(column, event.new.as_ref()).collect();
-                    survey.end.work.add(Step::Change, named.len());
-                    for key in keys.iter().filter(|key| !named.contains(&needed(key))) {
-                        let first = dropped.entry(*key).or_insert(event.stamp);
-                        *first = event.stamp.min(*first);
-                    }
+                let renamings = path(row).iter().copied().filter(|it| renames(column, it));
+                for (key, stamp) in first_drops(&reference.found, level, column, renamings, survey.end.work) {
+                    let first = dropped.entry(key).or_insert(stamp);
+                    *first = stamp.min(*first);
                 }
             }
             let Some(last) = dropped.values().max() else { return false };
@@ -105,9 +102,30 @@ impl Stream {
             let bound = Bound::new(selection, &self.anchors, None, grid);
             bound.changes(&self.frontier, &survey.end, Some(Stamp(last.0 - 1))).any(is_lost)
         };
-        survey.next.0.iter().any(|(id, next)| {
-            let query = self.live.iter().find(|query| query.subscription.id == *id);
-            query.is_some_and(|query| query.plan.selections.iter().zip(&next.selections).any(skips))
+        self.names_in_passing(survey)
+            || survey.next.0.iter().any(|(id, next)| {
+                let query = self.live.iter().find(|query| query.subscription.id == *id);
+                query.is_some_and(|query| query.plan.selections.iter().zip(&next.selections).any(skips))
+            })
+    }
+
+    /// Whether a column gains a key within a survey's frame, and drops it again. The stream has not followed what that
+    /// key names, so it cannot tell whether the frame lacks a change of it.
+    fn names_in_passing(&self, survey: &Survey) -> bool {
+        let selections =
+            self.live.iter().filter(|it| it.plan.has_references).flat_map(|it| &it.plan.selections);
+        let references = selections.filter_map(|selection| selection.reference.as_ref());
+        references.flat_map(|it| it.found.through.iter().zip(&it.columns)).any(|(row, (_, column))| {
+            let Ok(index) = self.anchors.binary_search_by_key(row, |anchor| anchor.row) else { return false };
+            let (path, mut gained) = (&survey.paths[index], FastSet::default());
+            path.len() > 1
+                && path.iter().filter(|it| renames(column, it)).any(|event| {
+                    let [old, new] = [event.old(), event.new.as_ref()]
+                        .map(|cells| FastSet::from_iter(Reference::keys_in(column, cells)));
+                    survey.end.work.add(Step::Change, old.len() + new.len());
+                    gained.extend(new.difference(&old).copied());
+                    !gained.is_subset(&new)
+                })
         })
     }
 }

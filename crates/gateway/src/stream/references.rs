@@ -12,13 +12,14 @@ use super::section::Section;
 use super::survey::{Survey, anchor_from, index_of};
 use super::{Lack, Query, Request, Search, Stream};
 use crate::feeds::{Feeds, Want};
-use crate::mirror::Clue;
+use crate::mirror::{Clue, Event};
 use crate::plan::{Plan, Reference, Resolved, Scope, Selection};
-use crate::work::Step;
+use crate::work::{Step, Work};
 use std::time::Duration;
 use zonedb_model::feed::Since;
 use zonedb_model::order::Rank;
-use zonedb_model::{Cells, FastMap, FastSet, Grid, Key, RowId, ShardId, Sieve, rare};
+use zonedb_model::schema::Field;
+use zonedb_model::{Cells, FastMap, FastSet, Grid, Key, RowId, ShardId, Sieve, Stamp, rare};
 use zonedb_protocol::SubscriptionId;
 
 /// The plans that a frame changes, as they will be at its end.
@@ -87,23 +88,19 @@ impl Stream {
     /// A frame ends at the first change of a column, so that its two ends tell. But a shard that joins at the client's
     /// floor can need the column's shard to go further, and clients choose their floors.
     fn lapsed_keys(&self, reference: &Reference, survey: &Survey) -> Vec<Key> {
-        let Resolved { through, keys } = &reference.found;
         let mut lapsed = Vec::new();
-        for (level, (row, (_, column))) in through.iter().zip(&reference.columns).enumerate() {
+        for (level, (row, (_, column))) in reference.found.through.iter().zip(&reference.columns).enumerate()
+        {
             let Ok(index) = self.anchors.binary_search_by_key(row, |anchor| anchor.row) else { continue };
             let path = &survey.paths[index];
             if path.last().is_none_or(|event| survey.cap.is_none_or(|cap| event.stamp <= cap)) {
                 continue;
             }
-            for event in path {
-                let named: FastSet<_> = Reference::keys_in(column, event.new.as_ref()).collect();
-                survey.end.work.add(Step::Change, named.len());
-                let needed = |key: &Key| through.get(level + 1).map_or(*key, |next| next.key());
-                lapsed.extend(keys.iter().filter(|key| !named.contains(&needed(key))));
-                lapsed.sort_unstable();
-                lapsed.dedup();
-            }
+            let drops = first_drops(&reference.found, level, column, path.iter().copied(), survey.end.work);
+            lapsed.extend(drops.into_iter().map(|(key, _)| key));
         }
+        lapsed.sort_unstable();
+        lapsed.dedup();
         lapsed
     }
 
@@ -346,5 +343,31 @@ mod tests {
         let mut finder = Finder::new(stream, &mut survey, grid, &mut traced, Duration::MAX);
         assert!(matches!(finder.read(row), Err(None)));
         assert!(matches!(finder.finish(), Err(Lack::Shards(wants)) if wants[0].sieve.passes(row)));
+    }
+}
+
+/// When each of the keys that were found is first dropped by `events`, which are the changes of the row at `level`.
+///
+/// It goes through only the keys that are still named, so its work is no more than that of reading the changes.
+pub(super) fn first_drops<'a>(
+    found: &Resolved,
+    level: usize,
+    column: &Field,
+    events: impl Iterator<Item = &'a Event>,
+    work: &Work,
+) -> Vec<(Key, Stamp)> {
+    let next = found.through.get(level + 1).map(|row| row.key());
+    let (mut kept, mut drops) = (next.map_or_else(|| found.keys.clone(), |key| vec![key]), Vec::new());
+    for event in events {
+        let named: FastSet<_> = Reference::keys_in(column, event.new.as_ref()).collect();
+        work.add(Step::Change, named.len().max(kept.len()));
+        drops.extend(kept.extract_if(.., |key| !named.contains(key)).map(|key| (key, event.stamp)));
+        if kept.is_empty() {
+            break;
+        }
+    }
+    match (next, drops.first()) {
+        (Some(_), Some(&(_, stamp))) => found.keys.iter().map(|key| (*key, stamp)).collect(),
+        _ => drops,
     }
 }

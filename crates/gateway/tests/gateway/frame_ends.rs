@@ -2,7 +2,7 @@
 
 use crate::logs::{World, at, text};
 use crate::resuming::*;
-use zonedb_model::{Frontier, Position, Value};
+use zonedb_model::{Frontier, Key, Position, Value};
 use zonedb_protocol::{ErrorCode, Reset, ServerMessage, Token};
 
 fn sign(world: &mut World, key: u64, place: Value, words: &str) {
@@ -394,6 +394,59 @@ fn a_forced_frame_does_not_skip_a_change_from_between_two_changes_of_a_list() {
         let is_reset = world.frames().any(|frame| frame.reset == Some(Reset::Expired));
         assert_eq!(is_reset, is_in_time, "only a change that was owed needs a reset");
     }
+}
+
+/// Bug queries-2471: the list names a sign, that sign changes, and the list drops it, all within one forced frame.
+#[test]
+fn a_forced_frame_does_not_skip_the_change_of_a_row_that_a_list_named_in_passing() {
+    let game = GAME
+        .replace("guild: t.key().optional() }", "guild: t.key().optional(), marks: t.list(t.key()) }")
+        + "export const marked = query({}, (q) => q.from(sign).keys(q.row(player, q.caller).marks));";
+    let marks = |keys: &[i64]| ("marks", Value::List(keys.iter().copied().map(Value::Int).collect()));
+    let cases: [(&[&[i64]], &[i64], u64); 2] = [(&[&[7, 8]], &[7], 8), (&[&[], &[7]], &[], 7)];
+    for (before, after, changed) in cases {
+        let mut world = World::new(&game, |_| {});
+        world.insert(WEST, world.row("player", 1, &[("at", at(middle(WEST))), marks(&[7])]));
+        (7..=8).for_each(|key| sign(&mut world, key, at(10), "first"));
+        ["around", "marked"].into_iter().for_each(|query| world.subscribe(query, []));
+        world.pass(1);
+        let token = world.token();
+        step(&mut world, 500);
+        before.iter().for_each(|keys| world.update(world.row("player", 1, &[marks(keys)])));
+        world.update(world.row("sign", changed, &[("text", text("changed"))]));
+        world.update(world.row("player", 1, &[marks(after)]));
+        world.hear_from(MIDDLE, WEST);
+        world.resume(token, [world.head(MIDDLE)].into_iter().collect());
+        world.pass(3);
+        assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)), "it was skipped in silence");
+    }
+}
+
+/// Bug queries-2470: each change of the list went through all the keys that it had at the frame's start.
+#[test]
+fn a_frame_that_is_forced_past_many_changes_of_a_list_goes_through_its_keys_once() {
+    let game = GAME
+        .replace("guild: t.key().optional() }", "guild: t.key().optional(), marks: t.list(t.key()) }")
+        + "export const marked = query({}, (q) => q.from(sign).keys(q.row(player, q.caller).marks));";
+    let keys = Vec::from_iter((1000..).filter(|key| World::grid().home(Key(*key)) == WEST).take(500));
+    let marks =
+        |count| ("marks", Value::List(keys[..count].iter().map(|key| Value::Int(*key as i64)).collect()));
+    let work = |listed: usize, changes: usize| {
+        let mut world = World::new(&game, |_| {});
+        world.insert(WEST, world.row("player", 1, &[("at", at(middle(WEST))), marks(listed)]));
+        ["around", "marked"].into_iter().for_each(|query| world.subscribe(query, []));
+        world.pass(3);
+        let token = world.token();
+        step(&mut world, 500);
+        (0..changes).for_each(|index| world.update(world.row("player", 1, &[marks(index % 2)])));
+        world.hear_from(MIDDLE, WEST);
+        world.resume(token, [world.head(MIDDLE)].into_iter().collect());
+        world.pass(10);
+        assert_eq!(world.frames().last().unwrap().frontier.get(WEST), Some(world.head(WEST).1));
+        world.rig.gateway.metrics().work_nanos
+    };
+    let (both, apart) = (work(500, 1000), work(500, 10) + work(2, 1000));
+    assert!(both < 2 * apart, "a long list and many changes cost {both} ns together, and {apart} ns apart");
 }
 
 #[test]

@@ -23,8 +23,8 @@ const HANDSHAKES_MIN: usize = 256;
 const HANDSHAKES_MAX: usize = 16_384;
 /// Plain HTTP requests in progress. Each holds a socket, and perhaps a file.
 const REQUESTS_MAX: usize = 256;
-/// Longer than a gateway's 30 s of waiting for an exchange, so that a call over HTTP is told *unknown*.
-const REQUEST_LIMIT: Duration = Duration::from_secs(35);
+/// Longer than a gateway's 10 s for a call and then 30 s for its exchange, so that a call over HTTP is told *unknown*.
+const REQUEST_LIMIT: Duration = Duration::from_secs(45);
 const BYTES_A_READ: usize = 2048;
 
 /// What all connections that are not yet WebSockets share.
@@ -133,7 +133,7 @@ mod tests {
         tokio::task::spawn_blocking(move || reading.recv());
         let answer = async move || {
             is_read.send(()).unwrap();
-            tokio::time::sleep(Duration::from_secs(31)).await;
+            tokio::time::sleep(Duration::from_secs(41)).await;
             axum::http::StatusCode::GATEWAY_TIMEOUT
         };
         let opener = Opener {

@@ -74,17 +74,19 @@ async fn a_doctored_token_gets_a_snapshot_of_what_its_bearer_may_see() {
     ] {
         assert_snapshot(&cluster, Key(1), token, what).await;
     }
+
+    let _purse = victim.subscribe("inventory", json!({})).await.unwrap();
+    let stolen = victim.with_core(|core, _| core.token()).unwrap();
+    let frame = assert_snapshot(&cluster, Key(1), stolen, "another's token").await;
+    assert_eq!(purses(&cluster, &frame), [Key(1)]);
+
+    // These come last, since their snapshots can use up the subscriptions that one player may make at once.
     for index in 0..token.seal.len() {
         let mut seal = token.seal.to_vec();
         seal[index] ^= 1 << (index % 8);
         assert_snapshot(&cluster, Key(1), Token { seal: seal.into(), ..token.clone() }, "a flipped bit")
             .await;
     }
-
-    let _purse = victim.subscribe("inventory", json!({})).await.unwrap();
-    let stolen = victim.with_core(|core, _| core.token()).unwrap();
-    let frame = assert_snapshot(&cluster, Key(1), stolen, "another's token").await;
-    assert_eq!(purses(&cluster, &frame), [Key(1)]);
 }
 
 /// Electric drops every shape when Postgres's timeline changes, and Couchbase names the history in its tokens.
