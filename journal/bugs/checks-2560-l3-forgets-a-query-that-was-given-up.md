@@ -1,0 +1,42 @@
+# checks-2560: The check of L3 blames a stream whose client gave up the query that touched a stopped zone
+
+**Status:** open
+
+## How it showed
+
+In a sweep of 12,720 new simulator seeds, `zonedb-sim --seed 4108844 --focus shared-outage` failed with "L3, client 3: a change took 3.78 s to come". It fails alike on commits 0213e2d6, 3abf36e6 and 24252038, so no change between them caused it.
+
+## Cause
+
+The check is wrong, and the servers kept L3. The client had a query of an area in two healthy zones, and one of its player's inventory.
+
+| Time | What happened |
+|---|---|
+| 6.095 s | The player left for zone 6. |
+| 6.100 s | Zone 6 stopped for 9 s, and the client went away. |
+| 8.8 s | The client resumed on a restarted gateway, and its stream followed the player as far as zone 6. |
+| 9.1 s | The gateway could not get that zone's past, since the run's retention was 500 ms. The stream needed a reset, and the inventory's snapshot needed zone 6. |
+| 10.1 s | The client was told that it was stalled by zone 6. |
+| 12.911 s | The gateway received the client's unsubscription from the inventory, and made the reset's frame 0.4 ms later. |
+
+L3 lets a stopped zone hold up a stream that touches it. But `shards_passed` in the checker looks only at the queries that go on after the late frame, and that frame had ended the inventory.
+Zone 6 was in neither of the frame's frontiers, so the check saw no reason for the wait. [checks-482](checks-482-cut-waits-until-an-unsubscription.md) was the same mistake for shared tables.
+
+## Fix
+
+None has been kept. In a trial, `shards_passed` also counted a query that the frame ends, if the client gave it up after the frame was overdue and the frame then came within the patience of 3 s.
+With that, the seed passed, the first test below no longer failed, and the other six tests of L3 in its file passed. The planted bugs were not run against it.
+It makes the check accept more, and has had no independent review, so the check stays as it was.
+
+## Test
+
+`l3_excuses_a_stream_until_it_gives_up_the_query_that_touches_a_stopped_zone`, in `crates/sim/tests/checks.rs`, is expected to fail.
+`l3_is_broken_if_a_query_was_given_up_long_before_or_touched_no_stopped_zone` shows two cases that a fix must still report.
+
+## Cost
+
+A simulated run can, rarely, report L3 as broken when it is not. This fault hides no broken promise.
+
+## Review
+
+None yet.
