@@ -28,7 +28,11 @@ pub fn next_deadline(state: &State, writer: &Writer, wall: Timestamp) -> Option<
     let is_waiting = !state.books.parked.is_empty() || !state.books.detained.is_empty();
     let parked = is_waiting.then(|| writer.detours.next_deadline(wall));
     let delayed = writer.lines_aside.next_deadline(wall);
-    [errand, timer, delayed, writer.ticks.next_deadline(wall), leases, parked].into_iter().flatten().min()
+    let upgrade = state.has_old_ticks_to_list().then_some(wall);
+    [errand, timer, delayed, writer.ticks.next_deadline(wall), leases, parked, upgrade]
+        .into_iter()
+        .flatten()
+        .min()
 }
 
 pub fn tick(state: &mut State, writer: &mut Writer, context: &mut Context, gateways: &dyn Gateways) {
@@ -128,7 +132,7 @@ pub fn fire_timer_before(state: &mut State, writer: &mut Writer, context: &mut C
     let fires = writer.agenda.due(state, row).is_some_and(is_overdue)
         && state.books.trails.get(&addressee).is_some_and(|trail| is_turn_of_timer(trail.hops))
         && !state.is_busy()
-        && writer.take_turn_of_timer(state, context, row) == Turn::Now;
+        && writer.may_fire_timer(state, context, row);
     if fires {
         rare!("shard: a timer goes before a message");
         Transaction::new(state, writer, context.wall).fire_timer(context, row);

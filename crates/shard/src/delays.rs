@@ -158,6 +158,12 @@ impl Writer {
         self.turn(context, has_room.then_some(payer), &letter.handler)
     }
 
+    /// Whether the first of a row's timers may fire now. It sets nothing aside, so it may be asked of any row.
+    pub fn may_fire_timer(&self, state: &State, context: &Context, row: RowId) -> bool {
+        let first = self.agenda.timers(state, row).first().expect("a timer is due");
+        self.turn(context, Some(Payer::of_timer(state, row, first)), &first.handler) == Turn::Now
+    }
+
     /// Says what is to be done with the first of a row's timers, and sets it aside if that is the answer.
     pub fn take_turn_of_timer(&mut self, state: &State, context: &Context, row: RowId) -> Turn {
         let (first, rest) = self.agenda.timers(state, row).split_first().expect("a timer is due");

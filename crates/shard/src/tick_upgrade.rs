@@ -30,6 +30,13 @@ pub struct OldTick {
 }
 
 impl State {
+    /// Whether an earlier release wrote this zone last. Even an idle zone then makes its list at once, before a publish can
+    /// add ticks. This release makes the list before it records a run or a trail, so these can only be from an earlier one.
+    #[inline]
+    pub fn has_old_ticks_to_list(&self) -> bool {
+        self.books.old_ticks.is_none() && !(self.books.ticks.is_empty() && self.books.trails.is_empty())
+    }
+
     /// Whether an earlier release may have run this tick for the row in the period that contains `wall`, and left no record.
     #[inline]
     pub fn had_turn_unrecorded(&self, row: RowId, tick: &str, interval: Interval, wall: Timestamp) -> bool {
@@ -46,8 +53,7 @@ impl State {
 #[inline]
 pub fn list_old_ticks(state: &mut State, writer: &mut Writer, wall: Timestamp, schema: &Schema) {
     let books = &state.books;
-    // This release makes the list before it records a run or a trail, so these can only be from an earlier one.
-    if books.old_ticks.is_some() || books.ticks.is_empty() && books.trails.is_empty() {
+    if !state.has_old_ticks_to_list() {
         return;
     }
     // A logical timestamp of release 0.2 is never before its transaction's time, but a wrong clock may have put it far ahead.

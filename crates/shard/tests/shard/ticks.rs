@@ -740,6 +740,19 @@ fn a_world_that_was_not_upgraded_runs_a_row_that_crossed_a_border_before_the_tic
     assert_eq!(counts(&world, B), [1]);
 }
 
+/// Bug logic-2580: an idle zone took the ticks of the first game that woke it for those of release 0.2.
+#[test]
+fn an_idle_zone_notes_its_game_at_an_upgrade_and_runs_a_later_tick_for_every_row() {
+    let (mut world, _) = upgraded(&CROSSED);
+    let wall = world.wall;
+    if world.zone(B).writer.next_deadline(wall).is_some_and(|due| due <= wall) {
+        world.tick(B);
+    }
+    assert_eq!(world.zone(B).writer.next_deadline(wall), None);
+    publish(&mut world, &WAGE.replace("export const ", "export const new_"));
+    assert_eq!(counts(&world, B), [2]);
+}
+
 /// What is left of logic-2500.
 #[test]
 #[should_panic(expected = "logic-2500")]

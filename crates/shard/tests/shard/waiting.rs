@@ -527,6 +527,49 @@ fn a_throttled_functions_messages_keep_their_order_among_callers() {
     assert_eq!(count(&world, listener), 123, "the later message came first");
 }
 
+/// Bug calls-2581: a message to the second timer's row set that timer aside before the first.
+#[test]
+fn a_message_does_not_change_the_order_of_one_payers_throttled_timers() {
+    let more = "export const digit = handler({ n: t.u8(), to: t.key() }, (ctx, { n, to }) => add(ctx, 9 * ctx.get(player, to).count + n, to));
+        export const plan = call(player, { second: t.key() }, (ctx, { second }) => {
+          ctx.setTimer(player, ctx.key, digit, 100, { n: 1, to: ctx.key });
+          ctx.setTimer(player, second, digit, 200, { n: 2, to: ctx.key });
+        });
+        export const poke = call(player, { to: t.key() }, (ctx, { to }) => ctx.send(player, to, nothing, {}));";
+    for turns in 0..2 {
+        let mut world = world(Limits::default(), "", more);
+        let (first, second, sender) = (world.join(A, A), world.join(D, A), world.join(B, B));
+        [B, A].into_iter().for_each(|zone| _ = world.call(second, "move", &[middle(zone)]).unwrap());
+        world.call(first, "plan", &[number(second)]).unwrap();
+        world.call(sender, "poke", &[number(second)]).unwrap();
+        (0..turns).for_each(|_| world.tick(A));
+        let is_throttled = Rc::new(Cell::new(true));
+        let logic = std::mem::replace(&mut world.logic, Box::new(crate::game::Game));
+        world.logic = Box::new(ThrottledDigits(logic, is_throttled.clone()));
+        world.wall = world.wall + Duration::from_secs(1);
+        begin(&mut world, B, sender, "poke", &[number(second)]).unwrap();
+        world.carry(B, D);
+        world.carry(D, A);
+        world.carry(B, A);
+        is_throttled.set(false);
+        world.wait(1);
+        assert_eq!(count(&world, first), 12);
+    }
+}
+
+/// A game whose handler `digit` has to wait for as long as the flag is set.
+struct ThrottledDigits(Box<dyn Logic>, Rc<Cell<bool>>);
+
+impl Logic for ThrottledDigits {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+        self.0.run(entry, args, host)
+    }
+
+    fn must_wait(&self, entry: Entry) -> bool {
+        self.1.get() && matches!(entry, Entry::Handler("digit"))
+    }
+}
+
 /// A game whose handlers have to wait for as long as the flag is set.
 struct Throttled(Box<dyn Logic>, Rc<Cell<bool>>);
 
