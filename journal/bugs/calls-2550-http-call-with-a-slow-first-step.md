@@ -24,4 +24,4 @@ A slow request can hold one of the 256 places for 10 s longer.
 
 ## Review
 
-REVIEW
+An independent tester reran the script, which held.

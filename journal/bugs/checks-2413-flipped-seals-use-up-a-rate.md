@@ -24,4 +24,4 @@ None.
 
 ## Review
 
-REVIEW
+An independent reviewer reproduced the cause, and judged the test as strict as before.

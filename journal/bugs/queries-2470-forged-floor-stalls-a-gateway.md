@@ -20,8 +20,8 @@ Both use `first_drops` in `stream/references.rs`. It goes through only the keys 
 
 ## Cost
 
-None. A forced frame's work is still linear in the bytes of the changes that it passes, which their sender has paid for.
+None. A list that really changes is still decoded once for each subscription and change.
 
 ## Review
 
-REVIEW
+An independent tester reran the script, which held, and read `first_drops` as equal to the old loops. That tester found [queries-2590](queries-2590-long-list-is-decoded-at-every-step.md), and noted that the test would pass if the counting were undone together with the fix.

@@ -133,6 +133,8 @@ pub struct Stream<'h> {
     pub unsubscribed: Vec<SubscriptionId>,
     /// When it last gave up a result of shared tables.
     pub gave_up_shared_at: Option<Moment>,
+    /// When it gave up each of `unsubscribed`.
+    pub unsubscribed_at: BTreeMap<SubscriptionId, Moment>,
     pub connected_at: Moment,
     pub away: bool,
     /// When its link last became good, or `None` while it is slow.
@@ -197,6 +199,7 @@ impl<'h> Stream<'h> {
             asked: BTreeMap::new(),
             unsubscribed: Vec::new(),
             gave_up_shared_at: None,
+            unsubscribed_at: BTreeMap::new(),
             connected_at: Moment(0),
             link_full: Vec::new(),
             away: false,
@@ -252,6 +255,7 @@ impl<'h> Stream<'h> {
                     self.gave_up_shared_at = Some(now);
                 }
                 self.unsubscribed.push(id);
+                self.unsubscribed_at.entry(id).or_insert(now);
             }
             ClientMessage::Call(_) | ClientMessage::Ping => {}
         }
@@ -267,6 +271,7 @@ impl<'h> Stream<'h> {
         self.claimed_history = hello.known.map(|known| known.history);
         self.asked.clear();
         self.unsubscribed.clear();
+        self.unsubscribed_at.clear();
         let Some(token) = hello.token else {
             self.go_back_to(Frontier::default(), &[], hello.floors);
             self.presented = Presented::Nothing;

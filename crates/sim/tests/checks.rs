@@ -224,9 +224,8 @@ fn blames_a_stream_that_gave_up_a_query(stopped: ShardId, gives_up: u64) -> bool
     scene.breaks(Promise::L3)
 }
 
-/// checks-2560, which is open.
+/// Bug checks-2560.
 #[test]
-#[should_panic(expected = "a stream that touched the stopped zone was blamed")]
 fn l3_excuses_a_stream_until_it_gives_up_the_query_that_touches_a_stopped_zone() {
     let is_blamed = blames_a_stream_that_gave_up_a_query(ZONES[1], 7970);
     assert!(!is_blamed, "a stream that touched the stopped zone was blamed");

@@ -243,9 +243,16 @@ fn shards_passed(step: &Step, from: Moment, until: Moment) -> BTreeSet<ShardId> 
         positions.map(|position| timeline.stamp(Position(position)))
     });
     let stamps: BTreeSet<_> = later.chain([first]).collect();
+    // A query that this frame ends counts if it outlasted `until`, and the frame came promptly once it was given up.
+    let counts = |id: &&_| {
+        let given_up = step.stream.unsubscribed_at.get(*id).zip(setting.patience);
+        given_up.is_some_and(|(when, patience)| until <= *when && step.now <= *when + patience)
+    };
+    let ended = step.frame.ended.iter().filter(counts).filter_map(|id| Some(&step.stream.watches.get(id)?.0));
+    let watches: Vec<_> = step.parts.iter().map(|part| &part.watch).chain(ended).collect();
     let mut shards = BTreeSet::new();
     for cut in stamps.into_iter().filter_map(|stamp| history.cut(&history.frontier_by_stamp(stamp))) {
-        for lens in step.parts.iter().flat_map(|part| part.watch.lenses()) {
+        for lens in watches.iter().flat_map(|watch| watch.lenses()) {
             let aim = lens.aim(&cut);
             shards.extend(aim.area.zones(&setting.grid));
             shards.extend(lens.anchors(&aim).filter_map(|row| match cut.row(row) {

@@ -130,7 +130,15 @@ impl Stream {
     }
 }
 
+/// Whether the event may have changed the column. Unlike [`renames`], this decodes nothing.
+pub(super) fn touches(column: &Field, event: &Event) -> bool {
+    event.old.is_none() || event.new.is_none() || event.changed.contains(column.id)
+}
+
 fn renames(column: &Field, event: &Event) -> bool {
+    if !touches(column, event) {
+        return false;
+    }
     let [old, new] = [event.old(), event.new.as_ref()].map(|it| it.map(|it| column.read(it)));
     !event.is_arrival() && old != new
 }
@@ -268,5 +276,33 @@ impl<'s, 'a> Search<'s, 'a> {
                 *budget == 0 || differ_on(mark)
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mirror::{Kind, Version};
+    use zonedb_model::schema::Type;
+    use zonedb_model::{Cells, ColumnId, ColumnSet, Position, ShardId, TableId, Value};
+
+    /// Bug queries-2590. The cells differ in a way that shows only if they are decoded.
+    #[test]
+    fn a_change_of_other_columns_does_not_decode_the_one_that_aims_a_query() {
+        let column =
+            Field { id: ColumnId(1), name: "marks".into(), kind: Type::Bool, optional: true, default: None };
+        let [old, new] = [false, true].map(|value| Cells::new([(column.id, Value::Bool(value))]));
+        let event = |changed| Event {
+            stamp: Stamp(1),
+            changed,
+            update: None,
+            kind: Kind::Local,
+            at: zonedb_protocol::At { shard: ShardId(0), position: Position(1) },
+            id: RowId::new(TableId(0), Key(1)),
+            old: Some(Version { cells: old.clone(), since: Position(0) }),
+            new: Some(new.clone()),
+        };
+        assert!(renames(&column, &event(ColumnSet::ALL)));
+        assert!(!renames(&column, &event(ColumnSet::default())));
     }
 }

@@ -8,6 +8,7 @@
 use super::cut::{Cut, counted_marks, lookahead};
 use super::earlier::anchor_before;
 use super::follow::{Anchor, Whereabouts, find_all};
+use super::pivots::touches;
 use super::section::Section;
 use super::survey::{Survey, anchor_from, index_of};
 use super::{Lack, Query, Request, Search, Stream};
@@ -96,7 +97,8 @@ impl Stream {
             if path.last().is_none_or(|event| survey.cap.is_none_or(|cap| event.stamp <= cap)) {
                 continue;
             }
-            let drops = first_drops(&reference.found, level, column, path.iter().copied(), survey.end.work);
+            let changes = path.iter().copied().filter(|event| touches(column, event));
+            let drops = first_drops(&reference.found, level, column, changes, survey.end.work);
             lapsed.extend(drops.into_iter().map(|(key, _)| key));
         }
         lapsed.sort_unstable();

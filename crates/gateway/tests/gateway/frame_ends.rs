@@ -422,6 +422,31 @@ fn a_forced_frame_does_not_skip_the_change_of_a_row_that_a_list_named_in_passing
     }
 }
 
+/// What is left of queries-2471: the list gains a sign and keeps it, and that sign changes twice within the forced frame.
+#[test]
+#[should_panic(expected = "queries-2471")]
+fn a_forced_frame_does_not_skip_the_changes_of_a_row_that_a_list_has_gained() {
+    let game = GAME
+        .replace("guild: t.key().optional() }", "guild: t.key().optional(), marks: t.list(t.key()) }")
+        + "export const marked = query({}, (q) => q.from(sign).keys(q.row(player, q.caller).marks));";
+    let marks = |keys: &[i64]| ("marks", Value::List(keys.iter().copied().map(Value::Int).collect()));
+    let mut world = World::new(&game, |_| {});
+    world.insert(WEST, world.row("player", 1, &[("at", at(middle(WEST))), marks(&[7])]));
+    (7..=8).for_each(|key| sign(&mut world, key, at(10), "first"));
+    ["around", "marked"].into_iter().for_each(|query| world.subscribe(query, []));
+    world.pass(1);
+    let token = world.token();
+    step(&mut world, 500);
+    world.update(world.row("player", 1, &[marks(&[7, 8])]));
+    ["second", "third"].into_iter().for_each(|it| world.update(world.row("sign", 8, &[("text", text(it))])));
+    world.hear_from(MIDDLE, WEST);
+    world.resume(token, [world.head(MIDDLE)].into_iter().collect());
+    world.pass(3);
+    assert!(world.heard().iter().any(|it| it == "third"));
+    let is_reset = world.frames().any(|frame| frame.reset.is_some());
+    assert!(is_reset || world.heard().iter().any(|it| it == "second"), "queries-2471: a change was skipped");
+}
+
 /// Bug queries-2470: each change of the list went through all the keys that it had at the frame's start.
 #[test]
 fn a_frame_that_is_forced_past_many_changes_of_a_list_goes_through_its_keys_once() {
