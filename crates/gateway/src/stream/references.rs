@@ -322,32 +322,6 @@ impl<'k, 'a> Keyed<'k, 'a> {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use zonedb_model::feed::{FeedEvent, FeedId, Outline, Part};
-    use zonedb_model::{Frontier, NodeId, Position, TableId};
-
-    /// The row was followed in an earlier turn of the survey, through a mirror that had it.
-    #[test]
-    fn an_aiming_row_is_not_read_from_a_mirror_that_has_been_narrowed() {
-        let (mut cx, shard, row) = (crate::testing::context(), ShardId(0), RowId::new(TableId(0), Key(1)));
-        let mut feeds = Feeds::new(cx.map().world.clone());
-        feeds.want(&mut cx, Want { shard, since: None, sieve: Sieve::of([TableId(1)]) });
-        let (feed, part) = (FeedId { shard, track: 0, opening: 1 }, Part::End(Outline::default()));
-        feeds.on_event(&mut cx, NodeId(1), FeedEvent::Part { feed, index: 0, part, game_version: 0 });
-
-        let frontier: Frontier = [(shard, Position(0))].into_iter().collect();
-        let mut survey = Survey::to(Cut::exactly(&feeds, &frontier).unwrap(), &frontier, None);
-        survey.anchors.push(Anchor { row, whereabouts: Whereabouts::Held(shard), point: None });
-        let (stream, grid) = (&Stream::default(), &feeds.world().grid);
-        let mut traced = FastMap::default();
-        let mut finder = Finder::new(stream, &mut survey, grid, &mut traced, Duration::MAX);
-        assert!(matches!(finder.read(row), Err(None)));
-        assert!(matches!(finder.finish(), Err(Lack::Shards(wants)) if wants[0].sieve.passes(row)));
-    }
-}
-
 /// When each of the keys that were found is first dropped by `events`, which are the changes of the row at `level`.
 ///
 /// It goes through only the keys that are still named, so its work is no more than that of reading the changes.
@@ -371,5 +345,31 @@ pub(super) fn first_drops<'a>(
     match (next, drops.first()) {
         (Some(_), Some(&(_, stamp))) => found.keys.iter().map(|key| (*key, stamp)).collect(),
         _ => drops,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_model::feed::{FeedEvent, FeedId, Outline, Part};
+    use zonedb_model::{Frontier, NodeId, Position, TableId};
+
+    /// The row was followed in an earlier turn of the survey, through a mirror that had it.
+    #[test]
+    fn an_aiming_row_is_not_read_from_a_mirror_that_has_been_narrowed() {
+        let (mut cx, shard, row) = (crate::testing::context(), ShardId(0), RowId::new(TableId(0), Key(1)));
+        let mut feeds = Feeds::new(cx.map().world.clone());
+        feeds.want(&mut cx, Want { shard, since: None, sieve: Sieve::of([TableId(1)]) });
+        let (feed, part) = (FeedId { shard, track: 0, opening: 1 }, Part::End(Outline::default()));
+        feeds.on_event(&mut cx, NodeId(1), FeedEvent::Part { feed, index: 0, part, game_version: 0 });
+
+        let frontier: Frontier = [(shard, Position(0))].into_iter().collect();
+        let mut survey = Survey::to(Cut::exactly(&feeds, &frontier).unwrap(), &frontier, None);
+        survey.anchors.push(Anchor { row, whereabouts: Whereabouts::Held(shard), point: None });
+        let (stream, grid) = (&Stream::default(), &feeds.world().grid);
+        let mut traced = FastMap::default();
+        let mut finder = Finder::new(stream, &mut survey, grid, &mut traced, Duration::MAX);
+        assert!(matches!(finder.read(row), Err(None)));
+        assert!(matches!(finder.finish(), Err(Lack::Shards(wants)) if wants[0].sieve.passes(row)));
     }
 }

@@ -403,8 +403,7 @@ fn a_forced_frame_does_not_skip_the_change_of_a_row_that_a_list_named_in_passing
         .replace("guild: t.key().optional() }", "guild: t.key().optional(), marks: t.list(t.key()) }")
         + "export const marked = query({}, (q) => q.from(sign).keys(q.row(player, q.caller).marks));";
     let marks = |keys: &[i64]| ("marks", Value::List(keys.iter().copied().map(Value::Int).collect()));
-    let cases: [(&[&[i64]], &[i64], u64); 2] = [(&[&[7, 8]], &[7], 8), (&[&[], &[7]], &[], 7)];
-    for (before, after, changed) in cases {
+    for (before, after, changed) in [(vec![vec![7, 8]], vec![7], 8), (vec![vec![], vec![7]], vec![], 7)] {
         let mut world = World::new(&game, |_| {});
         world.insert(WEST, world.row("player", 1, &[("at", at(middle(WEST))), marks(&[7])]));
         (7..=8).for_each(|key| sign(&mut world, key, at(10), "first"));
@@ -414,7 +413,7 @@ fn a_forced_frame_does_not_skip_the_change_of_a_row_that_a_list_named_in_passing
         step(&mut world, 500);
         before.iter().for_each(|keys| world.update(world.row("player", 1, &[marks(keys)])));
         world.update(world.row("sign", changed, &[("text", text("changed"))]));
-        world.update(world.row("player", 1, &[marks(after)]));
+        world.update(world.row("player", 1, &[marks(&after)]));
         world.hear_from(MIDDLE, WEST);
         world.resume(token, [world.head(MIDDLE)].into_iter().collect());
         world.pass(3);
