@@ -577,3 +577,4 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [calls-2581](bugs/calls-2581-message-reorders-throttled-timers.md) | A message could change the order of one payer's throttled timers | fixed |
 | [logic-2580](bugs/logic-2580-idle-zone-takes-a-new-tick-for-old.md) | After an upgrade, an idle zone took a newly published tick for an old one | fixed |
 | [queries-2590](bugs/queries-2590-long-list-is-decoded-at-every-step.md) | An honest resume stalled a gateway, if a long list aimed its query | fixed |
+| [hooks-2570](bugs/hooks-2570-slow-directory-stops-disconnect-hooks.md) | While the directory's syncs take seconds, a dead gateway stops `onDisconnect` | open |

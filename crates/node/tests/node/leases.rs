@@ -500,6 +500,16 @@ fn a_directory_whose_disks_were_stuck_takes_one_mark_in_thirty_seconds() {
     assert_eq!(mark(&apart), 59);
 }
 
+/// hooks-2570, which is open.
+#[test]
+#[should_panic(expected = "hooks-2570")]
+fn a_directory_whose_syncs_take_three_seconds_lets_players_be_seen_off() {
+    let mut apart = Apart::with_directory_syncs_of(ms(3000));
+    apart.rig.run(ms(5000));
+    apart.arrive();
+    assert!(!apart.stays_for(ms(120_000)), "hooks-2570: the player is still online");
+}
+
 #[test]
 fn marks_do_not_hide_that_the_directory_cannot_commit() {
     let mut apart = Apart::with_directory_syncs_of(ms(60_000));
