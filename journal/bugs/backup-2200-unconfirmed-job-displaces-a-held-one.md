@@ -27,4 +27,4 @@ None.
 
 ## Review
 
-The fix is the one that the tester suggested. Nobody has tried to break it.
+The fix is the one that the tester suggested. An independent tester confirmed its case, and found [backup-2342](backup-2342-unrelated-world-finishes-the-job.md).

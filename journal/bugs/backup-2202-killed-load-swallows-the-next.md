@@ -33,4 +33,4 @@ None. The message goes to standard error. The exit status and the "Loaded" line,
 
 ## Review
 
-Nobody but its author has checked the argument or the message yet.
+An independent tester judged the argument sound, and found the message right in nine runs with kills and pauses. By reading, two concurrent runs could omit it.

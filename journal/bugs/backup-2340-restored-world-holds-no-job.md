@@ -26,4 +26,4 @@ A moment that has all the rows of a load, and only some of its receipts, counts 
 
 ## Review
 
-Nobody but its author has tried to break the fix yet.
+An independent tester attacked the rule that these fixes share on real processes, and every row count was exact. The trials had 3,300 loads into one world, 60 loads with kills, 35 restored moments, and a publish before a rerun. The earlier scripts held, but the case of backup-2371 was not run. The one changed test was judged as strict.

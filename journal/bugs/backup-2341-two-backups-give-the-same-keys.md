@@ -47,4 +47,4 @@ A restored world gives up an eighth of its range on average, and at most a quart
 
 ## Review
 
-An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held.
+An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held. Another tester checked the arithmetic and the argument for copied backups, and noted that numbering the locations, which would cure the first case, has never been tried.

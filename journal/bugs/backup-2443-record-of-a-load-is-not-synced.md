@@ -26,4 +26,4 @@ Three more syncs for each load.
 
 ## Review
 
-The fix has not been reviewed independently.
+An independent tester read the change, and saw nothing wrong. It was not attacked on real processes.

@@ -26,4 +26,4 @@ None. Only the mending of a world that has lost transactions runs this code.
 
 ## Review
 
-Nobody but its author has checked the fix yet.
+An independent tester read the change, and saw no flaw. It has not been run on real processes.

@@ -25,4 +25,4 @@ A slow HTTP client can hold one of the 256 places for 5 s longer.
 
 ## Review
 
-The fix has not been reviewed independently.
+An independent tester found calls-2550.

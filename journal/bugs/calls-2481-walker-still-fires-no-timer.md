@@ -34,4 +34,4 @@ No format changes. A timer that is over 250 ms overdue can fire before the earli
 
 ## Review
 
-Nobody but its author has checked the fix yet.
+An independent tester reran the scripts, which held, and found [calls-2581](calls-2581-message-reorders-throttled-timers.md).

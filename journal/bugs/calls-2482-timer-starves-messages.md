@@ -28,4 +28,4 @@ No format changes. A message can take two more moves to reach a row that an over
 
 ## Review
 
-Nobody but its author has checked the fix yet.
+An independent tester reran the scripts, which held, and found [calls-2581](calls-2581-message-reorders-throttled-timers.md).

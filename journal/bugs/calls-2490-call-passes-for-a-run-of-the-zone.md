@@ -28,3 +28,7 @@ We did not refuse these keys, because `ctx.sender` has one in a message from a z
 ## Cost
 
 None.
+
+## Review
+
+An independent tester confirmed on real processes that such calls and requests are held to the limit, and that `everyZone` is still spared.

@@ -97,4 +97,4 @@ These tests in `crates/sim/tests/checks.rs` failed with the wider excuses:
 
 The scene of `s6_allows_a_reset_of_a_client_that_is_ahead_of_a_column_only_if_it_would_miss_a_change` had no joining zone, so it asserted one of the needless excuses. It now has one.
 With the narrower excuses, 600 new seeds passed, half of them with `--focus sessions`, `moves`, `owners` or `shared`. None of those forced a frame past a column's change, so only forged records exercise the first excuse.
-The check still does not ask that the zone joins in the very next frame, only by a change that had committed before the reset.
+The check still does not ask that the zone joins in the very next frame, only by a change that had committed before the reset. The two excuses have since been narrowed, and another reviewer confirmed that. One has since been widened for the reset of queries-2471.

@@ -31,4 +31,4 @@ After such a restore the client has no rows until its snapshots come, and it rep
 
 ## Review
 
-The fix has not been reviewed independently.
+An independent tester let two worlds take turns. In 245 restores the TypeScript client showed no foreign row, against 28 times before the fix. The Rust and C# changes were only read.

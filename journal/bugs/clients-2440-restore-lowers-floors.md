@@ -25,4 +25,4 @@ None.
 
 ## Review
 
-The fix has not been reviewed independently.
+An independent tester made 21,000 calls with saves, restores and faults, and no result went back in time. That tester could not show the bug itself on real processes. By reading, a save with no results still fits, and lowers the floors.

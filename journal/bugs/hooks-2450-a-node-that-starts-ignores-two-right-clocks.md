@@ -26,4 +26,4 @@ hooks-2171 is open again, and so is [hooks-2120](hooks-2120-two-wrong-clocks-con
 
 ## Review
 
-Nobody else has attacked the code since the attempt was undone.
+An independent tester then attacked what is left of the change, with two and three replicas. It found no early timer that the earlier code lacked, and one more wait, hooks-2571.

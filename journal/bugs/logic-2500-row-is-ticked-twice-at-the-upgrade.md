@@ -48,4 +48,4 @@ Each entry of the list has one more timestamp, and each zone logs the empty list
 
 ## Review
 
-Nobody but its author has checked the fix yet.
+An independent tester could not make a new world look upgraded, and found [logic-2580](logic-2580-idle-zone-takes-a-new-tick-for-old.md). The changed tests were judged stricter.

@@ -27,3 +27,7 @@ A seal without an index is read as before. That is one of an earlier release, or
 ## Cost
 
 Each frame of a client with two or more subscriptions is 11 bytes longer for each of them.
+
+## Review
+
+An independent tester resumed tokens of 2 to 64 subscriptions after a query was removed, and the others got exactly their changes. Every altered token got `BadToken`.

@@ -24,4 +24,4 @@ None beyond that of queries-2346.
 
 ## Review
 
-Nobody but its author has tried to break it yet.
+An independent tester reopened over 8,000 feeds under faults, in upgraded, restored and quiet worlds, and saw no false alarm. A real loss was detected, and forged positions reset nobody else. The changed tests were judged as strict or stricter.

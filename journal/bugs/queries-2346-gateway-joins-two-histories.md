@@ -42,4 +42,4 @@ The messages between servers have a new way to start a feed and a new way to end
 
 ## Review
 
-Nobody but its author has tried to break it yet.
+An independent tester reopened over 8,000 feeds under faults, in upgraded, restored and quiet worlds, and saw no false alarm. A real loss was detected, and forged positions reset nobody else. The changed tests were judged as strict or stricter.

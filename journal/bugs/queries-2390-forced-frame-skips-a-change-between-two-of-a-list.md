@@ -23,3 +23,7 @@ The case was not run on real processes. The checker would not see it, since its 
 ## Cost
 
 Such a client is reset, where it used to miss the change in silence.
+
+## Review
+
+An independent tester confirmed the fix on real processes, and found queries-2470 and queries-2471.
