@@ -37,4 +37,4 @@ The check accepts one more kind of history, which L3 allows.
 
 ## Review
 
-REVIEW
+An independent reviewer confirmed that the old check was wrong, and found no case in which the new one excuses more than L3 allows. Three planted bugs were found as often as before. By reading, a false alarm is still possible if the client unsubscribes just before the deadline.

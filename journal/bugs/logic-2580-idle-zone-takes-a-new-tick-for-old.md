@@ -24,4 +24,4 @@ None. The list commits with the zone's next transaction, so a zone that has no w
 
 ## Review
 
-REVIEW
+An independent tester reran the script, which held in three runs of three. Upgraded idle nodes did not spin, and every row got the old tick and the new one exactly once, through kills, a drain and restores.
