@@ -28,12 +28,14 @@ In `crates/node/tests/node/leases.rs`, these each failed without one of the rule
 `marks_do_not_hide_that_the_directory_cannot_commit` checks that a real stall is still reported, and still keeps players online.
 
 With the tester's script and an agent, the player went offline after 18 to 24 s in six runs with syncs of 0.8 to 1.5 s, and after 38 s with one node dead and one slow. Without an agent it took 23 s with syncs of 1.2 s.
-With syncs of 2 s the disks count as stuck even without marks. It then took 54 and 67 s with an agent. Without one it took 44 s in one run, and in another the directory still listed the gateway after 120 s, which was not investigated.
+With syncs of 2 s the disks count as stuck even without marks. It then took 54 and 67 s with an agent. Without one it took 44 s in one run, and in another the directory still listed the gateway after 120 s. The review below names the likely causes.
 
 ## Cost
 
-While the directory's disks keep getting stuck, the backup's mark can be about 30 s older than its newest moment. The mark does not give away a copy of the world that was made in that time.
+Each time that a majority of the directory's disks gets stuck, the marks pause for up to 30 s, so the backup's mark can be that much older than its newest moment. The mark does not give away a copy of the world that was made in that time.
 
 ## Review
 
-It has had no independent review yet.
+An independent tester attacked the fix on real processes, with directory nodes that were hung, frozen or dead. `zonedb status --check` reported every stall, no live player went offline, and the backup verified.
+The failure without an agent is [hooks-2570](hooks-2570-slow-directory-stops-disconnect-hooks.md) or [replication-2572](replication-2572-slow-disks-elect-no-writer.md), which are open and do not come from this fix.
+The documents said that only disks that keep getting stuck pause the marks. Once is enough, and they now say so.

@@ -49,3 +49,6 @@ An independent tester's review of the first fix is in [hooks-2021](hooks-2021-di
 Another independent tester attacked the second fix on real processes, and confirmed what is left. Suspensions of whole clusters of 1, 3, 4 and 12 machines held, and so did restarts on waking. A node asked up to eight machines in those runs, which has since been undone.
 With two machines asked again, we reran the cases with one replica. The waking node wrote by no wrong time, and suspensions of 4 and 12 machines and restarts on waking held.
 That tester also reviewed the changed tests, and found that none was merely loosened. `nor_does_it_while_the_third_machine_is_down` is stricter. The four that are named above were wrong, since they demanded a write on input where writing can break C9.
+
+Later, an independent tester compared the final form of the second fix with the earlier code, on real processes. The tester found no wrong time or early timer that the earlier code lacked, and no regression with right clocks and two or three replicas. Most cases ran once.
+That review found [hooks-2571](hooks-2571-overruled-node-waits-after-a-suspension.md), which is the price in availability of this fix and that of hooks-2022.

@@ -32,3 +32,6 @@ Availability: the node waits on at such a tie while the third machine is down. O
 
 An independent tester's review of the first fix is in [hooks-2021](hooks-2021-directorys-node-stops-waiting-for-the-time.md). It found [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md).
 Another independent tester attacked the second fix, as the file of [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md) says. That tester found that `nor_does_one_of_two_machines` was wrong before, since it demanded a write on input where writing can break C9.
+
+Later, an independent tester compared the final form of the second fix with the earlier code, on real processes. The tester found no wrong time or early timer that the earlier code lacked, and no regression with right clocks and two or three replicas. Most cases ran once.
+That review found [hooks-2571](hooks-2571-overruled-node-waits-after-a-suspension.md), which is the price in availability of this fix and that of hooks-2020.

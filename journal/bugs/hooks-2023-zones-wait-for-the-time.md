@@ -32,3 +32,6 @@ The fix costs only the heartbeats of hooks-2020.
 
 An independent tester's review is in [hooks-2021](hooks-2021-directorys-node-stops-waiting-for-the-time.md). It found [hooks-2120](hooks-2120-two-wrong-clocks-confirm-each-other.md).
 Another found that an attempt at that bug made zones wait in more cases, which was [hooks-2452](hooks-2452-dead-machines-stop-every-live-zone.md). That attempt has been undone.
+
+Later, an independent tester compared the final rules for the time with the earlier code, on real processes. The tester found no wrong time or early timer that the earlier code lacked, and no regression with right clocks and two or three replicas. Most cases ran once.
+That review found [hooks-2571](hooks-2571-overruled-node-waits-after-a-suspension.md), which widens this bug to more clusters with two or three replicas, and is the price in availability of fixing hooks-2020 and hooks-2022.

@@ -27,3 +27,6 @@ None.
 ## Review
 
 An independent tester attacked this fix on real processes, together with the second fix of [hooks-2020](hooks-2020-one-stale-clock-overrules-a-right-one.md). None of the bugs that were found came from this fix.
+
+Later, an independent tester compared the final rules for the time, which include this fix, with the earlier code, on real processes. The tester found no wrong time or early timer that the earlier code lacked, and no regression with right clocks and two or three replicas. Most cases ran once.
+That review found [hooks-2571](hooks-2571-overruled-node-waits-after-a-suspension.md), which is the price in availability of fixing hooks-2020 and hooks-2022.

@@ -2,6 +2,7 @@
 
 use crate::rig::{Rig, Shape, ZONE, ms};
 use zonedb_model::NodeId;
+use zonedb_model::map::Group;
 use zonedb_model::operator::{Disk, Order, Response, Role};
 use zonedb_node::wire::Note;
 
@@ -131,4 +132,43 @@ fn a_call_outlives_the_disk_of_its_only_replica() {
     rig.hosts[writer].disk = Default::default();
     rig.restart(writer);
     rig.finish();
+}
+
+/// In an idle cluster, syncs begin to take 3 s: on the disks of the group's writer or followers, and `gap` later on the rest.
+fn turn_every_disk_slow(group: Group, is_writer_first: bool, gap: u64) {
+    let writer_of = |rig: &mut Rig| {
+        (0..3).find(|node| rig.replicas(*node).iter().any(|it| it.group == group && it.role == Role::Writer))
+    };
+    let mut rig = one_zone();
+    rig.players.active = false;
+    rig.run(ms(3270));
+    let writer = writer_of(&mut rig).expect("no writer beforehand");
+    let first = (0..3).filter(|node| (*node == writer) == is_writer_first);
+    first.for_each(|node| rig.hosts[node].sync_time = ms(3000));
+    rig.run(ms(gap));
+    rig.hosts.iter_mut().for_each(|host| host.sync_time = ms(3000));
+    rig.run(ms(60_000));
+    let has_writer = writer_of(&mut rig).is_some();
+    rig.hosts.iter_mut().for_each(|host| host.sync_time = ms(1));
+    rig.until("it recovers with its disks", ms(10_000), |rig| writer_of(rig).is_some());
+    assert!(has_writer, "replication-2572: {group:?} has no writer after 60 s");
+}
+
+/// Bug replication-2572, which is open.
+#[test]
+#[should_panic(expected = "replication-2572")]
+fn the_directory_has_a_writer_after_all_disks_have_turned_slow() {
+    turn_every_disk_slow(Group::Directory, true, 200);
+}
+
+/// Bug replication-2572, which is open.
+#[test]
+#[should_panic(expected = "replication-2572")]
+fn a_shard_has_a_writer_after_all_disks_have_turned_slow() {
+    turn_every_disk_slow(ZONE.into(), true, 200);
+}
+
+#[test]
+fn both_have_one_if_their_followers_disks_turned_slow_first() {
+    [Group::Directory, ZONE.into()].into_iter().for_each(|group| turn_every_disk_slow(group, false, 1000));
 }

@@ -2,6 +2,7 @@
 
 use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
 use std::time::Duration;
+use zonedb_model::map::Group;
 use zonedb_model::operator::{Order, Response, Role, StallCause};
 use zonedb_model::request::{Answer, Ask, Call, Decline, Request};
 use zonedb_model::{CallId, Cells, Key, Message, RowId, SessionId, TableId, Timestamp};
@@ -641,6 +642,43 @@ fn a_stopped_directory_does_not_hold_up_a_node_whose_clock_has_leapt() {
 #[should_panic(expected = "a stopped directory holds its zones up")]
 fn nor_does_it_if_there_is_no_third_machine() {
     leap_while_the_directory_is_down(2);
+}
+
+/// Of three machines with three replicas, one is down. Another stops for 12 s, with a clock that is so many seconds ahead.
+fn stop_while_another_is_down(error: u64, is_suspended: bool) {
+    let mut rig = ticking_on(3, 3);
+    rig.hosts[2].crash();
+    rig.run(ms(3000));
+    rig.hosts[1].clock_error = ms(1000 * error);
+    rig.run(ms(6000));
+    assert!(write_only_by(&mut rig, &[1], 0, 1000), "it wrote nothing beforehand");
+    rig.hosts[1].paused = true;
+    rig.run(ms(12_000));
+    rig.hosts[1].paused = false;
+    if is_suspended {
+        rig.hosts[1].stood_still = ms(12_000);
+        wake(&mut rig, 1, 12);
+    }
+    write_only_by(&mut rig, &[0, 1], 0, 30_000);
+    // Either machine may write a zone.
+    let replicas = [0, 1].map(|host| rig.replicas(host)).concat();
+    let writers = replicas.iter().filter(|it| it.role == Role::Writer && it.group != Group::Directory);
+    let stalls: Vec<_> = writers.map(|it| it.stall.as_ref().map(|stall| stall.cause.clone())).collect();
+    assert!(!stalls.contains(&Some(StallCause::UnknownTime)), "hooks-2571: zones still wait: {stalls:?}");
+    assert!(stalls.len() >= 8 && stalls.iter().all(Option::is_none), "{stalls:?}");
+}
+
+/// Bug hooks-2571, which is open.
+#[test]
+#[should_panic(expected = "hooks-2571")]
+fn zones_go_on_after_the_suspension_of_a_node_whose_clock_was_overruled() {
+    stop_while_another_is_down(60, true);
+}
+
+#[test]
+fn they_do_if_its_clock_is_right_or_if_it_was_only_paused() {
+    stop_while_another_is_down(0, true);
+    stop_while_another_is_down(60, false);
 }
 
 /// With one replica, the clocks of these hosts leap an hour ahead, one every `gap` milliseconds.
