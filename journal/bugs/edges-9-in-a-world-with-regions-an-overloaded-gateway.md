@@ -35,3 +35,5 @@ Its script failed again in both runs on `8e76cc9`: the clients came back, but th
 On a machine that ran nothing else, the gateways then had 61, 61 and 62 clients 10 s after the pause, and the crowd had caught up.
 
 On `c845417`, on a nearly idle machine, the script that first showed it held in its one run: the crowd was 3 s behind after 10 s and had caught up after 20 s, with no connection lost. An independent tester saw it fail at load averages of 100 and more, where the gateways have no free cores.
+
+On `bab46597` it ran twice, with other work on the machine. It held once, and failed once at a load average of 60 to 75 on 32 cores, with the clients handed back but the crowd 18 s behind. On `0213e2d6` it held three times of three on eight cores of its own.
