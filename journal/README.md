@@ -51,7 +51,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - No run of `world.toml --backup` has met its bounds on latency. All were on a busy host, at a small scale ([backup.md](backup.md#measurements)).
 - A zone of 10,000 NPCs at 10 Hz has met its bounds in ten of twelve runs, all on a busy host. With repeating timers in place of `everyRow` it misses 10 Hz ([ticks.md](ticks.md#ten-thousand-npcs)).
 - A gateway is still slower than at `1f32755` ([gateway-regression.md](gateway-regression.md)). `internet.toml`, `storm.toml --tls`, `peak_faults.toml` and `login_wave.toml` miss their bounds.
-- On a starved host, `peak_faults.toml`, `storm.toml --tls` and `internet.toml` have each fallen so far behind that they broke L1. They have not been run since failovers were damped ([edges-8](bugs/edges-8-in-a-world-of-16-zones-or-fewer.md)) and catching up was made cheaper ([gateway-regression.md](gateway-regression.md#overload-that-did-not-end)).
+- On a starved host, `peak_faults.toml`, `storm.toml --tls` and `internet.toml` have each fallen so far behind that they broke L1. `storm.toml --gateways 13` still does on such a host. The others have not been run since failovers were damped ([edges-8](bugs/edges-8-in-a-world-of-16-zones-or-fewer.md)) and catching up was made cheaper ([gateway-regression.md](gateway-regression.md#overload-that-did-not-end)).
 - `hot_zone.toml` keeps every promise, but has met its bounds on no host so far. On a busy host its writer takes 7.0 to 7.7 µs a commit, where the bounds allow 5.7 ([hot-writer.md](hot-writer.md#still-missed)).
 - The bounds that are missed, and the measurements not yet made, are listed in [docs/performance.md](../docs/performance.md#what-is-missed).
 - `world.toml` has 15 to 48 ms of slack on a quiet host, and misses on a busy one, as does `overload.toml` once its flood is over. The newest commit has had only a busy one.
