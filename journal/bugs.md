@@ -580,3 +580,4 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-2570](bugs/hooks-2570-slow-directory-stops-disconnect-hooks.md) | While the directory's syncs take seconds, a dead gateway stops `onDisconnect` | open |
 | [hooks-2571](bugs/hooks-2571-overruled-node-waits-after-a-suspension.md) | After a suspension, a node whose wrong clock was overruled can stop its zones until that clock is corrected | open |
 | [replication-2572](bugs/replication-2572-slow-disks-elect-no-writer.md) | If all disks of the directory or of an idle shard turn slow, it can be left without a writer | open |
+| [edges-2620](bugs/edges-2620-client-does-not-catch-up-in-one-seed.md) | In one simulated run, a client had not caught up 28 s after the last fault | open |

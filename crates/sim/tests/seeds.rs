@@ -560,3 +560,10 @@ fn it_finds_a_kick_that_hits_a_player_who_has_come_back() {
 fn pictures_that_are_larger_than_a_links_queue_arrive() {
     all_pass_with(Some(Focus::Huge), &[1_030_615]);
 }
+
+/// edges-2620, which is open. Any change to what the cores send can make this seed pass, which would not fix it.
+#[test]
+#[should_panic(expected = "waiting for a snapshot or a resume")]
+fn clients_catch_up_through_an_edge_with_tiny_windows() {
+    all_pass_with(Some(Focus::Sessions), &[4_334_947]);
+}
