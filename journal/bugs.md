@@ -581,3 +581,4 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-2571](bugs/hooks-2571-overruled-node-waits-after-a-suspension.md) | After a suspension, a node whose wrong clock was overruled can stop its zones until that clock is corrected | open |
 | [replication-2572](bugs/replication-2572-slow-disks-elect-no-writer.md) | If all disks of the directory or of an idle shard turn slow, it can be left without a writer | open |
 | [edges-2620](bugs/edges-2620-client-does-not-catch-up-in-one-seed.md) | In one simulated run, a client had not caught up 28 s after the last fault | open |
+| [checks-2621](bugs/checks-2621-old-connection-is-closed-before-its-kick.md) | The test of a kick failed if the higher connection closed the lower first | fixed |

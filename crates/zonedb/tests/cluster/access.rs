@@ -198,15 +198,23 @@ async fn a_kick_ends_sessions_and_lets_the_player_come_back() {
 #[tokio::test]
 async fn a_client_cannot_hide_from_a_kick_behind_an_old_connection_number() {
     let cluster = Cluster::start(shape()).await;
-    let mut wires = Vec::new();
-    for (gateway, connection) in cluster.gateways.iter().zip([9, 1]) {
-        let hello = Hello { session: SessionId(5), connection, ..hello(cluster.jwt(Key(7))) };
-        wires.push(Wire::greet(gateway, hello).await.unwrap().0);
+    // The higher number may close the lower before the kick does. That sets no scene, so another player then tries.
+    for player in 7..27 {
+        let mut wires = Vec::new();
+        for (gateway, connection) in cluster.gateways.iter().zip([9, 1]) {
+            let hello = Hello { session: SessionId(5), connection, ..hello(cluster.jwt(Key(player))) };
+            wires.push(Wire::greet(gateway, hello).await.unwrap().0);
+        }
+        ban(&cluster, player).await;
+        assert_eq!(wires[0].goodbye().await, ErrorCode::Forbidden);
+        let error =
+            wires[1].find(|it| if let ServerMessage::Goodbye(error) = it { Some(error) } else { None }).await;
+        assert!(wires[1].next().await.is_none());
+        if (error.code, &*error.message) != (ErrorCode::Unavailable, "this session has connected again") {
+            return assert_eq!(error.code, ErrorCode::Forbidden);
+        }
     }
-    ban(&cluster, 7).await;
-    for mut wire in wires {
-        assert_eq!(wire.goodbye().await, ErrorCode::Forbidden);
-    }
+    panic!("the lower connection never lasted until its kick");
 }
 
 #[tokio::test]
