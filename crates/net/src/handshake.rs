@@ -31,7 +31,7 @@ use zonedb_model::fencing::Branch;
 use zonedb_model::{HistoryId, NodeId, Peer, codec};
 
 /// Rises whenever servers of two releases could no longer understand each other.
-const VERSION: u16 = 9;
+const VERSION: u16 = 10;
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 const GREET_WITHIN: Duration = Duration::from_secs(5);
 /// Not `tls::FIRST_BYTE`.
