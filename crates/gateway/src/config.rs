@@ -108,6 +108,12 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// The part that a stream enforces.
+    pub(crate) fn of_views(&self) -> zonedb_views::Limits {
+        let Self { keys_a_query, anchors, snapshot_bytes, changes_a_frame, .. } = *self;
+        zonedb_views::Limits { keys_a_query, anchors, snapshot_bytes, changes_a_frame }
+    }
+
     fn for_guests() -> Self {
         Self {
             subscriptions: 32,

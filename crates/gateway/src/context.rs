@@ -6,20 +6,21 @@ use crate::cluster::Cluster;
 use crate::edges::Edges;
 use crate::effects::Effects;
 use crate::fairness::Fairness;
-use crate::feeds::{Feeds, Want};
+use crate::feeds::Feeds;
 use crate::intake::Intake;
 use crate::kicks::RecentKicks;
 use crate::metrics::Metrics;
-use crate::mirror::Litter;
 use crate::presences::{LeaseHolders, Warnings};
 use crate::router::Router;
-use crate::stream::{TokenKeys, Workbench};
 use std::sync::Arc;
 use zonedb_model::fencing::Branch;
 use zonedb_model::map::{GATEWAY_HOLD, Map};
 use zonedb_model::request::NodeClock;
 use zonedb_model::schema::Schema;
 use zonedb_model::{FastMap, JumpWatch, Moment, NodeId, ShardId, Timestamp};
+use zonedb_views::Want;
+use zonedb_views::mirror::Litter;
+use zonedb_views::stream::{TokenKeys, Workbench};
 
 /// What every part needs.
 pub struct Context {

@@ -12,8 +12,6 @@ use crate::intake::{Intake, Rounds};
 use crate::presences::{Departure, Presences};
 use crate::router::Router;
 use crate::service_calls::{ServiceCall, ServiceCalls};
-use crate::stream::{TokenKeys, Workbench};
-use crate::work::{Step, cost_of_feed};
 use crate::{Config, Metrics};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,6 +24,8 @@ use zonedb_model::schema::Schema;
 use zonedb_model::usage::Cost;
 use zonedb_model::{FastMap, FastSet, Key, Message, Moment, NodeId, Peer, SessionId, Timestamp, rare};
 use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
+use zonedb_views::stream::{TokenKeys, Workbench};
+use zonedb_views::work::{Step, cost_of_feed};
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(50);
 const REPORT_EVERY: Duration = Duration::from_secs(1);

@@ -1,4 +1,4 @@
-//! A gateway's core: mirrors, live queries, frames and the routing of calls.
+//! A gateway's core: connections, feeds and the routing of calls. Its mirrors and streams are those of `zonedb_views`.
 //!
 //! ```text
 //!  client ─ call ─▶ connection ─▶ router ─────────────▶ the shard's writer
@@ -23,19 +23,15 @@ pub mod hub;
 mod intake;
 mod kicks;
 mod metrics;
-mod mirror;
-mod plan;
 mod presences;
 mod rates;
 mod router;
 mod service_calls;
 mod strain;
-mod stream;
 #[cfg(test)]
 mod testing;
 mod tick;
 pub mod turn;
-mod work;
 
 pub use config::{Config, Limits};
 pub use effects::{Admitted, ConnectionId, Effect};

@@ -11,7 +11,6 @@ use super::{Connection, Farewell};
 use crate::context::Context;
 use crate::effects::Effect;
 use crate::kicks::ADMISSION_LASTS;
-use crate::stream::TokenKeys;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_edge::Admission;
@@ -20,6 +19,7 @@ use zonedb_model::planted::Bug;
 use zonedb_model::request::Outcome;
 use zonedb_model::{Stamp, TableId, Timestamp, codec, rare};
 use zonedb_protocol::{Error, ErrorCode};
+use zonedb_views::stream::TokenKeys;
 
 /// How long a client that was admitted elsewhere waits for a new verdict. Its calls wait too, and count this against C8.
 /// With the wait for its turn, it must stay under the 200 ms after which an edge that is short of time tries another gateway.

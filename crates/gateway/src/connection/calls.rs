@@ -6,13 +6,13 @@ use crate::allowance::Allowance;
 use crate::context::{Context, Services};
 use crate::rates::CALLS_AT_ONCE;
 use crate::router::{Finished, Refusal};
-use crate::work::Step;
 use std::time::Duration;
 use zonedb_model::access::Claims;
 use zonedb_model::request::{self, Ask, INQUIRY, Limit, Outcome, RowsSent};
 use zonedb_model::usage::Cost;
 use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, schema};
 use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
+use zonedb_views::work::Step;
 
 /// A call from further in the future could make its row answer "unknown" to other clients for that long.
 const BORN_AHEAD_LIMIT: Duration = Duration::from_secs(30);

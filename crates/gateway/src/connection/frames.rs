@@ -3,15 +3,16 @@
 use super::{Connection, Farewell, SEARCHES_AT_ONCE};
 use crate::clients::SweepTurn;
 use crate::context::{Context, Services};
-use crate::feeds::{Feeds, Want};
-use crate::stream::{Lack, Progress, Request, Sealer};
-use crate::work::{Step, Work};
+use crate::feeds::Feeds;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::planted::Bug;
 use zonedb_model::request::Ask;
 use zonedb_model::{Moment, Position, RowId, ShardId, Sieve, rare};
 use zonedb_protocol::{Error, ErrorCode, Frame, HEARTBEAT_EVERY, Reset, ServerMessage};
+use zonedb_views::stream::{Lack, Progress, Request, Sealer};
+use zonedb_views::work::{Step, Work};
+use zonedb_views::{Mirrors, Want};
 
 /// Turns come at least this often, so a heartbeat goes out this much early.
 const HEARTBEAT_MARGIN: Duration = Duration::from_millis(120);
@@ -271,7 +272,7 @@ impl Connection {
             };
             let request = Request {
                 feeds: &services.feeds,
-                limits: cx.config.limits_of(self.is_guest),
+                limits: cx.config.limits_of(self.is_guest).of_views(),
                 sealer,
                 slice,
                 longest_slice: slice.max(cx.config.slice),
@@ -558,7 +559,7 @@ impl Connection {
         let Services { feeds, workbench, .. } = services;
         let request = Request {
             feeds,
-            limits: cx.config.limits_of(self.is_guest),
+            limits: cx.config.limits_of(self.is_guest).of_views(),
             sealer: Sealer {
                 keys: &cx.token_keys,
                 history: cx.history(),

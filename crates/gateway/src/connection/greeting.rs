@@ -9,11 +9,12 @@
 
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
-use crate::work::Step;
 use std::time::Duration;
 use zonedb_model::map::{GATEWAY_HOLD, WELCOME_WAIT_MAX};
 use zonedb_model::{Moment, RowId, rare};
 use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, ServerMessage, Token, Welcome};
+use zonedb_views::Mirrors;
+use zonedb_views::work::Step;
 
 /// How often a connection is confirmed, while the gateway depends on that.
 const RENEW_EVERY: Duration = Duration::from_secs(1);

@@ -12,12 +12,12 @@ pub use calls::{answer_to, check_call, inquire};
 
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId};
-use crate::stream::Stream;
-use crate::work::Step;
 use smallvec::SmallVec;
 use zonedb_model::request::{Ask, Presence};
 use zonedb_model::{EdgeId, Frontier, GatewayId, Key, Moment, RowId, SessionId, ShardId, TableId, Timestamp};
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, ForeignIds, Hello};
+use zonedb_views::stream::Stream;
+use zonedb_views::work::Step;
 
 /// A connection has at most this many searches for rows under way, because calls wait behind them at the nodes.
 const SEARCHES_AT_ONCE: usize = 32;

@@ -3,15 +3,15 @@
 use super::Connection;
 use crate::context::{Context, Services};
 use crate::effects::Effect;
-use crate::plan::{Plan, Planner};
 use crate::rates::Rates;
-use crate::stream::{Resumed, Sealer};
-use crate::work::Step;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Frontier, rare};
 use zonedb_protocol::{Error, ErrorCode, Reset, ServerMessage, Subscription, SubscriptionId, Token};
+use zonedb_views::plan::{Plan, Planner};
+use zonedb_views::stream::{Resumed, Sealer};
+use zonedb_views::work::Step;
 
 /// A client that takes no frames cannot be told of the subscriptions that it ends. After this many, new ones fail.
 const ENDED_LIMIT: usize = 4096;
@@ -244,8 +244,12 @@ impl Connection {
     ) -> Result<Plan, Error> {
         self.check_ids(&subscription.args)?;
         let (limits, map) = (cx.config.limits_of(self.is_guest), cx.map());
-        let planner =
-            Planner { schema: &map.game.schema, limits, seal_key: &cx.config.seal_key, caller: self.caller };
+        let planner = Planner {
+            schema: &map.game.schema,
+            limits: limits.of_views(),
+            seal_key: &cx.config.seal_key,
+            caller: self.caller,
+        };
         let plan = planner.plan(subscription)?;
         let add = |(zones, anchors), plan: &Plan| {
             (zones + plan.most_zones(&map.world.grid), anchors + plan.anchors().count())

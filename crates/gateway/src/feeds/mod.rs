@@ -9,15 +9,16 @@ mod supply;
 mod tests;
 
 use crate::context::Context;
-use crate::mirror::Mirror;
-use crate::work::{Step, Work, time_to_apply};
 use reading::Reading;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use supply::Supply;
 use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, RENEW_EVERY, Since};
 use zonedb_model::map::World;
-use zonedb_model::{Message, Moment, NodeId, Position, ShardId, Sieve};
+use zonedb_model::{Grid, Message, Moment, NodeId, Position, ShardId, Sieve};
+use zonedb_views::mirror::Mirror;
+use zonedb_views::work::{Step, Work, time_to_apply};
+use zonedb_views::{Mirrors, Want};
 
 /// A mirror outlives its last reader by this much, since readers come back.
 const LINGER: Duration = Duration::from_secs(15);
@@ -25,14 +26,6 @@ const LINGER: Duration = Duration::from_secs(15);
 const LINGER_FAR: Duration = Duration::from_secs(1);
 /// Each upkeep drops one in this many of the idle mirrors, and at least one.
 const DROPPED_ONE_IN: usize = 16;
-
-/// A mirror that a stream needs: through which sieve and, if it is new, from how far back.
-#[derive(Clone, Copy, Debug)]
-pub struct Want {
-    pub shard: ShardId,
-    pub since: Option<Since>,
-    pub sieve: Sieve,
-}
 
 pub struct Feeds {
     world: World,
@@ -49,6 +42,21 @@ pub struct Feeds {
     pub version: u64,
     /// Counts the work that is done for the connection whose turn it is.
     pub work: Work,
+}
+
+impl Mirrors for Feeds {
+    fn grid(&self) -> &Grid {
+        &self.world.grid
+    }
+
+    #[inline]
+    fn mirror(&self, shard: ShardId) -> Option<&Mirror> {
+        self.supplies[usize::from(shard.0)].as_ref()?.mirror()
+    }
+
+    fn work(&self) -> &Work {
+        &self.work
+    }
 }
 
 impl Feeds {
@@ -68,15 +76,6 @@ impl Feeds {
 
     pub fn world(&self) -> &World {
         &self.world
-    }
-
-    #[inline]
-    pub fn mirror(&self, shard: ShardId) -> Option<&Mirror> {
-        self.supplies[usize::from(shard.0)].as_ref()?.mirror()
-    }
-
-    pub fn has(&self, want: &Want) -> bool {
-        self.mirror(want.shard).is_some_and(|mirror| mirror.sieve.includes(want.sieve))
     }
 
     /// Whether the mirror is there, or has been asked for.

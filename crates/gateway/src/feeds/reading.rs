@@ -4,11 +4,11 @@
 //! whenever its node is silent, out of touch or unable to serve. The mirror stays through all of that.
 
 use crate::context::Context;
-use crate::mirror::{Development, Mirror, Picture};
 use std::time::Duration;
 use zonedb_model::feed::{Ending, FeedId, FeedRequest, Part, Since, Start};
 use zonedb_model::log::Batch;
 use zonedb_model::{Message, Moment, NodeId, Position, ShardId, Sieve, Stamp, rare};
+use zonedb_views::mirror::{Development, Mirror, Picture};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 const RETRY_AFTER_MAX: Duration = Duration::from_millis(400);

@@ -6,10 +6,10 @@
 
 use super::reading::Reading;
 use crate::context::Context;
-use crate::mirror::{Litter, Mirror};
 use std::time::Duration;
 use zonedb_model::feed::{FeedId, RENEW_EVERY, RETENTION_SLACK, Since};
 use zonedb_model::{Moment, NodeId, Position, ShardId, Sieve, Stamp, rare};
+use zonedb_views::mirror::{Litter, Mirror};
 
 /// The most by which slow snapshots may hold a mirror's history beyond the retention.
 const PIN_LIMIT: Duration = Duration::from_secs(300);

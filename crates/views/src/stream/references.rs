@@ -12,10 +12,10 @@ use super::pivots::touches;
 use super::section::Section;
 use super::survey::{Survey, anchor_from, index_of};
 use super::{Lack, Query, Request, Search, Stream};
-use crate::feeds::{Feeds, Want};
 use crate::mirror::{Clue, Event};
 use crate::plan::{Plan, Reference, Resolved, Scope, Selection};
 use crate::work::{Step, Work};
+use crate::{Mirrors, Want};
 use std::time::Duration;
 use zonedb_model::feed::Since;
 use zonedb_model::order::Rank;
@@ -45,7 +45,7 @@ impl Stream {
         traced: &mut FastMap<RowId, Anchor>,
         request: &Request,
     ) -> Result<NextPlans, Lack> {
-        let (limits, grid) = (request.limits, &request.feeds.world().grid);
+        let (limits, grid) = (request.limits, request.feeds.grid());
         let mut finder = Finder::new(self, survey, grid, traced, request.longest_slice);
         let mut next = NextPlans::default();
         for query in queries.clone().filter(|query| query.plan.has_references) {
@@ -117,8 +117,8 @@ impl Stream {
 
     /// Up to `most` of the rows that columns name after the frontier. Each change of a column ends a frame, so a stream
     /// that searched for them one change at a time could fall ever further behind.
-    pub fn rows_named_later(&self, feeds: &Feeds, most: usize) -> Vec<RowId> {
-        let (mut rows, has_time) = (Vec::new(), lookahead(&feeds.work));
+    pub fn rows_named_later(&self, feeds: &dyn Mirrors, most: usize) -> Vec<RowId> {
+        let (mut rows, has_time) = (Vec::new(), lookahead(feeds.work()));
         for selection in self.live.iter().flat_map(|query| &query.plan.selections).take_while(|_| has_time())
         {
             let Some(reference) = &selection.reference else { continue };
@@ -136,7 +136,7 @@ impl Stream {
                     after.max(history.oldest()),
                     history.head(),
                     Clue::Row(row),
-                    &feeds.work,
+                    feeds.work(),
                 );
                 let changes =
                     marks.filter(|(mark, event)| mark.id == row && event.changed.contains(column.id));
@@ -145,7 +145,7 @@ impl Stream {
                 rows.extend(named.take(most - rows.len()));
             }
         }
-        feeds.work.add(Step::Lookup, rows.len());
+        feeds.work().add(Step::Lookup, rows.len());
         rows.retain(|row| self.anchors.binary_search_by_key(row, |anchor| anchor.row).is_err());
         rows
     }
@@ -351,22 +351,38 @@ pub(super) fn first_drops<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use zonedb_model::feed::{FeedEvent, FeedId, Outline, Part};
-    use zonedb_model::{Frontier, NodeId, Position, TableId};
+    use crate::mirror::{Mirror, Picture};
+    use zonedb_model::feed::Outline;
+    use zonedb_model::{Frontier, Position, TableId};
+
+    struct OneMirror(Grid, Mirror, Work);
+
+    impl Mirrors for OneMirror {
+        fn grid(&self) -> &Grid {
+            &self.0
+        }
+
+        fn mirror(&self, _: ShardId) -> Option<&Mirror> {
+            Some(&self.1)
+        }
+
+        fn work(&self) -> &Work {
+            &self.2
+        }
+    }
 
     /// The row was followed in an earlier turn of the survey, through a mirror that had it.
     #[test]
     fn an_aiming_row_is_not_read_from_a_mirror_that_has_been_narrowed() {
-        let (mut cx, shard, row) = (crate::testing::context(), ShardId(0), RowId::new(TableId(0), Key(1)));
-        let mut feeds = Feeds::new(cx.map().world.clone());
-        feeds.want(&mut cx, Want { shard, since: None, sieve: Sieve::of([TableId(1)]) });
-        let (feed, part) = (FeedId { shard, track: 0, opening: 1 }, Part::End(Outline::default()));
-        feeds.on_event(&mut cx, NodeId(1), FeedEvent::Part { feed, index: 0, part, game_version: 0 });
+        let (shard, row) = (ShardId(0), RowId::new(TableId(0), Key(1)));
+        let grid = Grid { columns: 1, rows: 1, zone_mm: 512_000 };
+        let picture = Picture::new(shard, Sieve::of([TableId(1)]), grid.area(shard));
+        let feeds = OneMirror(grid, picture.finish(Outline::default()).unwrap().mirror, Work::default());
 
         let frontier: Frontier = [(shard, Position(0))].into_iter().collect();
         let mut survey = Survey::to(Cut::exactly(&feeds, &frontier).unwrap(), &frontier, None);
         survey.anchors.push(Anchor { row, whereabouts: Whereabouts::Held(shard), point: None });
-        let (stream, grid) = (&Stream::default(), &feeds.world().grid);
+        let (stream, grid) = (&Stream::default(), feeds.grid());
         let mut traced = FastMap::default();
         let mut finder = Finder::new(stream, &mut survey, grid, &mut traced, Duration::MAX);
         assert!(matches!(finder.read(row), Err(None)));

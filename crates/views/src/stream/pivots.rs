@@ -11,10 +11,10 @@ use super::follow::{Anchor, Whereabouts, point_of};
 use super::references::first_drops;
 use super::survey::{Survey, index_of};
 use super::{Lack, Stream};
-use crate::feeds::{Feeds, Want};
 use crate::mirror::{Clue, Event, Mark};
 use crate::plan::{Reference, Selection};
 use crate::work::Step;
+use crate::{Mirrors, Want};
 use zonedb_model::feed::Since;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Field;
@@ -23,8 +23,13 @@ use zonedb_model::{FastMap, FastSet, Frontier, Grid, Key, RowId, Sieve, Stamp};
 impl Stream {
     /// The stamp at which a frame must end that would otherwise go to `end`, if there is a pivot on the way.
     /// It looks at about `limit` changes for each selection.
-    pub(super) fn first_pivot(&self, feeds: &Feeds, end: &Cut, limit: usize) -> Result<Option<Stamp>, Lack> {
-        let mut search = Search { stream: self, feeds, grid: &feeds.world().grid, end, first: None };
+    pub(super) fn first_pivot(
+        &self,
+        feeds: &dyn Mirrors,
+        end: &Cut,
+        limit: usize,
+    ) -> Result<Option<Stamp>, Lack> {
+        let mut search = Search { stream: self, feeds, grid: feeds.grid(), end, first: None };
         if Bug::FramesPassPivots.is_planted() {
             return Ok(None);
         }
@@ -46,7 +51,7 @@ impl Stream {
 
     /// Call before the stream moves to `next`, which the client may not be told unless it `is_news`.
     #[inline]
-    pub(super) fn note_untold(&mut self, feeds: &Feeds, next: &Frontier, is_news: bool) {
+    pub(super) fn note_untold(&mut self, feeds: &dyn Mirrors, next: &Frontier, is_news: bool) {
         if is_news {
             return;
         }
@@ -145,7 +150,7 @@ fn renames(column: &Field, event: &Event) -> bool {
 
 struct Search<'s, 'a> {
     stream: &'s Stream,
-    feeds: &'s Feeds,
+    feeds: &'s dyn Mirrors,
     grid: &'s Grid,
     end: &'s Cut<'a>,
     first: Option<Stamp>,

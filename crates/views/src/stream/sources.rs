@@ -11,9 +11,9 @@
 use super::cut::Cut;
 use super::references::NextPlans;
 use super::{Lack, Query, Stream};
-use crate::feeds::{Feeds, Want};
 use crate::mirror::Mirror;
 use crate::work::Step;
+use crate::{Mirrors, Want};
 use std::sync::Arc;
 use zonedb_model::log::Transit;
 use zonedb_model::request::RowsSent;
@@ -83,24 +83,29 @@ impl Stream {
     }
 
     /// Forgets the sources that a frame leaves, if their rows have all arrived by its end.
-    pub(super) fn settle_sources(&mut self, feeds: &Feeds, end: &Frontier, next: &Frontier) {
+    pub(super) fn settle_sources(&mut self, feeds: &dyn Mirrors, end: &Frontier, next: &Frontier) {
         self.settle_sources_at(feeds, end, |mirror| {
             end.get(mirror.shard).filter(|_| !next.contains(mirror.shard))
         });
     }
 
     /// Forgets the sources whose mirrors show by now that their rows have arrived, so that a later stop holds nothing up.
-    pub fn settle_mirrored_sources(&mut self, feeds: &Feeds) {
+    pub fn settle_mirrored_sources(&mut self, feeds: &dyn Mirrors) {
         // A snapshot's survey may have counted on reading them.
         if self.starting.is_empty() {
-            feeds.work.add(Step::Lookup, self.sources.len());
+            feeds.work().add(Step::Lookup, self.sources.len());
             self.settle_sources_at(feeds, &Frontier::default(), |mirror| Some(mirror.head()));
         }
     }
 
     /// A row has arrived if its source has released it, or if its destination has it by `end`. A gift must have landed too.
     /// Those arrivals, and what the source needs, are then all that later snapshots have to pass.
-    fn settle_sources_at(&mut self, feeds: &Feeds, end: &Frontier, at: impl Fn(&Mirror) -> Option<Position>) {
+    fn settle_sources_at(
+        &mut self,
+        feeds: &dyn Mirrors,
+        end: &Frontier,
+        at: impl Fn(&Mirror) -> Option<Position>,
+    ) {
         let (answered, client, mut noted) = (&mut self.answered, self.client, 0);
         self.sources.retain(|&shard| {
             let Some(mirror) = feeds.mirror(shard).filter(|_| noted < NEEDS_AT_ONCE) else { return true };
@@ -123,7 +128,7 @@ impl Stream {
             noted += mirror.needs().len();
             false
         });
-        feeds.work.add(Step::Change, noted);
+        feeds.work().add(Step::Change, noted);
     }
 
     /// Call while the stream is stalled. The subscriptions that the client has asked for may have to wait for a stopped
@@ -144,12 +149,12 @@ impl Stream {
 
     /// Fails while a snapshot would have to read more than `most` sources, which a forged `Hello` can bring about.
     /// Their mirrors are asked for in batches, and each source is forgotten once it has nothing in transit.
-    pub(super) fn thin_sources(&mut self, feeds: &Feeds, most: usize) -> Result<(), Lack> {
-        let grid = &feeds.world().grid;
+    pub(super) fn thin_sources(&mut self, feeds: &dyn Mirrors, most: usize) -> Result<(), Lack> {
+        let grid = feeds.grid();
         if self.sources.len() <= most || self.wants_of_sources(grid).nth(most).is_none() {
             return Ok(());
         }
-        feeds.work.add(Step::Lookup, self.sources.len());
+        feeds.work().add(Step::Lookup, self.sources.len());
         let frontier = self.frontier.clone();
         self.settle_sources_at(feeds, &Frontier::default(), |mirror| {
             (!frontier.contains(mirror.shard)).then(|| mirror.head())

@@ -12,7 +12,7 @@ use super::scan::{Scan, Turn};
 use super::section::Section;
 use super::survey::Survey;
 use super::{Query, Request, Workbench};
-use crate::feeds::Feeds;
+use crate::Mirrors;
 use crate::plan::Scope;
 use crate::work::Step;
 use bytes::Bytes;
@@ -62,7 +62,7 @@ pub struct Suspended {
 
 impl Suspended {
     /// The frame's end, unless some mirror can no longer be read there.
-    pub fn end<'a>(&self, feeds: &'a Feeds) -> Option<Cut<'a>> {
+    pub fn end<'a>(&self, feeds: &'a dyn Mirrors) -> Option<Cut<'a>> {
         let cut = Cut::exactly(feeds, &self.target.end)?;
         let is_whole = cut.iter().zip(&self.sieves).all(|((mirror, _), sieve)| mirror.sieve.includes(*sieve));
         is_whole.then_some(cut)
@@ -115,7 +115,7 @@ pub struct Desk<'w, 'a> {
 
 impl Desk<'_, '_> {
     pub fn has_time(&self) -> bool {
-        self.request.feeds.work.spent() < self.request.slice
+        self.request.feeds.work().spent() < self.request.slice
     }
 }
 

@@ -48,7 +48,7 @@ pub use frame::{Progress, Request};
 pub use seal::{Resumed, Sealer, TokenKeys};
 pub use workbench::Workbench;
 
-use crate::feeds::Want;
+use crate::Want;
 use crate::plan::Plan;
 use area::Reach;
 use follow::Anchor;

@@ -11,7 +11,7 @@ use super::shared::SharedLogs;
 use super::survey::Survey;
 use super::{Lack, Query, Sealer, Stream, Workbench};
 use crate::Limits;
-use crate::feeds::Feeds;
+use crate::Mirrors;
 use smallvec::SmallVec;
 use std::time::Duration;
 use zonedb_model::feed::Since;
@@ -22,8 +22,8 @@ use zonedb_protocol::{Frame, SubscriptionId};
 /// What a connection asks of its stream in one turn.
 #[derive(Clone, Copy)]
 pub struct Request<'a> {
-    pub feeds: &'a Feeds,
-    pub limits: &'a Limits,
+    pub feeds: &'a dyn Mirrors,
+    pub limits: Limits,
     pub sealer: Sealer<'a>,
     /// About how much work the turn may do.
     pub slice: Duration,
@@ -38,7 +38,7 @@ impl Request<'_> {
     /// Whether the turn must end even in the middle of work that is costly to interrupt.
     #[inline]
     pub(super) fn is_overdue(&self) -> bool {
-        self.feeds.work.spent() >= self.longest_slice
+        self.feeds.work().spent() >= self.longest_slice
     }
 }
 
@@ -58,7 +58,7 @@ pub struct Progress {
 impl Stream {
     /// Whether there is certainly nothing new.
     #[inline]
-    pub fn is_current(&self, feeds: &Feeds) -> bool {
+    pub fn is_current(&self, feeds: &dyn Mirrors) -> bool {
         let at_head = |(shard, position)| feeds.mirror(shard).is_some_and(|mirror| mirror.head() == position);
         !self.owes_frame
             && self.starting.is_empty()
@@ -206,7 +206,7 @@ impl Stream {
             };
             return Ok(Some(Progress { frame: Some(frame), is_cut_short: true, ..Progress::default() }));
         }
-        if self.skips_last_changes(&survey, &request.feeds.world().grid) {
+        if self.skips_last_changes(&survey, request.feeds.grid()) {
             rare!("gateway: a frame is forced past a column's change");
             return Err(Lack::Order);
         }
@@ -393,5 +393,5 @@ fn turn<'c, 'a>(
     request: &Request<'c>,
 ) -> Turn<'c, 'a> {
     let (before, after) = reshaped.map_or((end, end), |[before, after]| (before, after));
-    Turn { start, before, after, grid: &request.feeds.world().grid }
+    Turn { start, before, after, grid: request.feeds.grid() }
 }

@@ -9,10 +9,10 @@ use super::partial::{Attempt, Owners, PartialSurvey, SliceClock};
 use super::references::NextPlans;
 use super::wants::Reads;
 use super::{Lack, Query, Request, Search, Stream};
-use crate::feeds::{Feeds, Want};
 use crate::mirror::{Clue, Event, Mark};
 use crate::plan::{Plan, Selection};
 use crate::work::Step;
+use crate::{Mirrors, Want};
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
@@ -76,7 +76,7 @@ impl Stream {
                 Some(end) => end,
                 None => {
                     *attempt = None;
-                    clock.admit(&feeds.work, 2 * lowest.len())?;
+                    clock.admit(feeds.work(), 2 * lowest.len())?;
                     // Those that have joined are asked for too, or their mirrors would be dropped while the rest come.
                     if !joining.iter().all(|want| feeds.has(want)) {
                         return Err(Lack::Shards(std::mem::take(joining)));
@@ -90,7 +90,7 @@ impl Stream {
                     if *with_snapshots {
                         // Only a snapshot of a shared table can show a write to one.
                         let reads_shared = self.starting.iter().any(|query| query.plan.is_shared());
-                        let counts = |shard| reads_shared || shard != feeds.world().grid.shared_shard();
+                        let counts = |shard| reads_shared || shard != feeds.grid().shared_shard();
                         let answered =
                             self.answered.iter().filter(|(it, _)| lowest.contains(*it) && counts(*it));
                         answered
@@ -98,7 +98,7 @@ impl Stream {
                             .into_iter()
                             .for_each(|(shard, at)| lowest.raise(shard, at));
                     }
-                    feeds.work.add(Step::Lookup, lowest.len());
+                    feeds.work().add(Step::Lookup, lowest.len());
                     cap.map_or(Ok(()), |cap| self.check_past_of_joining(feeds, lowest, cap))?;
                     let end = Cut::latest(feeds, &self.frontier, lowest, reach(lowest))?;
                     let pivot = self.first_pivot(feeds, &end, partial.changes_max)?;
@@ -139,8 +139,8 @@ impl Stream {
     }
 
     /// Begins a survey with the stream's frontier, the shards in which the new anchors were found, and the sources.
-    fn join_found_shards(&self, partial: &mut PartialSurvey, feeds: &Feeds) -> Result<(), Lack> {
-        let work = &feeds.work;
+    fn join_found_shards(&self, partial: &mut PartialSurvey, feeds: &dyn Mirrors) -> Result<(), Lack> {
+        let work = feeds.work();
         let PartialSurvey { with_snapshots, clock, next_search, lowest, joining, .. } = partial;
         if joining.is_empty() {
             lowest.clone_from(&self.frontier);
@@ -157,7 +157,7 @@ impl Stream {
                 let sieve = anchored.fold(Sieve::of_row(row), |sieve, selection| sieve | selection.sieve());
                 joining.push(Want { shard, since: Some(Since::Position(position)), sieve });
             }
-            joining.extend(self.wants_of_sources(&feeds.world().grid));
+            joining.extend(self.wants_of_sources(feeds.grid()));
             merge(joining);
         }
         partial.has_searches = true;
@@ -165,12 +165,12 @@ impl Stream {
     }
 
     /// Whether history reaches back to the stream's frontier.
-    pub(super) fn check_mirrors(&self, feeds: &Feeds) -> Result<(), Lack> {
+    pub(super) fn check_mirrors(&self, feeds: &dyn Mirrors) -> Result<(), Lack> {
         for (shard, position) in self.frontier.iter() {
             let Some(mirror) = feeds.mirror(shard) else {
                 let want =
                     |(shard, position, sieve)| Want { shard, since: Some(Since::Position(position)), sieve };
-                let all = self.sieves(&feeds.world().grid).map(want);
+                let all = self.sieves(feeds.grid()).map(want);
                 return Err(Lack::Shards(all.collect()));
             };
             if position < mirror.history.oldest() {
@@ -182,7 +182,7 @@ impl Stream {
 
     /// Whether the shards that join a frame can do so at its cap. What they had before they joined is never sent.
     /// So one whose history begins later resets the stream, even if the pivot has only just committed after a stop.
-    fn check_past_of_joining(&self, feeds: &Feeds, lowest: &Frontier, cap: Stamp) -> Result<(), Lack> {
+    fn check_past_of_joining(&self, feeds: &dyn Mirrors, lowest: &Frontier, cap: Stamp) -> Result<(), Lack> {
         for (shard, low) in lowest.iter().filter(|(shard, _)| !self.frontier.contains(*shard)) {
             let mirror = feeds.mirror(shard).expect("it is mirrored");
             let oldest = mirror.history.oldest();
@@ -195,7 +195,7 @@ impl Stream {
 
     /// How far a frame must go in every shard, for the floors at which shards join it. Otherwise a client could forge a
     /// floor, and see a guild as it is now with the access that its column gave earlier (R7).
-    fn stamp_of_claimed_floors(&self, feeds: &Feeds, lowest: &Frontier) -> Stamp {
+    fn stamp_of_claimed_floors(&self, feeds: &dyn Mirrors, lowest: &Frontier) -> Stamp {
         let is_aimed = self.live.iter().any(|query| query.plan.has_references);
         let joining = lowest.shards().filter(|shard| is_aimed && !self.frontier.contains(*shard));
         let stamps = joining.filter_map(|shard| {
@@ -214,7 +214,7 @@ impl Stream {
         with_snapshots: bool,
         request: &Request,
     ) -> Result<(), Lack> {
-        let grid = &request.feeds.world().grid;
+        let grid = request.feeds.grid();
         let followed_earlier = attempt.followed;
         self.follow_anchors(survey, attempt, clock, grid)?;
         if with_snapshots && !attempt.has_searches {
@@ -300,7 +300,7 @@ impl Stream {
             {
                 return Err(Lack::Time);
             }
-            self.follow_owners_of(query, next, survey, &request.feeds.world().grid)?;
+            self.follow_owners_of(query, next, survey, request.feeds.grid())?;
             for (_, belongings) in &survey.belongings[known..] {
                 let owner = survey.anchors[index_of(&survey.anchors, belongings.owner)].whereabouts;
                 belongings.whereabouts().for_each(|row| owners.note(row, owner));

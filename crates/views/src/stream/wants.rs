@@ -5,9 +5,9 @@ use super::area::Lens;
 use super::cut::{counted_marks, lookahead};
 use super::follow::{Anchor, Whereabouts, point_of};
 use super::survey::index_of;
-use crate::feeds::{Feeds, Want};
 use crate::mirror::{Clue, Kind};
 use crate::plan::{Plan, Scope};
+use crate::{Mirrors, Want};
 use smallvec::SmallVec;
 use zonedb_model::feed::Since;
 use zonedb_model::{Grid, Position, Rect, RowId, ShardId, Sieve};
@@ -33,14 +33,14 @@ impl Stream {
 
     /// All that it will read where its anchors are bound. A survey finds what it lacks one row and one zone at a
     /// time, and after a teleport would wait for each in turn.
-    pub fn wants_on_arrival(&self, feeds: &Feeds) -> Vec<Want> {
-        let (grid, mut anchors, mut arrivals) = (&feeds.world().grid, self.anchors.clone(), Vec::new());
-        let has_time = lookahead(&feeds.work);
+    pub fn wants_on_arrival(&self, feeds: &dyn Mirrors) -> Vec<Want> {
+        let (grid, mut anchors, mut arrivals) = (feeds.grid(), self.anchors.clone(), Vec::new());
+        let has_time = lookahead(feeds.work());
         for anchor in anchors.iter_mut().take_while(|_| has_time()) {
             let (row, shard) = (anchor.row, anchor.whereabouts.shard());
             let Some((mirror, after)) = feeds.mirror(shard).zip(self.frontier.get(shard)) else { continue };
             let after = after.max(mirror.history.oldest());
-            let marks = counted_marks(&mirror.history, after, mirror.head(), Clue::Row(row), &feeds.work);
+            let marks = counted_marks(&mirror.history, after, mirror.head(), Clue::Row(row), feeds.work());
             let mut events = marks.filter(|(mark, _)| mark.id == row).map(|(_, event)| event);
             if let Some(departure) = events.find(|event| matches!(event.kind, Kind::Depart { .. })) {
                 (anchor.whereabouts, anchor.point) =
@@ -63,19 +63,19 @@ impl Stream {
 
     /// The mirrors that it has left and will read again, since a row that it follows has gone back there.
     /// There may be no time to look at all, so each `round` begins with another.
-    pub fn mirrors_to_revisit(&self, feeds: &Feeds, round: usize) -> Vec<(ShardId, Sieve)> {
+    pub fn mirrors_to_revisit(&self, feeds: &dyn Mirrors, round: usize) -> Vec<(ShardId, Sieve)> {
         let left = self.floors.iter().filter(|(shard, _)| !self.frontier.contains(*shard));
         let mut left: Vec<_> = left.filter_map(|(shard, at)| Some((feeds.mirror(shard)?, at))).collect();
-        let (Some(first), has_time) = (round.checked_rem(left.len()), lookahead(&feeds.work)) else {
+        let (Some(first), has_time) = (round.checked_rem(left.len()), lookahead(feeds.work())) else {
             return Vec::new();
         };
         left.rotate_left(first);
-        let reads = Reads::new(self.live.iter().map(|query| &query.plan), &self.anchors, &feeds.world().grid);
+        let reads = Reads::new(self.live.iter().map(|query| &query.plan), &self.anchors, feeds.grid());
         let revisited = left.into_iter().filter_map(|(mirror, left_at)| {
             let after = left_at.clamp(mirror.history.oldest(), mirror.head());
             let row =
                 self.anchors.iter().map(|anchor| anchor.row).take_while(|_| has_time()).find(|row| {
-                    counted_marks(&mirror.history, after, mirror.head(), Clue::Row(*row), &feeds.work)
+                    counted_marks(&mirror.history, after, mirror.head(), Clue::Row(*row), feeds.work())
                         .any(|(mark, _)| mark.id == *row)
                 })?;
             Some((mirror.shard, reads.sieve(mirror.shard) | Sieve::of_row(row)))

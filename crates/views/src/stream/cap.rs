@@ -8,7 +8,7 @@ use super::cut::{Cut, counted_marks};
 use super::follow::Anchor;
 use super::shared::SharedLogs;
 use super::{Lack, Query, Request, Stream};
-use crate::feeds::Feeds;
+use crate::Mirrors;
 use crate::mirror::{Clue, Mark, Mirror, Spot};
 use crate::plan::Scope;
 use crate::work::{Step, Work};
@@ -60,7 +60,7 @@ impl Span<'_> {
 
 impl Stream {
     /// The result is `None` if the frame needs no cap, or cannot be made anyway.
-    pub(super) fn begin_capping(&self, feeds: &Feeds, limit: usize) -> Option<Capping> {
+    pub(super) fn begin_capping(&self, feeds: &dyn Mirrors, limit: usize) -> Option<Capping> {
         let is_long = |(shard, after)| {
             let history = feeds.mirror(shard).map(|mirror| &mirror.history);
             history.is_some_and(|it| after >= it.oldest() && it.count(after, it.head()) > limit)
@@ -71,7 +71,7 @@ impl Stream {
         self.check_mirrors(feeds).ok()?;
         let mut latest = Cut::latest(feeds, &self.frontier, &self.frontier, None).ok()?;
         let furthest = latest.iter().zip(self.frontier.iter()).filter_map(|((mirror, head), (_, after))| {
-            let most = (SPAN_TIMES_LIMIT * limit).max(SPAN_TIMES_ROWS * mirror.len());
+            let most = (SPAN_TIMES_LIMIT * limit).max(SPAN_TIMES_ROWS * mirror.row_count());
             mirror.history.stamp_beyond(after, head, most)
         });
         let furthest = furthest.min();
@@ -94,7 +94,7 @@ impl Stream {
         limit: usize,
     ) -> Result<(), Lack> {
         let (feeds, first) = (request.feeds, capping.seen);
-        let grid = &feeds.world().grid;
+        let grid = feeds.grid();
         self.check_mirrors(feeds)?;
         for index in first..self.live.len() + self.anchors.len() {
             if index > first && request.is_overdue() {
@@ -104,7 +104,7 @@ impl Stream {
             for &(shard, after, head) in &capping.long {
                 let mirror = feeds.mirror(shard).expect("it has been checked");
                 let last = capping.cap.map_or(mirror.head(), |cap| mirror.history.position_by_stamp(cap));
-                let span = Span { mirror, after, upto: head.min(last), limit, work: &feeds.work };
+                let span = Span { mirror, after, upto: head.min(last), limit, work: feeds.work() };
                 let cap = match self.live.get(index) {
                     _ if mirror.history.count(after, span.upto) <= limit => None,
                     Some(query) => self.cap_of_query(query, span, logs, grid),

@@ -2,7 +2,7 @@
 
 use super::Lack;
 use super::cut::Cut;
-use crate::feeds::Want;
+use crate::Want;
 use crate::mirror::{Clue, Event, Kind, Mirror};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;

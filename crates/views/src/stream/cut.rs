@@ -2,7 +2,7 @@
 
 use super::Lack;
 use super::follow::point_of;
-use crate::feeds::Feeds;
+use crate::Mirrors;
 use crate::mirror::{Clue, Event, History, Mark, Mirror};
 use crate::work::{Step, Work};
 use smallvec::SmallVec;
@@ -33,7 +33,7 @@ impl<'a> Cut<'a> {
     /// `known` is a consistent frontier over some of those shards, no later than `lowest`. Only the dependencies that
     /// have arisen since then need checking, so the time is linear in the shards and in those dependencies.
     pub fn latest(
-        feeds: &'a Feeds,
+        feeds: &'a dyn Mirrors,
         known: &Frontier,
         lowest: &Frontier,
         cap: Option<Stamp>,
@@ -47,7 +47,7 @@ impl<'a> Cut<'a> {
             .map(|(mirror, (_, low))| low.max(mirror.history.oldest()))
             .collect();
         if cap.is_some() {
-            raise_to_needs(&mirrors, known, &mut lowest, &feeds.work);
+            raise_to_needs(&mirrors, known, &mut lowest, feeds.work());
         }
         let mut ends = SmallVec::<[Position; 4]>::new();
         for (mirror, &low) in mirrors.iter().zip(&lowest) {
@@ -59,7 +59,7 @@ impl<'a> Cut<'a> {
 
         let joined: SmallVec<[_; 4]> = shards.shards().filter(|shard| !known.contains(*shard)).collect();
         // Stepping one shard back can strand another, so go round until nothing moves.
-        let (mut held_by, mut is_consistent, work) = (None, false, &feeds.work);
+        let (mut held_by, mut is_consistent, work) = (None, false, feeds.work());
         while !std::mem::replace(&mut is_consistent, true) {
             work.add(Step::Lookup, mirrors.len());
             for (x, mirror) in mirrors.iter().enumerate() {
@@ -92,7 +92,7 @@ impl<'a> Cut<'a> {
         }
         // The shared shard sorts last. It needs no other, and others need only its whole versions.
         if let Some(x) = mirrors.len().checked_sub(1)
-            && mirrors[x].shard == feeds.world().grid.shared_shard()
+            && mirrors[x].shard == feeds.grid().shared_shard()
         {
             ends[x] = mirrors[x].whole_near(ends[x], lowest[x]).ok_or(Lack::Progress(mirrors[x].shard))?;
         }
@@ -102,13 +102,13 @@ impl<'a> Cut<'a> {
     }
 
     /// The cut at a frontier that is known to be consistent, if every mirror can be read there.
-    pub fn exactly(feeds: &'a Feeds, frontier: &Frontier) -> Option<Self> {
-        feeds.work.add(Step::Change, frontier.len());
+    pub fn exactly(feeds: &'a dyn Mirrors, frontier: &Frontier) -> Option<Self> {
+        feeds.work().add(Step::Change, frontier.len());
         let readable = |(shard, position)| {
             feeds.mirror(shard).filter(|mirror| (mirror.history.oldest()..=mirror.head()).contains(&position))
         };
         let mirrors = frontier.iter().map(readable).collect::<Option<_>>()?;
-        Some(Self { frontier: frontier.clone(), mirrors, held_by: None, work: &feeds.work })
+        Some(Self { frontier: frontier.clone(), mirrors, held_by: None, work: feeds.work() })
     }
 
     /// The same cut, with the shard that held it back when it was chosen.

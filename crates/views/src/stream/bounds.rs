@@ -42,7 +42,7 @@ impl Stream {
             }
             for (selection, reach) in query.plan.selections.iter().zip(&query.reaches) {
                 if reach.is_some() || selection.limit.as_ref().is_some_and(|it| it.cutoff.is_some()) {
-                    let bound = Bound::new(selection, &self.anchors, *reach, &request.feeds.world().grid);
+                    let bound = Bound::new(selection, &self.anchors, *reach, request.feeds.grid());
                     let pivot = bound.first_pivot(&self.frontier, end, search.first);
                     (search.first, has_worked) = (search.first.into_iter().chain(pivot).min(), true);
                 }

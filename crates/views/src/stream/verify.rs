@@ -7,8 +7,8 @@
 use super::cut::Cut;
 use super::follow::{Anchor, Whereabouts, find_all, point_of};
 use super::{Lack, Stream};
-use crate::feeds::{Feeds, Want};
 use crate::work::Step;
+use crate::{Mirrors, Want};
 use zonedb_model::feed::Since;
 use zonedb_model::{Cells, Frontier, Position, ShardId, Stamp, rare};
 use zonedb_protocol::Reset;
@@ -69,18 +69,18 @@ impl Stream {
     }
 
     /// It goes by the mirrors' heads, since the frontier may be at a blank, whose stamp is not known.
-    pub(super) fn raise_horizon(&mut self, feeds: &Feeds) {
+    pub(super) fn raise_horizon(&mut self, feeds: &dyn Mirrors) {
         let mirrors = self.frontier.shards().filter_map(|shard| feeds.mirror(shard));
         let stamps = mirrors.map(|mirror| coarse(mirror.history.stamp_at(mirror.head())));
         self.horizon = stamps.fold(self.horizon, u32::max);
     }
 
     /// Fails with `Lack::Truth` if the logs disagree with the token.
-    pub(super) fn verify_token(&mut self, feeds: &Feeds) -> Result<(), Lack> {
+    pub(super) fn verify_token(&mut self, feeds: &dyn Mirrors) -> Result<(), Lack> {
         self.check_mirrors(feeds)?;
         let want = |(shard, position, sieve)| Want { shard, since: Some(Since::Position(position)), sieve };
-        let wants: Vec<_> = self.sieves(&feeds.world().grid).map(want).collect();
-        feeds.work.add(Step::Lookup, wants.len() + self.anchors.len());
+        let wants: Vec<_> = self.sieves(feeds.grid()).map(want).collect();
+        feeds.work().add(Step::Lookup, wants.len() + self.anchors.len());
         if !wants.iter().all(|want| feeds.has(want)) {
             return Err(Lack::Shards(wants));
         }

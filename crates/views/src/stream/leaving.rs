@@ -7,7 +7,7 @@
 
 use super::area::Lens;
 use super::{Request, Stream, Workbench};
-use crate::feeds::Feeds;
+use crate::Mirrors;
 use zonedb_model::log::Transit;
 use zonedb_model::{Grid, Place, ShardId, rare};
 use zonedb_protocol::Frame;
@@ -17,12 +17,12 @@ const TRANSITS_MAX: usize = 16;
 
 impl Stream {
     /// Works out which shards are entangled at the frontier.
-    pub(super) fn find_entangled(&mut self, feeds: &Feeds) {
+    pub(super) fn find_entangled(&mut self, feeds: &dyn Mirrors) {
         let mut selections = self.live.iter().flat_map(|query| &query.plan.selections);
         let may_have_strays = self.may_shrink && selections.any(|selection| selection.owner().is_some());
         let is_entangled = |shard, position| {
             let Some(mirror) = feeds.mirror(shard).filter(|_| !may_have_strays) else { return true };
-            let mut transits = mirror.transits_at(position, &feeds.work);
+            let mut transits = mirror.transits_at(position, feeds.work());
             transits.by_ref().take(TRANSITS_MAX).any(|transit| self.may_show(feeds, shard, transit))
                 || transits.next().is_some()
         };
@@ -31,12 +31,12 @@ impl Stream {
     }
 
     /// Whether some result may have this row although it has not arrived.
-    fn may_show(&self, feeds: &Feeds, from: ShardId, Transit { row, to, seq }: &Transit) -> bool {
+    fn may_show(&self, feeds: &dyn Mirrors, from: ShardId, Transit { row, to, seq }: &Transit) -> bool {
         let Some(position) = self.frontier.get(*to) else { return false };
         let mut selections = self.live.iter().flat_map(|query| &query.plan.selections);
         let is_seen = match row.cells.place() {
             Place::With(owner) => selections.any(|it| it.owner() == Some(owner)),
-            _ => self.areas(&feeds.world().grid).any(|lens| lens.sees(row.id, &row.cells)),
+            _ => self.areas(feeds.grid()).any(|lens| lens.sees(row.id, &row.cells)),
         };
         is_seen && !feeds.mirror(*to).is_some_and(|it| it.has_received_at(position, from, *seq))
     }
@@ -70,7 +70,7 @@ impl Stream {
         request: &Request,
         workbench: &mut Workbench,
     ) -> Option<Frame> {
-        let grid = &request.feeds.world().grid;
+        let grid = request.feeds.grid();
         let is_needed = |shard| {
             shard == grid.shared_shard()
                 || self.entangled.binary_search(&shard).is_ok()

@@ -24,7 +24,7 @@ impl Stream {
         request: &Request,
         workbench: &mut Workbench,
     ) -> Option<Progress> {
-        let (feeds, grid, [anchor]) = (request.feeds, &request.feeds.world().grid, &self.anchors[..]) else {
+        let (feeds, grid, [anchor]) = (request.feeds, request.feeds.grid(), &self.anchors[..]) else {
             return None;
         };
         let is_readable = |(shard, position)| {
@@ -59,7 +59,7 @@ impl Stream {
             if count > CHANGES_MAX.min(request.limits.changes_a_frame) {
                 return None;
             }
-            feeds.work.add(Step::Point, 2 * count);
+            feeds.work().add(Step::Point, 2 * count);
             for (mark, event) in mirror.history.all_marks(after, upto) {
                 if (mark.id == anchor.row) | (mark.from == owned) | (mark.to == owned) {
                     return None;
@@ -71,7 +71,7 @@ impl Stream {
         }
 
         rare!("gateway: a frame is made by the shortcut");
-        feeds.work.add(Step::Change, near.len() * lenses.len());
+        feeds.work().add(Step::Change, near.len() * lenses.len());
         let (mut sections, mut room) = (Vec::new(), request.limits.snapshot_bytes);
         for of_query in lenses.chunk_by(|(a, _), (b, _)| a == b) {
             let mut section = Section::new(&mut workbench.bytes, room);

@@ -236,7 +236,7 @@ fn holds(cell: &Value, test: Test, value: &Value) -> bool {
 /// Makes plans for one caller.
 pub struct Planner<'a> {
     pub schema: &'a Schema,
-    pub limits: &'a Limits,
+    pub limits: Limits,
     pub seal_key: &'a [u8; 16],
     pub caller: Key,
 }
@@ -473,7 +473,7 @@ mod tests {
                 export const all = query({{}}, (q) => q.from(hero).keys([1, 2]){order});"#
             );
             let schema = zonedb_script::compile(&zonedb_script::Sources::single(&game), None).unwrap().schema;
-            let limits = &crate::testing::context().config.limits;
+            let limits = Limits { keys_a_query: 2, anchors: 2, snapshot_bytes: 0, changes_a_frame: 0 };
             let planner = Planner { schema: &schema, limits, seal_key: &[0; 16], caller: Key(1) };
             let (id, args) = (zonedb_protocol::SubscriptionId(1), Cells::default());
             planner.plan(&Subscription { id, query: "all".into(), args }).unwrap().fingerprint

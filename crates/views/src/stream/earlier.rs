@@ -6,7 +6,7 @@
 use super::Lack;
 use super::cut::{Cut, counted_marks};
 use super::follow::{Anchor, Whereabouts, point_of};
-use crate::feeds::Want;
+use crate::Want;
 use crate::mirror::{Clue, Kind};
 use zonedb_model::{Cells, Grid, Position, RowId, ShardId, Sieve, rare};
 

@@ -8,7 +8,7 @@ use super::bounds::BoundSearch;
 use super::cap::Capping;
 use super::cut::Cut;
 use super::follow::{Anchor, Whereabouts};
-use crate::feeds::Want;
+use crate::Want;
 use crate::work::{Step, Work};
 use smallvec::SmallVec;
 use std::time::Duration;

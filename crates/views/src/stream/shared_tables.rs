@@ -9,10 +9,10 @@ use super::cut::Cut;
 use super::scan::Turn;
 use super::section::Section;
 use super::{Lack, Progress, Query, Request, Stream, Workbench};
-use crate::feeds::{Feeds, Want};
 use crate::mirror::Clue;
 use crate::plan::{Scope, Selection};
 use crate::work::Step;
+use crate::{Mirrors, Want};
 use zonedb_model::feed::Since;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Cells, Position, RowId, Sieve, TableId, rare};
@@ -52,22 +52,21 @@ impl Stream {
 
     /// What keeps some query of shared tables from going on, or from beginning.
     #[inline]
-    pub fn shared_lack(&self, feeds: &Feeds) -> Option<Lack> {
+    pub fn shared_lack(&self, feeds: &dyn Mirrors) -> Option<Lack> {
         let starting = || self.starting.iter().find_map(|query| self.lack_to_start(query, feeds));
         self.lack_to_go_on(feeds).or_else(starting)
     }
 
     /// Whether its next frame is a reset that would take away a result of shared tables, and could not bring it back.
-    pub fn reset_waits_for_shared(&self, feeds: &Feeds) -> bool {
+    pub fn reset_waits_for_shared(&self, feeds: &dyn Mirrors) -> bool {
         let cut = self.starting.iter().filter(|query| self.cut.contains(&query.subscription.id));
         self.reset.is_some() && cut.into_iter().any(|query| self.lack_to_start(query, feeds).is_some())
     }
 
     #[inline]
-    fn lack_to_go_on(&self, feeds: &Feeds) -> Option<Lack> {
+    fn lack_to_go_on(&self, feeds: &dyn Mirrors) -> Option<Lack> {
         // It sorts after every zone.
-        let (shard, position) =
-            self.frontier.last().filter(|(it, _)| *it == feeds.world().grid.shared_shard())?;
+        let (shard, position) = self.frontier.last().filter(|(it, _)| *it == feeds.grid().shared_shard())?;
         let (since, sieve) = (Since::Position(position), sieve_of(&self.live));
         match feeds.mirror(shard).filter(|mirror| mirror.sieve.includes(sieve)) {
             None => Some(Lack::Shards(vec![Want { shard, since: Some(since), sieve }])),
@@ -76,11 +75,11 @@ impl Stream {
         }
     }
 
-    fn lack_to_start(&self, query: &Query, feeds: &Feeds) -> Option<Lack> {
+    fn lack_to_start(&self, query: &Query, feeds: &dyn Mirrors) -> Option<Lack> {
         if !query.plan.is_shared() {
             return None;
         }
-        let (shard, sieve) = (feeds.world().grid.shared_shard(), sieve_of([query]));
+        let (shard, sieve) = (feeds.grid().shared_shard(), sieve_of([query]));
         match feeds.mirror(shard).filter(|mirror| mirror.sieve.includes(sieve)) {
             None => Some(Lack::Shards(vec![Want { shard, since: None, sieve }])),
             Some(mirror) => {
@@ -92,8 +91,8 @@ impl Stream {
 
     /// Fails if the stream goes on without the shared shard, and `end` needs more of that than the client has.
     #[inline]
-    pub(super) fn check_held_version(&self, feeds: &Feeds, end: &Cut) -> Result<(), Lack> {
-        let shard = feeds.world().grid.shared_shard();
+    pub(super) fn check_held_version(&self, feeds: &dyn Mirrors, end: &Cut) -> Result<(), Lack> {
+        let shard = feeds.grid().shared_shard();
         let is_ahead = |held| end.iter().any(|(mirror, position)| mirror.need_at(position, shard) > held);
         if self.held_shared.is_some_and(is_ahead) { Err(Lack::Progress(shard)) } else { Ok(()) }
     }
@@ -105,7 +104,7 @@ impl Stream {
         request: &Request,
         workbench: &mut Workbench,
     ) -> Result<Option<Progress>, Lack> {
-        let (feeds, shard) = (request.feeds, request.feeds.world().grid.shared_shard());
+        let (feeds, shard) = (request.feeds, request.feeds.grid().shared_shard());
         let held = self.frontier.get(shard).filter(|_| self.lack_to_go_on(feeds).is_some());
         let must_wait = |query: &Query| {
             query.plan.is_shared() && (held.is_some() || self.lack_to_start(query, feeds).is_some())
