@@ -11,7 +11,7 @@ use serde::Serialize;
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 use std::cmp::Ordering;
-use zonedb_model::planted::Bug;
+use std::sync::Arc;
 use zonedb_model::query::{self, Operand, QueryDef, Test};
 use zonedb_model::schema::{self, Field, Schema};
 use zonedb_model::{Cells, ColumnSet, Grid, Key, Point, Rect, RowId, Sieve, TableId, Value, codec};
@@ -23,42 +23,27 @@ pub struct Plan {
     /// Equal for plans that match the same rows and show the same columns in the same order. Clients cannot compute it.
     pub fingerprint: u64,
     /// What the fingerprint is a hash of. A token that is sealed with another key needs it hashed with that.
-    pub definition: std::sync::Arc<[u8]>,
-    /// The same as earlier releases made it, if that differs. Their tokens are still good.
-    pub earlier_definition: Option<std::sync::Arc<[u8]>>,
-    /// It has no aim: what it matches never moves.
+    pub definition: Arc<[u8]>,
+    /// Its bindings never change.
     pub is_fixed: bool,
     /// Some selection reads its keys from a column.
     pub has_references: bool,
 }
 
 impl Plan {
-    /// Forgets all that depends on a frontier: what references named, and the cutoffs of limits.
-    pub fn clear_aim(&mut self) {
-        for selection in &mut self.selections {
-            selection.limit.iter_mut().for_each(|limit| limit.cutoff = None);
-            if let Some(reference) = &selection.reference {
-                selection.aim_at(reference.unresolved());
-            }
-        }
-    }
-
     /// Whether it reads shared tables. It then reads no others.
     #[inline]
     pub fn is_shared(&self) -> bool {
         self.selections.first().is_some_and(|selection| matches!(selection.scope, Scope::Shared(_)))
     }
 
+    /// The rows that it follows whatever its columns name.
     pub fn anchors(&self) -> impl Iterator<Item = RowId> {
         self.selections.iter().flat_map(Selection::anchors).copied()
     }
 
     pub fn most_zones(&self, grid: &Grid) -> usize {
         self.selections.iter().map(|selection| selection.most_zones(grid)).sum()
-    }
-
-    pub fn has_anchor(&self, row: RowId) -> bool {
-        self.selections.iter().any(|selection| selection.anchors().binary_search(&row).is_ok())
     }
 }
 
@@ -68,15 +53,12 @@ pub struct Selection {
     pub tables: SmallVec<[TableId; 8]>,
     /// One for each of `tables`.
     rules: SmallVec<[Rule; 4]>,
-    /// It has a filter or a limit.
+    /// It has a filter.
     pub is_filtered: bool,
     /// Those of `tables` whose ids are below 256, a bit each.
     table_bits: [u64; 4],
-    // These two are left out of the fingerprints of other queries, whose tokens are older than they are.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<Box<Limit>>,
-    /// If it has one, that decides `scope`.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    /// If it has one, that takes the place of `scope`.
     pub reference: Option<Box<Reference>>,
 }
 
@@ -88,7 +70,7 @@ pub enum Scope {
         nearest: Option<usize>,
     },
     Rect(Rect),
-    Keys(SmallVec<[RowId; 2]>),
+    Keys(Arc<[RowId]>),
     OwnedBy(RowId),
     /// Rows of shared tables: all of them, or these, which are in order.
     Shared(Option<Vec<RowId>>),
@@ -118,10 +100,10 @@ impl Selection {
         }
     }
 
-    /// The rows whose whereabouts decide what this selection reads.
+    /// The rows whose whereabouts decide what this selection reads, less those that its columns name.
     pub fn anchors(&self) -> &[RowId] {
         if let Some(reference) = &self.reference {
-            return &reference.anchors;
+            return std::slice::from_ref(&reference.first);
         }
         match &self.scope {
             Scope::Within { centre: Centre::Row(row), .. } | Scope::OwnedBy(row) => std::slice::from_ref(row),
@@ -130,10 +112,10 @@ impl Selection {
         }
     }
 
-    /// What to mirror in the zones of its area.
+    /// The tables to mirror for it. A selection by keys needs only single rows.
     pub fn sieve(&self) -> Sieve {
         match self.scope {
-            Scope::Keys(_) => Sieve::default(),
+            Scope::Keys(_) if self.reference.as_ref().is_none_or(|it| it.owner.is_none()) => Sieve::default(),
             _ => Sieve::of(self.tables.iter().copied()),
         }
     }
@@ -159,9 +141,19 @@ impl Selection {
         }
     }
 
-    /// The row whose rows it selects, if it is by owner.
-    pub fn owner(&self) -> Option<RowId> {
-        if let Scope::OwnedBy(row) = self.scope { Some(row) } else { None }
+    /// The rows of its tables that have these keys, in order.
+    pub fn rows_of(&self, keys: &[Key]) -> Vec<RowId> {
+        rows_of(keys, &self.tables)
+    }
+
+    pub fn radius(&self) -> Option<i32> {
+        if let Scope::Within { radius, .. } = self.scope { Some(radius) } else { None }
+    }
+
+    /// How many rows it keeps, if it is a nearest K or has a limit.
+    #[inline]
+    pub fn count(&self) -> Option<usize> {
+        self.nearest().or(self.limit.as_ref().map(|limit| limit.count))
     }
 
     pub fn nearest(&self) -> Option<usize> {
@@ -182,13 +174,6 @@ impl Selection {
         self.rule(id).columns
     }
 
-    /// Whether a row passes the filters, and is within the cutoff if there is one.
-    #[inline]
-    pub fn passes(&self, id: RowId, cells: &Cells) -> bool {
-        let is_within = |limit: &Limit| limit.cutoff.is_none() || limit.admits(&limit.rank(id, cells));
-        !self.is_filtered || self.limit.as_deref().is_none_or(is_within) && self.passes_filters(id, cells)
-    }
-
     #[inline]
     pub fn passes_filters(&self, id: RowId, cells: &Cells) -> bool {
         !self.is_filtered
@@ -197,19 +182,6 @@ impl Selection {
                 .filters
                 .iter()
                 .all(|(field, test, value)| holds(&field.read(cells), *test, value))
-    }
-
-    /// Whether a change of these columns can alter what `passes` says.
-    #[inline]
-    pub fn filters_on(&self, id: RowId, columns: ColumnSet) -> bool {
-        self.limit.is_some() || self.rule(id).filters.iter().any(|(field, _, _)| columns.contains(field.id))
-    }
-
-    /// Whether a change can move the cutoff of its limit, given whether the row matched before it and after it.
-    #[inline]
-    pub fn moves_cutoff(&self, id: RowId, was: bool, is: bool) -> bool {
-        let is_counted = is || !Bug::LimitIgnoresRemovals.is_planted();
-        self.limit.as_ref().is_some_and(|limit| was != is && is_counted || limit.ends_at(id))
     }
 
     #[inline]
@@ -247,16 +219,14 @@ impl Planner<'_> {
         let unknown = || Error::new(ErrorCode::UnknownName, format!("the game has no query `{name:.64}`"));
         let query = self.schema.query_named(name).ok_or_else(unknown)?;
         schema::check(&query.params, args).map_err(bad)?;
-        let binding = Binding { planner: self, query, args };
+        let arguments = Arguments { planner: self, query, args };
         // Earlier releases could publish a select of no tables, or one that makes no sense.
         let selects = query.selects.iter().filter(|select| !select.sources.is_empty());
         selects.clone().try_for_each(|select| select.check(self.schema)).map_err(bad)?;
         let mut selections =
-            selects.map(|select| binding.selection(select)).collect::<Result<Vec<_>, _>>()?;
-        let earlier = codec::encode(&selections);
+            selects.map(|select| arguments.selection(select)).collect::<Result<Vec<_>, _>>()?;
         selections.iter_mut().for_each(Selection::forget_types);
         let mut definition = codec::encode(&selections);
-        let (has_changed, length) = (definition != earlier, definition.len());
         // A client decodes structs and enums by their types, so it needs its rows again when those change.
         self.schema.compound_types_shown(query).for_each(|kind| codec::append(kind, &mut definition));
         // So it does when their order changes. A limit has its order in it already.
@@ -265,7 +235,6 @@ impl Planner<'_> {
                 codec::append(&(index, &order.column, order.descending), &mut definition);
             }
         }
-        let earlier_definition = has_changed.then(|| [&earlier, &definition[length..]].concat().into());
         let fingerprint = SipHasher13::new_with_key(self.seal_key).hash(&definition);
         let is_fixed = selections.iter().all(|selection| {
             !matches!(selection.scope, Scope::Shared(_))
@@ -274,18 +243,11 @@ impl Planner<'_> {
                 && selection.limit.is_none()
         });
         let has_references = selections.iter().any(|selection| selection.reference.is_some());
-        Ok(Plan {
-            selections,
-            fingerprint,
-            definition: definition.into(),
-            earlier_definition,
-            is_fixed,
-            has_references,
-        })
+        Ok(Plan { selections, fingerprint, definition: definition.into(), is_fixed, has_references })
     }
 }
 
-struct Binding<'a> {
+struct Arguments<'a> {
     planner: &'a Planner<'a>,
     query: &'a QueryDef,
     args: &'a Cells,
@@ -295,7 +257,7 @@ fn bad(message: impl Into<String>) -> Error {
     Error::new(ErrorCode::BadArguments, message)
 }
 
-impl Binding<'_> {
+impl Arguments<'_> {
     fn selection(&self, select: &query::Select) -> Result<Selection, Error> {
         let only = select.only.as_ref().map(|names| self.value(names)).filter(|names| *names != Value::Null);
         let only = only.map(items);
@@ -334,17 +296,16 @@ impl Binding<'_> {
         }
         let count = self.count("limit", order.and_then(|order| order.limit.as_ref()))?;
         let mut selection = Selection {
-            scope: Scope::Keys(SmallVec::new()),
+            scope: Scope::Keys(Arc::default()),
             tables,
             rules,
-            is_filtered: !filters.is_empty() || count.is_some(),
+            is_filtered: !filters.is_empty(),
             table_bits,
-            limit: count.map(|count| Box::new(Limit { count, ranges, cutoff: None })),
+            limit: count.map(|count| Box::new(Limit { count, ranges })),
             reference: self.reference(select.scope.unordered())?.map(Box::new),
         };
-        match &selection.reference {
-            Some(reference) => selection.aim_at(reference.unresolved()),
-            None => selection.scope = self.scope(&select.scope, &selection.tables)?,
+        if selection.reference.is_none() {
+            selection.scope = self.scope(&select.scope, &selection.tables)?;
         }
         if let Scope::Keys(rows) = &selection.scope
             && select.sources.iter().any(|source| self.planner.schema.is_shared(source.table))
@@ -367,8 +328,8 @@ impl Binding<'_> {
             columns.insert(0, (*table, field.ok_or_else(|| bad("the game has no such column"))?.clone()));
             operand = key;
         }
-        let (key, found) = (key(&self.value(operand))?, Resolved::default());
-        Ok(Some(Reference { key, columns, owner, found, lapsed: Vec::new(), anchors: Vec::new() }))
+        let first = RowId::new(columns[0].0, key(&self.value(operand))?);
+        Ok(Some(Reference { first, columns, owner }))
     }
 
     fn scope(&self, scope: &query::Scope, tables: &[TableId]) -> Result<Scope, Error> {

@@ -6,11 +6,10 @@ use crate::context::{Context, Services};
 use crate::feeds::Feeds;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::planted::Bug;
 use zonedb_model::request::Ask;
 use zonedb_model::{Moment, Position, RowId, ShardId, Sieve, rare};
 use zonedb_protocol::{Error, ErrorCode, Frame, HEARTBEAT_EVERY, Reset, ServerMessage};
-use zonedb_views::stream::{Lack, Progress, Request, Sealer};
+use zonedb_views::stream::{Outcome, Progress, Request, Sealer, Wait};
 use zonedb_views::work::{Step, Work};
 use zonedb_views::{Mirrors, Want};
 
@@ -53,8 +52,6 @@ pub struct Pace {
     asked: BTreeMap<ShardId, Sieve>,
     /// Its last frame was cut short.
     is_catching_up: bool,
-    /// While the try without snapshots goes on over several turns: the shard, if any, that the try with them lacked.
-    first_try: Option<Option<ShardId>>,
     /// What the client was last told that it is waiting for.
     stalled: Vec<ShardId>,
 }
@@ -72,7 +69,6 @@ impl Pace {
             gift_via: None,
             asked: BTreeMap::new(),
             is_catching_up: false,
-            first_try: None,
             stalled: Vec::new(),
         }
     }
@@ -241,83 +237,63 @@ impl Connection {
             return Ok(false);
         }
         let oldest = self.oldest_unsent(&services.feeds);
-        let (mut waiting_for, mut has_lacked, was_surveying) = (None, false, self.stream.is_surveying());
-        if let Some(lack) = self.stream.shared_lack(&services.feeds) {
-            (waiting_for, has_lacked) = (self.mend(cx, services, lack), true);
-        }
-        let reset_waits = self.stream.reset_waits_for_shared(&services.feeds)
-            && !Bug::ResetWithoutWaitingForSharedShard.is_planted();
-        let mut goes_on = false;
-        // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs. Each of the two tries
-        // is made once, however many turns it takes. If both find a lack, the stream asks for no further turn.
-        let is_under_way =
-            was_surveying && !self.stream.awaits_snapshots() || self.stream.draft_bytes().is_some();
-        let mut first_try = self.pace.first_try.take().filter(|_| is_under_way);
-        if let Some(lacked) = first_try {
-            (waiting_for, has_lacked) = (lacked.or(waiting_for), true);
-        }
-        for with_snapshots in [true, false] {
-            let is_possible = match with_snapshots {
-                true => first_try.is_none() && self.stream.has_snapshots_ready(),
-                false => !self.stream.awaits_snapshots() || self.stream.draft_bytes().is_some(),
-            };
-            if !is_possible || reset_waits {
-                continue;
+        let request = self.request(cx, &services.feeds, slice, even_if_empty);
+        let (waits, progress) = match self.stream.advance(&request, &mut services.workbench) {
+            Outcome::Frame(mut progress) => (std::mem::take(&mut progress.waits), Some(progress)),
+            Outcome::Wait(waits) => (waits, None),
+            Outcome::Unfinished => {
+                self.is_urgent = true;
+                // Until the frame has all that it needs, an earlier wait may not be over.
+                if !self.stream.has_all_it_needs() {
+                    return Ok(false);
+                }
+                (Vec::new(), None)
             }
-            let sealer = Sealer {
+        };
+        let (held_by, is_cut_short) =
+            progress.as_ref().map_or((None, false), |it| (it.held_by, it.is_cut_short));
+        if let Some(progress) = progress {
+            self.pace.is_catching_up = is_cut_short;
+            self.deliver(cx, services, progress, oldest);
+        }
+        if waits.is_empty() {
+            self.pace.asked.clear();
+            self.pace.gift_via = None;
+        }
+        let mut waiting_for = None;
+        for wait in waits {
+            if matches!(wait, Wait::Mirrors(_) | Wait::Past(..)) && self.bounce(cx, &services.router, true)? {
+                break;
+            }
+            waiting_for = self.mend(cx, services, wait).or(waiting_for);
+        }
+        let waiting_for = waiting_for.or(held_by);
+        let head = |shard| services.feeds.mirror(shard).map(|mirror| mirror.head());
+        let waiting = self.pace.waiting.filter(|(shard, _, _)| Some(*shard) == waiting_for);
+        self.pace.waiting = waiting.or_else(|| waiting_for.map(|shard| (shard, cx.now, head(shard))));
+        Ok(is_cut_short && waiting_for.is_none() && !self.stream.is_starting())
+    }
+
+    fn request<'a>(
+        &self,
+        cx: &'a Context,
+        feeds: &'a Feeds,
+        budget: Duration,
+        even_if_empty: bool,
+    ) -> Request<'a> {
+        Request {
+            mirrors: feeds,
+            limits: cx.config.limits_of(self.is_guest).of_views(),
+            sealer: Sealer {
                 keys: &cx.token_keys,
                 history: cx.history(),
                 branch: cx.branch,
                 caller: self.caller,
-            };
-            let request = Request {
-                feeds: &services.feeds,
-                limits: cx.config.limits_of(self.is_guest).of_views(),
-                sealer,
-                slice,
-                longest_slice: slice.max(cx.config.slice),
-                with_snapshots,
-                even_if_empty,
-            };
-            match self.stream.advance(&request, &mut services.workbench) {
-                Ok(None) | Err(Lack::Time) => {
-                    (self.is_urgent, self.pace.first_try) = (true, first_try);
-                    if first_try.is_some() {
-                        return Ok(false);
-                    }
-                    break;
-                }
-                Ok(Some(progress)) => {
-                    waiting_for = waiting_for.or(progress.held_by);
-                    self.pace.is_catching_up = progress.is_cut_short;
-                    goes_on = progress.is_cut_short && waiting_for.is_none() && !self.stream.is_starting();
-                    self.deliver(cx, services, progress, oldest);
-                    break;
-                }
-                Err(lack) => {
-                    has_lacked = true;
-                    if matches!(lack, Lack::Shards(_) | Lack::Past(..))
-                        && self.bounce(cx, &services.router, true)?
-                    {
-                        break;
-                    }
-                    waiting_for = self.mend(cx, services, lack).or(waiting_for);
-                    first_try = Some(waiting_for);
-                }
-            }
+            },
+            budget,
+            longest_budget: budget.max(cx.config.slice),
+            even_if_empty,
         }
-        // A turn that only goes on with a survey has not looked whether the mirrors that it was waiting for have come.
-        if !has_lacked && (self.stream.is_surveying() || was_surveying && self.stream.is_starting()) {
-            return Ok(false);
-        }
-        if !has_lacked {
-            self.pace.asked.clear();
-            self.pace.gift_via = None;
-        }
-        let head = |shard| services.feeds.mirror(shard).map(|mirror| mirror.head());
-        let waiting = self.pace.waiting.filter(|(shard, _, _)| Some(*shard) == waiting_for);
-        self.pace.waiting = waiting.or_else(|| waiting_for.map(|shard| (shard, cx.now, head(shard))));
-        Ok(goes_on)
     }
 
     /// Asks where the next few of the rows are that the stream is about to follow.
@@ -336,7 +312,7 @@ impl Connection {
         progress: Progress,
         oldest: Option<Moment>,
     ) {
-        let Progress { frame, is_cut_short, held_by, anchors_travelled, too_large } = progress;
+        let Progress { frame, is_cut_short, held_by, anchors_travelled, too_large, .. } = progress;
         let age = oldest.map_or(Duration::ZERO, |oldest| cx.now - oldest);
         self.pace.pins_history &= age > services.feeds.world().retention / 2;
         self.pace.is_ahead_of_client = frame.is_none();
@@ -375,40 +351,38 @@ impl Connection {
             .min()
     }
 
-    /// Sets about getting what is lacking, and returns the shard to wait for.
-    fn mend(&mut self, cx: &mut Context, services: &mut Services, lack: Lack) -> Option<ShardId> {
+    /// Sets about getting what the stream waits for, and returns the shard to wait for.
+    fn mend(&mut self, cx: &mut Context, services: &mut Services, wait: Wait) -> Option<ShardId> {
         let feeds = &mut services.feeds;
-        match lack {
-            Lack::Shards(wants) => {
+        match wait {
+            Wait::Mirrors(wants) => {
                 self.ask_for_mirrors(cx, services, &wants);
                 return wants.iter().find(|want| !services.feeds.has(want)).map(|want| want.shard);
             }
-            Lack::Progress(shard) => {
+            Wait::Progress(shard) => {
                 feeds.keep(cx.now, shard, Sieve::default());
                 return Some(shard);
             }
-            Lack::Gift(via) => {
+            Wait::Gift(via) => {
                 self.pace.gift_via = Some(via);
                 return Some(via);
             }
-            Lack::Past(shard, since) if feeds.want_past(cx, shard, since) => return Some(shard),
-            Lack::Past(..) | Lack::Order => {
+            Wait::Past(shard, since) if feeds.want_past(cx, shard, since) => return Some(shard),
+            Wait::Past(..) => {
                 rare!("gateway: a stream is reset");
                 self.stream.reset(Reset::Expired);
             }
-            Lack::Truth => self.stream.disown_token(),
-            Lack::Time => {}
-            Lack::Search(row) => self.stream.end_search(row, None),
-            Lack::Rows(rows) => {
+            Wait::FalseToken => self.stream.disown_token(),
+            Wait::Search(row) => self.stream.end_search(row, None),
+            Wait::Rows(rows) => {
                 let limits = cx.config.limits_of(self.is_guest);
-                let later = self.stream.rows_named_later(feeds, limits.keys_a_query);
                 cx.config.rates.with(self.caller, limits, |rates| {
-                    self.stream.want_rows(&rows, &later, || rates.anchors.take(cx.now));
+                    self.stream.want_rows(&rows, || rates.anchors.take(cx.now));
                 });
                 self.search(cx, services);
                 return None;
             }
-            Lack::Room(id) => {
+            Wait::TooManyRows(id) => {
                 self.stream.remove(id);
                 let why = "a column names more rows than this query, or this connection, may follow";
                 self.fail(cx, id, Error::new(ErrorCode::Limit, why));
@@ -431,7 +405,7 @@ impl Connection {
         let mut opened = 0;
         // Near home all will soon be wanted. Far away it is for one frame, after a teleport.
         let walks = self.stream.walks();
-        for want in self.stream.wants_on_arrival(feeds).into_iter().chain(wants.iter().copied()) {
+        for &want in wants {
             let want =
                 Want { sieve: if walks && cx.is_near(want.shard) { Sieve::ALL } else { want.sieve }, ..want };
             feeds.work.add(Step::Lookup, 1);
@@ -464,13 +438,13 @@ impl Connection {
             Step::Lookup,
             self.stream.anchor_count() + self.stream.frontier().len() + self.pace.asked.len(),
         );
-        for (shard, position, sieve) in self.stream.sieves(&grid) {
+        for (shard, position, sieve) in self.stream.reads(&grid) {
             feeds.keep(now, shard, sieve);
             if self.pace.pins_history {
                 feeds.pin(now, shard, position);
             }
         }
-        for (shard, position, sieve) in self.stream.draft_sieves() {
+        for (shard, position, sieve) in self.stream.draft_reads() {
             feeds.keep(now, shard, sieve);
             feeds.pin(now, shard, position);
         }
@@ -556,22 +530,8 @@ impl Connection {
     }
 
     fn leave_stopped_zones(&mut self, cx: &mut Context, services: &mut Services, stopped: &[ShardId]) {
-        let Services { feeds, workbench, .. } = services;
-        let request = Request {
-            feeds,
-            limits: cx.config.limits_of(self.is_guest).of_views(),
-            sealer: Sealer {
-                keys: &cx.token_keys,
-                history: cx.history(),
-                branch: cx.branch,
-                caller: self.caller,
-            },
-            slice: cx.config.slice,
-            longest_slice: cx.config.slice,
-            with_snapshots: false,
-            even_if_empty: false,
-        };
-        if let Some(frame) = self.stream.leave_stopped_zones(stopped, &request, workbench) {
+        let request = self.request(cx, &services.feeds, cx.config.slice, false);
+        if let Some(frame) = self.stream.leave_stopped_zones(stopped, &request, &mut services.workbench) {
             self.deliver(cx, services, Progress { frame: Some(frame), ..Progress::default() }, None);
         }
     }

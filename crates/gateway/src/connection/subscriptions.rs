@@ -10,12 +10,17 @@ use zonedb_model::schema::Schema;
 use zonedb_model::{Frontier, rare};
 use zonedb_protocol::{Error, ErrorCode, Reset, ServerMessage, Subscription, SubscriptionId, Token};
 use zonedb_views::plan::{Plan, Planner};
-use zonedb_views::stream::{Resumed, Sealer};
+use zonedb_views::stream::{Query, Resumed, Sealer};
 use zonedb_views::work::Step;
 
 /// A client that takes no frames cannot be told of the subscriptions that it ends. After this many, new ones fail.
 const ENDED_LIMIT: usize = 4096;
 const TOO_MANY: &str = "this connection has too many subscriptions, or its player makes them too fast";
+
+/// A query's plan, and how many rows it follows by now.
+fn usage(query: &Query) -> (&Plan, usize) {
+    (&query.plan, query.anchor_count())
+}
 
 impl Connection {
     pub(super) fn subscribe(
@@ -25,7 +30,7 @@ impl Connection {
         subscription: Subscription,
     ) -> Result<(), Error> {
         let id = subscription.id;
-        if self.stream.subscriptions().any(|(other, _)| other.id == id) {
+        if self.stream.subscriptions().any(|other| other.subscription.id == id) {
             return Err(Error::new(ErrorCode::Protocol, "that subscription id is in use"));
         }
         match self.admit_subscription(cx, services, &subscription) {
@@ -52,7 +57,7 @@ impl Connection {
         {
             return Err(Error::new(ErrorCode::Limit, TOO_MANY));
         }
-        let plan = self.plan(cx, subscription, self.stream.subscriptions().map(|(_, plan)| plan))?;
+        let plan = self.plan(cx, subscription, self.stream.subscriptions().map(usage))?;
         if !is_paid_for {
             services.feeds.work.add(Step::Lookup, plan.anchors().count());
             self.take_rates(cx, &plan)?;
@@ -128,7 +133,11 @@ impl Connection {
         let ids: Vec<_> = subscriptions.iter().map(|subscription| subscription.id).collect();
         for subscription in subscriptions {
             let (id, allowed) = (subscription.id, self.check_role(cx, &subscription));
-            let plan = self.plan_for_anyone(cx, &subscription, queries.iter().map(|(_, plan)| plan));
+            let plan = self.plan_for_anyone(
+                cx,
+                &subscription,
+                queries.iter().map(|(_, plan): &(_, Plan)| (plan, plan.anchors().count())),
+            );
             plan.iter().for_each(|plan| services.feeds.work.add(Step::Lookup, plan.anchors().count()));
             let planned = plan.map(|plan| queries.push((subscription, plan)));
             failed.extend(allowed.and(planned).err().map(|error| (id, error)));
@@ -137,14 +146,21 @@ impl Connection {
         let mut stream = std::mem::take(&mut self.stream);
         // Anyone can send a bad token, so its snapshots count like those of new subscriptions.
         let sealer = self.sealer(cx, &frontier, &seal);
-        let resumed = stream.resume(&sealer, frontier, &seal, &ids, queries, |subscription, plan| {
-            !forbidden.contains(&subscription.id)
-                && (paid_for.contains(&subscription.id)
-                    || self
-                        .take_rates(cx, plan)
-                        .map_err(|error| failed.push((subscription.id, error)))
-                        .is_ok())
-        });
+        let resumed = stream.resume(
+            &sealer,
+            &cx.map().world.grid,
+            (frontier, &seal),
+            &ids,
+            queries,
+            |subscription, plan| {
+                !forbidden.contains(&subscription.id)
+                    && (paid_for.contains(&subscription.id)
+                        || self
+                            .take_rates(cx, plan)
+                            .map_err(|error| failed.push((subscription.id, error)))
+                            .is_ok())
+            },
+        );
         self.stream = stream;
         self.stream.remove_all(&forbidden);
         failed.into_iter().for_each(|(id, error)| self.fail(cx, id, error));
@@ -191,14 +207,15 @@ impl Connection {
         let changed: Vec<_> = self
             .stream
             .subscriptions()
-            .filter(|(subscription, plan)| !is_unchanged(subscription, plan))
-            .map(|(subscription, _)| subscription.clone())
+            .filter(|query| !is_unchanged(&query.subscription, &query.plan))
+            .map(|query| query.subscription.clone())
             .collect();
         // The plans that are about to be replaced do not count towards the limits.
         let mut outdated: BTreeSet<_> = changed.iter().map(|subscription| subscription.id).collect();
         for subscription in changed {
-            let others = self.stream.subscriptions().filter(|(other, _)| !outdated.contains(&other.id));
-            let plan = self.plan(cx, &subscription, others.map(|(_, plan)| plan));
+            let others =
+                self.stream.subscriptions().filter(|other| !outdated.contains(&other.subscription.id));
+            let plan = self.plan(cx, &subscription, others.map(usage));
             let plan = plan.map_err(|error| self.fail(cx, subscription.id, error)).ok();
             outdated.remove(&subscription.id);
             rare!("gateway: a query is redefined");
@@ -225,7 +242,7 @@ impl Connection {
         &self,
         cx: &Context,
         subscription: &Subscription,
-        others: impl Iterator<Item = &'a Plan>,
+        others: impl Iterator<Item = (&'a Plan, usize)>,
     ) -> Result<Plan, Error> {
         self.check_role(cx, subscription)?;
         self.plan_for_anyone(cx, subscription, others)
@@ -240,7 +257,7 @@ impl Connection {
         &self,
         cx: &Context,
         subscription: &Subscription,
-        others: impl Iterator<Item = &'a Plan>,
+        others: impl Iterator<Item = (&'a Plan, usize)>,
     ) -> Result<Plan, Error> {
         self.check_ids(&subscription.args)?;
         let (limits, map) = (cx.config.limits_of(self.is_guest), cx.map());
@@ -251,10 +268,10 @@ impl Connection {
             caller: self.caller,
         };
         let plan = planner.plan(subscription)?;
-        let add = |(zones, anchors), plan: &Plan| {
-            (zones + plan.most_zones(&map.world.grid), anchors + plan.anchors().count())
+        let add = |(zones, anchors), (plan, rows): (&Plan, usize)| {
+            (zones + plan.most_zones(&map.world.grid), anchors + rows)
         };
-        let (zones, anchors) = add(others.fold((0, 0), add), &plan);
+        let (zones, anchors) = add(others.fold((0, 0), add), (&plan, plan.anchors().count()));
         let limit = if zones > limits.zones {
             format!("overlap at most {} zones", limits.zones)
         } else if anchors > limits.anchors {

@@ -275,24 +275,6 @@ impl History {
         self.marks_in_blocks(self.span(after, upto), clue, Some)
     }
 
-    /// Whether `marks` may give more than `count` of them.
-    pub fn may_have_more_than(
-        &self,
-        count: usize,
-        after: Position,
-        upto: Position,
-        clue: Clue,
-        work: &Work,
-    ) -> bool {
-        let (Range { start, end }, skipped) = (self.span(after, upto), self.trimmed_events % BLOCK);
-        let mut blocks = (skipped + start) / BLOCK..(skipped + end).div_ceil(BLOCK);
-        let room = blocks.try_fold(count, |room, block| {
-            work.add(Step::Change, 1);
-            room.checked_sub(self.blocks[block].candidates(&clue, &self.stripes).count_ones() as usize)
-        });
-        room.is_none()
-    }
-
     /// The values that rows of `tables` had at `position` and have since lost, if they were in such a place and their
     /// spots are wanted. Its cost does not grow with the distance from the head.
     #[inline]
@@ -430,16 +412,6 @@ impl History {
             hits &= hits - 1;
             Some((&self.marks[index], &self.events[index]))
         })
-    }
-
-    /// Every event of that span, each with its mark.
-    #[inline]
-    pub fn all_marks(&self, after: Position, upto: Position) -> impl Iterator<Item = (&Mark, &Event)> {
-        let span = self.span(after, upto);
-        self.marks
-            .runs(span.clone())
-            .zip(self.events.runs(span))
-            .flat_map(|(marks, events)| marks.iter().zip(events))
     }
 
     /// Whether any row of these tables has changed after `position`.

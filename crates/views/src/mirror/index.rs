@@ -17,6 +17,7 @@ const OWNER_SHARES: usize = 16;
 #[derive(Clone, Copy)]
 pub enum Clue<'a> {
     Row(RowId),
+    Rows(&'a [RowId]),
     Table(TableId),
     Tables(&'a [TableId]),
     /// They come from this area or go to it.
@@ -98,11 +99,13 @@ impl Block {
         let of = |tables: &[TableId]| {
             tables.iter().fold(0, |all, table| all | self.tables[usize::from(table.0) % TABLES])
         };
+        let of_row = |row| {
+            let [first, second] = shares(row);
+            self.keys[0][first] & self.keys[1][second]
+        };
         match *clue {
-            Clue::Row(row) => {
-                let [first, second] = shares(row);
-                self.keys[0][first] & self.keys[1][second]
-            }
+            Clue::Row(row) => of_row(row),
+            Clue::Rows(rows) => rows.iter().fold(0, |all, row| all | of_row(*row)),
             Clue::Owned(tables, owner) => {
                 let [first, second] = shares_of_owner(Spot::with(owner));
                 of(tables) & self.owners[0][first] & self.owners[1][second]

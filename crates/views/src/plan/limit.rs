@@ -1,7 +1,4 @@
-//! The limit of an ordered selection.
-//!
-//! Between two frames a limit is only one more filter: a row passes if its rank is no later than the cutoff, which
-//! is the rank of the result's last row. `stream/top.rs` moves the cutoff at the end of a frame.
+//! The limit of an ordered selection, and the parts of the mirrors' sorted indexes that it reads.
 
 use super::Rule;
 use crate::mirror::SortedBy;
@@ -17,9 +14,6 @@ pub struct Limit {
     pub count: usize,
     /// One for each of the selection's tables.
     pub ranges: Vec<IndexRange>,
-    /// As of the stream's frontier. It is `None` while fewer than `count` rows match.
-    #[serde(skip)]
-    pub cutoff: Option<Rank>,
 }
 
 /// The part of a sorted index that has every row of one table that can pass the selection's filters.
@@ -70,15 +64,5 @@ impl Limit {
     pub fn rank(&self, id: RowId, cells: &Cells) -> Rank {
         let range = self.ranges.iter().find(|range| range.by.table == id.table());
         range.expect("the table is read").by.key.rank(id, cells)
-    }
-
-    /// Whether a row of this rank is within the cutoff.
-    pub fn admits(&self, rank: &Rank) -> bool {
-        self.cutoff.as_ref().is_none_or(|cutoff| rank <= cutoff)
-    }
-
-    /// Whether this is the last row of a full result.
-    pub fn ends_at(&self, id: RowId) -> bool {
-        self.cutoff.as_ref().is_some_and(|cutoff| cutoff.id == id)
     }
 }

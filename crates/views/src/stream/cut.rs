@@ -1,6 +1,6 @@
-//! Picks where a frame ends.
+//! Picks where a frame ends: at one logical timestamp, in all that the mirrors have heard.
 
-use super::Lack;
+use super::Wait;
 use super::follow::point_of;
 use crate::Mirrors;
 use crate::mirror::{Clue, Event, History, Mark, Mirror};
@@ -27,39 +27,53 @@ pub struct Cut<'a> {
 }
 
 impl<'a> Cut<'a> {
-    /// The latest consistent frontier over the shards of `lowest`, which must all be mirrored. It is nowhere
-    /// below `lowest`, and beyond that and what that needs has no transaction stamped after `cap`.
+    /// The latest consistent frontier over the shards of `lowest`, which must all be mirrored, that ends at one timestamp.
+    /// That is no later than `cap`, and earlier than any transaction whose dependencies have not been heard. But the frontier
+    /// is nowhere below `lowest` and what that depends on.
+    ///
+    /// If the frame `guards_access`, those lower bounds take every shard along. Otherwise a client could forge a floor, and
+    /// see a guild as it is now with the access that its column gave earlier (R7).
     ///
     /// `known` is a consistent frontier over some of those shards, no later than `lowest`. Only the dependencies that
     /// have arisen since then need checking, so the time is linear in the shards and in those dependencies.
     pub fn latest(
-        feeds: &'a dyn Mirrors,
+        all: &'a dyn Mirrors,
         known: &Frontier,
         lowest: &Frontier,
         cap: Option<Stamp>,
-    ) -> Result<Self, Lack> {
-        let shards = lowest;
+        guards_access: bool,
+    ) -> Result<Self, Wait> {
+        let (shards, work) = (lowest, all.work());
         let mirrors: SmallVec<[_; 4]> =
-            lowest.shards().map(|shard| feeds.mirror(shard).expect("it is mirrored")).collect();
+            lowest.shards().map(|shard| all.mirror(shard).expect("it is mirrored")).collect();
         let mut lowest: SmallVec<[_; 4]> = mirrors
             .iter()
             .zip(lowest.iter())
             .map(|(mirror, (_, low))| low.max(mirror.history.oldest()))
             .collect();
         if cap.is_some() {
-            raise_to_needs(&mirrors, known, &mut lowest, feeds.work());
+            raise_to_needs(&mirrors, known, &mut lowest, work);
         }
-        let mut ends = SmallVec::<[Position; 4]>::new();
-        for (mirror, &low) in mirrors.iter().zip(&lowest) {
-            if mirror.head() < low {
-                return Err(Lack::Progress(mirror.shard));
-            }
-            ends.push(cap.map_or(mirror.head(), |cap| mirror.history.position_by_stamp(cap).max(low)));
+        if let Some((late, _)) = mirrors.iter().zip(&lowest).find(|(mirror, low)| mirror.head() < **low) {
+            return Err(Wait::Progress(late.shard));
         }
+        let least_stamp = |lowest: &[Position]| {
+            let raised = mirrors
+                .iter()
+                .zip(lowest)
+                .filter(|(it, low)| guards_access && known.get(it.shard) != Some(**low));
+            raised.map(|(mirror, low)| mirror.history.stamp_at(*low)).max().unwrap_or_default()
+        };
+        let cap = cap.map(|cap| cap.max(least_stamp(&lowest)));
+        let end_by = |mirror: &Mirror, low, stamp: Option<Stamp>| {
+            stamp.map_or(mirror.head(), |stamp| mirror.history.position_by_stamp(stamp).max(low))
+        };
+        let mut ends: SmallVec<[_; 4]> =
+            mirrors.iter().zip(&lowest).map(|(it, low)| end_by(it, *low, cap)).collect();
 
         let joined: SmallVec<[_; 4]> = shards.shards().filter(|shard| !known.contains(*shard)).collect();
         // Stepping one shard back can strand another, so go round until nothing moves.
-        let (mut held_by, mut is_consistent, work) = (None, false, feeds.work());
+        let (mut held_by, mut is_consistent, mut first_held) = (None, false, Stamp(u64::MAX));
         while !std::mem::replace(&mut is_consistent, true) {
             work.add(Step::Lookup, mirrors.len());
             for (x, mirror) in mirrors.iter().enumerate() {
@@ -70,9 +84,10 @@ impl<'a> Cut<'a> {
                     if content < ends[x] {
                         let culprit = *held_by.get_or_insert(other);
                         if content < lowest[x] {
-                            return Err(Lack::Progress(culprit));
+                            return Err(Wait::Progress(culprit));
                         }
                         (ends[x], is_consistent) = (content, false);
+                        first_held = first_held.min(mirror.history.stamp_at(content.next()));
                     }
                     Ok(())
                 };
@@ -87,14 +102,23 @@ impl<'a> Cut<'a> {
                 }
             }
         }
-        if cap.is_some() {
+        if let Some(late) = held_by {
+            raise_to_needs(&mirrors, known, &mut lowest, work);
+            if least_stamp(&lowest) >= first_held {
+                return Err(Wait::Progress(late));
+            }
+            for (x, mirror) in mirrors.iter().enumerate() {
+                ends[x] = ends[x].min(end_by(mirror, lowest[x], Some(Stamp(first_held.0 - 1))));
+            }
+        }
+        if cap.is_some() || held_by.is_some() {
             step_back_over_blanks(&mirrors, &lowest, &mut ends, work);
         }
         // The shared shard sorts last. It needs no other, and others need only its whole versions.
         if let Some(x) = mirrors.len().checked_sub(1)
-            && mirrors[x].shard == feeds.grid().shared_shard()
+            && mirrors[x].shard == all.grid().shared_shard()
         {
-            ends[x] = mirrors[x].whole_near(ends[x], lowest[x]).ok_or(Lack::Progress(mirrors[x].shard))?;
+            ends[x] = mirrors[x].whole_near(ends[x], lowest[x]).ok_or(Wait::Progress(mirrors[x].shard))?;
         }
         let mut frontier = Frontier::default();
         mirrors.iter().zip(ends).for_each(|(mirror, end)| frontier.set(mirror.shard, end));
@@ -102,13 +126,13 @@ impl<'a> Cut<'a> {
     }
 
     /// The cut at a frontier that is known to be consistent, if every mirror can be read there.
-    pub fn exactly(feeds: &'a dyn Mirrors, frontier: &Frontier) -> Option<Self> {
-        feeds.work().add(Step::Change, frontier.len());
+    pub fn exactly(all: &'a dyn Mirrors, frontier: &Frontier) -> Option<Self> {
+        all.work().add(Step::Change, frontier.len());
         let readable = |(shard, position)| {
-            feeds.mirror(shard).filter(|mirror| (mirror.history.oldest()..=mirror.head()).contains(&position))
+            all.mirror(shard).filter(|mirror| (mirror.history.oldest()..=mirror.head()).contains(&position))
         };
         let mirrors = frontier.iter().map(readable).collect::<Option<_>>()?;
-        Some(Self { frontier: frontier.clone(), mirrors, held_by: None, work: feeds.work() })
+        Some(Self { frontier: frontier.clone(), mirrors, held_by: None, work: all.work() })
     }
 
     /// The same cut, with the shard that held it back when it was chosen.
@@ -206,7 +230,7 @@ fn raise_to_needs(mirrors: &[&Mirror], known: &Frontier, lowest: &mut [Position]
     }
 }
 
-/// A blank may be later than the cap, and may hold a change that a query's next aim must see.
+/// A blank may be later than the cap, and may hold a change that a query's next binding must see.
 fn step_back_over_blanks(mirrors: &[&Mirror], lowest: &[Position], ends: &mut [Position], work: &Work) {
     for (x, mirror) in mirrors.iter().enumerate().filter(|(_, mirror)| mirror.sieve != Sieve::ALL) {
         let certain = mirror.history.before_blanks(ends[x]).max(lowest[x]);

@@ -1,284 +1,316 @@
-//! A frame that is being written, possibly over several of its connection's turns.
+//! A frame that is being made, possibly over several turns. This is the only state that a stream keeps between them.
 //!
-//! The end of the frame is fixed when the draft begins. The stream does not move there until the draft is finished,
-//! so a draft can be discarded at any time: that costs the work done, and nothing else.
+//! A draft fixes its end, walks each live selection there, binds the new ones, resolves the shards of the next frontier,
+//! and closes each section. If a selection reaches a shard that the end lacks, that shard joins and the draft begins again.
+//! The stream does not move until the draft is finished, so discarding one costs the work done, and nothing else.
 
-use super::area::{Lens, Reach, Region};
 use super::cut::Cut;
-use super::follow::Anchor;
-use super::nearest::Nearest;
-use super::references::{Keyed, NextPlans};
-use super::scan::{Scan, Turn};
-use super::section::Section;
-use super::survey::Survey;
-use super::{Query, Request, Workbench};
-use crate::Mirrors;
-use crate::plan::Scope;
+use super::part::Part;
+use super::reader::{Findings, Reader, Stop, Time};
+use super::resolution::Resolution;
+use super::scan::Cuts;
+use super::wants::{Reads, merge};
+use super::{Request, Search, Stream, Wait, Workbench};
 use crate::work::Step;
-use bytes::Bytes;
-use smallvec::{SmallVec, smallvec};
-use std::collections::VecDeque;
-use zonedb_model::order::Rank;
-use zonedb_model::{Frontier, ShardId, Sieve, rare};
-use zonedb_protocol::{Ops, SubscriptionId};
+use crate::{Mirrors, Want};
+use zonedb_model::feed::Since;
+use zonedb_model::{Frontier, Position, ShardId, Sieve, Stamp, rare};
+use zonedb_protocol::SubscriptionId;
 
 /// A frame takes no further snapshot once it has this many bytes of them. The driver copies a frame in one go.
 const SNAPSHOT_BYTES_A_FRAME: usize = 4 << 20;
 /// A reset drops every result, so its frame has room for this many snapshots of the largest size.
 const SNAPSHOTS_A_RESET: usize = 4;
 
-/// Scans, each with the index of its selection.
-pub type Scans = SmallVec<[(usize, Scan); 2]>;
+/// What a draft keeps when it begins again.
+#[derive(Default)]
+pub struct Terms {
+    pub with_snapshots: bool,
+    /// Why the snapshots are left out, if a draft with them has been tried.
+    pub postponed: Vec<Wait>,
+    /// The frame has no transaction stamped after this, as far as consistency allows.
+    pub cap: Option<Stamp>,
+    /// The mirrors that the frame has been found to read, beyond what its start has.
+    pub joining: Vec<Want>,
+}
 
-/// Where the stream will be after a frame.
-pub struct Target {
+pub struct Draft {
+    /// The stream's frontier, less the shared shard if that cannot be read.
+    pub start: Frontier,
     /// Over every shard that the frame reads.
     pub end: Frontier,
-    pub frontier: Frontier,
-    pub anchors: SmallVec<[Anchor; 1]>,
-    pub may_shrink: bool,
+    /// A shard whose lag has kept the end short.
     pub held_by: Option<ShardId>,
-    pub is_cut_short: bool,
-    /// The limit on changes under which the end was chosen.
-    pub changes_max: usize,
-}
-
-impl Target {
-    pub fn of(survey: Survey, is_cut_short: bool, changes_max: usize) -> Self {
-        let Survey { end: Cut { frontier: end, held_by, .. }, frontier, anchors, may_shrink, .. } = survey;
-        Self { end, frontier, anchors, may_shrink, held_by, is_cut_short, changes_max }
-    }
-}
-
-/// A draft that waits for its connection's next turn.
-pub struct Suspended {
-    pub target: Target,
-    pub draft: Draft,
-    /// What each mirror of the end had when the draft began, and must still have.
-    pub sieves: Vec<Sieve>,
-    /// The live queries' reaches from before the draft, which it has already overwritten.
-    pub old_reaches: Vec<(SubscriptionId, SmallVec<[Option<Reach>; 2]>)>,
-}
-
-impl Suspended {
-    /// The frame's end, unless some mirror can no longer be read there.
-    pub fn end<'a>(&self, feeds: &'a dyn Mirrors) -> Option<Cut<'a>> {
-        let cut = Cut::exactly(feeds, &self.target.end)?;
-        let is_whole = cut.iter().zip(&self.sieves).all(|((mirror, _), sieve)| mirror.sieve.includes(*sieve));
-        is_whole.then_some(cut)
-    }
-}
-
-/// A section whose scans are not finished.
-struct Unfinished {
-    id: SubscriptionId,
-    ops: Vec<u8>,
-    scans: Scans,
-}
-
-/// A frame's sections so far, and those still to be written.
-#[derive(Default)]
-pub struct Draft {
-    pub sections: Vec<zonedb_protocol::Section>,
-    /// The live queries from this one on have not been begun.
-    pub next_live: Option<SubscriptionId>,
-    unfinished: VecDeque<Unfinished>,
-    /// The subscriptions whose snapshots have not been begun.
-    pub snapshots: VecDeque<SubscriptionId>,
-    /// The frame replaces every result, so it postpones no snapshot. One that does not fit fails.
-    pub is_reset: bool,
-    /// The bytes of finished sections. Changes have one allowance, and snapshots another.
-    change_bytes: usize,
-    snapshot_bytes: usize,
+    /// One for each live query, and then one for each snapshot.
+    pub parts: Vec<Part>,
+    /// It is set once every part has been walked.
+    pub resolution: Option<Resolution>,
     /// The subscriptions whose results do not fit in a frame.
     pub too_large: Vec<SubscriptionId>,
-    /// Some query's aim, or the frontier's set of shards, is not what it was.
-    pub has_turned: bool,
-    /// The frontier may have a shard that no live query needs, or lack one that an owned row will.
-    pub may_shrink: bool,
-    /// The plans whose references have changed.
-    pub next: NextPlans,
-    /// The new cutoffs, each with its subscription and the index of its selection. A later one overrides an earlier.
-    pub cutoffs: Vec<(SubscriptionId, usize, Option<Rank>)>,
-    /// Some scan reads the frame's start, so the mirrors must keep that too.
-    pub reads_start: bool,
-}
-
-/// What writing a draft needs during one turn.
-pub struct Desk<'w, 'a> {
-    pub turn: Turn<'w, 'a>,
-    /// As of the frame's end.
-    pub anchors: &'w [Anchor],
-    pub request: &'w Request<'w>,
-    pub workbench: &'w mut Workbench,
-}
-
-impl Desk<'_, '_> {
-    pub fn has_time(&self) -> bool {
-        self.request.feeds.work().spent() < self.request.slice
-    }
+    /// Whether it has lost a part, whose shards and anchors it may still have.
+    pub has_lost_part: bool,
+    findings: Findings,
+    /// Between turns: for each shard of the end, the oldest position that is still to be read, and the feed filter.
+    reads: Vec<(ShardId, Position, Sieve)>,
 }
 
 impl Draft {
-    /// The memory that it holds.
+    /// Fixes the end of a frame from `start`.
+    pub fn begin<'a>(
+        stream: &Stream,
+        start: Frontier,
+        terms: &mut Terms,
+        request: &Request<'a>,
+    ) -> Result<(Self, Cut<'a>), Wait> {
+        let (mirrors, shared) = (request.mirrors, request.mirrors.grid().shared_shard());
+        let is_held = start.len() < stream.frontier.len();
+        let live = stream.live.iter().filter(|query| !(is_held && query.plan.is_shared()));
+        let starting =
+            stream.starting.iter().filter(|it| terms.with_snapshots && stream.can_start(it, mirrors));
+        let (mut lowest, mut reads_shared) = (start.clone(), false);
+        stream.check_mirrors(&start, mirrors)?;
+        for selection in starting.clone().flat_map(|query| &query.plan.selections) {
+            let mut found = Vec::new();
+            for row in selection.anchors() {
+                let Some(&Search::Found { shard, position, .. }) = stream.searches.get(row) else { continue };
+                let (since, sieve) =
+                    (Some(Since::Position(position)), selection.sieve() | Sieve::of_row(*row));
+                lowest.raise(shard, position);
+                found.push(Want { shard, since, sieve });
+            }
+            mirrors.work().add(Step::Change, 2 * found.len());
+            terms.joining.append(&mut found);
+        }
+        if terms.with_snapshots {
+            reads_shared = starting.clone().any(|query| query.plan.is_shared());
+            terms.joining.extend(stream.wants_of_sources(mirrors.grid()));
+            merge(&mut terms.joining);
+        }
+        // Those that have come are asked for too, or their mirrors would be dropped while the rest come.
+        if !terms.joining.iter().all(|want| mirrors.has(want)) {
+            return Err(Wait::Mirrors(terms.joining.clone()));
+        }
+        for want in terms.joining.iter().filter(|want| !start.contains(want.shard)) {
+            lowest.raise(want.shard, stream.floors.get(want.shard).unwrap_or_default());
+        }
+        // Only a snapshot of a shared table can show a write to one.
+        for (shard, position) in stream.answered.iter().filter(|_| terms.with_snapshots) {
+            if lowest.contains(shard) && (reads_shared || shard != shared) {
+                lowest.raise(shard, position);
+            }
+        }
+        let guards_access = live.clone().chain(starting.clone()).any(|query| query.plan.has_references);
+        let end = Cut::latest(mirrors, &start, &lowest, terms.cap, guards_access)?;
+        stream.check_held_version(&start, &end, shared)?;
+        let has_stood_still =
+            || start.iter().all(|(shard, position)| end.frontier.get(shard) == Some(position));
+        if let Some(late) = end.held_by.filter(|_| {
+            (terms.cap.is_some() || !terms.with_snapshots && lowest.len() > start.len()) && has_stood_still()
+        }) {
+            return Err(Wait::Progress(late));
+        }
+
+        let parts = live
+            .clone()
+            .map(|query| Part::new(query, false))
+            .chain(starting.map(|query| Part::new(query, true)));
+        let anchor_count =
+            if guards_access { stream.subscriptions().map(|query| query.anchor_count()).sum() } else { 0 };
+        let draft = Self {
+            end: end.frontier.clone(),
+            start,
+            held_by: end.held_by,
+            parts: parts.collect(),
+            resolution: None,
+            too_large: Vec::new(),
+            has_lost_part: false,
+            findings: Findings { anchor_count, ..Findings::default() },
+            reads: Vec::new(),
+        };
+        Ok((draft, end))
+    }
+
+    /// Notes what the next turn will need of the mirrors.
+    pub fn suspend(&mut self, end: &Cut) {
+        rare!("gateway: a frame is continued in a later turn");
+        let reads = end.iter().map(|(mirror, position)| {
+            let oldest = match (self.start.get(mirror.shard), self.findings.first_join) {
+                _ if self.resolution.is_some() => position,
+                (Some(start), _) => start,
+                (None, join) => {
+                    join.unwrap_or(Time::END).position_in(mirror, mirror.history.oldest(), position)
+                }
+            };
+            (mirror.shard, oldest, mirror.sieve)
+        });
+        self.reads = reads.collect();
+    }
+
+    /// The frame's end, unless some mirror has lost what the draft has read or has yet to read.
+    pub fn resume<'a>(&self, mirrors: &'a dyn Mirrors) -> Option<Cut<'a>> {
+        let end = Cut::exactly(mirrors, &self.end)?;
+        let is_whole = end
+            .iter()
+            .zip(&self.reads)
+            .all(|((it, _), (_, oldest, sieve))| it.history.oldest() <= *oldest && it.sieve.includes(*sieve));
+        is_whole.then(|| end.held_back_by(self.held_by))
+    }
+
+    pub fn reads(&self) -> impl Iterator<Item = (ShardId, Position, Sieve)> {
+        self.reads.iter().copied()
+    }
+
+    /// The memory that its sections hold.
     pub fn bytes(&self) -> usize {
-        self.change_bytes + self.snapshot_bytes + self.unfinished.iter().map(|it| it.ops.len()).sum::<usize>()
+        self.parts.iter().map(Part::bytes).sum()
     }
 
-    pub fn is_finished(&self) -> bool {
-        self.next_live.is_none() && self.unfinished.is_empty() && self.snapshots.is_empty()
-    }
-
-    /// How many more bytes of snapshots, or of changes, the frame may have.
-    pub fn room(&self, fresh: bool, request: &Request) -> usize {
-        let taken = if fresh { self.snapshot_bytes } else { self.bytes() - self.snapshot_bytes };
-        let limit = request.limits.snapshot_bytes;
-        let total = if fresh && self.is_reset { limit.saturating_mul(SNAPSHOTS_A_RESET) } else { limit };
-        total.saturating_sub(taken).min(limit)
-    }
-
-    /// Whether it has, or is to have, a section for this subscription.
-    pub fn has(&self, id: SubscriptionId) -> bool {
-        self.snapshots.contains(&id)
-            || self.unfinished.iter().any(|section| section.id == id)
-            || self.sections.iter().any(|section| section.subscription == id)
-    }
-
-    /// Leaves out a subscription that has ended.
+    /// Leaves out a subscription.
     pub fn remove(&mut self, id: SubscriptionId) {
-        self.sections.retain(|section| section.subscription != id);
-        self.unfinished.retain(|section| section.id != id);
-        self.snapshots.retain(|other| *other != id);
+        self.parts.retain(|part| part.id != id);
         self.too_large.retain(|other| *other != id);
-        self.next.0.retain(|(other, _)| *other != id);
-        self.cutoffs.retain(|(other, ..)| *other != id);
-        self.may_shrink = true;
+        self.has_lost_part = true;
     }
 
-    /// Adds a finished section. `ops` is `None` if it outgrew the frame.
-    pub fn add(&mut self, subscription: SubscriptionId, fresh: bool, ops: Option<Bytes>, request: &Request) {
-        match ops.filter(|ops| ops.len() <= self.room(fresh, request)) {
-            // It may need a whole frame's room. It is the first of a later frame, with all that follow it.
-            None if fresh && self.snapshot_bytes > 0 && !self.is_reset => self.postpone_snapshots(),
-            None => self.too_large.push(subscription),
-            Some(ops) if ops.is_empty() && !fresh => {}
-            Some(ops) => {
-                *if fresh { &mut self.snapshot_bytes } else { &mut self.change_bytes } += ops.len();
-                self.sections.push(zonedb_protocol::Section { subscription, fresh, ops: Ops(ops) });
-            }
-        }
-        if self.snapshot_bytes >= SNAPSHOT_BYTES_A_FRAME && !self.is_reset && !self.snapshots.is_empty() {
-            self.postpone_snapshots();
-        }
-    }
-
-    fn postpone_snapshots(&mut self) {
-        self.snapshots.clear();
-        self.may_shrink = true;
-    }
-
-    /// Goes on with the section that is in the workbench's buffer, by running `scans` until they or the slice end.
-    pub fn scan(&mut self, query: &mut Query, fresh: bool, mut scans: Scans, desk: &mut Desk) {
-        let (id, room) = (query.subscription.id, self.room(fresh, desk.request));
-        let rows = Step::Lookup.within(desk.request.slice);
-        while !scans.is_empty() && desk.workbench.bytes.len() <= room {
-            let (index, scan) = &mut scans[0];
-            let selections = [&query.plan, self.next.of(query)].map(|plan| &plan.selections[*index]);
-            let mut section = Section::resume(&mut desk.workbench.bytes, room);
-            let is_finished = scan.step(selections, desk.turn, rows, &mut section);
-            drop(section);
-            match is_finished.then(|| scans.remove(0)) {
-                Some((index, Scan::Top(top))) => self.cutoffs.push((id, index, top.cutoff)),
-                Some((index, Scan::Nearest(search, old))) => {
-                    query.reaches[index] = search.reach;
-                    let next = self.aim_at_reach(query, index, old, desk);
-                    scans.insert_many(0, next.into_iter().map(|scan| (index, scan)));
-                }
-                _ => {}
-            }
-            if !scans.is_empty() && !desk.has_time() {
-                return self.set_aside(id, scans, desk.workbench);
-            }
-        }
-        let ops = (desk.workbench.bytes.len() <= room).then(|| desk.workbench.take_section());
-        self.add(id, fresh, ops, desk.request);
-    }
-
-    /// The scans for the rows of a nearest K whose reach has just been found. `old` is `None` for a snapshot.
-    fn aim_at_reach(
+    /// Works until the draft is finished. `Stop::Wait` of `Wait::Mirrors` says that it must begin again with those.
+    pub fn proceed<'a>(
         &mut self,
-        query: &Query,
-        index: usize,
-        old: Option<Region>,
-        desk: &Desk,
-    ) -> SmallVec<[Scan; 2]> {
-        let (selection, reach) = (&query.plan.selections[index], query.reaches[index]);
-        let new = Lens::new(selection, desk.anchors, reach, desk.turn.grid).expect("it is by area");
-        let Some(old) = old else { return smallvec![Scan::of_region(selection, new.region)] };
-        self.has_turned |= new.region != old;
-        Scan::of_new_aim(new, old, true, desk.turn)
-    }
-
-    /// Like `scan`, but it takes no step once the slice has ended.
-    pub fn scan_if_time(&mut self, query: &mut Query, scans: Scans, desk: &mut Desk) {
-        if scans.is_empty() || desk.has_time() {
-            self.scan(query, false, scans, desk);
-        } else {
-            self.set_aside(query.subscription.id, scans, desk.workbench);
-        }
-    }
-
-    fn set_aside(&mut self, id: SubscriptionId, scans: Scans, workbench: &mut Workbench) {
-        rare!("gateway: a section is continued in a later turn");
-        self.unfinished.push_front(Unfinished { id, ops: std::mem::take(&mut workbench.bytes), scans });
-    }
-
-    /// Writes unfinished sections and then snapshots, until they or the slice end. It always makes some progress.
-    pub fn proceed(&mut self, live: &mut [Query], starting: &mut [Query], desk: &mut Desk) {
-        loop {
-            if let Some(Unfinished { id, ops, scans }) = self.unfinished.pop_front() {
-                let fresh = live.iter().all(|query| query.subscription.id != id);
-                let query = live.iter_mut().chain(&mut *starting).find(|query| query.subscription.id == id);
-                desk.workbench.bytes = ops;
-                self.scan(query.expect("a draft has no ended subscription"), fresh, scans, desk);
-            } else if let Some(id) = self.snapshots.pop_front() {
-                let query = starting.iter_mut().find(|query| query.subscription.id == id);
-                let query = query.expect("a draft has no ended subscription");
-                let scans = self.begin_snapshot(query, desk);
-                self.scan(query, true, scans, desk);
-            }
-            if self.is_finished() || !desk.has_time() {
-                return;
+        stream: &Stream,
+        end: &Cut<'a>,
+        cap: Option<Stamp>,
+        request: &Request<'a>,
+        workbench: &mut Workbench,
+    ) -> Result<(), Stop> {
+        if self.resolution.is_none() {
+            self.walk(stream, end, cap, request, workbench)?;
+            self.resolution = Some(Resolution::new(stream, self, end, request.mirrors.grid())?);
+            if stream.anchor_count() > 1 {
+                request.check_budget()?;
             }
         }
+        self.close(stream, end, request, workbench)
     }
 
-    /// Aims a query, writes the rows that it names, and returns the scans for the rest of its result.
-    fn begin_snapshot(&mut self, query: &Query, desk: &mut Desk) -> Scans {
-        let (Turn { after: cut, grid, .. }, anchors) = (desk.turn, desk.anchors);
-        let mut section = Section::new(&mut desk.workbench.bytes, self.room(true, desk.request));
-        let mut scans = Scans::new();
-        let id = query.subscription.id;
-        for (index, selection) in self.next.of(query).selections.iter().enumerate() {
-            match &selection.scope {
-                Scope::Keys(_) => {
-                    let cutoff = Keyed { selection, anchors, cut }.write(None, &mut section);
-                    self.cutoffs.extend(cutoff.map(|cutoff| (id, index, Some(cutoff))));
+    fn walk<'a>(
+        &mut self,
+        stream: &Stream,
+        end: &Cut<'a>,
+        cap: Option<Stamp>,
+        request: &Request<'a>,
+        workbench: &mut Workbench,
+    ) -> Result<(), Stop> {
+        let grid = request.mirrors.grid();
+        let is_sifted = |shard| end.at(shard).0.sieve != Sieve::ALL && shard != grid.shared_shard();
+        if self.parts.iter().all(Part::is_new) && self.start.shards().any(is_sifted) {
+            end.work.add(Step::Change, 2 * (stream.anchors.len() + self.start.len()));
+            self.findings.mirrors =
+                stream.wants(&self.start, grid).filter(|it| !request.mirrors.has(it)).collect();
+        }
+        // Snapshots come first, since they wait most often, and find that out cheaply.
+        let first_snapshot = self.parts.partition_point(|part| !part.is_snapshot);
+        let mut room = self.room(false, stream, request);
+        for index in (first_snapshot..self.parts.len()).chain(0..first_snapshot) {
+            let part = &mut self.parts[index];
+            if part.is_walked() {
+                continue;
+            }
+            let reader =
+                &mut Reader { stream, request, start: &self.start, end, cap, findings: &mut self.findings };
+            room += part.bytes();
+            match part.walk(stream.query(part.id), reader, room, workbench) {
+                Err(Stop::TooLarge) if stream.stride == 0 => {
+                    self.too_large.push(part.id);
+                    self.has_lost_part = true;
+                    self.parts.remove(index);
+                    return self.walk(stream, end, cap, request, workbench);
                 }
-                Scope::Shared(_) => scans.push((index, Scan::of_shared(selection))),
-                Scope::OwnedBy(owner) => {
-                    self.may_shrink = true;
-                    scans.push((index, Scan::of_owner(selection, *owner)));
+                // What the walk has found after its first lack may not be true of the frame that is made in the end.
+                Err(Stop::Wait(_)) if reader.is_probing() => break,
+                result => result?,
+            }
+            room = room.saturating_sub(part.bytes());
+            if index >= first_snapshot && index + 1 == self.parts.len() && !reader.is_probing() {
+                stream.check_gifts(end, &self.parts)?;
+            }
+            request.check_budget()?;
+        }
+        let (rows, mut wants) =
+            (std::mem::take(&mut self.findings.rows), std::mem::take(&mut self.findings.mirrors));
+        if rows.is_empty() && wants.is_empty() {
+            return Ok(());
+        }
+        // A mirror is asked for once, with all that the queries will read in it.
+        let anchors = Resolution::anchors_of(&self.parts);
+        let reads = Reads::new(self.parts.iter().flat_map(|part| part.bindings(stream)), &anchors, grid);
+        merge(&mut wants);
+        end.work.add(Step::Change, 2 * (anchors.len() + wants.len()));
+        wants.iter_mut().for_each(|want| want.sieve = want.sieve | reads.filter(want.shard));
+        let waits = [
+            (!rows.is_empty()).then_some(Wait::Rows(rows)),
+            (!wants.is_empty()).then_some(Wait::Mirrors(wants)),
+        ];
+        Err(Stop::Wait(waits.into_iter().flatten().collect()))
+    }
+
+    /// Writes the rows that enter and leave each result, and the snapshots.
+    fn close(
+        &mut self,
+        stream: &Stream,
+        end: &Cut,
+        request: &Request,
+        workbench: &mut Workbench,
+    ) -> Result<(), Stop> {
+        let frontier = &self.resolution.as_ref().expect("the shards have been resolved").frontier;
+        let is_reshaped = self.start.len() != self.end.len() || frontier.len() != self.end.len();
+        let reshaped = is_reshaped.then(|| {
+            let mut before = self.end.clone();
+            before.retain(|shard| self.start.contains(shard));
+            [end.back_to(&before), end.back_to(frontier)]
+        });
+        let (before, after) = reshaped.as_ref().map_or((end, end), |[before, after]| (before, after));
+        let cuts = Cuts { before, after, is_reshaped, grid: request.mirrors.grid() };
+        let (mut index, mut has_worked) = (0, false);
+        while let Some(part) = self.parts.get(index) {
+            let (id, is_snapshot, query) = (part.id, part.is_snapshot, stream.query(part.id));
+            if self.parts[index].is_closed(query, cuts) {
+                index += 1;
+                continue;
+            }
+            // A large snapshot may need a whole frame's room. It is the first of a later frame, with all that follow it.
+            let taken: usize = self.parts[..index].iter().filter(|it| it.is_snapshot).map(Part::bytes).sum();
+            let may_wait = is_snapshot && taken > 0 && stream.reset.is_none();
+            if std::mem::replace(&mut has_worked, true) && request.is_spent() {
+                return Err(Stop::Budget);
+            }
+            let room = self.room(is_snapshot, stream, request) + self.parts[index].bytes();
+            let result = match may_wait && taken >= SNAPSHOT_BYTES_A_FRAME {
+                true => Err(Stop::TooLarge),
+                false => self.parts[index].close(
+                    query,
+                    cuts,
+                    room.min(request.limits.snapshot_bytes),
+                    request,
+                    workbench,
+                ),
+            };
+            match result {
+                Err(Stop::TooLarge) if may_wait => {
+                    (_, self.has_lost_part) = (self.parts.truncate(index), true)
                 }
-                Scope::Within { .. } | Scope::Rect(_) => {
-                    let whole = Lens::new(selection, anchors, None, grid).expect("it is by area");
-                    scans.push(match selection.nearest() {
-                        Some(_) => (index, Scan::Nearest(Nearest::new(whole, None, Vec::new()).into(), None)),
-                        None => (index, Scan::of_region(selection, whole.region)),
-                    });
+                Err(Stop::TooLarge) if is_snapshot || stream.stride == 0 => {
+                    self.remove(id);
+                    self.too_large.push(id);
                 }
+                result => result?,
             }
         }
-        scans
+        Ok(())
+    }
+
+    /// How many more bytes of snapshots, or of changes, the frame may have. Each kind has its own allowance.
+    fn room(&self, is_snapshot: bool, stream: &Stream, request: &Request) -> usize {
+        let taken = self.parts.iter().filter(|part| part.is_snapshot == is_snapshot).map(Part::bytes).sum();
+        let times = if is_snapshot && stream.reset.is_some() { SNAPSHOTS_A_RESET } else { 1 };
+        request.limits.snapshot_bytes.saturating_mul(times).saturating_sub(taken)
     }
 }

@@ -1,15 +1,12 @@
 //! Follows one row through its changes, from shard to shard.
 
-use super::Lack;
 use super::cut::Cut;
-use crate::Want;
-use crate::mirror::{Clue, Event, Kind, Mirror};
+use crate::mirror::{Event, Kind, Mirror};
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
 use zonedb_model::feed::Since;
 use zonedb_model::planted::Bug;
 use zonedb_model::{
-    Cells, FastMap, FastSet, Frontier, Grid, Place, Point, Position, RowId, Seq, ShardId, Sieve, Stamp, rare,
+    Cells, FastMap, FastSet, Frontier, Grid, Place, Point, Position, RowId, Seq, ShardId, Stamp,
 };
 use zonedb_protocol::At;
 
@@ -19,6 +16,20 @@ pub struct Anchor {
     pub row: RowId,
     pub whereabouts: Whereabouts,
     pub point: Option<Point>,
+}
+
+impl Anchor {
+    #[inline]
+    pub fn after(event: &Event) -> Self {
+        Self { row: event.id, whereabouts: Whereabouts::after(event), point: point_of(event.new.as_ref()) }
+    }
+
+    /// Whether a planted bug keeps the stream from following it.
+    pub fn is_ignored(&self) -> bool {
+        Bug::IgnoreAbsentMintedKeys.is_planted()
+            && self.row.key().is_minted()
+            && matches!(self.whereabouts, Whereabouts::Gone(_))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -65,13 +76,6 @@ impl Whereabouts {
     pub fn shards(self, row: RowId, grid: &Grid) -> impl Iterator<Item = ShardId> {
         let (Self::Held(here) | Self::Moving { from: here, .. } | Self::Gone(here)) = self;
         [here, self.next_in(row, grid)].into_iter()
-    }
-
-    /// The row's value, if these are its whereabouts at `cut`.
-    pub fn cells<'a>(self, row: RowId, cut: &Cut<'a>) -> Option<&'a Cells> {
-        let cells = self.find(row, cut);
-        assert!(cells.is_some() || matches!(self, Self::Gone(_)), "a row is where its changes have led");
-        cells
     }
 
     /// The row's value, or `None` if it is not there at `cut`.
@@ -134,15 +138,6 @@ enum After {
     Change(At, Stamp),
 }
 
-impl From<After> for Since {
-    fn from(after: After) -> Self {
-        match after {
-            After::Position(position) => Self::Position(position),
-            After::Change(_, stamp) => Self::Stamp(stamp),
-        }
-    }
-}
-
 impl Trace {
     /// For a row with these whereabouts at `frontier`.
     pub fn from(frontier: &Frontier, row: RowId, whereabouts: Whereabouts, grid: &Grid) -> Self {
@@ -155,60 +150,12 @@ impl Trace {
         Self { row: event.id, whereabouts: Whereabouts::after(event), after }
     }
 
-    /// Visits the row's changes up to `end`, or until told to stop, and returns its whereabouts then.
-    pub fn follow<'a>(
-        self,
-        end: &Cut<'a>,
-        grid: &Grid,
-        visit: impl FnMut(&'a Event) -> ControlFlow<()>,
-    ) -> Result<Whereabouts, Lack> {
-        let row = self.row;
-        let changes = |shard, after| {
-            end.marks(shard, after, Clue::Row(row)).filter(move |(mark, _)| mark.id == row).map(|(_, it)| it)
-        };
-        self.follow_among(changes, end, grid, visit)
-    }
-
-    /// Like `follow`, where `changes` gives the row's changes in a shard from a position to `end`.
-    pub fn follow_among<'a, Changes: Iterator<Item = &'a Event>>(
-        mut self,
-        mut changes: impl FnMut(ShardId, Position) -> Changes,
-        end: &Cut<'a>,
-        grid: &Grid,
-        mut visit: impl FnMut(&'a Event) -> ControlFlow<()>,
-    ) -> Result<Whereabouts, Lack> {
-        let row = self.row;
-        'hops: loop {
-            if Bug::IgnoreAbsentMintedKeys.is_planted()
-                && row.key().is_minted()
-                && matches!(self.whereabouts, Whereabouts::Gone(_))
-            {
-                break;
-            }
-            let (shard, since) = (self.whereabouts.next_in(row, grid), self.after.into());
-            let Some((mirror, _)) = end.get(shard).filter(|(mirror, _)| mirror.sieve.passes(row)) else {
-                return Err(Lack::Shards(vec![Want {
-                    shard,
-                    since: Some(since),
-                    sieve: Sieve::of_row(row),
-                }]));
-            };
-            let Some(after) = self.start_in(mirror) else {
-                rare!("gateway: a followed row went where history is short");
-                return Err(Lack::Past(shard, since));
-            };
-            for event in changes(shard, after) {
-                self = Self::after(event);
-                if visit(event).is_break() {
-                    break 'hops;
-                }
-                if self.whereabouts.next_in(row, grid) != shard {
-                    continue 'hops;
-                }
-            }
-            break;
+    /// The past that a mirror needs for the row's next change.
+    pub fn since(&self) -> Since {
+        match self.after {
+            After::Position(position) => Since::Position(position),
+            After::Change(_, stamp) => Since::Stamp(stamp),
         }
-        Ok(self.whereabouts)
     }
 
     /// The position in `mirror` after which the row's next change is, or `None` if that change may be older than
@@ -218,7 +165,7 @@ impl Trace {
     /// But a shard whose clock was once ahead keeps high timestamps, so that its whole history can seem to be later
     /// than a change that has just been made. The history is then still long enough if it begins before the shard
     /// heard of that change.
-    fn start_in(&self, mirror: &Mirror) -> Option<Position> {
+    pub fn start_in(&self, mirror: &Mirror) -> Option<Position> {
         let (history, oldest) = (&mirror.history, mirror.history.oldest());
         let (at, stamp) = match self.after {
             After::Position(position) => return Some(position),

@@ -5,9 +5,11 @@
 //! this zone knows of: one that is in transit from it, or is apart from its owner. So every seal says which zones are
 //! *entangled* in that way, a bit each.
 
-use super::area::Lens;
+use super::area::Region;
+use super::follow::point_of;
 use super::{Request, Stream, Workbench};
 use crate::Mirrors;
+use crate::plan::Selection;
 use zonedb_model::log::Transit;
 use zonedb_model::{Grid, Place, ShardId, rare};
 use zonedb_protocol::Frame;
@@ -17,13 +19,12 @@ const TRANSITS_MAX: usize = 16;
 
 impl Stream {
     /// Works out which shards are entangled at the frontier.
-    pub(super) fn find_entangled(&mut self, feeds: &dyn Mirrors) {
-        let mut selections = self.live.iter().flat_map(|query| &query.plan.selections);
-        let may_have_strays = self.may_shrink && selections.any(|selection| selection.owner().is_some());
+    pub(super) fn find_entangled(&mut self, mirrors: &dyn Mirrors) {
+        let may_have_strays = self.may_shrink && self.bindings().any(|(_, it)| it.target.owner().is_some());
         let is_entangled = |shard, position| {
-            let Some(mirror) = feeds.mirror(shard).filter(|_| !may_have_strays) else { return true };
-            let mut transits = mirror.transits_at(position, feeds.work());
-            transits.by_ref().take(TRANSITS_MAX).any(|transit| self.may_show(feeds, shard, transit))
+            let Some(mirror) = mirrors.mirror(shard).filter(|_| !may_have_strays) else { return true };
+            let mut transits = mirror.transits_at(position, mirrors.work());
+            transits.by_ref().take(TRANSITS_MAX).any(|transit| self.may_show(mirrors, shard, transit))
                 || transits.next().is_some()
         };
         let entangled = self.frontier.iter().filter(|(shard, position)| is_entangled(*shard, *position));
@@ -31,19 +32,22 @@ impl Stream {
     }
 
     /// Whether some result may have this row although it has not arrived.
-    fn may_show(&self, feeds: &dyn Mirrors, from: ShardId, Transit { row, to, seq }: &Transit) -> bool {
+    fn may_show(&self, mirrors: &dyn Mirrors, from: ShardId, Transit { row, to, seq }: &Transit) -> bool {
         let Some(position) = self.frontier.get(*to) else { return false };
-        let mut selections = self.live.iter().flat_map(|query| &query.plan.selections);
         let is_seen = match row.cells.place() {
-            Place::With(owner) => selections.any(|it| it.owner() == Some(owner)),
-            _ => self.areas(feeds.grid()).any(|lens| lens.sees(row.id, &row.cells)),
+            Place::With(owner) => self.bindings().any(|(_, it)| it.target.owner() == Some(owner)),
+            _ => self.areas(mirrors.grid()).any(|(selection, area)| {
+                selection.reads(row.id)
+                    && point_of(Some(&row.cells)).is_some_and(|point| area.covers(row.id, point))
+                    && selection.passes_filters(row.id, &row.cells)
+            }),
         };
-        is_seen && !feeds.mirror(*to).is_some_and(|it| it.has_received_at(position, from, *seq))
+        is_seen && !mirrors.mirror(*to).is_some_and(|it| it.has_received_at(position, from, *seq))
     }
 
-    fn areas<'s>(&'s self, grid: &'s Grid) -> impl Iterator<Item = Lens<'s>> {
-        let selections = self.live.iter().flat_map(|query| &query.plan.selections);
-        selections.filter_map(|selection| Lens::new(selection, &self.anchors, None, grid))
+    fn areas<'s>(&'s self, grid: &'s Grid) -> impl Iterator<Item = (&'s Selection, Region)> {
+        self.bindings()
+            .filter_map(|(selection, binding)| Some((selection, binding.whole_region(selection, grid)?)))
     }
 
     /// Appends a bit for each shard of the frontier.
@@ -55,7 +59,7 @@ impl Stream {
         }
     }
 
-    /// The seals of earlier releases have no such bits, so any of their shards may be entangled. Returns what follows.
+    /// Reads what `append_entangled` wrote, and returns what follows.
     pub(super) fn read_entangled<'a>(&mut self, bits: &'a [u8]) -> &'a [u8] {
         let is_set = |index: usize| bits.get(index / 8).is_none_or(|byte| byte >> (index % 8) & 1 == 1);
         let shards = self.frontier.shards().enumerate().filter(|(index, _)| is_set(*index));
@@ -70,11 +74,11 @@ impl Stream {
         request: &Request,
         workbench: &mut Workbench,
     ) -> Option<Frame> {
-        let grid = request.feeds.grid();
+        let grid = request.mirrors.grid();
         let is_needed = |shard| {
             shard == grid.shared_shard()
                 || self.entangled.binary_search(&shard).is_ok()
-                || self.areas(grid).any(|lens| lens.overlaps(shard, grid))
+                || self.areas(grid).any(|(_, area)| area.overlaps(shard, grid))
                 || self
                     .anchors
                     .iter()
@@ -86,6 +90,7 @@ impl Stream {
             return None;
         }
         rare!("gateway: a stream leaves a stopped zone without reading it");
+        self.discard_work();
         self.frontier.retain(|shard| !left.contains(shard));
         left.iter().for_each(|(shard, position)| self.floors.raise(shard, position));
         let (seal, ended) = (self.seal(request, workbench), std::mem::take(&mut self.ended));

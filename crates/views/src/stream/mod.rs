@@ -1,61 +1,55 @@
 //! One client's subscriptions, and its place in the shards' histories.
 //!
-//! A stream keeps no rows and no queue. It is a frontier and an aim, and one operation moves it on: the
-//! frame from that frontier to a later one, drawn from the mirrors. A live client, a slow one and one that
-//! has just brought its token from another gateway differ only in how far back their frontiers are.
+//! A stream keeps no rows and no queue. It is a frontier and its queries' bindings, and one operation moves it on:
+//! [`Stream::advance`] makes the frame from that frontier to a later one, from the mirrors. A live client, a slow one and
+//! one that has just brought its token from another gateway differ only in how far back their frontiers are.
 //!
-//! A frame is made in three steps, a module each:
-//! 1. `cut` picks where it ends: the latest consistent frontier over the shards known to be involved, or an earlier
-//!    one if `pivots` finds that a query is aimed anew on the way.
-//! 2. `survey` follows the anchors to that end and works out which shards the queries touch there. If it
-//!    meets another shard, that joins and both steps are taken again.
-//! 3. `live` writes each subscription's changes, and aims it anew.
-//!
-//! The rows that enter a result may be very many, so `scan` reads them a slice at a time, and the frame waits as a
-//! `draft` meanwhile. A survey of very many anchors waits as a `partial` one. `top` does the same for a result with a limit, and `references` aims the queries that read their
-//! keys from a column.
+//! A frame is defined in `docs/guarantees.md`, and is made as a `draft`, in four stages:
+//! 1. `cut` picks its end: one logical timestamp, in all that the mirrors have heard.
+//! 2. `walk` takes each selection through the transactions up to there, and `section` writes its changes. `band` keeps the
+//!    last row of a nearest K or a limit, and `locate` finds the rows that columns come to name.
+//! 3. `resolution` decides which shards stay in the frontier.
+//! 4. `scan` writes the rows that enter and leave each result, and the snapshots.
 
+mod advance;
 mod area;
-mod bounds;
-mod by_row;
-mod cap;
+mod band;
+mod binding;
+mod crowds;
 mod cut;
 mod draft;
-mod earlier;
 mod follow;
-mod frame;
 mod leaving;
-mod live;
+mod locate;
 mod nearest;
+mod ordered;
 mod owned;
-mod partial;
-mod pivots;
-mod references;
+mod part;
+mod reader;
+mod resolution;
 mod scan;
-mod seal;
 mod section;
-mod shared;
 mod shared_tables;
 mod sources;
-mod steady;
-mod survey;
-mod top;
+mod token;
 mod verify;
+mod walk;
 mod wants;
 mod workbench;
 
-pub use frame::{Progress, Request};
-pub use seal::{Resumed, Sealer, TokenKeys};
+pub use advance::{Outcome, Progress, Request, Wait};
+pub use token::{Resumed, Sealer, TokenKeys};
 pub use workbench::Workbench;
 
 use crate::Want;
-use crate::plan::Plan;
-use area::Reach;
+use crate::plan::{Plan, Selection};
+use advance::Underway;
+use binding::Binding;
+use draft::Draft;
 use follow::Anchor;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use zonedb_model::feed::Since;
 use zonedb_model::{FastSet, Frontier, Key, Position, RowId, SessionId, ShardId, Stamp, prefetch};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
@@ -64,8 +58,6 @@ pub struct Stream {
     frontier: Frontier,
     /// No shard may join the frontier below this: the client has seen it there.
     floors: Frontier,
-    /// The floors that the client came with, which may be forged.
-    claimed: Frontier,
     /// No snapshot may be below this: the client has had answers from there.
     answered: Frontier,
     /// The shards of those answers that the next snapshot must read, for what they have sent elsewhere.
@@ -88,16 +80,14 @@ pub struct Stream {
     searches: BTreeMap<RowId, Search>,
     /// The search for each row that a column has come to name, until a frame makes it an anchor.
     named: BTreeMap<RowId, Search>,
-    /// Whether some of those were wanted for an earlier frame, and have not been looked through since.
-    has_old_names: bool,
     ended: Vec<SubscriptionId>,
     reset: Option<Reset>,
     /// The subscriptions whose results that reset will drop.
     cut: Vec<SubscriptionId>,
     /// No transaction of the frontier is from later than this, in units of 2^20 microseconds.
     horizon: u32,
-    /// It has moved on since the client's last frame, over transactions that are stamped no later than this.
-    untold: Stamp,
+    /// The latest timestamp of the transactions that this stream has passed since it last sent a frame.
+    unsent_until: Stamp,
     /// It began with a token, which has not yet been held against the mirrors.
     is_unverified: bool,
     /// As of its last seal: the shards of the frontier that it could not leave without reading them.
@@ -108,29 +98,39 @@ pub struct Stream {
     doubts: BTreeMap<ShardId, verify::Doubt>,
     /// The frontier may have shards that no query needs any more.
     may_shrink: bool,
-    /// Its position in the shared shard, if its last turn left that shard out since it could not be read there.
-    held_shared: Option<Position>,
-    /// The queries of shared tables that its last turn could not begin.
-    set_aside: Vec<SubscriptionId>,
     /// The client is waiting for a frame, even an empty one.
     owes_frame: bool,
-    /// The frame that is being written, if that takes more than one turn.
-    suspended: Option<Box<draft::Suspended>>,
-    /// The next frame ends at this stamp, since it has had to wait for mirrors. Followed rows that keep moving could
-    /// otherwise keep it waiting for ever new ones.
-    goal: Option<Stamp>,
-    /// The survey for the next frame, if that takes more than one turn.
-    surveying: Option<Box<partial::PartialSurvey>>,
+    /// How many of one shard's changes a frame may span. It adapts, so that a frame has about its limit on changes.
+    stride: usize,
+    /// The next frame, if that takes more than one turn.
+    underway: Option<Box<Underway>>,
+    /// If the next frame has had to wait: the timestamp at which it ends, and the mirrors that it is known to read.
+    awaited: Option<Box<(Stamp, Vec<Want>)>>,
 }
 
 /// One subscription, and how its query is evaluated.
 pub struct Query {
-    subscription: Subscription,
-    plan: Plan,
-    /// One for each selection: how far a nearest K reaches, if it has K rows.
-    reaches: SmallVec<[Option<Reach>; 2]>,
+    pub subscription: Subscription,
+    pub plan: Plan,
+    /// One for each selection, as of the stream's frontier. They match nothing until the snapshot.
+    bindings: Vec<Binding>,
     /// Until its snapshot: how far the client had been answered when it asked. It waits for no later gifts.
     answered: Option<Arc<Frontier>>,
+}
+
+impl Query {
+    fn anchors(&self) -> impl Iterator<Item = RowId> {
+        self.plan
+            .selections
+            .iter()
+            .zip(&self.bindings)
+            .flat_map(|(selection, binding)| binding.anchors(selection))
+    }
+
+    /// How many rows it follows, with those that its columns name.
+    pub fn anchor_count(&self) -> usize {
+        self.anchors().count()
+    }
 }
 
 enum Search {
@@ -145,58 +145,49 @@ enum Search {
     },
 }
 
-/// Why a stream cannot move on just now.
-#[derive(Debug)]
-pub enum Lack {
-    /// These shards must be mirrored, or join the cut.
-    Shards(Vec<Want>),
-    /// This mirror has not got far enough.
-    Progress(ShardId),
-    /// A gift that set out for this shard has not reached an owner whose rows the client has asked for.
-    Gift(ShardId),
-    /// This mirror does not reach far enough back.
-    Past(ShardId, Since),
-    /// History no longer reaches to where this row was found.
-    Search(RowId),
-    /// Columns name these rows, which are in order and are not anchors yet. Not all of them have been found.
-    Rows(Vec<RowId>),
-    /// A column names more rows than this subscription, or its connection, may follow.
-    Room(SubscriptionId),
-    /// The token that the stream began with is of transactions that the logs do not have.
-    Truth,
-    /// The next frame cannot end before a column's change, and would leave out earlier changes of what that named.
-    Order,
-    /// The turn's slice has ended in the middle of a survey, which the next turn continues.
-    Time,
-}
-
 fn anchors_of(queries: &[Query]) -> FastSet<RowId> {
-    queries.iter().flat_map(|query| query.plan.anchors()).collect()
+    queries.iter().flat_map(Query::anchors).collect()
 }
 
 impl Stream {
     /// Its first snapshot reads the shards that have answered the client before.
     pub fn new(client: (Key, SessionId), floors: Frontier, answered: Frontier) -> Self {
-        Self {
-            client,
-            claimed: floors.clone(),
-            floors,
-            sources: answered.shards().collect(),
-            answered,
-            ..Self::default()
-        }
+        Self { client, floors, sources: answered.shards().collect(), answered, ..Self::default() }
     }
 
     pub fn frontier(&self) -> &Frontier {
         &self.frontier
     }
 
-    pub fn subscriptions(&self) -> impl Iterator<Item = (&Subscription, &Plan)> {
-        self.live
-            .iter()
-            .chain(&self.starting)
-            .chain(&self.behind_reset)
-            .map(|query| (&query.subscription, &query.plan))
+    pub fn subscriptions(&self) -> impl Iterator<Item = &Query> {
+        self.live.iter().chain(&self.starting).chain(&self.behind_reset)
+    }
+
+    /// For a subscription that is live or starting.
+    #[inline]
+    fn query(&self, id: SubscriptionId) -> &Query {
+        let live =
+            self.live.binary_search_by_key(&id, |query| query.subscription.id).map(|index| &self.live[index]);
+        let starting = || self.starting.iter().find(|query| query.subscription.id == id);
+        live.ok().or_else(starting).expect("a draft has no ended subscription")
+    }
+
+    /// The selections of the live queries, each with its binding.
+    fn bindings(&self) -> impl Iterator<Item = (&Selection, &Binding)> {
+        self.live.iter().flat_map(|query| query.plan.selections.iter().zip(&query.bindings))
+    }
+
+    #[inline]
+    fn anchor(&self, row: RowId) -> Option<Anchor> {
+        self.anchors.binary_search_by_key(&row, |anchor| anchor.row).ok().map(|index| self.anchors[index])
+    }
+
+    /// The shards in which a column's next change would take some of the client's access away.
+    pub fn granting_shards(&self) -> impl Iterator<Item = ShardId> {
+        let queries = self.live.iter().filter(|query| query.plan.has_references);
+        let named = queries.flat_map(|query| &query.bindings).filter_map(|binding| binding.named.as_deref());
+        let rows = named.filter(|named| !named.keys.is_empty()).flat_map(|named| &named.through);
+        rows.filter_map(|row| Some(self.anchor(*row)?.whereabouts.shard()))
     }
 
     /// The subscriptions that have had no snapshot yet.
@@ -209,7 +200,10 @@ impl Stream {
     }
 
     pub fn prefetch_selections(&self) {
-        self.live.iter().for_each(|query| prefetch(&query.plan.selections[..]));
+        for query in &self.live {
+            prefetch(&query.plan.selections[..]);
+            prefetch(&query.bindings[..]);
+        }
     }
 
     /// How many subscriptions have ended since the last frame.
@@ -274,9 +268,8 @@ impl Stream {
         }
     }
 
-    fn start(&mut self, subscription: Subscription, mut plan: Plan) {
-        plan.clear_aim();
-        self.surveying.take_if(|survey| survey.with_snapshots);
+    fn start(&mut self, subscription: Subscription, plan: Plan) {
+        self.discard_unresolved_snapshots();
         for row in plan.anchors() {
             let search = self.searches.entry(row).or_insert(Search::Wanted);
             *search = if matches!(search, Search::Asked | Search::AskAgain) {
@@ -285,8 +278,13 @@ impl Stream {
                 Search::Wanted
             };
         }
-        let reaches = plan.selections.iter().map(|_| None).collect();
-        self.starting.push(Query { subscription, plan, reaches, answered: self.answered_when_asked.clone() });
+        let bindings = vec![Binding::default(); plan.selections.len()];
+        self.starting.push(Query {
+            subscription,
+            plan,
+            bindings,
+            answered: self.answered_when_asked.clone(),
+        });
     }
 
     /// The next frame says that it has ended.
@@ -320,9 +318,10 @@ impl Stream {
         let removed = take(&mut self.live)
             .or_else(|| take(&mut self.starting))
             .or_else(|| take(&mut self.behind_reset))?;
-        self.surveying = None;
-        if let Some(suspended) = &mut self.suspended {
-            suspended.draft.remove(id);
+        self.awaited = None;
+        match self.underway.as_mut().and_then(|underway| underway.draft.as_mut()) {
+            Some(draft) if draft.resolution.is_some() => draft.remove(id),
+            _ => self.underway = None,
         }
         self.may_shrink = true;
         Some(removed)
@@ -334,36 +333,65 @@ impl Stream {
         self.searches.retain(|row, _| starting.contains(row));
     }
 
-    /// Whether the survey for its next frame is waiting for another turn.
-    pub fn is_surveying(&self) -> bool {
-        self.surveying.is_some()
+    fn draft(&self) -> Option<&Draft> {
+        self.underway.as_ref()?.draft.as_ref()
+    }
+
+    /// Whether its next frame has all the mirrors that it needs, and only takes more time to write.
+    fn is_closing(&self) -> bool {
+        self.draft().is_some_and(|draft| draft.resolution.is_some())
+    }
+
+    /// Whether that frame also leaves out no subscription for which the stream would have to wait.
+    pub fn has_all_it_needs(&self) -> bool {
+        self.is_closing()
+            && self.underway.as_ref().is_some_and(|underway| underway.terms.postponed.is_empty())
     }
 
     /// The size of the frame that is being written, if there is one.
     pub fn draft_bytes(&self) -> Option<usize> {
-        self.suspended.as_ref().map(|suspended| suspended.draft.bytes())
+        self.draft().map(Draft::bytes)
+    }
+
+    /// Forgets the frame that is being written, if there is one.
+    pub fn discard_draft(&mut self) {
+        self.underway = None;
+    }
+
+    /// For when the searches or the sources of the snapshots have changed. A draft that is closing no longer reads those.
+    fn discard_unresolved_snapshots(&mut self) {
+        if !self.is_closing() {
+            self.underway.take_if(|underway| underway.terms.with_snapshots);
+        }
     }
 
     /// Gives up all that it has worked out for its next frame.
     pub fn discard_work(&mut self) {
-        self.discard_draft();
-        (self.surveying, self.goal) = (None, None);
+        (self.underway, self.awaited) = (None, None);
     }
 
     /// Its next frame is a snapshot of everything, no older than its last.
     pub fn reset(&mut self, why: Reset) {
-        self.discard_draft();
-        self.surveying = None;
+        self.discard_work();
         for (shard, position) in std::mem::take(&mut self.frontier).iter() {
             self.floors.raise(shard, position);
         }
         self.anchors.clear();
-        (self.is_unverified, self.goal) = (false, None);
+        self.is_unverified = false;
         for query in std::mem::take(&mut self.live) {
             self.cut.push(query.subscription.id);
             self.start(query.subscription, query.plan);
         }
         (self.reset, self.owes_frame) = (Some(why), true);
+    }
+
+    /// Searches for the rows of a `Wait::Rows`, as far as `may_search` allows for each new one.
+    pub fn want_rows(&mut self, rows: &[RowId], mut may_search: impl FnMut() -> bool) {
+        for row in rows {
+            if !self.named.contains_key(row) && may_search() {
+                self.named.insert(*row, Search::Wanted);
+            }
+        }
     }
 
     /// Up to `most` of the rows that the writers should now be asked about.
@@ -378,8 +406,10 @@ impl Stream {
 
     /// `found` is `None` if the search failed, or has gone stale.
     pub fn end_search(&mut self, row: RowId, found: Option<(ShardId, Position, bool)>) {
+        if found.is_none() && self.searches.contains_key(&row) {
+            self.discard_unresolved_snapshots();
+        }
         for search in self.searches.get_mut(&row).into_iter().chain(self.named.get_mut(&row)) {
-            self.surveying.take_if(|survey| survey.with_snapshots && found.is_none());
             *search = match (found, &*search) {
                 (Some(_), Search::Found { .. }) => continue,
                 (Some((shard, position, exists)), Search::Asked) => Search::Found { shard, position, exists },
@@ -413,7 +443,7 @@ impl Stream {
     }
 
     /// Whether it can have no frame without snapshots.
-    pub fn awaits_snapshots(&self) -> bool {
+    fn awaits_snapshots(&self) -> bool {
         self.reset.is_some() && !self.starting.is_empty()
     }
 }

@@ -1,9 +1,10 @@
 //! Finds how far the nearest K rows reach, a strip of the area at a time.
 
-use super::area::{Lens, Reach, Region, search, top_strip};
+use super::area::{Reach, Region, search, top_strip};
+use super::band::{Band, Ranking};
 use super::cut::Cut;
 use crate::plan::Selection;
-use zonedb_model::{Grid, Point, Rect};
+use zonedb_model::{Grid, Point, Rect, RowId};
 
 /// Without a filter no row is looked up, so this many times more fit in a step.
 const UNFILTERED_TIMES: usize = 5;
@@ -15,23 +16,22 @@ pub struct Nearest {
     count: usize,
     /// The selection's area, with its whole radius.
     whole: Region,
-    last: Option<Reach>,
     /// How far this pass looks, and the part of the area that it has yet to read.
     squared: u64,
     rest: Rect,
     /// The rows that this pass has found.
-    pub near: Vec<Reach>,
-    /// Once it is finished: how far they reach, or `None` if there are fewer than K.
-    pub reach: Option<Reach>,
+    near: Vec<Reach>,
 }
 
 impl Nearest {
-    /// `near` is only a buffer.
-    pub fn new(whole: Lens, last: Option<Reach>, near: Vec<Reach>) -> Self {
-        let (count, whole) = (whole.selection.nearest().expect("it is a nearest K"), whole.region);
-        let mut search = Self { count, whole, last, squared: 0, rest: Rect::default(), near, reach: None };
+    /// `last` has the centre, and the reach to begin with.
+    pub fn new(selection: &Selection, last: Region, grid: &Grid) -> Self {
+        let (count, whole) =
+            (selection.nearest().expect("it is a nearest K"), last.reaching(selection, None, grid));
+        let near = Vec::with_capacity(count.min(1024) * 3 / 2);
+        let mut search = Self { count, whole, squared: 0, rest: Rect::default(), near };
         let radius = whole.circle.map_or(0, |(_, (squared, _))| squared);
-        search.begin_pass(last.map_or(radius / 256, |(squared, _)| squared + squared / 8));
+        search.begin_pass(last.reach().map_or(radius / 256, |(squared, _)| squared + squared / 8));
         search
     }
 
@@ -57,23 +57,17 @@ impl Nearest {
         if self.rest.min.y < self.rest.max.y {
             return false;
         }
-        if self.near.len() >= self.count {
-            let guess = self.last.map_or(0, |(squared, _)| squared - squared / 8);
-            self.reach = Some(nth_nearest(&mut self.near, self.count, guess));
-        } else if squared < whole {
+        if self.near.len() < self.count && squared < whole {
             self.begin_pass(squared.saturating_mul(if self.near.len() * 2 < self.count { 4 } else { 2 }));
             return false;
         }
         true
     }
-}
 
-/// The `count`-th least. It is nearly always beyond `guess`, and then the many nearer ones need only be counted.
-fn nth_nearest(near: &mut Vec<Reach>, count: usize, guess: u64) -> Reach {
-    let inner = near.iter().filter(|(squared, _)| *squared < guess).count();
-    let skipped = if inner < count { inner } else { 0 };
-    if skipped > 0 {
-        near.retain(|(squared, _)| *squared >= guess);
+    /// The result of a finished search.
+    pub fn band(&self) -> Band {
+        let is_partial = self.whole.circle.is_some_and(|(_, (whole, _))| self.squared < whole);
+        let high = is_partial.then_some(Ranking::Distance((self.squared, RowId::LAST)));
+        Band::new(self.count, self.near.iter().copied().map(Ranking::Distance).collect(), high)
     }
-    *near.select_nth_unstable(count - skipped - 1).1
 }

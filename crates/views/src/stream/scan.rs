@@ -1,59 +1,59 @@
-//! Writes the rows that enter and leave a result, a bounded number at a time.
+//! Finds the rows that enter and leave a result at a frame's end, a bounded number at a time.
 //!
-//! A scan reads the mirrors at a fixed cut, and the mirrors move on between its steps. So its cursor is not an index
-//! into them. It is the part of the area, or the range of row ids, that is still to be read.
+//! A scan compares two bindings at one cut: the *base*, by which the client holds rows, and the final one. A snapshot has
+//! a base that matches nothing. The mirrors move on between a scan's steps, so its cursor is not an index into them. It is
+//! the part of the area, or the range of ids or ranks, that is still to be read.
 
-use super::area::{Lens, Region, search, top_strip};
+use super::area::{Region, search, top_strip};
+use super::band::{Band, Ranking};
+use super::binding::{Binding, Candidate, Target};
 use super::cut::Cut;
+use super::follow::{Anchor, Whereabouts, find_all};
 use super::nearest::Nearest;
+use super::ordered::Cursor;
 use super::owned::Owner;
 use super::section::Section;
 use super::shared_tables;
-use super::top::Top;
-use crate::mirror::Found;
-use crate::plan::Selection;
-use smallvec::{SmallVec, smallvec};
-use zonedb_model::{FastSet, Grid, Rect, RowId, prefetch};
+use crate::mirror::{Found, Spot};
+use crate::plan::{Limit, Selection};
+use crate::work::Step;
+use smallvec::SmallVec;
+use std::ops::ControlFlow;
+use zonedb_model::order::Rank;
+use zonedb_model::{Frontier, Grid, Point, Rect, RowId, prefetch, rare};
 
 const ENTERING_AT_ONCE: usize = 16;
 
-/// The cuts between which a query is aimed anew. `before` and `after` agree wherever both have a shard.
+/// A frame's end. `before` and `after` agree wherever both have a shard.
 #[derive(Clone, Copy)]
-pub struct Turn<'c, 'a> {
-    /// The frame's start. Only a selection that turns away from an owner reads it.
-    pub start: &'c Cut<'a>,
-    /// The frame's end, over the shards of the stream's old frontier.
+pub struct Cuts<'c, 'a> {
+    /// Over the shards of the stream's old frontier.
     pub before: &'c Cut<'a>,
-    /// The frame's end, over the shards of its new frontier.
+    /// Over the shards of its new frontier.
     pub after: &'c Cut<'a>,
+    /// Whether any shard has joined or left, even in passing.
+    pub is_reshaped: bool,
     pub grid: &'c Grid,
-}
-
-impl Turn<'_, '_> {
-    /// Whether the frontier gains or loses shards.
-    #[inline]
-    pub fn is_reshaped(&self) -> bool {
-        !std::ptr::eq(self.before, self.after)
-    }
 }
 
 /// What remains to be read for one selection.
 pub enum Scan {
-    /// The rows in `rest` that are in one of two regions and not in the other.
-    Area { old: Region, new: Region, pass: Pass, rest: Rect },
-    /// An owner's rows in the selection's tables from the `table`-th on, beginning with `next`. They enter as they are
-    /// at the frame's end or, if `is_dropped`, leave as they were at its start.
-    Owned { owner: RowId, table: usize, next: RowId, is_dropped: bool },
-    /// Shared rows in the selection's tables from the `table`-th on, beginning with `next`.
-    Shared { table: usize, next: RowId },
-    /// The first rows of a selection with a limit.
-    Top(Box<Top>),
-    /// How far a nearest K reaches. The scans for its rows follow: from the region that it had, or for a snapshot.
-    Nearest(Box<Nearest>, Option<Region>),
+    /// How far a nearest K reaches. The scans of its area follow.
+    Nearest(Box<Nearest>),
+    /// The rows in `rest` that are in one of the two regions and not in the other.
+    Area { pass: Pass, rest: Rect },
+    /// The rows of an owner or of shared tables, in the selection's tables from the `table`-th on, beginning with `next`.
+    Listed { pass: Pass, table: usize, next: RowId },
+    /// Rows in the order of a limit. If `missing` is set, the scan finds the cutoff, which is that many rows further on.
+    Ordered { pass: Pass, cursor: Box<Cursor>, missing: Option<usize> },
+    /// The rows that are named by key.
+    Keys(Vec<Anchor>),
+    /// The exceptions that no other scan has met.
+    Exceptions,
 }
 
-/// Which rows a scan of an area looks for.
-#[derive(Clone, Copy)]
+/// Which rows a scan looks for.
+#[derive(Clone, Copy, PartialEq)]
 pub enum Pass {
     Leaving,
     Entering,
@@ -61,111 +61,189 @@ pub enum Pass {
 }
 
 impl Scan {
-    /// Scans for a snapshot of an area.
-    pub fn of_region(selection: &Selection, new: Region) -> Self {
-        if let Some(limit) = &selection.limit {
-            return Top::snapshot(limit, new).into();
-        }
-        Self::Area { old: Region::default(), new, pass: Pass::Entering, rest: new.bounds }
-    }
-
-    /// Scans for a snapshot of an owner's rows.
-    pub fn of_owner(selection: &Selection, owner: RowId) -> Self {
-        match &selection.limit {
-            Some(limit) => Top::snapshot(limit, Region::default()).into(),
-            None => Self::Owned { owner, table: 0, next: RowId::default(), is_dropped: false },
-        }
-    }
-
-    /// Scans for a snapshot of shared tables.
-    pub fn of_shared(selection: &Selection) -> Self {
-        match &selection.limit {
-            Some(limit) => Top::snapshot(limit, Region::default()).into(),
-            None => Self::Shared { table: 0, next: RowId::default() },
-        }
-    }
-
-    /// Scans for the rows of an owner that the selection has turned away from.
-    pub fn of_former_owner(selection: &Selection, owner: RowId) -> Self {
-        match &selection.limit {
-            Some(limit) => Top::dropping(limit).into(),
-            None => Self::Owned { owner, table: 0, next: RowId::default(), is_dropped: true },
-        }
-    }
-
-    /// The scans for a view that had the region `old` at the frame's start.
-    pub fn of_new_aim(new: Lens, old: Region, is_disturbed: bool, turn: Turn) -> SmallVec<[Self; 2]> {
-        let has_turned = turn.is_reshaped() || new.region != old;
-        match &new.selection.limit {
-            Some(limit) if has_turned || is_disturbed => {
-                smallvec![Top::refill(limit, old, new.region, FastSet::default()).into()]
+    /// The scans that lead from the result by `base` to the true result by `next`, in order.
+    /// If the frame `is_reshaped`, other shards may have other rows, and the scans find the last row of `next` again.
+    pub fn between(
+        selection: &Selection,
+        [base, next]: [&Binding; 2],
+        anchors: impl FnOnce() -> Vec<Anchor>,
+        Cuts { is_reshaped, grid, .. }: Cuts,
+    ) -> Vec<Self> {
+        let is_new = base.target != next.target;
+        let may_gain = is_new || is_reshaped && !matches!(next.target, Target::Keys(_) | Target::Shared);
+        match (&next.target, selection.limit.as_deref()) {
+            (Target::Nothing, _) => Vec::new(),
+            _ if !may_gain && base.cutoff == next.cutoff => Vec::new(),
+            (Target::Keys(_), _) => vec![Self::Keys(anchors())],
+            (_, Some(limit)) if may_gain => {
+                let first = Self::ordered(Pass::Entering, limit, [None, None], Some(limit.count));
+                let held = Self::ordered(Pass::Leaving, limit, [None, base.cutoff.as_ref()], None);
+                [first].into_iter().chain((base.target != Target::Nothing).then_some(held)).collect()
             }
-            None if has_turned => Self::of_turn(old, new.region, turn.is_reshaped()).collect(),
-            _ => SmallVec::new(),
+            (_, Some(limit)) => {
+                let [old, new] = [base, next].map(|binding| binding.cutoff.as_ref());
+                vec![match new.is_none() || old.is_some() && old < new {
+                    true => Self::ordered(Pass::Entering, limit, [old, new], None),
+                    false => Self::ordered(Pass::Leaving, limit, [new, old], None),
+                }]
+            }
+            (Target::Area(region), _) if selection.nearest().is_some() && is_reshaped => {
+                vec![Self::Nearest(Nearest::new(selection, *region, grid).into())]
+            }
+            (Target::Area(region), _) => Self::of_areas(base.target.region(), *region, is_reshaped),
+            (Target::Owner(_) | Target::Shared, _) => vec![Self::listed(Pass::Entering)],
+        }
+    }
+
+    /// The scan for the rows of the base's owner, which all leave.
+    pub fn of_former_owner(selection: &Selection, base: &Binding) -> Self {
+        rare!("gateway: a query turns to another owner");
+        match &selection.limit {
+            Some(limit) => Self::ordered(Pass::Leaving, limit, [None, base.cutoff.as_ref()], None),
+            None => Self::listed(Pass::Leaving),
         }
     }
 
     /// The scans for a view that turns from `old` to `new`. One is enough if the two overlap well.
-    fn of_turn(old: Region, new: Region, is_reshaped: bool) -> impl Iterator<Item = Self> {
-        let scan = move |pass, rest| Self::Area { old, new, pass, rest };
+    pub fn of_areas(old: Region, new: Region, is_reshaped: bool) -> Vec<Self> {
         let both = old.bounds.joined(new.bounds);
         let are_close = both.size() < old.bounds.size() + new.bounds.size();
-        let scans = if are_close && !is_reshaped && old.circle.is_some() && new.circle.is_some() {
-            [Some(scan(Pass::Both, both)), None]
-        } else {
-            [Some(scan(Pass::Leaving, old.bounds)), Some(scan(Pass::Entering, new.bounds))]
-        };
-        scans.into_iter().flatten()
+        if are_close && !is_reshaped && old.circle.is_some() && new.circle.is_some() {
+            return vec![Self::Area { pass: Pass::Both, rest: both }];
+        }
+        let passes = [(Pass::Leaving, old.bounds), (Pass::Entering, new.bounds)];
+        passes
+            .into_iter()
+            .filter(|(_, rest)| rest.size() > 0)
+            .map(|(pass, rest)| Self::Area { pass, rest })
+            .collect()
     }
 
-    /// Reads about `rows` more rows, given the selection at the frame's start and at its end. Returns whether the scan
-    /// is finished.
+    fn listed(pass: Pass) -> Self {
+        Self::Listed { pass, table: 0, next: RowId::default() }
+    }
+
+    fn ordered(
+        pass: Pass,
+        limit: &Limit,
+        [after, until]: [Option<&Rank>; 2],
+        missing: Option<usize>,
+    ) -> Self {
+        let mut cursor = Box::new(Cursor::new(after.cloned(), limit));
+        cursor.until = until.cloned();
+        Self::Ordered { pass, cursor, missing }
+    }
+
+    /// Reads about `rows` more rows. Returns whether the scan is finished.
     pub fn step(
         &mut self,
-        selections: [&Selection; 2],
-        turn: Turn,
+        base: &Binding,
+        next: &mut Binding,
+        cuts: Cuts,
         rows: usize,
         section: &mut Section,
     ) -> bool {
-        let [_, selection] = selections;
+        let (selection, Cuts { before, after, grid, .. }) = (section.selection, cuts);
         match self {
-            Self::Top(top) => top.step(selections, turn, rows, section),
-            Self::Nearest(search, _) => search.step(selection, turn.after, turn.grid, rows),
-            Self::Shared { table, next } => {
-                let Some(&id) = selection.tables.get(*table) else { return true };
-                let rest = shared_tables::read(selection, turn, id, *next, rows, section);
-                (*table, *next) = rest.map_or((*table + 1, RowId::default()), |next| (*table, next));
-                *table == selection.tables.len()
+            Self::Nearest(search) => {
+                let is_over = search.step(selection, after, grid, rows);
+                if is_over {
+                    next.set_last(selection, search.band().last().flatten().cloned(), grid);
+                }
+                is_over
             }
-            Self::Area { old, new, pass, rest } => {
-                let cut = if matches!(pass, Pass::Leaving) { turn.before } else { turn.after };
-                let strip = top_strip(selection, *rest, rows, cut, turn.grid);
-                let lenses = [*old, *new].map(|region| Lens { selection, region });
-                read_strip(lenses, *pass, strip, turn, section);
+            Self::Area { pass, rest } => {
+                let cut = if *pass == Pass::Leaving { before } else { after };
+                let strip = top_strip(selection, *rest, rows, cut, grid);
+                read_strip([base.target.region(), next.target.region()], *pass, strip, cuts, section);
                 rest.min.y = strip.max.y;
                 rest.min.y >= rest.max.y
             }
-            Self::Owned { owner, table, next, is_dropped } => {
+            Self::Listed { pass, table, next: first } => {
                 let Some(&id) = selection.tables.get(*table) else { return true };
-                let cut = if *is_dropped { turn.start } else { turn.after };
-                let rest =
-                    Owner { row: *owner, selection }.read(cut, id, *next, rows, |id, cells| match selection
-                        .passes(id, cells)
-                    {
-                        true if *is_dropped => section.leave(id),
-                        true => section.enter(selection, id, cells),
-                        false => {}
-                    });
-                (*table, *next) = rest.map_or((*table + 1, RowId::default()), |next| (*table, next));
+                let rest = read_listed([base, next], *pass, (id, *first), cuts, rows, section);
+                (*table, *first) = rest.map_or((*table + 1, RowId::default()), |first| (*table, first));
                 *table == selection.tables.len()
+            }
+            Self::Ordered { pass: Pass::Leaving, cursor, .. } => {
+                cursor.read(selection, &base.target, before, grid, rows, |rank, cells, _| {
+                    if !next.shows(selection, rank.id, cells) {
+                        section.leave(rank.id);
+                    }
+                    ControlFlow::Continue(())
+                })
+            }
+            Self::Ordered { cursor, missing, .. } => {
+                let Binding { target, cutoff, .. } = next;
+                cutoff.take_if(|_| missing.is_some());
+                cursor.read(selection, target, after, grid, rows, |rank, cells, shards| {
+                    let is_in_start = shards.iter().all(|shard| before.frontier.contains(*shard));
+                    if !(is_in_start && base.shows(selection, rank.id, cells)) {
+                        section.enter(rank.id, cells);
+                    }
+                    *missing = missing.map(|missing| missing - 1);
+                    if *missing != Some(0) {
+                        return ControlFlow::Continue(());
+                    }
+                    *cutoff = Some(rank.clone());
+                    ControlFlow::Break(())
+                })
+            }
+            Self::Keys(anchors) => {
+                read_keys(anchors, base, next, cuts, section);
+                true
+            }
+            Self::Exceptions => {
+                after.work.add(Step::Change, section.exceptions.len().min(rows));
+                section.settle(next, rows)
             }
         }
     }
 }
 
-impl From<Top> for Scan {
-    fn from(top: Top) -> Self {
-        Self::Top(Box::new(top))
+/// Returns the id to go on from, if the table has more rows.
+fn read_listed(
+    [base, next]: [&Binding; 2],
+    pass: Pass,
+    from: (zonedb_model::TableId, RowId),
+    Cuts { before, after, grid, .. }: Cuts,
+    rows: usize,
+    section: &mut Section,
+) -> Option<RowId> {
+    let (selection, nothing) = (section.selection, Frontier::default());
+    let (binding, cut) = if pass == Pass::Leaving { (base, before) } else { (next, after) };
+    let visit = |id, cells: &_| match selection.passes_filters(id, cells) {
+        true if pass == Pass::Leaving => section.leave(id),
+        true => section.enter(id, cells),
+        false => {}
+    };
+    let known =
+        if pass == Pass::Entering && base.target == next.target { &before.frontier } else { &nothing };
+    match binding.target.owner() {
+        Some(row) => Owner { row, selection }.read(cut, known, from, rows, visit),
+        None => shared_tables::read(selection, cut, grid, from, rows, visit),
+    }
+}
+
+fn read_keys(anchors: &[Anchor], base: &Binding, next: &mut Binding, cuts: Cuts, section: &mut Section) {
+    let selection = section.selection;
+    cuts.after.work.add(Step::Lookup, anchors.len());
+    let existing = || anchors.iter().filter(|it| !matches!(it.whereabouts, Whereabouts::Gone(_)));
+    let found = find_all(existing().map(|it| (it.row, it.whereabouts)), cuts.after);
+    let values: Vec<_> = existing()
+        .map(|it| (it.row, *found.get(&it.row).expect("a row is where its changes have led")))
+        .filter_map(|(id, cells)| Candidate::new(selection, id, Spot::of(Some(cells)), cells))
+        .collect();
+    if let Some(count) = selection.count() {
+        let ranks = values.iter().filter_map(|value| value.rank.clone().map(Ranking::Order)).collect();
+        next.set_last(selection, Band::new(count, ranks, None).last().flatten().cloned(), cuts.grid);
+    }
+    for value in &values {
+        match (base.matches(selection, value), next.matches(selection, value)) {
+            (true, false) => section.leave(value.id),
+            (false, true) => section.enter(value.id, value.cells),
+            _ => {}
+        }
     }
 }
 
@@ -174,51 +252,53 @@ impl From<Top> for Scan {
 struct Entering<'a>(SmallVec<[Found<'a>; ENTERING_AT_ONCE]>);
 
 impl<'a> Entering<'a> {
-    fn add(&mut self, found: &Found<'a>, selection: &Selection, section: &mut Section) {
+    fn add(&mut self, found: &Found<'a>, section: &mut Section) {
         self.0.push(*found);
         if self.0.len() == ENTERING_AT_ONCE {
-            self.write(selection, section);
+            self.write(section);
         }
     }
 
-    fn write(&mut self, selection: &Selection, section: &mut Section) {
+    fn write(&mut self, section: &mut Section) {
         let rows: SmallVec<[_; ENTERING_AT_ONCE]> =
             self.0.drain(..).map(|row| (row.id, row.cells())).collect();
         rows.iter().for_each(|(_, cells)| prefetch(cells.view().bytes()));
-        rows.into_iter().for_each(|(id, cells)| section.enter(selection, id, cells));
+        rows.into_iter().for_each(|(id, cells)| section.enter(id, cells));
     }
 }
 
-fn read_strip([old, new]: [Lens; 2], pass: Pass, strip: Rect, turn: Turn, section: &mut Section) {
-    let (selection, Turn { before, after, grid, .. }) = (new.selection, turn);
+fn read_strip([old, new]: [Region; 2], pass: Pass, strip: Rect, cuts: Cuts, section: &mut Section) {
+    let (selection, Cuts { before, after, grid, .. }) = (section.selection, cuts);
     let mut entering = Entering::default();
+    let within = |region: Region| move |point| region.covers(RowId::default(), point) & strip.contains(point);
     match pass {
-        Pass::Leaving => old.search(strip, before, grid, |found, _| {
-            if !new.covers(found.id, found.point) {
+        Pass::Leaving => search(selection, strip, within(old), before, grid, |found, _| {
+            if old.covers(found.id, found.point) && !new.covers(found.id, found.point) {
                 section.leave(found.id);
             }
         }),
-        Pass::Entering => new.search(strip, after, grid, |found, shard| {
-            if !(old.covers(found.id, found.point) && before.frontier.contains(shard)) {
-                entering.add(found, selection, section);
+        Pass::Entering => search(selection, strip, within(new), after, grid, |found, shard| {
+            let is_held = old.covers(found.id, found.point) && before.frontier.contains(shard);
+            if new.covers(found.id, found.point) && !is_held {
+                entering.add(found, section);
             }
         }),
         Pass::Both => {
-            let circles = old.region.circle.zip(new.region.circle);
+            let circles = old.circle.zip(new.circle);
             let ((from, (was, _)), (to, (is, _))) = circles.expect("only circles are read together");
             // After a short step nearly every row is inside both circles or outside both.
-            let may_differ = |point| {
+            let may_differ = |point: Point| {
                 let (old, new) = (from.distance_squared(point), to.distance_squared(point));
                 !((old < was) & (new < is) | (old > was) & (new > is)) & strip.contains(point)
             };
             search(selection, strip, may_differ, after, grid, |found, _| {
                 match (old.covers(found.id, found.point), new.covers(found.id, found.point)) {
                     (true, false) => section.leave(found.id),
-                    (false, true) => entering.add(found, selection, section),
+                    (false, true) => entering.add(found, section),
                     _ => {}
                 }
             });
         }
     }
-    entering.write(selection, section);
+    entering.write(section);
 }

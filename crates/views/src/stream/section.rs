@@ -1,85 +1,242 @@
-//! Writes one subscription's part of a frame.
+//! Writes one subscription's part of a frame, and keeps track of which rows the client holds meanwhile.
+//!
+//! A stream stores no results. Within a frame the client holds the rows whose present values match the binding of the
+//! frame's start, in the shards of that start. Only the *exceptions* to that rule are noted, and there are none until the
+//! binding changes. So a row enters only when one of its changes must be sent, and the rest waits for the frame's end.
 
+use super::binding::{Binding, Candidate};
+use super::reader::Time;
 use crate::mirror::{Event, Kind};
 use crate::plan::Selection;
-use smallvec::SmallVec;
-use zonedb_model::{Cells, ColumnSet, Position, RowId};
+use std::collections::BTreeMap;
+use zonedb_model::{Cells, ColumnSet, RowId};
 use zonedb_protocol::Op;
 
-pub struct Section<'a, 'o> {
-    /// Changes are found shard by shard, and wait here to be put in order.
-    changes: SmallVec<[(&'a Event, Effect, ColumnSet); 32]>,
-    out: &'o mut Vec<u8>,
-    limit_bytes: usize,
+/// A section's ops so far.
+#[derive(Default)]
+pub struct Output {
+    pub bytes: Vec<u8>,
+    /// The transactions that have ops, each with where those begin.
+    pub runs: Vec<(Time, usize)>,
+    /// How many changes and events it has.
+    pub changes: usize,
 }
 
+impl Output {
+    /// Puts the runs in the order of their times. Each selection has written its own in that order.
+    pub fn sort(&mut self) {
+        if self.runs.is_sorted_by_key(|(time, _)| *time) {
+            return;
+        }
+        let ends = self.runs.iter().skip(1).map(|(_, start)| *start).chain([self.bytes.len()]);
+        let mut runs: Vec<_> =
+            self.runs.iter().zip(ends).map(|(&(time, start), end)| (time, start..end)).collect();
+        runs.sort_by_key(|(time, _)| *time);
+        let first = self.runs[0].1;
+        let unsorted = self.bytes.split_off(first);
+        self.runs.clear();
+        for (time, range) in runs {
+            self.runs.push((time, self.bytes.len()));
+            self.bytes.extend_from_slice(&unsorted[range.start - first..range.end - first]);
+        }
+    }
+}
+
+/// What the client has of a row.
+#[derive(Clone, Copy, PartialEq)]
+enum Held {
+    Nothing,
+    Current,
+    /// The row may have changed while it was outside the result. Saying so at once would reveal that it has.
+    Outdated,
+}
+
+struct Exception {
+    held: Held,
+    /// The row's value, if the binding of the frame's start matches that. No scan for entering rows will find it then.
+    value: Option<Cells>,
+}
+
+/// The rows of one selection for which the rule above does not hold.
+#[derive(Default)]
+pub struct Exceptions(BTreeMap<RowId, Exception>);
+
+impl Exceptions {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// One side of a change: a value that is in the selection's state, and has passed its filters.
+pub struct Side<'a> {
+    pub value: Candidate<'a>,
+    /// Whether the shards of the frame's start have it by themselves.
+    pub is_in_start: bool,
+}
+
+pub struct Change<'a> {
+    pub event: &'a Event,
+    pub old: Option<Side<'a>>,
+    pub new: Option<Side<'a>>,
+}
+
+/// The bindings by which a change is judged.
 #[derive(Clone, Copy)]
-enum Effect {
-    Insert,
-    Update,
-    Remove,
+pub struct Bindings<'b> {
+    /// That of the frame's start, less what the selection has stopped naming since.
+    pub base: &'b Binding,
+    /// Those of just before the change's transaction, and just after it.
+    pub before: &'b Binding,
+    pub after: &'b Binding,
 }
 
-impl<'a, 'o> Section<'a, 'o> {
-    pub fn new(out: &'o mut Vec<u8>, limit_bytes: usize) -> Self {
-        out.clear();
-        Self::resume(out, limit_bytes)
-    }
+/// Writes the ops of one selection.
+pub struct Section<'s> {
+    pub selection: &'s Selection,
+    pub out: &'s mut Output,
+    /// Nothing more is written once the output is longer than this.
+    pub room: usize,
+    pub exceptions: &'s mut Exceptions,
+    /// Whether all changes have been written. Until then a row that leaves is only noted as outdated.
+    pub is_closing: bool,
+}
 
-    /// Appends to a section whose changes have been written.
-    pub fn resume(out: &'o mut Vec<u8>, limit_bytes: usize) -> Self {
-        Self { changes: SmallVec::new(), out, limit_bytes }
-    }
-
-    /// Notes a change, given whether the row matched before it and after it.
+impl Section<'_> {
     #[inline]
-    pub fn change(&mut self, columns: ColumnSet, event: &'a Event, was: bool, is: bool) {
-        match (was, is) {
-            (false, true) => self.changes.push((event, Effect::Insert, columns)),
-            (true, false) => self.changes.push((event, Effect::Remove, columns)),
-            (true, true) if !(columns & event.changed).is_empty() => {
-                self.changes.push((event, Effect::Update, columns & event.changed));
-            }
-            _ => {}
+    pub fn is_full(&self) -> bool {
+        self.out.bytes.len() > self.room
+    }
+
+    /// Sends those of one transaction's changes whose rows are in the result just before it or just after it.
+    #[inline]
+    pub fn transaction(&mut self, time: Time, changes: &[Change], bindings: Bindings) {
+        let start = self.out.bytes.len();
+        changes.iter().for_each(|change| self.change(change, bindings));
+        if self.out.bytes.len() > start {
+            self.out.runs.push((time, start));
         }
     }
 
-    /// Writes the changes. The order of their stamps keeps each shard's order and each row's.
-    pub fn end_changes(&mut self) {
-        self.end_changes_with(|_, _| {});
-    }
-
-    /// Like `end_changes`, and tells `note` each change's position and where it begins in the output.
     #[inline]
-    pub fn end_changes_with(&mut self, mut note: impl FnMut(Position, usize)) {
-        self.changes.sort_by_key(|(event, _, _)| event.stamp);
-        for &(event, effect, columns) in &self.changes {
-            note(event.at.position, self.out.len());
-            if let (Effect::Update, Some(update), true) = (effect, &event.update, columns == event.changed) {
-                update.write(self.out);
-                continue;
-            }
-            let (at, id) = (event.at, event.id);
-            let cells = || event.new.as_ref().expect("a row that matches exists").view();
-            let op = match effect {
-                Effect::Insert if event.kind == Kind::Emit => Op::Event { at, id, cells: cells() },
-                Effect::Insert => Op::Insert { at, id, cells: cells() },
-                Effect::Update => Op::Update { at, id, cells: cells() },
-                Effect::Remove => Op::Remove { at, id },
+    fn change(&mut self, Change { event, old, new }: &Change, Bindings { base, before, after }: Bindings) {
+        let (selection, id) = (self.selection, event.id);
+        let matches = |binding: &Binding, side: &Side| binding.matches(selection, &side.value);
+        let was = old.as_ref().filter(|side| matches(before, side));
+        let is = new.as_ref().is_some_and(|side| matches(after, side));
+        if event.kind == Kind::Emit {
+            return if is {
+                self.send(event, false, true)
             };
-            if self.out.len() <= self.limit_bytes {
-                op.pack(columns, self.out);
+        }
+        let by_rule = |side: &Option<Side>| match side {
+            Some(side) if side.is_in_start && matches(base, side) => Held::Current,
+            _ => Held::Nothing,
+        };
+        let mut held = self.exceptions.0.get(&id).map_or_else(|| by_rule(old), |it| it.held);
+        // A row that was in the state while in transit is the same after its arrival.
+        let is_same = event.is_arrival() && old.is_some();
+        let is_altered = || !is_same && !(selection.columns(id) & event.changed).is_empty();
+        if !is_same && was.is_some() != is || is && is_altered() {
+            if held == Held::Outdated || held == Held::Current && was.is_none() {
+                self.write_leave(id);
+            }
+            if let Some(side) = was.filter(|_| held != Held::Current) {
+                self.write_enter(id, side.value.cells);
+            }
+            self.send(event, was.is_some(), is);
+            held = if is { Held::Current } else { Held::Nothing };
+        } else if held == Held::Current && !is {
+            let spots = [old, new].map(|side| side.as_ref().map(|side| side.value.spot));
+            if is_altered() || spots[0] != spots[1] {
+                held = Held::Outdated;
             }
         }
-    }
-
-    pub fn enter(&mut self, selection: &Selection, id: RowId, cells: &Cells) {
-        if self.out.len() <= self.limit_bytes {
-            Op::Enter { id, cells: cells.view() }.pack(selection.columns(id), self.out);
+        let expected = by_rule(new);
+        if held != expected {
+            let value =
+                new.as_ref().filter(|_| expected == Held::Current).map(|side| side.value.cells.clone());
+            self.exceptions.0.insert(id, Exception { held, value });
+        } else if !self.exceptions.0.is_empty() {
+            self.exceptions.0.remove(&id);
         }
     }
 
+    #[inline]
+    fn send(&mut self, event: &Event, was: bool, is: bool) {
+        self.out.changes += 1;
+        if self.is_full() {
+            return;
+        }
+        let (at, id, columns) = (event.at, event.id, self.selection.columns(event.id));
+        let (out, changed) = (&mut self.out.bytes, columns & event.changed);
+        let cells = || event.new.as_ref().expect("a row that matches exists").view();
+        match (was, is, &event.update) {
+            (true, true, Some(update)) if changed == event.changed => update.write(out),
+            (true, true, _) => Op::Update { at, id, cells: cells() }.pack(changed, out),
+            (true, false, _) => Op::Remove { at, id }.pack(columns, out),
+            _ if event.kind == Kind::Emit => Op::Event { at, id, cells: cells() }.pack(columns, out),
+            _ => Op::Insert { at, id, cells: cells() }.pack(columns, out),
+        }
+    }
+
+    /// For a row of the final result that the client would not hold by the rule.
+    #[inline]
+    pub fn enter(&mut self, id: RowId, cells: &Cells) {
+        let held = self.exceptions.0.remove(&id).map_or(Held::Nothing, |it| it.held);
+        self.correct(id, held, Some(cells));
+    }
+
+    /// For a row that the client would hold by the rule, and that is not in the final result or is no longer named.
+    #[inline]
     pub fn leave(&mut self, id: RowId) {
-        Op::Leave { id }.pack(ColumnSet::NONE, self.out);
+        if self.is_closing {
+            let held = self.exceptions.0.remove(&id).map_or(Held::Current, |it| it.held);
+            self.correct(id, held, None);
+        } else {
+            self.exceptions.0.entry(id).or_insert(Exception { held: Held::Outdated, value: None });
+        }
+    }
+
+    /// The selection has stopped naming these rows, and will not see their changes. Call it after `leave` for them.
+    pub fn lose_sight_of(&mut self, is_lost: impl Fn(RowId) -> bool) {
+        self.exceptions.0.retain(|id, exception| {
+            if !is_lost(*id) {
+                return true;
+            }
+            let is_held = exception.held != Held::Nothing;
+            *exception = Exception { held: Held::Outdated, value: None };
+            is_held
+        });
+    }
+
+    /// Settles up to `count` of the exceptions that no scan has met. Returns whether none is left.
+    pub fn settle(&mut self, binding: &Binding, count: usize) -> bool {
+        for _ in 0..count {
+            let Some((id, Exception { held, value })) = self.exceptions.0.pop_first() else { break };
+            self.correct(id, held, value.as_ref().filter(|cells| binding.shows(self.selection, id, cells)));
+        }
+        self.exceptions.0.is_empty()
+    }
+
+    /// Makes the client hold this value of a row, or none.
+    #[inline]
+    fn correct(&mut self, id: RowId, held: Held, value: Option<&Cells>) {
+        if held == Held::Outdated || held == Held::Current && value.is_none() {
+            self.write_leave(id);
+        }
+        if let Some(cells) = value.filter(|_| held != Held::Current) {
+            self.write_enter(id, cells);
+        }
+    }
+
+    #[inline]
+    fn write_enter(&mut self, id: RowId, cells: &Cells) {
+        if !self.is_full() {
+            Op::Enter { id, cells: cells.view() }.pack(self.selection.columns(id), &mut self.out.bytes);
+        }
+    }
+
+    fn write_leave(&mut self, id: RowId) {
+        Op::Leave { id }.pack(ColumnSet::NONE, &mut self.out.bytes);
     }
 }

@@ -9,8 +9,8 @@
 //! landing, which needs the arrival. So a snapshot of that owner's rows waits until it can read that shard from there on.
 
 use super::cut::Cut;
-use super::references::NextPlans;
-use super::{Lack, Query, Stream};
+use super::part::Part;
+use super::{Query, Stream, Wait};
 use crate::mirror::Mirror;
 use crate::work::Step;
 use crate::{Mirrors, Want};
@@ -43,11 +43,11 @@ impl Stream {
     }
 
     /// Fails if the client has asked for the rows of an owner, and a gift of its own has not reached that owner by `end`.
-    pub(super) fn check_gifts(&self, end: &Cut, next: &NextPlans) -> Result<(), Lack> {
-        let asked = self.starting.iter().filter(|query| !self.cut.contains(&query.subscription.id));
+    pub(super) fn check_gifts(&self, end: &Cut, parts: &[Part]) -> Result<(), Wait> {
         let mut owners = Vec::new();
-        for (query, answered) in asked.filter_map(|query| Some((query, query.answered.as_deref()?))) {
-            owners.extend(next.of(query).selections.iter().filter_map(|it| Some((it.owner()?, answered))));
+        for part in parts.iter().filter(|part| part.is_snapshot && !self.cut.contains(&part.id)) {
+            let Some(answered) = self.query(part.id).answered.as_deref() else { continue };
+            owners.extend(part.bindings(self).filter_map(|(_, it)| Some((it.target.owner()?, answered))));
         }
         owners.sort_unstable_by_key(|(owner, _)| *owner);
         for (mirror, position) in end.iter().filter(|_| !owners.is_empty()) {
@@ -60,7 +60,7 @@ impl Stream {
                 let mut readers = owners[first..].iter().take_while(|(owner, _)| *owner == gift.owner);
                 if readers.any(|(_, answered)| answered.get(mirror.shard) >= Some(gift.position)) {
                     rare!("gateway: a snapshot waits for a row to reach its owner");
-                    return Err(Lack::Gift(gift.via));
+                    return Err(Wait::Gift(gift.via));
                 }
             }
         }
@@ -83,18 +83,18 @@ impl Stream {
     }
 
     /// Forgets the sources that a frame leaves, if their rows have all arrived by its end.
-    pub(super) fn settle_sources(&mut self, feeds: &dyn Mirrors, end: &Frontier, next: &Frontier) {
-        self.settle_sources_at(feeds, end, |mirror| {
+    pub(super) fn settle_sources(&mut self, mirrors: &dyn Mirrors, end: &Frontier, next: &Frontier) {
+        self.settle_sources_at(mirrors, end, |mirror| {
             end.get(mirror.shard).filter(|_| !next.contains(mirror.shard))
         });
     }
 
     /// Forgets the sources whose mirrors show by now that their rows have arrived, so that a later stop holds nothing up.
-    pub fn settle_mirrored_sources(&mut self, feeds: &dyn Mirrors) {
-        // A snapshot's survey may have counted on reading them.
+    pub fn settle_mirrored_sources(&mut self, mirrors: &dyn Mirrors) {
+        // A snapshot's draft may have counted on reading them.
         if self.starting.is_empty() {
-            feeds.work().add(Step::Lookup, self.sources.len());
-            self.settle_sources_at(feeds, &Frontier::default(), |mirror| Some(mirror.head()));
+            mirrors.work().add(Step::Lookup, self.sources.len());
+            self.settle_sources_at(mirrors, &Frontier::default(), |mirror| Some(mirror.head()));
         }
     }
 
@@ -102,13 +102,13 @@ impl Stream {
     /// Those arrivals, and what the source needs, are then all that later snapshots have to pass.
     fn settle_sources_at(
         &mut self,
-        feeds: &dyn Mirrors,
+        mirrors: &dyn Mirrors,
         end: &Frontier,
         at: impl Fn(&Mirror) -> Option<Position>,
     ) {
         let (answered, client, mut noted) = (&mut self.answered, self.client, 0);
         self.sources.retain(|&shard| {
-            let Some(mirror) = feeds.mirror(shard).filter(|_| noted < NEEDS_AT_ONCE) else { return true };
+            let Some(mirror) = mirrors.mirror(shard).filter(|_| noted < NEEDS_AT_ONCE) else { return true };
             let Some(position) = at(mirror).filter(|it| Some(*it) >= answered.get(shard)) else {
                 return true;
             };
@@ -118,8 +118,9 @@ impl Stream {
             }
             let mut arrivals = Frontier::default();
             for Transit { to, seq, .. } in mirror.transits_sent_by(position, written) {
-                let has_it =
-                    |at: &Position| feeds.mirror(*to).is_some_and(|it| it.has_received_at(*at, shard, *seq));
+                let has_it = |at: &Position| {
+                    mirrors.mirror(*to).is_some_and(|it| it.has_received_at(*at, shard, *seq))
+                };
                 let Some(arrived) = end.get(*to).filter(has_it) else { return true };
                 arrivals.raise(*to, arrived);
             }
@@ -128,45 +129,45 @@ impl Stream {
             noted += mirror.needs().len();
             false
         });
-        feeds.work().add(Step::Change, noted);
+        mirrors.work().add(Step::Change, noted);
     }
 
     /// Call while the stream is stalled. The subscriptions that the client has asked for may have to wait for a stopped
     /// shard, so they leave the frame of a reset to those that it cuts (L3).
     pub fn put_reset_first(&mut self) {
         let is_cut = |query: &Query| self.cut.contains(&query.subscription.id);
-        if self.reset.is_none() || self.suspended.is_some() || !self.starting.iter().any(is_cut) {
+        if self.reset.is_none() || self.is_closing() || !self.starting.iter().any(is_cut) {
             return;
         }
         let before = self.behind_reset.len();
         self.behind_reset.extend(self.starting.extract_if(.., |query| !is_cut(query)));
         if self.behind_reset.len() > before {
             rare!("gateway: new subscriptions wait behind a reset");
-            self.surveying = None;
+            self.discard_draft();
             self.drop_unused_anchors();
         }
     }
 
     /// Fails while a snapshot would have to read more than `most` sources, which a forged `Hello` can bring about.
     /// Their mirrors are asked for in batches, and each source is forgotten once it has nothing in transit.
-    pub(super) fn thin_sources(&mut self, feeds: &dyn Mirrors, most: usize) -> Result<(), Lack> {
-        let grid = feeds.grid();
+    pub(super) fn thin_sources(&mut self, mirrors: &dyn Mirrors, most: usize) -> Result<(), Wait> {
+        let grid = mirrors.grid();
         if self.sources.len() <= most || self.wants_of_sources(grid).nth(most).is_none() {
             return Ok(());
         }
-        feeds.work().add(Step::Lookup, self.sources.len());
+        mirrors.work().add(Step::Lookup, self.sources.len());
         let frontier = self.frontier.clone();
-        self.settle_sources_at(feeds, &Frontier::default(), |mirror| {
+        self.settle_sources_at(mirrors, &Frontier::default(), |mirror| {
             (!frontier.contains(mirror.shard)).then(|| mirror.head())
         });
         let wants: Vec<_> = self.wants_of_sources(grid).take(most + 1).collect();
         if wants.len() <= most {
             return Ok(());
         }
-        Err(if wants.iter().all(|want| feeds.has(want)) {
-            Lack::Progress(wants[0].shard)
+        Err(if wants.iter().all(|want| mirrors.has(want)) {
+            Wait::Progress(wants[0].shard)
         } else {
-            Lack::Shards(wants)
+            Wait::Mirrors(wants)
         })
     }
 
@@ -179,7 +180,7 @@ impl Stream {
         if !new.is_empty() {
             rare!("gateway: a reset goes without a shard that answered its client");
             self.passed_over.extend(new);
-            self.surveying.take_if(|survey| survey.with_snapshots);
+            self.discard_unresolved_snapshots();
         }
     }
 }

@@ -6,10 +6,9 @@
 
 use super::cut::Cut;
 use super::follow::{Anchor, Whereabouts, find_all, point_of};
-use super::{Lack, Stream};
+use super::{Stream, Wait};
+use crate::Mirrors;
 use crate::work::Step;
-use crate::{Mirrors, Want};
-use zonedb_model::feed::Since;
 use zonedb_model::{Cells, Frontier, Position, ShardId, Stamp, rare};
 use zonedb_protocol::Reset;
 
@@ -59,39 +58,42 @@ impl Stream {
         if !self.is_disowned {
             return false;
         }
-        for claims in [&mut self.floors, &mut self.claimed, &mut self.answered] {
+        for claims in [&mut self.floors, &mut self.answered] {
             if claims.get(shard).is_some_and(is_false) {
                 claims.set(shard, head.max(answered));
             }
         }
-        self.surveying = None;
+        self.discard_work();
         true
     }
 
     /// It goes by the mirrors' heads, since the frontier may be at a blank, whose stamp is not known.
-    pub(super) fn raise_horizon(&mut self, feeds: &dyn Mirrors) {
-        let mirrors = self.frontier.shards().filter_map(|shard| feeds.mirror(shard));
+    pub(super) fn raise_horizon(&mut self, mirrors: &dyn Mirrors) {
+        let mirrors = self.frontier.shards().filter_map(|shard| mirrors.mirror(shard));
         let stamps = mirrors.map(|mirror| coarse(mirror.history.stamp_at(mirror.head())));
         self.horizon = stamps.fold(self.horizon, u32::max);
     }
 
-    /// Fails with `Lack::Truth` if the logs disagree with the token.
-    pub(super) fn verify_token(&mut self, feeds: &dyn Mirrors) -> Result<(), Lack> {
-        self.check_mirrors(feeds)?;
-        let want = |(shard, position, sieve)| Want { shard, since: Some(Since::Position(position)), sieve };
-        let wants: Vec<_> = self.sieves(feeds.grid()).map(want).collect();
-        feeds.work().add(Step::Lookup, wants.len() + self.anchors.len());
-        if !wants.iter().all(|want| feeds.has(want)) {
-            return Err(Lack::Shards(wants));
+    /// Fails with `Wait::FalseToken` if the logs disagree with the token.
+    #[inline]
+    pub(super) fn verify_token(&mut self, start: &Frontier, mirrors: &dyn Mirrors) -> Result<(), Wait> {
+        if !self.is_unverified {
+            return Ok(());
+        }
+        self.check_mirrors(start, mirrors)?;
+        let wants: Vec<_> = self.wants(start, mirrors.grid()).collect();
+        mirrors.work().add(Step::Lookup, wants.len() + self.anchors.len());
+        if !wants.iter().all(|want| mirrors.has(want)) {
+            return Err(Wait::Mirrors(wants));
         }
         let is_late =
-            |(shard, position): &(_, _)| feeds.mirror(*shard).is_some_and(|it| it.head() < *position);
-        if let Some((shard, _)) = self.frontier.iter().find(is_late) {
-            return Err(Lack::Progress(shard));
+            |(shard, position): &(_, _)| mirrors.mirror(*shard).is_some_and(|it| it.head() < *position);
+        if let Some((shard, _)) = start.iter().find(is_late) {
+            return Err(Wait::Progress(shard));
         }
-        let start = Cut::exactly(feeds, &self.frontier).expect("every mirror can be read there");
+        let start = Cut::exactly(mirrors, start).expect("every mirror can be read there");
         if !self.agrees_with(&start) {
-            return Err(Lack::Truth);
+            return Err(Wait::FalseToken);
         }
         self.is_unverified = false;
         Ok(())
@@ -111,14 +113,14 @@ impl Stream {
             self.anchors.binary_search_by_key(&row, |anchor| anchor.row).map_err(|_| ())?;
             Ok(values.get(&row).copied())
         };
-        let selections = self.live.iter().flat_map(|query| &query.plan.selections);
-        let mut references = selections.filter_map(|selection| selection.reference.as_deref());
+        let mut references =
+            self.bindings().filter_map(|(it, binding)| it.reference.as_deref().zip(binding.named.as_deref()));
         start.iter().all(|(mirror, position)| coarse(mirror.history.stamp_at(position)) <= self.horizon)
             && self.anchors.iter().all(is_as_sealed)
-            && references.all(|it| it.resolve(read).is_ok_and(|found| found == it.found))
+            && references.all(|(reference, named)| reference.resolve(read).is_ok_and(|found| found == *named))
     }
 
-    /// After `Lack::Truth`. The token's positions mean nothing here, so the snapshot need not pass them.
+    /// After `Wait::FalseToken`. The token's positions mean nothing here, so the snapshot need not pass them.
     pub fn disown_token(&mut self) {
         rare!("gateway: a token is of transactions that the logs lack");
         (self.frontier, self.horizon) = (Frontier::default(), 0);

@@ -1,72 +1,46 @@
 //! Room to work in, shared by all streams, so that a frame needs next to no memory of its own.
 
-use super::area::Reach;
-use super::cut::Cut;
-use super::section::Section;
-use super::shared::{SharedLogs, write_changes};
-use crate::plan::Plan;
+use super::crowds::Crowds;
+use super::section::Output;
 use bytes::{Bytes, BytesMut};
-use zonedb_model::{FastMap, Frontier, Grid, Moment};
+use zonedb_model::Moment;
 
 const SHELF_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub struct Workbench {
-    pub(super) bytes: Vec<u8>,
+    /// The buffers of the last section, for the next.
+    spare: Output,
     pub(super) shelf: Shelf,
-    pub(super) near: Vec<Reach>,
-    /// The last section made for each plan that has no aim, with its frontiers. A crowd that watches
-    /// the same thing from the same frontier gets the same bytes.
-    shared: FastMap<u64, (Frontier, Frontier, Bytes)>,
-    pub(super) logs: SharedLogs,
+    /// Room for a seal.
+    pub(super) scratch: Vec<u8>,
+    pub(super) crowds: Crowds,
 }
 
 impl Workbench {
     /// Call before each lane, by when the last one's frames are gone.
     pub fn tidy(&mut self, now: Moment) {
-        self.logs.tidy(now);
-        self.shared.clear();
+        self.crowds.tidy(now);
         self.shelf.rewind();
-        self.bytes.clear();
-        self.bytes.shrink_to(1 << 20);
     }
 
-    /// The section that has been written to `bytes`. A large one takes the buffer with it, to save a copy.
-    pub(super) fn take_section(&mut self) -> Bytes {
-        if self.bytes.len() > 1 << 20 {
-            std::mem::take(&mut self.bytes).into()
-        } else {
-            self.shelf.put(&self.bytes)
-        }
+    /// Empty buffers for a section.
+    #[inline]
+    pub(super) fn take_output(&mut self) -> Output {
+        std::mem::take(&mut self.spare)
     }
 
-    /// The changes between two cuts that match a plan with no aim, or `None` if they take more than `room` bytes.
-    pub(super) fn changes_of_fixed<'a>(
-        &mut self,
-        plan: &Plan,
-        start: &Cut<'a>,
-        end: &Cut<'a>,
-        room: usize,
-        grid: &Grid,
-    ) -> Option<Bytes> {
-        let shared = self.shared.get(&plan.fingerprint);
-        if let Some((_, _, ops)) =
-            shared.filter(|(from, to, _)| *from == start.frontier && *to == end.frontier)
-        {
-            self.logs.note_crowd(plan, end);
-            return Some(ops.clone());
+    /// The ops of a finished section. A large one keeps its buffer, to save a copy.
+    #[inline]
+    pub(super) fn finish(&mut self, mut out: Output) -> Bytes {
+        if out.bytes.len() > 1 << 20 {
+            return out.bytes.into();
         }
-        let ops = if let Some(ops) = self.logs.read(plan, start, end, grid) {
-            self.shelf.put(ops)
-        } else {
-            let mut section = Section::new(&mut self.bytes, room);
-            write_changes(plan, start, end, grid, &mut section);
-            section.end_changes();
-            drop(section);
-            (self.bytes.len() <= room).then(|| self.take_section())?
-        };
-        self.shared.insert(plan.fingerprint, (start.frontier.clone(), end.frontier.clone(), ops.clone()));
-        Some(ops)
+        let ops = self.shelf.put(&out.bytes);
+        out.bytes.clear();
+        out.runs.clear();
+        self.spare = Output { changes: 0, ..out };
+        ops
     }
 }
 

@@ -1,0 +1,393 @@
+//! A stream's one operation: advancing within a budget.
+
+use super::cut::Cut;
+use super::draft::{Draft, Terms};
+use super::reader::Stop;
+use super::resolution::Resolution;
+use super::wants::merge;
+use super::{Query, Sealer, Stream, Workbench};
+use crate::{Limits, Mirrors, Want};
+use std::time::Duration;
+use zonedb_model::feed::Since;
+use zonedb_model::planted::Bug;
+use zonedb_model::{Frontier, RowId, ShardId, Stamp, rare};
+use zonedb_protocol::{Frame, Ops, Section, SubscriptionId};
+
+/// A frame spans at most this many times its limit on changes of all a shard's changes, whether they concern it or not.
+const STRIDE_TIMES_LIMIT: usize = 16;
+/// Or this many times the shard's rows, if that is more. Reading the past at a frame's end costs in proportion to those.
+const STRIDE_TIMES_ROWS: usize = 4;
+
+/// What a connection asks of its stream in one turn.
+#[derive(Clone, Copy)]
+pub struct Request<'a> {
+    pub mirrors: &'a dyn Mirrors,
+    pub limits: Limits,
+    pub sealer: Sealer<'a>,
+    /// About how much work the turn may do.
+    pub budget: Duration,
+    /// The same, for work that is costly to interrupt. It is no less.
+    pub longest_budget: Duration,
+    /// Make a frame even if it would say only that the frontier has moved.
+    pub even_if_empty: bool,
+}
+
+impl Request<'_> {
+    #[inline]
+    pub(super) fn is_spent(&self) -> bool {
+        self.mirrors.work().spent() >= self.budget
+    }
+
+    /// Call it after some progress that the next turn will keep, in work that is costly to interrupt.
+    #[inline]
+    pub(super) fn check_budget(&self) -> Result<(), Stop> {
+        if self.mirrors.work().spent() < self.longest_budget { Ok(()) } else { Err(Stop::Budget) }
+    }
+}
+
+/// What has come of a turn.
+pub enum Outcome {
+    /// The stream has moved on.
+    Frame(Progress),
+    /// The next frame needs more time.
+    Unfinished,
+    /// The stream cannot move on for these reasons. There are none if it only waits for the searches of a reset.
+    Wait(Vec<Wait>),
+}
+
+/// How a stream has moved on.
+#[derive(Default)]
+pub struct Progress {
+    /// `None` if the client would learn nothing but a later frontier.
+    pub frame: Option<Frame>,
+    /// Another frame can follow at once.
+    pub is_cut_short: bool,
+    /// A shard whose lag has kept the frame short.
+    pub held_by: Option<ShardId>,
+    pub anchors_travelled: bool,
+    /// These have been dropped, since their results are too large.
+    pub too_large: Vec<SubscriptionId>,
+    /// Why the frame has gone without new subscriptions, or without those to shared tables.
+    pub waits: Vec<Wait>,
+}
+
+/// Why a stream cannot move on just now.
+#[derive(Debug)]
+pub enum Wait {
+    /// These shards must be mirrored.
+    Mirrors(Vec<Want>),
+    /// This mirror has not got far enough.
+    Progress(ShardId),
+    /// A gift that set out for this shard has not reached an owner whose rows the client has asked for.
+    Gift(ShardId),
+    /// This mirror does not reach far enough back.
+    Past(ShardId, Since),
+    /// History no longer reaches to where this row was found.
+    Search(RowId),
+    /// Columns name these rows, which have not been found yet.
+    Rows(Vec<RowId>),
+    /// A column names more rows than this subscription, or its stream, may follow.
+    TooManyRows(SubscriptionId),
+    /// The token that the stream began with is of transactions that the logs do not have.
+    FalseToken,
+}
+
+/// The work on the next frame that has been done so far.
+#[derive(Default)]
+pub struct Underway {
+    pub terms: Terms,
+    pub draft: Option<Draft>,
+}
+
+impl Stream {
+    /// Whether there is certainly nothing new.
+    #[inline]
+    pub fn is_current(&self, mirrors: &dyn Mirrors) -> bool {
+        let at_head =
+            |(shard, position)| mirrors.mirror(shard).is_some_and(|mirror| mirror.head() == position);
+        !self.owes_frame
+            && self.starting.is_empty()
+            && self.underway.is_none()
+            && self.frontier.iter().all(at_head)
+    }
+
+    /// Works on the next frame for about the request's budget. The stream moves only with `Outcome::Frame`.
+    pub fn advance(&mut self, request: &Request, workbench: &mut Workbench) -> Outcome {
+        let mirrors = request.mirrors;
+        let mut waits = Vec::from_iter(self.shared_wait(mirrors));
+        let needs_shared = || {
+            Bug::WaitForSharedShard.is_planted()
+                || self.reset_waits_for_shared(mirrors)
+                    && !Bug::ResetWithoutWaitingForSharedShard.is_planted()
+        };
+        if !waits.is_empty() && needs_shared() {
+            return Outcome::Wait(waits);
+        }
+        let mut underway = match self.underway.take() {
+            Some(underway) => *underway,
+            None if self.awaits_snapshots() && !self.has_snapshots_ready() => return Outcome::Wait(waits),
+            None => Underway { terms: self.first_terms(request), draft: None },
+        };
+        loop {
+            let more = match self.work_on(&mut underway, request, workbench) {
+                Ok(end) => return Outcome::Frame(self.finish(underway, &end, waits, request, workbench)),
+                Err(Stop::Budget) => {
+                    // The turn that finishes the frame may not be one that wants it even if it is empty.
+                    self.owes_frame |= request.even_if_empty;
+                    self.underway = Some(underway.into());
+                    return Outcome::Unfinished;
+                }
+                Err(Stop::Wait(more)) => more,
+                Err(Stop::EndAt(_) | Stop::TooLarge) => unreachable!("the draft begins again after these"),
+            };
+            let terms = std::mem::take(&mut underway).terms;
+            // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs.
+            if terms.with_snapshots && !self.awaits_snapshots() {
+                underway.terms.postponed =
+                    more.into_iter().filter(|wait| !matches!(wait, Wait::Past(..))).collect();
+                continue;
+            }
+            // Followed rows that keep moving could keep a frame waiting for ever new mirrors, so its end is fixed now.
+            if !terms.with_snapshots
+                && more.iter().any(|it| matches!(it, Wait::Mirrors(_) | Wait::Past(..) | Wait::Rows(_)))
+            {
+                let head = |shard| mirrors.mirror(shard).map(|it| it.history.stamp_at(it.head()));
+                let heads = self
+                    .readable_frontier(mirrors)
+                    .shards()
+                    .map(head)
+                    .try_fold(Stamp(0), |all, it| Some(all.max(it?)));
+                self.awaited = terms.cap.or(heads).map(|cap| Box::new((cap, terms.joining)));
+            }
+            waits.extend(terms.postponed.into_iter().chain(more));
+            return Outcome::Wait(waits);
+        }
+    }
+
+    /// A frame that is cut short has no snapshots.
+    fn first_terms(&mut self, request: &Request) -> Terms {
+        let (goal, joining) =
+            self.awaited.as_deref().cloned().map_or((None, Vec::new()), |(at, it)| (Some(at), it));
+        self.stride = self.stride.max(request.limits.changes_a_frame);
+        let cap = goal.into_iter().chain(self.end_of_stride(request)).min();
+        Terms {
+            with_snapshots: cap.is_none() && self.has_snapshots_ready(),
+            cap,
+            joining,
+            postponed: Vec::new(),
+        }
+    }
+
+    /// The timestamp of the first change beyond the stride in any shard, if there is one.
+    fn end_of_stride(&self, request: &Request) -> Option<Stamp> {
+        let ends = self.frontier.iter().filter_map(|(shard, after)| {
+            let mirror = request
+                .mirrors
+                .mirror(shard)
+                .filter(|it| (it.history.oldest()..it.head()).contains(&after))?;
+            let most = (STRIDE_TIMES_LIMIT * request.limits.changes_a_frame)
+                .max(STRIDE_TIMES_ROWS * mirror.row_count());
+            mirror.history.stamp_beyond(after, mirror.head(), self.stride.min(most))
+        });
+        ends.min()
+    }
+
+    /// Goes on with the draft, and begins it again as often as it must. Returns the end of the finished draft.
+    fn work_on<'a>(
+        &mut self,
+        Underway { terms, draft }: &mut Underway,
+        request: &Request<'a>,
+        workbench: &mut Workbench,
+    ) -> Result<Cut<'a>, Stop> {
+        let mirrors = request.mirrors;
+        loop {
+            let end = match draft.as_ref().and_then(|draft| draft.resume(mirrors)) {
+                Some(end) => end,
+                None => {
+                    let start = self.readable_frontier(mirrors);
+                    *draft = None;
+                    self.verify_token(&start, mirrors)?;
+                    if self.awaits_snapshots() && !self.has_snapshots_ready() {
+                        return Err(Stop::Wait(Vec::new()));
+                    }
+                    terms.with_snapshots &= self.has_snapshots_ready();
+                    if terms.with_snapshots {
+                        self.thin_sources(mirrors, request.limits.anchors)?;
+                    }
+                    let (new, end) = Draft::begin(self, start, terms, request)?;
+                    *draft = Some(new);
+                    end
+                }
+            };
+            let current = draft.as_mut().expect("it has an end");
+            let Err(stop) = current.proceed(self, &end, terms.cap, request, workbench) else {
+                return Ok(end);
+            };
+            match stop {
+                Stop::Budget => {
+                    current.suspend(&end);
+                    return Err(stop);
+                }
+                Stop::Wait(mut waits) => {
+                    let Some(Wait::Mirrors(wants)) = waits.last_mut() else { return Err(Stop::Wait(waits)) };
+                    terms.joining.append(wants);
+                    merge(&mut terms.joining);
+                    if waits.len() > 1 {
+                        waits[1] = Wait::Mirrors(terms.joining.clone());
+                        return Err(Stop::Wait(waits));
+                    }
+                }
+                Stop::EndAt(cap) => *terms = Terms { cap: Some(cap), ..Terms::default() },
+                Stop::TooLarge => {
+                    self.stride /= STRIDE_TIMES_LIMIT;
+                    if let Some(cap) =
+                        self.end_of_stride(request).filter(|cap| terms.cap.is_none_or(|it| *cap < it))
+                    {
+                        *terms = Terms { cap: Some(cap), ..Terms::default() };
+                    }
+                }
+            }
+            *draft = None;
+            request.check_budget()?;
+        }
+    }
+
+    /// Moves the stream to the end of a finished draft.
+    fn finish(
+        &mut self,
+        mut underway: Underway,
+        end: &Cut,
+        mut waits: Vec<Wait>,
+        request: &Request,
+        workbench: &mut Workbench,
+    ) -> Progress {
+        let draft = underway.draft.as_mut().expect("it is finished");
+        let first_step =
+            draft.parts.iter().flat_map(|part| &part.walks).filter_map(|walk| walk.first_step).min();
+        // A shard may be heard so late that the stream has passed later transactions of others without a frame. Those
+        // were judged by the old bindings, so the client is told of them in a frame of their own.
+        if first_step.is_some_and(|stamp| stamp < self.unsent_until) {
+            rare!("gateway: a binding changes before transactions that were passed in silence");
+            draft.suspend(end);
+            let (seal, ended) = (self.seal(request, workbench), std::mem::take(&mut self.ended));
+            let frame = Frame { frontier: self.frontier.clone(), seal, ended, ..Frame::default() };
+            self.underway = Some(underway.into());
+            return Progress { frame: Some(frame), is_cut_short: true, waits, ..Progress::default() };
+        }
+        let Underway { terms, draft: Some(mut draft) } = underway else { unreachable!("it has a draft") };
+        waits.extend(terms.postponed);
+        let is_cut_short = terms.cap.is_some();
+        if is_cut_short {
+            rare!("gateway: a frame is cut short");
+            // The next frame spans as many changes as should give its busiest query the limit.
+            let limit = request.limits.changes_a_frame;
+            let most =
+                draft.parts.iter().map(|part| part.changes).fold(limit / STRIDE_TIMES_LIMIT, usize::max);
+            self.stride = (self.stride.saturating_mul(limit) / most.max(1)).min(u32::MAX as usize);
+        }
+        let Resolution { mut frontier, anchors, may_shrink } =
+            draft.resolution.take().expect("it is finished");
+        let mut left = draft.end.clone();
+        left.retain(|shard| !frontier.contains(shard));
+        if !left.is_empty() && !self.sources.is_empty() {
+            self.settle_sources(request.mirrors, &draft.end, &frontier);
+        }
+        let anchors_travelled = anchors.as_ref().is_some_and(|new| {
+            !new.iter().map(|anchor| anchor.whereabouts).eq(self.anchors.iter().map(|old| old.whereabouts))
+        });
+        let is_reshaped = !left.is_empty() || draft.start.len() != draft.end.len();
+        self.may_shrink =
+            may_shrink || draft.has_lost_part || draft.parts.iter().any(|it| it.has_met_owned_rows);
+        if let Some((shared, position)) =
+            self.frontier.last().filter(|(shard, _)| !draft.start.contains(*shard))
+        {
+            rare!("gateway: a stream goes on without the shared shard");
+            frontier.set(shared, position);
+            self.may_shrink |= !self.live.iter().any(|query| query.plan.is_shared());
+        }
+        if let Some(anchors) = anchors {
+            self.anchors = anchors;
+        }
+        let sections = self.take_parts(&mut draft);
+        let has_snapshots = sections.iter().any(|section| section.fresh);
+        // A followed row's step within its zone is not news by itself, since the query may hide its position.
+        let is_news = !sections.is_empty() || first_step.is_some() || is_reshaped || anchors_travelled;
+        if !is_news {
+            self.note_unsent(request.mirrors, &frontier);
+        }
+        (self.frontier, self.awaited) = (frontier, None);
+        self.remove_all(&draft.too_large);
+        if has_snapshots || draft.has_lost_part {
+            self.drop_unused_anchors();
+        }
+        if self.starting.is_empty() || self.named.len() > request.limits.anchors {
+            self.named.clear();
+        }
+
+        let frame = (is_news || self.owes_frame || request.even_if_empty).then(|| {
+            left.iter().for_each(|(shard, position)| self.floors.raise(shard, position));
+            self.owes_frame = false;
+            self.cut.clear();
+            let (reset, ended) = (self.reset.take(), std::mem::take(&mut self.ended));
+            let seal = self.seal(request, workbench);
+            Frame { reset, frontier: self.frontier.clone(), left, seal, sections, ended }
+        });
+        if self.reset.is_none() {
+            for query in std::mem::take(&mut self.behind_reset) {
+                self.subscribe(query.subscription, query.plan);
+            }
+        }
+        let is_cut_short = is_cut_short || has_snapshots && self.has_snapshots_ready();
+        Progress {
+            frame,
+            is_cut_short,
+            held_by: draft.held_by,
+            anchors_travelled,
+            too_large: draft.too_large,
+            waits,
+        }
+    }
+
+    /// Gives the queries their new bindings, makes those with snapshots live, and returns the frame's sections.
+    fn take_parts(&mut self, draft: &mut Draft) -> Vec<Section> {
+        let mut sections = Vec::new();
+        for part in &mut draft.parts {
+            let place = self.live.partition_point(|query| query.subscription.id < part.id);
+            if part.is_snapshot {
+                let index = self.starting.iter().position(|query| query.subscription.id == part.id);
+                let query = self.starting.remove(index.expect("a draft has no ended subscription"));
+                self.live.insert(place, Query { answered: None, ..query });
+            }
+            for (binding, walk) in self.live[place].bindings.iter_mut().zip(&mut part.walks) {
+                std::mem::swap(binding, &mut walk.binding);
+            }
+            if part.is_snapshot || !part.ops.is_empty() {
+                let ops = Ops(std::mem::take(&mut part.ops));
+                sections.push(Section { subscription: part.id, fresh: part.is_snapshot, ops });
+            }
+        }
+        sections
+    }
+
+    /// Call before the stream moves to `next`, of which the client may not be told.
+    fn note_unsent(&mut self, mirrors: &dyn Mirrors, next: &Frontier) {
+        // It goes by the mirrors' heads, since the frontier may be at a blank, whose timestamp is not known.
+        let moved = next.iter().filter(|(shard, position)| self.frontier.get(*shard) != Some(*position));
+        let heads =
+            moved.filter_map(|(shard, _)| mirrors.mirror(shard)).map(|it| it.history.stamp_at(it.head()));
+        self.unsent_until = heads.fold(self.unsent_until, Stamp::max);
+    }
+
+    /// Fails unless history reaches back to `start`.
+    pub(super) fn check_mirrors(&self, start: &Frontier, mirrors: &dyn Mirrors) -> Result<(), Wait> {
+        for (shard, position) in start.iter() {
+            let Some(mirror) = mirrors.mirror(shard) else {
+                return Err(Wait::Mirrors(self.wants(start, mirrors.grid()).collect()));
+            };
+            if position < mirror.history.oldest() {
+                return Err(Wait::Past(shard, Since::Position(position)));
+            }
+        }
+        Ok(())
+    }
+}

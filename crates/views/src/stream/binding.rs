@@ -1,0 +1,140 @@
+//! What a selection is about at one moment: its *query binding*.
+//!
+//! With its binding, a selection tells from a row's value alone whether that is in its result.
+
+use super::area::{Reach, Region};
+use crate::mirror::Spot;
+use crate::plan::{Centre, Resolved, Scope, Selection};
+use std::sync::Arc;
+use zonedb_model::order::Rank;
+use zonedb_model::{Cells, Grid, Key, Point, RowId};
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Binding {
+    pub target: Target,
+    /// The rank of the last row, if the result has reached its limit.
+    pub cutoff: Option<Rank>,
+    /// What the selection's columns name, if it reads any.
+    pub named: Option<Arc<Resolved>>,
+}
+
+/// The rows that a selection is pointed at, before its filters and its limit.
+#[derive(Clone, Default, PartialEq)]
+pub enum Target {
+    #[default]
+    Nothing,
+    /// For a full nearest K, the region ends at the K-th row.
+    Area(Region),
+    /// In order.
+    Keys(Arc<[RowId]>),
+    Owner(RowId),
+    Shared,
+}
+
+/// A row's value that has passed a selection's filters.
+pub struct Candidate<'a> {
+    pub id: RowId,
+    pub spot: Spot,
+    pub cells: &'a Cells,
+    /// Its rank, if the selection has a limit.
+    pub rank: Option<Rank>,
+}
+
+impl<'a> Candidate<'a> {
+    #[inline]
+    pub fn new(selection: &Selection, id: RowId, spot: Spot, cells: &'a Cells) -> Option<Self> {
+        let rank = || selection.limit.as_ref().map(|limit| limit.rank(id, cells));
+        selection.passes_filters(id, cells).then(|| Self { id, spot, cells, rank: rank() })
+    }
+}
+
+impl Target {
+    /// `point_of` gives a centre's position, and `keys` are those that the selection's columns name.
+    pub fn new(
+        selection: &Selection,
+        point_of: impl FnOnce(RowId) -> Option<Point>,
+        reach: Option<Reach>,
+        keys: &[Key],
+        grid: &Grid,
+    ) -> Self {
+        match (&selection.scope, selection.reference.as_ref().map(|it| it.owner)) {
+            (_, Some(Some(table))) => {
+                keys.first().map_or(Self::Nothing, |key| Self::Owner(RowId::new(table, *key)))
+            }
+            (_, Some(None)) => Self::Keys(selection.rows_of(keys).into()),
+            (Scope::Within { centre, radius, .. }, _) => {
+                let centre = match *centre {
+                    Centre::Point(point) => Some(point),
+                    Centre::Row(row) => point_of(row),
+                };
+                Self::Area(
+                    centre.map_or(Region::default(), |centre| Region::around(centre, *radius, reach, grid)),
+                )
+            }
+            (Scope::Rect(bounds), _) => {
+                Self::Area(Region { bounds: bounds.within(grid.world()), circle: None })
+            }
+            (Scope::Keys(rows), _) => Self::Keys(rows.clone()),
+            (Scope::OwnedBy(owner), _) => Self::Owner(*owner),
+            (Scope::Shared(_), _) => Self::Shared,
+        }
+    }
+
+    #[inline]
+    pub fn covers(&self, selection: &Selection, id: RowId, spot: Spot) -> bool {
+        match self {
+            Self::Nothing => false,
+            Self::Area(region) => region.covers(id, spot.point()),
+            Self::Keys(rows) => rows.binary_search(&id).is_ok(),
+            Self::Owner(owner) => spot == Spot::with(*owner),
+            Self::Shared => selection.names(id),
+        }
+    }
+
+    /// The region is empty unless the target is an area.
+    pub fn region(&self) -> Region {
+        if let Self::Area(region) = self { *region } else { Region::default() }
+    }
+
+    pub fn owner(&self) -> Option<RowId> {
+        if let Self::Owner(owner) = self { Some(*owner) } else { None }
+    }
+
+    /// The rows that it names: its keys, or its owner.
+    pub fn rows(&self) -> &[RowId] {
+        match self {
+            Self::Keys(rows) => rows,
+            Self::Owner(owner) => std::slice::from_ref(owner),
+            _ => &[],
+        }
+    }
+}
+
+impl Binding {
+    /// Whether a value is in the result.
+    #[inline]
+    pub fn matches(&self, selection: &Selection, value: &Candidate) -> bool {
+        self.target.covers(selection, value.id, value.spot)
+            && (self.cutoff.is_none() || value.rank <= self.cutoff)
+    }
+
+    /// Like `matches`, for a value that has not been filtered yet.
+    pub fn shows(&self, selection: &Selection, id: RowId, cells: &Cells) -> bool {
+        Candidate::new(selection, id, Spot::of(Some(cells)), cells)
+            .is_some_and(|it| self.matches(selection, &it))
+    }
+
+    /// The area with its whole radius, if the selection is by area.
+    pub fn whole_region(&self, selection: &Selection, grid: &Grid) -> Option<Region> {
+        matches!(self.target, Target::Area(_)).then(|| self.target.region().reaching(selection, None, grid))
+    }
+
+    /// The rows whose whereabouts decide which shards the selection reads. A row may come twice.
+    pub fn anchors<'s>(&'s self, selection: &'s Selection) -> impl Iterator<Item = RowId> + 's {
+        let (read, named) = match &self.named {
+            Some(named) => (&named.through[..], self.target.rows()),
+            None => (selection.anchors(), &[][..]),
+        };
+        read.iter().chain(named).copied()
+    }
+}

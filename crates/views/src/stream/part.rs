@@ -1,0 +1,196 @@
+//! One subscription's part of a draft: a walk for each of its selections, and the section that they write.
+
+use super::binding::{Binding, Target};
+use super::reader::{Reader, Stop, Time};
+use super::scan::{Cuts, Scan};
+use super::section::{Output, Section};
+use super::walk::{Context, Walk};
+use super::{Query, Request, Stream, Workbench};
+use crate::plan::Selection;
+use crate::work::Step;
+use bytes::Bytes;
+use zonedb_model::Position;
+use zonedb_protocol::SubscriptionId;
+
+pub struct Part {
+    pub id: SubscriptionId,
+    pub is_snapshot: bool,
+    /// One for each selection that has been begun.
+    pub walks: Vec<Walk>,
+    /// The ops of a stage that is over.
+    pub ops: Bytes,
+    /// How many changes and events those have.
+    pub changes: usize,
+    /// Whether the end has brought it rows of an owner, which may be apart from that owner.
+    pub has_met_owned_rows: bool,
+    stage: Stage,
+}
+
+enum Stage {
+    New,
+    /// `next` is the selection that is being walked. The first ops may be from a crowd's log, up to the position `logged`.
+    Walking {
+        next: usize,
+        out: Output,
+        logged: Option<Position>,
+    },
+    Walked,
+    /// What remains of each selection's scans, with the index of that selection. The next is last.
+    Closing {
+        scans: Vec<(usize, Scan)>,
+        out: Option<Output>,
+    },
+    Closed,
+}
+
+impl Part {
+    pub fn new(query: &Query, is_snapshot: bool) -> Self {
+        let (id, walks) = (query.subscription.id, Vec::with_capacity(query.bindings.len()));
+        Self {
+            id,
+            is_snapshot,
+            walks,
+            ops: Bytes::new(),
+            changes: 0,
+            has_met_owned_rows: false,
+            stage: Stage::New,
+        }
+    }
+
+    pub fn is_new(&self) -> bool {
+        matches!(self.stage, Stage::New)
+    }
+
+    pub fn is_walked(&self) -> bool {
+        !matches!(self.stage, Stage::New | Stage::Walking { .. })
+    }
+
+    pub fn bytes(&self) -> usize {
+        match &self.stage {
+            Stage::Walking { out, .. } | Stage::Closing { out: Some(out), .. } => out.bytes.len(),
+            _ => self.ops.len(),
+        }
+    }
+
+    /// Its selections, as far as they have been begun, each with its latest binding.
+    pub fn bindings<'s>(
+        &'s self,
+        stream: &'s Stream,
+    ) -> impl Iterator<Item = (&'s Selection, &'s Binding)> + Clone {
+        stream.query(self.id).plan.selections.iter().zip(self.walks.iter().map(|walk| &walk.binding))
+    }
+
+    /// Takes a live query's selections to the frame's end, or binds a snapshot's there.
+    pub fn walk(
+        &mut self,
+        query: &Query,
+        reader: &mut Reader,
+        room: usize,
+        workbench: &mut Workbench,
+    ) -> Result<(), Stop> {
+        let (plan, is_shareable) =
+            (&query.plan, query.plan.is_fixed && !self.is_snapshot && !reader.is_probing());
+        if self.is_new() {
+            if is_shareable && let Some((ops, changes)) = workbench.crowds.same_section(plan, reader) {
+                self.walks.extend(query.bindings.iter().map(|binding| Walk::new(binding.clone(), Time::END)));
+                (self.ops, self.changes, self.stage) = (ops, changes, Stage::Walked);
+                return if self.ops.len() > room { Err(Stop::TooLarge) } else { Ok(()) };
+            }
+            let mut out = workbench.take_output();
+            let logged = is_shareable.then(|| workbench.crowds.copy_log(plan, reader, &mut out)).flatten();
+            self.stage = Stage::Walking { next: 0, out, logged };
+        }
+        let Stage::Walking { next, out, logged } = &mut self.stage else { return Ok(()) };
+        while let Some(selection) = plan.selections.get(*next) {
+            if self.walks.len() == *next {
+                let cursor = logged
+                    .zip(reader.end.iter().next())
+                    .map_or(Time::START, |(at, (it, _))| Time::at(it, at));
+                self.walks.push(match self.is_snapshot {
+                    true => Walk::new(Binding::default(), Time::END),
+                    false => Walk::from_start(selection, &query.bindings[*next], cursor, reader),
+                });
+            }
+            let (walk, cx) = (
+                &mut self.walks[*next],
+                &mut Context { subscription: self.id, selection, reader, out, room },
+            );
+            if self.is_snapshot {
+                walk.rebind(Time::END, cx)?
+            } else {
+                walk.run(cx)?
+            }
+            *next += 1;
+        }
+        if out.bytes.len() > room {
+            return Err(Stop::TooLarge);
+        }
+        out.sort();
+        if let Some(logged) = *logged {
+            workbench.crowds.extend_log(plan, reader, logged, out);
+        }
+        (self.changes, self.ops) = (out.changes, workbench.finish(std::mem::take(out)));
+        if is_shareable {
+            workbench.crowds.note_section(plan, reader, &self.ops, self.changes);
+        }
+        self.stage = Stage::Walked;
+        Ok(())
+    }
+
+    /// Whether its section is complete. The first call plans the scans that it needs, which are usually none.
+    #[inline]
+    pub fn is_closed(&mut self, query: &Query, cuts: Cuts) -> bool {
+        if let Stage::Walked = self.stage {
+            let (mut scans, cuts) =
+                (Vec::new(), Cuts { is_reshaped: cuts.is_reshaped || self.is_snapshot, ..cuts });
+            for (index, (selection, walk)) in query.plan.selections.iter().zip(&self.walks).enumerate().rev()
+            {
+                let between =
+                    Scan::between(selection, [&walk.base, &walk.binding], || walk.keys().collect(), cuts);
+                scans.extend((walk.exceptions.len() > 0).then_some((index, Scan::Exceptions)));
+                scans.extend(between.into_iter().rev().map(|scan| (index, scan)));
+            }
+            self.stage = if scans.is_empty() { Stage::Closed } else { Stage::Closing { scans, out: None } };
+        }
+        matches!(self.stage, Stage::Closed)
+    }
+
+    /// Runs its scans until they or the turn's budget end. It always makes some progress.
+    pub fn close(
+        &mut self,
+        query: &Query,
+        cuts: Cuts,
+        room: usize,
+        request: &Request,
+        workbench: &mut Workbench,
+    ) -> Result<(), Stop> {
+        let Stage::Closing { scans, out } = &mut self.stage else { return Ok(()) };
+        let out = out.get_or_insert_with(|| {
+            let mut out = workbench.take_output();
+            out.bytes.extend_from_slice(&std::mem::take(&mut self.ops));
+            out
+        });
+        while let Some((index, scan)) = scans.last_mut() {
+            let (index, written) = (*index, out.bytes.len());
+            let (selection, Walk { base, binding, exceptions, .. }) =
+                (&query.plan.selections[index], &mut self.walks[index]);
+            let section = &mut Section { selection, out, room, exceptions, is_closing: true };
+            let is_over = scan.step(base, binding, cuts, Step::Lookup.within(request.budget), section);
+            if section.is_full() {
+                return Err(Stop::TooLarge);
+            }
+            if let Target::Owner(_) = binding.target {
+                self.has_met_owned_rows |= self.is_snapshot || cuts.is_reshaped && out.bytes.len() > written;
+            }
+            if is_over && let Some((_, Scan::Nearest(_))) = scans.pop() {
+                let areas = Scan::of_areas(base.target.region(), binding.target.region(), true);
+                scans.extend(areas.into_iter().rev().map(|scan| (index, scan)));
+            }
+            if !scans.is_empty() && request.is_spent() {
+                return Err(Stop::Budget);
+            }
+        }
+        (self.ops, self.stage) = (workbench.finish(std::mem::take(out)), Stage::Closed);
+        Ok(())
+    }
+}

@@ -1,0 +1,197 @@
+//! How a draft reads the mirrors between its start and its end, and notes the shards and rows that it lacks.
+
+use super::cut::Cut;
+use super::follow::Trace;
+use super::{Request, Stream, Wait};
+use crate::Want;
+use crate::mirror::{Event, Mirror};
+use zonedb_model::feed::Since;
+use zonedb_model::{Frontier, Position, RowId, ShardId, Sieve, Stamp, rare};
+
+/// A place in the order of a frame's transactions: by logical timestamp, and then by shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Time {
+    pub stamp: Stamp,
+    /// Twice the shard's number for its transaction, and one more for the moment just after that.
+    slot: u32,
+}
+
+impl Time {
+    pub const START: Self = Self { stamp: Stamp(0), slot: 0 };
+    /// After every transaction. Snapshots are bound at this time.
+    pub const END: Self = Self { stamp: Stamp(u64::MAX), slot: u32::MAX };
+
+    #[inline]
+    pub fn new(stamp: Stamp, shard: ShardId) -> Self {
+        Self { stamp, slot: 2 * u32::from(shard.0) }
+    }
+
+    #[inline]
+    pub fn of(event: &Event) -> Self {
+        Self::new(event.stamp, event.at.shard)
+    }
+
+    #[inline]
+    pub fn at(mirror: &Mirror, position: Position) -> Self {
+        Self::new(mirror.history.stamp_at(position), mirror.shard)
+    }
+
+    /// The shard whose transaction has this time, unless the time is between transactions.
+    pub fn shard(self) -> Option<ShardId> {
+        self.slot.is_multiple_of(2).then_some(ShardId((self.slot / 2) as u16))
+    }
+
+    pub fn just_before(self) -> Self {
+        match self.slot.checked_sub(1) {
+            Some(slot) => Self { slot, ..self },
+            None => Self { stamp: Stamp(self.stamp.0.saturating_sub(1)), slot: u32::MAX },
+        }
+    }
+
+    /// The past that a mirror needs for the transactions after this time.
+    fn since(self) -> Since {
+        Since::Stamp(Stamp(self.stamp.0.saturating_sub(1)))
+    }
+
+    /// A mirror's last position from `low` to `high` that is no later than this time, or else `low`.
+    #[inline]
+    pub fn position_in(self, mirror: &Mirror, mut low: Position, mut high: Position) -> Position {
+        if self == Self::START {
+            return low;
+        }
+        while low < high && Self::at(mirror, high) > self {
+            let middle = Position(low.0.midpoint(high.0));
+            if Self::at(mirror, middle.next()) <= self { low = middle.next() } else { high = middle }
+        }
+        high
+    }
+}
+
+/// Why work on a draft has stopped.
+pub enum Stop {
+    /// The turn's budget is spent. The next turn goes on from here.
+    Budget,
+    Wait(Vec<Wait>),
+    /// The draft must begin again, and end no later than this.
+    EndAt(Stamp),
+    /// A subscription's changes have outgrown the frame.
+    TooLarge,
+}
+
+impl From<Wait> for Stop {
+    fn from(wait: Wait) -> Self {
+        Self::Wait(vec![wait])
+    }
+}
+
+/// What the selections of one draft have found out together.
+#[derive(Default)]
+pub struct Findings {
+    /// The mirrors that the frame must read, and that its end lacks or has too narrow a feed filter for.
+    pub mirrors: Vec<Want>,
+    /// The rows that columns name, and that no search has found yet.
+    pub rows: Vec<RowId>,
+    /// How many rows the selections follow, as far as each has been evaluated.
+    pub anchor_count: usize,
+    /// How many rows columns have come to name.
+    pub newly_named: usize,
+    /// The earliest time from which a shard outside the frame's start is read.
+    pub first_join: Option<Time>,
+}
+
+/// One turn's access to the mirrors.
+pub struct Reader<'r, 'a> {
+    pub stream: &'r Stream,
+    pub request: &'r Request<'a>,
+    pub start: &'r Frontier,
+    pub end: &'r Cut<'a>,
+    /// The timestamp at which the draft has chosen to end, if it is cut short.
+    pub cap: Option<Stamp>,
+    pub findings: &'r mut Findings,
+}
+
+impl<'a> Reader<'_, 'a> {
+    /// Whether the draft lacks something and must begin again. Until then its selections only look for what else it
+    /// lacks, so that all of that can be fetched at once.
+    #[inline]
+    pub fn is_probing(&self) -> bool {
+        !(self.findings.mirrors.is_empty() && self.findings.rows.is_empty())
+    }
+
+    /// The position that a shard of the end has reached at `time`.
+    #[inline]
+    pub fn position(&self, shard: ShardId, time: Time) -> Position {
+        let (mirror, end) = self.end.at(shard);
+        time.position_in(mirror, self.start.get(shard).unwrap_or(mirror.history.oldest()), end)
+    }
+
+    /// Some shards of the end, as they were at `time`.
+    pub fn cut_at(&self, time: Time, shards: impl Iterator<Item = ShardId>) -> Cut<'a> {
+        self.end.back_to(&shards.map(|shard| (shard, self.position(shard, time))).collect())
+    }
+
+    /// Whether the frame can read a shard through this feed filter, from `time` on. If not, that is noted as missing.
+    #[inline]
+    pub fn require(&mut self, shard: ShardId, sieve: Sieve, time: Time) -> bool {
+        self.require_since(shard, sieve, (time != Time::END).then(|| time.since()))
+    }
+
+    /// The same, given how much of the past a shard outside the frame's start needs.
+    #[inline]
+    pub fn require_since(&mut self, shard: ShardId, sieve: Sieve, since: Option<Since>) -> bool {
+        let is_there = self.end.get(shard).is_some_and(|(mirror, _)| mirror.sieve.includes(sieve));
+        if !is_there {
+            let since = self.start.get(shard).map(Since::Position).or(since);
+            self.findings.mirrors.push(Want { shard, since, sieve });
+        }
+        is_there
+    }
+
+    /// How far the frame's start depends on a shard that it lacks.
+    pub fn dependency_on(&self, shard: ShardId) -> Position {
+        let needs = self.start.iter().map(|(other, position)| self.end.at(other).0.need_at(position, shard));
+        needs.max().unwrap_or_default()
+    }
+
+    /// From when a shard of the end counts for a selection that reaches it at `time`. It cannot count at a position that
+    /// the client has already seen it pass, or that contradicts what the client has seen of other shards.
+    pub fn join(&mut self, shard: ShardId, time: Time) -> Result<Time, Wait> {
+        if self.start.contains(shard) || time == Time::END {
+            return Ok(Time::START);
+        }
+        self.note_join(time);
+        let (mirror, _) = self.end.at(shard);
+        let (oldest, floor) = (mirror.history.oldest(), self.stream.floors.get(shard).unwrap_or_default());
+        let lowest = floor.max(self.dependency_on(shard));
+        let seen = Time::at(mirror, lowest.max(oldest));
+        if seen <= time {
+            return Ok(time);
+        }
+        if lowest < oldest {
+            return Err(Wait::Past(shard, time.since()));
+        }
+        rare!("gateway: a shard counts from later than a query reached it");
+        Ok(Time { slot: seen.slot + 1, ..seen })
+    }
+
+    /// Makes sure that the frame can read a followed row's next change after `time`. Returns the shard of that change,
+    /// unless it is missing.
+    pub fn follow(&mut self, trace: Trace, time: Time) -> Result<Option<ShardId>, Wait> {
+        let shard = trace.whereabouts.next_in(trace.row, self.request.mirrors.grid());
+        if !self.require(shard, Sieve::of_row(trace.row), time) {
+            return Ok(None);
+        }
+        if !self.start.contains(shard) {
+            self.note_join(time);
+            if trace.start_in(self.end.at(shard).0).is_none() {
+                rare!("gateway: a followed row went where history is short");
+                return Err(Wait::Past(shard, time.since()));
+            }
+        }
+        Ok(Some(shard))
+    }
+
+    fn note_join(&mut self, time: Time) {
+        self.findings.first_join = Some(self.findings.first_join.map_or(time, |first| first.min(time)));
+    }
+}

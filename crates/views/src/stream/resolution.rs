@@ -1,0 +1,161 @@
+//! Shard resolution: which of the shards that a frame has read stay in the stream's next frontier.
+
+use super::binding::Target;
+use super::cut::Cut;
+use super::draft::Draft;
+use super::follow::{Anchor, Whereabouts};
+use super::owned::Owner;
+use super::part::Part;
+use super::wants::Reads;
+use super::{Stream, Wait};
+use crate::Want;
+use crate::work::Step;
+use smallvec::SmallVec;
+use zonedb_model::log::Transit;
+use zonedb_model::planted::Bug;
+use zonedb_model::{Frontier, Grid, Place, ShardId, Sieve, rare};
+
+/// Where the stream will be after a frame.
+pub struct Resolution {
+    pub frontier: Frontier,
+    /// It is `None` if no anchor has changed.
+    pub anchors: Option<SmallVec<[Anchor; 1]>>,
+    /// Whether the frontier has a shard only for the sake of a row in transit, or of one that is apart from its owner.
+    pub may_shrink: bool,
+}
+
+impl Resolution {
+    /// For a draft whose parts have all been walked.
+    pub fn new(stream: &Stream, draft: &Draft, end: &Cut, grid: &Grid) -> Result<Self, Wait> {
+        let walks = || draft.parts.iter().flat_map(|part| &part.walks);
+        let is_settled = !stream.may_shrink
+            && draft.start.len() == draft.end.len()
+            && !draft.parts.iter().any(|part| part.is_snapshot)
+            && !walks().any(|walk| walk.is_stirred);
+        let anchors =
+            (!is_settled || walks().any(|walk| walk.has_moved)).then(|| Self::anchors_of(&draft.parts));
+        let has_travelled = |new: &[Anchor]| {
+            !new.iter().map(|it| it.whereabouts).eq(stream.anchors.iter().map(|it| it.whereabouts))
+        };
+        let Some(new) = anchors.as_deref().filter(|new| !is_settled || has_travelled(new)) else {
+            return Ok(Self { frontier: draft.end.clone(), anchors, may_shrink: false });
+        };
+
+        let (shards, may_shrink) = needed_shards(stream, draft, new, end, grid);
+        end.work.add(Step::Change, 2 * new.len() + 4 * shards.len());
+        let is_whole =
+            |shard: &ShardId| end.get(*shard).is_some_and(|(mirror, _)| mirror.sieve == Sieve::ALL);
+        if !shards.iter().all(is_whole) {
+            let reads = Reads::new(draft.parts.iter().flat_map(|part| part.bindings(stream)), new, grid);
+            let wants = shards.iter().map(|&shard| Want { shard, since: None, sieve: reads.filter(shard) });
+            let is_missing =
+                |want: &Want| end.get(want.shard).is_none_or(|(it, _)| !it.sieve.includes(want.sieve));
+            let missing: Vec<_> = wants.filter(is_missing).collect();
+            if !missing.is_empty() {
+                return Err(Wait::Mirrors(missing));
+            }
+        }
+        let frontier = shards.iter().map(|shard| (*shard, end.at(*shard).1)).collect();
+        Ok(Self { frontier, anchors, may_shrink })
+    }
+
+    /// The rows that the parts follow, in order and each once.
+    pub fn anchors_of(parts: &[Part]) -> SmallVec<[Anchor; 1]> {
+        let mut anchors = SmallVec::<[Anchor; 1]>::new();
+        for anchor in parts.iter().flat_map(|part| &part.walks).flat_map(|walk| walk.anchors()) {
+            anchors.extend(anchors.last().is_none_or(|last| last.row != anchor.row).then_some(anchor));
+        }
+        anchors.sort_by_key(|anchor| anchor.row);
+        anchors.dedup_by_key(|anchor| anchor.row);
+        anchors
+    }
+}
+
+type Shards = SmallVec<[ShardId; 8]>;
+
+fn tidy(shards: &mut Shards) {
+    shards.sort_unstable();
+    shards.dedup();
+}
+
+/// The shards that the queries touch at the frame's end, in order, and whether some of those are needed only for now.
+fn needed_shards(
+    stream: &Stream,
+    draft: &Draft,
+    anchors: &[Anchor],
+    end: &Cut,
+    grid: &Grid,
+) -> (Shards, bool) {
+    let bindings = draft.parts.iter().flat_map(|part| part.bindings(stream));
+    let areas: SmallVec<[_; 4]> =
+        bindings.clone().filter_map(|(it, binding)| Some((it, binding.whole_region(it, grid)?))).collect();
+    let mut shards: Shards = areas.iter().flat_map(|(_, region)| region.zones(grid)).collect();
+    shards.extend(anchors.iter().flat_map(|anchor| anchor.whereabouts.shards(anchor.row, grid)));
+    shards.extend(bindings.clone().any(|(_, it)| it.target == Target::Shared).then(|| grid.shared_shard()));
+    tidy(&mut shards);
+    let lasting = shards.len();
+
+    let has_strays = add_shards_of_owned_rows(stream, draft, anchors, end, &mut shards);
+    for expected in end.iter().flat_map(|(mirror, position)| mirror.expected_at(position)) {
+        if bindings.clone().any(|(_, binding)| binding.target.owner() == Some(expected.owner))
+            && !Bug::ForgetSourceOfLargeOwner.is_planted()
+        {
+            rare!("gateway: a shard is kept for the rows of a large owner");
+            shards.push(expected.from);
+        }
+    }
+    tidy(&mut shards);
+    let sources = if draft.parts.iter().any(|part| part.is_snapshot) { &stream.sources[..] } else { &[] };
+    let is_in_area = |Transit { row, .. }: &Transit| {
+        let Place::At(point) = row.cells.place() else { return false };
+        areas.iter().any(|(it, area)| {
+            it.reads(row.id) && area.covers(row.id, point) && it.passes_filters(row.id, &row.cells)
+        })
+    };
+    let is_owned = |Transit { row, .. }: &Transit| {
+        let owner = if let Place::With(owner) = row.cells.place() { Some(owner) } else { return false };
+        bindings
+            .clone()
+            .any(|(selection, binding)| selection.reads(row.id) && binding.target.owner() == owner)
+    };
+    let has_row_in_view = |source: &ShardId| match sources.contains(source) {
+        true => end.transits_from(*source).any(|transit| is_in_area(transit) || is_owned(transit)),
+        false => end.transits_with(*source, None).any(is_in_area),
+    };
+    let others = end.frontier.shards().filter(|shard| shards.binary_search(shard).is_err());
+    let kept: Shards = others
+        .filter(has_row_in_view)
+        .inspect(|_| rare!("gateway: a shard is kept for a row in transit"))
+        .collect();
+    shards.extend(kept);
+    tidy(&mut shards);
+    let may_shrink = has_strays || shards.len() > lasting;
+    (shards, may_shrink)
+}
+
+/// Adds the shards in which live selections have rows of their owners. Returns whether any is apart from its owner.
+fn add_shards_of_owned_rows(
+    stream: &Stream,
+    draft: &Draft,
+    anchors: &[Anchor],
+    end: &Cut,
+    shards: &mut Shards,
+) -> bool {
+    let mut has_strays = false;
+    for part in draft.parts.iter().filter(|part| !part.is_snapshot) {
+        for ((selection, binding), walk) in part.bindings(stream).zip(&part.walks) {
+            let Some(row) = binding.target.owner().filter(|_| stream.may_shrink || walk.is_stirred) else {
+                continue;
+            };
+            let owner = anchors[anchors.partition_point(|anchor| anchor.row < row)].whereabouts;
+            let read = draft.start.shards().chain(walk.joined()).map(|shard| (shard, end.at(shard).1));
+            for place in (Owner { row, selection }).whereabouts(&end.back_to(&read.collect())) {
+                has_strays |= place != owner;
+                let (Whereabouts::Held(from) | Whereabouts::Moving { from, .. } | Whereabouts::Gone(from)) =
+                    place;
+                shards.extend([from, place.shard()]);
+            }
+        }
+    }
+    has_strays
+}

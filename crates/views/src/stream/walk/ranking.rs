@@ -1,0 +1,93 @@
+//! Loads the band of a nearest K or a limit, by a search of the selection's state as it was after a step.
+
+use super::super::band::{Band, Ranking, margin};
+use super::super::binding::{Candidate, Target};
+use super::super::cut::Cut;
+use super::super::follow::find_all;
+use super::super::nearest::Nearest;
+use super::super::ordered::Cursor;
+use super::super::reader::{Stop, Time};
+use super::{Context, Walk};
+use crate::mirror::Spot;
+use crate::work::Step;
+use std::ops::ControlFlow;
+use zonedb_model::{Cells, RowId, rare};
+
+/// A search for a band, which may take several turns.
+pub enum Loader {
+    Nearest(Nearest),
+    Ordered(Cursor, Vec<Ranking>),
+}
+
+impl Walk {
+    /// Finds the result's last row just after `time`, if the selection keeps only its first rows.
+    pub(super) fn rank(&mut self, loader: &mut Option<Loader>, time: Time, cx: &Context) -> Result<(), Stop> {
+        let (selection, reader, grid) = (cx.selection, &*cx.reader, cx.reader.request.mirrors.grid());
+        let Some(count) = selection.count() else { return Ok(()) };
+        let counting = self.joined.iter().filter(|(_, from)| *from <= time).map(|(shard, _)| *shard);
+        let cut = reader.cut_at(time, reader.start.shards().chain(counting));
+        let band = loop {
+            if let Some(band) = self.search(loader, count, time, &cut, cx) {
+                break band;
+            }
+            rare!("gateway: the search for a result's last row takes several steps");
+            reader.request.check_budget()?;
+        };
+        let last = band.last().expect("a new band has the last row").cloned();
+        self.binding.set_last(selection, last, grid);
+        let reach = band.high().and_then(Ranking::reach);
+        self.watch(self.binding.target.region().reaching(selection, reach, grid).bounds);
+        (self.band, self.loads) = (Some(band.into()), self.loads + 1);
+        Ok(())
+    }
+
+    /// Does one slice of the search, and returns the band if that was the last.
+    fn search(
+        &self,
+        loader: &mut Option<Loader>,
+        count: usize,
+        time: Time,
+        cut: &Cut,
+        cx: &Context,
+    ) -> Option<Band> {
+        let (selection, target, request) = (cx.selection, &self.binding.target, cx.reader.request);
+        let (grid, rows) = (request.mirrors.grid(), Step::Lookup.within(request.longest_budget));
+        let rank = |id: RowId, cells: &Cells| {
+            let value = Candidate::new(selection, id, Spot::of(Some(cells)), cells)?;
+            value.rank.filter(|_| target.covers(selection, id, value.spot)).map(Ranking::Order)
+        };
+        if let Target::Keys(_) | Target::Nothing = target {
+            cut.work.add(Step::Lookup, self.keys.len());
+            let cut = cx.reader.cut_at(time, cx.reader.end.frontier.shards());
+            let values = find_all(self.keys.iter().map(|it| (it.anchor.row, it.anchor.whereabouts)), &cut);
+            return Some(Band::new(
+                count,
+                values.into_iter().filter_map(|(id, cells)| rank(id, cells)).collect(),
+                None,
+            ));
+        }
+        match loader.get_or_insert_with(|| match &selection.limit {
+            Some(limit) => Loader::Ordered(Cursor::new(None, limit), Vec::new()),
+            None => Loader::Nearest(Nearest::new(selection, target.region(), grid)),
+        }) {
+            Loader::Nearest(search) => search.step(selection, cut, grid, rows).then(|| search.band()),
+            Loader::Ordered(cursor, found) => {
+                // Filters may make each further row costly to find, and one search is enough for most frames.
+                let wanted = count.saturating_add((4usize.saturating_pow(self.loads) - 1).min(margin(count)));
+                let is_over = cursor.read(selection, target, cut, grid, rows, |rank, _, _| {
+                    found.push(Ranking::Order(rank.clone()));
+                    if found.len() == wanted { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                });
+                let mut found = is_over.then(|| std::mem::take(found))?;
+                let high = found.last().filter(|_| found.len() == wanted).cloned();
+                let carried = self.carried.iter().filter(|(_, row)| row.is_there_after(time));
+                let ranks = carried.filter_map(|(id, row)| rank(*id, &row.cells));
+                cut.work.add(Step::Change, self.carried.len());
+                found.extend(ranks.filter(|rank| high.as_ref().is_none_or(|high| rank <= high)));
+                found.sort();
+                found.dedup();
+                Some(Band::new(count, found, high))
+            }
+        }
+    }
+}

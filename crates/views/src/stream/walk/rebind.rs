@@ -1,0 +1,333 @@
+//! Binds a selection anew when its centre moves, its owner travels or one of its columns changes.
+
+use super::super::Wait;
+use super::super::binding::{Binding, Target};
+use super::super::cut::Cut;
+use super::super::follow::{Anchor, Trace, find_all};
+use super::super::locate::Located;
+use super::super::reader::{Reader, Stop, Time};
+use super::state::Followed;
+use super::{Context, Walk};
+use crate::mirror::{Clue, Event};
+use crate::plan::{Resolved, Selection};
+use crate::work::Step;
+use smallvec::SmallVec;
+use std::cell::OnceCell;
+use std::sync::Arc;
+use zonedb_model::planted::Bug;
+use zonedb_model::schema::Field;
+use zonedb_model::{Point, Rect, RowId, Sieve, rare};
+
+/// A row that decides what a selection is about.
+pub struct Aiming {
+    pub anchor: Anchor,
+    /// Its next change that matters to the selection, with its point after that.
+    next: Option<(Time, Trace, Option<Point>)>,
+}
+
+impl Aiming {
+    pub fn next_time(&self) -> Time {
+        self.next.map_or(Time::END, |(time, ..)| time)
+    }
+
+    /// Looks for the row's next change that matters after `time`. Returns whether it has passed over any other.
+    fn look_ahead(&mut self, time: Time, selection: &Selection, reader: &Reader) -> bool {
+        let (row, mut has_changed) = (self.anchor.row, false);
+        let shard = self.anchor.whereabouts.next_in(row, reader.request.mirrors.grid());
+        let is_readable = reader.end.get(shard).is_some_and(|(mirror, _)| mirror.sieve.passes(row));
+        self.next = None;
+        if !is_readable || self.anchor.is_ignored() {
+            return false;
+        }
+        let columns = || {
+            selection.reference.iter().flat_map(|it| &it.columns).filter(|(table, _)| *table == row.table())
+        };
+        let marks = reader.end.marks(shard, reader.position(shard, time), Clue::Row(row));
+        for (_, event) in marks.filter(|(mark, _)| mark.id == row) {
+            let next = Anchor::after(event);
+            if next.whereabouts != self.anchor.whereabouts
+                || next.point != self.anchor.point && selection.walks_with().is_some()
+                || columns().any(|(_, column)| alters(event, column))
+            {
+                self.next = Some((Time::of(event), Trace::after(event), next.point));
+                break;
+            }
+            (self.anchor, has_changed) = (next, true);
+        }
+        has_changed
+    }
+}
+
+/// Whether an update gives a column another value. It decodes the column only if the update has written it.
+fn alters(update: &Event, column: &Field) -> bool {
+    update.changed.contains(column.id)
+        && update.old().map(|it| column.read(it)) != update.new.as_ref().map(|it| column.read(it))
+}
+
+impl Walk {
+    /// The walk of a live selection, from the frame's start.
+    pub fn from_start(selection: &Selection, binding: &Binding, cursor: Time, reader: &Reader) -> Self {
+        let mut walk = Self::new(binding.clone(), cursor);
+        let anchor = |row| reader.stream.anchor(row).expect("a query's anchors are its stream's");
+        let keys = if let Target::Keys(rows) = &binding.target { &rows[..] } else { &[] };
+        reader.end.work.add(Step::Change, 1 + 2 * keys.len());
+        walk.keys.extend(keys.iter().map(|row| Followed { anchor: anchor(*row), changed: Time::START }));
+        let read = binding.named.iter().flat_map(|named| named.through.iter().copied());
+        for row in read.chain(selection.walks_with().map(|(row, _)| row)).chain(binding.target.owner()) {
+            let mut aiming = Aiming { anchor: anchor(row), next: None };
+            walk.has_moved |= aiming.look_ahead(cursor, selection, reader);
+            walk.aiming.push(aiming);
+        }
+        walk
+    }
+
+    /// Binds the selection as of just after `time`, except for its last row. After `Stop::Budget` it may be called again.
+    pub fn rebind(&mut self, time: Time, cx: &mut Context) -> Result<(), Stop> {
+        let (selection, grid, cut) = (cx.selection, cx.reader.request.mirrors.grid(), OnceCell::new());
+        self.has_moved = true;
+        self.move_aiming_rows(time, cx)?;
+        self.retry = Time::END;
+        let mut in_use = SmallVec::<[RowId; 4]>::new();
+        let named = self.resolve_columns(time, &cut, cx)?;
+        in_use.extend(named.iter().flat_map(|it| it.through.iter().copied()));
+        let mut centre = None;
+        if let Some((row, _)) = selection.walks_with() {
+            centre = self.aim_by(row, time, &cut, cx)?.and_then(|anchor| anchor.point);
+            in_use.push(row);
+        }
+        let keys = named.as_ref().map_or(&[][..], |it| &it.keys);
+        let target = Target::new(selection, |_| centre, self.binding.target.region().reach(), keys, grid);
+        let mut next = Binding { target, cutoff: self.binding.cutoff.clone(), named: named.map(Arc::new) };
+        let count = |binding: &Binding| binding.anchors(selection).count();
+        let others = cx.reader.findings.anchor_count.saturating_sub(count(&self.binding));
+        if next.named.is_some() && others + count(&next) > cx.reader.request.limits.anchors {
+            return Err(Wait::TooManyRows(cx.subscription).into());
+        }
+        in_use.extend(next.target.owner());
+        next.target = self.reach_target(&next, time, &cut, cx)?;
+        cx.reader.findings.anchor_count = others + count(&next);
+        self.aiming.retain(|it| in_use.contains(&it.anchor.row));
+        self.binding = next;
+        self.watch(self.binding.target.region().bounds);
+        if let Target::Keys(_) = self.binding.target {
+            for index in 0..self.keys.len() {
+                let Anchor { row, whereabouts, .. } = self.keys[index].anchor;
+                for shard in
+                    whereabouts.shards(row, grid).filter(|shard| cx.reader.end.frontier.contains(*shard))
+                {
+                    self.reach(shard, time, cx.reader)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn watch(&mut self, area: Rect) {
+        let both = [self.watched, area].into_iter().filter(|area| area.size() > 0);
+        self.watched = both.reduce(Rect::joined).unwrap_or_default();
+    }
+
+    /// Takes the changes that the aiming rows have at `time`.
+    fn move_aiming_rows(&mut self, time: Time, cx: &mut Context) -> Result<(), Wait> {
+        for aiming in &mut self.aiming {
+            let Some((_, trace, point)) = aiming.next.filter(|(at, ..)| *at == time) else { continue };
+            aiming.anchor = Anchor { row: trace.row, whereabouts: trace.whereabouts, point };
+            cx.reader.follow(trace, time)?;
+            aiming.look_ahead(time, cx.selection, cx.reader);
+        }
+        Ok(())
+    }
+
+    /// What the selection's columns name. A row that cannot be followed yet names nothing.
+    fn resolve_columns<'a>(
+        &mut self,
+        time: Time,
+        cut: &OnceCell<Cut<'a>>,
+        cx: &mut Context<'_, '_, 'a>,
+    ) -> Result<Option<Resolved>, Stop> {
+        let Some(reference) = &cx.selection.reference else { return Ok(None) };
+        let named = reference.resolve(|row| -> Result<_, Stop> {
+            let anchor = self.aim_by(row, time, cut, cx)?;
+            Ok(anchor.and_then(|it| it.whereabouts.find(row, whole_cut(cut, time, cx.reader))))
+        })?;
+        cx.reader.end.work.add(Step::Change, named.keys.len() + self.keys.len());
+        if named.keys.len() > cx.reader.request.limits.keys_a_query {
+            return Err(Wait::TooManyRows(cx.subscription).into());
+        }
+        Ok(Some(named))
+    }
+
+    /// Begins to read the shards and follow the rows of a new binding. Returns the part of its target that counts by now.
+    fn reach_target<'a>(
+        &mut self,
+        next: &Binding,
+        time: Time,
+        cut: &OnceCell<Cut<'a>>,
+        cx: &mut Context<'_, '_, 'a>,
+    ) -> Result<Target, Stop> {
+        let (selection, grid) = (cx.selection, cx.reader.request.mirrors.grid());
+        let mut shards = SmallVec::<[_; 4]>::new();
+        let mut filter: Sieve = selection.sieve();
+        match &next.target {
+            Target::Nothing => {}
+            Target::Shared => shards.push(grid.shared_shard()),
+            Target::Area(region) => {
+                let whole = region.reaching(selection, None, grid);
+                shards.extend(whole.zones(grid));
+                filter = whole.filter(selection, grid);
+            }
+            Target::Owner(owner) => {
+                let Some(anchor) = self.aim_by(*owner, time, cut, cx)? else { return Ok(Target::Nothing) };
+                shards.extend(anchor.whereabouts.shards(*owner, grid));
+            }
+            Target::Keys(rows) => return self.follow_keys(rows, time, cut, cx).map(Target::Keys),
+        }
+        cx.reader.end.work.add(Step::Change, 1 + shards.len());
+        for shard in shards {
+            if cx.reader.require(shard, filter, time) {
+                self.reach(shard, time, cx.reader)?;
+            }
+        }
+        Ok(next.target.clone())
+    }
+
+    /// Returns those of the rows that can be followed by now.
+    fn follow_keys<'a>(
+        &mut self,
+        rows: &[RowId],
+        time: Time,
+        cut: &OnceCell<Cut<'a>>,
+        cx: &mut Context<'_, '_, 'a>,
+    ) -> Result<Arc<[RowId]>, Stop> {
+        let mut followed = Vec::with_capacity(rows.len());
+        for &row in rows {
+            if let Err(index) = self.keys.binary_search_by_key(&row, |it| it.anchor.row) {
+                let Some(anchor) = self.locate(row, time, cut, cx)? else { continue };
+                // The transaction that names the row may also have made its present value.
+                let is_here =
+                    anchor.whereabouts.shards(row, cx.reader.request.mirrors.grid()).next() == time.shard();
+                self.keys
+                    .insert(index, Followed { anchor, changed: if is_here { time } else { Time::START } });
+                cx.reader.request.check_budget()?;
+            }
+            followed.push(row);
+        }
+        if Bug::ChangesOutlastAccess.is_planted() && time != Time::END {
+            followed = self.keys.iter().map(|it| it.anchor.row).collect();
+        }
+        Ok(followed.into())
+    }
+
+    /// Whether the planted bug has kept keys that the walk must drop before the frame ends.
+    pub(super) fn has_kept_lost_keys(&self) -> bool {
+        Bug::ChangesOutlastAccess.is_planted()
+            && self.first_step.is_some()
+            && !self.keys.is_empty()
+            && self.cursor != Time::END
+    }
+
+    /// Follows a row as a centre, an owner or the holder of a column, unless it cannot be followed yet.
+    fn aim_by<'a>(
+        &mut self,
+        row: RowId,
+        time: Time,
+        cut: &OnceCell<Cut<'a>>,
+        cx: &mut Context<'_, '_, 'a>,
+    ) -> Result<Option<Anchor>, Stop> {
+        if let Some(aiming) = self.aiming.iter().find(|it| it.anchor.row == row) {
+            return Ok(Some(aiming.anchor));
+        }
+        let Some(anchor) = self.locate(row, time, cut, cx)? else { return Ok(None) };
+        let mut aiming = Aiming { anchor, next: None };
+        aiming.look_ahead(time, cx.selection, cx.reader);
+        self.aiming.push(aiming);
+        Ok(Some(anchor))
+    }
+
+    /// Finds a row that the selection has come to name, or defers it.
+    fn locate<'a>(
+        &mut self,
+        row: RowId,
+        time: Time,
+        cut: &OnceCell<Cut<'a>>,
+        cx: &mut Context<'_, '_, 'a>,
+    ) -> Result<Option<Anchor>, Stop> {
+        if let Some(&retry) = self.deferred.get(&row).filter(|retry| **retry > time || **retry == Time::END) {
+            self.retry = self.retry.min(retry);
+            return Ok(None);
+        }
+        // Each such row takes a search, so one frame passes no more of them than a stream may follow.
+        let reader = &mut *cx.reader;
+        reader.findings.newly_named += usize::from(time != Time::END);
+        if reader.findings.newly_named > reader.request.limits.anchors
+            && reader.cap.is_none_or(|cap| time.stamp < cap)
+        {
+            rare!("gateway: a frame ends early since its columns name many rows");
+            return Err(Stop::EndAt(time.stamp));
+        }
+        let retry = match reader.locate(row, time, whole_cut(cut, time, reader))? {
+            Located::At(anchor) => return Ok(Some(anchor)),
+            Located::Later(retry) => retry,
+            Located::Unknown => Time::END,
+        };
+        self.deferred.insert(row, retry);
+        self.retry = self.retry.min(retry);
+        reader.request.check_budget().map(|()| None)
+    }
+
+    /// Stops following the keys that the step at `time` has dropped. The client keeps their rows until the frame's end.
+    pub(super) fn drop_lost_keys(&mut self, before: &Binding, time: Time, cx: &mut Context) {
+        let Target::Keys(named) = &self.binding.target else { return };
+        let is_lost = |row: RowId| named.binary_search(&row).is_err();
+        let lost: Vec<_> =
+            self.keys.extract_if(.., |it| is_lost(it.anchor.row)).map(|it| it.anchor).collect();
+        if lost.is_empty() || before.target == self.binding.target || cx.reader.is_probing() {
+            return;
+        }
+        cx.reader.end.work.add(Step::Lookup, lost.len());
+        cx.reader.end.work.add(Step::Change, self.exceptions.len());
+        let cut = cx.reader.cut_at(time, cx.reader.end.frontier.shards());
+        let (selection, mut section) = (cx.selection, cx.section(&mut self.exceptions));
+        for (row, cells) in find_all(lost.iter().map(|it| (it.row, it.whereabouts)), &cut) {
+            if self.base.shows(selection, row, cells) {
+                section.leave(row);
+            }
+        }
+        section.lose_sight_of(is_lost);
+        self.base.target =
+            Target::Keys(self.base.target.rows().iter().copied().filter(|row| !is_lost(*row)).collect());
+    }
+}
+
+/// All the shards of the frame's end, as they were at `time`.
+fn whole_cut<'c, 'a>(cut: &'c OnceCell<Cut<'a>>, time: Time, reader: &Reader<'_, 'a>) -> &'c Cut<'a> {
+    cut.get_or_init(|| reader.cut_at(time, reader.end.frontier.shards()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mirror::{Kind, Version};
+    use zonedb_model::schema::Type;
+    use zonedb_model::{Cells, ColumnId, ColumnSet, Key, Position, ShardId, Stamp, TableId, Value};
+
+    /// The cells differ in a way that shows only if they are decoded.
+    #[test]
+    fn a_change_of_other_columns_does_not_decode_the_one_that_aims_a_query() {
+        let column =
+            Field { id: ColumnId(1), name: "marks".into(), kind: Type::Bool, optional: true, default: None };
+        let [old, new] = [false, true].map(|value| Cells::new([(column.id, Value::Bool(value))]));
+        let event = |changed| Event {
+            stamp: Stamp(1),
+            changed,
+            update: None,
+            kind: Kind::Local,
+            at: zonedb_protocol::At { shard: ShardId(0), position: Position(1) },
+            id: RowId::new(TableId(0), Key(1)),
+            old: Some(Version { cells: old.clone(), since: Position(0) }),
+            new: Some(new.clone()),
+        };
+        assert!(alters(&event(ColumnSet::ALL), &column));
+        assert!(!alters(&event(ColumnSet::default()), &column));
+    }
+}

@@ -1,0 +1,203 @@
+//! Which values are in a selection's state, as its rows move between shards that it reads and shards that it does not.
+//!
+//! The state is the rows in the shards that count, and those in transit between two of them. A row that the selection
+//! follows stays in it wherever it goes: each row that it names by key, and each row of its owner that it has once had.
+
+use super::super::Wait;
+use super::super::binding::{Candidate, Target};
+use super::super::follow::{Anchor, Trace};
+use super::super::reader::{Reader, Time};
+use super::super::section::{Change, Side};
+use super::{Context, Events, Walk};
+use crate::mirror::{Event, Kind, Mark, Spot};
+use crate::work::Step;
+use smallvec::SmallVec;
+use zonedb_model::{Cells, RowId, ShardId, rare};
+
+/// A row that is named by key.
+pub struct Followed {
+    pub anchor: Anchor,
+    /// The time of the last transaction in which the walk has taken a change of it, or may yet.
+    pub changed: Time,
+}
+
+/// An owner's row that is in the state although its shard does not count yet.
+pub struct Carried {
+    pub cells: Cells,
+    /// It is in the state after the transactions from `since` up to, but not including, `until`.
+    since: Time,
+    until: Time,
+}
+
+impl Carried {
+    pub fn is_there_after(&self, time: Time) -> bool {
+        (self.since..self.until).contains(&time)
+    }
+}
+
+/// The shards that have a change's old value between them, and those that have its new one.
+#[inline]
+fn shards_of(event: &Event) -> [[ShardId; 2]; 2] {
+    let here = event.at.shard;
+    match event.kind {
+        Kind::Arrive { from } => [[from, here], [here; 2]],
+        Kind::Depart { to, .. } => [[here; 2], [here, to]],
+        Kind::Local | Kind::Emit => [[here; 2]; 2],
+    }
+}
+
+impl Walk {
+    /// From when a shard counts. That is `Time::END` for one that the walk has not reached.
+    #[inline]
+    pub(super) fn counts_from(&self, shard: ShardId, reader: &Reader) -> Time {
+        if reader.start.contains(shard) {
+            return Time::START;
+        }
+        self.joined
+            .binary_search_by_key(&shard, |(other, _)| *other)
+            .map_or(Time::END, |at| self.joined[at].1)
+    }
+
+    /// Begins to read a shard of the frame's end.
+    pub(super) fn reach(&mut self, shard: ShardId, time: Time, reader: &mut Reader) -> Result<(), Wait> {
+        if let (false, Err(index)) =
+            (reader.start.contains(shard), self.joined.binary_search_by_key(&shard, |(other, _)| *other))
+        {
+            let is_keyed = matches!(self.binding.target, Target::Keys(_));
+            self.joined
+                .insert(index, (shard, if is_keyed { Time::START } else { reader.join(shard, time)? }));
+        }
+        Ok(())
+    }
+
+    /// Whether a row's value that these shards have is in the state just after `time`.
+    #[inline]
+    fn is_in_state(&self, id: RowId, shards: [ShardId; 2], time: Time, reader: &Reader) -> bool {
+        shards.iter().all(|shard| self.counts_from(*shard, reader) <= time)
+            || self.carried.get(&id).is_some_and(|row| row.is_there_after(time))
+    }
+
+    /// Goes with the rows that the selection follows, and drops the events that are not theirs. Taking the same
+    /// transaction again changes nothing.
+    #[inline]
+    pub(super) fn follow_rows(
+        &mut self,
+        time: Time,
+        events: &mut Events,
+        cx: &mut Context,
+    ) -> Result<(), Wait> {
+        match self.binding.target {
+            Target::Keys(_) => {
+                let mut taken = Events::new();
+                for (mark, event) in events.drain(..) {
+                    taken.extend(self.follow_key(time, event, cx.reader)?.then_some((mark, event)));
+                }
+                *events = taken;
+                Ok(())
+            }
+            Target::Owner(owner) => events.iter().try_for_each(|it| self.follow_owned(owner, time, *it, cx)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the event is the next in the life of a named row. A shard that lags may show an earlier one.
+    fn follow_key(&mut self, time: Time, event: &Event, reader: &mut Reader) -> Result<bool, Wait> {
+        let Ok(index) = self.keys.binary_search_by_key(&event.id, |it| it.anchor.row) else {
+            return Ok(false);
+        };
+        let (row, grid) = (&mut self.keys[index], reader.request.mirrors.grid());
+        let is_next =
+            row.anchor.whereabouts.next_in(event.id, grid) == event.at.shard && !row.anchor.is_ignored();
+        if row.changed == time || !is_next {
+            return Ok(row.changed == time);
+        }
+        (*row, self.has_moved) = (Followed { anchor: Anchor::after(event), changed: time }, true);
+        if row.anchor.whereabouts.next_in(event.id, grid) != event.at.shard
+            && let Some(shard) = reader.follow(Trace::after(event), time)?
+        {
+            self.reach(shard, time, reader)?;
+        }
+        Ok(true)
+    }
+
+    fn follow_owned(
+        &mut self,
+        owner: RowId,
+        time: Time,
+        (mark, event): (&Mark, &Event),
+        cx: &mut Context,
+    ) -> Result<(), Wait> {
+        let (id, spot, [old, new]) = (mark.id, Spot::with(owner), shards_of(event));
+        let Some(aiming) = self.aiming.iter().find(|it| it.anchor.row == owner) else { return Ok(()) };
+        let is_beside_owner =
+            aiming.anchor.whereabouts.next_in(owner, cx.reader.request.mirrors.grid()) == event.at.shard;
+        if event.kind == Kind::Emit || event.kind == Kind::Local && is_beside_owner && self.joined.is_empty()
+        {
+            return Ok(());
+        }
+        cx.reader.end.work.add(Step::Lookup, 1);
+        self.is_stirred = true;
+        let was_there = (mark.from == spot || event.is_arrival())
+            && self.is_in_state(id, old, time.just_before(), cx.reader);
+        if was_there && mark.to == spot && cx.reader.require(new[1], cx.selection.sieve(), time) {
+            self.reach(new[1], time, cx.reader)?;
+        }
+        let is_gained =
+            || is_beside_owner && new[0] == new[1] && !is_shown_by_start(id, spot, time, cx.reader);
+        let is_carried = mark.to == spot
+            && new.iter().any(|shard| self.counts_from(*shard, cx.reader) > time)
+            && (was_there || is_gained());
+        if let Some(cells) = event.new.clone().filter(|_| is_carried) {
+            rare!("gateway: an owned row is followed into a shard that does not count yet");
+            let earlier = self.carried.get(&id).filter(|row| row.is_there_after(time.just_before()));
+            let since = earlier.map_or(time, |row| row.since);
+            self.carried.insert(id, Carried { cells, since, until: Time::END });
+        } else if let Some(row) = self.carried.get_mut(&id) {
+            row.until = row.until.min(time);
+        }
+        Ok(())
+    }
+
+    /// A transaction's changes, with only those values that are in the state and pass the filters.
+    #[inline]
+    pub(super) fn changes<'a>(
+        &self,
+        time: Time,
+        events: &Events<'a>,
+        cx: &Context,
+    ) -> SmallVec<[Change<'a>; 2]> {
+        let (selection, reader) = (cx.selection, &*cx.reader);
+        let is_keyed = matches!(self.binding.target, Target::Keys(_));
+        let mut changes = SmallVec::new();
+        for &(mark, event) in events {
+            // An owner's events are logged where it is, so none that the walk reads can come twice.
+            let is_followed = is_keyed || event.kind == Kind::Emit && self.binding.target.owner().is_some();
+            let side = |shards: [ShardId; 2], time, spot, cells: Option<&'a Cells>| {
+                let is_in_start = is_keyed || shards.iter().all(|shard| reader.start.contains(*shard));
+                let cells = cells.filter(|_| {
+                    is_in_start || is_followed || self.is_in_state(mark.id, shards, time, reader)
+                })?;
+                Some(Side { value: Candidate::new(selection, mark.id, spot, cells)?, is_in_start })
+            };
+            let [from, to] = shards_of(event);
+            let old = match event.kind {
+                Kind::Arrive { .. } => side(from, time.just_before(), mark.to, event.new.as_ref()),
+                _ => side(from, time.just_before(), mark.from, event.old()),
+            };
+            let new = side(to, time, mark.to, event.new.as_ref());
+            if old.is_some() || new.is_some() {
+                changes.push(Change { event, old, new });
+            }
+        }
+        changes
+    }
+}
+
+/// Whether the shards of the frame's start have a row in this place. One that is ahead may have a later value of it.
+fn is_shown_by_start(id: RowId, spot: Spot, time: Time, reader: &Reader) -> bool {
+    let cut = reader.cut_at(time, reader.start.shards());
+    cut.iter().any(|(mirror, position)| {
+        let moving = || cut.transit_of(mirror.shard, id).map(|transit| &transit.row.cells);
+        Spot::of(mirror.row_at(position, id, cut.work).or_else(moving)) == spot
+    })
+}
