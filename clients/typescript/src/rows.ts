@@ -21,7 +21,6 @@ export function applySection(
   changes: Change[],
 ): void {
   const [reader, admits] = [new Reader(section.ops), order(span.from, span.frame)];
-  let changesOver = section.fresh;
   while (!reader.done) {
     const head = reader.varint();
     const [kind, shard] = [head & 7, head >>> 3];
@@ -34,8 +33,7 @@ export function applySection(
     const rows = tableIn(result, table.name);
     const old = rows.get(key);
     const broken = (promise: string, how: string) => new Violation(`${promise}: ${table.name} ${key} ${how}`);
-    if (!isChange) changesOver = true;
-    else if (changesOver || !admits(shard, position))
+    if (isChange && (section.fresh || !admits(shard, position)))
       throw broken("S1", `changed out of order, at ${shard}:${position}`);
     if (kind === EVENT) {
       const event = readCells(reader, table, defaults(table));

@@ -105,7 +105,7 @@ impl Transcript {
 
 fn skim(frame: &Frame) -> Event<'static> {
     let is_change = |op: &Op| !matches!(op, Op::Enter { .. } | Op::Leave { .. });
-    let changes = |section: &Section| section.ops.iter().flatten().take_while(is_change).count() as u32;
+    let changes = |section: &Section| section.ops.iter().flatten().filter(is_change).count() as u32;
     let emptied = |section: &Section| Section { ops: Ops::default(), ..*section };
     let outline = Frame {
         reset: frame.reset,

@@ -146,7 +146,10 @@ fn a_frame_that_breaks_a_promise_is_reported_and_the_results_are_fetched_afresh(
         (frame(&[(0, 12)], false, &[update(at(0, 13))]), disorder(at(0, 13))),
         (frame(&[(0, 12)], false, &[update(at(1, 11))]), disorder(at(1, 11))),
         (frame(&[(0, 12)], false, &[update(at(0, 12)), update(at(0, 11))]), disorder(at(0, 11))),
-        (frame(&[(0, 12)], false, &[enter(other), update(at(0, 11))]), disorder(at(0, 11))),
+        (
+            frame(&[(0, 12)], false, &[update(at(0, 12)), enter(other), update(at(0, 11))]),
+            disorder(at(0, 11)),
+        ),
         (frame(&[(0, 12)], false, &[enter(id)]), Violation::RowHeld(id)),
         (frame(&[(0, 12)], false, &[Op::Leave { id: other }]), Violation::RowLacked(other)),
         (frame(&[(0, 12)], true, &[]), Violation::BadSection(FIRST)),

@@ -32,7 +32,6 @@ namespace ZoneDb
         public void Apply(Section section, Frontier from, Frame frame, Schema schema, Signature query, List<Change> changes)
         {
             var reader = new Reader(section.Ops);
-            bool areChangesOver = section.IsFresh;
             reached.Clear();
             while (!reader.IsDone)
             {
@@ -47,8 +46,7 @@ namespace ZoneDb
                 Row old;
                 bool isHeld = rows.TryGetValue(key, out old);
 
-                if (!isChange) areChangesOver = true;
-                else if (areChangesOver || !Advance(shard, position, from, frame))
+                if (isChange && (section.IsFresh || !Advance(shard, position, from, frame)))
                     throw new ViolationException($"S1: {table.Name} {key} changed out of order, at {shard}:{position}");
                 if (kind == Event)
                 {

@@ -66,7 +66,6 @@ impl Rows {
         observer: &mut impl Observer,
     ) -> Result<(), Violation> {
         let subscription = section.subscription;
-        let mut changes_over = section.fresh;
         if section.ops.0.len() >= self.0.len() * WARM_FROM_BYTES_A_ROW {
             self.warm();
         }
@@ -77,11 +76,11 @@ impl Rows {
                 | Op::Update { at, id, .. }
                 | Op::Remove { at, id }
                 | Op::Event { at, id, .. } => {
-                    if changes_over || !order.admits(at) {
+                    if section.fresh || !order.admits(at) {
                         return Err(Violation::OutOfOrder { at, row: id });
                     }
                 }
-                Op::Enter { .. } | Op::Leave { .. } => changes_over = true,
+                Op::Enter { .. } | Op::Leave { .. } => {}
             }
             self.apply_op(subscription, op, observer)?;
         }

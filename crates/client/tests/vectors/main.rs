@@ -133,6 +133,26 @@ fn changes() -> Scene {
     scene
 }
 
+fn entries_between_changes() -> Scene {
+    let mut scene = watching("rows enter and leave between changes");
+    let [first, second, third] = [2, 3, 4].map(standing);
+    let ops = [
+        Op::Update { at: at(0, 6), id: hero(1), cells: first.view() },
+        Op::Enter { id: hero(2), cells: first.view() },
+        Op::Update { at: at(1, 6), id: hero(2), cells: second.view() },
+        Op::Leave { id: hero(1) },
+        Op::Enter { id: hero(1), cells: second.view() },
+        Op::Update { at: at(0, 8), id: hero(1), cells: third.view() },
+        Op::Leave { id: hero(2) },
+        Op::Insert { at: at(1, 8), id: hero(2), cells: third.view() },
+        Op::Enter { id: hero(3), cells: first.view() },
+        Op::Remove { at: at(0, 9), id: hero(3) },
+        Op::Leave { id: hero(1) },
+    ];
+    scene.frame(frame(&[(0, 9), (1, 8)], [section(1, false, &ops)]));
+    scene
+}
+
 /// Each ends with the only violation in it.
 fn disbelieved_tokens() -> [Scene; 3] {
     let left = |frontier, left| Frame { left: frame(left, []).frontier, ..frame(frontier, []) };
@@ -355,7 +375,15 @@ fn violations() -> impl Iterator<Item = Scene> {
         ("a change comes again", changing(&[update(5, 1)])),
         ("two changes are swapped", changing(&[update(8, 1), update(7, 1)])),
         ("a change is beyond the frame", changing(&[update(10, 1)])),
-        ("a change follows an entry", changing(&[enter(2), update(6, 1)])),
+        ("two changes are swapped around an entry", changing(&[update(8, 1), enter(2), update(7, 1)])),
+        ("a row changes after it has left", changing(&[Op::Leave { id: hero(1) }, update(6, 1)])),
+        (
+            "a snapshot has a change",
+            Frame {
+                reset: Some(Reset::Expired),
+                ..frame(&[(0, 9), (1, 5)], [section(1, true, &[enter(1), update(6, 1)])])
+            },
+        ),
         ("a row comes twice", changing(&[enter(1)])),
         ("a row that is lacking changes", changing(&[update(6, 2)])),
         ("a snapshot comes unasked", frame(&[(0, 5), (1, 5)], [snapshot(1, 1)])),
@@ -389,6 +417,7 @@ fn the_shared_vectors_are_what_this_client_does() {
             births("unknown", Some(answer(1, Answer::Unknown))),
             births("committed", Some(committed(1, Value::Null))),
         ])
+        .chain([entries_between_changes()])
         .chain(disbelieved_tokens())
         .chain(violations())
         .chain(accounts())
