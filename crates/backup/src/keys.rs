@@ -25,6 +25,60 @@ fn part(left: Range<u64>, number: u64) -> Range<u64> {
 }
 
 impl Restored {
+    /// Does for a world from data folders what [`Backup::skip_used_keys`] does for the first restore from a backup.
+    ///
+    /// Nothing says how far a shard that was given up as `empty` had counted. It is taken to have been as far as any other
+    /// shard, and beyond every key of its own that a row still has.
+    pub fn skip_salvaged_keys(&mut self, empty: &[ShardId]) {
+        self.add_shared_shard();
+        let mut used = Vec::from_iter(self.shards.iter().map(Shard::minted));
+        let most = used.iter().copied().max().unwrap_or_default();
+        empty.iter().for_each(|shard| used[usize::from(shard.0)] = most);
+        for key in Shard::rows_at_cut(&self.shards).map(|row| row.id.key()) {
+            if let Some(minter) = key.minter().filter(|minter| empty.contains(minter)) {
+                let count = &mut used[usize::from(minter.0)];
+                *count = key.minted_count(minter).map_or(*count, |before| (before + 1).max(*count));
+            }
+        }
+        if let Some(limit) = self.shards.iter().filter_map(Shard::key_limit).max() {
+            empty.iter().for_each(|shard| self.shards[usize::from(shard.0)].give_keys(0..limit));
+        }
+        self.give_keys(used, 0);
+    }
+
+    /// A shared shard that was added later would count from 0.
+    fn add_shared_shard(&mut self) {
+        let grid = self.world.grid;
+        if self.shards.len() == grid.zone_count() && grid.zone_count() < ShardId::LIMIT {
+            self.shards.push(Shard::new(grid.shared_shard(), grid));
+        }
+    }
+
+    /// Gives each shard the range of the restore with this number, beyond the count that it has `used`.
+    fn give_keys(&mut self, used: Vec<u64>, number: u64) {
+        let mut is_used_up = false;
+        for (shard, used) in self.shards.iter_mut().zip(used) {
+            let own = shard.key_limit().unwrap_or(KEYS_A_SHARD);
+            let has_room = used + KEYS_SKIPPED < own;
+            let start = used + KEYS_SKIPPED.min(KEYS_A_SHARD.saturating_sub(used) / 2);
+            shard.give_keys(part(start..if has_room { own } else { KEYS_A_SHARD.max(start) }, number));
+            is_used_up |= !has_room;
+        }
+        self.warnings.extend(is_used_up.then(|| {
+            "the old world has used up its own range of keys. This one mints no key that the backup knows of, but may \
+             mint those of a world that was restored from an earlier backup"
+                .to_owned()
+        }));
+        let room = |shard: &Shard| Some(shard.key_limit()?.saturating_sub(shard.minted()));
+        let fewest = self.shards.iter().filter_map(room).min().filter(|keys| *keys < KEYS_SKIPPED);
+        self.warnings.extend(fewest.map(|keys| {
+            format!(
+                "a shard of this world has only {keys} keys to itself. Beyond those it may mint the keys of another \
+                 restored world"
+            )
+        }));
+    }
+
     /// Moves each shard's counter to a random place in the first quarter of the range that [`Backup::skip_used_keys`] gave it.
     /// It takes nothing from the last `KEYS_SKIPPED` keys of a range, so the warning of a small one stays true.
     pub fn scatter_keys(&mut self, random: u64) {
@@ -46,31 +100,9 @@ impl Backup<'_> {
     pub fn skip_used_keys(&self, restored: &mut Restored) -> Result<u64> {
         let earlier = self.store.list(format::RESTORES)?;
         let number = earlier.iter().filter_map(|name| number_in(name)).max().map_or(0, |last| last + 1);
-        let grid = restored.world.grid;
-        if restored.shards.len() == grid.zone_count() && grid.zone_count() < ShardId::LIMIT {
-            restored.shards.push(Shard::new(grid.shared_shard(), grid));
-        }
-        let (used, mut is_used_up) = (self.used_keys(restored)?, false);
-        for (shard, used) in restored.shards.iter_mut().zip(used) {
-            let own = shard.key_limit().unwrap_or(KEYS_A_SHARD);
-            let has_room = used + KEYS_SKIPPED < own;
-            let start = used + KEYS_SKIPPED.min(KEYS_A_SHARD.saturating_sub(used) / 2);
-            shard.give_keys(part(start..if has_room { own } else { KEYS_A_SHARD.max(start) }, number));
-            is_used_up |= !has_room;
-        }
-        restored.warnings.extend(is_used_up.then(|| {
-            "the old world has used up its own range of keys. This one mints no key that the backup knows of, but may \
-             mint those of a world that was restored from an earlier backup"
-                .to_owned()
-        }));
-        let room = |shard: &Shard| Some(shard.key_limit()?.saturating_sub(shard.minted()));
-        let fewest = restored.shards.iter().filter_map(room).min().filter(|keys| *keys < KEYS_SKIPPED);
-        restored.warnings.extend(fewest.map(|keys| {
-            format!(
-                "a shard of this world has only {keys} keys to itself. Beyond those it may mint the keys of another \
-                 restored world"
-            )
-        }));
+        restored.add_shared_shard();
+        let used = self.used_keys(restored)?;
+        restored.give_keys(used, number);
         self.mention_unreadable(&mut restored.warnings);
         Ok(number)
     }

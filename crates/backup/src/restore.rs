@@ -36,6 +36,14 @@ pub struct Restored {
 }
 
 impl Restored {
+    /// The world that `shards` make, which were read from the disks of the cluster with this map. It mends them.
+    pub fn salvaged(map: &Map, shards: Vec<Shard>, time: Timestamp, warnings: Vec<String>) -> Self {
+        let (world, game_version, game) = (map.world.clone(), map.game_version, Game::clone(&map.game));
+        let mut restored = Self { world, time, game_version, game, shards, warnings };
+        restored.warnings.extend(Shard::mend(&mut restored.shards));
+        restored
+    }
+
     /// Turns the first map of an empty world into the first map of this one.
     pub fn complete_map(&self, map: &mut Map) {
         (map.game_version, map.game) = (self.game_version, self.game.clone().into());

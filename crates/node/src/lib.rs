@@ -30,6 +30,7 @@ mod picture;
 pub mod record;
 mod replica;
 mod replicas;
+pub mod salvage;
 mod scheduler;
 mod search;
 mod shared;

@@ -1,7 +1,7 @@
 //! Making a world whole again, for a restore, after some of its shards have lost transactions that others had seen.
 //!
-//! Only `zonedb stop-waiting --accept-data-loss`, or the loss of all of a shard's recent disks, leads to that. No cut of
-//! such a world is consistent, then or later. What was lost stays lost, but afterwards every queue moves, no shard waits
+//! A restore meets that in folders that lack a shard's recent disks, and in backups of worlds that ran on after a loss. No cut of
+//! such a world is consistent. What was lost stays lost, but afterwards every queue moves, no shard waits
 //! for a position that never comes, and every key is in one place to which its home leads.
 
 use crate::index::owner_of;

@@ -28,6 +28,7 @@ mod writer;
 pub use backup::Origin;
 pub use inbound::Versions;
 pub use shared::Extraction;
+pub use storage::Stored;
 
 use crate::commons::Commons;
 use crate::disk::GroupId;

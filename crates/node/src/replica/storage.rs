@@ -7,16 +7,16 @@ use super::{Replica, UPKEEP_EVERY, consensus};
 use crate::api::Effect;
 use crate::commons::Commons;
 use crate::disk::{DiskOp, GroupId, RecoveredGroup, WriteId};
-use crate::log::{Base, EntryId, Log};
+use crate::log::{Allowance, Base, EntryId, Log};
 use crate::machine::Machine;
 use crate::members::{Members, Seat};
-use crate::wire::Note;
+use crate::wire::{Doubt, Note};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::planted::Bug;
-use zonedb_model::{ReplicaId, rare};
+use zonedb_model::{Grid, Moment, ReplicaId, rare};
 
 /// The most notes that wait for a sync. Later ones are dropped, as the network might have done.
 const HELD_MAX: usize = 1024;
@@ -31,6 +31,61 @@ struct Saved {
     commit: u64,
     base: Base,
     members: Members,
+}
+
+/// A replica as its disk has it.
+pub struct Stored {
+    id: ReplicaId,
+    /// The term, and the vote in it.
+    vote: (u64, u64),
+    pub commit: u64,
+    pub doubt: Option<Doubt>,
+    pub log: Log,
+    /// The state after the entry `applied`, from a checkpoint of `checkpoint_bytes`. Both are 0 if it has none.
+    pub machine: Machine,
+    pub applied: u64,
+    checkpoint_bytes: usize,
+}
+
+impl Stored {
+    /// Fails if the parts are damaged, or do not fit together.
+    pub fn read(
+        group: GroupId,
+        grid: Grid,
+        disk: RecoveredGroup,
+        allowance: Allowance,
+        now: Moment,
+    ) -> Result<Self, Malformed> {
+        let mut state = disk.state.as_deref().filter(|_| !disk.corrupt).ok_or(Malformed)?;
+        let saved: Saved = codec::take(&mut state)?;
+        let doubt = (!state.is_empty()).then(|| codec::decode(state)).transpose()?;
+        let base = saved.base.id.index;
+        if saved.id.0 == raft::INVALID_ID || base >= u64::MAX / 2 {
+            return Err(Malformed);
+        }
+        let mut log = Log::new(saved.base, saved.members.checked()?, allowance);
+        if !disk.records.is_empty() {
+            let trimmed = (base + 1).checked_sub(disk.first).ok_or(Malformed)?;
+            for record in disk.records.into_iter().skip(trimmed as usize) {
+                log.push(record, now)?;
+            }
+        }
+        let (mut machine, mut applied, mut checkpoint_bytes) = (Machine::new(group, grid), 0, 0);
+        if let Some(checkpoint) = &disk.checkpoint {
+            let (cover, restored) = Machine::restore(group, grid, checkpoint)?;
+            // A log that was never trimmed has no need of a checkpoint at entry 1, and a failed restore may have left it.
+            if (base, cover.index) != (0, 1) {
+                (machine, applied, checkpoint_bytes) = (restored, cover.index, checkpoint.len());
+                log.settle(cover.members);
+            }
+        }
+        if applied < base || saved.term < log.end().term {
+            return Err(Malformed);
+        }
+        let (vote, commit) = ((saved.term, saved.vote), saved.commit.clamp(base, log.end().index));
+        log.commit(commit);
+        Ok(Self { id: saved.id, vote, commit, doubt, log, machine, applied, checkpoint_bytes })
+    }
 }
 
 #[derive(Default)]
@@ -83,39 +138,16 @@ impl Replica {
 
     /// Fails if the parts are damaged, or do not fit together.
     pub fn recover(node: &mut Commons, group: GroupId, disk: RecoveredGroup) -> Result<Self, Malformed> {
-        let mut state = disk.state.as_deref().filter(|_| !disk.corrupt).ok_or(Malformed)?;
-        let saved: Saved = codec::take(&mut state)?;
-        let doubt = (!state.is_empty()).then(|| codec::decode(state)).transpose()?;
-        let base = saved.base.id.index;
-        if saved.id.0 == raft::INVALID_ID || base >= u64::MAX / 2 {
-            return Err(Malformed);
-        }
-        let mut replica = Self::empty(node, group, saved.id);
+        let (grid, allowance) = (node.map().world.grid, node.budgets.catch_up_bytes.clone());
+        let Stored { id, vote, commit, doubt, log, machine, applied, checkpoint_bytes } =
+            Stored::read(group, grid, disk, allowance, node.now)?;
+        let mut replica = Self::empty(node, group, id);
         replica.standing.doubt = doubt;
-        let mut log = Log::new(saved.base, saved.members.checked()?, node.budgets.catch_up_bytes.clone());
-        if !disk.records.is_empty() {
-            let trimmed = (base + 1).checked_sub(disk.first).ok_or(Malformed)?;
-            for record in disk.records.into_iter().skip(trimmed as usize) {
-                log.push(record, node.now)?;
-            }
-        }
-        if let Some(checkpoint) = &disk.checkpoint {
-            let (cover, machine) = Machine::restore(group, node.map().world.grid, checkpoint)?;
-            // A log that was never trimmed has no need of a checkpoint at entry 1, and a failed restore may have left it.
-            if (base, cover.index) != (0, 1) {
-                (replica.machine, replica.applied) = (machine, cover.index);
-                replica.checkpoints.stored(cover.index, checkpoint.len());
-                log.settle(cover.members);
-            }
-        }
-        if replica.applied < base || saved.term < log.end().term {
-            return Err(Malformed);
-        }
-        let commit = saved.commit.clamp(base, log.end().index);
-        log.commit(commit);
-        replica.raft = consensus::new_raft(saved.id, log, saved.term, saved.vote);
+        (replica.machine, replica.applied) = (machine, applied);
+        replica.checkpoints.stored(applied, checkpoint_bytes);
+        replica.raft = consensus::new_raft(id, log, vote.0, vote.1);
         replica.raft.raft_log.commit_to(commit);
-        (replica.storage.vote, replica.storage.commit) = ((saved.term, saved.vote), commit);
+        (replica.storage.vote, replica.storage.commit) = (vote, commit);
         replica.share(node);
         Ok(replica)
     }

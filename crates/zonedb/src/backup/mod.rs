@@ -4,6 +4,7 @@ mod driver;
 pub mod export;
 pub mod restore;
 mod run;
+mod salvage;
 mod store;
 mod verify;
 

@@ -1,15 +1,17 @@
-//! `zonedb restore`: founds a cluster of empty nodes with a world from a backup.
+//! `zonedb restore`: founds a cluster of empty nodes with a world from a backup, or from stopped nodes' folders.
 //!
-//! The whole world is rebuilt in this process first, so a flaw in the backup is found before any node is touched.
+//! The whole world is rebuilt in this process first, so a flaw in its source is found before any node is touched.
 
-use super::{LOCATIONS, When, blocking, store};
+use super::{LOCATIONS, When, blocking, salvage, store};
 use crate::access::Access;
 use anyhow::{Context, Result};
 use serde_json::json;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
-use zonedb_backup::{Backup, Restored, show_time};
+use zonedb_backup::{Backup, Restored, Store, show_time};
 use zonedb_model::map::World;
-use zonedb_model::{HistoryId, Key};
+use zonedb_model::{HistoryId, Key, Position, ShardId};
 use zonedb_operator::ShardImage;
 
 const READY_WITHIN: Duration = Duration::from_secs(300);
@@ -20,7 +22,20 @@ const UNCHANGED: &str = "nothing was restored";
 pub struct Args {
     /// Where the backup is.
     #[arg(long, env = "ZONEDB_BACKUP", value_name = "LOCATION")]
-    from: String,
+    from: Option<String>,
+    /// Read these data folders of stopped nodes, and no backup. They are not changed. Give all that are left. Each is
+    /// copied to TMPDIR while it is read. ZONEDB_BACKUP must not be set.
+    #[arg(long, value_name = "DIR", num_args = 1.., conflicts_with_all = ["from", "copy", "When"])]
+    from_folders: Vec<PathBuf>,
+    /// Give up all the rows of these shards, of which the folders have no copy. Separate them by commas.
+    #[arg(
+        long,
+        value_name = "SHARD",
+        value_delimiter = ',',
+        requires = "from_folders",
+        conflicts_with = "from"
+    )]
+    empty_shard: Vec<u16>,
     /// How many machines hold each shard [default: as in the cluster that was backed up]
     #[arg(long)]
     replicas: Option<u8>,
@@ -36,32 +51,69 @@ pub struct Args {
     access: Access,
 }
 
+/// Where the world comes from.
+#[derive(Clone)]
+enum Source {
+    Backup(Arc<dyn Store>, When),
+    /// With the shards of which they have no copy.
+    Folders(Vec<PathBuf>, Vec<ShardId>),
+}
+
+impl Source {
+    /// Returns it with its name.
+    fn of(args: &Args) -> Result<(Self, String)> {
+        if !args.from_folders.is_empty() {
+            let empty = args.empty_shard.iter().copied().map(ShardId).collect();
+            let name = format!("{} data folders", args.from_folders.len());
+            return Ok((Self::Folders(args.from_folders.clone(), empty), name));
+        }
+        let location = args.from.clone().context("say what to restore, with --from or --from-folders")?;
+        Ok((Self::Backup(store::open(&location, false)?, args.when.clone()), location))
+    }
+
+    /// Returns the world with its new keys, each shard's position, and the number that the restore has in its backup.
+    fn rebuild(&self) -> Result<(Restored, Vec<Position>, u64)> {
+        let positions = |it: &Restored| Vec::from_iter(it.shards.iter().map(|shard| shard.position()));
+        let (mut restored, positions, number) = match self {
+            Self::Backup(store, when) => {
+                let backup = Backup::open(&**store)?;
+                when.check_cluster(&backup)?;
+                let mut restored = backup.restore(when.target())?;
+                let (positions, number) = (positions(&restored), backup.skip_used_keys(&mut restored)?);
+                (restored, positions, number)
+            }
+            Self::Folders(folders, empty) => {
+                let mut restored = salvage::rebuild(folders, empty)?;
+                let positions = positions(&restored);
+                restored.skip_salvaged_keys(empty);
+                (restored, positions, 0)
+            }
+        };
+        restored.scatter_keys(zonedb_net::random());
+        Ok((restored, positions, number))
+    }
+}
+
 pub async fn run(args: Args) -> Result<()> {
-    let (store, operator) = (store::open(&args.from, false)?, crate::operate::operator(&args.access)?);
+    let ((source, name), operator) = (Source::of(&args)?, crate::operate::operator(&args.access)?);
     let founders =
         operator.founders().await.context("a restore needs new, empty nodes, and changed nothing")?;
-    let (read_from, when) = (store.clone(), args.when.clone());
-    let rebuild = move || {
-        let backup = Backup::open(&*read_from)?;
-        when.check_cluster(&backup)?;
-        let mut restored = backup.restore(when.target())?;
-        let positions: Vec<_> = restored.shards.iter().map(|shard| shard.position()).collect();
-        let number = backup.skip_used_keys(&mut restored)?;
-        restored.scatter_keys(zonedb_net::random());
-        anyhow::Ok((restored, positions, number))
-    };
-    let (restored, positions, number) = blocking(rebuild).await.context(UNCHANGED)?;
+    let read_from = source.clone();
+    let (restored, positions, number) = blocking(move || read_from.rebuild()).await.context(UNCHANGED)?;
     restored.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
 
     let (time, old) = (restored.time, restored.world.clone());
+    // Folders do not say when their nodes stopped.
+    let shown_time = matches!(source, Source::Backup(..)).then(|| show_time(time));
+    let moment = shown_time.as_ref().map_or("as it stopped".into(), |time| format!("as of {time}"));
     let history = HistoryId(zonedb_net::random() % Key::LIMIT);
     let world = World { history, replicas: args.replicas.unwrap_or(old.replicas), ..old };
     let mut map = zonedb_directory::found(world, founders).context(UNCHANGED)?;
     restored.complete_map(&mut map);
-    eprintln!("Rebuilt the world as of {}. Sending it to {} nodes...", show_time(time), map.nodes.len());
+    eprintln!("Rebuilt the world {moment}. Sending it to {} nodes...", map.nodes.len());
     let images = blocking(move || images(restored)).await;
     operator.stage(&map, images.clone()).await.context("nothing was restored yet: run this again")?;
-    if !args.copy {
+    if let (Source::Backup(store, _), false) = (source, args.copy) {
         let reserve = move || Backup::open(&*store)?.reserve_keys(number, time);
         blocking(reserve)
             .await
@@ -78,10 +130,10 @@ pub async fn run(args: Args) -> Result<()> {
         eprintln!("warning: {why}");
     }
     let map = status.map;
-    let details = format!("cluster {} as of {}, from {}", old.history, show_time(time), args.from);
+    let details = format!("cluster {} {moment}, from {name}", old.history);
     crate::operate::commands::record(&operator, "restore", &details).await;
     if args.json {
-        let (time, game_version) = (show_time(time), map.game_version);
+        let (time, game_version) = (shown_time, map.game_version);
         println!(
             "{}",
             json!({ "cluster": history, "time": time, "game_version": game_version, "positions": positions })
@@ -89,9 +141,8 @@ pub async fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     println!(
-        "Restored cluster {} as of {}, with version {} of its game, onto {} nodes. It is now cluster {history}.",
+        "Restored cluster {} {moment}, with version {} of its game, onto {} nodes. It is now cluster {history}.",
         old.history,
-        show_time(time),
         map.game_version,
         map.nodes.len()
     );

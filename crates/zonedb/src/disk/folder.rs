@@ -27,8 +27,8 @@ use zonedb_model::{HistoryId, NodeId};
 const FORMAT: u32 = 4;
 /// A folder of this format is converted when it is first opened. Its files have no labels.
 const OLDEST_FORMAT: u32 = 2;
-const IDENTITY: &str = "identity.toml";
-const LOCK: &str = "lock";
+pub(super) const IDENTITY: &str = "identity.toml";
+pub(super) const LOCK: &str = "lock";
 /// The disk number that stands for the files of format 2.
 const UNLABELLED: u64 = 0;
 

@@ -28,6 +28,7 @@ mod relabel;
 mod repair;
 mod rewrite;
 mod room;
+mod salvage;
 mod scrub;
 mod sums;
 mod tail;
@@ -37,6 +38,7 @@ mod tests;
 pub use folder::Folder;
 pub use medium::Medium;
 pub use repair::{Memory, is_blank};
+pub use salvage::Remains;
 pub use scrub::Scrubber;
 
 use crate::threads;

@@ -32,10 +32,15 @@ pub async fn old_cluster() -> (Cluster, UdpSocket) {
     let join = cluster.join();
     cluster.nodes.iter_mut().for_each(|node| node.set("--join", &join));
     cluster.operator = Operator::new(join.split(',').map(Into::into).collect(), crate::harness::ADMIN_TOKEN);
-    let mut tar = Command::new("tar");
-    tar.arg("-xzf").arg(Path::new(FIXTURE).join("folders.tar.gz")).arg("-C").arg(cluster.folder());
-    assert!(tar.status().unwrap().success());
+    unpack(cluster.folder());
     (cluster, held)
+}
+
+/// Puts the fixture's three data folders into `place`.
+pub fn unpack(place: &Path) {
+    let mut tar = Command::new("tar");
+    tar.arg("-xzf").arg(Path::new(FIXTURE).join("folders.tar.gz")).arg("-C").arg(place);
+    assert!(tar.status().unwrap().success());
 }
 
 #[tokio::test]
@@ -65,7 +70,7 @@ async fn folders_of_format_2_open_with_their_rows_timers_call_records_and_game()
     assert_eq!(String::from_utf8_lossy(&dead_letters).matches("\"ring\"").count(), 4);
 }
 
-async fn assert_holds_the_world(cluster: &Cluster) {
+pub async fn assert_holds_the_world(cluster: &Cluster) {
     let calls = std::fs::read(Path::new(FIXTURE).join("calls.json")).unwrap();
     let calls: Vec<Json> = serde_json::from_slice(&calls).unwrap();
     for player in 1..=4 {

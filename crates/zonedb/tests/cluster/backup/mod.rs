@@ -1,5 +1,6 @@
 //! Backup, restore and export, through the `zonedb` command.
 
+mod from_folders;
 mod games;
 mod looking_back;
 mod lost_site;

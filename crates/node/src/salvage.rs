@@ -1,0 +1,229 @@
+//! Rebuilds a world from the disks of its stopped nodes, for `zonedb restore --from-folders`.
+//!
+//! For each group it takes the replica that Raft would elect, whose log ends at the greatest term and index, and applies
+//! that whole log. Among a majority of current disks, that log has every committed entry. Its later entries depend only on
+//! what other groups had committed, so applying them too keeps the cut consistent.
+
+use crate::disk::{GroupId, Recovered, RecoveredGroup};
+use crate::log::{Base, Log};
+use crate::machine::Machine;
+use crate::record::Payload;
+use crate::replica::Stored;
+use std::collections::{BTreeMap, BTreeSet};
+use zonedb_directory::Directory;
+use zonedb_model::codec::{self, Malformed};
+use zonedb_model::map::Map;
+use zonedb_model::{Grid, Moment, NodeId, ShardId};
+use zonedb_shard::Shard;
+
+/// The best that has been found so far. It holds at most two states of each group, however many disks it is given.
+#[derive(Default)]
+pub struct Salvage {
+    /// The newest that any node had stored.
+    map: Option<Map>,
+    groups: BTreeMap<GroupId, Copies>,
+    /// Disks that cannot be read until some map has given the grid.
+    waiting: Vec<(String, NodeId, Recovered)>,
+    warnings: Vec<String>,
+}
+
+/// A world as its disks had it. If they lacked committed transactions, its shards need [`Shard::mend`].
+pub struct Salvaged {
+    /// The newest map that any disk had.
+    pub map: Map,
+    /// Every shard on that map, in order.
+    pub shards: Vec<Shard>,
+    /// What was damaged, and what may have been lost.
+    pub warnings: Vec<String>,
+}
+
+#[derive(Default)]
+struct Copies {
+    /// The replica whose log ends latest.
+    replayed: Option<Replayed>,
+    /// The latest checkpoint that no log leads on from, with its index. Its log was damaged, or it is a snapshot that
+    /// was being installed.
+    checkpoint: Option<(u64, Machine)>,
+    /// The nodes that had a whole replica which was not in doubt.
+    witnesses: BTreeSet<NodeId>,
+}
+
+/// A replica with its whole log applied.
+struct Replayed {
+    disk: String,
+    log: Log,
+    /// The last entry that the replica knew to be committed.
+    commit: Base,
+    machine: Machine,
+}
+
+impl Salvage {
+    /// Takes what is best on the disk of `node`. All disks must be of one cluster. It fails if this one has committed
+    /// other transactions than an earlier one.
+    pub fn add(&mut self, name: &str, node: NodeId, disk: Recovered) -> Result<(), String> {
+        let map: Option<Map> = disk.map.as_deref().and_then(|bytes| codec::decode(bytes).ok());
+        self.warnings
+            .extend((map.is_none() && disk.groups.is_empty()).then(|| format!("{name} holds nothing")));
+        self.map = self.map.take().into_iter().chain(map).max_by_key(|map| map.version);
+        self.waiting.push((name.to_owned(), node, disk));
+        let Some(grid) = self.map.as_ref().map(|map| map.world.grid) else { return Ok(()) };
+        for (name, node, disk) in std::mem::take(&mut self.waiting) {
+            for (group, stored) in disk.groups {
+                self.add_replica(&name, node, group, grid, stored)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a shard has no copy and is not among `empty`, or has one and is.
+    pub fn finish(mut self, empty: &[ShardId]) -> Result<Salvaged, String> {
+        let mut map = self.map.take().ok_or("none of the folders has a cluster's map")?;
+        if let Some(Machine::Directory(Some(directory))) = self.take_best(GroupId::DIRECTORY)
+            && directory.map().version > map.version
+        {
+            map = directory.map().clone();
+        }
+        if let Some(shard) = empty.iter().find(|shard| map.placement_of((**shard).into()).is_none()) {
+            return Err(format!("--empty-shard names {shard}, but the world has no such shard"));
+        }
+        let (mut shards, mut missing, mut unsure) = (Vec::new(), Vec::new(), Vec::new());
+        for id in map.shards() {
+            let witnesses = self.groups.get(&id.into()).map_or(0, |copies| copies.witnesses.len());
+            match (self.take_best(id.into()), empty.contains(&id)) {
+                (Some(Machine::Shard(_)), true) => {
+                    return Err(format!(
+                        "the folders have a copy of shard {id}: leave it out of --empty-shard"
+                    ));
+                }
+                (Some(Machine::Shard(shard)), false) => {
+                    unsure.extend((2 * witnesses < map.world.replicas.into()).then_some(id));
+                    shards.push(*shard);
+                }
+                (_, true) => shards.push(Shard::new(id, map.world.grid)),
+                (_, false) => missing.push(id),
+            }
+        }
+        if !missing.is_empty() {
+            let holders = missing.iter().flat_map(|shard| map.placement(*shard).nodes());
+            let (holders, missing) = (list(BTreeSet::from_iter(holders)), list(missing));
+            self.warnings.push(format!(
+                "the folders have no copy of shards {missing}. Add the folders of nodes {holders}, or give up all the \
+                 rows of those shards with --empty-shard {missing}"
+            ));
+            return Err(self.warnings.join("; "));
+        }
+        if let Some(shard) = shards.iter().find(|shard| shard.game_version() > map.game_version) {
+            return Err(format!(
+                "shard {} has used version {} of the game, which none of the folders has: add the folder of another node",
+                shard.id(),
+                shard.game_version()
+            ));
+        }
+        self.warnings.extend((!unsure.is_empty()).then(|| {
+            format!(
+                "the folders have too few whole replicas of shards {} to be sure of every call that was confirmed",
+                list(unsure)
+            )
+        }));
+        self.warnings.extend((!empty.is_empty()).then(|| format!("shards {} begin empty", list(empty))));
+        Ok(Salvaged { map, shards, warnings: self.warnings })
+    }
+
+    fn add_replica(
+        &mut self,
+        name: &str,
+        node: NodeId,
+        group: GroupId,
+        grid: Grid,
+        disk: RecoveredGroup,
+    ) -> Result<(), String> {
+        let (copies, checkpoint) = (self.groups.entry(group).or_default(), disk.checkpoint.clone());
+        let stored = Stored::read(group, grid, disk, Default::default(), Moment::default());
+        let is_doubted = stored.as_ref().is_ok_and(|it| it.doubt.is_some());
+        match stored.and_then(|stored| Replayed::new(name, stored)) {
+            Ok(Some(found)) if found.log.end().index == 0 => return Ok(()),
+            Ok(Some(found)) => {
+                copies.witnesses.extend((!is_doubted).then_some(node));
+                return copies.add_replayed(group, found);
+            }
+            Ok(None) => {}
+            Err(Malformed) => self.warnings.push(format!("the replica of {group} in {name} is damaged")),
+        }
+        // A checkpoint at entry 1 has no transaction of this cluster, and a failed restore of another may have left it.
+        if let Some(Ok((cover, machine))) = checkpoint.map(|bytes| Machine::restore(group, grid, &bytes))
+            && cover.index > copies.checkpoint.as_ref().map_or(1, |(index, _)| *index)
+        {
+            copies.checkpoint = Some((cover.index, machine));
+        }
+        Ok(())
+    }
+
+    fn take_best(&mut self, group: GroupId) -> Option<Machine> {
+        let Copies { replayed, checkpoint, .. } = self.groups.remove(&group)?;
+        match (replayed, checkpoint) {
+            // A checkpoint is committed, so a log that lacks its state is behind it or was to be replaced.
+            (Some(it), Some((index, machine))) if !leads_on_from(&it.log, index, &machine) => Some(machine),
+            (Some(it), _) => Some(it.machine),
+            (None, checkpoint) => checkpoint.map(|(_, machine)| machine),
+        }
+    }
+}
+
+impl Copies {
+    fn add_replayed(&mut self, group: GroupId, found: Replayed) -> Result<(), String> {
+        if let Some(best) =
+            self.replayed.as_ref().filter(|it| it.contradicts(&found) || found.contradicts(it))
+        {
+            return Err(format!(
+                "{} and {} have committed different transactions in {group}, so they have run in different copies of the \
+                 world: give the folders of only one",
+                best.disk, found.disk
+            ));
+        }
+        if self.replayed.as_ref().is_none_or(|best| best.log.end() < found.log.end()) {
+            self.replayed = Some(found);
+        }
+        Ok(())
+    }
+}
+
+impl Replayed {
+    /// Returns `None` if the log does not lead on from the checkpoint.
+    fn new(disk: &str, stored: Stored) -> Result<Option<Self>, Malformed> {
+        let Stored { log, mut machine, applied, commit, .. } = stored;
+        if !leads_on_from(&log, applied, &machine) {
+            return Ok(None);
+        }
+        for slot in (applied + 1..).map_while(|index| log.slot(index)) {
+            match (slot.payload(), &mut machine) {
+                (Payload::Batch(batch), Machine::Shard(shard)) => shard.apply(&batch.share(&slot.record))?,
+                (Payload::Founding(state), Machine::Directory(directory)) => {
+                    *directory = Some(Box::new(Directory::restore(state)?));
+                }
+                (Payload::Command(command), Machine::Directory(Some(directory))) => {
+                    _ = directory.apply(command)
+                }
+                _ => {}
+            }
+        }
+        let commit = log.base_at(commit).expect("a log holds what it has committed");
+        Ok(Some(Self { disk: disk.to_owned(), log, commit, machine }))
+    }
+
+    fn contradicts(&self, other: &Self) -> bool {
+        self.log.contradicts(self.commit.id.index, other.commit.position, other.commit.stamp)
+    }
+}
+
+/// Whether the log has passed through this state, which was committed at `index`.
+fn leads_on_from(log: &Log, index: u64, machine: &Machine) -> bool {
+    match (log.base_at(index), machine) {
+        (Some(at), Machine::Shard(shard)) => (at.position, at.stamp) == (shard.position(), shard.stamp()),
+        _ => index <= log.end().index,
+    }
+}
+
+/// Joins them with commas, as a flag takes them.
+fn list(items: impl IntoIterator<Item = impl ToString>) -> String {
+    Vec::from_iter(items.into_iter().map(|item| item.to_string())).join(",")
+}

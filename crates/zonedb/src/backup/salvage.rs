@@ -1,0 +1,28 @@
+//! `zonedb restore --from-folders`: rebuilds a world from the data folders of its stopped nodes.
+
+use crate::disk::Remains;
+use anyhow::{Result, anyhow, ensure};
+use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
+use zonedb_backup::Restored;
+use zonedb_model::{ShardId, Timestamp};
+use zonedb_node::salvage::{Salvage, Salvaged};
+
+/// Reads one folder at a time, and changes none. The shards in `empty` have no copy, and begin with nothing.
+pub fn rebuild(folders: &[PathBuf], empty: &[ShardId]) -> Result<Restored> {
+    let (mut salvage, mut first) = (Salvage::default(), None);
+    for folder in folders {
+        let name = folder.display().to_string();
+        let Remains { node, cluster, recovered, damage } = Remains::read(folder)?;
+        if let Some(cluster) = cluster {
+            let (known, other) = first.get_or_insert((cluster, name.clone()));
+            ensure!(cluster == *known, "{name} is of cluster {cluster}, but {other} is of cluster {known}");
+        }
+        if let Some(why) = damage {
+            eprintln!("warning: the log in {name} is damaged ({why}), so only its checkpoints can be used");
+        }
+        salvage.add(&name, node, recovered).map_err(|why| anyhow!(why))?;
+    }
+    let Salvaged { map, shards, warnings } = salvage.finish(empty).map_err(|why| anyhow!(why))?;
+    Ok(Restored::salvaged(&map, shards, Timestamp::default() + UNIX_EPOCH.elapsed()?, warnings))
+}
