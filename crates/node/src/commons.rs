@@ -13,6 +13,7 @@ use crate::peers::Peers;
 use crate::scheduler::{Scheduler, Work};
 use crate::search::Search;
 use crate::shared::Shared;
+use crate::trust::Trust;
 use crate::wire::{Health, Item};
 use crate::writes::Writes;
 use rand::rngs::SmallRng;
@@ -93,6 +94,7 @@ pub struct Commons {
     pub shared: Shared,
     pub peers: Peers,
     pub incarnations: Incarnations,
+    pub trust: Trust,
     pub writes: Writes,
     pub effects: Vec<Effect>,
     /// Items from this node to itself.
@@ -142,6 +144,7 @@ impl Commons {
             game: None,
             shared: Shared::default(),
             incarnations: Incarnations::default(),
+            trust: Trust::default(),
             writes: Writes::default(),
             effects: Vec::new(),
             loopback: Vec::new(),

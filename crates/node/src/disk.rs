@@ -76,6 +76,8 @@ pub enum DiskOp {
     Map(Bytes),
     /// Replaces the node's table of the latest process of each node.
     Incarnations(Bytes),
+    /// Replaces the record that the node stores once a second.
+    Trust(Bytes),
 }
 
 /// All that a disk held at start. The default is an empty disk.
@@ -83,6 +85,7 @@ pub enum DiskOp {
 pub struct Recovered {
     pub map: Option<Bytes>,
     pub incarnations: Option<Bytes>,
+    pub trust: Option<Bytes>,
     pub groups: BTreeMap<GroupId, RecoveredGroup>,
 }
 
@@ -124,6 +127,7 @@ impl Recovered {
             DiskOp::State(group, state) => self.groups.entry(group).or_default().state = Some(state),
             DiskOp::Map(map) => self.map = Some(map),
             DiskOp::Incarnations(table) => self.incarnations = Some(table),
+            DiskOp::Trust(record) => self.trust = Some(record),
         }
     }
 }

@@ -13,7 +13,7 @@
 
 use crate::api::Effect;
 use crate::stamp_clock::StampClock;
-use crate::wire::{Header, Health, Item};
+use crate::wire::{Header, Health, Item, Versions};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::fencing::Incarnation;
@@ -60,6 +60,8 @@ struct Link {
     is_blocked: bool,
     unfit_at: Moment,
     incarnation: Incarnation,
+    /// The answer to those in its last header.
+    versions: Versions,
     /// How far its wall clock was behind this node's in its last header.
     lag: Option<Duration>,
     /// When that header came, and its `time`.
@@ -188,7 +190,7 @@ impl Peers {
         self.clock.read(self.last_input)
     }
 
-    pub fn on_header(&mut self, from: NodeId, header: &Header) {
+    pub fn on_header(&mut self, from: NodeId, header: &Header, answer: Versions) {
         self.clock.hear(header.clock);
         let (now, link) = (self.waking, self.links.entry(from).or_default());
         link.hear(now);
@@ -199,7 +201,7 @@ impl Peers {
         link.mutual = link.mutual.max(Moment(now.0.saturating_sub(header.silence.as_micros() as u64)));
         (link.time, link.lag) = (Some((self.last_input, header.time)), Some(self.badge.time - header.time));
         self.undated.push((from, *header));
-        link.health = header.health;
+        (link.health, link.versions) = (header.health, answer);
         self.changed |= std::mem::replace(&mut link.is_blocked, header.is_blocked) != header.is_blocked;
         if header.health != Health::Well {
             link.unfit_at = now;
@@ -451,6 +453,7 @@ impl Link {
             history,
             incarnation,
             map_version,
+            versions: self.versions,
             silence,
             health,
             shares,

@@ -36,6 +36,7 @@ pub struct Header {
     pub history: HistoryId,
     /// The sender's.
     pub incarnation: Incarnation,
+    pub versions: Versions,
     pub map_version: u64,
     /// The time that the sender goes by, less any jump ahead that it doubts.
     pub time: zonedb_model::Timestamp,
@@ -62,7 +63,7 @@ pub struct Header {
 
 impl Header {
     /// It has a fixed size, so that it can be filled in after the items.
-    pub const BYTES: usize = 72;
+    pub const BYTES: usize = 72 + Versions::BYTES;
 
     pub fn write(&self, mut out: &mut [u8]) {
         out.put_u64_le(self.history.0);
@@ -70,6 +71,7 @@ impl Header {
         out.put_u64_le(self.incarnation.start);
         out.put_u32_le(self.incarnation.address);
         out.put_u32_le(self.incarnation.nonce);
+        self.versions.write(&mut out);
         out.put_u64_le(self.map_version);
         out.put_u64_le(self.clock.0);
         out.put_u64_le(self.time.0);
@@ -94,6 +96,7 @@ impl Header {
                 address: head.get_u32_le(),
                 nonce: head.get_u32_le(),
             },
+            versions: Versions::read(&mut head),
             map_version: head.get_u64_le(),
             clock: Stamp(head.get_u64_le()),
             time: zonedb_model::Timestamp(head.get_u64_le()),
@@ -108,6 +111,43 @@ impl Header {
             is_confirmed: head[0] & 8 != 0,
         };
         Ok((header, items))
+    }
+}
+
+/// How far a disk has come: the incarnation that last wrote it, and a count that rises once a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DiskVersion {
+    pub moves: u32,
+    pub start: u64,
+    pub count: u32,
+}
+
+/// What two nodes tell each other of their disks, so that each can notice that its own has gone back.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Versions {
+    /// A version that the sender has synced, or the default one.
+    pub own: DiskVersion,
+    /// The greatest that the sender has heard of the receiver's disk. `None` until it has had a header from the receiver.
+    pub heard: Option<DiskVersion>,
+}
+
+impl Versions {
+    const BYTES: usize = 33;
+
+    fn write(self, out: &mut impl BufMut) {
+        for DiskVersion { moves, start, count } in [self.own, self.heard.unwrap_or_default()] {
+            out.put_u32_le(moves);
+            out.put_u64_le(start);
+            out.put_u32_le(count);
+        }
+        out.put_u8(self.heard.is_some().into());
+    }
+
+    fn read(head: &mut impl Buf) -> Self {
+        let mut version =
+            || DiskVersion { moves: head.get_u32_le(), start: head.get_u64_le(), count: head.get_u32_le() };
+        let (own, heard) = (version(), version());
+        Self { own, heard: (head.get_u8() != 0).then_some(heard) }
     }
 }
 

@@ -565,6 +565,7 @@ impl Node {
                 )
             }
             Order::Override { without } | Order::OverrideKeepingMap { without } => {
+                self.commons.trust.waive(&without);
                 let mut groups = self.replicas.groups();
                 groups.sort_unstable();
                 groups.retain(|group| {

@@ -275,6 +275,14 @@ impl Node {
         }
     }
 
+    /// At every tick.
+    pub(super) fn tend_trust(&mut self) {
+        let node = &mut self.commons;
+        if self.identity.is_held() && !self.stopped {
+            node.trust.tick(node.now, node.peers.badge.incarnation, &mut node.writes);
+        }
+    }
+
     fn take_over(&mut self) {
         let (here, listed) = (self.address_hash(), self.listed_address_hash());
         let last_ran_here =

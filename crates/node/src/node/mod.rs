@@ -17,6 +17,7 @@ use crate::disk::{CheckpointJob, DiskOp, GroupId, Recovered, WriteId};
 use crate::incarnations::Incarnations;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
+use crate::trust::Trust;
 use crate::wire::Health;
 use bytes::Bytes;
 use rand::Rng;
@@ -80,6 +81,7 @@ impl Node {
         let mut commons = Commons::new(config, map.map(Atlas::new).unwrap_or_default(), now, wall);
         commons.busy_until = now + WARM_UP;
         commons.incarnations = Incarnations::restore(recovered.incarnations.as_deref());
+        commons.trust = Trust::restore(recovered.trust.as_deref());
         let identity = identity::Identity::new(commons.random.random());
         let cluster = cluster::Cluster::new(load, commons.atlas.version(), recovered.groups);
         let mut node = Self {
@@ -380,6 +382,7 @@ impl Node {
         self.commons.review_time();
         self.commons.peers.tick(&mut self.commons.effects);
         self.probe();
+        self.tend_trust();
         if self.identity.is_held() || self.map().is_none() {
             self.announce_address();
             self.keep_in_touch();
@@ -486,7 +489,8 @@ impl Node {
     /// [`Node::flush`], when that log would be the same as one that had been given all its writes.
     pub fn transcribe(&self) -> Vec<DiskOp> {
         let map = self.map().map(|map| DiskOp::Map(codec::encode(map).into()));
-        let own = map.into_iter().chain([self.commons.incarnations.transcribe()]);
+        let own =
+            map.into_iter().chain([self.commons.incarnations.transcribe(), self.commons.trust.transcribe()]);
         own.chain(self.cluster.transcribe_unclaimed())
             .chain(self.replicas.iter().flat_map(Replica::transcribe))
             .collect()

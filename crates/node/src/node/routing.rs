@@ -156,7 +156,8 @@ impl Node {
         }
         self.ask_for_map(from, header.map_version);
         if self.map().is_some() {
-            self.commons.peers.on_header(from, &header);
+            let answer = self.commons.trust.exchange(from, header.versions, &self.commons.writes);
+            self.commons.peers.on_header(from, &header, answer);
             for item in codec::each(items).flatten() {
                 if matches!(&item, Item::Note { vector, .. } if !self.merge(from, vector)) {
                     return;

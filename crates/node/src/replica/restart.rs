@@ -321,7 +321,7 @@ impl Replica {
             founders: founders.as_ref(),
             mapped: &inquiry.mapped,
             is_retired: &|seat| node.is_retired(self.group, seat.replica),
-            is_waived: &|seat| self.standing.waived.contains(&seat.node),
+            is_waived: &|seat| self.standing.waived.contains(&seat.node) && node.trust.is_waived(seat.node),
             is_beside: &|seat| is_beside(node, seat),
         };
         if inquiry.hearing.is_enough(&outlook) && self.awaited_folders(node).is_empty() {

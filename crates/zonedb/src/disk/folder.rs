@@ -24,7 +24,7 @@ use std::time::SystemTime;
 use zonedb_model::{HistoryId, NodeId};
 
 /// Rises whenever an earlier release would misread what this one stores.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 /// A folder of this format is converted when it is first opened. Its files have no labels.
 const OLDEST_FORMAT: u32 = 2;
 pub(super) const IDENTITY: &str = "identity.toml";

@@ -32,6 +32,7 @@ pub const HEADER_BYTES: usize = LABEL_BYTES + 69;
 const NODE: u64 = 1 << 32;
 const MAP: &[u8] = b"map";
 const INCARNATIONS: &[u8] = b"incarnations";
+const TRUST: &[u8] = b"trust";
 const STATE: &[u8] = b"state";
 /// No record is below this. raft-engine may forget a trim of records that it has rewritten.
 const TRIM_POINT: &[u8] = b"floor";
@@ -59,6 +60,7 @@ impl MessageExt for Record {
 pub struct Contents {
     map: Option<Bytes>,
     incarnations: Option<Bytes>,
+    trust: Option<Bytes>,
     groups: Vec<(GroupId, Option<Bytes>, u64, Vec<Bytes>)>,
     trim_points: HashMap<GroupId, u64>,
 }
@@ -109,11 +111,11 @@ impl Log {
 
     /// All that the log holds. It mends the ends of the newest files, and writes nothing else.
     pub fn peek(folder: &Path, medium: &Medium, synced: &Lengths) -> anyhow::Result<Contents> {
-        let (log, Recovered { map, incarnations, groups }) = Self::recover(folder, medium, synced)?;
+        let (log, Recovered { map, incarnations, trust, groups }) = Self::recover(folder, medium, synced)?;
         medium.check()?;
         anyhow::ensure!(groups.values().all(|group| !group.corrupt), "some records are corrupt");
         let groups = groups.into_iter().map(|(id, it)| (id, it.state, it.first, it.records)).collect();
-        Ok(Contents { map, incarnations, groups, trim_points: log.trim_points })
+        Ok(Contents { map, incarnations, trust, groups, trim_points: log.trim_points })
     }
 
     /// It may leave operations staged.
@@ -178,6 +180,7 @@ impl Log {
             DiskOp::State(group, state) => self.batch.put(number(group), STATE.to_vec(), state.into()),
             DiskOp::Map(map) => self.batch.put(NODE, MAP.to_vec(), map.into()),
             DiskOp::Incarnations(table) => self.batch.put(NODE, INCARNATIONS.to_vec(), table.into()),
+            DiskOp::Trust(record) => self.batch.put(NODE, TRUST.to_vec(), record.into()),
         }
     }
 
@@ -223,6 +226,7 @@ impl Log {
         let mut recovered =
             Recovered { map: self.engine.get(NODE, MAP).map(Into::into), ..Recovered::default() };
         recovered.incarnations = self.engine.get(NODE, INCARNATIONS).map(Into::into);
+        recovered.trust = self.engine.get(NODE, TRUST).map(Into::into);
         let groups = self.engine.raft_groups().into_iter().filter_map(|number| number.checked_sub(1));
         for group in groups.filter_map(|number| u16::try_from(number).ok()).map(GroupId) {
             let point =

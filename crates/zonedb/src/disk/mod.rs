@@ -387,7 +387,9 @@ fn weight(write: &Write) -> usize {
 fn weight_of(op: &DiskOp) -> usize {
     let bytes = match op {
         DiskOp::Append { records, .. } => records.iter().map(Bytes::len).sum(),
-        DiskOp::State(_, bytes) | DiskOp::Map(bytes) | DiskOp::Incarnations(bytes) => bytes.len(),
+        DiskOp::State(_, bytes) | DiskOp::Map(bytes) | DiskOp::Incarnations(bytes) | DiskOp::Trust(bytes) => {
+            bytes.len()
+        }
         DiskOp::Trim { .. } | DiskOp::Clear(_) => 0,
     };
     size_of::<DiskOp>() + bytes

@@ -30,7 +30,7 @@ pub struct Memory {
 
 /// Whether these operations hold nothing of a world. Such a log must not take the place of files that somebody has put back.
 pub fn is_blank(log: &[DiskOp]) -> bool {
-    log.iter().all(|op| matches!(op, DiskOp::Incarnations(_)))
+    log.iter().all(|op| matches!(op, DiskOp::Incarnations(_) | DiskOp::Trust(_)))
 }
 
 /// A failed attempt uses none of the memory up.

@@ -192,6 +192,7 @@ impl Rig {
         let history = self.hosts[to].node.as_ref().unwrap().map().unwrap().world.history;
         let mut packet = vec![0; Header::BYTES];
         Header {
+            versions: Default::default(),
             time: zonedb_model::Timestamp(u64::MAX),
             wall: zonedb_model::Timestamp(1_800_000_000_000_000 + self.now.0),
             history,
