@@ -132,7 +132,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [logic-204](bugs/logic-204-stuffed-table-fails-a-reply.md) | A reply that lists a table which strangers have stuffed ends its exchange halfway | partly fixed |
 | [logic-322](bugs/logic-322-import-of-a-folder-finds-a-file.md) | An import of `./prices/` got `prices.ts` | fixed |
 | [promises-321](bugs/promises-321-unchanged-cells-are-sent.md) | Two kinds of write that change no column of a query are still sent as updates | fixed |
-| [queries-150](bugs/queries-150-access-ends-by-the-clocks.md) | If clocks disagree, a member hears its guild from before its admission or after its expulsion | partly fixed |
+| [queries-150](bugs/queries-150-access-ends-by-the-clocks.md) | If clocks disagree, a member hears its guild from before its admission or after its expulsion | fixed |
 | [queries-151](bugs/queries-151-joining-zone-has-lost-the-past.md) | A zone that has lost the past joins beyond a pivot, with no reset | fixed |
 | [queries-180](bugs/queries-180-frontier-lacks-the-deleting-zone.md) | A frontier lacks the zone that deleted a newly named row | fixed |
 | [queries-260](bugs/queries-260-zone-is-ahead-of-the-shared-table.md) | A frame shows a zone ahead of the shared version that it used, or part of one version | fixed |

@@ -1,6 +1,6 @@
 # queries-150: If clocks disagree, a member hears its guild from before its admission or after its expulsion
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -44,3 +44,9 @@ Packets between nodes grow by 8 bytes, and the directory's writer exchanges 20 h
 
 An independent review restarted nodes with wrong clocks. It found [queries-531](queries-531-restart-stamps-below-another-log.md), and that the remaining case needs no restart of the whole cluster: with one replica, one node is enough. The proof holds for that too, since only its wall clock tells such a node how long it was down.
 It read the other uses of logical timestamps. Backups go by wall time, acknowledgements need only that a taking follows its envelope, and a folder of an earlier release raises the clock to its own timestamps.
+
+## The second fix
+
+The last case is gone, at the price that the first fix refused: after all nodes restart, every zone waits for every node. [The roll call](../roll-call.md) has the design.
+The gateways' reports of their latest timestamp are deleted, with their two tests. `a_zone_that_restarts_cut_off_with_a_slow_clock_stamps_no_lower_than_the_others` now passes.
+The gateway's expected failure is deleted, because it made up two logs with different clocks, which nodes no longer write.

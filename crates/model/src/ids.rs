@@ -47,6 +47,19 @@ numbers! {
     SessionId(u64);
     /// Drawn at random when a cluster is founded. Positions of different histories are unrelated. Below 2^53.
     HistoryId(u64);
+    /// Drawn at random when a cluster's logical clock is started, which happens after all its nodes have stopped. So two
+    /// worlds that start from copies of the same folders differ in it. Below 2^53.
+    TimelineId(u64);
+}
+
+impl TimelineId {
+    /// No clock has this id. It stands for what a backup held before backups had timelines.
+    pub const NONE: Self = Self(0);
+
+    /// An id that is made of random bits.
+    pub fn draw(bits: u64) -> Self {
+        Self((bits >> 11).max(1))
+    }
 }
 
 /// Stays the same for a table's name when the game is published again. `schema::encoding` says how it is written.

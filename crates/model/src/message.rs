@@ -8,7 +8,7 @@ use crate::map::{GatewayReport, MapUpdate};
 use crate::operator::{NodeReport, Order, Response};
 use crate::request::{PresenceAck, PresenceReport, Relay, Reply, Request};
 use crate::shared::CopyMessage;
-use crate::{EdgeId, GatewayId, Key, NodeId, RowId, SessionId, ShardId, Stamp};
+use crate::{EdgeId, GatewayId, Key, NodeId, RowId, SessionId, ShardId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -97,7 +97,4 @@ pub enum Message {
         session: SessionId,
         number: u64,
     },
-    /// From a gateway to every node, twice a second: the latest logical timestamp in its mirrors. Nodes that cannot reach
-    /// each other keep their clocks above it (R7).
-    LatestStamp(Stamp),
 }

@@ -75,7 +75,7 @@ pub enum Response {
         map_version: u64,
         branch: crate::fencing::Branch,
     },
-    Report(NodeReport),
+    Report(Box<NodeReport>),
     /// The groups that were waiting for those nodes.
     Overridden(Vec<Group>),
     Overview(Overview),
@@ -111,6 +111,10 @@ pub struct NodeReport {
     pub is_joining: bool,
     /// Most of the nodes that it hears agree on a time that is far from its own.
     pub has_wrong_clock: bool,
+    /// It has replicas, and has not got the logical clock since it started. So it writes no zone.
+    pub lacks_clock: bool,
+    /// From the directory's writer only: the nodes that must answer before it starts that clock.
+    pub roll_call: Box<[NodeId]>,
     /// It has been told to stop, and is handing its writers over.
     pub stopping: bool,
     /// Every replica that it has.
@@ -178,6 +182,8 @@ pub enum StallCause {
     NoGame,
     /// The writer's node lacks the version of the shared tables that the zone has used.
     NoSharedTables,
+    /// The leader's node has not got the logical clock since it started.
+    NoLogicalClock,
     /// The writer declines calls because a queue or its log is at its limit.
     Overloaded,
     /// The leader is taking over or handing over.
@@ -206,6 +212,7 @@ impl StallCause {
             Self::Unreplicated { .. } => "unreplicated",
             Self::NoGame => "no_game",
             Self::NoSharedTables => "no_shared_tables",
+            Self::NoLogicalClock => "no_logical_clock",
             Self::Overloaded => "overloaded",
             Self::ChangingWriter => "changing_writer",
             Self::Timers => "timers",
@@ -240,6 +247,9 @@ impl fmt::Display for Stall {
             StallCause::DiskFull => "its writer's disk is full or failing",
             StallCause::NoGame => "its writer's node has not loaded the game that it needs",
             StallCause::NoSharedTables => "its writer's node waits for a copy of the shared tables",
+            StallCause::NoLogicalClock => {
+                "its leader's node waits for the logical clock, which starts once every node with a replica is running"
+            }
             StallCause::Overloaded => {
                 "its writer declines calls, because its log or its queue of writes is full"
             }

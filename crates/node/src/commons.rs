@@ -182,6 +182,11 @@ impl Commons {
         self.agreed.is_unsure()
     }
 
+    /// Whether other clocks leave no doubt of its own.
+    pub fn is_time_confirmed(&self) -> bool {
+        !self.is_time_unknown() && !self.is_time_undecided()
+    }
+
     /// Takes a reading of the wall clock. The node goes by it unless the other nodes' clocks show it to be wrong.
     pub fn set_wall(&mut self, reading: Timestamp) {
         if self.agreed.notice_jump((self.now, reading)) {

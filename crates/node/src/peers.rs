@@ -12,7 +12,7 @@
 //! period on top of both timeouts, so that one stall after another cannot keep its groups electing for ever.
 
 use crate::api::Effect;
-use crate::stamp_clock::StampClock;
+use crate::stamp_clock::{Reading, StampClock};
 use crate::wire::{Header, Health, Item, Versions};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -187,11 +187,10 @@ impl Peers {
 
     /// The logical timestamp of a transaction that is made now.
     pub fn stamp(&self) -> Stamp {
-        self.clock.read(self.last_input)
+        self.clock.read(self.last_input).expect("only a writer asks, and it has the clock").stamp
     }
 
     pub fn on_header(&mut self, from: NodeId, header: &Header, answer: Versions) {
-        self.clock.hear(header.clock);
         let (now, link) = (self.waking, self.links.entry(from).or_default());
         link.hear(now);
         if std::mem::replace(&mut link.incarnation, header.incarnation) != header.incarnation {
@@ -427,7 +426,7 @@ impl Link {
         true
     }
 
-    fn send(&mut self, to: NodeId, badge: Badge, now: Moment, clock: Stamp) -> Effect {
+    fn send(&mut self, to: NodeId, badge: Badge, now: Moment, clock: Option<Reading>) -> Effect {
         let Badge {
             time,
             wall,

@@ -6,6 +6,7 @@
 use crate::disk::GroupId;
 use crate::log::{Base, EntryId};
 use crate::members::Members;
+pub use crate::stamp_clock::Reading;
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use zonedb_model::codec::{self, Malformed};
 use zonedb_model::fencing::{CrashVector, Incarnation};
 use zonedb_model::schema::Game;
 use zonedb_model::shared::Version;
-use zonedb_model::{HistoryId, Moment, NodeId, ReplicaId, ShardId, Stamp};
+use zonedb_model::{HistoryId, Moment, NodeId, ReplicaId, ShardId, Stamp, TimelineId};
 use zonedb_shard::{Ack, BorderUpdate, Envelope};
 
 /// How fit a node is to be a writer, best first.
@@ -57,13 +58,13 @@ pub struct Header {
     pub shares: bool,
     /// The sender's disk is full or has hung, so it will acknowledge no new entry.
     pub is_blocked: bool,
-    /// The reading of the sender's clock for logical timestamps, or 0 if that does not run yet.
-    pub clock: Stamp,
+    /// The reading of the sender's clock for logical timestamps, if that runs.
+    pub clock: Option<Reading>,
 }
 
 impl Header {
     /// It has a fixed size, so that it can be filled in after the items.
-    pub const BYTES: usize = 72 + Versions::BYTES;
+    pub const BYTES: usize = 80 + Versions::BYTES;
 
     pub fn write(&self, mut out: &mut [u8]) {
         out.put_u64_le(self.history.0);
@@ -73,7 +74,8 @@ impl Header {
         out.put_u32_le(self.incarnation.nonce);
         self.versions.write(&mut out);
         out.put_u64_le(self.map_version);
-        out.put_u64_le(self.clock.0);
+        out.put_u64_le(self.clock.map_or(0, |it| it.timeline.0));
+        out.put_u64_le(self.clock.map_or(0, |it| it.stamp.0));
         out.put_u64_le(self.time.0);
         out.put_u64_le(self.wall.0);
         out.put_u32_le(self.sent);
@@ -98,7 +100,8 @@ impl Header {
             },
             versions: Versions::read(&mut head),
             map_version: head.get_u64_le(),
-            clock: Stamp(head.get_u64_le()),
+            clock: Some(Reading { timeline: TimelineId(head.get_u64_le()), stamp: Stamp(head.get_u64_le()) })
+                .filter(|it| it.timeline != TimelineId::NONE),
             time: zonedb_model::Timestamp(head.get_u64_le()),
             wall: zonedb_model::Timestamp(head.get_u64_le()),
             sent: head.get_u32_le(),
@@ -220,6 +223,27 @@ pub enum Item {
     Preloading,
     /// A courier's item, or an answer to one, that goes through a third node.
     Relayed(Box<Relayed>),
+    Clock(ClockNote),
+}
+
+/// A question about the logical clock, or an answer that repeats its `nonce`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClockNote {
+    /// The sender lacks the clock. A receiver that lacks it too answers only a roll call.
+    Wanted {
+        nonce: u64,
+        is_roll_call: bool,
+    },
+    Running {
+        nonce: u64,
+        reading: Reading,
+    },
+    /// The sender has lacked the clock throughout this `life`. Every stamp in its logs is below `floor`.
+    Lacking {
+        nonce: u64,
+        life: u64,
+        floor: Stamp,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

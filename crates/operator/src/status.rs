@@ -1,7 +1,7 @@
 //! The cluster as its nodes tell it. It needs no directory, since that is when it is wanted most.
 
 use crate::{Error, Operator, RETRY_AFTER, Result};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
@@ -149,6 +149,27 @@ impl Status {
             .min_by_key(|report| report.silence)
     }
 
+    /// Says whom the world waits for, if every node that answers has started since the logical clock last ran.
+    pub fn wait_for_clock(&self) -> Option<String> {
+        let mut holders = self.reports.values().filter(|report| !report.replicas.is_empty()).peekable();
+        if holders.peek().is_none() || holders.any(|report| !report.lacks_clock) {
+            return None;
+        }
+        let silent =
+            self.map.groups().flat_map(|(_, it)| it.nodes()).filter(|it| !self.reports.contains_key(it));
+        let uncalled = self.reports.values().flat_map(|report| report.roll_call.iter().copied());
+        let awaited = BTreeSet::from_iter(silent.chain(uncalled));
+        let nodes = Vec::from_iter(awaited.iter().map(NodeId::to_string)).join(" ");
+        Some(if awaited.is_empty() {
+            "no zone writes until the directory has a writer with a confirmed time, which starts the logical clock".into()
+        } else {
+            format!(
+                "all nodes have restarted, so no zone writes until these answer the directory's writer: {nodes}. Start them, \
+                 or mend their network. If they are not running and will not be soon, run `zonedb stop-waiting {nodes}`"
+            )
+        })
+    }
+
     /// The first thing that an operator should put right, if there is one.
     pub fn trouble(&self) -> Option<String> {
         self.unreadiness().or_else(|| self.wrong_clock())
@@ -186,7 +207,7 @@ impl Status {
             _ => None,
         };
         let stall = |(group, _)| Some(format!("{group} {}", self.stall(group)?));
-        let stalled = self.map.groups().find_map(stall);
+        let stalled = self.wait_for_clock().or_else(|| self.map.groups().find_map(stall));
         stalled.or_else(|| self.reports.values().find_map(node_trouble)).or_else(|| self.group_trouble())
     }
 
@@ -228,7 +249,7 @@ impl Operator {
         let orders = of_nodes.chain(of_directory).filter(|(node, _)| !silent.contains(node));
         for (node, response) in self.order_each(orders, limit).await {
             match response {
-                Some(Response::Report(report)) => _ = reports.insert(node, report),
+                Some(Response::Report(report)) => _ = reports.insert(node, *report),
                 Some(Response::Overview(heard)) => overview = Some(heard),
                 _ => {}
             }

@@ -109,6 +109,10 @@ pub enum What {
     Outage {
         machines: [usize; 2],
     },
+    /// Every node restarts, and those of one machine are late.
+    RestartWithout {
+        machine: usize,
+    },
     CopyDisks,
     /// The nodes of each of these two share a machine.
     HarmDisks(Vec<usize>, Harm),

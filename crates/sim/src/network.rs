@@ -136,6 +136,7 @@ impl Network {
                     | Item::WriterFound { .. }
                     | Item::Preload(_)
                     | Item::Preloading
+                    | Item::Clock(_)
                     | Item::Burdens(_) => false,
                 };
                 (

@@ -4,7 +4,7 @@ use crate::agenda::{Event, Host};
 use crate::auditor::AUDITOR;
 use crate::disk::{Disk, Job};
 use crate::game;
-use crate::network::node_id;
+use crate::network::{node_id, node_index};
 use crate::revisions::{LATER_ROW, MISSING_CLAIM, WRONG_ARGUMENTS};
 use crate::scenario::Scenario;
 use crate::sim::{Process, Sim, trace};
@@ -102,7 +102,11 @@ impl Sim {
         if core.is_cramped() != (self.now < node.disk.cramped_until) {
             core.set_cramped(node.process.steady(self.now), !core.is_cramped());
         }
+        let had_clock = core.timeline().is_some();
         let has_sent = self.take_node_turn(index);
+        if !had_clock {
+            self.check_one_clock(index);
+        }
 
         let node = &self.nodes[index];
         let has_stopped = || node.core.as_ref().is_some_and(|core| core.has_stopped());
@@ -119,6 +123,17 @@ impl Sim {
             log.into_iter().for_each(|ops| self.nodes[index].disk.replace_log(ops));
         } else if node.disk_failed && self.now >= node.disk.full_until && has_stopped() {
             self.stop_node(index, self.now);
+        }
+    }
+
+    /// R7. A node that gets the logical clock gets the one that every other node with a replica has.
+    fn check_one_clock(&mut self, index: usize) {
+        let timeline = |index: usize| self.nodes[index].core.as_ref()?.timeline();
+        let (Some(own), Some(map)) = (timeline(index), self.newest_map()) else { return };
+        let holders = || map.groups().flat_map(|(_, placement)| placement.nodes()).map(node_index);
+        let rival = holders().find(|other| timeline(*other).is_some_and(|it| it != own));
+        if let Some(rival) = rival.filter(|_| holders().any(|holder| holder == index)) {
+            self.fail(format!("Node({index}) and Node({rival}) have different logical clocks (R7)"));
         }
     }
 

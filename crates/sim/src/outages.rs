@@ -73,7 +73,10 @@ impl Sim {
         let machines =
             [first, (first + self.dice.roll(1..count)) % count].map(|node| self.scenario.machines[node]);
         let (after, lasts) = (self.dice.span(200, 1_500), self.dice.span(4_000, 8_000));
-        self.schedule(after, What::Outage { machines }, lasts);
+        let is_total = self.dice.chance(0.2);
+        let what =
+            if is_total { What::RestartWithout { machine: machines[0] } } else { What::Outage { machines } };
+        self.schedule(after, what, lasts);
     }
 
     /// Every gateway restarts as the outage begins, while the clients are away. So their streams resume on gateways
@@ -109,6 +112,23 @@ impl Sim {
         let outage = self.outages.record.iter().rfind(|outage| outage.shard == Some(shared));
         if let Some((outage, held_until)) = outage.zip(self.network.feeds_held_until.get_mut(&shared)) {
             *held_until = outage.until.min(*held_until);
+        }
+    }
+
+    /// All nodes stop at once, and all but those of one machine start again. If that machine has any replica, L3 lets every
+    /// shard wait for it, and for no longer. The checker also holds those shards to commit nothing meanwhile (C8).
+    pub fn restart_without(&mut self, machine: usize, until: Moment) {
+        let (map, absent) =
+            (self.newest_map().expect("the world has been founded"), self.scenario.nodes_on(machine));
+        let is_awaited =
+            map.groups().any(|(_, it)| it.nodes().any(|node| absent.contains(&node_index(node))));
+        let (from, end) = (self.now, if is_awaited { until } else { self.now });
+        let outages =
+            map.groups().map(|(group, _)| Outage { shard: GroupId::from(group).shard(), from, until: end });
+        let outages = Vec::from_iter(outages);
+        self.outages.record.extend(outages);
+        for index in 0..self.nodes.len() {
+            self.stop_node(index, if absent.contains(&index) { until } else { from });
         }
     }
 

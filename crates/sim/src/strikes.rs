@@ -43,6 +43,7 @@ impl Sim {
             }
             What::DropPackets(gateway) => self.gateways[gateway].drops_until = until,
             What::Outage { machines } => self.put_out(machines, until),
+            What::RestartWithout { machine } => self.restart_without(machine, until),
             What::CopyDisks => self.nodes.iter_mut().for_each(|node| node.disk.take_copy()),
             What::HarmDisks(nodes, harm) => has_struck = self.harm(&nodes, harm, until),
             What::Destroy(nodes) => {

@@ -244,7 +244,6 @@ impl Feeds {
         if now >= self.next_renewal {
             self.next_renewal = now + RENEW_EVERY;
             self.renew(cx);
-            self.tell_latest_stamp(cx);
         }
     }
 
@@ -257,15 +256,6 @@ impl Feeds {
         for (node, feeds) in by_node {
             cx.cluster.reach(cx.now, node, &mut cx.effects);
             cx.effects.send(node, Message::FeedRequest(FeedRequest::Renew(feeds)));
-        }
-    }
-
-    /// A gateway may reach nodes that cannot reach each other, and its streams order their zones by these timestamps.
-    fn tell_latest_stamp(&self, cx: &mut Context) {
-        let mirrors = self.supplied.iter().filter_map(|shard| self.mirror(*shard));
-        let Some(latest) = mirrors.map(|it| it.history.stamp_at(it.head())).max() else { return };
-        for node in Vec::from_iter(cx.map().nodes.keys().copied()) {
-            cx.effects.send(node, Message::LatestStamp(latest));
         }
     }
 

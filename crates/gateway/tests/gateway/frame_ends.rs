@@ -473,15 +473,6 @@ fn a_frame_that_is_forced_past_many_changes_of_a_list_goes_through_its_keys_once
     assert!(both < 2 * apart, "a long list and many changes cost {both} ns together, and {apart} ns apart");
 }
 
-#[test]
-fn a_gateway_tells_the_nodes_the_latest_timestamp_that_it_has_seen() {
-    let mut world = watching(WEST, Some(key_at_home_in(EAST)), &["hall"]);
-    world.log(WEST).ahead = std::time::Duration::from_secs(100);
-    join(&mut world, None);
-    world.pass(1);
-    assert!(world.rig.latest_stamp.0 > 100_000_000);
-}
-
 /// The frame first needs the old ally. That one's zone joins it at the client's floor, by which time there is a new ally.
 #[test]
 fn a_frame_that_needs_other_rows_once_a_zone_has_joined_it_does_not_search_for_ever() {

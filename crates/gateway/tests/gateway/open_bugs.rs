@@ -4,22 +4,6 @@ use crate::logs::{at, text};
 use crate::resuming::*;
 use std::time::Duration;
 
-/// queries-150, which is open. The zones' nodes have not been in touch since those of one zone started, not even
-/// through a gateway.
-#[test]
-#[should_panic(expected = "it heard a secret")]
-fn a_new_member_hears_nothing_from_before_its_admission_if_the_guilds_zone_has_a_fast_clock() {
-    let guild = key_at_home_in(EAST);
-    let mut world = watching(WEST, None, &["hall"]);
-    found(&mut world, guild);
-    world.log(EAST).ahead = Duration::from_secs(4);
-    decree(&mut world, EAST, guild, "secret");
-    world.pass(2);
-    join(&mut world, Some(guild));
-    world.pass(3);
-    assert!(world.heard().is_empty(), "it heard a secret");
-}
-
 /// queries-261, which is open. All of it happens within 50 ms.
 #[test]
 #[should_panic(expected = "a change was skipped")]

@@ -24,7 +24,6 @@ pub struct Rig {
     /// What it says that calls have sent.
     pub sent: request::RowsSent,
     /// The last logical timestamp that the gateway has told the node.
-    pub latest_stamp: Stamp,
     replies: VecDeque<(Moment, Reply)>,
     /// But for renewals, which the rig answers.
     pub feed_requests: Vec<FeedRequest>,
@@ -81,7 +80,6 @@ impl Rig {
             now: Moment(0),
             latency,
             sent: request::RowsSent::Any,
-            latest_stamp: Stamp(0),
             replies: VecDeque::new(),
             feed_requests: Vec::new(),
             map_version: 0,
@@ -192,7 +190,6 @@ impl Rig {
                         self.hear(Message::FeedEvent(FeedEvent::Sent(sent)));
                     }
                     Effect::Send(_, Message::FeedRequest(request)) => self.feed_requests.push(request),
-                    Effect::Send(_, Message::LatestStamp(stamp)) => self.latest_stamp = stamp,
                     Effect::Send(_, Message::GatewayReport(report)) => self.reports.push(report),
                     Effect::Send(_, Message::PresenceReport(report)) => {
                         let PresenceReport { gateway, sent_at, made_after, unconfirmed, .. } = report;

@@ -456,6 +456,8 @@ impl Node {
             disk: node.writes.condition(node.now),
             is_damaged: self.is_damaged,
             has_wrong_clock: node.has_wrong_clock(node.me()),
+            lacks_clock: self.lacks_clock(),
+            roll_call: self.awaited_by_roll_call().into(),
             is_joining: self.map().is_some() && self.join_order().is_some(),
             stopping: self.stopping_since.is_some() && !node.writes.has_failed(),
             replicas,
@@ -537,7 +539,7 @@ impl Node {
             _ if !is_own_join && !matches!(from, Peer::Operator(_)) => return,
             Order::Status => {
                 let trimmed = self.replicas.iter().filter_map(Replica::trimmed).collect();
-                Response::Report(NodeReport { trimmed, ..self.report() })
+                Response::Report(Box::new(NodeReport { trimmed, ..self.report() }))
             }
             Order::ReadShared(wanted) => Response::Shared(self.commons.shared_page(wanted)),
             Order::Introduce => Response::Introduced {
@@ -566,6 +568,7 @@ impl Node {
             }
             Order::Override { without } | Order::OverrideKeepingMap { without } => {
                 self.commons.trust.waive(&without);
+                self.roll_call.stop_waiting_for(&without);
                 let mut groups = self.replicas.groups();
                 groups.sort_unstable();
                 groups.retain(|group| {

@@ -5,6 +5,7 @@ mod backup;
 mod cluster;
 mod identity;
 mod presence;
+mod roll_call;
 mod routing;
 mod searching;
 mod staging;
@@ -63,6 +64,7 @@ pub struct Node {
     addresses: addresses::Addresses,
     backup: backup::Backup,
     staging: staging::Staging,
+    roll_call: roll_call::RollCall,
     /// When each gateway last pinged.
     audience: FastMap<GatewayId, Moment>,
     round: Duration,
@@ -84,6 +86,7 @@ impl Node {
         commons.trust = Trust::restore(recovered.trust.as_deref());
         let identity = identity::Identity::new(commons.random.random());
         let cluster = cluster::Cluster::new(load, commons.atlas.version(), recovered.groups);
+        let roll_call = roll_call::RollCall::new(commons.random.random());
         let mut node = Self {
             commons,
             replicas: Replicas::default(),
@@ -92,6 +95,7 @@ impl Node {
             addresses: addresses::Addresses::default(),
             backup: backup::Backup::default(),
             staging: staging::Staging::default(),
+            roll_call,
             audience: FastMap::default(),
             round: Duration::from_millis(1),
             last_poll: now,
@@ -386,6 +390,7 @@ impl Node {
         if self.identity.is_held() || self.map().is_none() {
             self.announce_address();
             self.keep_in_touch();
+            self.seek_clock();
             self.search();
             self.share_burdens();
             self.commons.tend_shared();
@@ -482,6 +487,7 @@ impl Node {
             && self.identity.is_held()
             && self.stopping_since.is_none()
             && !self.commons.lacks_shared_tables()
+            && !self.lacks_clock()
             && self.replicas.iter().all(|replica| matches!(replica.role(), Role::Writer | Role::Follower))
     }
 

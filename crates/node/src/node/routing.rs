@@ -53,7 +53,6 @@ impl Node {
                 let ack = self.on_presence_report(report, None);
                 self.commons.send(from, Message::PresenceAck(ack));
             }
-            (Message::LatestStamp(stamp), Peer::Gateway(_)) => self.commons.peers.clock.recall(stamp),
             (Message::Relay(relay), _) => self.on_relay(from, relay),
             (Message::KicksTaken { gateway, kicks }, Peer::Gateway(_)) => {
                 self.commons.gateways.on_kicks_taken(gateway, &kicks)
@@ -158,6 +157,7 @@ impl Node {
         if self.map().is_some() {
             let answer = self.commons.trust.exchange(from, header.versions, &self.commons.writes);
             self.commons.peers.on_header(from, &header, answer);
+            header.clock.into_iter().for_each(|reading| self.on_clock_reading(from, reading));
             for item in codec::each(items).flatten() {
                 if matches!(&item, Item::Note { vector, .. } if !self.merge(from, vector)) {
                     return;
@@ -229,6 +229,7 @@ impl Node {
             }
             Item::Preload(game) => self.preload(sender, &game),
             Item::Relayed(relayed) => self.on_relayed(sender, relayed),
+            Item::Clock(note) => self.on_clock_note(sender, note),
             Item::Preloading => self.on_preloading(),
             Item::Burdens(burdens) => self.commons.burdens.hear(self.commons.now, &burdens),
             Item::Ack(ack) if exist(ack.from, ack.to) => {

@@ -60,7 +60,9 @@ impl Replica {
         if (starting || !self.caught_up) && self.is_level() {
             self.note_caught_up();
             match &self.machine {
-                Machine::Shard(_) if starting => self.start_writing(node),
+                Machine::Shard(_) if starting && node.peers.clock.timeline().is_some() => {
+                    self.start_writing(node)
+                }
                 Machine::Directory(_) if starting => self.start_planning(node),
                 _ => {}
             }

@@ -34,6 +34,11 @@ impl Replica {
         if self.is_handing_over() { None } else { self.planner.as_deref_mut() }
     }
 
+    /// Whether this replica writes the directory.
+    pub fn is_planning(&self) -> bool {
+        self.planner.is_some()
+    }
+
     /// The commands that this replica knows to be recorded. A shard has none.
     pub fn commands(&self) -> &[Command] {
         if let Machine::Directory(Some(directory)) = &self.machine { directory.commands() } else { &[] }

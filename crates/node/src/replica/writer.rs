@@ -49,7 +49,7 @@ pub struct Writer {
 impl Replica {
     pub(super) fn start_writing(&mut self, node: &mut Commons) {
         let shard = self.machine.shard();
-        node.peers.clock.begin_writing(node.now, node.wall, shard.stamp());
+        node.peers.clock.recall(shard.stamp());
         shard.lead(node.config.limits.shard, node.random.random());
         shard.set_stopped(node.search.stopped.clone());
         node.shared.want(shard.shared_version());

@@ -729,7 +729,6 @@ fn two_overruled_clocks_of_six() -> Rig {
 
 /// Bug hooks-2171. The node hears only the two, which ask it for the time.
 #[test]
-#[should_panic(expected = "node 1 writes by a time 3")]
 fn a_node_that_restarts_while_the_directory_is_down_does_not_go_by_overruled_clocks() {
     let mut rig = two_overruled_clocks_of_six();
     rig.hosts[0].crash();

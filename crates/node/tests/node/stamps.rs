@@ -1,7 +1,8 @@
 //! Logical timestamps order the transactions of different nodes, whatever the wall clocks say.
 
-use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
-use zonedb_model::operator::Role;
+use crate::rig::{Rig, Shape, ZONE, ms};
+use zonedb_model::map::Group;
+use zonedb_model::operator::{NodeReport, Order, Response, Role, StallCause};
 use zonedb_model::request::{Ask, Call, Request};
 use zonedb_model::*;
 
@@ -92,30 +93,109 @@ fn after_a_restart_no_zone_stamps_below_what_another_has_logged_that_has_no_writ
     assert!(line > expulsion, "a later transaction has an earlier stamp: {line:?} after {expulsion:?}");
 }
 
-/// One node restarts with a slow clock, and cannot reach the others. A gateway that reaches both may tell it of the expulsion.
-fn assert_a_zone_that_restarts_cut_off_stamps_no_lower(is_told: bool) {
+/// Three nodes with one zone each, whose logical clock is a minute ahead of their wall clocks.
+fn unreplicated() -> Rig {
     let mut rig = idle(Shape { replicas: 1, ..Shape::default() }, 60_000);
-    let node = (0..3).find(|node| rig.replica(*node, ShardId(1)).is_some()).unwrap();
-    assert!(rig.replica(node, ZONE).is_none());
-    let expulsion = write_in(&mut rig, ZONE);
-    (rig.hosts[node].deaf, rig.hosts[node].mute, rig.hosts[node].clock_error) = (true, true, ms(0));
-    rig.restart(node);
-    if is_told {
-        rig.run(ms(500));
-        rig.ask_as(GATEWAY, node, Message::LatestStamp(expulsion));
-    }
-    let line = write_in(&mut rig, ShardId(1));
-    assert!(line > expulsion, "a later transaction has an earlier stamp: {line:?} after {expulsion:?}");
+    rig.hosts.iter_mut().for_each(|host| host.clock_error = ms(0));
+    rig
 }
 
-#[test]
-fn a_zone_that_restarts_cut_off_stamps_no_lower_than_what_a_gateway_has_seen() {
-    assert_a_zone_that_restarts_cut_off_stamps_no_lower(true);
+fn holder(rig: &mut Rig, group: impl Into<Group>) -> usize {
+    let map = rig.hosts.iter().find_map(|host| host.node.as_ref()?.map()).unwrap();
+    map.placement_of(group.into()).unwrap().writer.0 as usize
 }
 
-/// What is left of queries-150. No gateway that has seen the expulsion has told the node yet.
+/// A zone that is not on the directory's node, and its node.
+fn outlying_zone(rig: &mut Rig, nth: usize) -> (ShardId, usize) {
+    let directory = holder(rig, Group::Directory);
+    let zones = (0..ZONES).map(|zone| (ShardId(zone), holder(rig, ShardId(zone))));
+    zones.filter(|(_, node)| *node != directory).nth(nth).unwrap()
+}
+
+fn timelines(rig: &Rig) -> Vec<Option<TimelineId>> {
+    rig.hosts.iter().filter_map(|host| Some(host.node.as_ref()?.timeline())).collect()
+}
+
+fn report(rig: &mut Rig, node: usize) -> NodeReport {
+    let Response::Report(report) = rig.order(node, Order::Status) else { panic!("it gave no report") };
+    *report
+}
+
+fn assert_waits_for_the_clock(rig: &mut Rig, node: usize, zone: ShardId) {
+    rig.run(ms(6000));
+    let replica = rig.replica(node, zone).unwrap();
+    assert_ne!(replica.role, Role::Writer);
+    assert_eq!(replica.stall.map(|stall| stall.cause), Some(StallCause::NoLogicalClock));
+    assert!(report(rig, node).lacks_clock);
+}
+
+/// Bug queries-150.
 #[test]
-#[should_panic(expected = "a later transaction has an earlier stamp")]
 fn a_zone_that_restarts_cut_off_with_a_slow_clock_stamps_no_lower_than_the_others() {
-    assert_a_zone_that_restarts_cut_off_stamps_no_lower(false);
+    let mut rig = unreplicated();
+    let ((zone, node), (other, _)) = (outlying_zone(&mut rig, 0), outlying_zone(&mut rig, 1));
+    let (expulsion, before) = (write_in(&mut rig, other), timelines(&rig));
+    (rig.hosts[node].deaf, rig.hosts[node].mute) = (true, true);
+    rig.restart(node);
+    assert_waits_for_the_clock(&mut rig, node, zone);
+
+    (rig.hosts[node].deaf, rig.hosts[node].mute) = (false, false);
+    let line = write_in(&mut rig, zone);
+    assert!(line > expulsion, "a later transaction has an earlier stamp: {line:?} after {expulsion:?}");
+    assert_eq!(timelines(&rig), before);
+}
+
+#[test]
+fn the_directory_starts_no_second_clock_while_a_node_that_it_cannot_reach_may_have_one() {
+    let mut rig = unreplicated();
+    let ((zone, node), (other, survivor)) = (outlying_zone(&mut rig, 0), outlying_zone(&mut rig, 1));
+    let (directory, before) = (holder(&mut rig, Group::Directory), timelines(&rig));
+    (rig.hosts[survivor].deaf, rig.hosts[survivor].mute) = (true, true);
+    [directory, node].into_iter().for_each(|node| rig.restart(node));
+    assert_waits_for_the_clock(&mut rig, node, zone);
+    assert_eq!(*report(&mut rig, directory).roll_call, [NodeId(survivor as u32)]);
+
+    (rig.hosts[survivor].deaf, rig.hosts[survivor].mute) = (false, false);
+    assert!(write_in(&mut rig, other) < write_in(&mut rig, zone));
+    assert_eq!(timelines(&rig), before);
+}
+
+/// The exception to L3 does not apply while any node that it can reach has the clock.
+#[test]
+fn a_node_that_restarts_while_the_directory_is_down_gets_the_clock_from_any_other() {
+    let mut rig = unreplicated();
+    let ((zone, node), directory) = (outlying_zone(&mut rig, 0), holder(&mut rig, Group::Directory));
+    rig.hosts[directory].paused = true;
+    rig.restart(node);
+    rig.until("the zone has a writer", ms(5000), |rig| {
+        rig.replica(node, zone).is_some_and(|it| it.role == Role::Writer)
+    });
+}
+
+#[test]
+fn after_all_have_restarted_every_zone_waits_for_every_node_or_for_the_operator() {
+    let mut rig = unreplicated();
+    let ((zone, node), (other, absent)) = (outlying_zone(&mut rig, 0), outlying_zone(&mut rig, 1));
+    let (directory, before) = (holder(&mut rig, Group::Directory), timelines(&rig));
+    let expulsion = write_in(&mut rig, other);
+    (rig.hosts[absent].deaf, rig.hosts[absent].mute) = (true, true);
+    restart_all(&mut rig, 0);
+    assert_waits_for_the_clock(&mut rig, node, zone);
+
+    rig.order(directory, Order::Override { without: vec![NodeId(absent as u32)] });
+    write_in(&mut rig, zone);
+    (rig.hosts[absent].deaf, rig.hosts[absent].mute) = (false, false);
+    rig.until("all are back", ms(5000), Rig::is_ready);
+    assert!(write_in(&mut rig, zone) > expulsion);
+    let after = timelines(&rig);
+    assert!(after[0].is_some() && after != before && after.iter().all(|it| *it == after[0]), "{after:?}");
+}
+
+#[test]
+fn a_new_clock_begins_above_the_logs_of_every_node() {
+    let mut rig = unreplicated();
+    let ((zone, _), (other, _)) = (outlying_zone(&mut rig, 0), outlying_zone(&mut rig, 1));
+    let expulsion = write_in(&mut rig, other);
+    restart_all(&mut rig, 0);
+    assert!(write_in(&mut rig, zone) > expulsion);
 }

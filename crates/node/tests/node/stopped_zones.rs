@@ -209,13 +209,25 @@ fn a_message_that_was_sent_just_after_its_home_stopped_goes_round_it() {
     assert_eq!(story.greetings(), 1, "the message waits for the home");
 }
 
+/// The shared shard's replicas never hear each other. Their nodes stay only until the logical clock has started.
+fn restart_all_without_the_shared_shard(story: &mut Story) {
+    let shared = story.map.shared_shard().unwrap();
+    story.rig.censored = shared;
+    story.rig.lose(|_, _, _| true);
+    (0..story.rig.hosts.len()).for_each(|node| story.rig.restart(node));
+    story.rig.until("the clock runs", ms(5000), |rig| {
+        rig.hosts.iter().flat_map(|host| &host.node).all(|node| node.timeline().is_some())
+    });
+    story.stop(|map| map.placement(shared));
+    assert!(story.rig.hosts.iter().flat_map(|host| &host.node).all(|node| node.shared_version().is_none()));
+}
+
 #[test]
 fn a_zone_runs_after_a_restart_of_all_nodes_while_the_shared_shard_stays_stopped() {
     let mut story = Story::new(
         r#"import { shared } from "zonedb"; export const price = shared({ id: t.key(), gold: t.u32() });"#,
     );
-    (0..story.rig.hosts.len()).for_each(|node| story.rig.restart(node));
-    story.stop(|map| map.placement(map.shared_shard().unwrap()));
+    restart_all_without_the_shared_shard(&mut story);
     story.rig.run(ms(10_000));
     let result = story.call(story.here, "move", middle(story.here));
     assert_ne!(result, Err(Decline::Early), "the zone waits for the shared shard");
@@ -235,8 +247,7 @@ fn a_row_leaves_a_zone_that_has_used_the_shared_tables_while_no_node_has_a_copy(
     story.rig.run(ms(2000));
     story.call(story.here, "browse", Value::Int(1)).unwrap();
 
-    (0..story.rig.hosts.len()).for_each(|node| story.rig.restart(node));
-    story.stop(|map| map.placement(shard));
+    restart_all_without_the_shared_shard(&mut story);
     story.rig.run(ms(10_000));
     assert_eq!(story.call(story.here, "browse", Value::Int(1)), Err(Decline::Early));
     story.call(story.here, "move", middle(story.there)).unwrap();

@@ -50,6 +50,8 @@ pub struct Summary {
     replicas: u8,
     map_version: u64,
     game_version: u64,
+    /// Whom the world waits for, after all its nodes have restarted.
+    wait_for_clock: Option<String>,
     directory: Quorum,
     /// If the game has shared tables.
     shared: Option<SharedShard>,
@@ -161,6 +163,7 @@ impl Summary {
             replicas: map.world.replicas,
             map_version: map.version,
             game_version: map.game_version,
+            wait_for_clock: status.wait_for_clock(),
             directory: quorum(status, Group::Directory),
             shared: map.shared_shard().map(|shard| SharedShard {
                 shard,
@@ -262,8 +265,9 @@ impl Summary {
         let damaged = self.nodes.iter().any(|node| node.state == DAMAGED);
         let damage =
             damaged.then(|| "A DAMAGED node has lost files, and is writing them again from memory.".into());
+        let wait = self.wait_for_clock.as_ref().map(|why| format!("The world is WAITING: {why}."));
         let troubles: Vec<_> =
-            [stalls, misplacements, damage, self.shortages()].into_iter().flatten().collect();
+            [wait, stalls, misplacements, damage, self.shortages()].into_iter().flatten().collect();
         if troubles.is_empty() {
             vec!["Every shard has its writer and all its replicas.".into()]
         } else {

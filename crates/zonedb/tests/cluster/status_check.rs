@@ -1,8 +1,9 @@
 //! What `zonedb status --check`, the metrics and the log say of a cluster that looks whole and is not well.
 
-use crate::harness::{Cluster, Crowd, Shape, eventually};
+use crate::harness::{Cluster, Crowd, Shape, eventually, node_id};
 use crate::lost_files::{check, wait_for_complaint};
 use zonedb_client::json;
+use zonedb_model::map::Group;
 use zonedb_model::{Grid, Key, ShardId};
 
 const SHARD: ShardId = ShardId(0);
@@ -87,5 +88,28 @@ async fn a_hung_disk_fails_the_check() {
     assert!(text.contains("DISK HUNG"), "{text}");
     cluster.nodes[follower].switch("slow_disk 0");
     crowd.carry_on().await;
+    eventually("the check to pass", async || check(&cluster).await.0.then_some(())).await;
+}
+
+/// Bug queries-150. The absent node might be running out of reach, with a logical clock of its own.
+#[tokio::test]
+async fn after_all_nodes_have_restarted_the_world_says_whom_it_waits_for() {
+    let grid = Grid { columns: 3, rows: 1, zone_mm: 100_000 };
+    let mut cluster = Cluster::start(Shape { grid, replicas: 1, gateways: 0, ..Shape::default() }).await;
+    let absent = (cluster.writer(Group::Directory).await + 1) % 3;
+    cluster.nodes.iter_mut().for_each(|node| node.kill());
+    (0..3).filter(|node| *node != absent).for_each(|node| cluster.nodes[node].start());
+    let id = node_id(absent);
+    let text = wait_for_complaint(&cluster, &format!("`zonedb stop-waiting {id}`")).await;
+    assert!(text.contains("The world is WAITING"), "{text}");
+    let writers = async || {
+        let status = cluster.operator.status().await.unwrap();
+        grid.shards().filter(|shard| status.writer(*shard).is_some()).count()
+    };
+    assert_eq!(writers().await, 0);
+
+    cluster.operator.stop_waiting_for(vec![id]).await.unwrap();
+    eventually("the other zones to write", async || (writers().await == 2).then_some(())).await;
+    cluster.nodes[absent].start();
     eventually("the check to pass", async || check(&cluster).await.0.then_some(())).await;
 }

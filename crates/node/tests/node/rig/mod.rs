@@ -77,6 +77,8 @@ pub struct Rig {
     /// When each such link will have carried all that it has been given.
     busy_until: BTreeMap<(Peer, NodeId), Moment>,
     censor: Option<Censor>,
+    /// The shard whose notes that is shown.
+    pub censored: ShardId,
     pub audited: bool,
     pub bytes_between_nodes: usize,
     /// What nodes have sent to the test itself.
@@ -115,6 +117,7 @@ impl Rig {
             bytes_a_second: None,
             busy_until: BTreeMap::new(),
             censor: None,
+            censored: ZONE,
             audited: true,
             bytes_between_nodes: 0,
             received: Vec::new(),
@@ -206,7 +209,7 @@ impl Rig {
             is_confirmed: false,
             sent: 0,
             echo: 0,
-            clock: zonedb_model::Stamp(0),
+            clock: None,
         }
         .write(&mut packet);
         item.into_iter().for_each(|item| codec::append(&item, &mut packet));
@@ -271,7 +274,7 @@ impl Rig {
             (Peer::Seed(seed), message) => self.transmit(Peer::Node(from), NodeId(seed.into()), message),
             (Peer::Node(to), Message::Replication(packet)) if let Some(censor) = &mut self.censor => {
                 let keep = |item: &Item| match item {
-                    Item::Note { group, note, .. } if *group == ZONE.into() => {
+                    Item::Note { group, note, .. } if *group == self.censored.into() => {
                         !censor(from.0 as usize, to.0 as usize, note)
                     }
                     _ => true,

@@ -1,0 +1,177 @@
+//! How a node gets the logical clock, and how the clock starts after every node has lost it.
+//!
+//! Two clocks would misorder the zones that they stamp, so no zone has a writer without the clock, and there is only one:
+//!
+//! - Only nodes with replicas keep it. One that lacks it asks the others in turn.
+//! - Only the directory's writer starts it, by a confirmed wall clock, after a *roll call*: every node with a replica has
+//!   said twice, from the same process, that it has none. So there was an instant between the two rounds when none had.
+//! - A node takes the clock only from an answer to a question that it has asked since it last answered a roll call. So no
+//!   late packet brings back a clock from before that instant, and of two roll calls at most one is completed.
+//!
+//! Whoever starts the clock draws the id of its timeline, under which backups are stored.
+
+use super::Node;
+use crate::disk::GroupId;
+use crate::replica::Replica;
+use crate::stamp_clock::{Reading, StampClock};
+use crate::wire::{ClockNote, Item};
+use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use zonedb_model::{NodeId, Stamp, TimelineId, rare};
+
+/// What a node keeps while it lacks the clock.
+#[derive(Default)]
+pub struct RollCall {
+    /// It is random, and differs for each period in which a process lacks the clock.
+    life: u64,
+    /// Only answers that repeat this count.
+    nonce: u64,
+    /// The life of each node that has answered in this round, and in the round before.
+    answers: BTreeMap<NodeId, u64>,
+    earlier_answers: Option<BTreeMap<NodeId, u64>>,
+    /// The operator has said that these nodes are not running. That is not stored, since it says nothing of a later outage.
+    waived: BTreeSet<NodeId>,
+    last_asked: NodeId,
+}
+
+impl RollCall {
+    pub fn new(life: u64) -> Self {
+        Self { life, nonce: life, ..Self::default() }
+    }
+
+    /// The operator's word holds for each of these nodes until it answers.
+    pub fn stop_waiting_for(&mut self, nodes: &[NodeId]) {
+        self.waived.extend(nodes);
+    }
+
+    fn begin_round(&mut self, earlier_answers: Option<BTreeMap<NodeId, u64>>) {
+        self.nonce = self.nonce.wrapping_add(1);
+        (self.answers, self.earlier_answers) = (BTreeMap::new(), earlier_answers);
+    }
+}
+
+impl Node {
+    /// The timeline of its logical clock, if that runs.
+    pub fn timeline(&self) -> Option<TimelineId> {
+        self.commons.peers.clock.timeline()
+    }
+
+    /// Whether it has replicas and no clock.
+    pub(super) fn lacks_clock(&self) -> bool {
+        self.timeline().is_none() && self.replicas.iter().next().is_some()
+    }
+
+    fn writes_directory(&self) -> bool {
+        self.replicas.get(GroupId::DIRECTORY).is_some_and(Replica::is_planning)
+    }
+
+    /// The other nodes that have replicas.
+    fn other_holders(&self) -> BTreeSet<NodeId> {
+        let holders = self.commons.map().groups().flat_map(|(_, placement)| placement.nodes());
+        holders.filter(|node| *node != self.commons.me()).collect()
+    }
+
+    /// The nodes whose answers its roll call waits for.
+    pub(super) fn awaited_by_roll_call(&self) -> Vec<NodeId> {
+        if !self.lacks_clock() || !self.writes_directory() {
+            return Vec::new();
+        }
+        let RollCall { answers, waived, .. } = &self.roll_call;
+        let holders = self.other_holders().into_iter();
+        holders.filter(|node| !answers.contains_key(node) && !waived.contains(node)).collect()
+    }
+
+    /// At every tick.
+    pub(super) fn seek_clock(&mut self) {
+        if self.timeline().is_some() && self.replicas.iter().next().is_none() {
+            self.commons.peers.clock = StampClock::default();
+            self.roll_call = RollCall::new(self.commons.random.random());
+        }
+        if !self.lacks_clock() {
+            return;
+        }
+        let (holders, roll_call) = (self.other_holders(), &self.roll_call);
+        if self.writes_directory() {
+            let unanswered = holders.into_iter().filter(|node| !roll_call.answers.contains_key(node));
+            Vec::from_iter(unanswered).into_iter().for_each(|node| self.ask_for_clock(node));
+            self.end_round();
+        } else if let Some(&next) = holders.iter().find(|it| **it > roll_call.last_asked).or(holders.first())
+        {
+            self.roll_call.last_asked = next;
+            self.ask_for_clock(next);
+        }
+    }
+
+    fn ask_for_clock(&mut self, node: NodeId) {
+        let wanted = ClockNote::Wanted { nonce: self.roll_call.nonce, is_roll_call: self.writes_directory() };
+        self.commons.post(node, Item::Clock(wanted));
+    }
+
+    /// Takes the reading in a packet's header.
+    pub(super) fn on_clock_reading(&mut self, from: NodeId, reading: Reading) {
+        if self.lacks_clock() {
+            self.ask_for_clock(from);
+        } else if self
+            .timeline()
+            .is_some_and(|it| it == reading.timeline || self.other_holders().contains(&from))
+        {
+            self.commons.peers.clock.hear(reading);
+        }
+    }
+
+    pub(super) fn on_clock_note(&mut self, from: NodeId, note: ClockNote) {
+        match note {
+            // Until it has recovered its replicas, it does not know the stamps in their logs.
+            ClockNote::Wanted { .. } if !self.cluster.unclaimed.is_empty() => {}
+            ClockNote::Wanted { nonce, is_roll_call } => {
+                let answer = match self.commons.peers.clock.read(self.commons.now) {
+                    Some(reading) => ClockNote::Running { nonce, reading },
+                    None if is_roll_call => {
+                        self.roll_call.begin_round(None);
+                        let floor = self.commons.peers.clock.floor();
+                        ClockNote::Lacking { nonce, life: self.roll_call.life, floor }
+                    }
+                    None => return,
+                };
+                self.commons.post(from, Item::Clock(answer));
+            }
+            ClockNote::Running { nonce, .. } | ClockNote::Lacking { nonce, .. }
+                if nonce != self.roll_call.nonce
+                    || !self.lacks_clock()
+                    || self.commons.map().groups().all(|(_, it)| it.nodes().all(|node| node != from)) => {}
+            ClockNote::Running { reading, .. } => self.run_clock(reading),
+            ClockNote::Lacking { life, floor, .. } => {
+                self.commons.peers.clock.recall(floor);
+                self.roll_call.waived.remove(&from);
+                self.roll_call.answers.insert(from, life);
+                self.end_round();
+            }
+        }
+    }
+
+    /// Once all have answered, starts the clock if they all answered the round before too, and otherwise asks again.
+    fn end_round(&mut self) {
+        if !self.writes_directory() || !self.commons.is_time_confirmed() {
+            return;
+        }
+        if !self.awaited_by_roll_call().is_empty() {
+            return;
+        }
+        let answers = std::mem::take(&mut self.roll_call.answers);
+        let earlier = self.roll_call.earlier_answers.take().unwrap_or_default();
+        if answers.iter().all(|(node, life)| earlier.get(node) == Some(life)) {
+            let timeline = TimelineId::draw(self.commons.random.random());
+            rare!("node: the logical clock was started");
+            tracing::info!(%timeline, "starting the logical clock");
+            self.run_clock(Reading { timeline, stamp: Stamp(self.commons.wall.0) });
+        } else {
+            self.roll_call.begin_round(Some(answers));
+            self.other_holders().into_iter().for_each(|node| self.ask_for_clock(node));
+        }
+    }
+
+    fn run_clock(&mut self, reading: Reading) {
+        self.commons.peers.clock.hear(reading);
+        self.replicas.rouse_all(self.commons.now);
+    }
+}
