@@ -1,6 +1,6 @@
 # logic-204: A reply that lists a table which strangers have stuffed ends its exchange halfway
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -19,7 +19,14 @@ A repeating timer is tried again after 30 s too, unless its next time comes soon
 
 An attempt to let `onConnect` wait too, stored with its player's claims, was undone. It caused [access-850](access-850-waiting-connect-hook-keeps-old-roles.md) and [hooks-851](hooks-851-swamped-connect-hook-holds-up-the-disconnect-hook.md), which were worse.
 
-What is left: the step has no effect until then, and a swamped `onConnect` has none at all.
+So a swamped `onConnect` is now a refusal. Its arrival is declined, no lease opens, and the gateway ends the connection with `Limit`. Nothing is stored, so neither of those bugs can return.
+The writer remembers the row for 30 s, or until a publish, since each try costs a whole budget.
+
+The first design kept the threshold of a large search for `onConnect` too. But others can swamp a hook by many small searches, or by a few hundred rows that are each dear, and the hook would then count as run.
+Turning a player away loses nothing, so it is now done whenever the hook goes beyond a limit. Rows that `ctx.nearby` finds over a border, and those of shared tables, had not counted towards a large search, and now do.
+
+Searches take a `limit` and an `after`, so a game can write a step that nobody can swamp. The cursor is a key, because every search but `nearby` already returned its rows in that order.
+The indexes by table, owner and value are read from the cursor. Those by square and by range are not in the order of keys, so their ids are sorted first.
 
 No fix can make such a step complete while the rows are there. Its work grows with a number that others choose, a run must end within 250 ms, and it cannot be split without ceasing to be one transaction.
 Gifts are now bounded, but at about 330,000 rows, which is far beyond any run.
@@ -27,10 +34,10 @@ Gifts are now bounded, but at about 330,000 rows, which is far beyond any run.
 ## Test
 
 In `crates/shard/tests/shard/waiting.rs`: `a_reply_can_list_more_rows_than_a_call_can` and `a_reply_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone`. `a_reply_that_goes_beyond_its_limits_by_itself_fails` guards the other side,
-and `a_timer_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone_and_holds_up_no_other` covers timers. Two more tests with `others_rows` in their names cover `onDisconnect` and repeating timers. A third, `a_connect_hook_that_others_rows_take_beyond_its_limits_runs_once_they_are_gone`, is expected to fail.
+and `a_timer_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone_and_holds_up_no_other` covers timers. Two more tests with `others_rows` in their names cover `onDisconnect` and repeating timers. Three with `connect_hook` in their names cover the refusal, and one in `crates/zonedb/tests/cluster/game_tests.rs` follows it to a client.
 
-`a_hook_runs_however_many_rows_others_have_added_to_its_search` and `a_timer_fires_however_many_rows_others_have_added_to_its_search` are expected to fail.
-The second had been replaced by the test of a timer that waits, which is less strict, because it removes the rows first. It is back, without its check for a dead letter, which such a timer no longer becomes.
+Two tests demanded that a step complete however many rows it lists, which no bounded server can do. `a_hook_and_a_timer_that_page_their_searches_run_however_many_rows_others_have_added` replaces them, with the same rows and the same work for each.
+`paging.rs` compares the pages of every search with the whole.
 
 ## Cost
 

@@ -95,6 +95,31 @@ impl<'a> Entry<'a> {
     }
 }
 
+/// Which of a search's rows are wanted: the first `limit` whose ids are greater than `after`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Paging {
+    pub limit: usize,
+    pub after: Option<RowId>,
+}
+
+impl Paging {
+    pub const ALL: Self = Self { limit: usize::MAX, after: None };
+
+    /// No row with a lesser id is wanted, so an index can be read from here.
+    pub fn start(self) -> RowId {
+        self.after.unwrap_or_default()
+    }
+
+    pub fn is_past_cursor(self, id: RowId) -> bool {
+        Some(id) > self.after
+    }
+
+    /// Takes the wanted rows from some that are in the order of their ids, and reads no further.
+    pub fn select(self, rows: impl Iterator<Item = Row>) -> Vec<Row> {
+        rows.filter(|row| self.is_past_cursor(row.id)).take(self.limit).collect()
+    }
+}
+
 /// One transaction's view of its shard, with its own writes. A row that it has placed in another
 /// zone stays in reach until it ends. Errors are sentences for the game's developer. They quote no value but numbers,
 /// so that [`without_numbers`] makes them fit for a caller.
@@ -117,16 +142,28 @@ pub trait Host {
     /// `None` if the row is not in this shard.
     fn get(&self, id: RowId) -> Option<Cells>;
     /// These four give this shard's rows in the order of their ids.
-    fn all(&self, table: TableId) -> Vec<Row>;
-    fn owned_by(&self, table: TableId, owner: RowId) -> Vec<Row>;
-    fn within(&self, table: TableId, centre: Point, radius_mm: i32) -> Vec<Row>;
+    fn all(&self, table: TableId, paging: Paging) -> Vec<Row>;
+    fn owned_by(&self, table: TableId, owner: RowId, paging: Paging) -> Vec<Row>;
+    fn within(&self, table: TableId, centre: Point, radius_mm: i32, paging: Paging) -> Vec<Row>;
     /// Rows whose indexed `column` is from `min` to `max`, both included.
-    fn between(&self, table: TableId, column: ColumnId, min: &Value, max: &Value)
-    -> Result<Vec<Row>, String>;
+    fn between(
+        &self,
+        table: TableId,
+        column: ColumnId,
+        min: &Value,
+        max: &Value,
+        paging: Paging,
+    ) -> Result<Vec<Row>, String>;
 
-    /// The rows in a circle, nearest first and each once: this shard's, and read-only copies of its neighbours'.
+    /// At most `limit` rows in a circle, nearest first and each once: this shard's, and read-only copies of its neighbours'.
     /// It fails unless the table is visible across borders for at least that radius.
-    fn nearby(&mut self, table: TableId, centre: Point, radius_mm: i32) -> Result<Vec<Row>, String>;
+    fn nearby(
+        &mut self,
+        table: TableId,
+        centre: Point,
+        radius_mm: i32,
+        limit: usize,
+    ) -> Result<Vec<Row>, String>;
 
     /// The runtime has checked the types. `key` is `None` to mint one. A chosen key can be created only in its home.
     fn insert(&mut self, table: TableId, key: Option<Key>, cells: Cells) -> Result<Key, String>;

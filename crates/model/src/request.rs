@@ -386,4 +386,6 @@ pub enum Limit {
     LogBytes,
     /// Too many of the messages or gifts that its calls have led to are still waiting.
     WaitingMessages,
+    /// The game's `onConnect` has lately gone beyond the limits of a run for this player, who cannot come online without it.
+    ConnectHook,
 }

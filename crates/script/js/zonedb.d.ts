@@ -105,6 +105,14 @@ declare module "zonedb" {
     readonly centre: Point;
   }
 
+  /** Part of a search's rows. A step that must complete gives a limit, so that others' rows cannot swamp it. */
+  export interface Page {
+    /** The most rows to return. */
+    limit?: number;
+    /** Only rows with greater keys are returned. Give the last key of one page to get the next. */
+    after?: Key | null;
+  }
+
   /** One transaction, in one zone. It reaches that zone's rows, and any other by a message. */
   export interface Context {
     /** The player whose call this is, or led to this. It is null if there is none, as in a timer. */
@@ -125,22 +133,28 @@ declare module "zonedb" {
     /** A copy of the row, if it is in this zone. */
     get<T extends AnyTable>(table: T, key: Key): Row<T> | undefined;
     /** All this zone's rows of a table, in the order of their keys. */
-    all<T extends AnyTable>(table: T): Row<T>[];
+    all<T extends AnyTable>(table: T, page?: Page): Row<T>[];
     /** This zone's rows at most `radius` from `centre`. */
-    within<T extends AnyTable>(table: T, centre: Point, radius: number): Row<T>[];
+    within<T extends AnyTable>(table: T, centre: Point, radius: number, page?: Page): Row<T>[];
     /**
      * The rows at most `radius` from `centre`, nearest first, in this zone and over its borders. The table must be
      * `.visibleAcross()` that far. A row of another zone is a slightly older copy, and can be changed only by a message.
      */
-    nearby<T extends AnyTable>(table: T, centre: Point, radius: number): Row<T>[];
-    ownedBy<T extends AnyTable>(table: T, owner: Key): Row<T>[];
+    nearby<T extends AnyTable>(table: T, centre: Point, radius: number, page?: { limit?: number }): Row<T>[];
+    ownedBy<T extends AnyTable>(table: T, owner: Key, page?: Page): Row<T>[];
     /** This zone's rows with that value in an `.indexed()` column. */
-    find<T extends AnyTable, C extends keyof Row<T>>(table: T, column: C, value: Row<T>[C]): Row<T>[];
+    find<T extends AnyTable, C extends keyof Row<T>>(
+      table: T,
+      column: C,
+      value: Row<T>[C],
+      page?: Page,
+    ): Row<T>[];
     between<T extends AnyTable, C extends keyof Row<T>>(
       table: T,
       column: C,
       min: Row<T>[C],
       max: Row<T>[C],
+      page?: Page,
     ): Row<T>[];
 
     /** Leave the key out to have a new one made. Give one only in a call or hook addressed to that key. */

@@ -4,6 +4,7 @@
 //! arguments have been read.
 
 mod access;
+pub(crate) mod paging;
 
 use crate::budget::Budget;
 use crate::convert::{Converter, Values};
@@ -417,7 +418,8 @@ fn delete(run: &Run, args: &Args) -> JsResult {
 
 fn all(run: &Run, args: &Args) -> JsResult {
     let table = run.table_to_read(args)?;
-    let rows = run.host().all(table.table.id);
+    let paging = run.paging(table, &args.at(1))?;
+    let rows = run.host().all(table.table.id, paging);
     run.rows(table, rows)
 }
 
@@ -426,7 +428,8 @@ fn owned_by(run: &Run, args: &Args) -> JsResult {
     let Some(owner) = table.table.owner() else {
         return run.convert.fail(&format!("a `{}` never has an owner", table.table.name));
     };
-    let rows = run.host().owned_by(table.table.id, RowId::new(owner, key));
+    let paging = run.paging(table, &args.at(2))?;
+    let rows = run.host().owned_by(table.table.id, RowId::new(owner, key), paging);
     run.rows(table, rows)
 }
 
@@ -443,13 +446,20 @@ fn circle<'a>(run: &Run<'a>, args: &Args, name: &str) -> JsResult<(&'a BoundTabl
 
 fn within(run: &Run, args: &Args) -> JsResult {
     let (table, centre, radius) = circle(run, args, "within")?;
-    let rows = run.host().within(table.table.id, centre, radius);
+    let paging = run.paging(table, &args.at(3))?;
+    let rows = run.host().within(table.table.id, centre, radius, paging);
     run.rows(table, rows)
 }
 
 fn nearby(run: &Run, args: &Args) -> JsResult {
     let (table, centre, radius) = circle(run, args, "nearby")?;
-    let rows = run.host().nearby(table.table.id, centre, radius);
+    let paging = run.paging(table, &args.at(3))?;
+    if paging.after.is_some() {
+        return run
+            .convert
+            .fail("ctx.nearby gives the nearest rows first, so it takes a `limit` but no `after`");
+    }
+    let rows = run.host().nearby(table.table.id, centre, radius, paging.limit);
     run.rows(table, run.checked(rows)?)
 }
 
@@ -465,9 +475,10 @@ fn between(run: &Run, args: &Args, last: usize) -> JsResult {
         let (public, details) = (lacks("such column"), lacks(&format!("column `{name}`")));
         return run.convert.fail_with(Failure { public, details });
     };
+    let paging = run.paging(table, &args.at(last + 1))?;
     let bound = |index| run.convert.field(&table.shape, column, &args.at(index));
     let bounds: SmallVec<[Value; 2]> = run.convert.items.collect([2, last].into_iter().map(bound))?;
-    let rows = run.host().between(table.table.id, column.id, &bounds[0], &bounds[1]);
+    let rows = run.host().between(table.table.id, column.id, &bounds[0], &bounds[1], paging);
     drop(bounds);
     run.rows(table, run.checked(rows)?)
 }

@@ -51,6 +51,8 @@ pub(crate) struct Bindings {
     pub claims: Vec<String>,
     /// Thrown to end a run that has been rejected. Made once, since a new error records the stack.
     pub stop: Js,
+    /// The last argument of a search.
+    pub paging: Shape,
 }
 
 pub(crate) struct BoundTable {
@@ -227,6 +229,7 @@ impl Bindings {
             admit: hook(&declared.admit)?,
             claims: schema.access().claims.clone(),
             stop: context::uncatchable(cx, "rejected")?,
+            paging: context::paging::shape(cx)?,
         })
     }
 

@@ -6,7 +6,8 @@
 //! - The limits on what a row owns and on the size of a transaction do not apply to it.
 //! - Where another run would fail for a full queue or for the rate of large moves, it is *blocked*. It then takes no effect, and is made again later.
 //! - Others can also add to the rows that its searches find. If it goes beyond the limits of a run after a large search,
-//!   it is *swamped*. Unless it is a connect hook, it then waits too, until those rows or the game have changed.
+//!   it is *swamped*. It then waits too, until those rows or the game have changed. A connect hook cannot wait, so its
+//!   player is turned away instead. That loses nothing, so it is done whatever has taken the hook beyond the limits.
 //!
 //! What waits takes memory, and messages can multiply. So once a zone is full of waiting messages, those of the caller and
 //! handler that filled it become dead letters, whose own bound then stops them at their source.
@@ -36,10 +37,11 @@ impl Scene {
     }
 }
 
-/// Whether a run that has failed may have done so only because of how much a search has found.
-pub fn is_swamped(reason: &str, largest_search_bytes: usize) -> bool {
+/// Whether a completing step that has failed may have done so only because of what others have added to its zone.
+pub fn is_swamped(entry: Entry, reason: &str, largest_search_bytes: usize) -> bool {
     let limits = ["for one transaction", "a transaction may "];
-    largest_search_bytes >= LARGE_SEARCH_BYTES && limits.iter().any(|words| reason.contains(words))
+    (entry == Entry::Connect || largest_search_bytes >= LARGE_SEARCH_BYTES)
+        && limits.iter().any(|words| reason.contains(words))
 }
 
 impl Transaction<'_> {

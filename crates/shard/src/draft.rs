@@ -23,7 +23,7 @@ use zonedb_model::access::Claims;
 use zonedb_model::borders::Search;
 use zonedb_model::leg::Leg;
 use zonedb_model::log::{Letter, TimerRequest};
-use zonedb_model::logic::Host;
+use zonedb_model::logic::{Host, Paging};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Schema, Table};
 use zonedb_model::{
@@ -168,18 +168,36 @@ impl<'a> Draft<'a> {
         format!("{} {}", self.schema.table(id.table()).map_or("row", |table| &table.name), id.key())
     }
 
-    /// The rows that pass `test`, of those that an index has named and those that have been written.
+    /// The rows that pass `test`, of those that an index has named, in order, and those that have been written.
     fn select(
         &self,
         named: impl IntoIterator<Item = RowId>,
+        paging: Paging,
         test: impl Fn(RowId, &Cells) -> bool,
     ) -> Vec<Row> {
-        let unwritten = named.into_iter().filter(|id| !self.effects.writes.contains_key(id));
-        let unwritten = unwritten.filter_map(|id| Some((id, self.unwritten(id)?)));
-        let written = self.effects.writes.iter().filter_map(|(id, cells)| Some((*id, cells.as_ref()?)));
-        let passing = unwritten.chain(written).filter(|(id, cells)| test(*id, cells));
-        let mut rows: Vec<_> = passing.map(|(id, cells)| Row { id, cells: cells.clone() }).collect();
+        let passing = |id, cells: &Cells| test(id, cells).then(|| Row { id, cells: cells.clone() });
+        let writes = &self.effects.writes;
+        let unwritten = named.into_iter().filter(|id| paging.is_past_cursor(*id) && !writes.contains_key(id));
+        let mut rows = paging.select(unwritten.filter_map(|id| passing(id, self.unwritten(id)?)));
+        let written = writes.iter().filter(|(id, _)| paging.is_past_cursor(**id));
+        rows.extend(written.filter_map(|(id, cells)| passing(*id, cells.as_ref()?)));
         rows.sort_unstable_by_key(|row| row.id);
+        rows.truncate(paging.limit);
+        rows
+    }
+
+    fn in_circle(&self, table: TableId, centre: Point, radius_mm: i32, paging: Paging) -> Vec<Row> {
+        let Ok(radius) = u64::try_from(radius_mm) else { return Vec::new() };
+        let corner = |by: i32| Point { x: centre.x.saturating_add(by), y: centre.y.saturating_add(by) };
+        let area = Rect { min: corner(-radius_mm), max: corner(radius_mm) };
+        self.select(self.writer.indexes.around(self.state, table, area), paging, |id, cells| {
+            id.table() == table
+                && matches!(cells.place(), Place::At(point) if point.distance_squared(centre) <= radius * radius)
+        })
+    }
+
+    /// Notes the size of a search's result, by which a completing step counts as swamped.
+    fn found(&self, rows: Vec<Row>) -> Vec<Row> {
         if self.is_completing {
             let bytes = rows.iter().map(|row| owned_bytes(&row.cells, &[])).sum();
             self.largest_search_bytes.update(|largest| largest.max(bytes));
@@ -409,32 +427,36 @@ impl Host for Draft<'_> {
         self.cells(id).or_else(|| self.copy_of(id.table())?.get(id)).cloned()
     }
 
-    fn all(&self, table: TableId) -> Vec<Row> {
+    fn all(&self, table: TableId, paging: Paging) -> Vec<Row> {
         if let Some(copy) = self.copy_of(table) {
-            return copy.all(table).map(|(id, cells)| Row { id, cells: cells.clone() }).collect();
+            let rows = copy.all_from(table, paging.start());
+            return self.found(paging.select(rows.map(|(id, cells)| Row { id, cells: cells.clone() })));
         }
-        self.select(self.writer.indexes.of_table(self.state, table), |id, _| id.table() == table)
+        let index = self.writer.indexes.of_table(self.state, table);
+        self.found(self.select(index.range(paging.start()..).copied(), paging, |id, _| id.table() == table))
     }
 
-    fn owned_by(&self, table: TableId, owner: RowId) -> Vec<Row> {
+    fn owned_by(&self, table: TableId, owner: RowId, paging: Paging) -> Vec<Row> {
         let is_hidden = self.effects.emptied.contains(&owner) || self.state.is_withheld(owner);
-        let named = (!is_hidden).then(|| self.writer.indexes.owned_by(self.state, owner, table..=table));
-        self.select(named.into_iter().flatten(), |id, cells| {
+        let key = (owner, table);
+        let named =
+            (!is_hidden).then(|| self.writer.indexes.by_owner(self.state).in_order(key..=key, paging));
+        self.found(self.select(named.into_iter().flatten(), paging, |id, cells| {
             id.table() == table && owner_of(cells) == Some(owner)
-        })
+        }))
     }
 
-    fn within(&self, table: TableId, centre: Point, radius_mm: i32) -> Vec<Row> {
-        let Ok(radius) = u64::try_from(radius_mm) else { return Vec::new() };
-        let corner = |by: i32| Point { x: centre.x.saturating_add(by), y: centre.y.saturating_add(by) };
-        let area = Rect { min: corner(-radius_mm), max: corner(radius_mm) };
-        self.select(self.writer.indexes.around(self.state, table, area), |id, cells| {
-            id.table() == table
-                && matches!(cells.place(), Place::At(point) if point.distance_squared(centre) <= radius * radius)
-        })
+    fn within(&self, table: TableId, centre: Point, radius_mm: i32, paging: Paging) -> Vec<Row> {
+        self.found(self.in_circle(table, centre, radius_mm, paging))
     }
 
-    fn nearby(&mut self, table: TableId, centre: Point, radius_mm: i32) -> Result<Vec<Row>, String> {
+    fn nearby(
+        &mut self,
+        table: TableId,
+        centre: Point,
+        radius_mm: i32,
+        limit: usize,
+    ) -> Result<Vec<Row>, String> {
         let Some((borders, reach_mm)) =
             self.writer.borders.as_ref().and_then(|it| Some((it, it.reach(table)?)))
         else {
@@ -451,14 +473,15 @@ impl Host for Draft<'_> {
         }
         let circle = (table, centre, radius_mm);
         let copies = borders.search(self.state, circle, &mut self.neighbours_read, &mut self.searches);
-        let mut rows = self.within(table, centre, radius_mm);
+        let mut rows = self.in_circle(table, centre, radius_mm, Paging::ALL);
         rows.extend(copies.into_iter().filter(|copy| !self.effects.writes.contains_key(&copy.id)));
         rows.sort_by_cached_key(|row| {
             let distance =
                 if let Place::At(at) = row.cells.place() { at.distance_squared(centre) } else { 0 };
             (distance, row.id)
         });
-        Ok(rows)
+        rows.truncate(limit);
+        Ok(self.found(rows))
     }
 
     fn between(
@@ -467,19 +490,19 @@ impl Host for Draft<'_> {
         column: ColumnId,
         min: &Value,
         max: &Value,
+        paging: Paging,
     ) -> Result<Vec<Row>, String> {
         let declared = self.table(table)?;
         let field = declared.column(column).filter(|_| declared.indexes.contains(&column));
         let field = field.ok_or_else(|| format!("{} has no index on that column", declared.name))?;
         let range = SortKey::of(min)..=SortKey::of(max);
         if let Some(copy) = self.copy_of(table) {
-            return Ok(copy.between(table, field, range));
+            return Ok(self.found(copy.between(table, field, range, paging)));
         }
-        let named =
-            self.writer.indexes.between(self.state, table, field, range.start().clone(), range.end().clone());
-        Ok(self.select(named, |id, cells| {
+        let index = self.writer.indexes.by_column(self.state, table, field);
+        Ok(self.found(self.select(index.in_order(range.clone(), paging), paging, |id, cells| {
             id.table() == table && range.contains(&SortKey::of(&field.read(cells)))
-        }))
+        })))
     }
 
     fn insert(&mut self, table: TableId, key: Option<Key>, mut cells: Cells) -> Result<Key, String> {
@@ -546,7 +569,7 @@ impl Host for Draft<'_> {
         let (schema, written) = (self.schema, self.effects.writes.len());
         // Each search goes through the run's writes, so all are made before any row is erased.
         let tables = schema.tables.iter().filter(|table| table.owner() == Some(id.table()));
-        let owned: Vec<_> = tables.flat_map(|table| self.owned_by(table.id, id)).collect();
+        let owned: Vec<_> = tables.flat_map(|table| self.owned_by(table.id, id, Paging::ALL)).collect();
         owned.into_iter().for_each(|owned| self.erase(owned.id));
         self.cascaded += self.effects.writes.len() - written;
         self.erase(id);

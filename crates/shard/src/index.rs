@@ -7,9 +7,10 @@ use crate::limits::LARGE_SEARCH_BYTES;
 use crate::sizes::{owned_bytes, timer_bytes};
 use crate::state::State;
 use crate::timers::Timer;
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell, RefMut};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use zonedb_model::logic::Paging;
 use zonedb_model::schema::Field;
 use zonedb_model::{Cells, ColumnId, FastMap, Place, Point, Rect, RowId, TableId, Value};
 
@@ -45,9 +46,9 @@ impl Indexes {
     }
 
     /// All the rows of a table, in order.
-    pub fn of_table(&self, state: &State, table: TableId) -> Vec<RowId> {
+    pub fn of_table(&self, state: &State, table: TableId) -> RefMut<'_, BTreeSet<RowId>> {
         let build = || self.scan(state, Some(table)).map(|(id, _)| id).collect();
-        self.by_table.borrow_mut().entry(table).or_insert_with(build).iter().copied().collect()
+        RefMut::map(self.by_table.borrow_mut(), |tables| tables.entry(table).or_insert_with(build))
     }
 
     pub fn owned_by(
@@ -56,8 +57,11 @@ impl Indexes {
         owner: RowId,
         tables: RangeInclusive<TableId>,
     ) -> impl Iterator<Item = RowId> {
-        let index = self.by_owner.get_or_init(|| Index::build(self.scan(state, None), owner_and_table));
-        index.range((owner, *tables.start()), (owner, *tables.end()))
+        self.by_owner(state).range((owner, *tables.start()), (owner, *tables.end()))
+    }
+
+    pub fn by_owner(&self, state: &State) -> &Index<(RowId, TableId)> {
+        self.by_owner.get_or_init(|| Index::build(self.scan(state, None), owner_and_table))
     }
 
     /// What the rows here that `owner` has count as, for `Limits::owned_bytes`.
@@ -83,24 +87,19 @@ impl Indexes {
         }
     }
 
-    /// The rows in `area`, and some near it.
+    /// The rows in `area`, and some near it, in order.
     pub fn around(&self, state: &State, table: TableId, area: Rect) -> Vec<RowId> {
         let mut indexes = self.by_square.borrow_mut();
         let build = || Index::build(self.scan(state, Some(table)), |_, cells| square_of(state, cells));
         let index = indexes.entry(table).or_insert_with(build);
         let zone = state.grid.area(state.id);
         let (min, max) = (square(state, zone.nearest(area.min)), square(state, zone.nearest(area.max)));
-        (min.0..=max.0).flat_map(|y| index.range((y, min.1), (y, max.1))).collect()
+        let mut rows: Vec<_> = (min.0..=max.0).flat_map(|y| index.range((y, min.1), (y, max.1))).collect();
+        rows.sort_unstable();
+        rows
     }
 
-    pub fn between(
-        &self,
-        state: &State,
-        table: TableId,
-        field: &Field,
-        min: SortKey,
-        max: SortKey,
-    ) -> Vec<RowId> {
+    pub fn by_column(&self, state: &State, table: TableId, field: &Field) -> RefMut<'_, Index<SortKey>> {
         let mut indexes = self.by_column.borrow_mut();
         // A newly published game may have given the column another default.
         if indexes.get(&(table, field.id)).is_none_or(|(built_for, _)| built_for != field) {
@@ -108,7 +107,7 @@ impl Indexes {
                 Index::build(self.scan(state, Some(table)), |_, cells| Some(SortKey::of(&field.read(cells))));
             indexes.insert((table, field.id), (field.clone(), index));
         }
-        indexes[&(table, field.id)].1.range(min, max).collect()
+        RefMut::map(indexes, |indexes| &mut indexes.get_mut(&(table, field.id)).expect("it has been built").1)
     }
 
     pub fn update(&mut self, state: &State, id: RowId, old: Option<&Cells>, new: Option<&Cells>) {
@@ -173,7 +172,24 @@ fn square(state: &State, point: Point) -> (i32, i32) {
     (point.y / side, point.x / side)
 }
 
-struct Index<K>(BTreeSet<(K, RowId)>);
+/// The rows of an index whose keys are in `range`, in order, from about the cursor. `entries_from` reads the index.
+///
+/// The rows of one key are in order as they are, so those that the caller does not take cost nothing.
+pub fn rows_in_order<'a, K: Ord + 'a, I: Iterator<Item = &'a (K, RowId)>>(
+    entries_from: impl FnOnce((K, RowId)) -> I,
+    range: RangeInclusive<K>,
+    paging: Paging,
+) -> impl Iterator<Item = RowId> {
+    let (min, max) = range.into_inner();
+    let is_one_key = min == max;
+    let entries = entries_from((min, paging.start())).take_while(move |(key, _)| *key <= max);
+    let mut rows = entries.map(|(_, id)| *id);
+    let mut sorted: Vec<_> = if is_one_key { Vec::new() } else { rows.by_ref().collect() };
+    sorted.sort_unstable();
+    sorted.into_iter().chain(is_one_key.then_some(rows).into_iter().flatten())
+}
+
+pub struct Index<K>(BTreeSet<(K, RowId)>);
 
 impl<K: Ord> Index<K> {
     fn build<'a>(
@@ -185,6 +201,11 @@ impl<K: Ord> Index<K> {
 
     fn range(&self, min: K, max: K) -> impl Iterator<Item = RowId> {
         self.0.range((min, RowId::default())..).take_while(move |(key, _)| *key <= max).map(|(_, id)| *id)
+    }
+
+    /// See [`rows_in_order`].
+    pub fn in_order(&self, range: RangeInclusive<K>, paging: Paging) -> impl Iterator<Item = RowId> {
+        rows_in_order(|first| self.0.range(first..), range, paging)
     }
 
     fn update(&mut self, id: RowId, old: Option<K>, new: Option<K>) {

@@ -14,6 +14,7 @@
 //!
 //! A disconnect hook that is swamped (see `completing`) rests, and is then tried again. Its row keeps a lease meanwhile.
 //! A connect hook cannot wait so. Its player's claims would go stale, and the disconnect hook would wait behind it.
+//! So its arrival is declined, and no lease opens.
 
 use crate::admission::{OldKick, PendingKick};
 use crate::draft::Scene;
@@ -259,6 +260,8 @@ pub struct LeaseWatch {
     pub repeated: Vec<Kick>,
     /// The rows whose disconnect hooks have lately been swamped, and when.
     pub resting: BTreeMap<RowId, Timestamp>,
+    /// The same for connect hooks, with the version of the game that ran.
+    turned_away: BTreeMap<RowId, (Timestamp, u64)>,
 }
 
 impl LeaseWatch {
@@ -271,6 +274,7 @@ impl LeaseWatch {
             due: VecDeque::new(),
             repeated: Vec::new(),
             resting: BTreeMap::new(),
+            turned_away: BTreeMap::new(),
         }
     }
 
@@ -285,10 +289,17 @@ impl LeaseWatch {
         self.due.push_back(row);
     }
 
+    /// Whether the row's connect hook has lately been swamped under this game, so that it is not worth another run yet.
+    pub fn turns_away(&mut self, row: RowId, context: &Context) -> bool {
+        self.turned_away.retain(|_, (since, version)| {
+            is_resting(*since, context.wall) && *version == context.game_version
+        });
+        self.turned_away.contains_key(&row)
+    }
+
     /// Each attempt may use a whole budget, so a scan ends only the longest rest, however many are over.
     fn end_a_rest(&mut self, wall: Timestamp) {
-        let over =
-            self.resting.iter().filter(|(_, since)| !(**since..**since + REST_WHEN_SWAMPED).contains(&wall));
+        let over = self.resting.iter().filter(|(_, since)| !is_resting(**since, wall));
         if let Some((&row, _)) = over.min_by_key(|(_, since)| **since) {
             self.resting.remove(&row);
         }
@@ -304,8 +315,12 @@ impl LeaseWatch {
     }
 }
 
+fn is_resting(since: Timestamp, wall: Timestamp) -> bool {
+    (since..since + REST_WHEN_SWAMPED).contains(&wall)
+}
+
 impl Transaction<'_> {
-    /// Runs a hook, and returns what to carry out once the leases have changed. Returns `None` if it has to wait.
+    /// Runs a hook, and returns what to carry out once the leases have changed. Returns `None` if it cannot run now.
     pub fn plan_hook(&mut self, context: &mut Context, entry: Entry, row: RowId) -> Option<Plan> {
         if context.schema.presence != Some(row.table()) {
             return Some(Plan::default());
@@ -316,7 +331,12 @@ impl Transaction<'_> {
         match self.run(context, entry, &Cells::default(), scene) {
             _ if self.is_blocked => None,
             Ok((_, plan)) => Some(plan),
-            Err(reason) if self.is_swamped && entry == Entry::Disconnect => {
+            Err(reason) if self.is_swamped && entry == Entry::Connect => {
+                self.log_failure(entry, row, &format!("{reason}. Its player is turned away"));
+                self.writer.lease_watch.turned_away.insert(row, (self.wall, context.game_version));
+                None
+            }
+            Err(reason) if self.is_swamped => {
                 self.log_failure(entry, row, &format!("{reason}. It will be tried again"));
                 self.writer.lease_watch.resting.insert(row, self.wall);
                 None

@@ -5,13 +5,14 @@
 
 use crate::leases::{Lease, Leases, Status};
 use crate::limits::LEASES_PER_ROW;
+use crate::moves::Plan;
 use crate::shard::{Context, Held};
 use crate::state::Note;
 use crate::transaction::Transaction;
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
-use zonedb_model::request::{Answer, Decline, Outcome, Presence};
+use zonedb_model::request::{Answer, Decline, Limit, Outcome, Presence};
 use zonedb_model::{GatewayId, RowId, SessionId, Value, rare};
 
 /// In a game with `onAdmit`, the sessions that find a row full share one more lease at each gateway, under this name.
@@ -111,14 +112,10 @@ impl Transaction<'_> {
         let is_new = old != Some(lease);
         let connects =
             context.greets(row) && (!leases.online || is_new && Bug::ConnectHookForEverySession.is_planted());
-        if connects && context.must_wait(self.state, Entry::Connect) {
-            return self.reply(Err(Decline::Early));
-        }
-        let hook = if connects { self.plan_hook(context, Entry::Connect, row) } else { None };
-        if connects && hook.is_none() {
-            let decline = if self.is_unserved { Decline::Early } else { Decline::Overloaded };
-            return self.reply(Err(decline));
-        }
+        let hook = match connects.then(|| self.plan_connect_hook(context, row)).transpose() {
+            Ok(hook) => hook,
+            Err(decline) => return self.reply(Err(decline)),
+        };
         if is_new || connects {
             leases.held.push(lease);
             leases.online |= connects;
@@ -128,6 +125,22 @@ impl Transaction<'_> {
             self.carry_out(plan, context.schema);
         }
         self.answer(if connects { Cause::Connect(row) } else { Cause::Upkeep }, done)
+    }
+
+    fn plan_connect_hook(&mut self, context: &mut Context, row: RowId) -> Result<Plan, Decline> {
+        let turned_away = Decline::Limit(Limit::ConnectHook);
+        if self.writer.lease_watch.turns_away(row, context) {
+            return Err(turned_away);
+        }
+        if context.must_wait(self.state, Entry::Connect) {
+            return Err(Decline::Early);
+        }
+        match self.plan_hook(context, Entry::Connect, row) {
+            Some(plan) => Ok(plan),
+            None if self.is_unserved => Err(Decline::Early),
+            None if self.is_blocked => Err(Decline::Overloaded),
+            None => Err(turned_away),
+        }
     }
 
     fn close_lease(mut self, news: &Presence) -> Held {

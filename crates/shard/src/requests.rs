@@ -121,8 +121,9 @@ impl Transaction<'_> {
                 return self.reply(Err(Decline::NotArrived));
             }
             // The hook may move the row, so the call must come again.
-            self.presence(context, arrival);
-            return Held::new(Position(0), Err(Decline::Early));
+            let limit =
+                self.presence(context, arrival).result.err().filter(|it| matches!(it, Decline::Limit(_)));
+            return Held::new(Position(0), Err(limit.unwrap_or(Decline::Early)));
         }
         if context.must_wait(self.state, Entry::Call(&call.name)) {
             rare!("shard: call of a throttled function");

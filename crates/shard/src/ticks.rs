@@ -188,7 +188,7 @@ impl Tick {
             writer.tick_health.on_begun(&self.name, wall - (began + interval), interval, wall);
         }
         let mut rows = match self.table {
-            Some(table) => writer.indexes.of_table(state, table),
+            Some(table) => writer.indexes.of_table(state, table).iter().copied().collect(),
             None => vec![RowId::of_zone(state.id)],
         };
         if self.period.replace(period) != Some(period)

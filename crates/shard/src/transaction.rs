@@ -153,7 +153,9 @@ impl<'a> Transaction<'a> {
             return Err("it reads shared tables, of which this zone's node has no copy".into());
         }
         self.is_swamped = draft.is_completing
-            && value.as_ref().is_err_and(|reason| is_swamped(reason, draft.largest_search_bytes.get()));
+            && value
+                .as_ref()
+                .is_err_and(|reason| is_swamped(entry, reason, draft.largest_search_bytes.get()));
         // A rejection, too, may rest on what the run has read.
         if let Some(version) = version.filter(|_| draft.has_read_shared.get()) {
             self.reads.set(draft.state.grid.shared_shard(), version.position);

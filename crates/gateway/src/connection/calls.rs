@@ -199,6 +199,13 @@ impl Connection {
                     return self.on_verdict(cx, outcome);
                 }
             }
+            (Ask::Presence(news), Err(Refusal::Limit(limit @ Limit::ConnectHook)))
+                if self.arrival.as_ref().is_some_and(|it| it.game_version <= news.game_version) =>
+            {
+                let error = limit_error(limit);
+                self.refuse_early_calls(cx, &error);
+                return Err(error.into());
+            }
             (
                 Ask::Presence(_)
                 | Ask::SearchArchives(_)
@@ -325,27 +332,30 @@ pub fn answer_to(result: Result<request::Answer, Refusal>) -> Option<Answer> {
         Err(Refusal::Overloaded) => {
             Answer::Refused(Error::new(ErrorCode::Overloaded, "the shard has too much to do"))
         }
-        Err(Refusal::Limit(limit)) => {
-            let why = match limit {
-                Limit::UnsettledOutcomes => {
-                    "this player's sessions have left too many outcomes unsettled: \
-                     wait for each answer, and raise `settled_below` to the number of the next call"
-                }
-                Limit::LogBytes => {
-                    "this player's calls have lately written too many bytes: wait, or send less"
-                }
-                Limit::WaitingMessages => {
-                    "too many messages or gifts of this player's earlier calls are still on their way: wait, or send fewer"
-                }
-                Limit::LargeMoves => {
-                    "this player has lately moved too many bytes out of this zone: wait, or carry less"
-                }
-            };
-            Answer::Refused(Error::new(ErrorCode::Limit, why))
-        }
+        Err(Refusal::Limit(limit)) => Answer::Refused(limit_error(limit)),
         Err(Refusal::Unavailable) => Answer::Refused(Error::new(
             ErrorCode::Unavailable,
             "the zone cannot commit now, or has throttled this call for being slow",
         )),
     })
+}
+
+fn limit_error(limit: Limit) -> Error {
+    let why = match limit {
+        Limit::UnsettledOutcomes => {
+            "this player's sessions have left too many outcomes unsettled: \
+                     wait for each answer, and raise `settled_below` to the number of the next call"
+        }
+        Limit::LogBytes => "this player's calls have lately written too many bytes: wait, or send less",
+        Limit::WaitingMessages => {
+            "too many messages or gifts of this player's earlier calls are still on their way: wait, or send fewer"
+        }
+        Limit::LargeMoves => {
+            "this player has lately moved too many bytes out of this zone: wait, or carry less"
+        }
+        Limit::ConnectHook => {
+            "the game's `onConnect` goes beyond the limits of one transaction for this player: try again in 30 s"
+        }
+    };
+    Error::new(ErrorCode::Limit, why)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::logic::Host;
+use zonedb_model::logic::{Host, Paging};
 use zonedb_model::{
     Cells, ColumnId, Grid, Key, Place, Point, Row, RowId, ShardId, TableId, Timestamp, Value,
 };
@@ -30,9 +30,9 @@ impl Zone {
         value
     }
 
-    fn select(&self, table: TableId, wanted: impl Fn(&Cells) -> bool) -> Vec<Row> {
+    fn select(&self, table: TableId, paging: Paging, wanted: impl Fn(&Cells) -> bool) -> Vec<Row> {
         let rows = self.rows.iter().filter(|(id, cells)| id.table() == table && wanted(cells));
-        rows.map(|(id, cells)| Row { id: *id, cells: cells.clone() }).collect()
+        paging.select(rows.map(|(id, cells)| Row { id: *id, cells: cells.clone() }))
     }
 }
 
@@ -61,25 +61,31 @@ impl Host for Zone {
         (Grid { columns: 3, rows: 2, zone_mm: 100_000 }, ShardId(5))
     }
 
-    fn all(&self, table: TableId) -> Vec<Row> {
-        self.select(table, |_| true)
+    fn all(&self, table: TableId, paging: Paging) -> Vec<Row> {
+        self.select(table, paging, |_| true)
     }
 
     fn get(&self, id: RowId) -> Option<Cells> {
         self.read(self.rows.get(&id).cloned())
     }
 
-    fn owned_by(&self, table: TableId, owner: RowId) -> Vec<Row> {
-        self.select(table, |cells| cells.place() == Place::With(owner))
+    fn owned_by(&self, table: TableId, owner: RowId, paging: Paging) -> Vec<Row> {
+        self.select(table, paging, |cells| cells.place() == Place::With(owner))
     }
 
-    fn within(&self, table: TableId, centre: Point, radius_mm: i32) -> Vec<Row> {
+    fn within(&self, table: TableId, centre: Point, radius_mm: i32, paging: Paging) -> Vec<Row> {
         let near = |at: Point| at.distance_squared(centre) <= (radius_mm as u64).pow(2);
-        self.select(table, |cells| matches!(cells.place(), Place::At(at) if near(at)))
+        self.select(table, paging, |cells| matches!(cells.place(), Place::At(at) if near(at)))
     }
 
-    fn nearby(&mut self, table: TableId, centre: Point, radius_mm: i32) -> Result<Vec<Row>, String> {
-        Ok(self.within(table, centre, radius_mm))
+    fn nearby(
+        &mut self,
+        table: TableId,
+        centre: Point,
+        radius_mm: i32,
+        limit: usize,
+    ) -> Result<Vec<Row>, String> {
+        Ok(self.within(table, centre, radius_mm, Paging { limit, after: None }))
     }
 
     fn between(
@@ -88,9 +94,12 @@ impl Host for Zone {
         column: ColumnId,
         min: &Value,
         max: &Value,
+        paging: Paging,
     ) -> Result<Vec<Row>, String> {
         let range = min.as_int()..=max.as_int();
-        Ok(self.select(table, |cells| range.contains(&cells.get(column).and_then(|value| value.as_int()))))
+        Ok(self.select(table, paging, |cells| {
+            range.contains(&cells.get(column).and_then(|value| value.as_int()))
+        }))
     }
 
     fn insert(&mut self, table: TableId, key: Option<Key>, cells: Cells) -> Result<Key, String> {

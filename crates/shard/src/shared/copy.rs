@@ -3,9 +3,10 @@
 //! Its maps are persistent, so a clone costs nothing. A node builds the next version in a clone, a page at a time,
 //! while its zones go on reading the last.
 
-use crate::index::SortKey;
+use crate::index::{SortKey, rows_in_order};
 use imbl::{OrdMap, OrdSet};
 use std::ops::{Bound, RangeInclusive};
+use zonedb_model::logic::Paging;
 use zonedb_model::schema::{Field, Schema};
 use zonedb_model::shared::{Page, PageRequest, Version, edit_bytes};
 use zonedb_model::{Cells, Position, Row, RowId, TableId};
@@ -52,20 +53,27 @@ impl SharedTables {
 
     /// A table's rows, in the order of their keys.
     pub fn all(&self, table: TableId) -> impl Iterator<Item = (RowId, &Cells)> {
-        let entries = self.rows.range((table, RowId::default())..=(table, RowId::LAST));
+        self.all_from(table, RowId::default())
+    }
+
+    /// The same, without those before `start`.
+    pub(crate) fn all_from(&self, table: TableId, start: RowId) -> impl Iterator<Item = (RowId, &Cells)> {
+        let entries = self.rows.range((table, start)..=(table, RowId::LAST));
         entries.filter_map(|((_, id), (_, cells))| Some((*id, cells.as_ref()?)))
     }
 
     /// The rows whose value in a column is within `range`, in the order of their keys.
-    pub(crate) fn between(&self, table: TableId, field: &Field, range: RangeInclusive<SortKey>) -> Vec<Row> {
-        let (min, max) = range.into_inner();
+    pub(crate) fn between(
+        &self,
+        table: TableId,
+        field: &Field,
+        range: RangeInclusive<SortKey>,
+        paging: Paging,
+    ) -> Vec<Row> {
         let index = self.indexes.iter().find(|index| index.table == table && index.field == *field);
         let index = index.expect("a copy is indexed for its node's game");
-        let entries = index.entries.range((min, RowId::default())..).take_while(|(key, _)| *key <= max);
-        let mut rows: Vec<_> =
-            entries.filter_map(|&(_, id)| Some(Row { id, cells: self.get(id)?.clone() })).collect();
-        rows.sort_unstable_by_key(|row| row.id);
-        rows
+        let named = rows_in_order(|first| index.entries.range(first..), range, paging);
+        paging.select(named.filter_map(|id| Some(Row { id, cells: self.get(id)?.clone() })))
     }
 
     /// Makes its indexes those that the game declares. It costs little unless one is new.

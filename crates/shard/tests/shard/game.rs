@@ -1,7 +1,7 @@
 //! A small game, written against `Host` directly, that uses everything a shard offers.
 
 use std::time::Duration;
-use zonedb_model::logic::{Entry, Host, Logic};
+use zonedb_model::logic::{Entry, Host, Logic, Paging};
 use zonedb_model::schema::{CallDef, Field, Schema, Table, Type};
 use zonedb_model::{Cells, ColumnId, Key, Point, Row, RowId, TableId, Value};
 
@@ -66,14 +66,15 @@ impl Logic for Game {
             Entry::Call("move") => host.update(me, &place)?,
             Entry::Call("quit") => {
                 let gold = int(&host.get(me).ok_or("not here")?, GOLD);
-                let items = host.owned_by(ITEM, me).len() as i64;
+                let items = host.owned_by(ITEM, me, Paging::ALL).len() as i64;
                 host.delete(me)?;
                 return Ok(Value::List(vec![Value::Int(gold), Value::Int(items)]));
             }
             Entry::Call("respawn") => {
-                let (old, item) = (host.get(me).ok_or("not here")?, host.owned_by(ITEM, me)[0].id);
+                let (old, item) =
+                    (host.get(me).ok_or("not here")?, host.owned_by(ITEM, me, Paging::ALL)[0].id);
                 host.delete(me)?;
-                assert!(host.owned_by(ITEM, me).is_empty() && host.get(item).is_none());
+                assert!(host.owned_by(ITEM, me, Paging::ALL).is_empty() && host.get(item).is_none());
                 host.insert(PLAYER, Some(me.key()), old)?;
                 host.insert(ITEM, None, Cells::numbered([Value::Row(me)]))?;
                 host.update(me, &place)?;
@@ -114,19 +115,19 @@ impl Logic for Game {
                 }
             }
             Entry::Call("arm") => {
-                for item in host.owned_by(ITEM, me) {
+                for item in host.owned_by(ITEM, me, Paging::ALL) {
                     let args = Cells::numbered([Value::Bytes(vec![0; number as usize])]);
                     host.set_timer(item.id, "ring", Duration::from_secs(3600), args)?;
                 }
             }
             Entry::Call("raze") => {
                 let centre = first.as_point().unwrap_or_default();
-                for row in [PLAYER, ITEM].map(|table| host.within(table, centre, 1)).concat() {
+                for row in [PLAYER, ITEM].map(|table| host.within(table, centre, 1, Paging::ALL)).concat() {
                     host.delete(row.id)?;
                 }
             }
             Entry::Call("pass") => {
-                let item = host.owned_by(ITEM, me).first().ok_or("no item")?.id;
+                let item = host.owned_by(ITEM, me, Paging::ALL).first().ok_or("no item")?.id;
                 host.update(item, &place)?;
             }
             Entry::Call("wait") => {
@@ -150,9 +151,12 @@ impl Logic for Game {
                     PLAYER,
                     first.as_point().unwrap_or(Point::default()),
                     second as i32,
+                    Paging::ALL,
                 )));
             }
-            Entry::Call("rich") => return host.between(PLAYER, GOLD, &first, &Value::Int(second)).map(keys),
+            Entry::Call("rich") => {
+                return host.between(PLAYER, GOLD, &first, &Value::Int(second), Paging::ALL).map(keys);
+            }
             other => return Err(format!("no such entry: {other:?}")),
         }
         Ok(Value::Null)

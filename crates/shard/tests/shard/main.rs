@@ -12,6 +12,7 @@ mod leases;
 mod loads;
 mod mending;
 mod moves;
+mod paging;
 mod properties;
 mod publishing;
 mod pursuit;

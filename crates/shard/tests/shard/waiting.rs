@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::access::Claims;
 use zonedb_model::logic::{Entry, Host, Logic};
-use zonedb_model::request::{Ask, Outcome, Presence};
+use zonedb_model::request::{Ask, Decline, Limit, Outcome, Presence};
 use zonedb_model::{Cells, GatewayId, Position, SessionId, ShardId, Value};
 use zonedb_shard::Limits;
 
@@ -229,8 +229,8 @@ fn world_with_a_swamped_connect_hook() -> (World, u64) {
     (world, key)
 }
 
-fn arrive(world: &mut World, key: u64, session: u64, digit: &str) {
-    let arrival = Presence {
+fn arrival(key: u64, session: u64, digit: &str) -> Presence {
+    Presence {
         row: player(key),
         session: SessionId(session),
         connection: 1,
@@ -239,42 +239,54 @@ fn arrive(world: &mut World, key: u64, session: u64, digit: &str) {
         game_version: 1,
         claims: Some(Claims { values: vec![("digit".into(), digit.into())], ..Claims::default() }.into()),
         ..Presence::default()
-    };
-    world.ask(A, Ask::Presence(arrival)).unwrap();
+    }
 }
 
-/// Bug hooks-851.
+fn arrive(world: &mut World, key: u64, session: u64, digit: &str) -> Result<(), Decline> {
+    world.ask(A, Ask::Presence(arrival(key, session, digit))).map(drop)
+}
+
+const TURNED_AWAY: Result<(), Decline> = Err(Decline::Limit(Limit::ConnectHook));
+
+/// Bugs logic-204 and hooks-851.
 #[test]
-fn a_player_whose_connect_hook_is_swamped_is_seen_off() {
+fn a_player_whose_connect_hook_is_swamped_never_comes_online() {
     let (mut world, key) = world_with_a_swamped_connect_hook();
-    arrive(&mut world, key, 1, "7");
+    assert_eq!(arrive(&mut world, key, 1, "7"), TURNED_AWAY);
+    let mut call = world.new_call(key, "tidy", &[]);
+    call.arrival = Some(arrival(key, 1, "7").into());
+    assert_eq!(world.ask(A, Ask::Call(call)).map(drop), TURNED_AWAY);
     assert!(tell(&mut world, key, 1, 1, false));
-    world.wait(5);
-    assert_eq!(count(&world, key), 2);
+    world.wait(35);
+    assert_eq!((count(&world, key), items_in(&world, A)), (0, 5000), "a hook or a call ran");
 }
 
-/// Bug access-850.
+/// Bugs logic-204 and access-850.
 #[test]
-fn a_swamped_connect_hook_keeps_no_claims_for_a_later_visit() {
+fn a_swamped_connect_hook_rests_and_then_runs_with_the_claims_of_a_later_visit() {
     let (mut world, key) = world_with_a_swamped_connect_hook();
-    arrive(&mut world, key, 1, "7");
-    assert!(tell(&mut world, key, 1, 1, false));
-    world.wait(15);
+    assert_eq!(arrive(&mut world, key, 1, "7"), TURNED_AWAY);
     world.call(key, "tidy", &[]).unwrap();
-    arrive(&mut world, key, 2, "1");
+    world.wait(28);
+    assert_eq!(arrive(&mut world, key, 2, "3"), TURNED_AWAY);
+    world.wait(3);
+    assert_eq!(arrive(&mut world, key, 3, "1"), Ok(()));
+    assert!(tell(&mut world, key, 3, 1, false));
     world.wait(35);
-    assert_eq!(count(&world, key), 21);
+    assert_eq!(count(&world, key), 12);
 }
 
-/// Bug logic-204, which is open for `onConnect`.
+/// Others can swamp a hook by many small searches too.
 #[test]
-#[should_panic(expected = "the hook never ran")]
-fn a_connect_hook_that_others_rows_take_beyond_its_limits_runs_once_they_are_gone() {
-    let (mut world, key) = world_with_a_swamped_connect_hook();
-    arrive(&mut world, key, 1, "1");
+fn a_connect_hook_is_swamped_without_a_large_search_and_a_new_game_ends_its_rest() {
+    let body = "while (ctx.ownedBy(item, ctx.key, { limit: 1 }).length > 0); add(ctx, 1);";
+    let mut world =
+        world(Limits::default(), body, &format!("{TIDY} export const hello = onConnect(player, complete);"));
+    let (key, _) = stuff(&mut world, 5);
+    assert_eq!(arrive(&mut world, key, 1, "1"), TURNED_AWAY);
     world.call(key, "tidy", &[]).unwrap();
-    world.wait(35);
-    assert_eq!(count(&world, key), 1, "the hook never ran");
+    world.game_version += 1;
+    assert_eq!((arrive(&mut world, key, 1, "1"), count(&world, key)), (Ok(()), 1));
 }
 
 /// Bug logic-204. However many wait, a zone tries one a second.
@@ -320,27 +332,22 @@ fn a_repeating_timer_that_others_rows_take_beyond_its_limits_fires_late_and_keep
     assert_eq!([30, 39, 1, 99, 1].map(|seconds| count_after(&mut world, seconds)), [1, 1, 2, 2, 3]);
 }
 
-/// The rest of bug logic-204, which is open: no step can complete while the rows are there.
+/// Bug logic-204. The work for each row is that of `LISTING`.
 #[test]
-#[should_panic(expected = "the timer had no effect")]
-fn a_timer_fires_however_many_rows_others_have_added_to_its_search() {
-    let mut world = world(Limits::default(), LISTING, "");
-    let (key, _) = stuff(&mut world, 5);
-    world.call(key, "arm", &[]).unwrap();
-    world.wait(2);
-    assert_eq!(count(&world, key), 1, "the timer had no effect");
-}
-
-/// The same for a hook.
-#[test]
-#[should_panic(expected = "the hook had no effect")]
-fn a_hook_runs_however_many_rows_others_have_added_to_its_search() {
-    let mut world = world(Limits::default(), LISTING, "export const hello = onConnect(player, complete);");
+fn a_hook_and_a_timer_that_page_their_searches_run_however_many_rows_others_have_added() {
+    let more = "const step = (ctx, { after }) => {
+          const items = ctx.ownedBy(item, ctx.key, { limit: 500, after });
+          for (const _ of items) for (let n = 0; n < 400; n++);
+          add(ctx, items.length);
+          if (items.length > 0) ctx.setTimer(player, ctx.key, next, 0, { after: items.at(-1).id });
+        };
+        export const next = handler({ after: t.key() }, step), hello = onConnect(player, (ctx) => step(ctx, {}));";
+    let mut world = world(Limits::default(), "", more);
     world.gateways = vec![GatewayId(1)];
     let (key, _) = stuff(&mut world, 5);
-    tell(&mut world, key, 1, 1, true);
-    world.wait(2);
-    assert_eq!(count(&world, key), 1, "the hook had no effect");
+    assert!(tell(&mut world, key, 1, 1, true));
+    world.wait(12);
+    assert_eq!((count(&world, key), dead_letters(&world)), (5000, 0));
 }
 
 /// Bug access-2.

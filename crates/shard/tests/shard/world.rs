@@ -4,7 +4,7 @@ use crate::game::{self, Game, player};
 use std::time::Duration;
 use zonedb_model::log::{Batch, Story, Txn};
 use zonedb_model::logic::Logic;
-use zonedb_model::request::{Answer, ArchiveSearch, Ask, Call, Decline, Outcome, Presence, Request};
+use zonedb_model::request::{Answer, ArchiveSearch, Ask, Call, Decline, Limit, Outcome, Presence, Request};
 use zonedb_model::schema::Schema;
 use zonedb_model::{
     CallId, Cells, GatewayId, Grid, Key, Point, Position, RowId, Seq, SessionId, ShardId, Sieve, Timestamp,
@@ -187,7 +187,9 @@ impl World {
         let held = self.request(&request);
         if let Ask::Presence(news) = request.ask {
             self.declined.retain(|other| (other.row, other.session) != (news.row, news.session));
-            self.declined.extend((news.online && held.result.is_err()).then_some(news));
+            // A gateway closes the connection of a player who is turned away.
+            let is_open = held.result.as_ref().is_err_and(|it| *it != Decline::Limit(Limit::ConnectHook));
+            self.declined.extend((news.online && is_open).then_some(news));
         }
         self.commit(shard);
         assert!(held.until <= self.zone(shard).writer.committed());

@@ -405,3 +405,37 @@ test("load", async (world) => {
     let (has_passed, output) = run_with(deed, tests, &[]);
     assert!(has_passed, "{output}");
 }
+
+/// Bug logic-204.
+#[test]
+fn a_player_whose_connect_hook_is_swamped_is_turned_away_until_the_rows_are_gone() {
+    let game = r#"import { onConnect, shared } from "zonedb";
+export const ware = shared({ id: t.key(), price: t.u8().indexed() });
+export const stuff = call(player, { to: t.key() }, (ctx, { to }) => { for (let n = 0; n < 3000; n++) ctx.insert(item, { at: { owner: to } }); });
+export const tidy = call(player, {}, (ctx) => ctx.all(item).forEach(({ id }) => ctx.delete(item, id)));
+export const shop = call(player, {}, (ctx) =>
+  [ctx.all(ware, { limit: 1, after: 1 }), ctx.between(ware, "price", 0, 9, { limit: 2, after: 2 })].flat().map(({ id }) => id));
+export const hello = onConnect(player, (ctx) => {
+  for (const _ of ctx.ownedBy(item, ctx.key)) for (let n = 0; n < 900; n++);
+  const me = ctx.get(player, ctx.key);
+  if (me) ctx.update(player, ctx.key, { gold: me.gold + 1 });
+});"#;
+    let tests = r#"test("swamped", async (world) => {
+  await world.load("player", [{ id: 1, at: { x: 5, y: 5 } }]);
+  const stranger = await join(world, 2, 5);
+  await stranger.call("stuff", { to: 1 });
+  const stopped = world.connect(1).then((db) => new Promise((_, reject) => db.on("stopped", reject)));
+  assert.equal((await assert.rejects(stopped, "`onConnect` goes beyond the limits")).code, "limit");
+  assert.equal([world.takeExceptions().length, world.row("player", 1).gold], [1, 10]);
+  await stranger.call("tidy");
+  await world.advance(31_000);
+  await (await world.connect(1)).call("roll");
+  assert.equal(world.row("player", 1).gold, 11);
+});
+test("pages of a shared table", async (world) => {
+  await world.share({ ware: [1, 2, 3, 4, 5].map((id) => ({ id, price: 9 - id })) });
+  assert.equal((await (await join(world, 1, 5)).call("shop")).value, [2, 3, 4]);
+});"#;
+    let (has_passed, output) = run_with(game, tests, &[]);
+    assert!(has_passed, "{output}");
+}
