@@ -81,8 +81,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [logic-9](bugs/logic-9-rename-back-ends-timers.md) | Renaming a handler back to an earlier name ended its timers | fixed |
 | [logic-11](bugs/logic-11-cancel-timer-across-the-shared-shard.md) | `ctx.cancelTimer` commits and does nothing between a zone and the shared shard | fixed |
 | [logic-12](bugs/logic-12-request-becomes-handler.md) | A publish could turn a request into a handler while replies were under way | fixed |
-| [clients-1](bugs/clients-1-arguments-in-another-history.md) | Arguments changed their names in another world | partly fixed |
-| [backup-7](bugs/clients-1-arguments-in-another-history.md) | Arguments changed their names in another world | partly fixed |
+| [clients-1](bugs/clients-1-arguments-in-another-history.md) | Arguments changed their names in another world | fixed |
+| [backup-7](bugs/clients-1-arguments-in-another-history.md) | Arguments changed their names in another world | fixed |
 | [clients-2](bugs/clients-2-order-stale-after-publish.md) | Results kept their old order after a publish | fixed |
 | [clients-8](bugs/clients-8-key-renamed.md) | A publish could rename a table's key | fixed |
 | [queries-3](bugs/queries-3-filter-over-two-tables.md) | A filter over two tables went by the first table's type | fixed |

@@ -1,4 +1,6 @@
-# A second version of the client protocol
+# The versions of the client protocol
+
+Servers now speak only `zonedb.v3.binary` and `zonedb.v2.json`. [The last section](#version-3) says why. The others say how version 2 was added to version 1, which still explains the schema's encoding.
 
 ## The problem
 
@@ -45,3 +47,26 @@ Its best times were the same too: 11 ns for an update and 22 ns for a row, on a 
 - Calls that a client of version 1 sends right behind its `Hello` may run before it is dismissed. It must report them as unknown, as after any close.
 - A node can take up a new game before a gateway does. For that moment, a client of version 1 can be sent an answer that only version 2 has. It then reconnects, and gets the clear error.
 - Deleting a row looks at every table to find those that it may own. That is linear in the number of tables, and was not measured at 1,024.
+
+## Version 3
+
+**The problem.** Arguments are packed by id, and ids belong to one history. The libraries of releases 0.1 and 0.2 never packed them again, so servers tried to work out from outside when such a client had
+stopped using old ids: first by its `Ping`, then by a mark in the game's version, then by closing on a first `Ping`. Each repair left a case ([clients-1](bugs/clients-1-arguments-in-another-history.md)), and the last has a proof that no server can close it.
+Those libraries and the repaired one offered the same subprotocol, so a server could not tell them apart either.
+
+| Option | For | Against |
+|---|---|---|
+| Keep the mark and the rule for pings | Every old library keeps working | It can run a call with swapped arguments |
+| Refuse for the connection's life, and admit old libraries | No upgrade | An old library names the new history on its next connection, and still sends the old ids |
+| Send arguments by name in binary too | No rule at all | Every call grows by its parameters' names, and it is a new version anyway |
+| **A new subprotocol, whose clients promise to pack again** | One rule, with no state beyond a flag | Every binary client needs a new library, also that of 23e19fe7, which did pack again |
+
+`zonedb.v3.binary` has the bytes of version 2. What is new is the promise: a client that names a history in `Hello.known` uses that history's ids. JSON goes by name, so `zonedb.v2.json` is unchanged.
+`zonedb.v1.json` went too, because it was the only other reason for the list of features that a game needs.
+
+**Telling old clients.** Refusing the handshake would be less code. But a browser does not show a script why a handshake failed, and all the old libraries would dial again for ever. So a server completes the handshake under the old name,
+and answers the first message with a `Goodbye` of `Protocol`, on which every library stops and shows the text. It waits for that message because the Rust library drops whatever comes before its `Hello` has gone.
+`a_client_of_a_retired_subprotocol_is_told_to_upgrade` holds that `Goodbye` to the old bytes, so a later change of the encoding cannot break it unnoticed.
+
+**JSON clients of another history.** The edge packs their arguments itself, for its gateway's history, and used to lift the gateway's refusal with a `Ping` of its own. It now tells that gateway that the client knows no history, and
+ends the token's subscriptions that have arguments in the same record. A flag in that record would have worked too, but the gateway would then have had a second rule.

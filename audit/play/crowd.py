@@ -20,7 +20,7 @@ SPOT = {"x": 4, "y": 4}
 
 
 async def listen_deafly(url, credential):
-    websocket = await connect(url, subprotocols=["zonedb.v1.json"], ping_interval=None, max_size=None, proxy=None)
+    websocket = await connect(url, subprotocols=["zonedb.v2.json"], ping_interval=None, max_size=None, proxy=None)
     await websocket.send(json.dumps({"type": "hello", "credential": credential, "redirected": True}))
     for id in range(1, QUERIES_EACH + 1):
         area = {"min": {"x": 0, "y": 0}, "max": {"x": 5 + id, "y": 5}}

@@ -26,7 +26,7 @@ class HandedOver(Exception):
 @asynccontextmanager
 async def knock(url, credential, **more):
     """A connection and its first message. It says that it was redirected, in order to be served where it lands."""
-    async with connect(url, subprotocols=["zonedb.v1.json"], max_size=None, max_queue=None, proxy=None) as socket:
+    async with connect(url, subprotocols=["zonedb.v2.json"], max_size=None, max_queue=None, proxy=None) as socket:
         hello = {"type": "hello", "credential": credential, "redirected": True} | more
         await socket.send(json.dumps({"type": "ping"} if credential is None else hello))
         yield socket, json.loads(await socket.recv())

@@ -8,13 +8,13 @@ from .postcard import Reader, counted, sized, uint
 
 RESETS = ["expired", "bad_token", "redefined"]
 OPS = ["insert", "update", "remove", "enter", "leave"]
-CODES = "protocol unauthorized unknown_name bad_arguments limit overloaded unavailable idle clock expired".split()
+CODES = "protocol unauthorized unknown_name bad_arguments limit overloaded unavailable idle clock expired forbidden".split()
 PIECE = 9
 schemas = {}  # By version, for all the clients of a process.
 
 
 class Json:
-    subprotocol = "zonedb.v1.json"
+    subprotocol = "zonedb.v2.json"
 
     async def encode(self, text):
         return text
@@ -26,7 +26,7 @@ class Json:
 class Binary:
     """Keeps the books that a gateway keeps for a JSON client, and makes a like token of them."""
 
-    subprotocol = "zonedb.v1.binary"
+    subprotocol = "zonedb.v3.binary"
 
     def __init__(self):
         self.history = self.version = None

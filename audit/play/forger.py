@@ -28,7 +28,7 @@ async def first_frame(urls, credential, random, token=b"\x00", then=()):
     hello = uint(0) + sized(credential.encode()) + uint(random.getrandbits(52)) + uint(1) + b"\x01\x00\x00\x00" + token
     async with (
         asyncio.timeout(3),
-        connect(random.choice(urls), subprotocols=["zonedb.v1.binary"], proxy=None) as socket,
+        connect(random.choice(urls), subprotocols=["zonedb.v3.binary"], proxy=None) as socket,
     ):
         for message in (hello, *then):
             await socket.send(message)

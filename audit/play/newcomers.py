@@ -39,7 +39,7 @@ class Newcomer:
         is_eager, was_down = self.random.random() < 0.5, False
         while "ended" not in visit and time.time() < visit["began"] + PATIENCE_S:
             try:
-                options = {"subprotocols": ["zonedb.v1.json"], "max_queue": None, "open_timeout": ATTEMPT_S}
+                options = {"subprotocols": ["zonedb.v2.json"], "max_queue": None, "open_timeout": ATTEMPT_S}
                 async with connect(url, proxy=None, close_timeout=1, **options) as socket:
                     attempt = {"number": len(visit["attempts"]) + 1, "opened": time.time(), "was_down": was_down}
                     attempt["url"] = url

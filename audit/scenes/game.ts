@@ -1,4 +1,4 @@
-// Each `step` that commits leaves a receipt. The part above the line uses only what release 0.1 had.
+// Each `step` that commits leaves a receipt.
 
 import { call, query, t, table } from "zonedb";
 
@@ -15,7 +15,6 @@ export const step = call(player, { tag: t.u32(), to: t.point(), name: t.string()
 
 export const mine = query({}, (q) => q.from(receipt).ownedBy(player, q.caller));
 
-// ----
 
 import { shared } from "zonedb";
 

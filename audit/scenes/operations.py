@@ -1,38 +1,10 @@
-"""Upgrades, waiting shards, the backup's window and `zonedb dev`."""
+"""Waiting shards, the backup's window and `zonedb dev`."""
 
 import json
 import signal
 import time
 
-from stage import GAME, OLD_GAME, Player, World, eventually, expect, expect_receipts, is_ready, require, scene
-
-
-@scene("O13", "P8")
-def a_world_of_release_0_1_is_upgraded(stage):
-    world = World(stage, binary=stage.old_binary()).found(OLD_GAME)
-    gateway = world.gateway()
-    player, guest = world.player(gateway, version=1).walk(), Player(gateway, version=1).walk(3)
-    done, _ = stage.run("commands", env=world.environment("admin-token"))
-    expect(not done, "a new command works with old nodes")
-    with player.walking():
-        time.sleep(1)
-        world.kill(*world.nodes, gateway)
-    old, world.binary = world.binary, stage.binary
-    world.start_nodes()
-    expect(world.becomes_whole(), f"the converted cluster is not whole: {stage.said(world.nodes[0])[-400:]}")
-    world.gateway()
-    edge = world.edge()
-    expect_receipts(player.receipts, world.player(edge, version=1), "after the upgrade")
-    expect_receipts(guest.receipts, Player(edge, guest.first["credential"], version=1), "for a guest of 0.1")
-    expect(not stage.run("log", 0, env=world.environment("admin-token"), binary=old)[0], "an old command is served")
-    as_player = "--url", f"ws://127.0.0.1:{edge}", "--as", 1, "--jwt-secret", world.secrets["jwt-secret"]
-    done, said = stage.run("call", "step", "tag=1", 'to={"x":5,"y":5}', "name=old", *as_player, binary=old)
-    expect(done, f"the client of 0.1 cannot call: {said}")
-    expect(world.publish(OLD_GAME + "// again\n")[0], "the game of 0.1 cannot be published")
-    expect(world.player(edge, version=1).is_welcome, "version 1 is refused by a game that uses no addition")
-    require(world.publish(GAME)[0], "the game with additions cannot be published")
-    is_refused = lambda: world.player(edge, version=1).first.get("error", {}).get("code") == "protocol"
-    expect(eventually(is_refused, 10), "version 1 is not told that the game uses an addition")
+from stage import GAME, Player, World, eventually, expect, expect_receipts, is_ready, require, scene
 
 
 @scene("O15")

@@ -21,7 +21,6 @@ from harness import CannotRun, WebSocket, eventually, free_ports, is_listening, 
 
 SCENES = []
 GAME = Path(__file__).with_name("game.ts").read_text()
-OLD_GAME = GAME.partition("// ----")[0]
 
 
 class Broken(Exception):
@@ -72,11 +71,6 @@ class Stage:
             process.wait()
         shutil.rmtree(self.folder, ignore_errors=True)
 
-    def old_binary(self):
-        old = os.path.abspath(os.environ.get("ZONEDB_OLD", Path(self.binary).with_name("zonedb-0.1")))
-        require(os.access(old, os.X_OK), f"there is no {old}: run known-bugs/build-0.1, or set ZONEDB_OLD")
-        return old
-
     def write(self, path, text):
         path = self.folder / path
         path.parent.mkdir(parents=True, exist_ok=True)
@@ -102,8 +96,8 @@ class Stage:
 class World:
     """Nodes, and the gateways and edges that a scene adds. Servers are known by their ports."""
 
-    def __init__(self, stage, name="live", binary=None, env=(), nodes=3):
-        self.stage, self.name, self.binary, self.env = stage, name, binary or stage.binary, dict(env)
+    def __init__(self, stage, name="live", env=(), nodes=3):
+        self.stage, self.name, self.binary, self.env = stage, name, stage.binary, dict(env)
         self.secrets, self.servers, self.commands, self.links = secrets_of(name), {}, {}, []
         self.nodes = [stage.ports.pop(0) for _ in range(nodes)]
 
@@ -140,9 +134,8 @@ class World:
         return self
 
     def gateway(self, *flags):
-        if self.binary == self.stage.binary:
-            self.links.append(f"127.0.0.1:{self.stage.ports.pop(0)}")
-            flags += "--threads", 1, "--redirects", "off", "--edge-listen", self.links[-1]
+        self.links.append(f"127.0.0.1:{self.stage.ports.pop(0)}")
+        flags += "--threads", 1, "--redirects", "off", "--edge-listen", self.links[-1]
         port = self.serve("gateway", self.stage.ports.pop(0), tuple(self.secrets), *flags)
         require(eventually(lambda: is_ready(port), 30), f"the gateway is not ready: {self.stage.said(port)[-400:]}")
         return port
@@ -176,14 +169,14 @@ class World:
 class Player(WebSocket):
     """One connection. `first` is the welcome or the goodbye, or None if the upgrade was refused."""
 
-    def __init__(self, port, credential=None, version=2, origin=None, token=None):
+    def __init__(self, port, credential=None, origin=None, token=None):
         self.socket = socket.create_connection(("127.0.0.1", port), timeout=20)
         self.buffer, self.message, self.heard = bytearray(), bytearray(), []
         self.number, self.first, self.receipts, self.outcomes = 0, None, {}, []
         head = f"GET / HTTP/1.1\r\nHost: 127.0.0.1:{port}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
         head += "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n"
         head += f"Origin: {origin}\r\n" if origin else ""
-        self.socket.sendall(f"{head}Sec-WebSocket-Protocol: zonedb.v{version}.json\r\n\r\n".encode())
+        self.socket.sendall(f"{head}Sec-WebSocket-Protocol: zonedb.v2.json\r\n\r\n".encode())
         while b"\r\n\r\n" not in self.buffer:
             require(self.fill(now() + 20), "the upgrade is not answered")
         head, _, self.buffer = self.buffer.partition(b"\r\n\r\n")

@@ -16,7 +16,7 @@ The procedure now stops all servers and puts back the folders that were copied b
 
 ## Test
 
-`known-bugs/backup/going_back_one_machine_at_a_time.py` follows the old advice, and is expected to fail. Its control follows the new. The new procedure has been followed on real processes, back to 0.1 and to `501c02f`.
+None. A script followed the old advice with a build of release 0.1, and was deleted with that build. The new procedure has been followed on real processes, back to 0.1 and to `501c02f`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # clients-1 = backup-7: Arguments changed their names in another world
 
-**Status:** partly fixed. It is open for a paused client with the library of release 0.1 or 0.2 and over 1,024 unanswered calls to one row.
+**Status:** fixed
 
 ## How it showed
 
@@ -11,6 +11,11 @@ After a wipe or a restore, `pay({ gold: 1, gems: 50 })` took 50 gold, and a subs
 Arguments are packed by id, and ids belong to one history. Clients sent them before the `Welcome` and never packed them again, and gateways took them although `Hello.known` named another history.
 
 ## Fix
+
+A connection whose `Hello` names another history refuses packed arguments for its whole life, and servers no longer admit the libraries that could not pack their arguments again.
+[The protocol's versions](../protocol-versions.md#version-3) has the reasons. The mark and the rule for pings, which the next section describes, are deleted.
+
+## The earlier fix, and what it left
 
 A gateway refuses arguments on a connection whose `Hello` names another history, until the client sends a `Ping`. Clients of earlier releases send their first after 10 s, long after all that they had packed. The edge ends such requests too, so that a move cannot carry them to a gateway that takes the client for up to date. For a JSON client, whose arguments come by name, only the token's subscriptions fail.
 
@@ -31,17 +36,14 @@ whose new ids give the same bytes. A call's number and birth do not tell them ap
 
 ## Test
 
-`arguments_of_another_history_are_refused_until_the_client_pings` (gateway), `a_move_does_not_carry_arguments_that_were_packed_for_another_history` (edge), and the scene "arguments keep their names in another history, or fail" in `clients/vectors.json`.
-
-`an_older_library_that_loses_its_connection_after_another_historys_welcome_is_still_refused` (edge) and `a_hello_that_repeats_the_mark_of_another_history_is_treated_alike` (gateway) cover the mark.
-`an_older_library_that_pings_before_it_reads_another_historys_welcome_is_still_refused` (edge) covers the pause. The edge's three tests of refusals now begin with a marked `Hello`, since only there does a `Ping` end the refusals.
-`an_older_library_that_pings_before_it_sends_a_call_which_it_has_held_back_is_still_refused` shows what is left, and is expected to fail.
+`a_call_that_was_held_back_until_after_a_ping_is_refused_in_another_history` and `a_move_does_not_carry_arguments_that_were_packed_for_another_history` (edge), `arguments_of_another_history_are_refused_also_after_a_ping` (gateway),
+`a_client_of_a_retired_subprotocol_is_told_to_upgrade` (cluster), and the scene "arguments keep their names in another history, or fail" in `clients/vectors.json`.
 
 ## Cost
 
-Meeting another world costs a client one more connection. JSON clients and older libraries must then make their subscriptions with arguments again, and older libraries' calls with arguments are refused for up to 20 s, and for 10 s more whenever their connection breaks before then. The mark is an addition to the client protocol.
+Meeting another world costs a binary client one more connection. A JSON client must make its subscriptions with arguments again. Every binary client needs this release's library.
 
-## Review
+## Review of the earlier fix
 
 An independent review found and fixed four more bugs: clients-250 to clients-253. It took the renumbering of calls, and then of subscriptions, out of the Rust and C# clients, and the scene failed each time.
 It found the two changed tests as strict as before, since the old ones expected the connection that carried the wrong ids to go on.

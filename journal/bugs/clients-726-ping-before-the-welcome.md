@@ -21,3 +21,7 @@ The scene "a client that is paused does not ping before its welcome" in `clients
 ## Cost
 
 None.
+
+## Later
+
+A `Ping` no longer proves anything to a server ([version 3](../protocol-versions.md#version-3)), so clients ping whether or not they have been welcomed. The scene is now "a client that has pinged before another history's welcome connects again".

@@ -8,8 +8,7 @@ namespace ZoneDb
     /// <summary>Gives a core its sockets, its credentials and the time. All of it runs on the game's thread.</summary>
     internal sealed class Driver
     {
-        // Version 2 only adds to version 1, so this client can also use a server that has only that.
-        const string Subprotocols = "zonedb.v2.binary, zonedb.v1.binary";
+        const string Subprotocol = "zonedb.v3.binary";
         /// <summary>Only this much of a gap between updates, in milliseconds, counts against a server. For the rest the game was busy or asleep.</summary>
         const double LateAfter = 250;
         /// <summary>A token function that has not answered is asked again this often. The first answer to come is used.</summary>
@@ -135,7 +134,7 @@ namespace ZoneDb
             try
             {
                 if ((!dial.NeedsCredential || TryRenewCredential()) && dials.Contains(dial))
-                    dial.Socket = options.Transport.Open(dial.Url, Subprotocols);
+                    dial.Socket = options.Transport.Open(dial.Url, Subprotocol);
                 return true;
             }
             catch (Exception error)

@@ -217,7 +217,7 @@ namespace ZoneDb.Tests
             for (int i = 0; i < 200; i++) game.Calls.Step(new Point(1, i % 60));
             Until("every step is seen", () => mine.Walker.Any(walker => walker.Steps == 200));
 
-            using (var socket = new WebSocketTransport().Open(cluster.EncryptedEdge, "zonedb.v1.binary"))
+            using (var socket = new WebSocketTransport().Open(cluster.EncryptedEdge, "zonedb.v3.binary"))
             {
                 Until("the handshake has ended", () => socket.State != SocketState.Opening);
                 Check.That(socket.Error is AuthenticationException, $"the certificate is refused, and not: {socket.Error}");

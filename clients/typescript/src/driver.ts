@@ -2,7 +2,7 @@
 
 import type { Core } from "./core.js";
 import type { Effect, Event } from "./events.js";
-import { encode, SUBPROTOCOLS } from "./messages.js";
+import { encode, SUBPROTOCOL } from "./messages.js";
 
 /** The browser's `WebSocket`, or one like it, such as the `ws` package's. */
 export type WebSocketClass = new (url: string, protocols: string[]) => unknown;
@@ -71,7 +71,7 @@ export class Driver {
         this.core.setCredential(credential);
         this.act(() => this.stopAsking());
       }
-      const socket = new this.Socket(url, SUBPROTOCOLS) as WebSocket;
+      const socket = new this.Socket(url, [SUBPROTOCOL]) as WebSocket;
       this.sockets.set(id, socket);
       socket.binaryType = "arraybuffer";
       socket.onopen = () =>

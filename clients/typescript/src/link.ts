@@ -193,8 +193,7 @@ export class Link {
     if (!isAwaitingCredential && this.isDialling)
       timers.push([attempts.pending[0].started + this.config.connectLimit, "give up attempt"]);
     if (!isAwaitingCredential || !this.isDialling) timers.push([attempts.nextAt, "connect"]);
-    // Servers take a ping as proof that the client has read their welcome, and uses the ids of their history.
-    if (connection?.isWelcomed) timers.push([connection.lastPinged + PING_EVERY, "ping"]);
+    if (connection) timers.push([connection.lastPinged + PING_EVERY, "ping"]);
     return timers;
   }
 

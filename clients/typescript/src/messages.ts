@@ -4,8 +4,7 @@ import { Malformed, Reader, Writer } from "./bytes.js";
 import { readSchema, type Schema } from "./schema.js";
 import { type Key, readValue, type Value } from "./values.js";
 
-/** Version 2 only adds to version 1, so this client can also use a server that has only that. */
-export const SUBPROTOCOLS = ["zonedb.v2.binary", "zonedb.v1.binary"];
+export const SUBPROTOCOL = "zonedb.v3.binary";
 
 /** A position in the log of each of some shards. */
 export type Frontier = ReadonlyMap<number, number>;
@@ -175,8 +174,7 @@ const SERVER_MESSAGES: ((reader: Reader) => ServerMessage)[] = [
     history: r.varint(),
     grid: { columns: r.varint(), rows: r.varint(), zoneSize: r.signed() / 1000 },
     time: r.varint(),
-    // The rest marks a client that may have the ids of another history, and this one gives its arguments new ids.
-    gameVersion: r.varint() % 2 ** 48,
+    gameVersion: r.varint(),
     schema: r.option(() => readSchema(r)),
   }),
   (r) => ({ type: "game", version: r.varint(), schema: readSchema(r) }),

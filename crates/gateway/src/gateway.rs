@@ -268,9 +268,7 @@ impl Gateway {
         // With an older game it would fail, for good, subscriptions and calls that are in fact right.
         let map = self.cx.map();
         let known = hello.known.filter(|known| known.history == self.cx.history());
-        if map.game_version
-            < known.map_or(1, |known| zonedb_protocol::Known::unmarked(known.game_version).max(1))
-        {
+        if map.game_version < known.map_or(1, |known| known.game_version.max(1)) {
             rare!("gateway: a client knows a newer game");
             return self
                 .close(id, unavailable("no game has been published, or this gateway has yet to hear of it"));

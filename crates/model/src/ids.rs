@@ -70,7 +70,7 @@ impl TableId {
     const BITS: u32 = 10;
     /// The most tables that a game can have.
     pub const LIMIT: usize = 1 << Self::BITS;
-    /// The most tables that a client of protocol version 1 can tell apart.
+    /// The most tables that version 1 of the schema's encoding can tell apart.
     pub const VERSION_1_LIMIT: usize = 256;
 }
 

@@ -3,7 +3,7 @@
 mod compound;
 mod encoding;
 mod extension;
-mod version;
+mod for_clients;
 
 pub use compound::{Enum, Struct, Variant};
 pub use extension::Extension;

@@ -6,12 +6,8 @@ use serde::{Deserialize, Serialize};
 use zonedb_model::Frontier;
 use zonedb_model::codec::{self, Malformed, put_varint};
 
-/// The WebSocket subprotocol of the newest version.
-pub const SUBPROTOCOL: &str = "zonedb.v2.binary";
-/// The WebSocket subprotocol of version 1.
-pub const SUBPROTOCOL_V1: &str = "zonedb.v1.binary";
-/// What a client asks for, so that it can also use a server of release 0.1.
-pub const OFFER: &str = "zonedb.v2.binary, zonedb.v1.binary";
+/// The WebSocket subprotocol of this encoding.
+pub const SUBPROTOCOL: &str = "zonedb.v3.binary";
 /// A longer message is sent in pieces of this size. A browser hears only whole WebSocket messages, so each must
 /// arrive within half a second, also on the slowest link: it may follow `HEARTBEAT_EVERY` of silence, and a client
 /// allows one second in all.

@@ -4,9 +4,9 @@ pub mod binary;
 pub mod json;
 mod messages;
 mod ops;
-mod version;
+mod subprotocol;
 pub mod websocket;
 
 pub use messages::*;
 pub use ops::{At, Op, Ops};
-pub use version::{Subprotocol, Version};
+pub use subprotocol::Subprotocol;

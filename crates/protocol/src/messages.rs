@@ -108,22 +108,6 @@ pub struct Known {
     pub game_version: u64,
 }
 
-impl Known {
-    /// Added to every game version that is told to a client which may still be using the ids of another history. A
-    /// client that gives its arguments new ids takes it off. Any other repeats it in its next `Hello`.
-    pub const FOREIGN_IDS: u64 = 1 << 48;
-
-    /// A game version without [`Self::FOREIGN_IDS`].
-    pub fn unmarked(game_version: u64) -> u64 {
-        game_version & !Self::FOREIGN_IDS
-    }
-
-    /// Whether the client may have arguments that were packed for another history than this one.
-    pub fn has_foreign_ids(self, history: HistoryId) -> bool {
-        self.history != history || self.game_version & Self::FOREIGN_IDS != 0
-    }
-}
-
 /// All that it takes to go on from a frame, on any gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Token {
@@ -266,7 +250,6 @@ pub enum Answer {
     /// It may have taken effect, or may yet.
     Unknown,
     /// The call committed and sent a request, which then failed. The game has dealt with that by this position.
-    /// Version 2 only.
     Failed {
         shard: ShardId,
         position: Position,
@@ -299,7 +282,9 @@ impl Error {
     }
 }
 
-/// Judges the requests of a client that may still be using the ids of another history.
+/// Judges the requests on a connection whose `Hello` named another history, for as long as that connection lasts.
+///
+/// Arguments are packed by id, and the same id may stand for another name in this history.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ForeignIds {
     has_refused_call: bool,
@@ -346,6 +331,5 @@ pub enum ErrorCode {
     /// The connection has outlasted its JWT. Resume with a new one.
     Expired,
     /// The game has refused this connection, or has kicked its player. The message is the game's reason.
-    /// Only in version 2.
     Forbidden,
 }

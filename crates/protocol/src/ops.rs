@@ -42,7 +42,7 @@ pub enum Op<'a> {
     Leave {
         id: RowId,
     },
-    /// A game's event matched. It is ordered like a change, and leaves the result as it is. Version 2 only.
+    /// A game's event matched. It is ordered like a change, and leaves the result as it is.
     Event {
         at: At,
         id: RowId,

@@ -192,11 +192,7 @@ fn take_from_client(edge: &mut Edge, now: Moment, id: ConnectionId, upward: Upwa
     match upward {
         Upward::Open => unreachable!("a connection is accepted without the core"),
         Upward::Message(ClientMessage::Hello(hello)) => {
-            let client = Client {
-                address: Ipv4Addr::LOCALHOST.into(),
-                always_needs_schema: false,
-                version: zonedb_protocol::Version::V2,
-            };
+            let client = Client { address: Ipv4Addr::LOCALHOST.into(), always_needs_schema: false };
             edge.on_connect(now, id, client, *hello);
         }
         Upward::Message(message) => edge.on_client(now, id, message),

@@ -169,8 +169,7 @@ namespace ZoneDb
             if (IsMoving && !IsOpen && isAwaitingCredential && movedAt + options.ConnectLimit <= now) return Due.GiveUpMove;
             if (!isAwaitingCredential && IsDialling && Attempts.Pending[0].Started + options.ConnectLimit <= now) return Due.GiveUpAttempt;
             if ((!isAwaitingCredential || !IsDialling) && Attempts.NextAt <= now) return Due.Connect;
-            // Servers take a ping as proof that the client has read their welcome, and uses the ids of their history.
-            if (!IsWelcomed || now < Connection.LastPinged + PingEvery) return Due.Nothing;
+            if (!IsOpen || now < Connection.LastPinged + PingEvery) return Due.Nothing;
             Connection.LastPinged = now;
             return Due.Ping;
         }

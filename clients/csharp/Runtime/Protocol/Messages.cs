@@ -181,8 +181,7 @@ namespace ZoneDb
             History = reader.Long(),
             Grid = new ZoneGrid(reader.Int(), reader.Int(), reader.Signed() / 1000.0),
             Time = reader.Long(),
-            // The rest marks a client that may have the ids of another history, and this one gives its arguments new ids.
-            GameVersion = reader.Long() % (1L << 48),
+            GameVersion = reader.Long(),
             Schema = reader.Bool() ? new Schema(ref reader) : null,
         };
 

@@ -74,7 +74,7 @@ impl Dialler {
         } else {
             Box::new(socket)
         };
-        let request = websocket::request_for(url.authority, url.path, binary::OFFER, random());
+        let request = websocket::request_for(url.authority, url.path, binary::SUBPROTOCOL, random());
         stream.write_all(request.as_bytes()).await?;
         stream.flush().await?;
         // Nothing follows the response until we have said hello.

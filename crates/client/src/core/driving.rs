@@ -169,7 +169,7 @@ impl Core {
         let Some(schema) = schema.or_else(|| self.schema().cloned()) else {
             return self.violated(now, Violation::Malformed, observer);
         };
-        let known = Known { history, game_version: Known::unmarked(game_version) };
+        let known = Known { history, game_version };
         let is_other_caller = self.caller().is_some_and(|before| before != caller);
         let before = self.world.take();
         let had_credential =

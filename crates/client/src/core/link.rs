@@ -254,8 +254,7 @@ impl Link {
         let is_dialling = self.reading && !self.is_awaiting_credential;
         let timeout = attempts.next_timeout(config).filter(|_| is_dialling);
         let next = (is_dialling || !attempts.are_pending()).then(|| (attempts.next_at(), Due::Connect));
-        // Servers take a `Ping` as proof that the client has read their `Welcome`, and uses the ids of their history.
-        let ping = connection.filter(|it| it.is_welcomed).map(|it| (it.last_pinged + PING_EVERY, Due::Ping));
+        let ping = connection.map(|it| (it.last_pinged + PING_EVERY, Due::Ping));
         [silence, stranded, timeout.map(|(socket, at)| (at, Due::GiveUpAttempt(socket))), next, ping]
             .into_iter()
             .flatten()

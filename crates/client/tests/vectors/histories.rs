@@ -87,12 +87,13 @@ fn guest_renewed_at_once() -> Scene {
     scene
 }
 
-/// Servers take a `Ping` as proof that the client has read the `Welcome`, and with it the ids of their history.
+/// The server refuses this connection's arguments whatever it sends, so the client must leave it.
 fn paused_before_the_welcome() -> Scene {
-    let mut scene = Scene::connected("a client that is paused does not ping before its welcome", true);
+    let mut scene =
+        Scene::of_game("a client that has pinged before another history's welcome connects again", FIRST);
     scene.step("closed").wait(0).step("open").delayed(11_000).wait(0);
-    assert_eq!(scene.last_step()["effects"], json!([]));
-    assert_eq!(scene.welcome(7).wait(0).last_step()["effects"].as_array().unwrap().len(), 1);
+    assert_eq!(scene.last_step()["effects"].as_array().unwrap().len(), 1);
+    assert!(scene.welcome_to(8, SECOND).last_step()["effects"].to_string().contains("connect"));
     scene
 }
 

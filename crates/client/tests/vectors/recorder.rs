@@ -273,14 +273,13 @@ impl Scene {
     }
 
     fn greet(&mut self, history: u64, credential: Option<&str>, has_schema: bool) -> &mut Self {
-        let is_foreign = has_schema && self.core.schema().is_some();
         self.receive(ServerMessage::Welcome(Box::new(Welcome {
             caller: self.caller,
             credential: credential.map(Into::into),
             history: HistoryId(history << 48),
             grid: Grid { columns: 200, rows: 2, zone_mm: 64_500 },
             time: Timestamp(1_800_000_000_000_001 + 2 * self.now.0),
-            game_version: if is_foreign { 1 | zonedb_protocol::Known::FOREIGN_IDS } else { 1 },
+            game_version: 1,
             schema: has_schema.then(|| self.schema.clone()),
         })))
     }

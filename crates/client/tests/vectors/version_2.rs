@@ -1,4 +1,4 @@
-//! Scenes of what version 2 of the protocol adds to schemas and rows.
+//! Scenes of structs, enums, events and other later additions to schemas and rows.
 
 use crate::recorder::Scene;
 use crate::{at, frame, section};

@@ -51,8 +51,6 @@ pub struct Client {
     pub address: IpAddr,
     /// Its `Welcome` must have the schema even if it knows the game, as in the JSON encoding.
     pub always_needs_schema: bool,
-    /// The version of the protocol that it speaks. It is dismissed if the game needs a later one.
-    pub version: zonedb_protocol::Version,
 }
 
 /// What an edge asks of its driver.

@@ -88,7 +88,7 @@ impl Edge {
         if self.sessions.get(slot).is_some_and(|session| session.may_be_served_until.is_some()) {
             self.awaiting_welcome.push((slot, id, route));
         }
-        self.with(slot, |session, out| session.resume(was_sent, out));
+        self.with(slot, |session, out| session.resume(history, was_sent, out));
     }
 
     /// Gives a last chance to the players that must soon be closed because their new gateway has not welcomed them.

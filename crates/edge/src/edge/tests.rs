@@ -11,8 +11,6 @@ use zonedb_protocol::{Answer, Frame, Known, Subscription, SubscriptionId, Token,
 
 const CLIENT: ConnectionId = ConnectionId(1);
 const OTHER_HISTORY: Option<Known> = Some(Known { history: HistoryId(2), game_version: 1 });
-/// What an older library knows once it has been welcomed to another history than it knew.
-const MARKED: Option<Known> = Some(Known { history: HistoryId(1), game_version: 1 | Known::FOREIGN_IDS });
 
 struct Rig {
     now: Moment,
@@ -21,6 +19,8 @@ struct Rig {
     links: Vec<EdgeLinks>,
     /// Each attachment of the client: the gateway, its name for the client, and whether the client was sent there.
     hellos: Vec<(usize, ConnectionId, bool)>,
+    /// The game that each of those said the client knows.
+    claims: Vec<Option<Known>>,
     /// The clients whose frames a gateway was told may go on.
     drained: Vec<ConnectionId>,
     /// Each connection that the edge has released, and whether its client had left.
@@ -46,8 +46,6 @@ struct Rig {
     paused: Vec<usize>,
     /// The gateways over which the edge last said that it spreads clients.
     spread: Vec<GatewayId>,
-    /// The version of the protocol that the client's next connection speaks.
-    version: zonedb_protocol::Version,
 }
 
 impl Rig {
@@ -66,6 +64,7 @@ impl Rig {
             edge: Edge::new(config, now),
             links,
             hellos: Vec::new(),
+            claims: Vec::new(),
             drained: Vec::new(),
             released: Vec::new(),
             subscribed: Vec::new(),
@@ -79,7 +78,6 @@ impl Rig {
             paused: Vec::new(),
             admissions: Vec::new(),
             spread: Vec::new(),
-            version: zonedb_protocol::Version::V2,
         };
         rig.links.iter_mut().for_each(|links| links.set_state(None, true));
         rig.run(Duration::from_millis(100));
@@ -99,8 +97,7 @@ impl Rig {
             answered: Frontier::default(),
             token,
         };
-        let client =
-            Client { address: Ipv4Addr::LOCALHOST.into(), always_needs_schema: false, version: self.version };
+        let client = Client { address: Ipv4Addr::LOCALHOST.into(), always_needs_schema: false };
         self.edge.on_connect(self.now, CLIENT, client, hello);
         self.run(Duration::from_millis(10));
     }
@@ -151,7 +148,10 @@ impl Rig {
                 links.read();
                 while let Some(input) = links.next_input() {
                     match input {
-                        Input::Hello(id, _, _, hello) => self.hellos.push((gateway, id, hello.redirected)),
+                        Input::Hello(id, _, _, hello) => {
+                            self.hellos.push((gateway, id, hello.redirected));
+                            self.claims.push(hello.known);
+                        }
                         Input::Message(_, ClientMessage::Subscribe(it)) => self.subscribed.push(it.id),
                         Input::Message(_, ClientMessage::Unsubscribe(id)) => self.unsubscribed.push(id),
                         Input::Inquire(_, call) => self.inquiries.push(call.number),
@@ -277,18 +277,6 @@ fn a_late_refusal_of_an_old_birth_does_not_close_a_client_whose_clock_is_right()
 }
 
 #[test]
-fn a_guest_of_version_1_is_refused_with_a_code_that_it_knows() {
-    let mut rig = Rig::new(1);
-    rig.edge.on_disconnect(CLIENT);
-    rig.version = zonedb_protocol::Version::V1;
-    rig.connect(None);
-    let (_, id, _) = *rig.hellos.last().unwrap();
-    rig.links[0].tell(id, ServerMessage::Goodbye(Error::new(ErrorCode::Forbidden, "no guests")));
-    rig.run(Duration::from_millis(5));
-    assert_eq!(rig.closed, Some(ServerMessage::Goodbye(Error::new(ErrorCode::Unauthorized, "no guests"))));
-}
-
-#[test]
 fn a_move_does_not_carry_arguments_that_were_packed_for_another_history() {
     let ask = |rig: &mut Rig, number: u32| {
         let ((name, query, born), args) = (Default::default(), Cells::numbered([Value::Int(40)]));
@@ -299,21 +287,18 @@ fn a_move_does_not_carry_arguments_that_were_packed_for_another_history() {
         rig.edge.on_client(rig.now, CLIENT, ClientMessage::Subscribe(subscription));
         rig.run(Duration::from_millis(5));
     };
-    let [_, mut rig] = [OTHER_HISTORY, MARKED].map(|known| {
-        let mut rig = Rig::knowing(2, known, None);
-        rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
-        ask(&mut rig, 1);
-        rig.welcome();
-        ask(&mut rig, 2);
-        assert!(matches!(rig.answers[..], [Answer::Refused(_), Answer::Refused(_)]), "{:?}", rig.answers);
-        rig
-    });
+    let mut rig = Rig::knowing(2, OTHER_HISTORY, None);
     rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
-    ask(&mut rig, 3);
+    ask(&mut rig, 1);
+    rig.welcome();
+    ask(&mut rig, 2);
     rig.subscribed.clear();
     rig.hand_over(Err(unavailable("it is stopping")));
-    assert_eq!(rig.subscribed, [SubscriptionId(3)]);
-    assert!(matches!(rig.answers[..], [Answer::Refused(_), Answer::Refused(_)]), "{:?}", rig.answers);
+    rig.welcome();
+    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
+    ask(&mut rig, 3);
+    assert_eq!((rig.hellos.len(), rig.subscribed), (2, vec![]));
+    assert!(matches!(rig.answers[..], [Answer::Refused(_), Answer::Refused(_), Answer::Refused(_)]));
 }
 
 #[test]
@@ -322,83 +307,41 @@ fn a_move_does_not_resume_a_tokens_arguments_that_were_packed_for_another_histor
     let subscriptions =
         [(1, Cells::default()), (2, Cells::numbered([Value::Int(40)]))].map(subscription).into();
     let token = Token { subscriptions, frontier: Frontier::default(), seal: Bytes::new() };
-    for known in [OTHER_HISTORY, MARKED] {
-        let mut rig = Rig::knowing(1, known, Some(token.clone()));
-        rig.welcome();
-        // The gateway's own word on that subscription is lost.
-        rig.break_link();
-        assert_eq!((rig.hellos.len(), rig.unsubscribed), (2, vec![SubscriptionId(2)]));
-    }
+    let mut rig = Rig::knowing(1, OTHER_HISTORY, Some(token));
+    rig.welcome();
+    // The gateway's own word on that subscription is lost.
+    rig.break_link();
+    assert_eq!((rig.hellos.len(), rig.unsubscribed), (2, vec![SubscriptionId(2)]));
 }
 
 #[test]
 fn no_call_overtakes_one_that_was_refused_for_the_ids_of_another_history() {
-    let [_, mut rig] = [OTHER_HISTORY, MARKED].map(|known| {
-        let mut rig = Rig::knowing(1, known, None);
-        rig.call(1, Cells::default());
-        rig.call(2, Cells::numbered([Value::Int(40)]));
-        rig.call(3, Cells::default());
-        rig.welcome();
-        rig.call(4, Cells::default());
-        assert!(matches!(rig.answers[..], [Answer::Refused(_), Answer::Refused(_), Answer::Refused(_)]));
-        rig
-    });
-    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
-    rig.call(5, Cells::default());
+    let mut rig = Rig::knowing(1, OTHER_HISTORY, None);
+    rig.call(1, Cells::default());
+    rig.call(2, Cells::numbered([Value::Int(40)]));
+    rig.call(3, Cells::default());
+    rig.welcome();
+    rig.call(4, Cells::default());
     assert!(matches!(rig.answers[..], [Answer::Refused(_), Answer::Refused(_), Answer::Refused(_)]));
 }
 
-/// The client libraries of releases 0.1 and 0.2 never pack arguments again.
+/// A library holds a call back while 1,024 earlier ones to its row await an answer, and may be paused meanwhile.
 #[test]
-fn an_older_library_that_loses_its_connection_after_another_historys_welcome_is_still_refused() {
+fn a_call_that_was_held_back_until_after_a_ping_is_refused_in_another_history() {
     let mut rig = Rig::knowing(1, OTHER_HISTORY, None);
-    rig.welcome();
-    rig.edge.on_disconnect(CLIENT);
-    rig.connect(None);
-    rig.call(1, Cells::numbered([Value::Int(40)]));
-    rig.welcome();
-    assert_eq!(rig.answers.len(), 1, "a call with the ids of another history was let through");
-
-    // A publish keeps the mark, and a ping ends it for later connections too.
-    let (gateway, id, _) = *rig.hellos.last().unwrap();
-    rig.links[gateway].tell(id, ServerMessage::Game { version: 2, schema: Arc::default() });
-    rig.run(Duration::from_millis(10));
-    assert_eq!(rig.known.unwrap().game_version, 2 | Known::FOREIGN_IDS);
-    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
-    rig.run(Duration::from_millis(10));
-    assert_eq!(rig.known.unwrap().game_version, 2);
-}
-
-/// The client's process is paused, so it pings and calls before it has read its `Welcome`.
-#[test]
-fn an_older_library_that_pings_before_it_reads_another_historys_welcome_is_still_refused() {
-    let mut rig = Rig::knowing(1, OTHER_HISTORY, None);
-    rig.welcome();
-    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
-    rig.call(1, Cells::numbered([Value::Int(40)]));
-    assert!(rig.closed.is_some(), "a call with the ids of another history was let through");
-    assert_eq!(rig.known, MARKED);
-
-    // It sends that call again as soon as its next connection opens, and is paused once more.
-    rig.connect(None);
-    rig.call(1, Cells::numbered([Value::Int(40)]));
-    rig.welcome();
-    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
-    rig.call(2, Cells::numbered([Value::Int(40)]));
-    assert!(matches!(rig.answers[..], [Answer::Refused(_)]), "{:?}", rig.answers);
-}
-
-/// What is left of the bug clients-1. A library holds a call back while 1,024 earlier ones to its row await an answer.
-#[test]
-#[should_panic(expected = "a call with the ids of another history was let through")]
-fn an_older_library_that_pings_before_it_sends_a_call_which_it_has_held_back_is_still_refused() {
-    let mut rig = Rig::knowing(1, MARKED, None);
     (1..=1024).for_each(|number| rig.call(number, Cells::numbered([Value::Int(40)])));
     rig.welcome();
     assert_eq!(rig.answers.len(), 1024);
     rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
     rig.call(1025, Cells::numbered([Value::Int(40)]));
-    assert_eq!(rig.answers.len(), 1025, "a call with the ids of another history was let through");
+    assert!(matches!(rig.answers[1024..], [Answer::Refused(_)]) && rig.closed.is_none());
+
+    // The client packs its arguments again, and names this history on its next connection.
+    rig.edge.on_disconnect(CLIENT);
+    rig.connect(None);
+    rig.call(1026, Cells::numbered([Value::Int(40)]));
+    rig.welcome();
+    assert_eq!((rig.known.unwrap().game_version, rig.answers.len()), (1, 1025));
 }
 
 #[test]
@@ -748,7 +691,7 @@ fn the_new_guests_of_one_address_all_go_to_one_gateway_whatever_sessions_they_ch
         let hello =
             Hello { credential, session, connection: 1, redirected: false, known, floors, answered, token };
         let address = format!("2001:db8::{number}").parse().unwrap();
-        let client = Client { address, always_needs_schema: false, version: zonedb_protocol::Version::V2 };
+        let client = Client { address, always_needs_schema: false };
         rig.edge.on_connect(rig.now, ConnectionId(number), client, hello);
     }
     rig.run(Duration::from_millis(10));

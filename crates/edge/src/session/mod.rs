@@ -22,7 +22,7 @@ use zonedb_model::schema::Schema;
 use zonedb_model::{GatewayId, HistoryId, Moment, SessionId, ShardId, Timestamp, rare};
 use zonedb_protocol::{
     Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, ClientMessage, ConnectionId, Error, ErrorCode, ForeignIds,
-    Hello, Known, ServerMessage, Subscription, Version, Welcome, binary,
+    Hello, Known, ServerMessage, Subscription, SubscriptionId, Welcome, binary,
 };
 
 /// Gateways order a session's connections by number. The low bits count the edge's moves, so that every move is
@@ -97,12 +97,8 @@ pub struct Session {
     was_redirected: bool,
     /// The game that the client has been told of.
     known: Option<Known>,
-    /// The client packs its own arguments, was welcomed to another history than it knew, and has sent no `Ping` since.
+    /// The client packs its own arguments, and was welcomed to another history than its `Hello` named.
     foreign_ids: Option<ForeignIds>,
-    /// The game whose version it was last told with [`Known::FOREIGN_IDS`], until that mark is taken back.
-    marked_game: Option<(u64, Arc<Schema>)>,
-    /// Its `Hello` named another history, so only the mark in its next one will show that it has read this `Welcome`.
-    may_be_unaware: bool,
     /// When the client was welcomed, and the time that it was told then.
     welcomed: Option<(Moment, Timestamp)>,
     births: Births,
@@ -198,8 +194,6 @@ impl Session {
             was_redirected: redirected,
             known,
             foreign_ids: None,
-            marked_game: None,
-            may_be_unaware: false,
             welcomed: None,
             births: Births::Unseen,
             early_replies: Vec::new(),
@@ -305,8 +299,14 @@ impl Session {
         });
     }
 
-    /// Resumes on the gateway to which it has just been attached. `was_sent` says that this gateway was named for it.
-    pub fn resume(&mut self, was_sent: bool, out: &mut Output) -> Result<(), Error> {
+    /// Resumes on the gateway to which it has just been attached, which is of this `history`. `was_sent` says that this
+    /// gateway was named for it.
+    pub fn resume(
+        &mut self,
+        history: Option<HistoryId>,
+        was_sent: bool,
+        out: &mut Output,
+    ) -> Result<(), Error> {
         let route = self.attachment.as_ref().expect("it is attached").route;
         self.moves += 1;
         self.attached_at = out.now;
@@ -326,14 +326,15 @@ impl Session {
         if self.moves > 1 {
             plant_bugs(&mut hello);
         }
-        let (unsubscribed, abandoned) = (self.stream.unwanted_in_token(), self.stream.abandoned());
+        let (mut unsubscribed, abandoned) = (self.stream.unwanted_in_token(), self.stream.abandoned());
+        if self.speaks_json() && self.known.zip(history).is_some_and(|(known, its)| known.history != its) {
+            // The edge packs this client's arguments for the gateway's history, so only its token has foreign ids.
+            hello.known = None;
+            unsubscribed.extend(self.foreign_subscriptions().map(|(id, _)| id));
+        }
         let open =
             Open { address: self.client.address, hello, unsubscribed, abandoned, admission: self.admission };
         out.sender.as_mut().expect("it is attached").send_in_turn(route, &Up::Open(route, Box::new(open)));
-        if self.speaks_json() && self.known.is_some() && !self.is_welcomed() {
-            // Its arguments come by name, so the gateway need not wait for it to learn the ids of this history.
-            self.send(ClientMessage::Ping, out);
-        }
         self.stream.open_requests().for_each(|request| self.send(request, out));
         self.send_calls(out);
         Ok(())
@@ -368,15 +369,8 @@ impl Session {
                     self.send(message, out);
                 }
             }
-            ClientMessage::Ping if out.now < self.next_ping || !self.is_welcomed() => {}
-            ClientMessage::Ping if self.may_be_unaware => {
-                return Err(Error::new(ErrorCode::Unavailable, "this is another world: connect again"));
-            }
+            ClientMessage::Ping if out.now < self.next_ping => {}
             ClientMessage::Ping => {
-                self.foreign_ids = None;
-                if let Some((version, schema)) = self.marked_game.take() {
-                    self.tell(ServerMessage::Game { version, schema }, out);
-                }
                 self.next_ping = out.now + PINGS_APART;
                 self.send(message, out);
             }
@@ -396,19 +390,19 @@ impl Session {
             Some(ServerMessage::Answer { number: call.number, answer })
         });
         let mut refusals: Vec<_> = calls.collect();
-        let subscriptions = self.stream.wanted().filter(|(_, is_in_token)| packs_its_own || *is_in_token);
-        refusals.extend(subscriptions.filter_map(|(Subscription { id, args, .. }, _)| {
-            Some(ServerMessage::SubscriptionFailed { id: *id, error: ids.refuse_query(args)? })
-        }));
+        let failures = self.foreign_subscriptions();
+        refusals.extend(failures.map(|(id, error)| ServerMessage::SubscriptionFailed { id, error }));
         self.foreign_ids = packs_its_own.then_some(ids);
         refusals.into_iter().try_for_each(|refusal| self.on_gateway(refusal, out))
     }
 
-    /// The version to tell the client for this game. The mark lets its next connection be refused like this one.
-    fn mark_game(&mut self, version: u64, schema: &Arc<Schema>) -> u64 {
-        let Some(marked) = &mut self.marked_game else { return version };
-        *marked = (version, schema.clone());
-        version | Known::FOREIGN_IDS
+    /// The subscriptions that must fail if the client's `Hello` named another history, each with its error.
+    fn foreign_subscriptions(&self) -> impl Iterator<Item = (SubscriptionId, Error)> {
+        let packed_by_client =
+            self.stream.wanted().filter(|(_, is_in_token)| *is_in_token || !self.speaks_json());
+        packed_by_client.filter_map(|(Subscription { id, args, .. }, _)| {
+            Some((*id, ForeignIds::default().refuse_query(args)?))
+        })
     }
 
     fn is_backed_up(&self, out: &Output) -> bool {
@@ -563,10 +557,8 @@ impl Session {
                 self.reply(message, out)?;
                 return if is_clock_wrong { self.check_drift(number) } else { Ok(()) };
             }
-            ServerMessage::Game { version, schema } => {
-                self.client.version.admit(schema)?;
+            ServerMessage::Game { version, .. } => {
                 self.known.iter_mut().for_each(|it| it.game_version = *version);
-                *version = self.mark_game(*version, schema);
             }
             ServerMessage::SubscriptionFailed { id, .. } => {
                 if !self.stream.on_failed(*id) {
@@ -574,13 +566,6 @@ impl Session {
                 }
             }
             ServerMessage::Stalled(shards) => self.is_stalled = !shards.is_empty(),
-            // Version 1 lacks this code, which a guest gets while guests are off.
-            ServerMessage::Goodbye(error)
-                if error.code == ErrorCode::Forbidden && self.client.version == Version::V1 =>
-            {
-                let error = Error::new(ErrorCode::Unauthorized, std::mem::take(&mut error.message));
-                return self.on_gateway(ServerMessage::Goodbye(error), out);
-            }
             // A credential that one gateway has accepted, and a later one has not, has expired meanwhile.
             ServerMessage::Goodbye(error) if error.code == ErrorCode::Unauthorized && self.is_welcomed() => {
                 return Err(Error::new(
@@ -614,7 +599,6 @@ impl Session {
         schema: Arc<Schema>,
         out: &mut Output,
     ) -> Result<(), Error> {
-        self.client.version.admit(&schema)?;
         self.waited_at = None;
         // A gateway may welcome a client and only then find that it cannot make its frames.
         if self.stream.is_empty() {
@@ -642,17 +626,12 @@ impl Session {
         self.calls.keep_positions(is_trusted);
         (self.welcomed, self.last_try) = (Some((out.now, welcome.time)), None);
         welcome.credential.iter().for_each(|credential| self.credential.clone_from(credential));
-        let has_foreign_ids = before.is_some_and(|before| before.has_foreign_ids(known.history));
-        self.marked_game =
-            (has_foreign_ids && !self.speaks_json()).then(|| (known.game_version, schema.clone()));
-        let game_version = self.mark_game(known.game_version, &schema);
         let schema = (self.client.always_needs_schema || before != Some(known)).then_some(schema);
-        self.tell(ServerMessage::Welcome(Box::new(Welcome { game_version, schema, ..welcome })), out);
+        self.tell(ServerMessage::Welcome(Box::new(Welcome { schema, ..welcome })), out);
         std::mem::take(&mut self.early_replies).into_iter().for_each(|reply| self.tell(reply, out));
-        if has_foreign_ids {
+        if before.is_some() && !is_same_history {
             self.refuse_foreign_ids(out)?;
         }
-        self.may_be_unaware = self.marked_game.is_some() && !is_same_history;
         self.send_calls(out);
         Ok(())
     }
@@ -677,8 +656,7 @@ impl Session {
         self.is_credential_stale |= welcome.credential.is_some();
         if before != known {
             rare!("edge: the game was published during a move");
-            let version = self.mark_game(known.game_version, &schema);
-            self.tell(ServerMessage::Game { version, schema }, out);
+            self.tell(ServerMessage::Game { version: known.game_version, schema }, out);
         }
         if std::mem::take(&mut self.is_stalled) {
             self.tell(ServerMessage::Stalled(Vec::new()), out);

@@ -58,7 +58,7 @@ pub struct Connection {
     /// Its turn came while its edge's window was full, and it gets another as soon as there is room.
     pub is_postponed: bool,
     is_guest: bool,
-    /// Its `Hello` named another history, and it has sent no `Ping` to say that it has learned this one's ids.
+    /// Its `Hello` named another history.
     foreign_ids: Option<ForeignIds>,
     access: admission::Access,
     /// It is set while the `Welcome` is held back.
@@ -109,10 +109,7 @@ impl Connection {
             is_blocked: false,
             is_urgent: false,
             is_guest: admitted.is_guest,
-            foreign_ids: hello
-                .known
-                .filter(|known| known.has_foreign_ids(cx.history()))
-                .map(|_| ForeignIds::default()),
+            foreign_ids: (hello.known.is_some() && !is_this_history).then(ForeignIds::default),
             access: admission::Access::new(cx, admitted.claims.clone()),
             greeting: None,
             arrival: None,
@@ -157,7 +154,7 @@ impl Connection {
                 self.stream.unsubscribe(id);
                 self.is_urgent = true;
             }
-            ClientMessage::Ping => self.foreign_ids = None,
+            ClientMessage::Ping => {}
         }
         Ok(())
     }

@@ -19,25 +19,16 @@ fn schema() -> Schema {
 }
 
 #[test]
-fn arguments_of_another_history_are_refused_until_the_client_pings() {
-    refuse_until_ping(Some(HistoryId(999)), 1);
-}
-
-#[test]
-fn a_hello_that_repeats_the_mark_of_another_history_is_treated_alike() {
-    refuse_until_ping(None, 1 | zonedb_protocol::Known::FOREIGN_IDS);
-}
-
-fn refuse_until_ping(other_history: Option<HistoryId>, game_version: u64) {
+fn arguments_of_another_history_are_refused_also_after_a_ping() {
     let (mut rig, args) = (Rig::new(schema(), |_| {}), Cells::numbered([Value::Int(40)]));
     let subscription = |id| Subscription { id: SubscriptionId(id), query: "mine".into(), args: args.clone() };
-    rig.known_history = other_history.unwrap_or(rig.known_history);
+    rig.known_history = HistoryId(999);
     rig.token = Some(Token {
         subscriptions: vec![subscription(1)],
         frontier: Frontier::default(),
         seal: Default::default(),
     });
-    let id = rig.connect(1, Some(game_version));
+    let id = rig.connect(1, Some(1));
     for number in [2, 3] {
         let call = Call {
             number: number.into(),
@@ -63,7 +54,7 @@ fn refuse_until_ping(other_history: Option<HistoryId>, game_version: u64) {
     let mut refused: Vec<_> =
         refused.filter(|it| it.2 == ErrorCode::BadArguments).map(|it| (it.0, it.1)).collect();
     refused.sort_unstable();
-    assert_eq!(refused, [("call", 2), ("query", 1), ("query", 2)]);
+    assert_eq!(refused, [("call", 2), ("call", 3), ("query", 1), ("query", 2), ("query", 3)]);
 }
 
 #[test]

@@ -123,13 +123,11 @@ mod tests {
         let old: Vec<u8> = [0x80, 2].into_iter().chain(tables).chain([1, 0, 0, 255, 0, 0, 1, 255]).collect();
         assert_eq!(codec::encode(&schema_of(256)), old);
         assert_eq!(codec::decode(&old), Ok(schema_of(256)));
-        assert_eq!(schema_of(256).version_2_feature(), None);
     }
 
     #[test]
     fn larger_schemas_keep_their_ids() {
         for schema in [schema_of(257), schema_of(1024)] {
-            assert!(schema.version_2_feature().is_some());
             assert_eq!(codec::decode(&codec::encode(&schema)), Ok(schema));
         }
     }

@@ -1,7 +1,7 @@
 //! Declarations that were added after version 1 of the schema's encoding.
 //!
-//! `postcard` has no optional fields, so a new field in `Table` or `QueryDef` would make old data folders unreadable and
-//! break old clients. A new kind of declaration is therefore a variant of [`Extension`], and a game that uses none is
+//! `postcard` has no optional fields, so a new field in `Table` or `QueryDef` would make old data folders unreadable.
+//! A new kind of declaration is therefore a variant of [`Extension`], and a game that uses none is
 //! encoded exactly as before.
 
 use super::{CallDef, Schema};
@@ -30,17 +30,9 @@ pub enum Extension {
 }
 
 impl Extension {
-    /// The name of this feature for an error message, if clients must be sent the declaration. The game then needs
-    /// version 2 of the client protocol. `None` keeps the declaration on the servers, so clients of version 1 still work.
-    pub fn client_feature(&self) -> Option<&'static str> {
-        match self {
-            Self::Access(_)
-            | Self::Shared(_)
-            | Self::Tick(_)
-            | Self::VisibleAcross(..)
-            | Self::RemovedCall(_) => None,
-            Self::Requests => Some("requests with replies"),
-        }
+    /// Whether clients are sent this declaration. The others stay on the servers.
+    pub fn is_for_clients(&self) -> bool {
+        matches!(self, Self::Requests)
     }
 }
 

@@ -27,10 +27,8 @@ use std::sync::Arc;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Frontier, SessionId, Timestamp};
 
-/// The WebSocket subprotocol of the newest version.
+/// The WebSocket subprotocol of this encoding.
 pub const SUBPROTOCOL: &str = "zonedb.v2.json";
-/// The WebSocket subprotocol of version 1.
-pub const SUBPROTOCOL_V1: &str = "zonedb.v1.json";
 
 pub struct Translator {
     /// For a client that names none.

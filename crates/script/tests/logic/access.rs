@@ -17,13 +17,13 @@ fn a_requirement_names_its_roles_once() {
 }
 
 #[test]
-fn clients_learn_no_rule_and_need_version_2_only_for_the_hook() {
+fn clients_learn_no_rule() {
     let roles = "export const f = call(hero, { on: t.key() }, () => {}).requires('gm').addressedTo('on');";
     let schema = compile(roles, None).unwrap().schema;
     assert_eq!(schema.access().calls[0].roles, ["gm"]);
-    assert_eq!((schema.version_2_feature(), schema.for_clients().extensions.len()), (None, 0));
+    assert!(schema.for_clients().extensions.is_empty());
     let hook = compile(&format!("{IMPORTS}export const door = onAdmit(hero, () => {{}});"), None).unwrap();
-    assert!(hook.schema.version_2_feature().is_some());
+    assert!(hook.schema.access().has_admit_hook && hook.schema.for_clients().extensions.is_empty());
 }
 
 #[test]

@@ -28,14 +28,3 @@ fn misuse_is_refused_with_its_line_and_a_remedy() {
         assert_says(game, &["index.ts:3", words]);
     }
 }
-
-#[test]
-fn an_order_or_a_column_needs_version_2_of_the_protocol() {
-    for (select, is_new) in
-        [("keys(1)", false), ("keys(1).orderBy('id')", true), ("keys(q.row(clan, 1).kin)", true)]
-    {
-        let game =
-            compile(&format!("{CLAN}export const all = query({{}}, (q) => q.from(hero).{select});"), None);
-        assert_eq!(game.unwrap().schema.version_2_feature().is_some(), is_new);
-    }
-}

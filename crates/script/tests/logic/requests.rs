@@ -44,11 +44,11 @@ fn requests_and_handlers_are_not_mistaken_for_each_other() {
 }
 
 #[test]
-fn only_a_game_with_requests_needs_the_second_protocol_and_a_request_cannot_be_dropped() {
+fn clients_are_told_whether_a_game_has_requests_and_a_request_cannot_be_dropped() {
     let old = compile(GAME, None).unwrap();
     let new = compile("export const note = handler({}, () => {}).returned(() => {}).ordered();", Some(&old))
         .unwrap();
-    assert!(old.schema.version_2_feature().is_some() && new.schema.version_2_feature().is_none());
+    assert_eq!([&old, &new].map(|game| game.schema.for_clients().extensions.len()), [1, 0]);
     let broken = zonedb_script::broken_handlers(&old, &new);
     assert_eq!(Vec::from_iter(broken.iter().map(|(name, _)| &name[..])), ["bare", "whole", "secret"]);
 }

@@ -95,8 +95,7 @@ impl Clients {
         match input {
             Input::Hello(id, address, hello) => {
                 self.core.on_worked(HANDSHAKE_COST);
-                let version = self.sockets.version(id);
-                let client = Client { address, always_needs_schema: self.sockets.speaks_json(id), version };
+                let client = Client { address, always_needs_schema: self.sockets.speaks_json(id) };
                 self.core.on_connect(now, id, client, *hello);
             }
             Input::Message(id, message) => self.core.on_client(now, id, message),

@@ -48,7 +48,6 @@ use transport::Transport;
 use zonedb_gateway::ConnectionId;
 use zonedb_model::schema::Game;
 use zonedb_model::{Key, Moment, SessionId, Timestamp};
-use zonedb_protocol::Version;
 use zonedb_protocol::json::Translator;
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, Hello, SLOWEST_LINK_BYTES_A_SECOND, websocket};
 
@@ -136,7 +135,8 @@ struct Connection {
     in_to_write: bool,
     in_to_transcode: bool,
     json: Option<Box<Translator>>,
-    version: Version,
+    /// It has asked for a subprotocol that servers no longer speak.
+    is_outdated: bool,
     _load: Load,
 }
 
@@ -190,11 +190,6 @@ impl Sockets {
     /// Whether a client uses the JSON encoding.
     pub fn speaks_json(&mut self, id: ConnectionId) -> bool {
         self.connections.get(id).is_some_and(|connection| connection.json.is_some())
-    }
-
-    /// The version of the protocol that a client asked for.
-    pub fn version(&mut self, id: ConnectionId) -> Version {
-        self.connections.get(id).map_or(Version::V1, |connection| connection.version)
     }
 
     pub fn counts(&self) -> Counts {
@@ -291,7 +286,7 @@ impl Sockets {
         let Arrival { transport, address, subprotocol, response, mut early_bytes } = arrival;
         let (id, connection) =
             self.connections.insert(Connection::new(transport, address, now + PATIENCE, load));
-        connection.version = subprotocol.version;
+        connection.is_outdated = subprotocol.is_retired();
         connection.json = subprotocol
             .is_json
             .then(|| Box::new(Translator::new(SessionId(zonedb_net::random() % Key::LIMIT))));
@@ -355,7 +350,7 @@ impl Connection {
             in_to_write: false,
             in_to_transcode: false,
             json: None,
-            version: Version::V1,
+            is_outdated: false,
             _load: load,
         }
     }

@@ -7,7 +7,8 @@ use zonedb_gateway::ConnectionId;
 use zonedb_model::{Moment, Timestamp};
 use zonedb_protocol::websocket::{Opcode, Sender};
 use zonedb_protocol::{
-    CLIENT_MESSAGE_LIMIT_BYTES, ClientMessage, Error, ErrorCode, HELLO_LIMIT_BYTES, ServerMessage, binary,
+    CLIENT_MESSAGE_LIMIT_BYTES, ClientMessage, Error, ErrorCode, HELLO_LIMIT_BYTES, ServerMessage,
+    Subprotocol, binary,
 };
 
 pub const BYTES_A_READ: usize = 16 << 10;
@@ -113,6 +114,9 @@ impl Sockets {
         let schema = self.game.as_ref().map(|game| &game.schema);
         let broke = |why| Box::new(ServerMessage::Goodbye(Error::new(ErrorCode::Protocol, why)));
         let decoded = match (opcode, &mut connection.json) {
+            (Opcode::Binary | Opcode::Text, _) if connection.is_outdated => {
+                Err(Box::new(ServerMessage::Goodbye(Subprotocol::demand_to_upgrade())))
+            }
             (Opcode::Binary, None) => {
                 binary::decode_client(payload).map_err(|_| broke("a message is malformed"))
             }
@@ -149,7 +153,6 @@ mod tests {
     use std::time::Instant;
     use tokio_rustls::rustls::ServerConfig;
     use zonedb_protocol::websocket::put_frame;
-    use zonedb_protocol::{Subprotocol, Version};
 
     /// Takes turns until `is_wanted` says yes to an input, and has the client do `step` before each.
     fn run_until<T>(
@@ -186,7 +189,7 @@ mod tests {
         let arrival = Arrival {
             transport: Transport::new(mio::net::TcpStream::from_std(socket), None).unwrap(),
             address: address.ip(),
-            subprotocol: Subprotocol { name: "", version: Version::V2, is_json: true },
+            subprotocol: Subprotocol::JSON,
             response: String::new(),
             early_bytes,
         };
@@ -225,7 +228,7 @@ mod tests {
         let arrival = Arrival {
             transport: Transport::new(mio::net::TcpStream::from_std(socket), Some(&tls.into())).unwrap(),
             address: address.ip(),
-            subprotocol: Subprotocol { name: "", version: Version::V2, is_json: true },
+            subprotocol: Subprotocol::JSON,
             response: String::new(),
             early_bytes,
         };
@@ -254,7 +257,7 @@ mod tests {
             let arrival = Arrival {
                 transport: Transport::new(mio::net::TcpStream::from_std(socket), None).unwrap(),
                 address: address.ip(),
-                subprotocol: Subprotocol { name: "", version: Version::V2, is_json: false },
+                subprotocol: Subprotocol::BINARY,
                 response: String::new(),
                 early_bytes: garbage.clone(),
             };

@@ -54,7 +54,7 @@ fn classify(request: &httparse::Request, length: usize, origins: &Origins) -> Re
     };
     let offered = all("sec-websocket-protocol").flat_map(|list| list.split(',')).map(str::trim);
     let Some(subprotocol) = Subprotocol::choose(offered) else {
-        let why = format!("ask for the subprotocol {}", Subprotocol::ALL.map(|it| it.name).join(" or "));
+        let why = format!("ask for the subprotocol {}", Subprotocol::SPOKEN.map(|it| it.name).join(" or "));
         return refuse("400 Bad Request", &why);
     };
     Request::WebSocket { response: websocket::response(key, subprotocol.name), subprotocol, length }

@@ -106,7 +106,7 @@ pub async fn assert_holds_the_world(cluster: &Cluster) {
 async fn connect(cluster: &Cluster, player: u64) -> WebSocketStream<TcpStream> {
     let address = cluster.gateways[0].address;
     let builder = ClientBuilder::new().uri(&format!("ws://{address}/")).unwrap();
-    let protocol = zonedb_protocol::json::SUBPROTOCOL_V1.parse().unwrap();
+    let protocol = zonedb_protocol::json::SUBPROTOCOL.parse().unwrap();
     let builder = builder.add_header("sec-websocket-protocol".parse().unwrap(), protocol).unwrap();
     let mut socket = builder.connect_on(TcpStream::connect(address).await.unwrap()).await.unwrap().0;
     let hello = json!({ "type": "hello", "credential": cluster.jwt(Key(player)), "session": player });

@@ -1,11 +1,11 @@
-//! Structs, enums and large schemas on real processes, and the clients of protocol version 1 that cannot read them.
+//! Structs, enums and large schemas on real processes.
 
-use crate::front_door::{Wire, hello};
+use crate::front_door::Wire;
 use crate::harness::{Cluster, Shape, eventually};
 use serde_json::{Value as Json, json};
 use zonedb_client::{Client, Subscription};
 use zonedb_model::Key;
-use zonedb_protocol::{ClientMessage, ErrorCode, ServerMessage, binary, json};
+use zonedb_protocol::json;
 use zonedb_script::Sources;
 
 fn guide() -> String {
@@ -83,34 +83,6 @@ async fn structs_and_enums_pass_through_loads_calls_messages_moves_and_a_publish
     commit(&cluster.client(Key(3)).await, "hire", json!({ "at": { "x": 1, "y": 1 }, "grade": "mythic" }))
         .await;
     shows(&client.subscribe("herd", json!({})).await.unwrap(), "mule", 3, "grade", json!("mythic")).await;
-}
-
-#[tokio::test]
-async fn a_client_of_version_1_plays_until_the_game_needs_version_2() {
-    const PLAIN: &str = "import { t, table } from 'zonedb'; export const hero = table({ id: t.key(), });";
-    let cluster = start(PLAIN).await;
-    let greet = async |server| {
-        let mut wire = Wire::open(server, binary::SUBPROTOCOL_V1).await;
-        wire.send(ClientMessage::Hello(hello("").into())).await;
-        wire
-    };
-    let is_dismissed = async |wire: &mut Wire| {
-        let last = wire.find(|message| match message {
-            ServerMessage::Goodbye(error) => Some(error),
-            ServerMessage::Heartbeat => None,
-            other => panic!("a client of version 1 was sent {other:?}"),
-        });
-        let error = last.await;
-        assert_eq!(error.code, ErrorCode::Protocol);
-        assert!(error.message.contains("uses structs or enums, so it needs version 2"), "{error}");
-    };
-    let mut old = greet(&cluster.edges[0]).await;
-    old.find(|message| matches!(message, ServerMessage::Welcome(_)).then_some(())).await;
-
-    publish(&cluster, &PLAIN.replace("t.key(),", "t.key(), mood: t.enum('calm').optional()")).await;
-    is_dismissed(&mut old).await;
-    is_dismissed(&mut greet(&cluster.edges[0]).await).await;
-    Wire::greet(&cluster.edges[0], hello("")).await.unwrap();
 }
 
 #[tokio::test]

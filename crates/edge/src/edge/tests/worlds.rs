@@ -34,6 +34,10 @@ fn publish(rig: &mut Rig, gateway: usize, game_version: u64) {
 }
 
 fn connect_in_json(rig: &mut Rig, session: u64) {
+    resume_in_json(rig, session, None);
+}
+
+fn resume_in_json(rig: &mut Rig, session: u64, token: Option<Token>) {
     let (credential, floors, answered) = ("a player".into(), Frontier::default(), Frontier::default());
     let session = SessionId(session);
     let hello = Hello {
@@ -41,13 +45,13 @@ fn connect_in_json(rig: &mut Rig, session: u64) {
         session,
         connection: 1,
         redirected: false,
-        known: None,
+        known: rig.known,
         floors,
         answered,
-        token: None,
+        token,
     };
-    let (address, version) = (Ipv4Addr::LOCALHOST.into(), zonedb_protocol::Version::V2);
-    rig.edge.on_connect(rig.now, CLIENT, Client { address, always_needs_schema: true, version }, hello);
+    let address = Ipv4Addr::LOCALHOST.into();
+    rig.edge.on_connect(rig.now, CLIENT, Client { address, always_needs_schema: true }, hello);
     rig.run(Duration::from_millis(5));
 }
 
@@ -89,7 +93,29 @@ fn a_json_client_is_closed_if_another_worlds_game_packs_its_arguments_before_its
     assert!(rig.subscribed.is_empty() && rig.closed.is_some());
 }
 
-/// That gateway would take the client's next `Ping` as proof that it has read a `Welcome` which it is never sent.
+/// A gateway that was told of the other history would refuse the arguments that the edge has packed for its own.
+#[test]
+fn a_json_client_of_another_world_loses_only_its_tokens_arguments() {
+    let mut rig = Rig::new(1);
+    rig.edge.on_disconnect(CLIENT);
+    publish(&mut rig, 0, 1);
+    let subscription = |(id, args)| Subscription { id: SubscriptionId(id), query: String::new(), args };
+    let args = Cells::numbered([Value::Int(40)]);
+    let subscriptions = [(1, Cells::default()), (2, args.clone())].map(subscription).into();
+    rig.known = OTHER_HISTORY;
+    resume_in_json(
+        &mut rig,
+        1,
+        Some(Token { subscriptions, frontier: Frontier::default(), seal: Bytes::new() }),
+    );
+    rig.call(1, args.clone());
+    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Subscribe(subscription((3, args.clone()))));
+    rig.welcome();
+    rig.call(2, args);
+    assert_eq!((rig.claims.last(), rig.answers.len()), (Some(&None), 0));
+    assert_eq!((rig.unsubscribed, rig.subscribed), (vec![SubscriptionId(2)], vec![SubscriptionId(3)]));
+}
+
 #[test]
 fn a_client_that_has_been_welcomed_is_not_moved_to_another_world() {
     let mut rig = two_worlds();

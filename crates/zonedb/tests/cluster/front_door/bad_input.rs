@@ -324,3 +324,25 @@ impl Extremes {
         }
     }
 }
+
+#[tokio::test]
+async fn a_client_of_a_retired_subprotocol_is_told_to_upgrade() {
+    let cluster = Cluster::start(Shape { edges: 1, ..Shape::default() }).await;
+    for server in [&cluster.gateways[0], &cluster.edges[0]] {
+        for offer in ["zonedb.v2.binary, zonedb.v1.binary", "zonedb.v1.binary"] {
+            let mut wire = Wire::open(server, offer).await;
+            wire.send(ClientMessage::Hello(hello("").into())).await;
+            let message = wire.next().await.unwrap().into_payload();
+            // Those versions read this as a `Goodbye` with the code `Protocol` and a text of under 128 bytes.
+            let [8, 0, length @ ..128, ref text @ ..] = message[..] else { panic!("{message:?}") };
+            assert_eq!(text.len(), usize::from(length));
+            assert!(str::from_utf8(text).unwrap().contains("upgrade its zonedb library"));
+            assert!(wire.next().await.is_none());
+        }
+        let mut wire = Wire::open(server, "zonedb.v1.json").await;
+        wire.send_json(serde_json::json!({ "type": "hello" })).await;
+        let first = wire.find_json(|_| true).await;
+        assert_eq!([&first["type"], &first["error"]["code"]], ["goodbye", "protocol"]);
+        assert!(first["error"]["message"].as_str().unwrap().contains("zonedb.v2.json"));
+    }
+}
