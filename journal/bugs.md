@@ -90,8 +90,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-18](bugs/clients-18-list-item-options-dropped.md) | `.optional()` on a list's item was dropped without a word | fixed |
 | [replication-11](bugs/replication-11-failed-publish-lands-later.md) | A publish that had failed took effect later by itself | fixed |
 | [backup-9](bugs/backup-9-resumed-load-doubles-rows.md) | An interrupted load that was run again doubled rows | fixed |
-| [backup-10](bugs/backup-10-keys-minted-twice.md) | A restored world minted keys that another world of the same past had minted | partly fixed |
-| [backup-2341](bugs/backup-2341-two-backups-give-the-same-keys.md) | The first restores from two backups of one world minted the same keys | partly fixed |
+| [backup-10](bugs/backup-10-keys-minted-twice.md) | A restored world minted keys that another world of the same past had minted | promise withdrawn, and collisions refused |
+| [backup-2341](bugs/backup-2341-two-backups-give-the-same-keys.md) | The first restores from two backups of one world minted the same keys | promise withdrawn, and collisions refused |
 | [logic-2500](bugs/logic-2500-row-is-ticked-twice-at-the-upgrade.md), logic-2480 | A row can be ticked twice in the period of the upgrade from release 0.2 | partly fixed |
 | [backup-29](bugs/backup-29-loaded-key-minted-again.md) | A world minted the key of a row that had come from another grid | fixed |
 | [hooks-1](bugs/hooks-1-late-arrival.md) | A late arrival brings back a player who has gone | fixed |
@@ -547,7 +547,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-2190](bugs/backup-2190-unconfirmed-release-doubles-a-load.md) | A load that had failed at its release made its rows twice in a restored world | fixed |
 | [backup-2200](bugs/backup-2200-unconfirmed-job-displaces-a-held-one.md) | Another world's unconfirmed load displaced the one that a restored world held | fixed |
 | [backup-2201](bugs/backup-2201-second-restore-doubles-a-load.md) | A load that failed at its release makes its rows twice in a second restored world | fixed |
-| [backup-2202](bugs/backup-2202-killed-load-swallows-the-next.md) | A load that is killed just after it reports success swallows the next load of its file | open |
+| [backup-2202](bugs/backup-2202-killed-load-swallows-the-next.md) | A load that is killed just after it reports success swallows the next load of its file | fixed |
 | [backup-2191](bugs/backup-2191-released-parts-are-forgotten.md) | A load that failed at its release can make rows twice after a thousand other loads and a restore | fixed |
 | [backup-2340](bugs/backup-2340-restored-world-holds-no-job.md) | A world that was restored to the middle of a load could hold no job, and made its rows twice | fixed |
 | [backup-2342](bugs/backup-2342-unrelated-world-finishes-the-job.md) | A load into an unrelated world made an unfinished load double its rows after a restore | fixed |

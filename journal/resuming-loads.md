@@ -9,7 +9,32 @@
 | Name each transaction by a hash of its rows | A second, deliberate load of the same file would do nothing for as long as the shard remembered the first, and all of it afterwards |
 | **Name a job, and let each shard remember its last part** | Chosen. The shard's record commits with the rows, and is one entry for each job |
 
-The job's number is kept in `FILE.resume`, with the world's id and a SHA-256 of the rows. When the load ends its line is marked as finished, and is kept for a world that is [restored to its middle](bugs/backup-1962-restore-into-a-finished-load.md). The file has a line for each world, and rows that have changed since are refused. At first any other load overwrote it, which doubled 19,930 rows in one trial. Parts are cut by the rows alone, so a second run cuts the same ones.
-The job and the part share the 64-bit id that a shard already stored, so checkpoints did not change.
+The job and the part share the 64-bit id that a shard already stored. Parts are cut by the rows and the number of zones alone, so a second run cuts the same ones.
 
-A shard holds the job of a file for good, and remembers its last 1,024 other jobs. A restored world has a new id, so the command asks it whether it holds the jobs of the file's other lines. It takes up any that it holds, unless it also has [the receipt](bugs/backup-2201-second-restore-doubles-a-load.md) of a run that finished. A pipe cannot be resumed, because nothing shows that it gives the same rows again.
+## Naming the job
+
+At first the job was a random number in `FILE.resume`, and one command line meant both "finish that load" and "load this again". The command had to guess which from that file, and restores made the guess ever harder.
+It grew a line for each world, a lock, marks for three stages and receipts in the zones, over bugs [1962](bugs/backup-1962-restore-into-a-finished-load.md), [2190](bugs/backup-2190-unconfirmed-release-doubles-a-load.md), [2201](bugs/backup-2201-second-restore-doubles-a-load.md) and others.
+[backup-2202](bugs/backup-2202-killed-load-swallows-the-next.md) proved that no such record can be right, because reporting success and recording it are two steps.
+
+The command now means only "finish". The job's id is a hash of its name, and each zone that gets rows holds that id for good with a SHA-256 of the parts, cut to 64 bits. All the state is in the world, so a restored world has just the part that belongs to its moment.
+
+- The hash is of the encoded parts and not of the file. Line ends and blank lines then make no difference, and a publish that would move the cuts gives a refusal and never a doubled row.
+- Other rows might go to other zones, so the zone that the name picks holds the job too.
+- Ids have 40 bits. Two names with one id are refused as other rows, which is safe.
+- Allowing other rows under the name of a finished job would have kept more old scripts working. But a user cannot know that a killed load had finished, and would double its rows by editing the file.
+
+## Refusing a load whole
+
+A file of 21 rows with one key twice made some rows and left out good ones, because only the key's home saw the clash, and it rejected that whole part after other zones had taken theirs. A key that had a row did the same, and so did any bad line on standard input.
+
+| Option | Why not |
+|---|---|
+| Check the file for repeated keys | It is needed, but leaves keys that have rows, and standard input |
+| Ask the homes about the keys | It leaves every other reason for which a shard rejects a part, such as its size, and each new reason would be a new bug |
+| Undo the parts that were made | Players may have seen or changed those rows, and the undoing can be interrupted too |
+| Reserve the keys in their homes | A killed load would lock players out of their keys until something expired the reservation |
+| **Have the shards try every part, with the code that makes it** | Chosen. The rows cross the network twice |
+
+The parts are kept in an unnamed temporary file, so the JSON is parsed once, a pipe is checked like a file, and a file that changes meanwhile changes nothing.
+What remains is a key that is taken between the trial and the load. The load then stops, says so, and can be finished once that row has gone.

@@ -1,6 +1,6 @@
 # backup-10: A restored world minted keys that another world of the same past had minted
 
-**Status:** partly fixed
+**Status:** promise withdrawn, and collisions refused
 
 ## How it showed
 
@@ -42,3 +42,8 @@ A third look gave an argument that does not depend on how keys are divided. A wo
 that is restored from it. These sets only grow along a line, and the restore of one line is told nothing of another. So two lines must keep to disjoint sets that were fixed when they parted, and one of those has at most half of the keys.
 A family that forks 39 times therefore has a line with less than one of a shard's 2^38 keys. Using the key space of the shards that a world does not have would add at most 14 forks, and would tie each key to a grid.
 Only keys of over 53 bits, which JavaScript clients cannot hold, or a registry that every restore can reach would remove the bound. Both are new features.
+
+## How it ended
+
+The argument above is sound, so the sentence of B1 that no key is minted twice was withdrawn, and the test that was expected to fail was deleted. A key is unique within one world. Where two worlds meet, a collision is now refused ([keys of two worlds](../keys-of-two-worlds.md)).
+The tests are `an_export_is_refused_by_another_world_that_has_minted_one_of_its_keys` and `inherited_keys_pass_between_the_worlds_of_a_family_and_are_refused_from_a_stranger`, in `crates/zonedb/tests/cluster`.

@@ -1,6 +1,6 @@
 # backup-2202: A load that is killed just after it reports success swallows the next load of its file
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -34,3 +34,8 @@ None. The message goes to standard error. The exit status and the "Loaded" line,
 ## Review
 
 An independent tester judged the argument sound, and found the message right in nine runs with kills and pauses. By reading, two concurrent runs could omit it.
+
+## How it ended
+
+The sections above describe release 23e19fe7. The command now means only "finish this job", and a deliberate repeat takes a new `--job` ([resuming a load](../resuming-loads.md)). What a run reported no longer matters, so there is no moment at which a kill misleads the next.
+The test is `a_job_makes_its_rows_once_in_each_world_whether_or_not_a_run_has_reported_success`, in `crates/zonedb/tests/cluster/loading.rs`.

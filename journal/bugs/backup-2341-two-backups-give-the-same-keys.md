@@ -1,6 +1,6 @@
 # backup-2341: The first restores from two backups of one world minted the same keys
 
-**Status:** partly fixed
+**Status:** promise withdrawn, and collisions refused
 
 ## How it showed
 
@@ -48,3 +48,8 @@ A restored world gives up an eighth of its range on average, and at most a quart
 ## Review
 
 An independent tester ran the script that first showed this bug against the fix, on real processes, and the fix held. Another tester checked the arithmetic and the argument for copied backups, and noted that numbering the locations, which would cure the first case, has never been tried.
+
+## How it ended
+
+The argument above is sound, so the sentence of B1 that no key is minted twice was withdrawn, and the test that was expected to fail was deleted. A key is unique within one world. Where two worlds meet, a collision is now refused ([keys of two worlds](../keys-of-two-worlds.md)).
+The tests are `an_export_is_refused_by_another_world_that_has_minted_one_of_its_keys` and `inherited_keys_pass_between_the_worlds_of_a_family_and_are_refused_from_a_stranger`, in `crates/zonedb/tests/cluster`.

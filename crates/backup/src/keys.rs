@@ -1,4 +1,4 @@
-//! Giving a restored world keys that no other world with the same past mints.
+//! Giving a restored world keys beyond those of its past, and as far as may be apart from those of other restored worlds.
 //!
 //! A shard mints its keys by counting, and has a range of counts to itself. In a founded world that is all there are. A
 //! restore is given a part of what its backup's world has left: the first gets half, the second a sixth, the third a
@@ -8,7 +8,9 @@
 
 use crate::format::{self, number_in};
 use crate::{Backup, Error, Restored, Result};
+use std::collections::BTreeSet;
 use std::ops::Range;
+use zonedb_model::minting::Source;
 use zonedb_model::{Key, ShardId, Timestamp};
 use zonedb_shard::Shard;
 
@@ -25,6 +27,13 @@ fn part(left: Range<u64>, number: u64) -> Range<u64> {
 }
 
 impl Restored {
+    /// What an export of this world says of itself.
+    pub fn source(&self) -> Source {
+        let spans = self.shards.iter().flat_map(Shard::key_spans);
+        let ancestors = BTreeSet::from_iter(spans.filter_map(|span| span.ancestor));
+        Source { cluster: self.world.history, ancestors: ancestors.into_iter().collect() }
+    }
+
     /// Does for a world from data folders what [`Backup::skip_used_keys`] does for the first restore from a backup.
     ///
     /// Nothing says how far a shard that was given up as `empty` had counted. It is taken to have been as far as any other
@@ -58,6 +67,7 @@ impl Restored {
     fn give_keys(&mut self, used: Vec<u64>, number: u64) {
         let mut is_used_up = false;
         for (shard, used) in self.shards.iter_mut().zip(used) {
+            shard.inherit_keys(self.world.history);
             let own = shard.key_limit().unwrap_or(KEYS_A_SHARD);
             let has_room = used + KEYS_SKIPPED < own;
             let start = used + KEYS_SKIPPED.min(KEYS_A_SHARD.saturating_sub(used) / 2);

@@ -22,6 +22,7 @@ pub mod log;
 pub mod logic;
 pub mod map;
 mod message;
+pub mod minting;
 pub mod operator;
 pub mod order;
 pub mod planted;

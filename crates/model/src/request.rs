@@ -282,15 +282,27 @@ impl Load {
     }
 }
 
-/// What an operator asks of a shard before and after it loads rows. Each may be asked again safely.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// What an operator asks of a shard before it loads rows. Each may be asked again safely.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AroundLoad {
-    /// Never to mint this key or an earlier one, because another shard is about to be given a row that has it.
-    SkipKey(Key),
-    /// Whether to remember how far this job has come, however many others follow it.
-    HoldJob(u64, bool),
-    /// The outcome's value says whether this job is held.
-    IsJobHeld(u64),
+    /// Whether this load would be taken. It is rejected, or its outcome says how many rows it would make. It makes none.
+    Try(Load),
+    /// Never to mint this key or an earlier one, because some shard is about to be given a row that has it. The outcome's
+    /// bytes are the list of the shard's [`KeySpan`](crate::minting::KeySpan)s.
+    SkipKey(Option<Key>),
+    /// The outcome's value is false if the shard holds this job with other rows.
+    CheckJob(HeldJob),
+    /// The same, and from then on the shard remembers how far the job has come, however many others follow it.
+    HoldJob(HeldJob),
+}
+
+/// A job that may be run again.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldJob {
+    /// A hash of its name, as [`Load::job_of`] gives it.
+    pub id: u64,
+    /// A hash of all its parts.
+    pub digest: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

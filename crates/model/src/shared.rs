@@ -125,6 +125,8 @@ pub struct Contents {
     pub tables: Vec<TableId>,
     /// All the rows of those tables.
     pub rows: BTreeMap<RowId, Cells>,
+    /// The world that they were exported from, if their file names one.
+    pub source: Option<crate::minting::Source>,
 }
 
 impl Contents {
@@ -211,7 +213,7 @@ mod tests {
             (Schema { tables: vec![table], ..Schema::default() }, RowId::new(TableId(0), Key(1)));
         let edits = |old: Option<f64>, new: Option<f64>| {
             let [old, new] = [old, new].map(|it| Cells::new(it.map(|number| (id, Value::Float(number)))));
-            let contents = Contents { tables: vec![TableId(0)], rows: [(row, new)].into() };
+            let contents = Contents { tables: vec![TableId(0)], rows: [(row, new)].into(), source: None };
             contents.edits_from(&schema, [(row, &old)].into_iter()).len()
         };
         for zero in [None, Some(0.0)] {

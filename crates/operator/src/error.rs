@@ -1,6 +1,6 @@
 //! What can go wrong, in sentences that say what to do.
 
-use zonedb_model::{Position, ShardId};
+use zonedb_model::{HistoryId, Key, Position, ShardId};
 use zonedb_net::Refusal;
 
 pub type Result<T> = std::result::Result<T, Error>;
@@ -33,8 +33,19 @@ pub enum Error {
     #[error("row {number} cannot be loaded: {why}")]
     BadRow { number: u64, why: String },
     /// A shard will reject these rows again, for as long as the reason holds.
-    #[error("shard {shard} rejected {count} of the rows: {why}")]
-    RowsRejected { shard: ShardId, count: usize, why: String },
+    #[error("shard {shard} rejects a row: {why}")]
+    RowsRejected { shard: ShardId, why: String },
+    #[error(
+        "this world has had a job named `{0}` with other rows. If that job is unfinished, put its file back as it was and \
+         run it again. To load these rows as well, give them another name with --job"
+    )]
+    JobHasOtherRows(String),
+    #[error(
+        "the rows come from cluster {cluster} and name the key {key}, which this world has minted too. It may stand for \
+         another row here. Leave such keys out, or use a world that has not minted them. If you are sure that they mean \
+         the same rows, delete the cluster's name from the file"
+    )]
+    KeyOfTwoWorlds { key: Key, cluster: HistoryId },
     /// The cluster said no.
     #[error("{0}")]
     Failed(String),

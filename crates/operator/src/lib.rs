@@ -5,7 +5,9 @@
 
 mod error;
 mod hub;
+mod keys;
 mod load;
+mod load_job;
 mod orders;
 mod shared;
 mod staging;
@@ -14,7 +16,7 @@ mod tail;
 mod writers;
 
 pub use error::{Error, Result};
-pub use load::{LastKeys, LoadJob, Loaded};
+pub use load_job::{CheckedLoad, ParsedRow};
 pub use shared::Shared;
 pub use staging::ShardImage;
 pub use status::Status;

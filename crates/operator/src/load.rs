@@ -1,22 +1,20 @@
 //! Loading many rows: sorted by shard as they come, and sent to all the writers side by side.
 //!
 //! The rows for each shard are cut into numbered parts, and each part is sent once the one before it has committed.
-//! The cuts depend only on the rows, and a shard remembers how far each recent job has come. So a job that is run again
-//! with the same rows creates only those that are missing. A job that may be run again is held by its shards for good, so
-//! that it stays among the recent ones.
+//! The cuts depend only on the rows and the grid, and a shard remembers how far each recent job has come. So a job that is
+//! run again with the same rows creates only those that are missing.
 
+use crate::keys::IncomingKeys;
 use crate::{Error, Operator, Result};
-use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 use zonedb_model::map::Map;
-use zonedb_model::operator::{DirectoryOrder, Response};
 use zonedb_model::request::{AroundLoad, Ask, Load, NewRow, Outcome};
-use zonedb_model::{Key, NodeId, Place, Position, RowId, ShardId, Value, schema};
+use zonedb_model::{Key, NodeId, Place, RowId, ShardId, Value, schema};
 
 /// A load is one transaction, and its writer runs no call meanwhile.
 const LOAD_ROWS_MAX: usize = 1000;
@@ -31,124 +29,61 @@ const LOADS_IN_FLIGHT_MAX: usize = 64;
 /// Fewer are sent at once while they take longer than this, or a slow link would fill with loads that are sent again.
 const LOAD_WITHIN: Duration = Duration::from_secs(1);
 
-type Parsed = std::result::Result<NewRow, String>;
-
-/// All that, beside the rows, decides how a load is cut into parts and how those are named.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct LoadJob {
-    /// A random number.
-    pub id: u64,
-    pub rows_a_part: usize,
-    /// Whether the shards remember the job for good, however many others follow it.
-    pub is_held: bool,
-}
-
-impl LoadJob {
-    /// A job that is not held.
-    pub fn new(map: &Map) -> Self {
-        let rows_a_part = LOAD_ROWS_MAX.min(WAITING_ROWS_MAX / map.placements.len());
-        Self { id: zonedb_net::random(), rows_a_part, is_held: false }
-    }
-}
-
-/// What one run of a job has come to.
-pub struct Loaded {
-    /// How many rows the job has, including those that earlier runs made.
-    pub count: u64,
-    /// The shards that were given rows.
-    pub shards: BTreeSet<ShardId>,
-    /// Whether this run made any of the rows. For a job that is not held, it is true if there are any.
-    pub has_made_rows: bool,
-}
-
-/// The last of some keys that each shard of a world would mint.
-#[derive(Default)]
-pub struct LastKeys(BTreeMap<ShardId, Key>);
-
-impl LastKeys {
-    fn add(&mut self, map: &Map, key: Key) {
-        let is_ours =
-            |minter: &ShardId| *minter <= map.world.grid.shared_shard() && key.0 < Key::LOADED_LIMIT;
-        if let Some(minter) = key.minter().filter(is_ours) {
-            self.0.entry(minter).and_modify(|last| *last = key.max(*last)).or_insert(key);
-        }
-    }
+/// Why parts are sent.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    /// To find out whether they would be taken.
+    Try,
+    /// To make rows whose keys have been reserved.
+    Make,
+    ReserveAndMake,
 }
 
 impl Operator {
     /// An owned row without a key must follow its owner, or another row of that owner. Returns how many rows were loaded.
     ///
-    /// It is not one transaction: after an error, some of the rows are there. A row with a chosen key is made in
-    /// that key's home, so it may still be on its way to its zone when this returns.
+    /// It sends the rows as they come, so after an error some of them are there. [`Operator::check_load`] checks them all first.
+    /// A row with a chosen key is made in that key's home, so it may still be on its way to its zone when this returns.
     pub async fn load(&self, rows: impl IntoIterator<Item = NewRow>) -> Result<u64> {
-        let job = LoadJob::new(&*self.map().await?);
-        self.try_load(job, rows.into_iter().map(Ok)).await.map(|loaded| loaded.count)
-    }
-
-    /// The same, from a source that may say why it has no next row.
-    ///
-    /// To finish a load that was interrupted, give its `job` again with exactly the same rows.
-    pub async fn try_load(&self, job: LoadJob, rows: impl Iterator<Item = Parsed>) -> Result<Loaded> {
         let map = self.latest_map().await?;
-        let (mut loader, mut count) = (Loader::new(self, &map, job), 0);
-        for routed in routed(&map, rows) {
-            let (shard, is_owned, row) = routed?;
-            if loader.is_full(shard, is_owned) {
-                loader.send(shard).await?;
-            }
-            loader.push(shard, row);
-            count += 1;
-        }
-        loader.finish(count).await
-    }
-
-    /// How many zones hold this job or this receipt.
-    pub async fn count_holders(&self, id: u64) -> Result<usize> {
-        let zones = self.map().await?.world.grid.shards();
-        let outcomes = self.ask_all(zones.map(|zone| (zone, AroundLoad::IsJobHeld(id)))).await?;
-        Ok(outcomes.iter().filter(|outcome| **outcome == Outcome::Committed(Value::Bool(true))).count())
-    }
-
-    /// Leaves a new random number in these shards, and returns it. They hold it for good, as a job without parts.
-    /// So it shows whether a world descends from this one as it is now.
-    pub async fn leave_receipt(&self, shards: &BTreeSet<ShardId>) -> Result<u64> {
-        let receipt = zonedb_net::random();
-        self.ask_all(shards.iter().map(|shard| (*shard, AroundLoad::HoldJob(receipt, true)))).await?;
-        Ok(receipt)
-    }
-
-    /// Keeps the world from minting those of these keys that a shard other than `holder` would mint. They come from a
-    /// world of another grid, in which the shared shard had another number.
-    pub(crate) async fn skip_keys(&self, map: &Map, holder: ShardId, keys: Vec<Key>) -> Result<()> {
-        let mut last = LastKeys::default();
-        keys.into_iter().for_each(|key| last.add(map, key));
-        last.0.remove(&holder);
-        self.reserve_keys(map, last).await
-    }
-
-    /// Keeps the world from minting these keys, and all earlier ones.
-    pub async fn reserve_keys(&self, map: &Map, LastKeys(last): LastKeys) -> Result<()> {
-        if last.is_empty() {
-            return Ok(());
-        }
-        if last.contains_key(&map.world.grid.shared_shard()) && map.shared_shard().is_none() {
-            match self.direct(DirectoryOrder::AddSharedShard).await? {
-                Response::Done { map_version } => _ = self.hub.map(map_version).await?,
-                other => return Err(crate::orders::failure(other)),
+        let (mut cutter, mut sender) = (Cutter::new(&map, zonedb_net::random()), Sender::new(self, &map));
+        for row in rows {
+            if let Some(part) = cutter.push(row)? {
+                sender.send(part, Purpose::ReserveAndMake).await?;
             }
         }
-        self.ask_all(last.into_iter().map(|(shard, key)| (shard, AroundLoad::SkipKey(key)))).await.map(drop)
+        for part in cutter.finish()? {
+            sender.send(part, Purpose::ReserveAndMake).await?;
+        }
+        sender.finish().await
+    }
+
+    /// Returns the sum of the counts of rows that the shards answer with.
+    pub(crate) async fn send_parts(
+        &self,
+        map: &Arc<Map>,
+        parts: impl Iterator<Item = Result<(ShardId, Load)>>,
+        purpose: Purpose,
+    ) -> Result<u64> {
+        let mut sender = Sender::new(self, map);
+        for part in parts {
+            sender.send(part?, purpose).await?;
+        }
+        sender.finish().await
     }
 
     /// The outcomes are in no particular order.
-    async fn ask_all(&self, steps: impl Iterator<Item = (ShardId, AroundLoad)>) -> Result<Vec<Outcome>> {
+    pub(crate) async fn ask_all(
+        &self,
+        steps: impl Iterator<Item = (ShardId, AroundLoad)>,
+    ) -> Result<Vec<(ShardId, Outcome)>> {
         let (map, mut asking) = (self.map().await?, JoinSet::new());
         let turns = Arc::new(Semaphore::new(LOADS_IN_FLIGHT_MAX));
         for (shard, step) in steps {
             let (operator, turns, mut writer) = (self.clone(), turns.clone(), map.placement(shard).writer);
             asking.spawn(async move {
                 let _turn = turns.acquire().await;
-                operator.ask_writer(shard, Ask::AroundLoad(step), &mut writer).await
+                Ok::<_, Error>((shard, operator.ask_writer(shard, Ask::AroundLoad(step), &mut writer).await?))
             });
         }
         let mut outcomes = Vec::new();
@@ -157,41 +92,65 @@ impl Operator {
         }
         Ok(outcomes)
     }
-
-    /// Finds what `try_load` would object to, but for keys that are taken, and loads nothing. It returns the keys of the
-    /// rows and of their owners, for [`Operator::reserve_keys`].
-    pub async fn check_rows(&self, rows: impl Iterator<Item = Parsed>) -> Result<LastKeys> {
-        let (map, mut last) = (self.latest_map().await?, LastKeys::default());
-        for routed in routed(&map, rows) {
-            let (.., row) = routed?;
-            let owner = if let Place::With(owner) = row.cells.place() { Some(owner.key()) } else { None };
-            row.key.into_iter().chain(owner).for_each(|key| last.add(&map, key));
-        }
-        Ok(last)
-    }
-
-    /// Sends one load until it has committed, and returns that position. `writer` is where to try first, and is left at where that was.
-    async fn deliver(&self, shard: ShardId, load: Load, writer: &mut NodeId) -> Result<Position> {
-        let count = load.rows.len();
-        let (outcome, position) = self.ask_writer_for_position(shard, Ask::Load(load), writer).await?;
-        match outcome {
-            Outcome::Committed(_) | Outcome::Pending => Ok(position),
-            Outcome::Rejected(why) | Outcome::Failed(why) => Err(Error::RowsRejected { shard, count, why }),
-        }
-    }
 }
 
-fn routed(
-    map: &Map,
-    rows: impl Iterator<Item = Parsed>,
-) -> impl Iterator<Item = Result<(ShardId, bool, NewRow)>> {
-    let mut owner = None;
-    (1..).zip(rows).map(move |(number, row)| {
-        let routed = row.and_then(|row| {
-            route(map, &row, number, &mut owner).map(|(shard, is_owned)| (shard, is_owned, row))
-        });
-        routed.map_err(|why| Error::BadRow { number, why })
-    })
+/// Checks rows against the game, and cuts them into the parts of a job.
+pub(crate) struct Cutter<'a> {
+    map: &'a Map,
+    job: u64,
+    /// By zone.
+    lanes: Vec<Lane>,
+    /// How many rows it has been given.
+    count: u64,
+    /// The last row that could own any, and its shard.
+    owner: Option<(RowId, ShardId)>,
+}
+
+#[derive(Clone, Default)]
+struct Lane {
+    rows: Vec<NewRow>,
+    bytes: usize,
+    /// How many parts have been cut.
+    parts: u64,
+}
+
+impl<'a> Cutter<'a> {
+    pub fn new(map: &'a Map, job: u64) -> Self {
+        Self { map, job, lanes: vec![Lane::default(); map.world.grid.zone_count()], count: 0, owner: None }
+    }
+
+    /// Returns the part that had to be cut before this row, if any.
+    pub fn push(&mut self, row: NewRow) -> Result<Option<(ShardId, Load)>> {
+        self.count += 1;
+        let routed = route(self.map, &row, self.count, &mut self.owner);
+        let (shard, is_owned) = routed.map_err(|why| Error::BadRow { number: self.count, why })?;
+        let (rows, bytes) = match is_owned {
+            true => (FAMILY_ROWS_MAX, FAMILY_BYTES_MAX),
+            false => (LOAD_ROWS_MAX.min(WAITING_ROWS_MAX / self.lanes.len()), LOAD_BYTES_MAX),
+        };
+        let lane = &self.lanes[usize::from(shard.0)];
+        let part = (lane.rows.len() >= rows || lane.bytes >= bytes).then(|| self.cut(shard)).transpose()?;
+        let lane = &mut self.lanes[usize::from(shard.0)];
+        lane.bytes += row.cells.view().bytes().len();
+        lane.rows.push(row);
+        Ok(part)
+    }
+
+    /// The last part of each zone that has any.
+    pub fn finish(mut self) -> Result<Vec<(ShardId, Load)>> {
+        let zones =
+            self.map.world.grid.shards().filter(|zone| !self.lanes[usize::from(zone.0)].rows.is_empty());
+        Vec::from_iter(zones).into_iter().map(|zone| self.cut(zone)).collect()
+    }
+
+    fn cut(&mut self, shard: ShardId) -> Result<(ShardId, Load)> {
+        let lane = &mut self.lanes[usize::from(shard.0)];
+        let too_many =
+            || Error::Failed(format!("shard {shard} has too many rows for one load: split the file"));
+        let id = Load::id_of(self.job, lane.parts).ok_or_else(too_many)?;
+        (lane.bytes, lane.parts) = (0, lane.parts + 1);
+        Ok((shard, Load { id, rows: std::mem::take(&mut lane.rows) }))
+    }
 }
 
 /// The shard that must create a row, and whether the row goes with `owner`: the last that could own any.
@@ -227,16 +186,82 @@ fn route(
     Ok((shard, false))
 }
 
-struct Loader<'a> {
+/// Sends each shard's parts one after another.
+struct Sender<'a> {
     operator: &'a Operator,
-    map: Arc<Map>,
-    job: LoadJob,
-    /// By shard.
-    lanes: Vec<Lane>,
+    map: &'a Arc<Map>,
+    /// By shard. Each gives the shard's writer once its latest part has been answered, and is closed if that part has failed.
+    writers: Vec<oneshot::Receiver<NodeId>>,
     in_flight: Arc<Window>,
-    /// Each says whether it made its rows.
-    deliveries: JoinSet<Result<bool>>,
-    has_made_rows: bool,
+    /// Each gives the count of rows in its answer.
+    deliveries: JoinSet<Result<u64>>,
+    count: u64,
+}
+
+impl<'a> Sender<'a> {
+    fn new(operator: &'a Operator, map: &'a Arc<Map>) -> Self {
+        let known = |first_writer| {
+            let (ready, writer) = oneshot::channel();
+            _ = ready.send(first_writer);
+            writer
+        };
+        let writers = map.placements.iter().map(|placement| known(placement.writer)).collect();
+        Self {
+            operator,
+            map,
+            writers,
+            in_flight: Arc::new(Window::new()),
+            deliveries: JoinSet::new(),
+            count: 0,
+        }
+    }
+
+    async fn send(&mut self, (shard, load): (ShardId, Load), purpose: Purpose) -> Result<()> {
+        let (answered, next) = oneshot::channel();
+        let previous = std::mem::replace(&mut self.writers[usize::from(shard.0)], next);
+        let (operator, map, in_flight) = (self.operator.clone(), self.map.clone(), self.in_flight.clone());
+        self.deliveries.spawn(async move {
+            // The part that failed reports the error.
+            let Ok(mut writer) = previous.await else { return Ok(0) };
+            let ask = match purpose {
+                Purpose::Try => Ask::AroundLoad(AroundLoad::Try(load)),
+                Purpose::Make => Ask::Load(load),
+                Purpose::ReserveAndMake => {
+                    let mut keys = IncomingKeys::default();
+                    load.rows.iter().filter_map(|row| row.key).for_each(|key| keys.add(&map, key, None));
+                    operator.reserve_keys(&map, &keys).await?;
+                    Ask::Load(load)
+                }
+            };
+            let count = match in_flight.run(operator.ask_writer(shard, ask, &mut writer)).await? {
+                Outcome::Committed(Value::Int(count)) => count.unsigned_abs(),
+                Outcome::Rejected(why) | Outcome::Failed(why) => {
+                    return Err(Error::RowsRejected { shard, why });
+                }
+                other => {
+                    return Err(Error::Failed(format!("shard {shard} has answered a load with {other:?}")));
+                }
+            };
+            _ = answered.send(writer);
+            Ok(count)
+        });
+        // Whoever makes the rows may share a thread with those who send them.
+        tokio::task::yield_now().await;
+        self.wait_for_all_but(LOADS_QUEUED_MAX).await
+    }
+
+    async fn finish(mut self) -> Result<u64> {
+        self.wait_for_all_but(0).await.map(|()| self.count)
+    }
+
+    async fn wait_for_all_but(&mut self, count: usize) -> Result<()> {
+        while self.deliveries.len() > count
+            && let Some(delivered) = self.deliveries.join_next().await
+        {
+            self.count += delivered.expect("a delivery does not panic")?;
+        }
+        Ok(())
+    }
 }
 
 /// How many loads may be under way. It grows by one with each that is quick, and shrinks by one with each that is not.
@@ -263,108 +288,6 @@ impl Window {
             Err(_) => {}
         }
         result
-    }
-}
-
-struct Lane {
-    rows: Vec<NewRow>,
-    bytes: usize,
-    /// How many parts have been cut.
-    parts: u64,
-    /// Where this run asked the shard to hold the job. A part that committed before that was made by an earlier run.
-    held_at: Arc<OnceLock<Position>>,
-    /// Gives the shard's writer once the latest part has committed. It is closed if that part has failed.
-    writer: oneshot::Receiver<NodeId>,
-}
-
-impl<'a> Loader<'a> {
-    fn new(operator: &'a Operator, map: &Arc<Map>, job: LoadJob) -> Self {
-        let lane = |first_writer| {
-            let (ready, writer) = oneshot::channel();
-            _ = ready.send(first_writer);
-            Lane { rows: Vec::new(), bytes: 0, parts: 0, held_at: Arc::default(), writer }
-        };
-        Self {
-            operator,
-            map: map.clone(),
-            job,
-            lanes: map.placements.iter().map(|placement| lane(placement.writer)).collect(),
-            in_flight: Arc::new(Window::new()),
-            deliveries: JoinSet::new(),
-            has_made_rows: false,
-        }
-    }
-
-    /// Whether a part must be cut before the next row.
-    fn is_full(&self, shard: ShardId, is_owned: bool) -> bool {
-        let lane = &self.lanes[usize::from(shard.0)];
-        let (rows, bytes) = if is_owned {
-            (FAMILY_ROWS_MAX, FAMILY_BYTES_MAX)
-        } else {
-            (self.job.rows_a_part, LOAD_BYTES_MAX)
-        };
-        lane.rows.len() >= rows || lane.bytes >= bytes
-    }
-
-    fn push(&mut self, shard: ShardId, row: NewRow) {
-        let lane = &mut self.lanes[usize::from(shard.0)];
-        lane.bytes += row.cells.view().bytes().len();
-        lane.rows.push(row);
-    }
-
-    async fn send(&mut self, shard: ShardId) -> Result<()> {
-        let lane = &mut self.lanes[usize::from(shard.0)];
-        let too_many =
-            || Error::Failed(format!("shard {shard} has too many rows for one load: split the file"));
-        let id = Load::id_of(self.job.id, lane.parts).ok_or_else(too_many)?;
-        let hold = (self.job.is_held && lane.parts == 0).then_some(AroundLoad::HoldJob(self.job.id, true));
-        let load = Load { id, rows: std::mem::take(&mut lane.rows) };
-        (lane.bytes, lane.parts) = (0, lane.parts + 1);
-        let (committed, next) = oneshot::channel();
-        let previous = std::mem::replace(&mut lane.writer, next);
-        let held_at = lane.held_at.clone();
-        let (operator, map, in_flight) = (self.operator.clone(), self.map.clone(), self.in_flight.clone());
-        self.deliveries.spawn(async move {
-            // The part that failed reports the error.
-            let Ok(mut writer) = previous.await else { return Ok(false) };
-            if let Some(hold) = hold {
-                _ = held_at.set(
-                    operator.ask_writer_for_position(shard, Ask::AroundLoad(hold), &mut writer).await?.1,
-                );
-            }
-            operator.skip_keys(&map, shard, load.rows.iter().filter_map(|row| row.key).collect()).await?;
-            let position = in_flight.run(operator.deliver(shard, load, &mut writer)).await?;
-            _ = committed.send(writer);
-            Ok(held_at.get().is_none_or(|held_at| position > *held_at))
-        });
-        // Whoever makes the rows may share a thread with those who send them.
-        tokio::task::yield_now().await;
-        self.wait_for_all_but(LOADS_QUEUED_MAX).await
-    }
-
-    async fn finish(mut self, count: u64) -> Result<Loaded> {
-        for shard in 0..self.lanes.len() {
-            if !self.lanes[shard].rows.is_empty() {
-                self.send(ShardId(shard as u16)).await?;
-            }
-        }
-        self.wait_for_all_but(0).await?;
-        let shards = (0..)
-            .map(ShardId)
-            .zip(&self.lanes)
-            .filter(|(_, lane)| lane.parts > 0)
-            .map(|(shard, _)| shard)
-            .collect();
-        Ok(Loaded { count, shards, has_made_rows: self.has_made_rows })
-    }
-
-    async fn wait_for_all_but(&mut self, count: usize) -> Result<()> {
-        while self.deliveries.len() > count
-            && let Some(delivered) = self.deliveries.join_next().await
-        {
-            self.has_made_rows |= delivered.expect("a delivery does not panic")?;
-        }
-        Ok(())
     }
 }
 

@@ -1,5 +1,6 @@
 //! Reading the shared tables, and making them equal to the contents of a file.
 
+use crate::keys::IncomingKeys;
 use crate::{Error, Operator, PATIENCE, Result, Status};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,8 +36,12 @@ impl Operator {
             let edits = contents.edits_from(&map.game.schema, present);
             let deleted = edits.iter().filter(|(_, cells)| cells.is_none()).count();
             let written = edits.len() - deleted;
-            let created = edits.iter().filter(|(id, _)| !rows.contains_key(id)).map(|(id, _)| id.key());
-            self.skip_keys(&map, map.world.grid.shared_shard(), created.collect()).await?;
+            let mut keys = IncomingKeys::default();
+            edits.iter().filter(|(_, cells)| cells.is_some()).for_each(|(id, _)| {
+                keys.add(&map, id.key(), contents.source.as_ref());
+            });
+            self.check_keys(&map, &keys).await?;
+            self.reserve_keys(&map, &keys).await?;
             let parts = Upload::parts(zonedb_net::random(), base, &contents.tables, edits, PART_BYTES);
             if let Some(version) = self.upload(base, parts).await? {
                 return Ok(Shared { version, written, deleted });

@@ -8,6 +8,7 @@ use crate::state::Note;
 use crate::{Envelope, Shard};
 use std::collections::BTreeMap;
 use zonedb_model::log::Batch;
+use zonedb_model::minting::KeySpan;
 use zonedb_model::{FastMap, FastSet, Position, Row, Seq, ShardId, Stamp, codec};
 
 /// How far another shard must have come, in any world that contains this shard's present state.
@@ -128,6 +129,11 @@ impl Shard {
     /// Where the counts end that [`Shard::give_keys`] gave it, if it did. It does not stop minting there.
     pub fn key_limit(&self) -> Option<u64> {
         self.state().books.key_limit
+    }
+
+    /// The counts that this shard has used for keys.
+    pub fn key_spans(&self) -> Vec<KeySpan> {
+        self.state().books.key_history.spans(self.minted())
     }
 
     /// How many keys this shard has minted or skipped.

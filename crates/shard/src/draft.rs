@@ -251,17 +251,14 @@ impl<'a> Draft<'a> {
         self.spend(args, "a handler's arguments")
     }
 
-    /// For a load: creates a row with a key that some world has minted, and never mints that key afterwards.
+    /// For a load: creates a row with a key that some world has minted. The load must move the counter past it.
     pub fn insert_exported(&mut self, table: TableId, key: Key, cells: Cells) -> Result<(), String> {
         if key.0 >= Key::LOADED_LIMIT {
             return Err(format!("the key {key} is too large"));
         }
         let id = RowId::new(table, key);
         self.check_chosen(id)?;
-        self.write(id, cells)?;
-        let needed = key.minted_count(self.state.id).map_or(0, |before| before + 1);
-        self.effects.minted = self.effects.minted.max(needed.saturating_sub(self.state.books.minted));
-        Ok(())
+        self.write(id, cells)
     }
 
     /// Only one shard at a time may create a row under a chosen key: the shard in which calls to that row run.

@@ -34,6 +34,7 @@ mod index;
 mod large_owners;
 mod leases;
 mod limits;
+mod loads;
 mod mail;
 mod mend;
 mod mend_letters;

@@ -4,25 +4,22 @@
 //! been deposed without knowing it answers nothing new.
 
 use crate::calls::{Called, Calls};
-use crate::draft::{Draft, Scene};
-use crate::limits::{DEAD_LETTER_PAGE_BYTES, LOADS_REMEMBERED, shorten};
+use crate::draft::Scene;
+use crate::limits::{DEAD_LETTER_PAGE_BYTES, shorten};
 use crate::moves::Plan;
-use crate::papers::Trail;
 use crate::payers::Burden;
 use crate::sessions::Ran;
 use crate::shard::{Context, Held};
-use crate::state::{Loaded, Note};
+use crate::state::Note;
 use crate::timers::Timer;
 use crate::transaction::Transaction;
-use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::access::Claims;
 use zonedb_model::log::{Cause, Receipt};
-use zonedb_model::logic::{Entry, Host};
+use zonedb_model::logic::Entry;
 use zonedb_model::request::{
-    Answer, AroundLoad, Ask, Awaited, Call, Chase, Decline, INQUIRY, Limit, Load, Outcome, Request,
+    Answer, AroundLoad, Ask, Awaited, Call, Chase, Decline, INQUIRY, Limit, Outcome, Request,
 };
-use zonedb_model::schema::{self, Schema};
 use zonedb_model::{Key, Position, RowId, Value, codec, rare};
 
 /// A call that has waited for its row runs ahead of the row's timers only while they are less overdue than this.
@@ -31,11 +28,13 @@ const OVERTAKEN_TIMER_DELAY_MAX: Duration = Duration::from_secs(1);
 impl Transaction<'_> {
     pub fn serve(self, context: &mut Context, request: &Request) -> Held {
         let row = match &request.ask {
-            Ask::Load(_) if self.state.deleted_owner().is_some() || self.state.is_applying_upload() => {
+            Ask::Load(_) | Ask::AroundLoad(AroundLoad::Try(_))
+                if self.state.deleted_owner().is_some() || self.state.is_applying_upload() =>
+            {
                 return self.reply(Err(Decline::Overloaded));
             }
             Ask::Load(load) => return self.load(context.schema, load),
-            Ask::AroundLoad(step) => return self.around_load(*step),
+            Ask::AroundLoad(step) => return self.around_load(context.schema, step),
             Ask::Upload(upload) => return self.upload(context.schema, upload),
             Ask::DeadLetters { after, clear } => return self.dead_letters(*after, *clear),
             Ask::SearchArchives(search) => return self.serve_search(search),
@@ -233,94 +232,5 @@ impl Transaction<'_> {
             }
         }
         self.answer(Cause::Upkeep, Outcome::Committed(Value::Bytes(page)))
-    }
-
-    fn load(mut self, schema: &Schema, load: &Load) -> Held {
-        let loads = &self.state.books.loads;
-        let last_part = loads.iter().rposition(|loaded| Load::job_of(loaded.id) == Load::job_of(load.id));
-        let done = Outcome::Committed(Value::Int(load.rows.len() as i64));
-        // A part that was rejected changed nothing, and what stood in its way may be gone by now.
-        let covers = |last: &&Loaded| {
-            last.id > load.id || last.id == load.id && matches!(last.outcome, Outcome::Committed(_))
-        };
-        if let Some(last) = last_part.map(|index| &loads[index]).filter(covers) {
-            rare!("shard: load sent again");
-            let (shard, position) = (self.state.id, last.position);
-            return self.reply(Ok(Answer::Done { shard, position, outcome: done }));
-        }
-        let outcome = match self.plan_load(schema, load) {
-            Ok(plan) if self.overloads(&plan) => return self.reply(Err(Decline::Overloaded)),
-            Ok(plan) => {
-                self.revive_trails(load);
-                self.carry_out(plan, schema);
-                done
-            }
-            Err(reason) => Outcome::Rejected(shorten(reason)),
-        };
-        let books = &self.state.books;
-        let is_free = |loaded: &Loaded| !books.held_jobs.contains_key(&Load::job_of(loaded.id));
-        let is_full = books.loads.len() >= LOADS_REMEMBERED + books.held_jobs.len();
-        if let Some(index) = last_part.or_else(|| books.loads.iter().position(is_free).filter(|_| is_full)) {
-            self.note(Note::LoadSuperseded(index));
-        }
-        self.note(Note::Loaded(Loaded { id: load.id, position: self.position(), outcome: outcome.clone() }));
-        self.answer(Cause::Load, outcome)
-    }
-
-    fn around_load(mut self, step: AroundLoad) -> Held {
-        let (books, mut value) = (&self.state.books, Value::Null);
-        match step {
-            AroundLoad::SkipKey(key) => {
-                let count = key.minted_count(self.state.id).filter(|_| key.0 < Key::LOADED_LIMIT);
-                if let Some(count) = count.filter(|count| *count >= books.minted) {
-                    self.note(Note::Minted(count + 1));
-                }
-            }
-            AroundLoad::HoldJob(job, is_held) => {
-                self.note(Note::HeldJob(Load::job_of(job), is_held.then_some(())))
-            }
-            AroundLoad::IsJobHeld(job) => {
-                value = Value::Bool(books.held_jobs.contains_key(&Load::job_of(job)))
-            }
-        }
-        self.answer(Cause::Upkeep, Outcome::Committed(value))
-    }
-
-    /// A loaded key may have had a row here before, whose trail was dropped. The new row must come after that one
-    /// wherever it goes, so it is given a trail that covers those of all deleted rows.
-    fn revive_trails(&mut self, load: &Load) {
-        let (id, minted) = (self.state.id, self.state.books.minted);
-        let departures = self.state.trails_of_deleted();
-        if departures.is_empty() {
-            return;
-        }
-        // Old news of the earlier row must not count as later. No row makes a journey every microsecond.
-        let trail = Arc::new(Trail { departures, hops: self.txn.stamp.0 });
-        let may_be_old =
-            |key: &Key| key.is_minted() && key.minted_count(id).is_none_or(|count| count < minted);
-        for row in load.rows.iter().filter_map(|row| Some(RowId::new(row.table, row.key.filter(may_be_old)?)))
-        {
-            self.rule_out_old_ticks();
-            self.note(Note::Trail(row, Some(trail.clone())));
-        }
-    }
-
-    fn plan_load(&mut self, schema: &Schema, load: &Load) -> Result<Plan, String> {
-        let mut draft = Draft::new(self.state, self.writer, schema, self.wall, Scene::default());
-        for row in &load.rows {
-            let table = draft.table(row.table)?;
-            if table.is_event() {
-                return Err(format!("`{}` is an event, so it has no rows to load", table.name));
-            }
-            schema::check(&table.columns, &row.cells)
-                .map_err(|error| format!("a row of {}: {error}", table.name))?;
-            match row.key {
-                Some(key) if key.is_minted() => draft.insert_exported(row.table, key, row.cells.clone())?,
-                key => _ = draft.insert(row.table, key, row.cells.clone())?,
-            }
-        }
-        let effects = draft.effects;
-        // They may be gifts that took their owner past what it may own, and any number of rows may wait for them.
-        self.plan(effects, None, true)
     }
 }

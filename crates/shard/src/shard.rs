@@ -163,7 +163,15 @@ impl Shard {
     /// Gives a restored follower the counts of keys that no other world with the same past has been given.
     pub fn give_keys(&mut self, counts: std::ops::Range<u64>) {
         let books = &mut self.state_to_restore().books;
-        (books.minted, books.key_limit) = (books.minted.max(counts.start), Some(counts.end));
+        let next = books.minted.max(counts.start);
+        books.key_history = books.key_history.skipping(books.minted..next);
+        (books.minted, books.key_limit) = (next, Some(counts.end));
+    }
+
+    /// Records in a restored follower that the keys which it has minted so far are those of `cluster`.
+    pub fn inherit_keys(&mut self, cluster: zonedb_model::HistoryId) {
+        let books = &mut self.state_to_restore().books;
+        books.key_history = books.key_history.inherited(books.minted, cluster);
     }
 
     /// Tells a writer how far its wall clock seems to be ahead. Call it before each input.

@@ -29,6 +29,7 @@ use zonedb_model::codec::{self, Malformed};
 use zonedb_model::log::{
     Batch, Change, DeadLetter, Expected, Gift, Letter, LetterId, LoneUpdate, Receipt, Txn,
 };
+use zonedb_model::minting::KeyHistory;
 use zonedb_model::request::Outcome;
 use zonedb_model::shared::{RowEdit, Version};
 use zonedb_model::ticks::Interval;
@@ -111,9 +112,12 @@ pub struct Books {
     /// The ticks that an earlier release has run, here or where rows have come from. It is set before any tick takes effect or any row arrives.
     #[serde(skip)]
     pub old_ticks: Option<Vec<OldTick>>,
-    /// The jobs that are never dropped from `loads`, because they may yet be resumed.
+    /// The jobs that are never dropped from `loads`, because they may be run again. Each is with the digest of its rows.
     #[serde(skip)]
-    pub held_jobs: FastMap<u64, ()>,
+    pub jobs: FastMap<u64, u64>,
+    /// Which of the counts below `minted` have been used, and by which cluster.
+    #[serde(skip)]
+    pub key_history: KeyHistory,
     /// The shards that any deleted row has been in whose key was minted, and has its home here.
     #[serde(skip)]
     pub visited_by_deleted: FastMap<ShardId, ()>,
@@ -194,6 +198,7 @@ pub enum Note {
     TickPast(usize, Option<Past>),
     /// The period of the last run of the tick at this index, which has this length, joins its past.
     TickPeriodOver(usize, Interval),
+    /// Retired, and ignored.
     HeldJob(u64, Option<()>),
     VisitedByDeleted(ShardId, Option<()>),
     KeyLimit(Option<u64>),
@@ -210,6 +215,8 @@ pub enum Note {
     Gift((Position, RowId), Option<Gift>),
     Landings(Position, Option<Frontier>),
     OldTicks(Option<Vec<OldTick>>),
+    Job(u64, Option<u64>),
+    KeyHistory(KeyHistory),
 }
 
 /// How to take back one step. They are applied last first.
@@ -442,7 +449,10 @@ impl Books {
         notes.extend(self.expected.keys().map(|it| Note::Expected(*it, Some(()))));
         notes.extend(self.gifts.iter().map(|(at, gift)| Note::Gift(*at, Some(*gift))));
         notes.extend(self.landings.iter().map(|(at, needs)| Note::Landings(*at, Some(needs.clone()))));
-        notes.extend(self.held_jobs.keys().map(|job| Note::HeldJob(*job, Some(()))));
+        notes.extend(self.jobs.iter().map(|(job, digest)| Note::Job(*job, Some(*digest))));
+        notes.extend(
+            Some(self.key_history.clone()).filter(|it| *it != KeyHistory::default()).map(Note::KeyHistory),
+        );
         notes.extend(self.visited_by_deleted.keys().map(|shard| Note::VisitedByDeleted(*shard, Some(()))));
         notes.extend(self.delayed.letters().cloned().map(Note::Delayed));
         notes.extend(self.key_limit.map(|limit| Note::KeyLimit(Some(limit))));
@@ -478,7 +488,9 @@ impl Books {
             Note::TickTable(at, new) => Undo::Note(Note::TickTable(at, put(&mut self.tick_tables, at, new))),
             Note::OldTicks(new) => Undo::Note(Note::OldTicks(replace(&mut self.old_ticks, new))),
             Note::TickPeriodOver(index, interval) => self.end_tick_period(index, interval)?,
-            Note::HeldJob(job, new) => Undo::Note(Note::HeldJob(job, put(&mut self.held_jobs, job, new))),
+            Note::HeldJob(..) => Undo::Note(note),
+            Note::Job(job, new) => Undo::Note(Note::Job(job, put(&mut self.jobs, job, new))),
+            Note::KeyHistory(new) => Undo::Note(Note::KeyHistory(replace(&mut self.key_history, new))),
             Note::VisitedByDeleted(shard, new) => {
                 Undo::Note(Note::VisitedByDeleted(shard, put(&mut self.visited_by_deleted, shard, new)))
             }

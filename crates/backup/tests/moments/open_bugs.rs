@@ -74,32 +74,9 @@ pub fn backup_withstands_copy(rows: usize, has_trimmed: bool, has_marks: bool) -
     keys(&rig.restore(Target::Latest).unwrap()) == [live]
 }
 
-/// backup-10 is open in this part: a line of restores that has used up its range goes on in that of another world.
-#[test]
-#[should_panic(expected = "two worlds share keys")]
-fn a_long_line_of_restores_keeps_out_of_the_range_of_another_world() {
-    let mut rig = Rig::new();
-    let [first, other] = [(); 2].map(|()| restore_with_keys(&rig, Target::Latest).shards);
-    let (others, mut shards) = (other[0].minted()..other[0].key_limit().unwrap(), first);
-    for _ in 0..8 {
-        rig = Rig::of(shards);
-        shards = [(); 2].map(|()| restore_with_keys(&rig, Target::Latest)).into_iter().last().unwrap().shards;
-        let own = shards[0].minted()..shards[0].key_limit().unwrap();
-        assert!(own.end <= others.start || others.end <= own.start, "two worlds share keys");
-    }
-}
-
 /// The keys of shard 0 in a world that is the first to be restored from a backup of its own of one and the same world.
 pub fn keys_of_a_first_restore(random: u64) -> std::ops::Range<u64> {
     let mut restored = restore_with_keys(&Rig::new(), Target::Latest);
     restored.scatter_keys(random);
     restored.shards[0].minted()..restored.shards[0].key_limit().unwrap()
-}
-
-/// backup-2341 is open in this part: two backups of one world give out the same ranges.
-#[test]
-#[should_panic(expected = "two worlds share a range")]
-fn restores_from_two_backups_of_one_world_have_ranges_of_their_own() {
-    let [near, far] = [0, u64::MAX].map(keys_of_a_first_restore);
-    assert!(near.end <= far.start || far.end <= near.start, "two worlds share a range");
 }

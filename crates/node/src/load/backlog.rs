@@ -13,7 +13,7 @@ use super::round_robin::{QUANTUM, Queue, RoundRobin};
 use slab::Slab;
 use std::collections::VecDeque;
 use std::time::Duration;
-use zonedb_model::request::{Ask, Request};
+use zonedb_model::request::{AroundLoad, Ask, Request};
 use zonedb_model::shared::edit_bytes;
 use zonedb_model::{Key, Peer, RowId, SessionId, ShardId};
 
@@ -263,7 +263,7 @@ fn size(request: &Request) -> usize {
         + match &request.ask {
             Ask::Upload(upload) => upload.edits.iter().map(|(_, cells)| edit_bytes(cells.as_ref())).sum(),
             Ask::Call(call) => call.name.len() + call.args.view().bytes().len(),
-            Ask::Load(load) => {
+            Ask::Load(load) | Ask::AroundLoad(AroundLoad::Try(load)) => {
                 load.rows.iter().map(|row| size_of_val(row) + row.cells.view().bytes().len()).sum()
             }
             Ask::Locate(_)

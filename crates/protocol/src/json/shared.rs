@@ -4,13 +4,14 @@ use super::new_row;
 use serde::de::{self, Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::{Map, Value as Json};
 use std::collections::BTreeMap;
+use zonedb_model::minting::Source;
 use zonedb_model::schema::Schema;
 use zonedb_model::shared::Contents;
 use zonedb_model::{Key, RowId};
 
 /// The rows of each table, by its name. A plain map would keep only the last list of a table that is named twice.
 #[derive(Default)]
-struct Tables(BTreeMap<String, Vec<Map<String, Json>>>);
+struct Tables(BTreeMap<String, Vec<Map<String, Json>>>, Option<Source>);
 
 impl<'de> Deserialize<'de> for Tables {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
@@ -27,6 +28,10 @@ impl<'de> Visitor<'de> for Tables {
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut entries: A) -> Result<Self, A::Error> {
         while let Some(name) = entries.next_key::<String>()? {
+            if name == Source::MEMBER && self.1.is_none() {
+                self.1 = Some(entries.next_value()?);
+                continue;
+            }
             if self.0.contains_key(&name) {
                 return Err(de::Error::custom(format!("the table `{name}` is named twice")));
             }
@@ -38,10 +43,10 @@ impl<'de> Visitor<'de> for Tables {
 
 /// Reads an object with a list of rows for each of some shared tables. The error names the table and the row.
 pub fn shared_contents(schema: &Schema, text: &str) -> Result<Contents, String> {
-    let Tables(tables) = serde_json::from_str(text).map_err(|error| {
+    let Tables(tables, source) = serde_json::from_str(text).map_err(|error| {
         format!(r#"{error}. Write it like {{ "itemKind": [{{ "id": 1, "name": "sword" }}] }}"#)
     })?;
-    let mut contents = Contents::default();
+    let mut contents = Contents { source, ..Contents::default() };
     for (name, rows) in tables {
         let table = schema.table_named(&name).filter(|table| schema.is_shared(table.id));
         let table = table

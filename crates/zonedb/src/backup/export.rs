@@ -8,12 +8,14 @@ use crate::access::Access;
 use crate::project::SHARED_TABLES;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Value as Json, json};
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use zonedb_backup::{Backup, MemoryStore, Restored, Settings, Store, show_time};
+use zonedb_model::minting::Source;
 use zonedb_model::schema::{Schema, Table};
 use zonedb_model::{ColumnSet, Row};
 use zonedb_protocol::json::row_to_json;
@@ -26,6 +28,7 @@ const FORMAT: &str = "\
 It writes FOLDER/TABLE.jsonl for each table, with a line for each row in the order of the keys. `zonedb load` takes
 such a file back, with the same keys. DuckDB reads it too:
   SELECT sum(row.gold) FROM 'FOLDER/player.jsonl'
+Each line names its cluster, since a key is unique only within one world. Only their owner can read the files.
 Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
 All the tables are of one moment. Timers, and messages that were under way at that moment, are not exported.";
 
@@ -98,12 +101,13 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
     for row in Shard::rows_at_cut(&restored.shards) {
         rows.get_mut(usize::from(row.id.table().0)).context("a row is of no table in the game")?.push(row);
     }
-    fs::create_dir_all(folder).with_context(|| format!("cannot make the folder {}", folder.display()))?;
-    let (mut count, mut shared) = (0, Map::new());
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    made.with_context(|| format!("cannot make the folder {}", folder.display()))?;
+    let (mut count, mut shared, source) = (0, Map::new(), json!(restored.source()));
     for table in stored().filter(|table| names.is_empty() || names.contains(&table.name)) {
         let (rows, path) = (&mut rows[usize::from(table.id.0)], folder.join(file_name(table)));
         rows.sort_unstable_by_key(|row| row.id);
-        write_table(schema, table, rows, &path)
+        write_table(schema, table, rows, &source, &path)
             .with_context(|| format!("cannot write {}", path.display()))?;
         count += rows.len();
         if schema.is_shared(table.id) {
@@ -111,6 +115,7 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
         }
     }
     if !shared.is_empty() {
+        shared.insert(Source::MEMBER.into(), source);
         let path = folder.join(SHARED_TABLES);
         let written = write_file(&path, |out| Ok(serde_json::to_writer_pretty(out, &shared)?));
         written.with_context(|| format!("cannot write {}", path.display()))?;
@@ -133,19 +138,23 @@ fn whole_row(schema: &Schema, table: &Table, row: &Row) -> Json {
     Json::Object(row_to_json(schema, row.id, row.cells.view(), columns))
 }
 
-fn write_table(schema: &Schema, table: &Table, rows: &[Row], path: &Path) -> io::Result<()> {
-    let name = json!(table.name).to_string();
+/// Every line has the members of `source`, so that they stay with any lines that are picked out.
+fn write_table(schema: &Schema, table: &Table, rows: &[Row], source: &Json, path: &Path) -> io::Result<()> {
+    let (name, source) = (json!(table.name).to_string(), source.to_string());
+    let source = source.trim_matches(['{', '}']);
     write_file(path, |out| {
         rows.iter().try_for_each(|row| {
-            writeln!(out, r#"{{"table":{name},"row":{}}}"#, whole_row(schema, table, row))
+            writeln!(out, r#"{{"table":{name},"row":{},{source}}}"#, whole_row(schema, table, row))
         })
     })
 }
 
-/// The file appears only once it is whole.
+/// The file appears only once it is whole, and only its owner can read it.
 fn write_file(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) -> io::Result<()> {
     let unfinished = path.with_extension("unfinished");
-    let mut out = BufWriter::new(File::create(&unfinished)?);
+    // One that an earlier run has left keeps its permissions if it is opened again.
+    _ = fs::remove_file(&unfinished);
+    let mut out = BufWriter::new(File::options().write(true).create_new(true).mode(0o600).open(&unfinished)?);
     write(&mut out)?;
     out.into_inner()?.sync_all()?;
     fs::rename(unfinished, path)

@@ -446,20 +446,6 @@ async fn staging_world(live: &Cluster) -> Cluster {
     staging
 }
 
-#[tokio::test]
-async fn a_load_into_a_staging_world_does_not_take_up_an_unfinished_load_into_the_live_one() {
-    let (live, _) = one_zone().await;
-    let staging = staging_world(&live).await;
-    // Each load stays unfinished, because this row exists.
-    let file = live.folder().join("rows.jsonl");
-    let row = json!({ "table": "player", "row": { "id": 1, "at": { "x": 1, "y": 1 } } });
-    std::fs::write(&file, row.to_string()).unwrap();
-    for (world, goes_on) in [(&live, false), (&staging, false), (&live, true)] {
-        let said = String::from_utf8(world.cli(&["load", file.to_str().unwrap()]).await.stderr).unwrap();
-        assert_eq!((said.contains("exists already"), said.contains("Continuing")), (true, goes_on), "{said}");
-    }
-}
-
 /// Such a folder has never seen the live secret, and neither has a copy of a folder of format 2.
 #[tokio::test]
 async fn a_staging_folder_that_was_filled_from_empty_is_refused_the_live_secret() {

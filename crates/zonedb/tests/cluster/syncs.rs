@@ -5,7 +5,7 @@
 
 #![cfg(target_os = "linux")]
 
-use crate::harness::{ADMIN_TOKEN, Cluster, Shape, eventually, zonedb};
+use crate::harness::{Cluster, Shape, eventually};
 use crate::lost_files::{ROWS, fill, shape};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -56,27 +56,6 @@ async fn all_that_was_acknowledged_is_in_what_the_system_was_asked_to_sync() {
     assert_eq!(rows.len(), ROWS);
     let place = rows.iter().find(|row| row.id.key() == Key(1)).unwrap().cells.place();
     assert!(matches!(place, Place::At(at) if at.x == 10_000), "the last move is lost: {place:?}");
-}
-
-#[tokio::test]
-async fn the_record_of_a_load_is_in_what_the_system_was_asked_to_sync() {
-    let cluster = Cluster::start(Shape { nodes: 1, replicas: 1, gateways: 0, ..Shape::default() }).await;
-    let (library, durable) = prepare_watch(cluster.folder());
-    let (before, after) = (cluster.folder().join("before"), cluster.folder().join("after"));
-    fs::create_dir(&before).unwrap();
-    let prop = json!({ "table": "prop", "row": { "at": { "x": 1, "y": 1 }, "payload": "" } });
-    fs::write(before.join("rows.jsonl"), prop.to_string()).unwrap();
-    note_as_durable(&before, &durable);
-
-    let mut load = tokio::process::Command::from(zonedb());
-    load.args(["load", "rows.jsonl", "--join", &cluster.join(), "--admin-token", ADMIN_TOKEN]);
-    load.current_dir(&before).env("LD_PRELOAD", library).env("DURABLE", &durable);
-    let output = load.output().await.unwrap();
-    assert!(output.status.success(), "{output:?}");
-
-    rebuild(&durable, &fs::metadata(&before).unwrap().ino().to_string(), &after);
-    let record = |folder: &Path| fs::read_to_string(folder.join("rows.jsonl.resume"));
-    assert_eq!(record(&after).ok(), Some(record(&before).unwrap()));
 }
 
 /// Returns the library to preload, and the folder for its copies.

@@ -3,8 +3,8 @@
 use super::{Store, backed_up_past, now, stdout};
 use crate::harness::{Cluster, Shape, eventually, take_turn};
 use crate::loading::{
-    add_shared_table, begin_load, begin_load_up_to, clear_the_way, fail_at_the_end, forest, go_on, invent,
-    succeed, write_one_row,
+    add_shared_table, assert_refused, begin_load, export, fell, finish_load, forest, invent, load, tree,
+    write_rows,
 };
 use serde_json::{Value as Json, json};
 use zonedb_backup::show_time;
@@ -150,96 +150,51 @@ export { up as "../outside", escaped as "..%2Foutside" };
     assert_eq!(std::fs::read_dir(cluster.folder().join("out")).unwrap().count(), 2);
 }
 
+/// Bugs backup-1962, backup-2201 and backup-2371.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restored_world_goes_on_with_an_unfinished_load() {
+async fn each_restored_world_makes_just_the_rows_of_a_job_that_its_moment_lacks() {
     let _turn = take_turn().await;
-    let (old, store) = (Cluster::start_out_of_turn(forest(2, 1)).await, Store::in_folder());
-    let (mut agent, file) = (store.agent(&old), begin_load(&old, 1000).await);
+    let (mut old, store) = (Cluster::start_out_of_turn(forest(2, 1)).await, Store::in_folder());
+    let mut agent = store.agent(&old);
     agent.start();
-    backed_up_past(&old, now()).await;
-    go_on(&store.restore(forest(2, 1), &[]).await.0, &file, 1000).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_world_that_is_restored_to_the_middle_of_a_finished_load_goes_on_with_it() {
-    let _turn = take_turn().await;
-    let (mut old, store) = (Cluster::start_out_of_turn(forest(1, 1)).await, Store::in_folder());
-    let (mut agent, file) = (store.agent(&old), begin_load_up_to(&old, 1000, 7).await);
-    agent.start();
-    let middle = show_time(backed_up_past(&old, now()).await);
-    clear_the_way(&mut old, 7).await;
-    succeed(&old, &["load", &file]).await;
+    let before = show_time(backed_up_past(&old, now()).await);
+    let file = begin_load(&old, 1000).await;
+    let middle = show_time(backed_up_past(&old, backed_up_past(&old, now()).await).await);
+    finish_load(&mut old, &file, 1000).await;
+    let after = show_time(backed_up_past(&old, backed_up_past(&old, now()).await).await);
 
     // The second world is restored after the load has finished in the first one too.
     for _ in 0..2 {
-        let (mut new, _) = store.restore(forest(1, 1), &["--at", &middle]).await;
-        clear_the_way(&mut new, 7).await;
-        assert_eq!(new.rows(ShardId(0)).await.len(), 1000);
-        succeed(&new, &["load", &file]).await;
-        assert_eq!(new.rows(ShardId(0)).await.len(), 1001);
+        let (mut new, _) = store.restore(forest(2, 1), &["--at", &middle]).await;
+        finish_load(&mut new, &file, 1000).await;
+    }
+    for (moment, made) in [(before, 1001), (after, 0)] {
+        let (new, _) = store.restore(forest(2, 1), &["--at", &moment]).await;
+        assert_eq!((load(&new, &[&file]).await, new.rows(ShardId(0)).await.len()), (made, 1001));
     }
 }
 
-/// Runs the load, and returns how many rows zone 0 then has.
-async fn rows_after_load(cluster: &Cluster, file: &str) -> usize {
-    succeed(cluster, &["load", file]).await;
-    cluster.rows(ShardId(0)).await.len()
-}
-
-/// Bugs backup-2201 and backup-2140.
+/// Bugs backup-10 and backup-2341.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_load_that_failed_at_its_end_is_over_only_in_worlds_that_descend_from_a_run_that_finished_it() {
+async fn inherited_keys_pass_between_the_worlds_of_a_family_and_are_refused_from_a_stranger() {
     let _turn = take_turn().await;
-    let (old, store) = (Cluster::start_out_of_turn(forest(2, 1)).await, Store::in_folder());
-    let (mut agent, file) = (store.agent(&old), write_one_row(&old));
-    agent.start();
-    fail_at_the_end(&old, &file).await;
-    let failed = show_time(backed_up_past(&old, now()).await);
-    assert_eq!(rows_after_load(&old, &file).await, 1);
-    let finished = show_time(backed_up_past(&old, now()).await);
-
-    for (moment, rows) in [(&failed, 1), (&failed, 1), (&finished, 2)] {
-        let (new, _) = store.restore(forest(2, 1), &["--at", moment]).await;
-        assert_eq!(rows_after_load(&new, &file).await, rows);
-        assert_eq!(rows_after_load(&new, &file).await, rows + 1);
+    let (mut old, store) = (Cluster::start_out_of_turn(forest(1, 1)).await, Store::in_folder());
+    let stranger = Cluster::start_out_of_turn(forest(1, 1)).await;
+    for world in [&old, &stranger] {
+        load(world, &[&write_rows(world, "one", [tree(None)])]).await;
     }
-}
-
-/// Bug backup-2371.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_load_that_is_interrupted_again_in_a_restored_world_goes_on_after_a_second_restore() {
-    let _turn = take_turn().await;
-    let (old, store) = (Cluster::start_out_of_turn(forest(2, 1)).await, Store::in_folder());
-    let (mut agent, file) = (store.agent(&old), write_one_row(&old));
-    agent.start();
-    fail_at_the_end(&old, &file).await;
-    backed_up_past(&old, now()).await;
-    fail_at_the_end(&store.restore(forest(2, 1), &[]).await.0, &file).await;
-    // The record is now as if that second run had been killed before its last row.
-    let record = format!("{file}.resume");
-    let lines = std::fs::read_to_string(&record).unwrap();
-    let (first, second) = lines.rsplit_once("loaded ").unwrap();
-    std::fs::write(&record, [first, second].concat()).unwrap();
-    assert_eq!(rows_after_load(&store.restore(forest(2, 1), &[]).await.0, &file).await, 1);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_restored_world_loads_nothing_while_it_cannot_record_that_it_goes_on_with_a_load() {
-    let _turn = take_turn().await;
-    let (old, store) = (Cluster::start_out_of_turn(forest(2, 1)).await, Store::in_folder());
-    let (mut agent, file) = (store.agent(&old), begin_load(&old, 1000).await);
+    let mut agent = store.agent(&old);
     agent.start();
     backed_up_past(&old, now()).await;
-    let (new, _) = store.restore(forest(2, 1), &[]).await;
+    let (mut new, _) = store.restore(forest(1, 1), &[]).await;
+    let (key, from_old, from_new) =
+        (Key::minted(ShardId(0), 0).0, export(&old, "tree.jsonl").await, export(&new, "tree.jsonl").await);
 
-    // A folder in the place of the temporary file stops even root from writing it.
-    let obstacle = format!("{file}.resume-new");
-    std::fs::create_dir(&obstacle).unwrap();
-    let said = String::from_utf8(new.cli(&["load", &file]).await.stderr).unwrap();
-    assert_eq!(new.rows(ShardId(0)).await.len(), 1001, "{said}");
-    assert!(said.contains("nothing was loaded"), "{said}");
-    std::fs::remove_dir(&obstacle).unwrap();
-    go_on(&new, &file, 1000).await;
+    fell(&mut new, key).await;
+    assert_refused(&new, &export(&stranger, "tree.jsonl").await, "this world has minted too").await;
+    assert_eq!(load(&new, &[&from_old]).await, 1);
+    fell(&mut old, key).await;
+    assert_eq!(load(&old, &[&from_new]).await, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

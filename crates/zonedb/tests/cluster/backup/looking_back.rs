@@ -130,7 +130,8 @@ async fn an_export_under_load_has_each_row_once_and_loads_into_another_world_wit
     }
     stdout(other.cli(&["export", "second"]).await);
     for table in ["item", "player"] {
-        assert_eq!(exported(&other.folder().join("second"), table), exported(&first, table));
+        let rows = |folder: &Path| Vec::from_iter(exported(folder, table).iter().map(|it| it["row"].clone()));
+        assert_eq!(rows(&other.folder().join("second")), rows(&first));
     }
     let inventory = other.client(Key(77)).await;
     let own = inventory.subscribe("inventory", json!({})).await.unwrap();

@@ -1,0 +1,154 @@
+//! A load that is checked in full before it makes its first row, and that can be run again to finish it.
+//!
+//! Its parts are kept in a temporary file, so the rows that are made are the very ones that were checked.
+
+use crate::keys::IncomingKeys;
+use crate::load::{Cutter, Purpose};
+use crate::{Error, Operator, Result};
+use ring::digest::{self, SHA256};
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use zonedb_model::map::Map;
+use zonedb_model::minting::Source;
+use zonedb_model::request::{AroundLoad, HeldJob, Load, NewRow, Outcome};
+use zonedb_model::{FastSet, Place, RowId, ShardId, Value, codec};
+
+/// A row from a file, with the world that it was exported from if the file names one. An error says why there is no row.
+pub type ParsedRow = std::result::Result<(NewRow, Option<Source>), String>;
+
+/// Rows that the world would all have taken when they were checked.
+pub struct CheckedLoad {
+    /// How many rows it has.
+    pub count: u64,
+    /// How many of them no earlier run of its job has made.
+    pub missing: u64,
+    map: Arc<Map>,
+    /// The job's name and what the shards hold for it, if it has a name.
+    job: Option<(String, HeldJob)>,
+    spool: Spool,
+    keys: IncomingKeys,
+}
+
+/// The parts of a load, in a temporary file that has no name and that only its owner can read.
+struct Spool {
+    file: BufWriter<File>,
+    /// The shard and the length of each part, in order.
+    parts: Vec<(ShardId, usize)>,
+    hash: digest::Context,
+}
+
+impl Operator {
+    /// Reads all the rows, and has the shards try them. It changes nothing, and fails if any row would be refused.
+    ///
+    /// The shards remember a job with a `name` for good. Its rows are then made once, however often it is run, and other
+    /// rows are refused under that name.
+    pub async fn check_load(
+        &self,
+        name: Option<&str>,
+        rows: impl Iterator<Item = ParsedRow>,
+    ) -> Result<CheckedLoad> {
+        let map = self.latest_map().await?;
+        let id =
+            Load::job_of(name.map_or_else(zonedb_net::random, |name| {
+                first_word(&digest::digest(&SHA256, name.as_bytes()))
+            }));
+        let (spool, keys, count) = read(&map, id, rows)?;
+        let held = HeldJob { id, digest: first_word(&spool.hash.clone().finish()) };
+        let job = name.map(|name| (name.to_owned(), held));
+        let mut load = CheckedLoad { count, missing: 0, map, job, spool, keys };
+        self.ask_about_job(&load, AroundLoad::CheckJob).await?;
+        self.check_keys(&load.map, &load.keys).await?;
+        load.missing = self.send_parts(&load.map, load.spool.parts(), Purpose::Try).await?;
+        Ok(load)
+    }
+
+    /// Has the shards hold the job, and keeps the world from minting the keys of rows that have yet to be made. It makes no row.
+    pub async fn begin_load(&self, load: &CheckedLoad) -> Result<()> {
+        if load.count > 0 {
+            self.reserve_keys(&load.map, &load.keys).await?;
+            self.ask_about_job(load, AroundLoad::HoldJob).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes the missing rows of a load that has begun. It is not one transaction: after an error, some of them are there.
+    pub async fn finish_load(&self, load: &CheckedLoad) -> Result<()> {
+        self.send_parts(&load.map, load.spool.parts(), Purpose::Make).await.map(drop)
+    }
+
+    /// Other rows may go to other zones, so the zone that the job's name picks is always asked, and first.
+    async fn ask_about_job(&self, load: &CheckedLoad, step: fn(HeldJob) -> AroundLoad) -> Result<()> {
+        let Some((name, job)) = &load.job else { return Ok(()) };
+        let picked = ShardId((job.id % load.map.world.grid.zone_count() as u64) as u16);
+        let others = load.spool.parts.iter().map(|(shard, _)| *shard).filter(|shard| *shard != picked);
+        for shards in [BTreeSet::from([picked]), others.collect()] {
+            let answers = self.ask_all(shards.into_iter().map(|shard| (shard, step(*job)))).await?;
+            if answers.iter().any(|(_, outcome)| *outcome != Outcome::Committed(Value::Bool(true))) {
+                return Err(Error::JobHasOtherRows(name.clone()));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the parts, the keys of the rows and of their owners, and the number of rows.
+fn read(map: &Map, job: u64, rows: impl Iterator<Item = ParsedRow>) -> Result<(Spool, IncomingKeys, u64)> {
+    let (mut cutter, mut spool) = (Cutter::new(map, job), Spool::new()?);
+    let (mut keys, mut ids, mut count) = (IncomingKeys::default(), FastSet::default(), 0);
+    for (number, row) in (1..).zip(rows) {
+        let (row, source) = row.map_err(|why| Error::BadRow { number, why })?;
+        let owner = if let Place::With(owner) = row.cells.place() { Some(owner.key()) } else { None };
+        let (table, key) = (row.table, row.key);
+        cutter.push(row)?.into_iter().try_for_each(|part| spool.push(part))?;
+        if let Some(key) = key.filter(|key| !ids.insert(RowId::new(table, *key))) {
+            return Err(Error::BadRow {
+                number,
+                why: format!("an earlier row of its table has the key {key} too"),
+            });
+        }
+        key.into_iter().chain(owner).for_each(|key| keys.add(map, key, source.as_ref()));
+        count = number;
+    }
+    cutter.finish()?.into_iter().try_for_each(|part| spool.push(part))?;
+    spool.file.flush().map_err(no_spool)?;
+    Ok((spool, keys, count))
+}
+
+impl Spool {
+    fn new() -> Result<Self> {
+        let file = BufWriter::new(tempfile::tempfile().map_err(no_spool)?);
+        Ok(Self { file, parts: Vec::new(), hash: digest::Context::new(&SHA256) })
+    }
+
+    fn push(&mut self, (shard, part): (ShardId, Load)) -> Result<()> {
+        let bytes = codec::encode(&part);
+        self.hash.update(&bytes);
+        self.parts.push((shard, bytes.len()));
+        self.file.write_all(&bytes).map_err(no_spool)
+    }
+
+    fn parts(&self) -> impl Iterator<Item = Result<(ShardId, Load)>> {
+        let mut offset = 0;
+        self.parts.iter().map(move |&(shard, length)| {
+            let mut bytes = vec![0; length];
+            self.file.get_ref().read_exact_at(&mut bytes, offset).map_err(no_spool)?;
+            offset += length as u64;
+            Ok((shard, codec::decode(&bytes).map_err(|_| no_spool(io::ErrorKind::InvalidData.into()))?))
+        })
+    }
+}
+
+fn no_spool(error: io::Error) -> Error {
+    let place = std::env::temp_dir();
+    Error::Failed(format!(
+        "cannot keep the rows in {} (TMPDIR chooses another place): {error}",
+        place.display()
+    ))
+}
+
+fn first_word(hash: &digest::Digest) -> u64 {
+    u64::from_le_bytes(*hash.as_ref().first_chunk().expect("a SHA-256 has 32 bytes"))
+}

@@ -1,0 +1,141 @@
+//! Rows that an operator loads, without running the game.
+//!
+//! A shard remembers the last part of each recent job, and for good that of each job that it holds. That record commits
+//! with the rows, so a job that is sent again makes only the rows that are missing.
+
+use crate::draft::{Draft, Scene};
+use crate::limits::{LOADS_REMEMBERED, shorten};
+use crate::moves::Plan;
+use crate::papers::Trail;
+use crate::shard::Held;
+use crate::state::{Loaded, Note};
+use crate::transaction::Transaction;
+use std::sync::Arc;
+use zonedb_model::log::Cause;
+use zonedb_model::logic::Host;
+use zonedb_model::request::{Answer, AroundLoad, Decline, Load, Outcome};
+use zonedb_model::schema::{self, Schema};
+use zonedb_model::{Key, Position, RowId, Value, codec, rare};
+
+impl Transaction<'_> {
+    pub fn load(mut self, schema: &Schema, load: &Load) -> Held {
+        let done = Outcome::Committed(Value::Int(load.rows.len() as i64));
+        if let Some(position) = self.made_by(load) {
+            rare!("shard: load sent again");
+            let shard = self.state.id;
+            return self.reply(Ok(Answer::Done { shard, position, outcome: done }));
+        }
+        let outcome = match self.plan_load(schema, load) {
+            Ok(plan) if self.overloads(&plan) => return self.reply(Err(Decline::Overloaded)),
+            Ok(plan) => {
+                self.revive_trails(load);
+                self.carry_out(plan, schema);
+                done
+            }
+            Err(reason) => Outcome::Rejected(shorten(reason)),
+        };
+        let books = &self.state.books;
+        let is_free = |loaded: &Loaded| !books.jobs.contains_key(&Load::job_of(loaded.id));
+        let is_full = books.loads.len() >= LOADS_REMEMBERED + books.jobs.len();
+        let oldest_free = || books.loads.iter().position(is_free).filter(|_| is_full);
+        if let Some(index) = self.last_part(load).or_else(oldest_free) {
+            self.note(Note::LoadSuperseded(index));
+        }
+        self.note(Note::Loaded(Loaded { id: load.id, position: self.position(), outcome: outcome.clone() }));
+        self.answer(Cause::Load, outcome)
+    }
+
+    pub fn around_load(mut self, schema: &Schema, step: &AroundLoad) -> Held {
+        let books = &self.state.books;
+        let outcome = match *step {
+            AroundLoad::Try(ref load) if self.made_by(load).is_some() => Ok(Value::Int(0)),
+            AroundLoad::Try(ref load) => {
+                self.plan_load(schema, load).map(|_| Value::Int(load.rows.len() as i64))
+            }
+            AroundLoad::CheckJob(job) => {
+                Ok(Value::Bool(books.jobs.get(&job.id).is_none_or(|it| *it == job.digest)))
+            }
+            AroundLoad::HoldJob(job) => {
+                let held = books.jobs.get(&job.id).copied();
+                if held.is_none() {
+                    self.note(Note::Job(job.id, Some(job.digest)));
+                }
+                Ok(Value::Bool(held.is_none_or(|digest| digest == job.digest)))
+            }
+            AroundLoad::SkipKey(key) => {
+                let spans = codec::encode(&books.key_history.spans(books.minted));
+                let skipped = books.minted..key.map_or(0, |key| self.count_after(key));
+                if !skipped.is_empty() {
+                    self.note(Note::KeyHistory(books.key_history.skipping(skipped.clone())));
+                    self.note(Note::Minted(skipped.end));
+                }
+                Ok(Value::Bytes(spans))
+            }
+        };
+        self.answer(
+            Cause::Upkeep,
+            outcome.map_or_else(|why| Outcome::Rejected(shorten(why)), Outcome::Committed),
+        )
+    }
+
+    /// Where this shard's counter must be, if it is never to mint this key.
+    fn count_after(&self, key: Key) -> u64 {
+        key.minted_count(self.state.id).filter(|_| key.0 < Key::LOADED_LIMIT).map_or(0, |count| count + 1)
+    }
+
+    /// Where the last part of this load's job is among those that are remembered.
+    fn last_part(&self, load: &Load) -> Option<usize> {
+        self.state.books.loads.iter().rposition(|loaded| Load::job_of(loaded.id) == Load::job_of(load.id))
+    }
+
+    /// A position by which this part's rows had been made, if they have been.
+    fn made_by(&self, load: &Load) -> Option<Position> {
+        let last = &self.state.books.loads[self.last_part(load)?];
+        // A part that was rejected changed nothing, and what stood in its way may be gone by now.
+        let is_made =
+            last.id > load.id || last.id == load.id && matches!(last.outcome, Outcome::Committed(_));
+        is_made.then_some(last.position)
+    }
+
+    /// A loaded key may have had a row here before, whose trail was dropped. The new row must come after that one
+    /// wherever it goes, so it is given a trail that covers those of all deleted rows.
+    fn revive_trails(&mut self, load: &Load) {
+        let (id, minted) = (self.state.id, self.state.books.minted);
+        let departures = self.state.trails_of_deleted();
+        if departures.is_empty() {
+            return;
+        }
+        // Old news of the earlier row must not count as later. No row makes a journey every microsecond.
+        let trail = Arc::new(Trail { departures, hops: self.txn.stamp.0 });
+        let may_be_old =
+            |key: &Key| key.is_minted() && key.minted_count(id).is_none_or(|count| count < minted);
+        for row in load.rows.iter().filter_map(|row| Some(RowId::new(row.table, row.key.filter(may_be_old)?)))
+        {
+            self.rule_out_old_ticks();
+            self.note(Note::Trail(row, Some(trail.clone())));
+        }
+    }
+
+    fn plan_load(&mut self, schema: &Schema, load: &Load) -> Result<Plan, String> {
+        // A row without a key must not be given that of a later row.
+        let beyond = load.rows.iter().filter_map(|row| row.key).map(|key| self.count_after(key)).max();
+        let skipped = beyond.unwrap_or_default().saturating_sub(self.state.books.minted);
+        let mut draft = Draft::new(self.state, self.writer, schema, self.wall, Scene::default());
+        draft.effects.minted = skipped;
+        for row in &load.rows {
+            let table = draft.table(row.table)?;
+            if table.is_event() {
+                return Err(format!("`{}` is an event, so it has no rows to load", table.name));
+            }
+            schema::check(&table.columns, &row.cells)
+                .map_err(|error| format!("a row of {}: {error}", table.name))?;
+            match row.key {
+                Some(key) if key.is_minted() => draft.insert_exported(row.table, key, row.cells.clone())?,
+                key => _ = draft.insert(row.table, key, row.cells.clone())?,
+            }
+        }
+        let effects = draft.effects;
+        // They may be gifts that took their owner past what it may own, and any number of rows may wait for them.
+        self.plan(effects, None, true)
+    }
+}
