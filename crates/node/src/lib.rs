@@ -30,10 +30,12 @@ mod picture;
 pub mod record;
 mod replica;
 mod replicas;
+pub mod salvage;
 mod scheduler;
 mod search;
 mod shared;
 mod stamp_clock;
+mod trust;
 pub mod wire;
 mod writes;
 

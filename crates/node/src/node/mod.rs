@@ -5,6 +5,7 @@ mod backup;
 mod cluster;
 mod identity;
 mod presence;
+mod roll_call;
 mod routing;
 mod searching;
 mod staging;
@@ -17,6 +18,7 @@ use crate::disk::{CheckpointJob, DiskOp, GroupId, Recovered, WriteId};
 use crate::incarnations::Incarnations;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
+use crate::trust::Trust;
 use crate::wire::Health;
 use bytes::Bytes;
 use rand::Rng;
@@ -62,6 +64,7 @@ pub struct Node {
     addresses: addresses::Addresses,
     backup: backup::Backup,
     staging: staging::Staging,
+    roll_call: roll_call::RollCall,
     /// When each gateway last pinged.
     audience: FastMap<GatewayId, Moment>,
     round: Duration,
@@ -80,8 +83,10 @@ impl Node {
         let mut commons = Commons::new(config, map.map(Atlas::new).unwrap_or_default(), now, wall);
         commons.busy_until = now + WARM_UP;
         commons.incarnations = Incarnations::restore(recovered.incarnations.as_deref());
+        commons.trust = Trust::restore(recovered.trust.as_deref());
         let identity = identity::Identity::new(commons.random.random());
         let cluster = cluster::Cluster::new(load, commons.atlas.version(), recovered.groups);
+        let roll_call = roll_call::RollCall::new(commons.random.random());
         let mut node = Self {
             commons,
             replicas: Replicas::default(),
@@ -90,6 +95,7 @@ impl Node {
             addresses: addresses::Addresses::default(),
             backup: backup::Backup::default(),
             staging: staging::Staging::default(),
+            roll_call,
             audience: FastMap::default(),
             round: Duration::from_millis(1),
             last_poll: now,
@@ -380,9 +386,11 @@ impl Node {
         self.commons.review_time();
         self.commons.peers.tick(&mut self.commons.effects);
         self.probe();
+        self.tend_trust();
         if self.identity.is_held() || self.map().is_none() {
             self.announce_address();
             self.keep_in_touch();
+            self.seek_clock();
             self.search();
             self.share_burdens();
             self.commons.tend_shared();
@@ -479,6 +487,7 @@ impl Node {
             && self.identity.is_held()
             && self.stopping_since.is_none()
             && !self.commons.lacks_shared_tables()
+            && !self.lacks_clock()
             && self.replicas.iter().all(|replica| matches!(replica.role(), Role::Writer | Role::Follower))
     }
 
@@ -486,7 +495,8 @@ impl Node {
     /// [`Node::flush`], when that log would be the same as one that had been given all its writes.
     pub fn transcribe(&self) -> Vec<DiskOp> {
         let map = self.map().map(|map| DiskOp::Map(codec::encode(map).into()));
-        let own = map.into_iter().chain([self.commons.incarnations.transcribe()]);
+        let own =
+            map.into_iter().chain([self.commons.incarnations.transcribe(), self.commons.trust.transcribe()]);
         own.chain(self.cluster.transcribe_unclaimed())
             .chain(self.replicas.iter().flat_map(Replica::transcribe))
             .collect()
