@@ -41,7 +41,7 @@ enum Kind {
     Walkers,
     /// Bystanders walk and see next to nothing. The others watch the cheapest rocks that have ore. One of those loses
     /// and regains its ore with two bystanders' steps, and a query that loses it passes over all the bare rocks. Miners who
-    /// walk also see the players around, so each of their steps takes a frame.
+    /// walk also see the players around.
     Miners { walk: bool },
 }
 
@@ -307,10 +307,8 @@ fn longer_turns_get_no_call_refused() {
     }
 }
 
-/// The bug edges-21 is open in part: each step of a player takes a frame, however late the gateway is. This machine would
-/// carry the crowd if one frame could pass several steps.
+/// edges-21. Each step of a player once took a frame, however late the gateway was.
 #[test]
-#[should_panic(expected = "it cannot carry the crowd")]
 fn a_gateway_that_can_afford_one_frame_a_turn_carries_a_crowd() {
     let mut crowd = Crowd::new();
     crowd.play(Duration::from_secs(8), 44);

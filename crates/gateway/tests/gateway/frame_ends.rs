@@ -14,16 +14,16 @@ fn ware(world: &mut World, key: u64, words: &str) {
 }
 
 #[test]
-fn a_frame_ends_where_an_owner_is_deleted_in_its_home() {
+fn an_owners_events_go_on_through_its_deletion_and_its_return() {
     let guild = key_at_home_in(WEST);
-    let mut world = watching(WEST, Some(guild), &["hall"]);
-    let token = world.token();
-    world.delete(world.row("guild", guild, &[]).id);
-    let (_, deleted) = world.head(WEST);
-    found(&mut world, guild);
-    world.resume(token, Frontier::default());
-    world.pass(3);
-    assert!(world.frames().any(|frame| frame.frontier.get(WEST) == Some(deleted)));
+    let heard = missed(watching(WEST, Some(guild), &["hall"]), |world| {
+        decree(world, WEST, guild, "before");
+        world.delete(world.row("guild", guild, &[]).id);
+        decree(world, WEST, guild, "between");
+        found(world, guild);
+        decree(world, WEST, guild, "after");
+    });
+    assert_eq!(heard, ["before", "between", "after"]);
 }
 
 /// Nothing that the zone still has needs the player's.
@@ -42,7 +42,7 @@ fn a_zone_that_has_lost_the_past_and_needs_no_other_is_not_skipped_in_silence() 
 
 /// The zone heard of the player's step, and has since made a transaction over a retention later.
 #[test]
-fn a_zone_that_has_lost_the_past_and_heard_of_the_pivot_long_ago_is_not_skipped_in_silence() {
+fn a_zone_that_has_lost_the_past_and_heard_of_the_step_long_ago_is_not_skipped_in_silence() {
     let mut world = watching(WEST, None, &["around"]);
     let token = world.token();
     step(&mut world, 500);
@@ -100,6 +100,23 @@ fn missed_of_the_runner_up(
 fn a_resume_has_the_changes_of_a_row_that_became_the_nearest() {
     let heard = missed_of_the_runner_up("closest", &[at(100)], |_| [at(101), at(110)]);
     assert_eq!(heard, ["runner-up", "passing", "last"], "a change was skipped");
+}
+
+/// Bug queries-261. All of it happens within 50 ms.
+#[test]
+fn a_resume_has_the_changes_of_a_row_that_became_the_nearest_in_a_crowd() {
+    let mut world = watching(WEST, None, &[]);
+    for (key, metres) in [(7, 101), (8, 110)] {
+        world.insert(WEST, world.row("sign", key, &[("at", at(metres)), ("text", text("first"))]));
+    }
+    world.subscribe("closest", [at(100)]);
+    world.pass(1);
+    world.pace = std::time::Duration::from_millis(1);
+    let heard = missed(world, |world| {
+        world.delete(world.row("sign", 7, &[]).id);
+        (0..40).for_each(|count| world.update(world.row("sign", 8, &[("text", text(&count.to_string()))])));
+    });
+    assert_eq!(heard.len(), 41, "a change was skipped");
 }
 
 #[test]
@@ -186,8 +203,7 @@ fn a_nearest_k_that_loses_a_row_fifty_times_a_second_needs_few_frames() {
     assert!((1..=10).contains(&frames), "two seconds took {frames} frames");
 }
 
-/// Each query has under eight changes a second, so none is crowded, and each change needs a frame. A busy gateway gives
-/// a client about ten turns a second.
+/// A busy gateway gives a client about ten turns a second.
 #[test]
 fn five_quiet_nearest_ks_together_need_few_turns() {
     let mut world = watching(WEST, None, &[]);
@@ -220,9 +236,8 @@ fn five_quiet_nearest_ks_together_need_few_turns() {
     assert!(turns <= 50, "five seconds took {turns} turns");
 }
 
-/// What is left of queries-481. Each query has under eight changes a second, so none is crowded.
+/// Bug queries-481.
 #[test]
-#[should_panic(expected = "five seconds took")]
 fn five_quiet_nearest_ks_together_need_few_frames() {
     let mut world = watching(WEST, None, &[]);
     let centres = [50, 130, 210, 290, 370];
@@ -333,16 +348,8 @@ fn after_a_joining_zone_has_forced_a_long_frame() -> World {
     world
 }
 
+/// Bugs queries-441 and promises-980.
 #[test]
-fn a_member_does_not_miss_its_guilds_last_words_in_silence_if_a_joining_zone_forces_a_long_frame() {
-    let world = after_a_joining_zone_has_forced_a_long_frame();
-    let was_reset = world.frames().any(|frame| frame.reset.is_some());
-    assert!(was_reset || world.heard() == ["far", "in time"], "it was skipped in silence");
-}
-
-/// Bug promises-980. This is S6 as release 0.2 stated it.
-#[test]
-#[should_panic(expected = "a client within the retention was reset")]
 fn a_member_that_is_within_the_retention_is_not_reset_if_a_joining_zone_forces_a_long_frame() {
     let world = after_a_joining_zone_has_forced_a_long_frame();
     assert!(world.frames().all(|frame| frame.reset.is_none()), "a client within the retention was reset");
@@ -361,8 +368,8 @@ fn a_member_does_not_miss_its_guilds_last_words_in_silence_if_a_floor_forces_a_l
     world.hear_from(MIDDLE, WEST);
     world.resume(token, [world.head(MIDDLE)].into_iter().collect());
     world.pass(3);
-    assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)), "it was skipped in silence");
-    assert_eq!(world.heard(), [""; 0]);
+    assert!(world.frames().all(|frame| frame.reset.is_none()));
+    assert_eq!(world.heard(), ["in time"]);
 }
 
 /// The column's first change only adds a key. A floor forces the frame past both that and the change that drops one.
@@ -390,9 +397,8 @@ fn a_forced_frame_does_not_skip_a_change_from_between_two_changes_of_a_list() {
         world.hear_from(MIDDLE, WEST);
         world.resume(token, [world.head(MIDDLE)].into_iter().collect());
         world.pass(3);
-        assert_eq!(world.heard(), ["first"]);
-        let is_reset = world.frames().any(|frame| frame.reset == Some(Reset::Expired));
-        assert_eq!(is_reset, is_in_time, "only a change that was owed needs a reset");
+        assert_eq!(world.heard(), if is_in_time { &["changed", "first"][..] } else { &["first"] });
+        assert!(world.frames().all(|frame| frame.reset.is_none()));
     }
 }
 
@@ -417,13 +423,13 @@ fn a_forced_frame_does_not_skip_the_change_of_a_row_that_a_list_named_in_passing
         world.hear_from(MIDDLE, WEST);
         world.resume(token, [world.head(MIDDLE)].into_iter().collect());
         world.pass(3);
-        assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)), "it was skipped in silence");
+        assert!(world.frames().all(|frame| frame.reset.is_none()));
+        assert_eq!(world.heard(), ["first", "changed"]);
     }
 }
 
-/// What is left of queries-2471: the list gains a sign and keeps it, and that sign changes twice within the forced frame.
+/// Bug queries-2471: the list gains a sign and keeps it, and that sign changes twice within the forced frame.
 #[test]
-#[should_panic(expected = "queries-2471")]
 fn a_forced_frame_does_not_skip_the_changes_of_a_row_that_a_list_has_gained() {
     let game = GAME
         .replace("guild: t.key().optional() }", "guild: t.key().optional(), marks: t.list(t.key()) }")
@@ -441,9 +447,8 @@ fn a_forced_frame_does_not_skip_the_changes_of_a_row_that_a_list_has_gained() {
     world.hear_from(MIDDLE, WEST);
     world.resume(token, [world.head(MIDDLE)].into_iter().collect());
     world.pass(3);
-    assert!(world.heard().iter().any(|it| it == "third"));
-    let is_reset = world.frames().any(|frame| frame.reset.is_some());
-    assert!(is_reset || world.heard().iter().any(|it| it == "second"), "queries-2471: a change was skipped");
+    assert!(world.frames().all(|frame| frame.reset.is_none()));
+    assert_eq!(world.heard(), ["first", "second", "third"]);
 }
 
 /// Bug queries-2470: each change of the list went through all the keys that it had at the frame's start.

@@ -110,14 +110,16 @@ fn widening_a_column_that_a_query_filters_and_sorts_by_cuts_nobody() {
 }
 
 #[test]
-fn a_token_whose_digest_covers_the_types_of_columns_is_still_good() {
-    let world = watching_ranks();
-    // This was sealed while fingerprints still covered them.
+fn a_token_of_an_earlier_release_gets_a_reset() {
+    let mut world = watching_ranks();
     let token = Token {
         seal: b"rV\xf7{\xf6wO\xd0\xf5\xb9\xf8h\xe6\xed;U\xa4 \x18\xe7.\xe6es"[..].into(),
         ..world.token()
     };
-    assert!(misses_nothing(world, token));
+    world.resume(token, Frontier::default());
+    world.pass(1);
+    let frame = world.frames().next().unwrap();
+    assert!(frame.reset == Some(zonedb_protocol::Reset::BadToken) && frame.sections[0].fresh);
 }
 
 /// The subscriptions that fail when the queries `a` and `b` change from the scopes `old` to the scopes `new`.

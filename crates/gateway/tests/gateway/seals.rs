@@ -1,10 +1,8 @@
-//! What a token's seal lets the next gateway do: one with other secrets, of a later release, or without some zone.
+//! What a token's seal lets the next gateway do: one with other secrets, or without some zone.
 
 use crate::logs::{World, at, text};
 use crate::resuming::*;
-use siphasher::sip::{SipHasher13, SipHasher24};
-use std::hash::Hasher;
-use zonedb_model::{Frontier, Point, codec};
+use zonedb_model::Frontier;
 use zonedb_protocol::{ClientMessage, SubscriptionId, Token};
 
 const OLD: [u8; 16] = [0; 16];
@@ -28,30 +26,6 @@ fn a_token_is_good_while_its_secret_is_listed_and_the_first_secret_seals() {
         assert!(goes_on(&mut world, token, keys), "{keys:?}");
     }
     assert!(!goes_on(&mut world, old, &[NEW]));
-}
-
-#[test]
-fn a_token_of_release_0_1_is_good() {
-    let mut world = watching(WEST, None, &["around"]);
-    let (token, player) = (world.token(), world.row("player", 1, &[]).id);
-    // The selection as that release encoded it: its scope, its tables, their rules, and the tables again as bits.
-    let tables = ["sign", "shout"].map(|name| world.schema.table_named(name).unwrap());
-    let rules = Vec::from_iter(
-        world.schema.query_named("around").unwrap().selects[0].sources.iter().map(|it| (it.columns, 0u8)),
-    );
-    let bits = [tables.iter().map(|table| 1u64 << table.id.0).sum(), 0, 0, 0];
-    let scope = (0u8, (1u8, player), 30_000i32, None::<usize>);
-    let selections = vec![(scope, Vec::from_iter(tables.map(|table| table.id)), rules, false, bits)];
-    let fingerprint = SipHasher13::new_with_key(&OLD).hash(&codec::encode(&selections));
-    let mut digest = SipHasher13::new_with_key(&OLD);
-    [1, fingerprint].into_iter().for_each(|word: u64| digest.write(&word.to_le_bytes()));
-    let anchors = vec![(player, (0u8, WEST), Some(Point { x: 256_000, y: 1000 }))];
-    let mut seal = codec::encode(&(digest.finish().to_le_bytes(), anchors, Vec::<u8>::new()));
-    let (mut tag, position) = (SipHasher24::new_with_key(&OLD), token.frontier.get(WEST).unwrap());
-    [1, 1, 1, 0, position.0].into_iter().for_each(|word: u64| tag.write(&word.to_le_bytes()));
-    tag.write(&seal);
-    seal.extend(tag.finish().to_le_bytes());
-    assert!(goes_on(&mut world, Token { seal: seal.into(), ..token }, &[OLD]));
 }
 
 /// The client also watches the east, which stops after `story`. It resumes, and ends that subscription.

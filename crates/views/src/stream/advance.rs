@@ -46,6 +46,7 @@ impl Request<'_> {
 }
 
 /// What has come of a turn.
+#[expect(clippy::large_enum_variant, reason = "nearly every outcome is a frame")]
 pub enum Outcome {
     /// The stream has moved on.
     Frame(Progress),

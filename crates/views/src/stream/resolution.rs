@@ -4,7 +4,6 @@ use super::binding::Target;
 use super::cut::Cut;
 use super::draft::Draft;
 use super::follow::{Anchor, Whereabouts};
-use super::owned::Owner;
 use super::part::Part;
 use super::wants::Reads;
 use super::{Stream, Wait};
@@ -95,7 +94,16 @@ fn needed_shards(
     tidy(&mut shards);
     let lasting = shards.len();
 
-    let has_strays = add_shards_of_owned_rows(stream, draft, anchors, end, &mut shards);
+    let mut has_strays = false;
+    for walk in draft.parts.iter().flat_map(|part| &part.walks) {
+        let owner = walk.anchors().find(|anchor| Some(anchor.row) == walk.binding.target.owner());
+        for &place in &walk.owned {
+            has_strays |= owner.is_some_and(|owner| owner.whereabouts != place);
+            let (Whereabouts::Held(from) | Whereabouts::Moving { from, .. } | Whereabouts::Gone(from)) =
+                place;
+            shards.extend([from, place.shard()]);
+        }
+    }
     for expected in end.iter().flat_map(|(mirror, position)| mirror.expected_at(position)) {
         if bindings.clone().any(|(_, binding)| binding.target.owner() == Some(expected.owner))
             && !Bug::ForgetSourceOfLargeOwner.is_planted()
@@ -131,31 +139,4 @@ fn needed_shards(
     tidy(&mut shards);
     let may_shrink = has_strays || shards.len() > lasting;
     (shards, may_shrink)
-}
-
-/// Adds the shards in which live selections have rows of their owners. Returns whether any is apart from its owner.
-fn add_shards_of_owned_rows(
-    stream: &Stream,
-    draft: &Draft,
-    anchors: &[Anchor],
-    end: &Cut,
-    shards: &mut Shards,
-) -> bool {
-    let mut has_strays = false;
-    for part in draft.parts.iter().filter(|part| !part.is_snapshot) {
-        for ((selection, binding), walk) in part.bindings(stream).zip(&part.walks) {
-            let Some(row) = binding.target.owner().filter(|_| stream.may_shrink || walk.is_stirred) else {
-                continue;
-            };
-            let owner = anchors[anchors.partition_point(|anchor| anchor.row < row)].whereabouts;
-            let read = draft.start.shards().chain(walk.joined()).map(|shard| (shard, end.at(shard).1));
-            for place in (Owner { row, selection }).whereabouts(&end.back_to(&read.collect())) {
-                has_strays |= place != owner;
-                let (Whereabouts::Held(from) | Whereabouts::Moving { from, .. } | Whereabouts::Gone(from)) =
-                    place;
-                shards.extend([from, place.shard()]);
-            }
-        }
-    }
-    has_strays
 }

@@ -272,8 +272,8 @@ impl Stream {
         }
         let taken = opened.and_then(|(state, rest)| {
             let anchors: SmallVec<[Anchor; 1]> = state.anchors.into_iter().map(Anchor::from).collect();
-            let is_for_these =
-                state.queries.iter().map(|query| &query.id).eq(ids) && queries.is_empty() == ids.is_empty();
+            let is_for_these = state.queries.iter().all(|query| ids.contains(&query.id))
+                && queries.is_empty() == state.queries.is_empty();
             let bindings = queries.iter().map(|(subscription, plan)| {
                 let fingerprint = sealer.keys.fingerprint(plan).to_le_bytes();
                 let sealed = state

@@ -11,7 +11,7 @@ mod state;
 
 use super::band::Band;
 use super::binding::{Binding, Target};
-use super::follow::Anchor;
+use super::follow::{Anchor, Whereabouts};
 use super::reader::{Reader, Stop, Time};
 use super::scan::{Cuts, Scan};
 use super::section::{Bindings, Change, Exceptions, Output, Section};
@@ -43,6 +43,8 @@ pub struct Walk {
     pub has_moved: bool,
     /// Whether a row of its owner may have come to be apart from that owner.
     pub is_stirred: bool,
+    /// Everywhere that its owner has a row at the frame's end. It is empty if all are known to be with that owner.
+    pub owned: Vec<Whereabouts>,
     /// Every transaction up to this time has been taken.
     cursor: Time,
     step: Option<Box<Step>>,
@@ -99,6 +101,7 @@ impl Walk {
             first_step: None,
             has_moved: false,
             is_stirred: false,
+            owned: Vec::new(),
             cursor,
             step: None,
             aiming: SmallVec::new(),
@@ -123,7 +126,7 @@ impl Walk {
     }
 
     /// The shards that it has reached beyond the frame's start.
-    pub fn joined(&self) -> impl Iterator<Item = ShardId> {
+    fn joined(&self) -> impl Iterator<Item = ShardId> {
         self.joined.iter().map(|(shard, _)| *shard)
     }
 
@@ -142,6 +145,7 @@ impl Walk {
             let next = self.aiming.iter().map(Aiming::next_time).chain(joins).fold(self.retry, Time::min);
             let time = self.read_before(next, cx)?.unwrap_or(next);
             if time == Time::END && !self.has_kept_lost_keys() {
+                self.find_owned_rows(cx);
                 return Ok(());
             }
             self.first_step.get_or_insert(time.stamp);
@@ -209,11 +213,11 @@ impl Walk {
     fn take_transaction<'a>(
         &mut self,
         time: Time,
-        mut events: Events<'a>,
+        events: Events<'a>,
         cx: &mut Context<'_, '_, 'a>,
     ) -> Result<bool, Stop> {
         let (selection, joined) = (cx.selection, self.joined.len());
-        self.follow_rows(time, &mut events, cx)?;
+        self.follow_rows(time, &events, cx)?;
         if self.joined.len() > joined || cx.reader.is_probing() {
             return Ok(self.joined.len() == joined);
         }
@@ -262,13 +266,13 @@ impl Walk {
         let time = step.time;
         if let Phase::Binding = step.phase {
             self.rebind(time, cx)?;
+            self.follow_rows(time, &self.events_at(time, cx), cx)?;
             (step.phase, self.band, self.is_stirred) = (Phase::Ranking(None), None, true);
         }
         if let Phase::Ranking(loader) = &mut step.phase {
-            let mut events = self.events_at(time, cx);
-            self.follow_rows(time, &mut events, cx)?;
             if !cx.reader.is_probing() {
                 self.rank(loader, time, cx)?;
+                let events = self.events_at(time, cx);
                 let changes = self.changes(time, &events, cx);
                 self.send(time, &changes, Some(&step.before), cx)?;
             }

@@ -26,12 +26,17 @@ impl Walk {
         let Some(count) = selection.count() else { return Ok(()) };
         let counting = self.joined.iter().filter(|(_, from)| *from <= time).map(|(shard, _)| *shard);
         let cut = reader.cut_at(time, reader.start.shards().chain(counting));
+        // A search of an index can stop anywhere at no loss, and one of an area reads some buckets twice if it does.
+        let budget =
+            if selection.limit.is_some() { reader.request.budget } else { reader.request.longest_budget };
         let band = loop {
-            if let Some(band) = self.search(loader, count, time, &cut, cx) {
+            if let Some(band) = self.search(loader, (count, Step::Lookup.within(budget)), time, &cut, cx) {
                 break band;
             }
             rare!("gateway: the search for a result's last row takes several steps");
-            reader.request.check_budget()?;
+            if cut.work.spent() >= budget {
+                return Err(Stop::Budget);
+            }
         };
         let last = band.last().expect("a new band has the last row").cloned();
         self.binding.set_last(selection, last, grid);
@@ -41,17 +46,17 @@ impl Walk {
         Ok(())
     }
 
-    /// Does one slice of the search, and returns the band if that was the last.
+    /// Looks at about `rows` more rows for the first `count`, and returns the band if the search is over.
     fn search(
         &self,
         loader: &mut Option<Loader>,
-        count: usize,
+        (count, rows): (usize, usize),
         time: Time,
         cut: &Cut,
         cx: &Context,
     ) -> Option<Band> {
-        let (selection, target, request) = (cx.selection, &self.binding.target, cx.reader.request);
-        let (grid, rows) = (request.mirrors.grid(), Step::Lookup.within(request.longest_budget));
+        let (selection, target, grid) =
+            (cx.selection, &self.binding.target, cx.reader.request.mirrors.grid());
         let rank = |id: RowId, cells: &Cells| {
             let value = Candidate::new(selection, id, Spot::of(Some(cells)), cells)?;
             value.rank.filter(|_| target.covers(selection, id, value.spot)).map(Ranking::Order)

@@ -6,6 +6,7 @@
 use super::super::Wait;
 use super::super::binding::{Candidate, Target};
 use super::super::follow::{Anchor, Trace};
+use super::super::owned::Owner;
 use super::super::reader::{Reader, Time};
 use super::super::section::{Change, Side};
 use super::{Context, Events, Walk};
@@ -77,47 +78,49 @@ impl Walk {
             || self.carried.get(&id).is_some_and(|row| row.is_there_after(time))
     }
 
-    /// Goes with the rows that the selection follows, and drops the events that are not theirs. Taking the same
-    /// transaction again changes nothing.
+    /// Goes with the rows that the selection follows. Taking the same transaction again changes nothing.
     #[inline]
-    pub(super) fn follow_rows(
-        &mut self,
-        time: Time,
-        events: &mut Events,
-        cx: &mut Context,
-    ) -> Result<(), Wait> {
+    pub(super) fn follow_rows(&mut self, time: Time, events: &Events, cx: &mut Context) -> Result<(), Wait> {
         match self.binding.target {
             Target::Keys(_) => {
-                let mut taken = Events::new();
-                for (mark, event) in events.drain(..) {
-                    taken.extend(self.follow_key(time, event, cx.reader)?.then_some((mark, event)));
-                }
-                *events = taken;
-                Ok(())
+                events.iter().try_for_each(|(_, event)| self.follow_key(time, event, cx.reader))
             }
             Target::Owner(owner) => events.iter().try_for_each(|it| self.follow_owned(owner, time, *it, cx)),
             _ => Ok(()),
         }
     }
 
-    /// Returns whether the event is the next in the life of a named row. A shard that lags may show an earlier one.
-    fn follow_key(&mut self, time: Time, event: &Event, reader: &mut Reader) -> Result<bool, Wait> {
-        let Ok(index) = self.keys.binary_search_by_key(&event.id, |it| it.anchor.row) else {
-            return Ok(false);
-        };
+    fn key(&self, id: RowId) -> Option<usize> {
+        self.keys.binary_search_by_key(&id, |it| it.anchor.row).ok()
+    }
+
+    /// Takes an event if it is the next in the life of a named row. A shard that lags may show an earlier one.
+    fn follow_key(&mut self, time: Time, event: &Event, reader: &mut Reader) -> Result<(), Wait> {
+        let Some(index) = self.key(event.id) else { return Ok(()) };
         let (row, grid) = (&mut self.keys[index], reader.request.mirrors.grid());
-        let is_next =
-            row.anchor.whereabouts.next_in(event.id, grid) == event.at.shard && !row.anchor.is_ignored();
-        if row.changed == time || !is_next {
-            return Ok(row.changed == time);
+        let is_here = |anchor: Anchor| anchor.whereabouts.next_in(event.id, grid) == event.at.shard;
+        if row.changed == time || !is_here(row.anchor) || row.anchor.is_ignored() {
+            return Ok(());
         }
         (*row, self.has_moved) = (Followed { anchor: Anchor::after(event), changed: time }, true);
-        if row.anchor.whereabouts.next_in(event.id, grid) != event.at.shard
+        if !is_here(row.anchor)
             && let Some(shard) = reader.follow(Trace::after(event), time)?
         {
             self.reach(shard, time, reader)?;
         }
-        Ok(true)
+        Ok(())
+    }
+
+    /// At the frame's end: looks for rows that are apart from their owner, if there can be any.
+    pub(super) fn find_owned_rows(&mut self, cx: &Context) {
+        let (reader, selection) = (&*cx.reader, cx.selection);
+        if let Some(row) = self.binding.target.owner()
+            && (self.is_stirred || reader.stream.may_shrink)
+            && !reader.is_probing()
+        {
+            let cut = reader.cut_at(Time::END, reader.start.shards().chain(self.joined()));
+            self.owned = Owner { row, selection }.whereabouts(&cut);
+        }
     }
 
     fn follow_owned(
@@ -169,7 +172,8 @@ impl Walk {
         let (selection, reader) = (cx.selection, &*cx.reader);
         let is_keyed = matches!(self.binding.target, Target::Keys(_));
         let mut changes = SmallVec::new();
-        for &(mark, event) in events {
+        let is_taken = |id| !is_keyed || self.key(id).is_some_and(|index| self.keys[index].changed == time);
+        for &(mark, event) in events.iter().filter(|(mark, _)| is_taken(mark.id)) {
             // An owner's events are logged where it is, so none that the walk reads can come twice.
             let is_followed = is_keyed || event.kind == Kind::Emit && self.binding.target.owner().is_some();
             let side = |shards: [ShardId; 2], time, spot, cells: Option<&'a Cells>| {
