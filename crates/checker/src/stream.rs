@@ -124,6 +124,8 @@ pub struct Stream<'h> {
     pub cut: Option<Cut<'h>>,
     /// The highest position that it has been shown of each shard.
     pub seen: Frontier,
+    /// The floors that its hello claimed, raised by the frames since.
+    floors: Frontier,
     pub answered: Frontier,
     pub answered_at_hello: Frontier,
     pub presented: Presented,
@@ -192,6 +194,7 @@ impl<'h> Stream<'h> {
             frontier: Frontier::default(),
             cut: None,
             seen: Frontier::default(),
+            floors: Frontier::default(),
             answered: Frontier::default(),
             answered_at_hello: Frontier::default(),
             presented: Presented::Nothing,
@@ -232,15 +235,14 @@ impl<'h> Stream<'h> {
     /// What each subscription that it still wants is owed, from its frontier to `end`.
     pub fn debts<'s>(&'s self, end: &'s Frontier) -> impl Iterator<Item = (&'s Watch, Debt<'h>)> {
         let wanted = self.watches.iter().filter(|(id, _)| !self.unsubscribed.contains(id));
-        wanted.filter_map(|(id, (watch, _))| Some((&**watch, self.debt(*id, &[], end)?)))
+        wanted.filter_map(|(id, (watch, _))| Some((&**watch, self.debt(*id, end)?)))
     }
 
-    /// `next` is the subscription's aims after a frame to `end`, or empty.
-    fn debt(&self, id: SubscriptionId, next: &[Aim], end: &Frontier) -> Option<Debt<'h>> {
+    fn debt(&self, id: SubscriptionId, end: &Frontier) -> Option<Debt<'h>> {
         let (cut, (watch, aims)) = (self.cut.as_ref()?, self.watches.get(&id)?);
         let mut debt = Debt::default();
-        for (index, (lens, aim)) in watch.lenses().iter().zip(aims).enumerate() {
-            debt.add(lens, aim, next.get(index).map(|next| (next, &self.seen)), cut, end);
+        for (lens, aim) in watch.lenses().iter().zip(aims) {
+            debt.add(lens, aim, cut, &self.floors, end);
         }
         Some(debt)
     }
@@ -267,7 +269,7 @@ impl<'h> Stream<'h> {
 
     fn on_hello(&mut self, now: Moment, hello: Hello) {
         (self.connected_at, self.away, self.answered_at_hello) = (now, false, self.answered.clone());
-        self.was_redefined = false;
+        (self.was_redefined, self.floors) = (false, hello.floors.clone());
         self.claimed_history = hello.known.map(|known| known.history);
         self.asked.clear();
         self.unsubscribed.clear();
@@ -361,11 +363,10 @@ impl<'h> Stream<'h> {
             let id = watch.subscription.id;
             let index = frame.sections.iter().position(|section| section.subscription == id);
             let aims = to.as_ref().map(|cut| watch.aims(cut)).unwrap_or_default();
-            let next = if frame.reset.is_none() { &aims[..] } else { &[] };
             Part {
                 section: index.map(|index| &frame.sections[index]),
                 skimmed_changes: skimmed.map(|changes| index.map_or(0, |index| changes[index])),
-                debt: reach.as_ref().and_then(|reach| self.debt(id, next, reach)),
+                debt: reach.as_ref().and_then(|reach| self.debt(id, reach)),
                 aims,
                 watch,
             }
@@ -378,7 +379,10 @@ impl<'h> Stream<'h> {
         let Step { end, parts, .. } = step;
         self.watches = parts.into_iter().map(|part| (part.id(), (part.watch, part.aims))).collect();
         self.asked.retain(|id, _| !self.watches.contains_key(id) && !frame.ended.contains(id));
-        end.iter().for_each(|(shard, position)| self.seen.raise(shard, position));
+        for (shard, position) in end.iter() {
+            self.seen.raise(shard, position);
+            self.floors.raise(shard, position);
+        }
         (self.frontier, self.cut, self.presented) = (frame.frontier.clone(), to, Presented::Nothing);
         self.was_redefined = false;
         let watches = self.watches.values().map(|(watch, _)| watch.clone()).collect();

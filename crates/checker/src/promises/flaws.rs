@@ -5,8 +5,8 @@
 
 use crate::Counts;
 use crate::stream::{Part, Presented, Step, Watch};
-use crate::truth::{Aim, Cut, Due, Held, Verb};
-use zonedb_model::{Cells, CellsRef, ColumnSet, FastMap, Frontier, Position, RowId, Stamp};
+use crate::truth::{Aim, Cut, Debt, Due, Held, Verb};
+use zonedb_model::{Cells, CellsRef, ColumnSet, FastMap, FastSet, Position, RowId, Stamp};
 use zonedb_protocol::{At, Op, SubscriptionId};
 
 #[derive(Debug)]
@@ -30,7 +30,7 @@ pub enum Fault {
     },
     /// A change came that this frame, or an earlier one, had already covered.
     Repeated,
-    /// A change came after a later one of its shard, or after the queries were aimed anew.
+    /// A change came after one with a later timestamp, or in a snapshot.
     OutOfOrder,
     /// A change came after a later one of its row.
     Backwards,
@@ -43,6 +43,8 @@ pub enum Fault {
     Lacked,
     /// An op added a row that the client has.
     Twice,
+    /// A row left and entered again, though the client had it as it is and it had never been out of the result.
+    Renewed,
     /// After the frame, the result lacks a true row. `moving` if that is in transit, or is followed.
     Absent {
         moving: bool,
@@ -66,15 +68,16 @@ impl Caches {
             self.0.clear();
         }
         for part in &step.parts {
-            let dues = part.debt.as_ref().filter(|_| !part.is_fresh()).map(|debt| &debt.dues[..]);
-            counts.changes += dues.map_or(0, <[_]>::len) as u64;
-            let mut reading = Reading { step, part, flaws: &mut flaws };
+            let debt = part.debt.as_ref().filter(|_| !part.is_fresh());
+            let owed = debt.map(|debt| debt.required().count()..=debt.dues.len());
+            counts.changes += owed.as_ref().map_or(0, |owed| *owed.start() as u64);
+            let mut reading = Reading { step, part, debt, flaws: &mut flaws, renewed: Vec::new() };
             if let Some(sent) = part.skimmed_changes {
-                if let Some(owed) = dues.map(<[_]>::len).filter(|owed| *owed != sent as usize) {
-                    reading.flaw(None, None, Fault::Miscounted { sent, owed });
+                if let Some(owed) = owed.filter(|owed| !owed.contains(&(sent as usize))) {
+                    reading.flaw(None, None, Fault::Miscounted { sent, owed: *owed.start() });
                 }
             } else if let Some(mut cache) = self.take(step, part) {
-                reading.apply(&mut cache, dues);
+                reading.apply(&mut cache);
                 if let Some(cut) = step.to {
                     reading.compare(&mut cache, cut, counts);
                 }
@@ -121,7 +124,11 @@ fn is_part_of(whole: &Cells, columns: ColumnSet, part: CellsRef, scratch: &mut V
 struct Reading<'r, 's, 'h> {
     step: &'r Step<'s, 'h>,
     part: &'r Part<'s, 'h>,
+    /// `None` for a snapshot, and where the record does not reach.
+    debt: Option<&'r Debt<'h>>,
     flaws: &'r mut Vec<Flaw>,
+    /// The rows that have left and entered again with the same cells, each with the stamp of the copy that left.
+    renewed: Vec<(RowId, Stamp)>,
 }
 
 impl<'h> Reading<'_, '_, 'h> {
@@ -129,46 +136,93 @@ impl<'h> Reading<'_, '_, 'h> {
         self.flaws.push(Flaw { subscription: self.part.id(), row, at, kind });
     }
 
-    /// `dues` is `None` for a snapshot, and where the record does not reach.
-    fn apply(&mut self, cache: &mut Cache, dues: Option<&[Due<'h>]>) {
-        let mut owed: FastMap<_, _> =
-            dues.into_iter().flatten().map(|due| ((due.at(), due.id()), Some(due))).collect();
-        let (mut reached, mut aimed_anew, mut scratch) =
-            (Frontier::default(), self.part.is_fresh(), Vec::new());
-        let mut entered = Vec::new();
-        for op in self.part.section.into_iter().flat_map(|section| section.ops.iter()) {
-            let Ok(op) = op else {
-                self.flaw(None, None, Fault::Malformed);
-                break;
-            };
-            let (at, id, verb, cells) = parts_of(op);
-            self.change(cache, at, id, verb, cells);
-            let Some(at) = at else {
-                aimed_anew = true;
-                if verb == Verb::Insert {
-                    entered.push(id);
+    fn apply(&mut self, cache: &mut Cache) {
+        let dues = self.debt.map_or(&[][..], |debt| &debt.dues);
+        let mut owed: FastMap<_, _> = dues.iter().map(|due| ((due.at(), due.id()), Some(due))).collect();
+        let Ok(ops) = self.part.section.iter().flat_map(|it| it.ops.iter()).collect::<Result<Vec<_>, _>>()
+        else {
+            return self.flaw(None, None, Fault::Malformed);
+        };
+        let ops: Vec<_> = ops.into_iter().map(parts_of).collect();
+        let changes_end = ops.iter().rposition(|(at, ..)| at.is_some()).map_or(0, |last| last + 1);
+        let (mut reached, mut entered, mut scratch) = (None, FastSet::default(), Vec::new());
+        for (index, &(at, id, verb, cells)) in ops.iter().enumerate() {
+            if let Some(at) = at {
+                let time = Some((self.step.stream.history.stamp(at), at.shard, at.position));
+                if self.part.is_fresh() || self.debt.is_some() && time < reached {
+                    self.flaw(Some(id), Some(at), Fault::OutOfOrder);
+                }
+                reached = reached.max(time);
+                let fault = match owed.get_mut(&(at, id)).map(Option::take) {
+                    Some(Some(due)) => self.mismatch(due, verb, cells, cache, &mut scratch),
+                    Some(None) => Some(Fault::Repeated),
+                    None => self.debt.map(|_| self.not_owed(at, id)),
+                };
+                fault.into_iter().for_each(|fault| self.flaw(Some(id), Some(at), fault));
+            } else {
+                // Between changes, a row enters only for its own change, and leaves only to enter or be inserted.
+                let next = ops.get(index + 1).filter(|next| next.1 == id);
+                let is_needed = next.is_some_and(|next| (next.2 == Verb::Insert) == (verb == Verb::Remove));
+                if index < changes_end && !is_needed {
+                    self.flaw(Some(id), None, Fault::Wrong("it entered or left too early".into()));
+                } else if index >= changes_end && verb == Verb::Insert {
+                    entered.insert(id);
                 } else if entered.contains(&id) {
                     self.flaw(Some(id), None, Fault::Wrong("it entered only to leave".into()));
                 }
-                continue;
-            };
-            if aimed_anew || reached.get(at.shard) > Some(at.position) {
-                self.flaw(Some(id), Some(at), Fault::OutOfOrder);
+                if let (Verb::Remove, Some(&(None, _, _, Some(again))), Some((had, stamp))) =
+                    (verb, next, cache.get(&id))
+                    && had.view().bytes() == again.bytes()
+                {
+                    self.renewed.push((id, *stamp));
+                }
             }
-            reached.raise(at.shard, at.position);
-            let fault = match owed.get_mut(&(at, id)).map(Option::take) {
-                Some(Some(due)) => mismatch(due, verb, cells, &mut scratch),
-                Some(None) => Some(Fault::Repeated),
-                None => dues.map(|_| self.not_owed(at, id)),
-            };
-            fault.into_iter().for_each(|fault| self.flaw(Some(id), Some(at), fault));
+            self.change(cache, at, id, verb, cells);
         }
-        for due in dues.into_iter().flatten().filter(|due| owed[&(due.at(), due.id())].is_some()) {
+        for due in dues.iter().filter(|due| due.verb.is_some() && owed[&(due.at(), due.id())].is_some()) {
             let in_part = owed.iter().any(|((at, _), still_owed)| *at == due.at() && still_owed.is_none());
             self.flaw(Some(due.id()), Some(due.at()), Fault::Missed { in_part });
             if self.flaws.len() > 100 {
                 break;
             }
+        }
+    }
+
+    /// Holds a change against the one that was owed, and the client's copy of its row against the row's old value.
+    fn mismatch(
+        &mut self,
+        due: &Due,
+        verb: Verb,
+        cells: Option<CellsRef>,
+        cache: &Cache,
+        scratch: &mut Vec<u8>,
+    ) -> Option<Fault> {
+        let (owed_verb, new) = (due.verb.unwrap_or(verb), due.new_version().map(|version| &version.cells));
+        let columns = due.columns(owed_verb);
+        if verb != owed_verb
+            || cells.is_some_and(|cells| new.is_none_or(|new| !is_part_of(new, columns, cells, scratch)))
+        {
+            let owed = new.map(|cells| cells.view().only(columns));
+            return Some(Fault::Wrong(format!(
+                "it came as {verb:?} {cells:?}, and should be {owed_verb:?} {owed:?}"
+            )));
+        }
+        let (old, (had, _)) = due.old_version().zip(cache.get(&due.id())).filter(|_| verb != Verb::Insert)?;
+        self.judge_renewal(due.id(), due.timeline.stamp(old.from));
+        (!is_part_of(&old.cells, due.shown, had.view(), scratch)).then(|| {
+            Fault::Stale(format!(
+                "before a change it is {had:?}, and should be {:?}",
+                old.cells.view().only(due.shown)
+            ))
+        })
+    }
+
+    /// A row may come again as it was if a column has dropped it, or if it may have changed while it was out of the
+    /// result. `stamp` is that of the version which has entered.
+    fn judge_renewal(&mut self, id: RowId, stamp: Stamp) {
+        let Some((_, had)) = self.renewed.extract_if(.., |(other, _)| *other == id).last() else { return };
+        if self.debt.is_some_and(|debt| !(debt.has_dropped_a_name || debt.was_aimed_anew && had != stamp)) {
+            self.flaw(Some(id), None, Fault::Renewed);
         }
     }
 
@@ -216,9 +270,8 @@ impl<'h> Reading<'_, '_, 'h> {
                 continue;
             };
             found += 1;
-            if *stamp == Stamp(0) {
-                *stamp = held.stamp();
-            }
+            *stamp = held.stamp();
+            self.judge_renewal(id, *stamp);
             if !is_part_of(&held.version.cells, *columns, cells.view(), &mut scratch) {
                 let what =
                     format!("it is {cells:?}, and should be {:?}", held.version.cells.view().only(*columns));
@@ -245,14 +298,4 @@ fn parts_of(op: Op<'_>) -> (Option<At>, RowId, Verb, Option<CellsRef<'_>>) {
         Op::Event { at, id, cells } => (Some(at), id, Verb::Event, Some(cells)),
         Op::Leave { id } => (None, id, Verb::Remove, None),
     }
-}
-
-fn mismatch(due: &Due, verb: Verb, cells: Option<CellsRef>, scratch: &mut Vec<u8>) -> Option<Fault> {
-    let owed = due.new_version().filter(|_| due.verb != Verb::Remove).map(|version| &version.cells);
-    let same_cells =
-        owed.zip(cells).is_none_or(|(owed, cells)| is_part_of(owed, due.columns, cells, scratch));
-    (verb != due.verb || !same_cells).then(|| {
-        let owed = owed.map(|cells| cells.view().only(due.columns));
-        Fault::Wrong(format!("it came as {verb:?} {cells:?}, and should be {:?} {owed:?}", due.verb))
-    })
 }

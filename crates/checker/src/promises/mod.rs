@@ -14,7 +14,6 @@
 //! | `answers` | a client's calls | C1, C2, C3, C5, C8 |
 //! | `accounts` | the sums of calls, over the parts of a run | C3 |
 //! | `streams` | the changes in a frame | S1 to S7, C2, C4 |
-//! | `pivots` | where a frame ends if a query is aimed anew | S2, R7 |
 //! | `results` | the results after a frame | R1 to R5 |
 //! | `aims` | the results of queries with a limit, or aimed by a column | R6, R7 |
 //! | `access` | what clients could do with their roles, and after a kick | A1 to A3 |
@@ -29,8 +28,8 @@ mod events;
 mod exchanges;
 mod flaws;
 mod hooks;
+mod joining;
 mod logs;
-mod pivots;
 mod post;
 mod progress;
 mod results;
@@ -155,7 +154,6 @@ fn check_step(step: &Step, caches: &mut Caches, verdict: &mut Verdict) {
     results::c4_whole_owners(step, verdict);
     streams::s1_ordered(step, &flaws, verdict);
     streams::s2_no_gaps(step, &flaws, verdict);
-    pivots::s2_as_aimed_then(step, verdict);
     streams::s3_no_duplicates(step, &flaws, verdict);
     streams::s4_resumable(step, &flaws, verdict);
     streams::s5_own_writes(step, &flaws, verdict);
@@ -168,6 +166,7 @@ fn check_step(step: &Step, caches: &mut Caches, verdict: &mut Verdict) {
     results::r5_forward(step, &flaws, verdict);
     aims::r6_first_rows(step, &flaws, verdict);
     aims::r7_access_follows_the_column(step, &flaws, verdict);
+    aims::r7_one_timestamp(step, verdict);
     progress::frame_was_prompt(step, verdict);
     let counts = &mut verdict.counts;
     counts.frames += 1;

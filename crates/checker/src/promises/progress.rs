@@ -40,8 +40,9 @@ pub fn l1_converges(stream: &Stream, verdict: &mut Verdict) {
     }
     for (watch, debt) in stream.debts(&end) {
         let id = watch.subscription.id.0;
-        if let Some(first) = debt.dues.first() {
-            let what = format!("subscription {id} went quiet, still owed {} changes", debt.dues.len());
+        if let Some(first) = debt.required().next() {
+            let what =
+                format!("subscription {id} went quiet, still owed {} changes", debt.required().count());
             stuck(Promise::L1.broken(what).row(first.id()).at(first.at()));
         }
         let aimed = watch.lenses().iter().zip(&stream.watches[&watch.subscription.id].1);
@@ -201,7 +202,7 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
         Some(Moment(time.0.saturating_sub(setting.epoch.0)))
             .filter(|made| *made >= fast_since.max(stream.connected_at))
     };
-    let dues = step.parts.iter().flat_map(|part| &part.debt).flat_map(|debt| &debt.dues);
+    let dues = step.parts.iter().flat_map(|part| &part.debt).flat_map(|debt| debt.required());
     let shared = setting.grid.shared_shard();
     let dues = dues.filter(|due| (due.timeline.shard == shared) == of_shared);
     let Some(from) = dues.filter_map(made).min() else { return };

@@ -98,13 +98,12 @@ fn touched<'a>(step: &'a Step, part: &'a Part) -> impl Iterator<Item = (Option<R
     let shared = aims.clone().filter(|(lens, _)| lens.is_shared).map(|_| grid.shared_shard());
     let zones = aims.flat_map(|(_, aim)| aim.area.zones(grid)).chain(shared).map(|zone| (None, zone));
     let followed = part.debt.iter().filter(|_| !part.is_fresh()).flat_map(|debt| {
-        let ends = debt.followed.iter().flat_map(|Held { timeline, version }| {
+        debt.followed.iter().flat_map(|Held { timeline, version }| {
             [Some(timeline.shard), version.bound().map(|(to, _)| to)]
                 .into_iter()
                 .flatten()
                 .map(|shard| (version.id, shard))
-        });
-        ends.chain(debt.unread.iter().copied())
+        })
     });
     zones.chain(followed.map(|(id, shard)| (Some(id), shard)))
 }
@@ -149,7 +148,8 @@ pub fn r3_never_twice(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
 /// is shown before its arrival.
 pub fn r4_never_nowhere(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
     step.report(Promise::R4, flaws, verdict, |flaw| {
-        (flaw.kind == Fault::Absent { moving: true }).then(|| "this row blinked".into())
+        matches!(flaw.kind, Fault::Absent { moving: true } | Fault::Renewed)
+            .then(|| "this row blinked".into())
     });
     unmet_needs(step, Promise::R4, |reason| matches!(reason, Reason::Release(_)), verdict);
     let Some(end) = step.stream.history.cut(&step.end).filter(|_| !step.frame.left.is_empty()) else {

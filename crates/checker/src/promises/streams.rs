@@ -1,7 +1,7 @@
 //! The changes that each frame brought, held against those that it owed.
 
 use super::flaws::{Fault, Flaw};
-use super::{pivots, progress};
+use super::{joining, progress};
 use crate::stream::{Presented, Step, Stream};
 use crate::{Promise, Verdict, Violation};
 use zonedb_model::{Frontier, Position, ShardId};
@@ -76,7 +76,7 @@ pub fn c4_whole_in_frames(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
     });
 }
 
-/// S1. Each shard's changes come in log order, and no position goes back, also in a shard that had left.
+/// S1. A section's changes come in the order of their timestamps, and no position goes back, also in a shard that had left.
 pub fn s1_ordered(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
     for had in step.behind(&step.stream.seen) {
         verdict.add(step.breaks(Promise::S1, format!("shard {} went back from {}", had.shard, had.position)));
@@ -94,6 +94,12 @@ pub fn s2_no_gaps(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
         Fault::Malformed => Some("its ops are malformed".into()),
         _ => None,
     });
+    for part in step.parts.iter().filter(|part| !part.is_fresh()) {
+        for &(row, shard) in part.debt.iter().flat_map(|debt| &debt.unread) {
+            let what = format!("subscription {} reached shard {shard}, which was not read", part.id().0);
+            verdict.add(Violation { row, ..step.breaks(Promise::S2, what) });
+        }
+    }
     let stream = step.stream;
     for id in step
         .frame
@@ -216,8 +222,9 @@ fn needless_snapshot(step: &Step) -> Option<&'static str> {
         {
             None
         }
-        Some(Reset::Expired) => (!may_have_expired(step) && !pivots::is_ahead_of_a_column(step))
-            .then_some("all that it lacked was within retention"),
+        Some(Reset::Expired) => {
+            (!may_have_expired(step)).then_some("all that it lacked was within retention")
+        }
         Some(Reset::BadToken) => Some("it presented no bad token"),
         Some(Reset::Redefined) => Some("none of its queries was redefined"),
     }
@@ -242,8 +249,8 @@ fn may_have_expired(step: &Step) -> bool {
     if !history.covers(frontier) || frontier.iter().any(is_old) {
         return true;
     }
-    pivots::joining_shards(step).into_iter().any(|(shard, pivot)| {
-        history.timeline(shard).is_some_and(|timeline| is_old((shard, timeline.position_by_stamp(pivot))))
+    joining::joining_shards(step).into_iter().any(|(shard, reached)| {
+        history.timeline(shard).is_some_and(|timeline| is_old((shard, timeline.position_by_stamp(reached))))
     })
 }
 

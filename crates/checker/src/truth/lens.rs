@@ -46,15 +46,10 @@ pub struct Aim {
 }
 
 impl Aim {
-    /// The rows that columns name, including those whose columns are read next.
-    pub fn named_rows(&self) -> Vec<RowId> {
-        let Some((shape, read)) = &self.named else { return Vec::new() };
-        let named = match shape {
-            Shape::Rows(rows) => &rows[..],
-            Shape::OwnedBy(owner) => std::slice::from_ref(owner),
-            _ => &[],
-        };
-        read.iter().skip(1).chain(named).copied().collect()
+    /// Whether this is the last row of a full nearest K, or of a result that has reached its limit.
+    pub fn is_last(&self, id: RowId) -> bool {
+        matches!(self.area, Area::Disc { last: (_, last), .. } if last == id)
+            || self.cutoff.as_ref().is_some_and(|(_, last)| *last == id)
     }
 }
 
@@ -211,6 +206,11 @@ impl Lens {
         self.limit.is_some()
     }
 
+    /// Whether one row can push another out of its result.
+    pub fn is_bounded(&self) -> bool {
+        self.has_limit() || matches!(self.shape, Shape::Around { nearest: Some(_), .. })
+    }
+
     pub fn reads_a_column(&self) -> bool {
         self.reference.is_some()
     }
@@ -241,26 +241,13 @@ impl Lens {
     pub fn matches(&self, aim: &Aim, version: &Version, point: Option<Point>) -> bool {
         let in_scope = match self.shape(aim) {
             Shape::All => true,
+            Shape::Around { nearest: Some(0), .. } => false,
             Shape::Rows(ids) => ids.contains(&version.id),
             Shape::OwnedBy(owner) => version.place() == Place::With(*owner),
             _ => point.is_some_and(|point| aim.area.covers(version.id, point)),
         };
         let is_within = |cutoff| self.compare(&self.sort_key(version), cutoff).is_le();
         in_scope && self.admits(version) && aim.cutoff.as_ref().is_none_or(is_within)
-    }
-
-    /// Like `matches`, but without a limit's cutoff, and with the whole radius of a nearest K.
-    pub fn is_in_scope(&self, aim: &Aim, version: &Version, point: Option<Point>) -> bool {
-        let in_scope = match (self.shape(aim), aim.area) {
-            (Shape::All, _) => true,
-            (Shape::Rows(ids), _) => ids.contains(&version.id),
-            (Shape::OwnedBy(owner), _) => version.place() == Place::With(*owner),
-            (_, Area::Disc { centre, radius_mm, .. }) => {
-                point.is_some_and(|point| Area::disc(centre, radius_mm).covers(version.id, point))
-            }
-            (_, area) => point.is_some_and(|point| area.covers(version.id, point)),
-        };
-        in_scope && self.admits(version)
     }
 
     /// The aim of an area whose centre is at this point, with its whole radius and no cutoff.
@@ -306,47 +293,62 @@ impl Lens {
     }
 
     pub fn aim(&self, cut: &Cut) -> Aim {
-        let named = self.reference.as_ref().map(|reference| self.named_by(reference, cut));
-        let mut aim = Aim { area: self.area(cut), named, cutoff: None };
-        if let Some(Limit { count, .. }) = self.limit {
-            let mut rows = Vec::new();
-            self.rows(cut, &aim, &mut rows);
-            let mut keys: Vec<_> = rows.iter().map(|held| self.sort_key(held.version)).collect();
-            keys.sort_by(|one, other| self.compare(one, other));
-            aim.cutoff = count.checked_sub(1).and_then(|last| keys.into_iter().nth(last));
-        }
-        aim
+        self.bounded(self.scope(|id| cut.row(id)), cut)
     }
 
-    fn named_by(&self, reference: &Reference, cut: &Cut) -> (Shape, Vec<RowId>) {
+    /// Its aim by these rows, with the whole radius of a nearest K and without the cutoff of a limit.
+    pub fn scope<'a>(&self, row: impl Fn(RowId) -> Option<Held<'a>>) -> Aim {
+        let named = self.reference.as_ref().map(|reference| self.named_by(reference, &row));
+        let area = match self.shape {
+            Shape::Rect(rect) => Area::Rect(rect),
+            Shape::Around { centre: Middle::Point(point), .. } => self.centred_on(Some(point)).area,
+            Shape::Around { centre: Middle::Row(id), .. } => {
+                self.centred_on(row(id).and_then(|held| held.version.point())).area
+            }
+            Shape::Rows(_) | Shape::OwnedBy(_) | Shape::All => Area::Nowhere,
+        };
+        Aim { area, named, cutoff: None }
+    }
+
+    /// Narrows a `scope` to the nearest K or the first rows of a true state.
+    pub fn bounded(&self, mut scope: Aim, cut: &Cut) -> Aim {
+        if let (Shape::Around { nearest: Some(count), .. }, Area::Disc { centre, radius_mm, last }) =
+            (&self.shape, &mut scope.area)
+        {
+            *last = self.kth(cut, *centre, *radius_mm, *count).unwrap_or(*last);
+        }
+        let mut rows = Vec::new();
+        if self.has_limit() {
+            self.rows(cut, &scope, &mut rows);
+        }
+        self.bounded_among(scope, rows)
+    }
+
+    /// Narrows a `scope` to the first of these rows, which are all within it.
+    pub fn bounded_among<'a>(&self, scope: Aim, rows: impl IntoIterator<Item = Held<'a>>) -> Aim {
+        let admitted = rows.into_iter().filter(|held| self.admits(held.version));
+        let mut keys: Vec<_> = admitted.map(|held| self.sort_key(held.version)).collect();
+        keys.sort_by(|one, other| self.compare(one, other));
+        let cutoff = self.limit.and_then(|limit| keys.into_iter().nth(limit.count.checked_sub(1)?));
+        Aim { cutoff, ..scope }
+    }
+
+    fn named_by<'a>(
+        &self,
+        reference: &Reference,
+        row: impl Fn(RowId) -> Option<Held<'a>>,
+    ) -> (Shape, Vec<RowId>) {
         let (mut value, mut read) = (Value::Int(reference.first_key.0 as i64), Vec::new());
         for (table, column) in &reference.columns {
             let Some(id) = key(&value).map(|key| RowId::new(*table, key)) else { break };
             read.push(id);
-            value = cut.row(id).map_or(Value::Null, |held| column.read(&held.version.cells));
+            value = row(id).map_or(Value::Null, |held| column.read(&held.version.cells));
         }
         let shape = match reference.owner {
             Some(table) => key(&value).map(|key| Shape::OwnedBy(RowId::new(table, key))),
             None => rows(value, &self.tables),
         };
         (shape.unwrap_or(Shape::Rows(Vec::new())), read)
-    }
-
-    fn area(&self, cut: &Cut) -> Area {
-        let (centre, radius_mm, nearest) = match self.shape {
-            Shape::Rect(rect) => return Area::Rect(rect),
-            Shape::Rows(_) | Shape::OwnedBy(_) | Shape::All => return Area::Nowhere,
-            Shape::Around { centre, radius_mm, nearest } => (centre, radius_mm, nearest),
-        };
-        let centre = match centre {
-            Middle::Point(point) => Some(point),
-            Middle::Row(id) => cut.row(id).and_then(|held| held.version.point()),
-        };
-        let Some(centre) = centre else { return Area::Nowhere };
-        match nearest.and_then(|count| self.kth(cut, centre, radius_mm, count)) {
-            Some(last) => Area::Disc { centre, radius_mm, last },
-            None => Area::disc(centre, radius_mm),
-        }
     }
 
     /// Any disc that holds K rows holds the nearest K, so small ones are tried first.

@@ -8,13 +8,15 @@ mod lens;
 mod needs;
 mod owed;
 mod plots;
+mod span;
 mod timeline;
+mod walk;
 
 pub(crate) use cut::{Cut, Held};
 pub(crate) use lens::{Aim, Lens, Middle, Shape};
 pub(crate) use needs::{Need, Reason};
 pub(crate) use owed::{Debt, Due, Verb};
-pub(crate) use timeline::{Conclusion, Edit, Hook, Kind, Run, Timeline, Version, digest, transactions};
+pub(crate) use timeline::{Conclusion, Hook, Kind, Run, Timeline, Version, digest, transactions};
 
 use crate::{Setting, ShardLog};
 use needs::Needs;
@@ -109,7 +111,7 @@ impl History {
             .timelines()
             .flat_map(|timeline| timeline.versions_of(id).map(move |version| Held { timeline, version }));
         let mut life: Vec<_> = in_each.collect();
-        life.sort_by_key(Held::stamp);
+        life.sort_by_key(|held| (held.stamp(), held.version.bound().is_none()));
         life
     }
 }

@@ -154,6 +154,8 @@ pub struct Timeline {
     pub unpaired_gifts: Vec<Position>,
     /// For each that took a message which had waited for rows: the needs that the log had stated by then.
     pub needs_after_rows: FastMap<Position, zonedb_model::Frontier>,
+    /// For each other shard: the positions at which the log raised its need of that shard, and to what.
+    stated_needs: FastMap<ShardId, Vec<(Position, Position)>>,
     /// For each transaction. Times are raised so that they never go back.
     stamps_and_times: Vec<(Stamp, Timestamp)>,
     by_row: Vec<(RowId, u32)>,
@@ -232,6 +234,21 @@ impl Timeline {
     pub fn edits_between(&self, after: Position, last: Position) -> std::ops::Range<u32> {
         let beyond = |position| self.edits.partition_point(|edit| edit.position <= position) as u32;
         beyond(after)..beyond(last.max(after))
+    }
+
+    /// The indexes of all the edits of one edit's transaction.
+    pub fn edits_beside(&self, index: u32) -> std::ops::Range<u32> {
+        let (earlier, later) = self.edits.split_at(index as usize);
+        let is_beside = |edit: &&Edit| edit.position == later[0].position;
+        index - earlier.iter().rev().take_while(is_beside).count() as u32
+            ..index + later.iter().take_while(is_beside).count() as u32
+    }
+
+    /// What the log says that it needs of another shard. This only tells how late a gateway may let that shard join.
+    pub fn stated_need(&self, of: ShardId, position: Position) -> Position {
+        let all = self.stated_needs.get(&of).map_or(&[][..], Vec::as_slice);
+        let raised = all[..all.partition_point(|(since, _)| *since <= position)].last();
+        raised.map(|(_, need)| *need).or(self.log.start.outline.needs.get(of)).unwrap_or_default()
     }
 
     pub fn versions_of(&self, id: RowId) -> impl Iterator<Item = &Version> {

@@ -95,7 +95,10 @@ impl Replay {
             timeline.letters_sent.entry((sent.letter.id, sent.via)).or_default().push(position);
         }
         timeline.note_exchanges(position, &txn, &story);
-        txn.needs.iter().for_each(|need| self.needs.raise(need.shard, need.now));
+        for need in &txn.needs {
+            self.needs.raise(need.shard, need.now);
+            timeline.stated_needs.entry(need.shard).or_default().push((position, need.now));
+        }
         if let Cause::Message { letter, .. } = &story.cause
             && letter.leg.waiting().is_some_and(|waiting| !waiting.rows_to.is_empty())
         {

@@ -1,0 +1,425 @@
+//! Takes one select through a frame, and finds for each change whether its row is in the result just before its
+//! transaction or just after it.
+//!
+//! It visits only the transactions that could concern the select. It keeps no result but an owner's rows: whenever a
+//! transaction may have moved the aim, that is worked out again from the true state.
+
+use super::span::{EditAt, Span, Stage, Time};
+use super::{Aim, Cut, Debt, Due, Held, Kind, Lens, Middle, Shape, Verb};
+use smallvec::SmallVec;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use zonedb_model::{FastMap, Frontier, Place, Point, Rect, RowId, ShardId};
+
+/// When a shard outside the first frontier begins to count, once a select has reached it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Joining {
+    AtOnce,
+    /// Only after all that the client has seen of it, and all that the first frontier needs of it.
+    Latest,
+}
+
+/// A row that the select names, is centred on or reads a column of.
+#[derive(Clone, Copy)]
+struct Followed<'a> {
+    stage: Stage<'a>,
+    /// A row that a column has come to name is unknown to the select until its shards count.
+    is_known: bool,
+}
+
+pub struct Walk<'a, 'b> {
+    lens: &'b Lens,
+    span: Span<'a, 'b>,
+    floors: &'b Frontier,
+    joining: Joining,
+    /// Whether `joining` has made no difference so far.
+    is_certain: bool,
+    now: Time,
+    /// The transactions yet to be visited, each with the index of one of its edits.
+    agenda: BinaryHeap<Reverse<(Time, u32)>>,
+    aim: Aim,
+    /// For an area: a rectangle that has it throughout the frame.
+    sweep: Option<Rect>,
+    /// The shards outside the first frontier that it has reached, and whether each counts yet.
+    reached: BTreeMap<ShardId, bool>,
+    followed: BTreeMap<RowId, Followed<'a>>,
+    owner: Option<RowId>,
+    owned: FastMap<RowId, Held<'a>>,
+    debt: Debt<'a>,
+}
+
+impl<'a, 'b> Walk<'a, 'b> {
+    pub fn new(
+        lens: &'b Lens,
+        aim: &Aim,
+        from: &'b Cut<'a>,
+        floors: &'b Frontier,
+        end: &'b Frontier,
+        joining: Joining,
+    ) -> Self {
+        let (now, agenda, reached, followed, owned, debt) = Default::default();
+        let (span, aim, is_certain, sweep, owner) = (Span { from, end }, aim.clone(), true, None, None);
+        Self {
+            lens,
+            span,
+            floors,
+            joining,
+            is_certain,
+            now,
+            agenda,
+            aim,
+            sweep,
+            reached,
+            followed,
+            owner,
+            owned,
+            debt,
+        }
+    }
+
+    /// Returns what the select is owed, and whether that is the same whenever the joining shards begin to count.
+    pub fn finish(mut self) -> (Debt<'a>, bool) {
+        for id in Vec::from_iter(self.lens.anchors(&self.aim)) {
+            self.follow(id, self.span.from.row(id).map_or(Stage::Absent(None), Stage::Held), true);
+        }
+        self.sweep = self.sweep();
+        self.span.from.frontier.shards().for_each(|shard| self.plan_visits(shard));
+        self.take_owner();
+        while let Some(Reverse((time, index))) = self.agenda.pop() {
+            if time > self.now {
+                self.visit(time, index);
+            }
+        }
+        let known = self.followed.values().filter(|it| it.is_known).filter_map(|it| it.stage.held());
+        self.debt.followed = known.chain(self.owned.into_values()).collect();
+        (self.debt, self.is_certain)
+    }
+
+    fn sweep(&self) -> Option<Rect> {
+        let (centre, radius_mm) = match self.lens.shape {
+            Shape::Rect(rect) => return Some(rect),
+            Shape::Around { nearest: Some(0), .. } => return None,
+            Shape::Around { centre: Middle::Point(point), radius_mm, .. } => {
+                return Some(Rect::around(point, radius_mm));
+            }
+            Shape::Around { centre: Middle::Row(id), radius_mm, .. } => (id, radius_mm),
+            _ => return None,
+        };
+        let next = |stage: &Stage<'a>| self.span.next(centre, *stage).map(Stage::after);
+        let path = std::iter::successors(Some(self.followed[&centre].stage), next);
+        let squares = path.filter_map(|stage| Some(Rect::around(stage.held()?.version.point()?, radius_mm)));
+        squares.reduce(|one, other| Rect {
+            min: Point { x: one.min.x.min(other.min.x), y: one.min.y.min(other.min.y) },
+            max: Point { x: one.max.x.max(other.max.x), y: one.max.y.max(other.max.y) },
+        })
+    }
+
+    fn plan_visit(&mut self, (timeline, index): EditAt<'a>) {
+        self.agenda.push(Reverse((timeline.time_of(timeline.edit(index).position), index)));
+    }
+
+    /// Puts on the agenda a shard's later transactions that may bring a row or an event into the select's scope, or
+    /// change a row in its area.
+    fn plan_visits(&mut self, shard: ShardId) {
+        let Some((timeline, after)) = self.span.at(shard, self.now) else { return };
+        let last = self.span.end.get(shard).unwrap_or(after);
+        let edits = || timeline.edits_between(after, last);
+        let indexes: Vec<_> = if self.lens.is_shared {
+            edits().filter(|_| shard == self.span.history().setting.grid.shared_shard()).collect()
+        } else if let Some(sweep) = self.sweep {
+            let is_near = |point: &Option<Point>| point.is_some_and(|point| sweep.contains(point));
+            edits().filter(|index| timeline.edit(*index).points().iter().any(is_near)).collect()
+        } else if let Some(owner) = self.owner {
+            let made =
+                timeline.owned_by(owner).filter(|version| after < version.from && version.from <= last);
+            let events = self.lens.has_events.then(edits).into_iter().flatten();
+            let events = events.filter(|index| timeline.edit(*index).kind == Kind::Emit);
+            made.filter_map(|version| version.made_by()).chain(events).collect()
+        } else {
+            return;
+        };
+        let lens = self.lens;
+        let is_shown = |index: &u32| lens.columns(timeline.edit(*index).id.table()).is_some();
+        indexes.into_iter().filter(is_shown).for_each(|index| self.plan_visit((timeline, index)));
+    }
+
+    fn visit(&mut self, time: Time, index: u32) {
+        let timeline = self.span.history().timeline(time.shard).expect("its edit is on the agenda");
+        let indexes = timeline.edits_beside(index);
+        self.now = time;
+        if self.reached.values().any(|counts| !counts) || self.followed.values().any(|it| !it.is_known) {
+            self.aim_anew();
+        }
+        let before: SmallVec<[_; 2]> = indexes.clone().map(|index| self.before((timeline, index))).collect();
+
+        self.now.is_after = true;
+        let mut moves_aim = false;
+        for index in indexes.clone() {
+            moves_aim |= self.advance((timeline, index));
+        }
+        if moves_aim {
+            self.aim_anew();
+        }
+        indexes.clone().for_each(|index| self.gain((timeline, index)));
+        let moves_bound = |(index, (_, was)): (u32, &(bool, bool))| {
+            *was != self.is_in_result((timeline, index)) || self.aim.is_last(timeline.edit(index).id)
+        };
+        if self.lens.is_bounded() && indexes.clone().zip(&before).any(moves_bound) {
+            self.bound();
+        }
+        indexes.zip(before).for_each(|(index, before)| self.owe((timeline, index), before));
+    }
+
+    /// Whether an edit's row is in the select's state just before it, and whether it is in the result.
+    fn before(&self, at @ (timeline, index): EditAt<'a>) -> (bool, bool) {
+        let edit = timeline.edit(index);
+        let is_in_state = match (self.lens.shape(&self.aim), edit.kind) {
+            (_, Kind::Emit) => false,
+            (Shape::OwnedBy(_), _) => {
+                self.owned.get(&edit.id).is_some_and(|it| self.leads_to(Stage::Held(*it), at))
+            }
+            (Shape::Rows(_), _) if !self.lens.is_shared => {
+                self.followed.get(&edit.id).is_some_and(|it| it.is_known && self.leads_to(it.stage, at))
+            }
+            (_, Kind::Arrive(source)) => self.counts(source) && self.counts(timeline.shard),
+            _ => self.counts(timeline.shard),
+        };
+        let side = usize::from(edit.is_arrival());
+        let old = [edit.before(), edit.after()][side].map(|version| timeline.version(version));
+        (
+            is_in_state,
+            is_in_state && old.is_some_and(|old| self.lens.matches(&self.aim, old, edit.points()[side])),
+        )
+    }
+
+    /// Whether an edit's new value is in the result, or its event matches, as the select is aimed now.
+    fn is_in_result(&self, at @ (timeline, index): EditAt<'a>) -> bool {
+        let (edit, Some(new)) = (timeline.edit(index), Stage::after(at).held()) else { return false };
+        let is_new = |held: &Held| std::ptr::eq(held.version, new.version);
+        let is_in_state = match self.lens.shape(&self.aim) {
+            Shape::OwnedBy(_) if edit.kind == Kind::Emit => self.shows_owned_rows(timeline.shard),
+            Shape::OwnedBy(_) => self.owned.get(&edit.id).is_some_and(is_new),
+            Shape::Rows(_) if !self.lens.is_shared => self.row(edit.id).as_ref().is_some_and(is_new),
+            _ => self.span.shards_of(edit.id, Stage::Held(new)).into_iter().all(|shard| self.counts(shard)),
+        };
+        is_in_state && self.lens.matches(&self.aim, new.version, edit.points()[1])
+    }
+
+    fn owe(&mut self, at @ (timeline, index): EditAt<'a>, (was_in_state, was): (bool, bool)) {
+        let edit = timeline.edit(index);
+        let Some(shown) = self.lens.columns(edit.id.table()) else { return };
+        let is_keyed = matches!(self.lens.shape(&self.aim), Shape::Rows(_));
+        let verb = match (was, self.is_in_result(at)) {
+            _ if edit.is_arrival() && (was_in_state || is_keyed) => return,
+            (false, true) if edit.kind == Kind::Emit => Verb::Event,
+            (false, true) => Verb::Insert,
+            (true, false) => Verb::Remove,
+            (true, true) if !(edit.altered & shown).is_empty() => Verb::Update,
+            _ => return,
+        };
+        self.debt.dues.push(Due { timeline, edit: index, verb: Some(verb), shown });
+    }
+
+    fn leads_to(&self, stage: Stage<'a>, (timeline, index): EditAt) -> bool {
+        let next = self.span.next(timeline.edit(index).id, stage);
+        next.is_some_and(|(other, edit)| (other.shard, edit) == (timeline.shard, index))
+    }
+
+    /// Moves a followed or owned row on over an edit. Returns whether the select must be aimed anew.
+    fn advance(&mut self, at @ (timeline, index): EditAt<'a>) -> bool {
+        let (id, stage) = (timeline.edit(index).id, Stage::after(at));
+        let mut moves_aim = false;
+        if self.owned.get(&id).is_some_and(|held| self.leads_to(Stage::Held(*held), at)) {
+            self.owned.remove(&id);
+            if let Some(kept) = stage.held().filter(|held| self.is_owned(held)) {
+                self.own(kept);
+                moves_aim = self.reach(self.span.shards_of(id, stage)[1]);
+            }
+        }
+        if let Some(followed) = self.followed.get(&id).filter(|it| self.leads_to(it.stage, at)) {
+            let is_only_shown = matches!(self.lens.shape(&self.aim), Shape::Rows(_))
+                && self.lens.columns_read(&self.aim).all(|(row, _)| row != id);
+            moves_aim |= !(followed.is_known && is_only_shown);
+            self.follow(id, stage, followed.is_known);
+        }
+        moves_aim
+    }
+
+    /// Takes in a row that an edit shows with the owner for the first time.
+    fn gain(&mut self, at: EditAt<'a>) {
+        if let Some(held) = Stage::after(at).held().filter(|held| self.is_owned(held))
+            && at.0.edit(at.1).kind != Kind::Emit
+            && !self.owned.contains_key(&held.version.id)
+            && self
+                .span
+                .shards_of(held.version.id, Stage::Held(held))
+                .iter()
+                .all(|it| self.shows_owned_rows(*it))
+        {
+            self.own(held);
+        }
+    }
+
+    fn is_owned(&self, Held { version, .. }: &Held) -> bool {
+        self.owner.is_some_and(|owner| version.place() == Place::With(owner))
+            && self.lens.columns(version.id.table()).is_some()
+    }
+
+    /// The shard in which the owner's next edit will be shows its rows and events even before it counts.
+    fn shows_owned_rows(&self, shard: ShardId) -> bool {
+        self.owner.is_some_and(|owner| {
+            self.counts(shard) || self.span.shards_of(owner, self.followed[&owner].stage)[1] == shard
+        })
+    }
+
+    fn own(&mut self, held: Held<'a>) {
+        self.owned.insert(held.version.id, held);
+        self.go_on(held.version.id, Stage::Held(held), true);
+    }
+
+    fn follow(&mut self, id: RowId, stage: Stage<'a>, is_known: bool) {
+        self.followed.insert(id, Followed { stage, is_known });
+        self.go_on(id, stage, is_known);
+    }
+
+    fn go_on(&mut self, id: RowId, stage: Stage<'a>, must_be_read: bool) {
+        let shards = self.span.shards_of(id, stage);
+        let unread = shards.into_iter().find(|shard| must_be_read && !self.span.end.contains(*shard));
+        self.debt.unread.extend(unread.map(|shard| (Some(id), shard)));
+        self.span.next(id, stage).into_iter().for_each(|next| self.plan_visit(next));
+    }
+
+    fn row(&self, id: RowId) -> Option<Held<'a>> {
+        self.followed.get(&id).filter(|it| it.is_known)?.stage.held()
+    }
+
+    fn counts(&self, shard: ShardId) -> bool {
+        self.span.from.frontier.contains(shard) || self.reached.get(&shard) == Some(&true)
+    }
+
+    fn may_count(&mut self, shard: ShardId) -> bool {
+        let is_late = self.joining == Joining::Latest
+            && self.span.last_before_joining(shard, self.floors) >= Time { is_after: false, ..self.now };
+        self.is_certain &= !is_late;
+        !is_late
+    }
+
+    /// Returns whether the shard is new to the select.
+    fn reach(&mut self, shard: ShardId) -> bool {
+        let is_new = !self.span.from.frontier.contains(shard) && !self.reached.contains_key(&shard);
+        if is_new {
+            self.reached.insert(shard, false);
+            self.plan_visits(shard);
+        }
+        is_new
+    }
+
+    fn aim_anew(&mut self) {
+        self.debt.was_aimed_anew = true;
+        while self.name_rows() {}
+        let anchors = BTreeSet::from_iter(self.lens.anchors(&self.aim));
+        self.debt.has_dropped_a_name |=
+            self.followed.extract_if(.., |id, _| !anchors.contains(id)).count() > 0;
+        for zone in self.aim.area.zones(&self.span.history().setting.grid) {
+            self.reach(zone);
+        }
+        self.take_owner();
+        if self.lens.is_bounded() {
+            self.bound();
+        }
+    }
+
+    /// Aims the select by the rows that it knows, and looks for those that it comes to name. Returns whether it now
+    /// knows more of them.
+    fn name_rows(&mut self) -> bool {
+        self.aim = self.lens.scope(|id| self.row(id));
+        let is_unknown = |id: &RowId| self.followed.get(id).is_none_or(|it| !it.is_known);
+        let mut knows_more = false;
+        for id in Vec::from_iter(self.lens.anchors(&self.aim).filter(is_unknown)) {
+            let stage = self.followed.get(&id).map_or_else(|| self.span.locate(id, self.now), |it| it.stage);
+            let mut shards = Vec::from(self.span.shards_of(id, stage));
+            if let Stage::Absent(deletion) = stage {
+                // A gateway finds out that a row was absent by tracing it back from where it is later.
+                let later =
+                    self.span.history().life(id).into_iter().filter(|it| it.stamp() >= self.now.stamp);
+                shards.extend(later.map(|it| it.timeline.shard).chain(deletion.map(|at| at.shard)));
+            }
+            let is_known = shards.into_iter().all(|shard| self.may_count(shard));
+            self.follow(id, stage, is_known);
+            knows_more |= is_known;
+        }
+        knows_more
+    }
+
+    /// Reaches the owner's shards, lets those shards count whose time has come, and takes in the owner's rows there.
+    fn take_owner(&mut self) {
+        let named = if let Shape::OwnedBy(owner) = self.lens.shape(&self.aim) { Some(*owner) } else { None };
+        let owner = named.filter(|owner| self.followed[owner].is_known);
+        let mut has_more = owner != self.owner;
+        if has_more {
+            self.owner = owner;
+            self.owned.clear();
+            let shards = Vec::from_iter(self.span.from.frontier.shards().chain(self.reached.keys().copied()));
+            shards.into_iter().for_each(|shard| self.plan_visits(shard));
+        }
+        if let Some(owner) = owner {
+            let stage = self.followed[&owner].stage;
+            let doubtful = self.shard_left_by(stage).filter(|it| has_more && !self.counts(*it));
+            self.is_certain &= doubtful.is_none();
+            for shard in doubtful
+                .filter(|_| self.joining == Joining::AtOnce)
+                .into_iter()
+                .chain(self.span.shards_of(owner, stage))
+            {
+                self.reach(shard);
+            }
+        }
+        for shard in Vec::from_iter(self.reached.iter().filter(|(_, counts)| !**counts).map(|it| *it.0)) {
+            if self.may_count(shard) {
+                self.reached.insert(shard, true);
+                self.debt.unread.extend((!self.span.end.contains(shard)).then_some((None, shard)));
+                has_more = true;
+            }
+        }
+        if let Some(owner) = owner.filter(|_| has_more) {
+            let is_new = |held: &Held| self.is_owned(held) && !self.owned.contains_key(&held.version.id);
+            Vec::from_iter(self.cut().owned_by(owner).filter(is_new)).into_iter().for_each(|it| self.own(it));
+        }
+    }
+
+    /// The shard that a newly named owner has just left, if a gateway may have to read it and the logs do not tell: the
+    /// one that deleted it, or the one in which a large owner may have left rows.
+    fn shard_left_by(&self, stage: Stage) -> Option<ShardId> {
+        let shard = match stage {
+            Stage::Absent(deletion) => deletion?.shard,
+            Stage::Held(Held { timeline, version }) => {
+                self.span.history().setting.carried_rows?;
+                let Kind::Arrive(source) = timeline.edit(version.made_by()?).kind else { return None };
+                source
+            }
+        };
+        self.span.end.contains(shard).then_some(shard)
+    }
+
+    /// The true state of the shards that count.
+    fn cut(&self) -> Cut<'a> {
+        let shards = self.span.from.frontier.shards().chain(self.reached.keys().copied());
+        let positions =
+            shards.filter(|it| self.counts(*it)).filter_map(|it| Some((it, self.span.at(it, self.now)?.1)));
+        self.span.history().cut(&positions.collect()).expect("the record covers the frame")
+    }
+
+    /// Finds the last row of a nearest K or of a limit again.
+    fn bound(&mut self) {
+        self.debt.was_aimed_anew = true;
+        let scope = self.lens.scope(|id| self.row(id));
+        self.aim = match self.lens.shape(&scope) {
+            Shape::OwnedBy(_) => self.lens.bounded_among(scope, self.owned.values().copied()),
+            Shape::Rows(ids) if !self.lens.is_shared => {
+                let rows = Vec::from_iter(ids.iter().filter_map(|id| self.row(*id)));
+                self.lens.bounded_among(scope, rows)
+            }
+            _ => self.lens.bounded(scope, &self.cut()),
+        };
+    }
+}

@@ -1,0 +1,242 @@
+//! The definition of a frame, as plainly as it can be written: the whole result before each transaction, and after it.
+
+use crate::play::Received;
+use crate::queries::{Centre, Scope, Select};
+use crate::truth::{Rows, Step, Time, Truth};
+use crate::world::GRID;
+use std::collections::{BTreeMap, BTreeSet};
+use zonedb_model::log::Change;
+use zonedb_model::*;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Owed {
+    /// A row as the result has it before a transaction, and after.
+    Change(Option<Cells>, Option<Cells>),
+    Event(Cells),
+}
+
+pub type Changes = BTreeMap<(ShardId, Position, RowId), Owed>;
+
+/// The changes that a select is owed in a frame, if the shards that join count at once, or if they count as late as they may.
+pub fn changes(truth: &Truth, select: &Select, received: &Received, are_late: bool) -> Changes {
+    let (start, end) = (&received.before.token.frontier, received.end());
+    let mut transactions = Vec::new();
+    for (shard, last) in end.iter() {
+        let first = start.get(shard).unwrap_or_default().0 + 1;
+        transactions.extend((first..=last.0).map(|at| (truth.time(shard, Position(at)), Position(at))));
+    }
+    transactions.sort();
+    let begins = transactions.iter().position(|((_, shard), _)| start.contains(*shard));
+    let transactions = transactions.split_off(begins.unwrap_or(transactions.len()));
+
+    let (cut, reached, known, owner, owned) = Default::default();
+    let mut view =
+        View { truth, select, received, are_late, now: Time::default(), cut, reached, known, owner, owned };
+    view.cut = start.clone();
+    view.known = view.anchors(&truth.state(start)).into_iter().collect();
+    view.look();
+    let mut changes = Changes::new();
+    for (time @ (_, shard), position) in transactions {
+        let joined = end.iter().filter(|(shard, _)| !start.contains(*shard));
+        joined.for_each(|(other, last)| view.cut.set(other, truth.position_at(other, time).min(last)));
+        view.cut.set(shard, position.previous());
+        view.now = time;
+        let (state_before, before) = view.look();
+        view.cut.set(shard, position);
+        view.take(shard, &truth.entry(shard, position).changes);
+        let (_, after) = view.look();
+        for change in &truth.entry(shard, position).changes {
+            let (id, is_keyed) = (change.row(), matches!(select.scope, Scope::Keys(_)));
+            let [old, new] = [&before, &after].map(|result| result.get(&id).cloned());
+            let owed = match change {
+                Change::Emit(event) if view.hears(shard, event) => Owed::Event(truth.shown(id, &event.cells)),
+                Change::Arrive(_) if is_keyed || state_before.contains_key(&id) => continue,
+                Change::Insert(_)
+                | Change::Update { .. }
+                | Change::Delete(_)
+                | Change::Condemn(_)
+                | Change::Depart { .. }
+                | Change::Arrive(_)
+                    if old != new && view.is_current(shard, id) =>
+                {
+                    Owed::Change(old, new)
+                }
+                _ => continue,
+            };
+            changes.insert((shard, position, id), owed);
+        }
+    }
+    changes
+}
+
+/// One select on its way through a frame.
+struct View<'v> {
+    truth: &'v Truth<'v>,
+    select: &'v Select,
+    received: &'v Received,
+    are_late: bool,
+    now: Time,
+    /// Over all the shards that the frame reads.
+    cut: Frontier,
+    reached: BTreeSet<ShardId>,
+    /// The rows that it follows.
+    known: BTreeSet<RowId>,
+    owner: Option<RowId>,
+    owned: BTreeSet<RowId>,
+}
+
+impl View<'_> {
+    fn is_ready(&self, shard: ShardId) -> bool {
+        let before = &self.received.before;
+        let needs =
+            before.token.frontier.iter().filter_map(|(it, at)| self.truth.entry(it, at).needs.get(shard));
+        let lowest = needs.chain(before.seen.get(shard)).max().unwrap_or_default();
+        before.token.frontier.contains(shard) || !self.are_late || self.truth.time(shard, lowest) < self.now
+    }
+
+    fn counts(&self, shard: ShardId) -> bool {
+        self.received.before.token.frontier.contains(shard)
+            || self.reached.contains(&shard) && self.is_ready(shard)
+    }
+
+    fn last_step(&self, id: RowId) -> Option<&Step> {
+        self.truth.life(id).iter().rfind(|step| Some(step.position) <= self.cut.get(step.shard))
+    }
+
+    /// Whether a row's step in this shard is news, and not from before one that the client has had.
+    fn is_current(&self, shard: ShardId, id: RowId) -> bool {
+        self.last_step(id).is_some_and(|step| step.shard == shard)
+    }
+
+    fn whereabouts(&self, id: RowId) -> [ShardId; 2] {
+        match self.last_step(id) {
+            Some(Step { shard, next, cells: Some(_), .. }) => [*shard, *next],
+            _ => [GRID.home(id.key()); 2],
+        }
+    }
+
+    fn values<'i>(&self, ids: impl IntoIterator<Item = &'i RowId>) -> Rows {
+        ids.into_iter().filter_map(|id| Some((*id, self.last_step(*id)?.cells.clone()?))).collect()
+    }
+
+    /// The rows that the select is centred on, reads a column of, or names. An owner comes last.
+    fn anchors(&self, state: &Rows) -> Vec<RowId> {
+        let (tables, keys) = match &self.select.scope {
+            Scope::Around(Centre::Row(table, key), _) => return vec![self.truth.row(table, *key)],
+            Scope::Keys(keys) if self.select.tables != ["ware"] => (&self.select.tables[..], keys),
+            Scope::OwnedBy(table, keys) => (std::slice::from_ref(table), keys),
+            _ => return Vec::new(),
+        };
+        let (keys, mut rows) = self.truth.named(keys, state);
+        rows.extend(keys.iter().flat_map(|key| tables.iter().map(|table| self.truth.row(table, *key))));
+        rows
+    }
+
+    /// A newly named row is followed once its shards are ready. If it is absent, so must be all those of its later life.
+    fn follow(&mut self) {
+        let may_follow = |view: &Self, id: RowId| {
+            let is_absent = view.values([&id]).is_empty();
+            let life = view.truth.life(id);
+            let since = life
+                .iter()
+                .rposition(|it| it.cells.is_some() && view.truth.time(it.shard, it.position) < view.now);
+            let later = life[since.unwrap_or(0)..].iter().filter(|_| is_absent).map(|step| step.shard);
+            later.chain(view.whereabouts(id)).all(|shard| view.is_ready(shard))
+        };
+        let named = |view: &Self| view.anchors(&view.values(&view.known));
+        while let Some(id) =
+            named(self).into_iter().find(|id| !self.known.contains(id) && may_follow(self, *id))
+        {
+            self.known.insert(id);
+        }
+        let named = named(self);
+        self.known.retain(|id| named.contains(id));
+    }
+
+    /// The rows that the select could show now, and its result.
+    fn look(&mut self) -> (Rows, Rows) {
+        self.follow();
+        let aiming = self.values(&self.known);
+        match &self.select.scope {
+            Scope::Around(centre, radius_mm) => {
+                let is_near = |zone: &ShardId| {
+                    let centre = self.truth.centre(*centre, &aiming);
+                    centre.is_some_and(|it| {
+                        it.distance_squared(GRID.area(*zone).nearest(it)) <= (*radius_mm as u64).pow(2)
+                    })
+                };
+                self.reached.extend(GRID.shards().filter(is_near));
+            }
+            Scope::OwnedBy(table, keys) => {
+                let named = self.truth.named(keys, &aiming).0.first().map(|key| self.truth.row(table, *key));
+                let owner = named.filter(|id| self.known.contains(id));
+                if std::mem::replace(&mut self.owner, owner) != owner {
+                    self.owned.clear();
+                    // A gateway may or may not have to read the shard that deleted the owner.
+                    let life = owner.map_or(&[][..], |id| self.truth.life(id));
+                    let held = life
+                        .iter()
+                        .rfind(|it| it.cells.is_some() && self.truth.time(it.shard, it.position) < self.now);
+                    self.reached.extend(held.filter(|_| !self.are_late).map(|step| step.next));
+                }
+                self.reached.extend(owner.map(|id| self.whereabouts(id)).into_iter().flatten());
+            }
+            _ => {}
+        }
+        let mut counted = self.cut.clone();
+        counted.retain(|shard| self.counts(shard));
+        let mut state = self.truth.state(&counted);
+        match self.select.scope {
+            Scope::OwnedBy(..) => {
+                state.retain(|id, cells| self.is_owned(*id, cells));
+                self.owned.extend(state.keys());
+                state = self.values(&self.owned);
+            }
+            Scope::Keys(_) if self.select.tables != ["ware"] => state = aiming.clone(),
+            _ => {}
+        }
+        let result = self.truth.result(self.select, &aiming, &state);
+        (state, result)
+    }
+
+    fn is_owned(&self, id: RowId, cells: &Cells) -> bool {
+        self.owner.is_some_and(|owner| cells.place() == Place::With(owner))
+            && self.truth.reads(self.select, id)
+    }
+
+    fn shows_owned_rows(&self, shard: ShardId) -> bool {
+        self.counts(shard) || self.owner.is_some_and(|owner| self.whereabouts(owner)[1] == shard)
+    }
+
+    /// Follows the owner's rows through a transaction.
+    fn take(&mut self, shard: ShardId, changes: &[Change]) {
+        let ids = Vec::from_iter(changes.iter().map(Change::row).filter(|id| self.is_current(shard, *id)));
+        let is_owned =
+            |view: &Self, id: RowId| view.values([&id]).get(&id).is_some_and(|it| view.is_owned(id, it));
+        for &id in &ids {
+            if self.owned.remove(&id) && is_owned(self, id) {
+                self.owned.insert(id);
+                self.reached.insert(self.whereabouts(id)[1]);
+            }
+        }
+        self.look();
+        let is_step =
+            |view: &Self, id| view.last_step(id).is_some_and(|it| Some(it.position) == view.cut.get(shard));
+        for id in ids {
+            if is_step(self, id)
+                && is_owned(self, id)
+                && self.whereabouts(id).iter().all(|it| self.shows_owned_rows(*it))
+            {
+                self.owned.insert(id);
+            }
+        }
+    }
+
+    fn hears(&self, shard: ShardId, event: &Row) -> bool {
+        let is_read = match self.select.scope {
+            Scope::OwnedBy(..) => self.owner.is_some() && self.shows_owned_rows(shard),
+            _ => self.counts(shard),
+        };
+        is_read && self.truth.matches(self.select, &self.values(&self.known), event.id, &event.cells)
+    }
+}

@@ -1,0 +1,69 @@
+//! The node's side of a gateway's feeds. What it sends waits in a queue for each shard, so that any feed can lag.
+
+use crate::world::{SHARDS, World};
+use std::collections::VecDeque;
+use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part, Since, Start};
+use zonedb_model::log::Batch;
+use zonedb_model::sifting::{Digest, Sifted};
+use zonedb_model::{Position, Sieve, Stamp};
+
+#[derive(Default)]
+pub struct Feeds {
+    /// Each with the last position that it has been sent.
+    open: Vec<(FeedId, Sieve, Position)>,
+    pub queues: [VecDeque<FeedEvent>; SHARDS],
+}
+
+impl Feeds {
+    pub fn on_request(&mut self, world: &World, request: FeedRequest) {
+        let (FeedRequest::Open { feed, .. } | FeedRequest::Close(feed)) = request else { return };
+        self.open.retain(|(other, ..)| (other.shard, other.track) != (feed.shard, feed.track));
+        let FeedRequest::Open { start, sieve, .. } = request else { return };
+        let sent = match start {
+            Start::After(position) | Start::AfterStamped(position, _) => position,
+            Start::Picture(since) => self.send_snapshot(world, feed, sieve, since),
+        };
+        self.open.push((feed, sieve, sent));
+    }
+
+    fn send_snapshot(&mut self, world: &World, feed: FeedId, sieve: Sieve, since: Option<Since>) -> Position {
+        let shard = usize::from(feed.shard.0);
+        let (outline, rows, condemned) = world.shards[shard].picture(sieve);
+        let (skipped, past) =
+            world.logs[shard].split_at(world.logs[shard].partition_point(|batch| match since {
+                None => true,
+                Some(Since::Position(position)) => batch.last() <= position,
+                Some(Since::Stamp(stamp)) => batch.stamp <= stamp,
+            }));
+        let (head, stamp_before_past) = (outline.position, skipped.last().map_or(Stamp(0), |it| it.stamp));
+        let parts = [
+            Part::Rows(rows.collect()),
+            Part::Condemned(condemned.collect()),
+            Part::Past(past.iter().map(|batch| sifted(batch, sieve)).collect()),
+            Part::End(Outline { stamp_before_past, ..outline }),
+        ];
+        let events =
+            (0..).zip(parts).map(|(index, part)| FeedEvent::Part { feed, index, part, game_version: 1 });
+        self.queues[shard].extend(events);
+        head
+    }
+
+    /// Queues what has committed since the last call.
+    pub fn catch_up(&mut self, world: &World) {
+        for (feed, sieve, sent) in &mut self.open {
+            let (shard, log) = (usize::from(feed.shard.0), &world.logs[usize::from(feed.shard.0)]);
+            for batch in &log[log.partition_point(|batch| batch.last() <= *sent)..] {
+                *sent = batch.last();
+                let batch = sifted(batch, *sieve);
+                self.queues[shard].push_back(FeedEvent::Batch { feed: *feed, batch, game_version: 1 });
+            }
+        }
+    }
+}
+
+fn sifted(batch: &Batch, sieve: Sieve) -> Batch {
+    let mut txns = Sifted::default();
+    txns.add(&Digest::of(&batch.txns, batch.count).unwrap(), sieve);
+    let Batch { first, count, stamp, .. } = *batch;
+    Batch { first, count, stamp, txns: txns.finish(stamp).into(), ..Batch::default() }
+}

@@ -1,0 +1,263 @@
+//! One seeded run: a world changes, feeds lag, and a client subscribes, leaves and resumes. It judges nothing.
+
+use crate::feeds::Feeds;
+use crate::queries::{Select, query};
+use crate::rig::Rig;
+use crate::world::{GRID, KEYS, SHARDS, World};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use std::time::Duration;
+use zonedb_checker::{Detail, Transcript};
+use zonedb_gateway::ConnectionId;
+use zonedb_model::request::Ask;
+use zonedb_model::*;
+use zonedb_protocol::{ClientMessage, Frame, Hello, ServerMessage, Subscription, SubscriptionId, Token};
+use zonedb_script::Sources;
+
+const QUERIES: usize = 10;
+const ROUNDS: usize = 250;
+const CALLER: u64 = 1;
+/// In this many milliseconds a gateway finishes whatever it has begun, even on the smallest budget.
+const SETTLES_WITHIN: u64 = 250;
+
+/// What a client has between frames.
+#[derive(Clone)]
+pub struct Held {
+    pub token: Token,
+    /// The highest position that it has been shown of each shard, or claims to have been.
+    pub seen: Frontier,
+}
+
+pub struct Received {
+    pub before: Held,
+    pub frame: Frame,
+    /// The gateway had heard at least this much before it began the frame.
+    pub heard: Frontier,
+}
+
+impl Received {
+    pub fn end(&self) -> Frontier {
+        self.frame.frontier.iter().chain(self.frame.left.iter()).collect()
+    }
+}
+
+pub struct Play {
+    pub world: World,
+    pub queries: Vec<Vec<Select>>,
+    /// By id, from 1.
+    pub subscriptions: Vec<Subscription>,
+    pub wanted: Vec<SubscriptionId>,
+    pub frames: Vec<Received>,
+    pub held: Held,
+    pub transcript: Transcript,
+    random: SmallRng,
+    rig: Rig,
+    connection: ConnectionId,
+    feeds: Feeds,
+    is_lagging: [bool; SHARDS],
+    heard: Frontier,
+}
+
+fn no_token() -> Token {
+    Token { subscriptions: Vec::new(), frontier: Frontier::default(), seal: Default::default() }
+}
+
+fn gateway(world: &World, random: &mut SmallRng) -> Rig {
+    let mut rig = Rig::among(vec![None; GRID.zone_count()], world.schema.clone(), |config| {
+        let slice = Duration::from_nanos(*[200, 2000, 20_000, 250_000].choose(random).unwrap());
+        (config.slice, config.entitlement) = (slice, slice / 5);
+        config.limits.changes_a_frame = *[1, 5, config.limits.changes_a_frame].choose(random).unwrap();
+        config.shortest_tick = Duration::from_millis(*[2, 40].choose(random).unwrap());
+    });
+    rig.now = world.now;
+    rig
+}
+
+impl Play {
+    pub fn run(seed: u64) -> Self {
+        let mut play = Self::new(seed);
+        let (lags, resumes) = (play.random.random_bool(0.7), play.random.random_bool(0.7));
+        for _ in 0..ROUNDS {
+            match play.random.random_range(0..40) {
+                0..4 if lags => play.is_lagging = play.is_lagging.map(|_| play.random.random_bool(0.3)),
+                4 | 5 if resumes => play.resume(),
+                6 | 7 => play.subscribe(),
+                8 => play.unsubscribe(),
+                9..12 => play.settle(),
+                _ => {}
+            }
+            play.stir(16);
+            let milliseconds = play.random.random_range(0..20);
+            play.pass(milliseconds);
+        }
+        play.world.settle();
+        play.is_lagging = [false; SHARDS];
+        (0..16).for_each(|_| play.settle());
+        play
+    }
+
+    fn new(seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let queries: Vec<_> = (0..QUERIES).map(|_| query(&mut random)).collect();
+        let rootedness = *[1, 3, 10].choose(&mut random).unwrap();
+        let mut source =
+            format!("const KEYS = {KEYS}, ROOTEDNESS = {rootedness};\n{}", include_str!("game.ts"));
+        for (index, selects) in queries.iter().enumerate() {
+            let selects = Vec::from_iter(selects.iter().map(Select::source)).join(", ");
+            source += &format!("export const q{index} = query({{}}, (q) => [{selects}]);\n");
+        }
+        let game = zonedb_script::compile(&Sources::single(&source), None).unwrap();
+        let mut world = World::new(&game, &mut random);
+        for table in ["player", "guild", "thing"] {
+            (1..=KEYS).for_each(|key| world.spawn(table, Key(key)));
+        }
+        let mut play = Self {
+            rig: gateway(&world, &mut random),
+            transcript: Transcript::new(Key(CALLER), SessionId(CALLER), Detail::Everything),
+            connection: ConnectionId(0),
+            is_lagging: [false; SHARDS],
+            subscriptions: Vec::new(),
+            wanted: Vec::new(),
+            frames: Vec::new(),
+            held: Held { token: no_token(), seen: Frontier::default() },
+            feeds: Feeds::default(),
+            heard: Frontier::default(),
+            world,
+            queries,
+            random,
+        };
+        play.stir(100);
+        play.connect();
+        (0..play.random.random_range(1..7)).for_each(|_| play.subscribe());
+        play
+    }
+
+    pub fn selects(&self, id: SubscriptionId) -> &[Select] {
+        &self.queries[self.subscriptions[id.0 as usize - 1].query[1..].parse::<usize>().unwrap()]
+    }
+
+    /// Makes up to `most` steps. The world's clock is the gateway's, so it may run ahead by a few microseconds.
+    fn stir(&mut self, most: usize) {
+        for _ in 0..self.random.random_range(0..=most) {
+            self.world.now.0 += self.random.random_range(0..3);
+            self.world.step(&mut self.random);
+        }
+    }
+
+    fn pass(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            let told = self.rig.pass(Duration::from_millis(1), |ask| match ask {
+                Ask::Locate(row) => self.world.locate(*row),
+                other => panic!("the gateway asked for {other:?}"),
+            });
+            self.world.now = self.world.now.max(self.rig.now);
+            told.into_iter().for_each(|message| self.receive(message));
+            self.rig.feed_requests.drain(..).for_each(|request| self.feeds.on_request(&self.world, request));
+            self.feeds.catch_up(&self.world);
+            for (queue, _) in self.feeds.queues.iter_mut().zip(self.is_lagging).filter(|(_, lags)| !lags) {
+                let count = self.random.random_range(0..=2 * queue.len()).min(queue.len());
+                queue.drain(..count).for_each(|event| self.rig.hear(Message::FeedEvent(event)));
+            }
+        }
+    }
+
+    /// Lets the gateway hear all that the feeds which do not lag have to say, and finish the frames that it has begun.
+    fn settle(&mut self) {
+        let heads = self.world.heads();
+        self.pass(SETTLES_WITHIN);
+        let current = heads.iter().filter(|(shard, _)| !self.is_lagging[usize::from(shard.0)]);
+        current.for_each(|(shard, position)| self.heard.set(shard, position));
+    }
+
+    fn receive(&mut self, message: ServerMessage) {
+        self.transcript.received(self.rig.now, &message);
+        let frame = match message {
+            ServerMessage::Frame(frame) => frame,
+            ServerMessage::Welcome(_) | ServerMessage::Heartbeat | ServerMessage::Stalled(_) => return,
+            other => panic!("the client was told {other:?}"),
+        };
+        let before = self.held.clone();
+        let Held { token, seen } = &mut self.held;
+        let started = frame.sections.iter().filter(|it| it.fresh).map(|it| it.subscription.0 as usize);
+        token.subscriptions.extend(started.map(|id| self.subscriptions[id - 1].clone()));
+        token.subscriptions.retain(|it| !frame.ended.contains(&it.id));
+        token.subscriptions.sort_by_key(|it| it.id);
+        (token.frontier, token.seal) = (frame.frontier.clone(), frame.seal.clone());
+        frame
+            .frontier
+            .iter()
+            .chain(frame.left.iter())
+            .for_each(|(shard, position)| seen.raise(shard, position));
+        self.frames.push(Received { before, frame, heard: self.heard.clone() });
+    }
+
+    fn send(&mut self, message: ClientMessage) {
+        self.transcript.sent(self.rig.now, &message);
+        self.rig.gateway.on_client(self.rig.now, self.connection, message);
+    }
+
+    fn subscribe(&mut self) {
+        let (id, index) = (self.subscriptions.len() as u32 + 1, self.random.random_range(0..QUERIES));
+        let subscription =
+            Subscription { id: SubscriptionId(id), query: format!("q{index}"), args: Cells::default() };
+        self.wanted.push(subscription.id);
+        self.subscriptions.push(subscription.clone());
+        self.send(ClientMessage::Subscribe(subscription));
+    }
+
+    fn unsubscribe(&mut self) {
+        if self.wanted.len() > 1 {
+            let id = self.wanted.remove(self.random.random_range(0..self.wanted.len()));
+            self.send(ClientMessage::Unsubscribe(id));
+        }
+    }
+
+    /// The client is away for a while. It may come back to a gateway that has no mirrors, with an older token, and with
+    /// the floor of a shard that it has never read so far.
+    fn resume(&mut self) {
+        self.rig.gateway.on_disconnect(self.rig.now, self.connection);
+        // The rig would hand on what the gateway had yet to tell the old connection.
+        self.rig.pass(Duration::from_millis(1), |_| Err(request::Decline::NotArrived));
+        self.stir(100);
+        let heads = self.world.heads();
+        self.stir(30);
+        if self.random.random_bool(0.5) {
+            self.rig = gateway(&self.world, &mut self.random);
+            (self.feeds, self.heard) = Default::default();
+        }
+        if let Some(earlier) = self.frames.choose(&mut self.random).filter(|_| self.random.random_bool(0.2)) {
+            self.held = earlier.before.clone();
+        }
+        let shard = ShardId(self.random.random_range(0..GRID.columns));
+        if !self.held.token.frontier.contains(shard) && self.random.random_bool(0.5) {
+            self.held.seen.raise(shard, heads.get(shard).unwrap());
+        }
+        self.connect();
+    }
+
+    fn connect(&mut self) {
+        if self.held.token.subscriptions.is_empty() {
+            self.held.token = no_token();
+        }
+        let Held { token, seen: mut floors } = self.held.clone();
+        floors.retain(|shard| !token.frontier.contains(shard));
+        let had = Vec::from_iter(token.subscriptions.iter().map(|it| it.id));
+        let token = (!had.is_empty()).then_some(token);
+        (self.rig.token, self.rig.floors) = (token.clone(), floors.clone());
+        (self.connection.0, self.rig.connection) = (self.connection.0 + 1, self.connection.0 + 1);
+        self.rig.connect_as(self.connection, CALLER, CALLER, Some(1));
+        let (credential, answered, known) = Default::default();
+        let (session, connection) = (SessionId(CALLER), self.connection.0);
+        let hello =
+            Hello { credential, session, connection, redirected: false, known, floors, answered, token };
+        self.transcript.sent(self.rig.now, &ClientMessage::Hello(Box::new(hello)));
+        for subscription in self.subscriptions.clone() {
+            match (had.contains(&subscription.id), self.wanted.contains(&subscription.id)) {
+                (true, false) => self.send(ClientMessage::Unsubscribe(subscription.id)),
+                (false, true) => self.send(ClientMessage::Subscribe(subscription)),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Random queries of every kind, as data for the evaluator and as source for the game.
+
+use crate::world::KEYS;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use zonedb_model::Point;
+
+#[derive(Clone, Debug)]
+pub struct Select {
+    pub tables: Vec<&'static str>,
+    pub scope: Scope,
+    /// A row matches only if its `secret`, which no query shows, is below this.
+    pub secret_below: Option<i64>,
+    pub order: Option<Order>,
+    /// How many of the first rows it keeps.
+    pub count: usize,
+}
+
+#[derive(Clone, Debug)]
+pub enum Scope {
+    Around(Centre, i32),
+    Rect(Point, Point),
+    Keys(Keys),
+    OwnedBy(&'static str, Keys),
+    All,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Centre {
+    Point(Point),
+    Row(&'static str, u64),
+}
+
+/// Some keys, or what a chain of tables and columns makes of the first of them.
+#[derive(Clone, Debug)]
+pub struct Keys(pub Vec<u64>, pub &'static [(&'static str, &'static str)]);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Order {
+    Nearest,
+    Column { name: &'static str, descends: bool },
+}
+
+const GUILD: (&str, &str) = ("player", "guild");
+const PAL: (&str, &str) = ("player", "pal");
+const FRIENDS: (&str, &str) = ("player", "friends");
+
+/// One select, or two that have no table in common.
+pub fn query(random: &mut SmallRng) -> Vec<Select> {
+    let (first, second) = (Select::new(random), Select::new(random));
+    let is_shared = |select: &Select| select.tables == ["ware"];
+    let fits = first.tables.iter().all(|it| !second.tables.contains(it))
+        && !is_shared(&first)
+        && !is_shared(&second);
+    if fits && random.random_bool(0.5) { vec![first, second] } else { vec![first] }
+}
+
+impl Select {
+    fn new(random: &mut SmallRng) -> Self {
+        let mut key = || random.random_range(1..=KEYS);
+        let (one, some) = (key(), vec![key(), key(), key()]);
+        let point =
+            Point { x: 512_000 * random.random_range(1..4) + 20_000 * random.random_range(-4..4), y: 0 };
+        let radius_mm = *[40_000, 60_000, 100_000, 560_000].choose(random).unwrap();
+        let far_corner = Point { x: point.x + radius_mm, y: 30_000 };
+        let (placed, keyed) = (&["player", "guild", "thing", "shout"][..], &["player", "guild", "thing"][..]);
+        let (carried, posted) = (&["thing", "whisper"][..], &["line", "decree"][..]);
+        let via = |chain| Keys(vec![one], chain);
+        let kinds = [
+            (placed, Scope::Around(Centre::Row("player", one), radius_mm)),
+            (placed, Scope::Around(Centre::Row("player", one), radius_mm)),
+            (placed, Scope::Around(Centre::Row("thing", one), radius_mm)),
+            (placed, Scope::Around(Centre::Point(point), radius_mm)),
+            (placed, Scope::Rect(point, far_corner)),
+            (keyed, Scope::Keys(Keys(some.clone(), &[]))),
+            (keyed, Scope::Keys(via(&[FRIENDS]))),
+            (keyed, Scope::Keys(via(&[GUILD]))),
+            (keyed, Scope::Keys(via(&[GUILD, ("guild", "friends")]))),
+            (carried, Scope::OwnedBy("player", via(&[]))),
+            (carried, Scope::OwnedBy("player", via(&[PAL]))),
+            (posted, Scope::OwnedBy("guild", via(&[GUILD]))),
+            (posted, Scope::OwnedBy("guild", via(&[PAL, GUILD]))),
+            (&["ware"], if random.random() { Scope::All } else { Scope::Keys(Keys(some, &[])) }),
+        ];
+        let (tables, scope) = kinds.choose(random).unwrap().clone();
+        let order = random.random_bool(0.5).then(|| match scope {
+            Scope::Around(..) if random.random_bool(0.6) => Order::Nearest,
+            _ => Order::Column { name: ["score", "id"].choose(random).unwrap(), descends: random.random() },
+        });
+        // Events have no rank.
+        let fits = |table: &&str| order.is_none() || !["shout", "whisper", "decree"].contains(table);
+        let mut chosen: Vec<_> =
+            tables.iter().copied().filter(fits).filter(|_| random.random_bool(0.7)).collect();
+        chosen.extend(chosen.is_empty().then_some(tables[0]));
+        let (secret_below, count) = (random.random_bool(0.3).then_some(3), random.random_range(1..4));
+        Self { tables: chosen, scope, secret_below, order, count }
+    }
+
+    pub fn source(&self) -> String {
+        let tables = Vec::from_iter(self.tables.iter().map(|table| format!("{table}.without('secret')")));
+        let point = |it: &Point| format!("{{ x: {}, y: {} }}", it.x / 1000, it.y / 1000);
+        let scope = match &self.scope {
+            Scope::Around(Centre::Point(centre), mm) => {
+                format!("within({}).of({})", mm / 1000, point(centre))
+            }
+            Scope::Around(Centre::Row(table, key), mm) => format!("within({}).of({table}, {key})", mm / 1000),
+            Scope::Rect(min, max) => format!("inside({}, {})", point(min), point(max)),
+            Scope::Keys(keys) => format!("keys({})", keys.source()),
+            Scope::OwnedBy(table, keys) => format!("ownedBy({table}, {})", keys.source()),
+            Scope::All => "all()".into(),
+        };
+        let filter =
+            self.secret_below.map_or(String::new(), |bound| format!(".where('secret', '<', {bound})"));
+        let order = match self.order {
+            None => String::new(),
+            Some(Order::Nearest) => format!(".nearest({})", self.count),
+            Some(Order::Column { name, descends }) => {
+                format!(
+                    ".orderBy('{name}', '{}').limit({})",
+                    if descends { "desc" } else { "asc" },
+                    self.count
+                )
+            }
+        };
+        format!("q.from({}){filter}.{scope}{order}", tables.join(", "))
+    }
+}
+
+impl Keys {
+    fn source(&self) -> String {
+        let first = if let [key] = self.0[..] { key.to_string() } else { format!("{:?}", self.0) };
+        self.1.iter().fold(first, |key, (table, column)| format!("q.row({table}, {key}).{column}"))
+    }
+}

@@ -1,0 +1,200 @@
+//! Real shards, whose calls, envelopes and clocks the test chooses at random.
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use zonedb_model::log::{Batch, Receipt};
+use zonedb_model::logic::Logic;
+use zonedb_model::request::{Answer, Ask, Call, Decline, Request};
+use zonedb_model::schema::{Game, Schema};
+use zonedb_model::*;
+use zonedb_shard::{Context, Gateways, Limits, Shard};
+
+pub const GRID: Grid = Grid { columns: 4, rows: 1, zone_mm: 512_000 };
+pub const SHARDS: usize = 5;
+/// The rows that have chosen keys have the keys from 1 to this.
+pub const KEYS: u64 = 4;
+
+pub struct World {
+    pub schema: Schema,
+    pub shards: Vec<Shard>,
+    /// What each shard has committed.
+    pub logs: Vec<Vec<Batch>>,
+    pub now: Moment,
+    logic: Box<dyn Logic>,
+    /// How far each writer's clock is ahead, in microseconds.
+    skews: Vec<u64>,
+    calls: u64,
+}
+
+impl World {
+    pub fn new(game: &Game, random: &mut SmallRng) -> Self {
+        let lead = |index| {
+            let mut shard = Shard::new(ShardId(index as u16), GRID);
+            shard.lead(Limits::default(), random.random());
+            shard
+        };
+        let shards = (0..SHARDS).map(lead).collect();
+        // Clocks that agree give equal timestamps in different shards.
+        let most = [0, 0, 5, 200][random.random_range(0..4)];
+        Self {
+            schema: game.schema.clone(),
+            shards,
+            logs: vec![Vec::new(); SHARDS],
+            now: Moment(0),
+            logic: zonedb_script::load(game).unwrap(),
+            skews: (0..SHARDS).map(|_| 1000 * random.random_range(0..=most)).collect(),
+            calls: 0,
+        }
+    }
+
+    /// Gives a shard an input, and commits what that leads to.
+    fn lend<T>(&mut self, shard: ShardId, input: impl FnOnce(&mut Shard, &mut Context) -> T) -> T {
+        let index = usize::from(shard.0);
+        let (wall, logic) = (Timestamp(self.now.0 + self.skews[index]), &mut *self.logic);
+        let mut context = Context { wall, game_version: 1, schema: &self.schema, logic, shared: None };
+        let shard = &mut self.shards[index];
+        let output = input(shard, &mut context);
+        while let Some(batch) = shard.seal() {
+            shard.commit(batch.last());
+            self.logs[index].push(batch);
+        }
+        output
+    }
+
+    /// One call, one delivery of an envelope or of an acknowledgement, or one shard's deferred tasks.
+    pub fn step(&mut self, random: &mut SmallRng) {
+        let shard = ShardId(random.random_range(0..GRID.columns));
+        let key = Key(random.random_range(1..=KEYS));
+        let waiting = self.shards[usize::from(shard.0)].destinations();
+        let to = waiting.get(random.random_range(0..waiting.len().max(1))).copied();
+        match (random.random_range(0..20), to) {
+            (0..8, Some(to)) => self.deliver(shard, to),
+            (8..10, Some(to)) => self.acknowledge(shard, to),
+            (10..12, _) => self.tend(shard),
+            (12 | 13, _) => self.spawn(["player", "guild", "thing"][random.random_range(0..3)], key),
+            (14, _) => self.call(GRID.shared_shard(), "restock", "ware", key, [Value::Int(key.0 as i64)]),
+            _ => {
+                let absent = (100..).map(Key).find(|key| GRID.home(*key) == shard).unwrap();
+                self.call(shard, "stir", "player", absent, []);
+            }
+        }
+    }
+
+    pub fn spawn(&mut self, table: &str, key: Key) {
+        let name = format!("spawn{}{}", table[..1].to_uppercase(), &table[1..]);
+        self.call(GRID.home(key), &name, table, key, []);
+    }
+
+    /// The call is lost if the shard declines it.
+    fn call<const N: usize>(&mut self, shard: ShardId, name: &str, table: &str, key: Key, args: [Value; N]) {
+        self.calls += 1;
+        let call = Call {
+            id: CallId { caller: Key(99), session: SessionId(99), number: self.calls },
+            row: RowId::new(self.schema.table_named(table).unwrap().id, key),
+            name: name.into(),
+            args: Cells::numbered(args),
+            after: None,
+            arrival: None,
+            settled_below: self.calls,
+            born: Timestamp(self.now.0),
+            searched: None,
+            game_version: 1,
+            claims: Some(access::Claims { roles: vec!["designer".into()], values: Vec::new() }.into()),
+        };
+        _ = self.ask(shard, None, Ask::Call(call));
+    }
+
+    fn ask(&mut self, shard: ShardId, awaiting: Option<Receipt>, ask: Ask) -> Result<Answer, Decline> {
+        let request = Request { ticket: 0, shard, awaiting: awaiting.map(Into::into), ask };
+        self.lend(shard, |shard, context| shard.request(context, &request).result)
+    }
+
+    /// Answers a gateway's search for a row. A row that is in transit is made to arrive first.
+    pub fn locate(&mut self, row: RowId) -> Result<Answer, Decline> {
+        let is_shared = self.schema.is_shared(row.table());
+        let (mut shard, mut awaiting) =
+            (if is_shared { GRID.shared_shard() } else { GRID.home(row.key()) }, None);
+        for _ in 0..100 {
+            match (self.ask(shard, awaiting, Ask::Locate(row)), awaiting) {
+                (Err(Decline::Elsewhere { shard: next, awaiting: receipt }), _) => {
+                    (shard, awaiting) = (next, receipt)
+                }
+                (Err(Decline::NotArrived), Some(Receipt { from, .. })) => self.deliver(from, shard),
+                (result, _) => return result,
+            }
+        }
+        panic!("{row:?} was not found")
+    }
+
+    fn deliver(&mut self, from: ShardId, to: ShardId) {
+        let taken = self.shards[usize::from(to.0)].ack(from).map_or(Seq(0), |ack| ack.seq);
+        let source = &self.shards[usize::from(from.0)];
+        let Some(envelope) = source.envelopes(to, taken).next().cloned() else { return };
+        let previous = source.stamp_before(&envelope);
+        self.lend(to, |shard, context| shard.receive(context, previous, &envelope, 1));
+    }
+
+    fn acknowledge(&mut self, from: ShardId, to: ShardId) {
+        if let Some(ack) = self.shards[usize::from(to.0)].ack(from) {
+            self.lend(from, |shard, context| shard.acknowledge(context.wall, ack));
+        }
+    }
+
+    fn tend(&mut self, shard: ShardId) {
+        let gateways = NoPlayers(self.now);
+        self.lend(shard, |shard, context| {
+            shard.follow_game(1, context.schema);
+            shard.tick(context, &gateways)
+        });
+    }
+
+    /// Lets every row land.
+    pub fn settle(&mut self) {
+        for from in (0..40).flat_map(|_| GRID.shards()) {
+            self.tend(from);
+            for to in self.shards[usize::from(from.0)].destinations() {
+                (0..10).for_each(|_| self.deliver(from, to));
+                self.acknowledge(from, to);
+            }
+        }
+    }
+
+    pub fn heads(&self) -> Frontier {
+        self.shards.iter().map(|shard| (shard.id(), shard.committed())).collect()
+    }
+}
+
+/// The game has no hooks, so no shard asks about gateways.
+struct NoPlayers(Moment);
+
+impl Gateways for NoPlayers {
+    fn now(&self) -> Moment {
+        self.0
+    }
+
+    fn have_all_acknowledged(&self, _: access::KickId) -> bool {
+        true
+    }
+
+    fn is_heard(&self, _: GatewayId) -> bool {
+        true
+    }
+
+    fn may_be_running(&self, _: GatewayId) -> bool {
+        true
+    }
+
+    fn have_all_reported_since(&self, _: Timestamp) -> bool {
+        true
+    }
+
+    fn warn_of_leaving(&self, _: RowId) -> bool {
+        true
+    }
+
+    fn withdraw_warning(&self, _: RowId) {}
+
+    fn is_unconfirmed(&self, _: RowId) -> bool {
+        false
+    }
+}
