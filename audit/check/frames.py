@@ -1,7 +1,8 @@
 """Holds one frame against the history: where it leads, the changes in it, and the results after it."""
 
-from collections import defaultdict
 from typing import NamedTuple
+
+from definition import Change, Frame, Select, differences
 
 from .queries import Area
 from .record import Broken, positions, row_of
@@ -27,7 +28,7 @@ def follow(history, held, frame, asked, seen):
     state = history.true_state(frontier)
     queries = {} if frame["reset"] else dict(held.queries)
     results = {id: held.results[id] for id in queries}
-    ops = {}
+    ops, span = {}, Frame(history.logs, held.state, held.frontier, end, held.floors)
     for section in frame["sections"]:
         id = section["subscription"]
         if section["fresh"] != (id not in results) or id in ops or (section["fresh"] and id not in asked):
@@ -37,16 +38,16 @@ def follow(history, held, frame, asked, seen):
             if any(op["op"] != "enter" for op in section["ops"]):
                 raise Broken("well formed", f"the snapshot of {id} has more than rows that enter")
         results[id], ops[id] = apply(results.get(id, {}), section["ops"])
+        for what in span.disorder(section["ops"]):
+            raise Broken("stream order", what)
     for id in frame["ended"]:
         queries.pop(id, None)
         results.pop(id, None)
     state_at_end = history.true_state(end) if frame["left"] else None
     for id, query in queries.items():
         if id in held.queries and not frame["reset"]:
-            check_changes(id, query.changes(held.state, held.frontier, end), ops.get(id, {}))
-            for what in query.misjudged(held.state, held.frontier, end, held.floors):
-                raise Broken("no gaps or repeats", f"the frame to {end} runs on after {id} was aimed anew: {what}")
-            seen["changes"] += sum(map(len, ops.get(id, {}).values()))
+            check_changes(id, span, query.selects(), ops.get(id, []))
+            seen["changes"] += len(ops.get(id, []))
         check_result(id, query, results[id], state, frontier)
         if state_at_end and isinstance(query, Area) and query.result(state_at_end) != results[id]:
             raise Broken("one place", f"subscription {id} lost a row in transit by leaving {frame['left']}")
@@ -67,40 +68,30 @@ def check_progress(history, held, frame, end):
 
 
 def apply(result, ops):
-    """The result after the ops, and each row's changes with what they left."""
-    result, changes, reached, aiming = dict(result), defaultdict(list), {}, False
+    """The result after the ops, and the changes among them."""
+    result, changes = dict(result), []
     for op in ops:
         kind, row = op["op"], row_of(op)
         if (row in result) == (kind in ("insert", "enter")):
             raise Broken(
                 "no gaps or repeats", f"{op} is for a row that the result {'has' if row in result else 'lacks'}"
             )
-        if kind in ("remove", "leave"):
-            del result[row]
-        else:
-            result[row] = result.get(row, {}) | op["row"]
-        if kind not in CHANGES:
-            aiming = True
-            continue
-        if aiming or op["position"] < reached.get(op["shard"], 0):
-            raise Broken("stream order", f"{op} comes too late in its section")
-        reached[op["shard"]] = op["position"]
-        changes[row].append((kind, op["shard"], op["position"], result.get(row)))
+        old = result.pop(row, None)
+        if kind not in ("remove", "leave"):
+            result[row] = (old or {}) | op["row"]
+        if kind in CHANGES:
+            changes.append(((op["shard"], op["position"], row), Change(kind, old, result.get(row))))
     return result, changes
 
 
-def check_changes(id, true_changes, sent):
-    owed = defaultdict(list)
-    for step, old, new in true_changes:
-        if old != new:
-            kind = "insert" if old is None else "remove" if new is None else "update"
-            owed[step.row].append((step.age, (kind, step.shard, step.position, new)))
-    for row in owed.keys() | sent.keys():
-        in_order = [change for _, change in sorted(owed[row], key=lambda pair: pair[0])]
-        if in_order != sent.get(row, []):
-            raise Broken(
-                "no gaps or repeats", f"subscription {id} was owed {in_order} of {row}, and got {sent.get(row, [])}"
-            )
+def check_changes(id: int, span: Frame, selects: list[Select], sent: list[tuple[tuple, Change]]) -> None:
+    owed = {}
+    for changes, unread in map(span.owed, selects):
+        owed |= changes
+        if unread:
+            raise Broken("no gaps or repeats", f"subscription {id} reached {unread}, which {span.end} lacks")
+    for *_, what in differences(owed, sent):
+        raise Broken("no gaps or repeats", f"subscription {id}, from {span.start} to {span.end}: {what}")
 
 
 def check_result(id, query, result, state, frontier):

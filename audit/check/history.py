@@ -1,12 +1,14 @@
 """What the logs say happened: each row's life, and the true state at any frontier.
 
 The logs are replayed in an order in which every cause comes before its effect, and checked on the way.
-What a position needs of other shards is worked out here. The log's own `needs` is not read.
+What a position needs of other shards is worked out here. The log's own `needs` only says how late a gateway
+may let a shard join a frame.
 """
 
-from bisect import bisect_right
 from collections import Counter, defaultdict, deque
 from math import inf
+
+from definition import Logs, home_zone
 
 from . import driftmere
 from .post import UNWRITTEN, Post
@@ -57,6 +59,7 @@ class Shard:
         self.held, self.leaving = {}, {}
         self.steps, self.releases, self.times_s, self.stamps = [[]], [[]], [0], [0]
         self.needs = [(0,) * count]
+        self.stated_needs = [{}]
         self.saved = [({}, {})]
 
     @property
@@ -100,11 +103,19 @@ class History:
         self.first, self.last = {}, {}  # Each row's steps.
         self.departures = {}  # By shard, destination, seq and row, until they are released.
         self.last_left = defaultdict(dict)  # Where each row last departed from each shard.
-        self.owned = defaultdict(list)  # The steps that show an owner, by that owner and their shard.
         self.posted = defaultdict(deque)  # Messages that are under way.
         self.given_up = []  # Those that were returned or died where their rows were not.
         self.calls, self.last_number = {}, {}
+        self.lives = defaultdict(list)
         self.replay(transactions)
+        self.logs = Logs(
+            stamps=lambda shard: self.shards[shard].stamps,
+            steps=lambda shard, position: self.shards[shard].steps[position],
+            need=lambda shard, position, other: self.shards[shard].stated_needs[position].get(str(other), 0),
+            life=self.lives.__getitem__,
+            home=lambda row: home_zone(row[1], count),
+            state=lambda frontier: self.rows_at(frontier)[0],
+        )
 
     def replay(self, transactions):
         waiting = [deque() for _ in self.shards]
@@ -172,6 +183,8 @@ class History:
             self.posted[delivery(message, message["via"])].append((shard, position, message))
         self.shards[shard].append(steps, releases, needs, transaction["time"] / 1e6)
         self.shards[shard].stamps.append(transaction["stamp"])
+        stated = self.shards[shard].stated_needs
+        stated.append(stated[-1] | transaction["needs"] if "needs" in transaction else stated[-1])
         self.seen["transactions"] += 1
 
     def step(self, change, shard, position):
@@ -192,6 +205,7 @@ class History:
         if before:
             before.after = step
         self.first.setdefault(row, step)
+        self.lives[row].append(step)
         if op == "depart":
             self.departures[shard, step.to, change["seq"], row] = step
             self.last_left[row][shard] = position
@@ -199,8 +213,6 @@ class History:
             self.seen["teleports of players"] += bool(
                 before and row[0] == "player" and self.world.are_far(shard, step.to)
             )
-        if step.owner is not None:
-            self.owned[step.owner, shard].append(step)
         return step
 
     def call(self, cause, shard, position):
@@ -214,12 +226,6 @@ class History:
             raise Broken("call order", f"{cause['id']} ran at {shard}:{position}, after {self.last_number[turn]}")
         self.calls[*session, number] = shard, position, cause
         self.last_number[turn] = number
-
-    def stamp_of(self, step):
-        return self.shards[step.shard].stamps[step.position]
-
-    def position_by_stamp(self, shard, stamp):
-        return bisect_right(self.shards[shard].stamps, stamp) - 1
 
     def time_of(self, step):
         return self.shards[step.shard].times_s[step.position]
@@ -239,6 +245,13 @@ class History:
     def true_state(self, frontier):
         """Each row's last step, as docs/guarantees.md defines it, once the frontier is found to be consistent."""
         self.check_consistent(frontier)
+        state, count = self.rows_at(frontier)
+        if count != len(state):
+            raise Broken("one place", f"a row is in two places at {frontier}")
+        return state
+
+    def rows_at(self, frontier: dict[int, int]) -> tuple[dict[tuple[str, int], Step], int]:
+        """Each row's last step, and how many rows there are if one that is in two places counts twice."""
         state, count = {}, 0
         for shard, position in frontier.items():
             held, leaving = self.shards[shard].at(position)
@@ -248,9 +261,7 @@ class History:
             state.update(held)
             state.update((step.row, step) for step in moving)
             count += len(held) + len(moving)
-        if count != len(state):
-            raise Broken("one place", f"a row is in two places at {frontier}")
-        return state
+        return state, count
 
     def check_consistent(self, frontier):
         for shard, position in frontier.items():
@@ -260,14 +271,6 @@ class History:
             for other, reached in frontier.items():
                 if reached < needs[other]:
                     raise Broken("consistent", f"{shard}:{position} needs {other}:{needs[other]}, in {frontier}")
-
-    def steps_between(self, shard, after, last):
-        return [step for steps in self.shards[shard].steps[after + 1 : last + 1] for step in steps]
-
-    def owned_between(self, owner, shard, after, last):
-        steps = self.owned.get((owner, shard), [])
-        start, stop = (bisect_right(steps, position, key=lambda step: step.position) for position in (after, last))
-        return steps[start:stop]
 
 
 def delivery(message, shard):

@@ -1,10 +1,10 @@
 """Driftmere's queries, evaluated as docs/guarantees.md defines them.
 
-Each gives, for a true state, its `result`, the `shards` that the frontier must have, and the `changes` of a frame
-from there to some end. A change is a step with the row as shown before and after it.
+Each gives, for a true state, its `result` and the `shards` that the frontier must have. Its `selects` are what
+definition.py takes through a frame.
 """
 
-from math import inf
+from definition import Aim, Select
 
 from .record import Broken, millimetres
 
@@ -14,13 +14,6 @@ TABLES = ["player", "npc", "prop", "item", "chat"]
 def make(history, caller, query, args):
     kinds = View, City, Follow, Inventory, Round, Colleagues
     return next(kind for kind in kinds if kind.__name__.lower() == query)(history, caller, args)
-
-
-def life_after(step, end):
-    """The steps from this one on that the end includes."""
-    while step and step.is_in(end):
-        yield step
-        step = step.after
 
 
 class Query:
@@ -33,10 +26,6 @@ class Query:
         """The query as that edition defines it, which is this very one unless it is redefined."""
         return self
 
-    def misjudged(self, _state, _start, _end, _floors):
-        """The steps of a frame that its query would match otherwise, if it were aimed as it was when they happened."""
-        return []
-
     def holders(self, row, state, frontier):
         """The shards that say where a row is, or that it has not been made yet."""
         if row in state:
@@ -46,9 +35,6 @@ class Query:
             raise Broken("one place", f"{row} exists, but is nowhere at {frontier}")
         return {first.shard} if first else set()
 
-    def life_between(self, row, state, end):
-        return life_after(state[row].after if row in state else self.history.first.get(row), end)
-
 
 class Area(Query):
     def passes(self, step):
@@ -57,18 +43,8 @@ class Area(Query):
             return False
         return hp_below is None or step.value.get("hp", hp_below) < hp_below
 
-    def changes(self, state, start, end):
-        matches = self.aim(state)
-
-        def shown(step):
-            return step.public if step and step.point and matches(step) else None
-
-        for shard in start:
-            for step in self.history.steps_between(shard, start[shard], end[shard]):
-                if step.op != "arrive":
-                    yield step, shown(step.before), shown(step)
-                elif step.before.shard not in start:
-                    yield step, None, shown(step)
+    def selects(self) -> list[Select]:
+        return [self.select]
 
 
 class City(Area):
@@ -79,6 +55,10 @@ class City(Area):
     def aim(self, _state):
         (x0, y0), (x1, y1) = millimetres(self.args["min"]), millimetres(self.args["max"])
         return lambda step: x0 <= step.point[0] < x1 and y0 <= step.point[1] < y1 and self.passes(step)
+
+    def select(self, rows: dict) -> Aim:
+        matches = self.aim(rows)
+        return Aim("area", self.tables, lambda step: step.point and matches(step), lambda step: step.public)
 
     def shards(self, _state, _frontier):
         (x0, y0), (x1, y1) = millimetres(self.args["min"]), millimetres(self.args["max"])
@@ -118,40 +98,30 @@ class View(Area):
     def result(self, state):
         return {step.row: step.public for *_, step in self.nearest(state)}
 
-    def aim(self, state):
-        nearest = self.nearest(state)
-        furthest = nearest[-1][:3] if len(nearest) == self.args.get("nearest") else None
-        return lambda step: any(not furthest or rank[:3] <= furthest for rank in self.ranks(state, [step]))
+    def select(self, rows: dict) -> Aim:
+        return Aim(
+            "area",
+            self.tables,
+            admits=lambda step: self.ranks(rows, [step]),
+            show=lambda step: step.public,
+            anchors=[self.me],
+            zones=self.zones(rows),
+            rank=lambda step: self.ranks(rows, [step])[0][:3],
+            count=self.args.get("nearest"),
+        )
 
-    def misjudged(self, state, start, end, floors):
-        history, joined = self.history, end.keys() - start.keys()
-        # A shard cannot join below where the client has seen it, nor below what the others need of it already.
-        had = start | {shard: floors.get(shard, 0) for shard in joined} if joined else {}
-        forced = max((history.shards[shard].stamps[at] for shard, at in had.items()), default=0)
-        moves = list(self.life_between(self.me, state, end))
-        for move, until in zip(moves, [*map(history.stamp_of, moves[1:]), inf]):
-            since, then = max(history.stamp_of(move), forced), {self.me: move} if move.point else {}
-            for shard, last in end.items():
-                after = max(start.get(shard, 0), history.position_by_stamp(shard, since))
-                for step in history.steps_between(shard, after, min(last, history.position_by_stamp(shard, until))):
-                    values = [it for it in (step, None if step.op == "arrive" else step.before) if it]
-                    if shard in start:
-                        is_wrong = any(bool(self.ranks(state, [it])) != bool(self.ranks(then, [it])) for it in values)
-                    else:
-                        # A clock that was ahead leaves later stamps on what happened long before.
-                        is_recent = history.time_of(move) <= history.time_of(step)
-                        is_wrong = is_recent and step.op != "depart" and self.ranks(then, values)
-                    if is_wrong:
-                        yield f"the {step} follows the {move}"
+    def zones(self, state: dict) -> set[int]:
+        if self.me not in state:
+            return set()
+        x, y = state[self.me].point
+        return {
+            shard
+            for shard, left, top, right, bottom in self.history.world.zones()
+            if max(left - x, 0, x - right) ** 2 + max(top - y, 0, y - bottom) ** 2 <= self.radius_squared
+        }
 
     def shards(self, state, frontier):
-        shards = self.holders(self.me, state, frontier)
-        if self.me in state:
-            x, y = state[self.me].point
-            for shard, left, top, right, bottom in self.history.world.zones():
-                if max(left - x, 0, x - right) ** 2 + max(top - y, 0, y - bottom) ** 2 <= self.radius_squared:
-                    shards.add(shard)
-        return shards
+        return self.holders(self.me, state, frontier) | self.zones(state)
 
 
 class Round(View):
@@ -178,10 +148,10 @@ class Follow(Query):
     def shards(self, state, frontier):
         return set().union(*(self.holders(row, state, frontier) for row in self.rows()))
 
-    def changes(self, state, _start, end):
-        for row in self.rows():
-            for step in self.life_between(row, state, end):
-                yield step, self.shown(step.before), self.shown(step)
+    def selects(self) -> list[Select]:
+        rows = self.rows()
+        aim = Aim("keys", {table for table, _ in rows}, lambda step: step.row in rows, self.shown, anchors=rows)
+        return [lambda _: aim]
 
 
 class Colleagues(Follow):
@@ -207,29 +177,7 @@ class Inventory(Follow):
             super().shards(state, frontier).union(*(self.holders(row, state, frontier) for row in self.carried(state)))
         )
 
-    def changes(self, state, start, end):
-        yield from super().changes(state, start, end)
-        carried, beginnings = self.carried(state), self.beginnings(state, start, end)
-        for row in carried.keys() | {step.row for step in beginnings}:
-            begun = sorted((step for step in beginnings if step.row == row), key=lambda step: step.age)
-            shown = carried[row].value if row in carried else None
-            step = carried[row].after if shown else begun[0]
-            while step and (step.is_in(end) or begun and step.age < begun[-1].age):
-                new = step.value if step.owner == self.caller and (shown or step in beginnings) else None
-                yield step, shown, new
-                shown, step = new, step.after
-
-    def beginnings(self, state, start, end):
-        """The steps at which a row may begin to be followed."""
-        stretches = [(shard, start[shard], end[shard]) for shard in start]
-        entered = None
-        for step in self.life_between(("player", self.caller), state, end):
-            if step.op == "arrive" and step.shard not in start:
-                entered = step
-            elif step.op == "depart" and entered:
-                stretches.append((step.shard, entered.position - 1, step.position))
-                entered = None
-        if entered:
-            stretches.append((entered.shard, entered.position - 1, end[entered.shard]))
-        steps = (step for stretch in stretches for step in self.history.owned_between(self.caller, *stretch))
-        return {step for step in steps if step.op != "depart" or step.to in start}
+    def selects(self) -> list[Select]:
+        me, owns = ("player", self.caller), lambda step: step.owner == self.caller
+        aim = Aim("owner", TABLES[1:], owns, self.shown, anchors=[me], owner=me, owns=owns)
+        return [*super().selects(), lambda _: aim]

@@ -4,8 +4,14 @@ import bisect
 import collections
 import json
 import math
+import sys
+from collections.abc import Iterator
+from pathlib import Path
 
 from cluster import COLUMNS, JUMP_SECONDS, ROWS, SKEW_SECONDS, ZONE_METRES, CannotRun, shorten
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from definition import Logs, home_zone
 
 SHARED = COLUMNS * ROWS
 ZONE = ZONE_METRES * 1000
@@ -29,7 +35,7 @@ def zone_of(point):
 
 
 # Every check of these allows some time for a thing to happen, or compares the times of different shards.
-TIMED = {"L1", "A3", "C10", "D5", "G5", "G6", "O10", "T5", "T1 (late pass)", "R7 (W8)", "S8 (W9)"}
+TIMED = {"L1", "A3", "C10", "D5", "G5", "G6", "O10", "T5", "T1 (late pass)", "S8 (W9)"}
 
 
 def present(columns):
@@ -138,6 +144,14 @@ class History:
         for entry in record.log:
             self.replay(entry)
         self.link()
+        self.logs = Logs(
+            stamps=lambda shard: self.shards[shard].stamps,
+            steps=lambda shard, position: self.shards[shard].steps[position],
+            need=lambda shard, position, other: self.shards[shard].needs[position].get(other, 0),
+            life=self.lives.__getitem__,
+            home=lambda row: SHARED if row[0] in ("ware", "dial") else home_zone(row[1], SHARED),
+            state=lambda frontier: {step.row: step for step in self.steps_at(frontier)},
+        )
         self.effects = collections.defaultdict(list)  # By the tag of a call: its changes, and those of its exchange.
         for note in self.notes:
             if note["what"] in ("call", "request", "replied", "returned"):
@@ -271,22 +285,23 @@ class History:
                     (step.age or 0 for step in steps if step.row[1] == note["key"] and step.op != "event"), 0
                 )
 
+    def steps_at(self, frontier: dict[int, int]) -> Iterator[Step]:
+        """The step that made each row what it is."""
+        for number, position in frontier.items():
+            shard = self.shards[number]
+            yield from shard.held[position].values()
+            leaving = shard.leaving[position].values()
+            yield from (s for s in leaving if s.to in frontier and not (s.after and s.after.is_in(frontier)))
+
     def state(self, frontier):
         """The true state: for each table, the step that made each row what it is."""
         tables = collections.defaultdict(dict)
-        for number, position in frontier.items():
-            shard = self.shards[number]
-            leaving = [
-                s
-                for s in shard.leaving[position].values()
-                if s.to in frontier and not (s.after and s.after.is_in(frontier))
-            ]
-            for step in (*shard.held[position].values(), *leaving):
-                other = tables[step.row[0]].setdefault(step.row[1], step)
-                if other is not step:
-                    self.findings.fail(
-                        "R3", f"{step.row} is in two places at {frontier}: by the {step}, and by the {other}"
-                    )
+        for step in self.steps_at(frontier):
+            other = tables[step.row[0]].setdefault(step.row[1], step)
+            if other is not step:
+                self.findings.fail(
+                    "R3", f"{step.row} is in two places at {frontier}: by the {step}, and by the {other}"
+                )
         return tables
 
     def cut(self, time):

@@ -8,6 +8,8 @@ import queries
 from cluster import shunned
 from history import SHARED, present
 
+from definition import Change, Frame, differences
+
 MARGIN = 0.3  # Seconds by which two transactions of different shards must differ to count as one after the other.
 Held = collections.namedtuple(
     "Held", "frontier floors results state shunned edition", defaults=({}, {}, {}, None, None, None)
@@ -130,6 +132,8 @@ class Stream:
             self.fail("S1", f"the frame's end lacks the shards {start.keys() - end.keys()}")
             end = start | end
         state, sections = history.state(frontier), {section["subscription"]: section for section in frame["sections"]}
+        rows = {step.row: step for table in (held.state or {}).values() for step in table.values()}
+        span = Frame(history.logs, rows, start, end, held.floors)
         for id in sorted(results.keys() | sections.keys()):
             section = sections.get(id, {"fresh": False, "ops": []})
             if (
@@ -147,10 +151,12 @@ class Stream:
                     f"subscription {id} requires a role that the connection lacks, and is shown {section['ops'][:1]}",
                 )
             results[id], changes = self.apply(id, results.get(id, {}), section)
+            for what in span.disorder(section["ops"]):
+                self.fail("S1", f"in subscription {id}, {what}")
             if id in frame["ended"]:
                 continue
             if not section["fresh"]:
-                self.compare_changes(id, changes, state, frontier, end)
+                self.compare_changes(id, changes, span, state)
                 self.compare_passing_aims(id, changes, end)
             else:
                 self.compare_writes(id, state, frontier)
@@ -214,17 +220,6 @@ class Stream:
                     f"a committed change came {time - since:.1f} s late, at {end}. The client was told of stalls on {told}. Faults: {faults}",
                 )
 
-    def is_ahead_of_a_column(self):
-        """Whether the client has had a later transaction than a change, which it lacks, of a column that aims it (S6).
-
-        It must also lack an earlier change of what the column stops naming.
-        """
-        held, shards = self.held, self.history.shards
-        latest = max((shards[shard].stamps[at] for shard, at in held.floors.items() if at <= shards[shard].end), default=0)
-        end = {number: bisect.bisect(shard.stamps, latest) - 1 for number, shard in enumerate(shards)}
-        selects = (select for id in held.results for select in self.query(id)[1] if select.path)
-        return any(select.has_last_changes(self.history, held.state, held.frontier, end) for select in selects)
-
     def reset(self, frame, time):
         self.seen[f"resets ({frame['reset']})"] += 1
         shards, retention = self.history.shards, self.history.record.setup["retention"]
@@ -240,77 +235,45 @@ class Stream:
                 self.fail(
                     "S6 (role)", f"{others} are cut, {behind:.1f} s behind, because another query has lost its role"
                 )
-        elif frame["reset"] == "expired" and self.is_ahead_of_a_column():
-            self.seen["resets of a client that was ahead of a column"] += 1
         elif frame["reset"] != "expired" or behind < retention - 0.5 - 2 * self.history.record.skew:
             self.fail(
                 "S6", f"the reset {frame['reset']} for an honest client that is {behind:.1f} s behind, of {retention}"
             )
 
     def apply(self, id, result, section):
-        """The new result, and the changes as (shard, position, op, row, the row afterwards)."""
-        result, changes, last, has_aimed = dict(result) if section["ops"] else result, [], {}, False
+        """The new result, and the changes, each with its shard, position and row."""
+        result, changes = dict(result) if section["ops"] else result, []
         for op in section["ops"]:
             kind, row = op["op"], (op["table"], op["key"])
             cells = {name: value for name, value in op.get("row", {}).items() if name != "id"}
             if kind != "event" and (row in result) == (kind in ("insert", "enter")):
                 self.fail("S3", f"{op} for a row that subscription {id} {'has' if row in result else 'lacks'}")
+            old = result.get(row)
             if kind in ("remove", "leave"):
                 result.pop(row, None)
             elif kind != "event":
                 result[row] = present(result.get(row, {}) | cells)
             if kind in ("enter", "leave"):
-                has_aimed = True
                 continue
-            if has_aimed or section["fresh"] or op["position"] < last.get(op["shard"], 0):
-                self.fail("S1", f"{op} is out of order in subscription {id}")
-            last[op["shard"]] = op["position"]
-            changes.append((op["shard"], op["position"], kind, row, cells if kind == "event" else result.get(row)))
+            if section["fresh"]:
+                self.fail("S1", f"{op} is in the snapshot of subscription {id}")
+            change = Change(kind, None, present(cells)) if kind == "event" else Change(kind, old, result.get(row))
+            changes.append(((op["shard"], op["position"], row), change))
             self.seen["events heard" if kind == "event" else "changes"] += 1
         return result, changes
 
-    def compare_changes(self, id, changes, state, frontier, end):
-        (name, selects), held, history = self.query(id), self.held, self.history
-        due, optional, empty, aimed = {}, set(), set(), False
-        for select in selects:
-            keys = select.named(held.state) & select.named(state)
-            steady = select.named_throughout(history, held.state, held.frontier, end) & keys if select.path else keys
-            aimed |= bool(select.path) and select.named(held.state) != steady
-            for key in [steady, *({key} for key in keys - steady)]:
-                for step, old, new in select.changes(history, held.state, held.frontier, end, key):
-                    if old != new:
-                        op = (
-                            "event"
-                            if step.op == "event"
-                            else "insert"
-                            if old is None
-                            else "remove"
-                            if new is None
-                            else "update"
-                        )
-                        due[change := (step.shard, step.position, op, step.row)] = new
-                        if key is not steady:
-                            optional.add(change)
-                    elif old is not None:
-                        empty.add((step.shard, step.position, "update", step.row))
-        self.seen["frames in which an aiming column changed"] += aimed
-        for *change, value in changes:
-            if (change := tuple(change)) in empty:
-                self.fail("S3 (empty update)", f"{name} {id} got {change}, which alters none of its columns")
-            elif change not in due:
-                self.fail(
-                    "R7" if aimed else "S8" if change[2] == "event" else "S3",
-                    f"{name} {id} got {change}, which is not due",
-                )
-            elif due.pop(change) != value:
-                self.fail("S2", f"{name} {id} got {change} with the wrong value {value}")
-            elif change in optional and name in ("chat", "decrees") and not history.record.skew:
-                self.compare_access(name, change, end)
-        for change in due.keys() - optional:
-            self.fail(
-                "S8" if change[2] == "event" else "S2",
-                f"{name} {id} did not get {change}, from {held.frontier} to {end}",
-            )
+    def compare_changes(self, id: int, changes: list[tuple[tuple, Change]], span: Frame, state: dict) -> None:
+        (name, selects), owed = self.query(id), {}
+        for due, unread in map(span.owed, selects):
+            owed |= due
+            if unread:
+                self.fail("S2", f"{name} {id} reached the shards {unread}, which {span.end} lacks")
+        is_aimed = any(select.path and select.named(self.held.state) != select.named(state) for select in selects)
+        self.seen["frames in which an aiming column changed"] += is_aimed
+        for flaw, verb, what in differences(owed, changes):
+            promise = "S8" if verb == "event" else "S3" if flaw == "extra" else "S2"
+            is_leak = flaw == "extra" and is_aimed
+            self.fail("R7" if is_leak else promise, f"{name} {id}, from {span.start} to {span.end}: {what}")
 
     def compare_writes(self, id, state, frontier):
         """The strong form of S5: a snapshot has a write that left for another zone, and what an exchange's steps wrote."""
@@ -340,7 +303,7 @@ class Stream:
         if name not in ("view", "decrees") or history.record.skew:
             return
         steps = queries.life(history, ("player", self.opening["key"]), held.state, end, held.frontier)
-        heard = {(shard, position) for shard, position, op, _, _ in changes if op == "event"}
+        heard = {key[:2] for key, change in changes if change.verb == "event"}
         for step, following in zip(steps, steps[1:]):
             first, last = (
                 bisect.bisect(history.event_times, time) for time in (step.time + MARGIN, following.time - MARGIN)
@@ -353,18 +316,6 @@ class Stream:
                 is_passed = held.floors.get(event.shard, 0) < event.position <= end.get(event.shard, math.inf)
                 if is_due and is_passed and (event.shard, event.position) not in heard:
                     self.fail("S8 (W9)", f"{name} {id} never heard the {event}, which it was aimed at since the {step}")
-
-    def compare_access(self, name, change, end):
-        """The strong form of R7: nothing of a guild from a time when the player was clearly out of it."""
-        me, time = self.held.state["player"][self.opening["key"]], self.history.shards[change[0]].times[change[1]]
-        steps = list(queries.onward(me, end))
-        around = [step for step in steps if step.time < time - 0.2][-1:] + [
-            step for step in steps if abs(step.time - time) <= 0.2
-        ]
-        if all((step.value or {}).get("guild") != me.value["guild"] for step in around) and me.time < time - 0.2:
-            self.fail(
-                "R7 (W8)", f"{name} got {change}, from a time when the player was not in guild {me.value['guild']}"
-            )
 
     def compare_result(self, id, result, state, frontier, answered):
         name, selects = self.query(id)
