@@ -81,8 +81,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [logic-9](bugs/logic-9-rename-back-ends-timers.md) | Renaming a handler back to an earlier name ended its timers | fixed |
 | [logic-11](bugs/logic-11-cancel-timer-across-the-shared-shard.md) | `ctx.cancelTimer` commits and does nothing between a zone and the shared shard | fixed |
 | [logic-12](bugs/logic-12-request-becomes-handler.md) | A publish could turn a request into a handler while replies were under way | fixed |
-| [clients-1](bugs/clients-1-arguments-in-another-history.md) | Arguments changed their names in another world | partly fixed |
-| [backup-7](bugs/clients-1-arguments-in-another-history.md) | Arguments changed their names in another world | partly fixed |
+| [clients-1](bugs/clients-1-arguments-in-another-history.md) | Arguments changed their names in another world | fixed |
+| [backup-7](bugs/clients-1-arguments-in-another-history.md) | Arguments changed their names in another world | fixed |
 | [clients-2](bugs/clients-2-order-stale-after-publish.md) | Results kept their old order after a publish | fixed |
 | [clients-8](bugs/clients-8-key-renamed.md) | A publish could rename a table's key | fixed |
 | [queries-3](bugs/queries-3-filter-over-two-tables.md) | A filter over two tables went by the first table's type | fixed |
@@ -90,8 +90,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-18](bugs/clients-18-list-item-options-dropped.md) | `.optional()` on a list's item was dropped without a word | fixed |
 | [replication-11](bugs/replication-11-failed-publish-lands-later.md) | A publish that had failed took effect later by itself | fixed |
 | [backup-9](bugs/backup-9-resumed-load-doubles-rows.md) | An interrupted load that was run again doubled rows | fixed |
-| [backup-10](bugs/backup-10-keys-minted-twice.md) | A restored world minted keys that another world of the same past had minted | partly fixed |
-| [backup-2341](bugs/backup-2341-two-backups-give-the-same-keys.md) | The first restores from two backups of one world minted the same keys | partly fixed |
+| [backup-10](bugs/backup-10-keys-minted-twice.md) | A restored world minted keys that another world of the same past had minted | promise withdrawn, and collisions refused |
+| [backup-2341](bugs/backup-2341-two-backups-give-the-same-keys.md) | The first restores from two backups of one world minted the same keys | promise withdrawn, and collisions refused |
 | [logic-2500](bugs/logic-2500-row-is-ticked-twice-at-the-upgrade.md), logic-2480 | A row can be ticked twice in the period of the upgrade from release 0.2 | partly fixed |
 | [backup-29](bugs/backup-29-loaded-key-minted-again.md) | A world minted the key of a row that had come from another grid | fixed |
 | [hooks-1](bugs/hooks-1-late-arrival.md) | A late arrival brings back a player who has gone | fixed |
@@ -129,10 +129,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-551](bugs/hooks-551-banned-player-stays-online.md) | A banned player who keeps dialling is never seen off | fixed |
 | [logic-131](bugs/logic-131-subscribers-see-a-large-owners-steps.md) | Subscribers see the move or deletion of an owner of over 40 MiB in steps | fixed |
 | [logic-180](bugs/logic-180-search-finds-a-row-that-has-left.md) | `ctx.nearby` finds an older version of a row if the newer one is out of reach | fixed |
-| [logic-204](bugs/logic-204-stuffed-table-fails-a-reply.md) | A reply that lists a table which strangers have stuffed ends its exchange halfway | partly fixed |
+| [logic-204](bugs/logic-204-stuffed-table-fails-a-reply.md) | A reply that lists a table which strangers have stuffed ends its exchange halfway | fixed |
 | [logic-322](bugs/logic-322-import-of-a-folder-finds-a-file.md) | An import of `./prices/` got `prices.ts` | fixed |
 | [promises-321](bugs/promises-321-unchanged-cells-are-sent.md) | Two kinds of write that change no column of a query are still sent as updates | fixed |
-| [queries-150](bugs/queries-150-access-ends-by-the-clocks.md) | If clocks disagree, a member hears its guild from before its admission or after its expulsion | partly fixed |
+| [queries-150](bugs/queries-150-access-ends-by-the-clocks.md) | If clocks disagree, a member hears its guild from before its admission or after its expulsion | fixed |
 | [queries-151](bugs/queries-151-joining-zone-has-lost-the-past.md) | A zone that has lost the past joins beyond a pivot, with no reset | fixed |
 | [queries-180](bugs/queries-180-frontier-lacks-the-deleting-zone.md) | A frontier lacks the zone that deleted a newly named row | fixed |
 | [queries-260](bugs/queries-260-zone-is-ahead-of-the-shared-table.md) | A frame shows a zone ahead of the shared version that it used, or part of one version | fixed |
@@ -547,7 +547,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-2190](bugs/backup-2190-unconfirmed-release-doubles-a-load.md) | A load that had failed at its release made its rows twice in a restored world | fixed |
 | [backup-2200](bugs/backup-2200-unconfirmed-job-displaces-a-held-one.md) | Another world's unconfirmed load displaced the one that a restored world held | fixed |
 | [backup-2201](bugs/backup-2201-second-restore-doubles-a-load.md) | A load that failed at its release makes its rows twice in a second restored world | fixed |
-| [backup-2202](bugs/backup-2202-killed-load-swallows-the-next.md) | A load that is killed just after it reports success swallows the next load of its file | open |
+| [backup-2202](bugs/backup-2202-killed-load-swallows-the-next.md) | A load that is killed just after it reports success swallows the next load of its file | fixed |
 | [backup-2191](bugs/backup-2191-released-parts-are-forgotten.md) | A load that failed at its release can make rows twice after a thousand other loads and a restore | fixed |
 | [backup-2340](bugs/backup-2340-restored-world-holds-no-job.md) | A world that was restored to the middle of a load could hold no job, and made its rows twice | fixed |
 | [backup-2342](bugs/backup-2342-unrelated-world-finishes-the-job.md) | A load into an unrelated world made an unfinished load double its rows after a restore | fixed |

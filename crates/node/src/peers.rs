@@ -12,8 +12,8 @@
 //! period on top of both timeouts, so that one stall after another cannot keep its groups electing for ever.
 
 use crate::api::Effect;
-use crate::stamp_clock::StampClock;
-use crate::wire::{Header, Health, Item};
+use crate::stamp_clock::{Reading, StampClock};
+use crate::wire::{Header, Health, Item, Versions};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::fencing::Incarnation;
@@ -60,6 +60,8 @@ struct Link {
     is_blocked: bool,
     unfit_at: Moment,
     incarnation: Incarnation,
+    /// The answer to those in its last header.
+    versions: Versions,
     /// How far its wall clock was behind this node's in its last header.
     lag: Option<Duration>,
     /// When that header came, and its `time`.
@@ -185,11 +187,10 @@ impl Peers {
 
     /// The logical timestamp of a transaction that is made now.
     pub fn stamp(&self) -> Stamp {
-        self.clock.read(self.last_input)
+        self.clock.read(self.last_input).expect("only a writer asks, and it has the clock").stamp
     }
 
-    pub fn on_header(&mut self, from: NodeId, header: &Header) {
-        self.clock.hear(header.clock);
+    pub fn on_header(&mut self, from: NodeId, header: &Header, answer: Versions) {
         let (now, link) = (self.waking, self.links.entry(from).or_default());
         link.hear(now);
         if std::mem::replace(&mut link.incarnation, header.incarnation) != header.incarnation {
@@ -199,7 +200,7 @@ impl Peers {
         link.mutual = link.mutual.max(Moment(now.0.saturating_sub(header.silence.as_micros() as u64)));
         (link.time, link.lag) = (Some((self.last_input, header.time)), Some(self.badge.time - header.time));
         self.undated.push((from, *header));
-        link.health = header.health;
+        (link.health, link.versions) = (header.health, answer);
         self.changed |= std::mem::replace(&mut link.is_blocked, header.is_blocked) != header.is_blocked;
         if header.health != Health::Well {
             link.unfit_at = now;
@@ -425,7 +426,7 @@ impl Link {
         true
     }
 
-    fn send(&mut self, to: NodeId, badge: Badge, now: Moment, clock: Stamp) -> Effect {
+    fn send(&mut self, to: NodeId, badge: Badge, now: Moment, clock: Option<Reading>) -> Effect {
         let Badge {
             time,
             wall,
@@ -451,6 +452,7 @@ impl Link {
             history,
             incarnation,
             map_version,
+            versions: self.versions,
             silence,
             health,
             shares,

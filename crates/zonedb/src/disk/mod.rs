@@ -28,6 +28,7 @@ mod relabel;
 mod repair;
 mod rewrite;
 mod room;
+mod salvage;
 mod scrub;
 mod sums;
 mod tail;
@@ -37,6 +38,7 @@ mod tests;
 pub use folder::Folder;
 pub use medium::Medium;
 pub use repair::{Memory, is_blank};
+pub use salvage::Remains;
 pub use scrub::Scrubber;
 
 use crate::threads;
@@ -385,7 +387,9 @@ fn weight(write: &Write) -> usize {
 fn weight_of(op: &DiskOp) -> usize {
     let bytes = match op {
         DiskOp::Append { records, .. } => records.iter().map(Bytes::len).sum(),
-        DiskOp::State(_, bytes) | DiskOp::Map(bytes) | DiskOp::Incarnations(bytes) => bytes.len(),
+        DiskOp::State(_, bytes) | DiskOp::Map(bytes) | DiskOp::Incarnations(bytes) | DiskOp::Trust(bytes) => {
+            bytes.len()
+        }
         DiskOp::Trim { .. } | DiskOp::Clear(_) => 0,
     };
     size_of::<DiskOp>() + bytes

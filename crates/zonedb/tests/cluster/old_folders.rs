@@ -32,10 +32,15 @@ pub async fn old_cluster() -> (Cluster, UdpSocket) {
     let join = cluster.join();
     cluster.nodes.iter_mut().for_each(|node| node.set("--join", &join));
     cluster.operator = Operator::new(join.split(',').map(Into::into).collect(), crate::harness::ADMIN_TOKEN);
-    let mut tar = Command::new("tar");
-    tar.arg("-xzf").arg(Path::new(FIXTURE).join("folders.tar.gz")).arg("-C").arg(cluster.folder());
-    assert!(tar.status().unwrap().success());
+    unpack(cluster.folder());
     (cluster, held)
+}
+
+/// Puts the fixture's three data folders into `place`.
+pub fn unpack(place: &Path) {
+    let mut tar = Command::new("tar");
+    tar.arg("-xzf").arg(Path::new(FIXTURE).join("folders.tar.gz")).arg("-C").arg(place);
+    assert!(tar.status().unwrap().success());
 }
 
 #[tokio::test]
@@ -65,7 +70,7 @@ async fn folders_of_format_2_open_with_their_rows_timers_call_records_and_game()
     assert_eq!(String::from_utf8_lossy(&dead_letters).matches("\"ring\"").count(), 4);
 }
 
-async fn assert_holds_the_world(cluster: &Cluster) {
+pub async fn assert_holds_the_world(cluster: &Cluster) {
     let calls = std::fs::read(Path::new(FIXTURE).join("calls.json")).unwrap();
     let calls: Vec<Json> = serde_json::from_slice(&calls).unwrap();
     for player in 1..=4 {
@@ -101,7 +106,7 @@ async fn assert_holds_the_world(cluster: &Cluster) {
 async fn connect(cluster: &Cluster, player: u64) -> WebSocketStream<TcpStream> {
     let address = cluster.gateways[0].address;
     let builder = ClientBuilder::new().uri(&format!("ws://{address}/")).unwrap();
-    let protocol = zonedb_protocol::json::SUBPROTOCOL_V1.parse().unwrap();
+    let protocol = zonedb_protocol::json::SUBPROTOCOL.parse().unwrap();
     let builder = builder.add_header("sec-websocket-protocol".parse().unwrap(), protocol).unwrap();
     let mut socket = builder.connect_on(TcpStream::connect(address).await.unwrap()).await.unwrap().0;
     let hello = json!({ "type": "hello", "credential": cluster.jwt(Key(player)), "session": player });
