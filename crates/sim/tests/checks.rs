@@ -66,8 +66,9 @@ impl Scene {
         scene
     }
 
-    fn commit(&mut self, now: Moment, zone: ShardId, change: Change) {
+    fn commit(&mut self, now: Moment, zone: ShardId, change: Change) -> At {
         self.log(now, zone, Some(change), Story { time: wall(now), ..Story::default() });
+        At { shard: zone, position: Position(self.0.logs[usize::from(zone.0)].batches.len() as u64) }
     }
 
     /// A transaction of the first zone that changes no row. Its writer's clock reads `clock`.
@@ -102,7 +103,11 @@ impl Scene {
     }
 
     fn connect(&mut self, now: Moment, token: Option<Token>) {
-        let (credential, floors, answered) = Default::default();
+        self.connect_with_floors(now, token, Frontier::default());
+    }
+
+    fn connect_with_floors(&mut self, now: Moment, token: Option<Token>, floors: Frontier) {
+        let (credential, answered) = Default::default();
         let (session, known) = (SessionId(ME.0), None);
         let hello =
             Hello { credential, session, connection: 0, redirected: false, known, floors, answered, token };
@@ -133,11 +138,22 @@ impl Scene {
 
     /// A frame at the heads of the first two zones.
     fn frame(&mut self, now: Moment, fresh: bool, ops: &[Op]) {
+        self.frame_over(&[0, 1], now, fresh, ops);
+    }
+
+    /// The client subscribes at the heads of the first two zones, and gets these rows.
+    fn watch(&mut self, query: &str, rows: &[Op]) {
+        self.connect(ms(500), None);
+        self.send(ms(500), ClientMessage::Subscribe(subscription(query)));
+        self.frame(ms(510), true, rows);
+    }
+
+    fn frame_over(&mut self, zones: &[usize], now: Moment, fresh: bool, ops: &[Op]) {
         let head = |zone: usize| (ZONES[zone], Position(self.0.logs[zone].batches.len() as u64));
         let mut packed = Vec::new();
         ops.iter().for_each(|op| op.pack(ColumnSet::ALL, &mut packed));
         let sections = vec![Section { subscription: SubscriptionId(1), fresh, ops: Ops(packed.into()) }];
-        let frontier = Frontier::from_iter([0, 1].map(head));
+        let frontier = zones.iter().copied().map(head).collect();
         self.receive(now, ServerMessage::Frame(Frame { frontier, sections, ..Frame::default() }));
     }
 
@@ -258,7 +274,7 @@ fn c7_is_broken_by_a_gift_that_is_logged_twice_or_lands_while_it_is_not_on_its_w
     ] {
         let mut scene = Scene::new(GAME);
         scene.0.logs[0].start.outline.gifts = open.into();
-        (2..).zip(changes).for_each(|(now, change)| scene.commit(ms(now), ZONES[0], change.clone()));
+        (2..).zip(changes).for_each(|(now, change)| _ = scene.commit(ms(now), ZONES[0], change.clone()));
         assert_eq!(scene.breaks(Promise::C7), is_broken, "{changes:?} after {open:?}");
     }
 }
@@ -382,39 +398,156 @@ fn l3_does_not_excuse_a_frame_by_a_stopped_zone_that_its_column_named_only_after
     }
 }
 
-/// One frame passes three changes of a column, of which only the second drops the friend, and then the friend's creation.
-/// The client already had a transaction of the second zone with the logical timestamp `had`.
-fn frame_past_a_lapse(had: Moment, sends_the_change: bool) -> Scene {
+/// One frame passes three changes of a column, of which the second drops the friend at 200 ms and the third names it again
+/// at 300 ms. The friend is `created` at some time. The client already had a transaction of the second zone from `had`.
+fn frame_past_a_lapse(had: u64, created: u64, sends_the_change: bool) -> Scene {
     let mut scene = Scene::new(&GAME.replace("t.key().optional()", "t.list(t.key()).optional()"));
     let friend = player(key_at_home_in(ZONES[0]), ZONES[0]);
     let (key, other) = (friend.id.key().0 as i64, key_at_home_in(ZONES[1]).0 as i64);
     let list = |keys: &[i64]| Value::List(keys.iter().copied().map(Value::Int).collect());
     scene.update(ms(2), 1, [Value::Null, list(&[key])]);
-    scene.commit(had, ZONES[1], Change::Insert(player(Key(2), ZONES[1])));
-    scene.connect(ms(500), None);
-    scene.send(ms(500), ClientMessage::Subscribe(subscription("friend")));
-    scene.frame(ms(510), true, &[]);
-    scene.update(ms(100), 1, [list(&[key]), list(&[key, other])]);
-    scene.update(ms(200), 1, [list(&[key, other]), list(&[other])]);
-    scene.update(ms(300), 1, [list(&[other]), list(&[key])]);
-    scene.commit(ms(400), ZONES[0], Change::Insert(friend.clone()));
-    let (at, id, cells) = (At { shard: ZONES[0], position: Position(6) }, friend.id, friend.cells.view());
+    scene.commit(ms(had), ZONES[1], Change::Insert(player(Key(2), ZONES[1])));
+    scene.watch("friend", &[]);
+    let mut at = None;
+    for (time, old, new) in
+        [(100, &[key][..], &[key, other][..]), (200, &[key, other], &[other]), (300, &[other], &[key])]
+    {
+        scene.update(ms(time), 1, [list(old), list(new)]);
+        if created == time + 50 {
+            at = Some(scene.commit(ms(created), ZONES[0], Change::Insert(friend.clone())));
+        }
+    }
+    let (at, id, cells) = (at.unwrap(), friend.id, friend.cells.view());
     let op = if sends_the_change { Op::Insert { at, id, cells } } else { Op::Enter { id, cells } };
     scene.frame(ms(600), false, &[op]);
     scene
 }
 
 #[test]
-fn s2_excuses_the_changes_of_a_lapsed_key_only_in_a_frame_that_was_forced_past_the_lapse() {
-    for (had, is_broken) in [(ms(3), true), (ms(150), true), (ms(250), false)] {
-        assert_eq!(frame_past_a_lapse(had, false).breaks(Promise::S2), is_broken, "{had:?}");
+fn s2_requires_the_changes_of_a_key_whenever_it_is_named_however_far_ahead_another_shard_is() {
+    for (had, created) in [3, 150, 250, 450].into_iter().flat_map(|had| [(had, 150), (had, 350)]) {
+        assert!(frame_past_a_lapse(had, created, false).breaks(Promise::S2), "{had} {created}");
+        let scene = frame_past_a_lapse(had, created, true);
+        assert!(![Promise::S2, Promise::R1, Promise::R7].into_iter().any(|it| scene.breaks(it)));
     }
 }
 
 #[test]
-fn r7_is_broken_by_a_frame_that_sends_the_changes_of_a_lapsed_key() {
+fn r7_is_broken_by_a_change_from_a_time_when_its_key_was_not_named() {
     for sends_the_change in [true, false] {
-        assert_eq!(frame_past_a_lapse(ms(450), sends_the_change).breaks(Promise::R7), sends_the_change);
+        assert_eq!(frame_past_a_lapse(450, 250, sends_the_change).breaks(Promise::R7), sends_the_change);
+    }
+}
+
+fn moved_to(x: i32) -> Cells {
+    Cells::numbered([Value::Point(Point { x, y: 500 })])
+}
+
+/// The client watches the nearest row to a point, which is its own. That is deleted, and the next one takes two steps.
+/// Returns the scene, the next row, and the places of those three transactions.
+fn the_nearest_is_replaced() -> (Scene, RowId, [At; 3]) {
+    let nearest = "query({}, (q) => q.from(player).within(0.4).of({ x: 0.5, y: 0.5 }).nearest(1))";
+    let mut scene = Scene::new(&format!("{GAME}export const nearest = {nearest};"));
+    let (me, id) = (player(ME, ZONES[0]), player(Key(2), ZONES[0]).id);
+    scene.commit(ms(2), ZONES[0], Change::Insert(Row { id, cells: moved_to(600) }));
+    scene.watch("nearest", &[Op::Enter { id: me.id, cells: me.cells.view() }]);
+    let step = |from, to| Change::Update { id, old: moved_to(from), new: moved_to(to) };
+    let changes = [(100, Change::Delete(me)), (101, step(600, 610)), (102, step(610, 620))];
+    let places = changes.map(|(time, change)| scene.commit(ms(time), ZONES[0], change));
+    (scene, id, places)
+}
+
+/// Bug queries-261.
+#[test]
+fn s2_requires_every_change_of_a_row_that_has_become_the_nearest() {
+    let (_, id, [deleted, first, second]) = the_nearest_is_replaced();
+    let values = [600, 610, 620].map(moved_to);
+    let removal = Op::Remove { at: deleted, id: player(ME, ZONES[0]).id };
+    let enter = |index: usize| Op::Enter { id, cells: values[index].view() };
+    let update = |at, index: usize| Op::Update { at, id, cells: values[index].view() };
+    let (first, second, leave) = (update(first, 1), update(second, 2), Op::Leave { id });
+    for (ops, broken) in [
+        (&[removal, enter(0), first, second][..], None),
+        (&[removal, enter(2)], Some(Promise::S2)),
+        (&[removal, enter(1), second], Some(Promise::S2)),
+        (&[removal, first, second], Some(Promise::S3)),
+        (&[removal, enter(1), first, second], Some(Promise::R1)),
+        (&[enter(0), removal, first, second], Some(Promise::R1)),
+        (&[removal, enter(0), first, leave, enter(1), second], Some(Promise::R4)),
+        (&[removal, enter(0), first, second, leave, enter(2)], Some(Promise::R4)),
+    ] {
+        let (mut scene, ..) = the_nearest_is_replaced();
+        scene.frame(ms(600), false, ops);
+        let promises = [Promise::S1, Promise::S2, Promise::S3, Promise::R1, Promise::R4];
+        assert_eq!(promises.into_iter().find(|it| scene.breaks(*it)), broken, "{ops:?}");
+    }
+}
+
+/// The client's friend is in the second zone, and steps at 50 ms and at `steps_again`. The client's column drops it at 100 ms.
+fn a_friend_is_dropped(steps_again: u64) -> (Scene, RowId, [At; 2]) {
+    let (mut scene, friend) = (Scene::new(GAME), player(key_at_home_in(ZONES[1]), ZONES[1]));
+    let (id, key) = (friend.id, Value::Int(friend.id.key().0 as i64));
+    scene.commit(ms(2), ZONES[1], Change::Insert(friend.clone()));
+    scene.update(ms(3), 1, [Value::Null, key.clone()]);
+    scene.watch("friend", &[Op::Enter { id, cells: friend.cells.view() }]);
+    scene.update(ms(100), 1, [key, Value::Null]);
+    let step = |from, to| Change::Update { id, old: moved_to(from), new: moved_to(to) };
+    let steps = [(50, step(1500, 1510)), (steps_again, step(1510, 1520))];
+    let places = steps.map(|(time, change)| scene.commit(ms(time), ZONES[1], change));
+    (scene, id, places)
+}
+
+#[test]
+fn r7_is_broken_by_a_frame_that_stops_short_of_a_column_and_goes_on_for_long_in_what_it_named() {
+    for (steps_again, is_broken) in [(900, false), (30_000, true)] {
+        let (mut scene, id, places) = a_friend_is_dropped(steps_again);
+        let (values, expulsion) = ([1510, 1520].map(moved_to), scene.0.logs[0].batches.pop().unwrap());
+        scene.frame(
+            ms(31_000),
+            false,
+            &[0, 1].map(|it| Op::Update { at: places[it], id, cells: values[it].view() }),
+        );
+        scene.0.logs[0].batches.push(expulsion);
+        assert_eq!(scene.breaks(Promise::R7), is_broken);
+    }
+}
+
+#[test]
+fn r7_lets_a_dropped_row_leave_only_after_the_frames_last_change() {
+    for removes in [true, false] {
+        let ((mut scene, id, [first, second]), cells) = (a_friend_is_dropped(200), moved_to(1510));
+        let last = if removes { Op::Remove { at: second, id } } else { Op::Leave { id } };
+        scene.frame(ms(600), false, &[Op::Update { at: first, id, cells: cells.view() }, last]);
+        assert_eq!(scene.breaks(Promise::R7), removes);
+    }
+}
+
+/// The client's column names a friend in the third zone at 100 ms, who steps at 200 ms and at 300 ms. The client's hello
+/// claims a `floor` of that zone, and its frame has the steps from `first_sent` on.
+fn a_zone_joins(floor: u64, first_sent: usize) -> Scene {
+    let (mut scene, friend) = (Scene::new(GAME), player(key_at_home_in(ZONES[2]), ZONES[2]));
+    let (id, values) = (friend.id, [2500, 2510, 2520].map(moved_to));
+    scene.commit(ms(2), ZONES[2], Change::Insert(friend));
+    let token = scene.subscribe("friend");
+    scene.update(ms(100), 1, [Value::Null, Value::Int(id.key().0 as i64)]);
+    let mut ops = vec![Op::Enter { id, cells: values[first_sent].view() }];
+    for (index, time) in [200, 300].into_iter().enumerate() {
+        let (old, new) = (values[index].clone(), values[index + 1].clone());
+        let at = scene.commit(ms(time), ZONES[2], Change::Update { id, old, new });
+        ops.extend((index >= first_sent).then(|| Op::Update { at, id, cells: values[index + 1].view() }));
+    }
+    scene.connect_with_floors(ms(500), Some(token), Frontier::from_iter([(ZONES[2], Position(floor))]));
+    scene.frame_over(&[0, 2], ms(600), false, &ops);
+    scene
+}
+
+/// Bug queries-2471.
+#[test]
+fn a_zone_that_joins_brings_every_change_above_its_floor_and_none_below() {
+    for (floor, first_sent) in (1..=3).flat_map(|floor| (0..=2).map(move |first| (floor, first))) {
+        let (scene, first_owed) = (a_zone_joins(floor, first_sent), floor as usize - 1);
+        assert_eq!(scene.breaks(Promise::S2), first_sent > first_owed, "{floor} {first_sent}");
+        assert_eq!(scene.breaks(Promise::R1), first_sent < first_owed, "{floor} {first_sent}");
     }
 }
 
@@ -462,7 +595,7 @@ fn ticks_break_t1(runs: &[(u64, u64, u64)]) -> bool {
     let (mut scene, interval) = (Scene::new(GAME), Interval(1000));
     [2, 3]
         .into_iter()
-        .for_each(|key| scene.commit(ms(key), ZONES[0], Change::Insert(player(Key(key), ZONES[0]))));
+        .for_each(|key| _ = scene.commit(ms(key), ZONES[0], Change::Insert(player(Key(key), ZONES[0]))));
     let first = interval.period_at(wall(ms(1000))).0 - EPOCH.0;
     for &(key, period, time) in runs {
         let (row, delay_micros) = (player(Key(key), ZONES[0]).id, ms(time - period).0);
@@ -502,12 +635,8 @@ fn t3_judges_a_search_although_a_row_outside_its_circle_is_in_two_starting_pictu
 
 /// Whether S6 forbids the reset of a client whose column names a friend and a traveller, and at 200 ms drops the friend
 /// or only `adds` a key. The client has had the second zone up to 450 ms, which then left its frontier.
-/// The friend is `created` at some time, and at 150 ms the traveller `visits` some zone.
-fn forbids_reset_ahead_of_a_column(created: Option<u64>, adds: bool, visits: Option<ShardId>) -> bool {
-    forbids_reset_ahead_of_changes(created, adds, visits, false)
-}
-
-/// The same. If it `undoes` that change, the column is as before from 300 ms on.
+/// The friend is `created` at some time, and at 150 ms the traveller `visits` some zone. If it `undoes` that change of the
+/// column, the column is as before from 300 ms on.
 fn forbids_reset_ahead_of_changes(
     created: Option<u64>,
     adds: bool,
@@ -543,38 +672,21 @@ fn forbids_reset_ahead_of_changes(
         (150, Change::Depart { transit, old: Some(player(traveller, ZONES[0]).cells) })
     }));
     changes.sort_by_key(|(time, _)| *time);
-    changes.into_iter().for_each(|(time, change)| scene.commit(ms(time), ZONES[0], change));
+    changes.into_iter().for_each(|(time, change)| _ = scene.commit(ms(time), ZONES[0], change));
     scene.snapshot(ms(600), "friend", Some(Reset::Expired));
     scene.breaks(Promise::S6)
 }
 
+/// Bug promises-980.
 #[test]
-fn s6_allows_a_reset_of_a_client_that_is_ahead_of_a_column_only_if_it_would_miss_a_change() {
-    assert!(!forbids_reset_ahead_of_a_column(Some(100), false, Some(ZONES[1])));
-    assert!(forbids_reset_ahead_of_a_column(None, false, Some(ZONES[1])));
-}
-
-#[test]
-fn s6_allows_a_reset_for_a_row_that_a_column_named_in_passing_only_if_the_frame_is_forced() {
-    assert!(!forbids_reset_ahead_of_changes(None, true, Some(ZONES[1]), true));
-    assert!(forbids_reset_ahead_of_changes(None, true, None, true));
-    assert!(forbids_reset_ahead_of_changes(None, false, Some(ZONES[1]), true));
-}
-
-#[test]
-fn s6_allows_no_reset_for_a_change_that_came_after_its_column_dropped_the_row() {
-    assert!(forbids_reset_ahead_of_a_column(Some(300), false, Some(ZONES[1])));
-}
-
-#[test]
-fn s6_allows_no_reset_for_a_change_of_a_row_that_its_column_goes_on_naming() {
-    assert!(forbids_reset_ahead_of_a_column(Some(100), true, Some(ZONES[1])));
-}
-
-#[test]
-fn s6_allows_no_reset_of_a_client_that_is_ahead_only_in_a_zone_that_does_not_join() {
-    assert!(forbids_reset_ahead_of_a_column(Some(100), false, None));
-    assert!(forbids_reset_ahead_of_a_column(Some(100), false, Some(ZONES[2])));
+fn s6_allows_no_reset_of_a_client_that_is_ahead_of_a_column() {
+    for created in [None, Some(100), Some(300)] {
+        for visits in [None, Some(ZONES[1]), Some(ZONES[2])] {
+            for (adds, undoes) in [(false, false), (false, true), (true, false), (true, true)] {
+                assert!(forbids_reset_ahead_of_changes(created, adds, visits, undoes));
+            }
+        }
+    }
 }
 
 /// A client follows a friend in the first zone, whose home is the second. At 1 s the friend leaves for the zone `to`,
@@ -597,7 +709,7 @@ fn forbids_reset_after_a_late_commit(to: Option<ShardId>, busy: ShardId, time: u
 }
 
 #[test]
-fn s6_allows_no_reset_for_a_past_that_a_joining_zone_lost_from_before_the_pivot() {
+fn s6_allows_no_reset_for_a_past_that_a_joining_zone_lost_from_before_the_query_reached_it() {
     assert!(!forbids_reset_after_a_late_commit(Some(ZONES[2]), ZONES[2], 2000));
     assert!(forbids_reset_after_a_late_commit(Some(ZONES[2]), ZONES[2], 700));
 }
