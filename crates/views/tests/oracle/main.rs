@@ -17,13 +17,15 @@ mod world;
 
 use judge::Counts;
 use play::Play;
+use rayon::prelude::*;
 use std::time::Duration;
 use zonedb_checker::{History, Rules, Setting, ShardLog, Violation};
 use zonedb_model::{ShardId, Timestamp};
 
 fn first_violation(play: &Play) -> Option<Violation> {
     let (schema, retention) = (play.world.schema.clone(), Duration::from_secs(60));
-    let setting = Setting::new(world::GRID, schema, Rules::Any, retention, Timestamp(0));
+    let mut setting = Setting::new(world::GRID, schema, Rules::Any, retention, Timestamp(0));
+    setting.clock_error += Duration::from_millis(world::SKEW_MAX_MS);
     let log = |(shard, batches): (u16, &Vec<_>)| ShardLog {
         shard: ShardId(shard),
         batches: batches.clone(),
@@ -37,22 +39,27 @@ fn first_violation(play: &Play) -> Option<Violation> {
 fn frames_hold_what_the_definition_says() {
     let seeds = std::env::var("ORACLE_SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").expect("ORACLE_SEEDS is a range");
-    let (mut counts, mut failures) = (Counts::default(), 0);
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
-        let verdicts = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-            let play = Play::run(seed);
-            (judge::judge(&play, &mut counts).err(), first_violation(&play))
-        }));
-        if !matches!(verdicts, Ok((None, None))) {
-            let (evaluator, checker) = verdicts.unwrap_or((Some("a panic".into()), None));
-            println!(
-                "Seed {seed}\n  The evaluator: {}\n  The checker: {checker:?}",
-                evaluator.unwrap_or_default()
-            );
-            failures += 1;
+    let try_seed = |seed| {
+        let (play, mut counts) = (Play::run(seed), Counts::default());
+        match (judge::judge(&play, &mut counts).err(), first_violation(&play)) {
+            (None, None) => Ok(counts),
+            (evaluator, checker) => {
+                Err(format!("The evaluator: {}\n  The checker: {checker:?}", evaluator.unwrap_or_default()))
+            }
         }
-    }
-    println!("{counts:?}");
-    assert_eq!(failures, 0);
-    assert!(counts.entries_between_changes > 0 && counts.joining_shards > 0, "the runs tried too little");
+    };
+    let outcomes = (first.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter().map(|seed| {
+        let outcome = std::panic::catch_unwind(|| try_seed(seed)).unwrap_or(Err("It panicked.".into()));
+        outcome.inspect_err(|what| println!("Seed {seed}\n  {what}")).ok()
+    });
+    let outcomes: Vec<_> = outcomes.collect();
+    let total = |count: fn(&Counts) -> usize| outcomes.iter().flatten().map(count).sum::<usize>();
+    let (changes, optional) = (total(|it| it.changes), total(|it| it.optional_changes));
+    let (entries, joins) = (total(|it| it.entries_between_changes), total(|it| it.joining_shards));
+    println!(
+        "{} frames, {changes} changes ({optional} optional), {entries} entries between them, {joins} joins",
+        total(|it| it.frames)
+    );
+    assert_eq!(outcomes.iter().filter(|it| it.is_none()).count(), 0, "some seeds failed");
+    assert!(entries > 0 && joins > 0, "the runs tried too little");
 }

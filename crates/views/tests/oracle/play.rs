@@ -149,6 +149,7 @@ impl Play {
         for _ in 0..milliseconds {
             let told = self.rig.pass(Duration::from_millis(1), |ask| match ask {
                 Ask::Locate(row) => self.world.locate(*row),
+                Ask::Head(shard) => self.world.ask(*shard, None, ask.clone()),
                 other => panic!("the gateway asked for {other:?}"),
             });
             self.world.now = self.world.now.max(self.rig.now);
@@ -183,6 +184,7 @@ impl Play {
         token.subscriptions.extend(started.map(|id| self.subscriptions[id - 1].clone()));
         token.subscriptions.retain(|it| !frame.ended.contains(&it.id));
         token.subscriptions.sort_by_key(|it| it.id);
+        token.subscriptions.dedup();
         (token.frontier, token.seal) = (frame.frontier.clone(), frame.seal.clone());
         frame
             .frontier

@@ -11,6 +11,8 @@ use zonedb_shard::{Context, Gateways, Limits, Shard};
 
 pub const GRID: Grid = Grid { columns: 4, rows: 1, zone_mm: 512_000 };
 pub const SHARDS: usize = 5;
+/// How far a writer's clock may be ahead.
+pub const SKEW_MAX_MS: u64 = 200;
 /// The rows that have chosen keys have the keys from 1 to this.
 pub const KEYS: u64 = 4;
 
@@ -35,7 +37,7 @@ impl World {
         };
         let shards = (0..SHARDS).map(lead).collect();
         // Clocks that agree give equal timestamps in different shards.
-        let most = [0, 0, 5, 200][random.random_range(0..4)];
+        let most = [0, 0, 5, SKEW_MAX_MS][random.random_range(0..4)];
         Self {
             schema: game.schema.clone(),
             shards,
@@ -104,7 +106,7 @@ impl World {
         _ = self.ask(shard, None, Ask::Call(call));
     }
 
-    fn ask(&mut self, shard: ShardId, awaiting: Option<Receipt>, ask: Ask) -> Result<Answer, Decline> {
+    pub fn ask(&mut self, shard: ShardId, awaiting: Option<Receipt>, ask: Ask) -> Result<Answer, Decline> {
         let request = Request { ticket: 0, shard, awaiting: awaiting.map(Into::into), ask };
         self.lend(shard, |shard, context| shard.request(context, &request).result)
     }
