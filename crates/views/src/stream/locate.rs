@@ -14,15 +14,22 @@ use zonedb_model::{Cells, Position, RowId, ShardId, Sieve, rare};
 
 pub enum Located {
     At(Anchor),
-    /// The row's shards count only from this later time.
+    /// The row's shards do not count yet. At this later time they may, or the row may be in others.
     Later(Time),
     /// The draft lacks a search or a mirror for it, and has noted that.
     Unknown,
 }
 
 impl<'a> Reader<'_, 'a> {
-    /// `cut` has all the shards of the frame's end, as they were at `time`.
-    pub fn locate(&mut self, row: RowId, time: Time, cut: &Cut<'a>) -> Result<Located, Wait> {
+    /// `cut` has all the shards of the frame's end, as they were at `time`. A row that `is_followed` by the selection
+    /// already, in another role, need not wait for its shards to count.
+    pub fn locate(
+        &mut self,
+        row: RowId,
+        is_followed: bool,
+        time: Time,
+        cut: &Cut<'a>,
+    ) -> Result<Located, Wait> {
         cut.work.add(Step::Lookup, 2);
         let (stream, grid) = (self.stream, self.request.mirrors.grid());
         let searches = stream.searches.get(&row).filter(|_| time == Time::END);
@@ -43,7 +50,14 @@ impl<'a> Reader<'_, 'a> {
             }
             counts_from = counts_from.max(self.join(shard, time)?);
         }
-        Ok(if counts_from > time { Located::Later(counts_from) } else { located })
+        if counts_from == time || is_followed {
+            return Ok(located);
+        }
+        let shard = anchor.whereabouts.next_in(row, grid);
+        let later = self.end.marks(shard, cut.at(shard).1, Clue::Row(row)).filter(|(mark, _)| mark.id == row);
+        let moves =
+            later.map(|(_, event)| event).find(|event| Whereabouts::after(event) != anchor.whereabouts);
+        Ok(Located::Later(moves.map_or(counts_from, |event| counts_from.min(Time::of(event)))))
     }
 
     fn trace_from_search(
@@ -116,7 +130,7 @@ impl<'a> Reader<'_, 'a> {
         };
         // The shards in which it may have been, each with a position by which it had left.
         let (mut leads, mut next, mut is_complete) = (vec![found], 0, true);
-        let (mut deleted_in, mut consistent_from) = (home, time);
+        let (mut deleted_in, mut retry) = (home, Time::END);
         while let Some(&(shard, known)) = leads.get(next) {
             next += 1;
             if !self.require(shard, Sieve::of_row(row), time) {
@@ -134,10 +148,6 @@ impl<'a> Reader<'_, 'a> {
             if mirror.head() < known {
                 return Err(Wait::Progress(shard));
             }
-            // A shard that is ahead may have released the row to this one already, so that the cut has it nowhere.
-            if counts_from > time && self.dependency_on(shard) > reached {
-                consistent_from = consistent_from.max(counts_from);
-            }
             let mut lead = |other: ShardId, position| {
                 if leads.iter().all(|(shard, _)| *shard != other) {
                     leads.push((other, mirror.need_at(position, other)));
@@ -147,6 +157,10 @@ impl<'a> Reader<'_, 'a> {
             mirror.transits_of(reached, row).for_each(|it| lead(it.to, reached));
             let mut later = counted_marks(&mirror.history, reached, mirror.head(), Clue::Row(row), cut.work);
             let first = later.find(|(mark, _)| mark.id == row).map(|(_, event)| event);
+            // A shard that is ahead may have released the row to this one already, so that the cut has it nowhere.
+            if counts_from > time && self.dependency_on(shard) > reached {
+                retry = first.map(Time::of).into_iter().fold(retry.min(counts_from), Time::min);
+            }
             let is_first = |(heard, _): &(Position, _)| first.is_none_or(|event| *heard < event.at.position);
             let tombstone = mirror.obituary_after(reached, row).filter(is_first);
             match (tombstone, first.map(|event| (event.kind, event.at.position))) {
@@ -158,9 +172,9 @@ impl<'a> Reader<'_, 'a> {
                 _ => lead(home, reached),
             }
         }
-        Ok(match (is_complete, consistent_from > time) {
+        Ok(match (is_complete, retry != Time::END) {
             (false, _) => Located::Unknown,
-            (true, true) => Located::Later(consistent_from),
+            (true, true) => Located::Later(retry),
             (true, false) => {
                 at(Whereabouts::Gone(last_to_delete(row, &leads, cut).unwrap_or(deleted_in)), None)
             }

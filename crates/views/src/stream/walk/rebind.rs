@@ -265,7 +265,8 @@ impl Walk {
             rare!("gateway: a frame ends early since its columns name many rows");
             return Err(Stop::EndAt(time.stamp));
         }
-        let retry = match reader.locate(row, time, whole_cut(cut, time, reader))? {
+        let is_followed = self.key(row).is_some() || self.aiming.iter().any(|it| it.anchor.row == row);
+        let retry = match reader.locate(row, is_followed, time, whole_cut(cut, time, reader))? {
             Located::At(anchor) => return Ok(Some(anchor)),
             Located::Later(retry) => retry,
             Located::Unknown => Time::END,

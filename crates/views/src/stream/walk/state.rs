@@ -90,7 +90,7 @@ impl Walk {
         }
     }
 
-    fn key(&self, id: RowId) -> Option<usize> {
+    pub(super) fn key(&self, id: RowId) -> Option<usize> {
         self.keys.binary_search_by_key(&id, |it| it.anchor.row).ok()
     }
 
@@ -132,9 +132,9 @@ impl Walk {
     ) -> Result<(), Wait> {
         let (id, spot, [old, new]) = (mark.id, Spot::with(owner), shards_of(event));
         let Some(aiming) = self.aiming.iter().find(|it| it.anchor.row == owner) else { return Ok(()) };
-        let is_beside_owner =
-            aiming.anchor.whereabouts.next_in(owner, cx.reader.request.mirrors.grid()) == event.at.shard;
-        if event.kind == Kind::Emit || event.kind == Kind::Local && is_beside_owner && self.joined.is_empty()
+        let with_owner = aiming.anchor.whereabouts.next_in(owner, cx.reader.request.mirrors.grid());
+        if event.kind == Kind::Emit
+            || event.kind == Kind::Local && event.at.shard == with_owner && self.joined.is_empty()
         {
             return Ok(());
         }
@@ -145,11 +145,12 @@ impl Walk {
         if was_there && mark.to == spot && cx.reader.require(new[1], cx.selection.sieve(), time) {
             self.reach(new[1], time, cx.reader)?;
         }
-        let is_gained =
-            || is_beside_owner && new[0] == new[1] && !is_shown_by_start(id, spot, time, cx.reader);
-        let is_carried = mark.to == spot
-            && new.iter().any(|shard| self.counts_from(*shard, cx.reader) > time)
-            && (was_there || is_gained());
+        let counts = |shard: &ShardId| self.counts_from(*shard, cx.reader) <= time;
+        let is_gained = || {
+            new.iter().all(|it| *it == with_owner || counts(it))
+                && !is_shown_by_start(id, spot, time, cx.reader)
+        };
+        let is_carried = mark.to == spot && !new.iter().all(counts) && (was_there || is_gained());
         if let Some(cells) = event.new.clone().filter(|_| is_carried) {
             rare!("gateway: an owned row is followed into a shard that does not count yet");
             let earlier = self.carried.get(&id).filter(|row| row.is_there_after(time.just_before()));
