@@ -282,9 +282,11 @@ impl Stream {
             rare!("gateway: a frame is cut short");
             // The next frame spans as many changes as should give its busiest query the limit.
             let limit = request.limits.changes_a_frame;
-            let most =
-                draft.parts.iter().map(|part| part.changes).fold(limit / STRIDE_TIMES_LIMIT, usize::max);
-            self.stride = (self.stride.saturating_mul(limit) / most.max(1)).min(u32::MAX as usize);
+            let count = |(shard, after)| end.at(shard).0.history.count(after, end.at(shard).1);
+            let spanned = draft.start.iter().map(count).max().unwrap_or_default();
+            let sent = draft.parts.iter().map(|part| part.changes).max().unwrap_or_default();
+            self.stride =
+                spanned * STRIDE_TIMES_LIMIT * limit / (STRIDE_TIMES_LIMIT * sent).max(limit).max(1);
         }
         let Resolution { mut frontier, anchors, may_shrink } =
             draft.resolution.take().expect("it is finished");

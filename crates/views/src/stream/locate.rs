@@ -130,7 +130,7 @@ impl<'a> Reader<'_, 'a> {
         };
         // The shards in which it may have been, each with a position by which it had left.
         let (mut leads, mut next, mut is_complete) = (vec![found], 0, true);
-        let (mut deleted_in, mut retry) = (home, Time::END);
+        let (mut deleted_in, mut retry, mut next_change) = (home, Time::END, Time::END);
         while let Some(&(shard, known)) = leads.get(next) {
             next += 1;
             if !self.require(shard, Sieve::of_row(row), time) {
@@ -159,8 +159,9 @@ impl<'a> Reader<'_, 'a> {
             let first = later.find(|(mark, _)| mark.id == row).map(|(_, event)| event);
             // A shard that is ahead may have released the row to this one already, so that the cut has it nowhere.
             if counts_from > time && self.dependency_on(shard) > reached {
-                retry = first.map(Time::of).into_iter().fold(retry.min(counts_from), Time::min);
+                retry = retry.min(counts_from);
             }
+            next_change = first.map_or(next_change, |event| next_change.min(Time::of(event)));
             let is_first = |(heard, _): &(Position, _)| first.is_none_or(|event| *heard < event.at.position);
             let tombstone = mirror.obituary_after(reached, row).filter(is_first);
             match (tombstone, first.map(|event| (event.kind, event.at.position))) {
@@ -174,7 +175,7 @@ impl<'a> Reader<'_, 'a> {
         }
         Ok(match (is_complete, retry != Time::END) {
             (false, _) => Located::Unknown,
-            (true, true) => Located::Later(retry),
+            (true, true) => Located::Later(retry.min(next_change)),
             (true, false) => {
                 at(Whereabouts::Gone(last_to_delete(row, &leads, cut).unwrap_or(deleted_in)), None)
             }

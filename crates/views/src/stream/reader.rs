@@ -41,6 +41,10 @@ impl Time {
         self.slot.is_multiple_of(2).then_some(ShardId((self.slot / 2) as u16))
     }
 
+    pub fn just_after(self) -> Self {
+        Self { slot: self.slot.saturating_add(1), ..self }
+    }
+
     pub fn just_before(self) -> Self {
         match self.slot.checked_sub(1) {
             Some(slot) => Self { slot, ..self },
@@ -171,7 +175,7 @@ impl<'a> Reader<'_, 'a> {
             return Err(Wait::Past(shard, time.since()));
         }
         rare!("gateway: a shard counts from later than a query reached it");
-        Ok(Time { slot: seen.slot + 1, ..seen })
+        Ok(seen.just_after())
     }
 
     /// Makes sure that the frame can read a followed row's next change after `time`. Returns the shard of that change,

@@ -23,7 +23,7 @@ use rebind::Aiming;
 use smallvec::SmallVec;
 use state::{Carried, Followed};
 use zonedb_model::planted::Bug;
-use zonedb_model::{FastMap, Rect, RowId, ShardId, Stamp};
+use zonedb_model::{FastMap, FastSet, Rect, RowId, ShardId, Stamp};
 use zonedb_protocol::SubscriptionId;
 
 /// The changes of up to this many keys are found by the index of a history. For more, a pass over their tables is quicker.
@@ -310,8 +310,12 @@ impl Walk {
             }
         }
         request.mirrors.work().add(Price::Change, self.exceptions.len() + self.carried.len());
-        cx.section(&mut self.exceptions).lose_sight_of(|_| true);
+        // The step itself may have given rows to the new owner, and the client has had those.
         let owner = self.binding.target.owner().map(Spot::with);
+        let events = self.events_at(time, cx).into_iter();
+        let gained: FastSet<_> =
+            events.filter(|(mark, _)| Some(mark.to) == owner).map(|(mark, _)| mark.id).collect();
+        cx.section(&mut self.exceptions).lose_sight_of(|row| !gained.contains(&row));
         self.carried.retain(|_, row| Some(Spot::of(Some(&row.cells))) == owner);
         self.base = nothing;
         Ok(())
