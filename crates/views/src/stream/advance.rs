@@ -10,7 +10,7 @@ use crate::{Limits, Mirrors, Want};
 use std::time::Duration;
 use zonedb_model::feed::Since;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Frontier, RowId, ShardId, Stamp, rare};
+use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, rare};
 use zonedb_protocol::{Frame, Ops, Section, SubscriptionId};
 
 /// A frame spans at most this many times its limit on changes of all a shard's changes, whether they concern it or not.
@@ -282,7 +282,10 @@ impl Stream {
             rare!("gateway: a frame is cut short");
             // The next frame spans as many changes as should give its busiest query the limit.
             let limit = request.limits.changes_a_frame;
-            let count = |(shard, after)| end.at(shard).0.history.count(after, end.at(shard).1);
+            let count = |(shard, after): (_, Position)| {
+                let (mirror, upto) = end.at(shard);
+                mirror.history.count(after.max(mirror.history.oldest()), upto)
+            };
             let spanned = draft.start.iter().map(count).max().unwrap_or_default();
             let sent = draft.parts.iter().map(|part| part.changes).max().unwrap_or_default();
             self.stride =
