@@ -189,6 +189,8 @@ impl Walk {
             }
         }
         queue.sort_unstable_by_key(|(time, ..)| std::cmp::Reverse(*time));
+        // Finding its place again costs a turn about this many transactions, so no turn takes fewer.
+        let mut least = 2 * (cx.reader.start.len() + self.joined.len());
         while let Some((time, feed, first)) = queue.pop() {
             let mut events: Events = smallvec::smallvec![first];
             for next in feeds[feed].by_ref() {
@@ -202,8 +204,10 @@ impl Walk {
             if !self.take_transaction(time, events, cx)? {
                 return Ok(Some(time));
             }
-            self.cursor = time;
-            cx.reader.request.check_budget()?;
+            (self.cursor, least) = (time, least.saturating_sub(1));
+            if least == 0 {
+                cx.reader.request.check_budget()?;
+            }
         }
         Ok(None)
     }
