@@ -168,7 +168,7 @@ impl<'a> Reader<'_, 'a> {
         let (oldest, floor) = (mirror.history.oldest(), self.stream.floors.get(shard).unwrap_or_default());
         let lowest = floor.max(self.dependency_on(shard));
         let seen = Time::at(mirror, lowest.max(oldest));
-        if seen <= time {
+        if seen < time {
             return Ok(time);
         }
         if lowest < oldest {

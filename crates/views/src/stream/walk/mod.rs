@@ -22,7 +22,6 @@ use ranking::Loader;
 use rebind::Aiming;
 use smallvec::SmallVec;
 use state::{Carried, Followed};
-use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, FastSet, Rect, RowId, ShardId, Stamp};
 use zonedb_protocol::SubscriptionId;
 
@@ -144,7 +143,7 @@ impl Walk {
             let joins = self.joined.iter().map(|(_, time)| *time).filter(|time| *time > self.cursor);
             let next = self.aiming.iter().map(Aiming::next_time).chain(joins).fold(self.retry, Time::min);
             let time = self.read_before(next, cx)?.unwrap_or(next);
-            if time == Time::END && !self.has_kept_lost_keys() {
+            if time == Time::END && !self.has_planted_binding() {
                 self.find_owned_rows(cx);
                 return Ok(());
             }
@@ -254,13 +253,8 @@ impl Walk {
         before: Option<&Binding>,
         cx: &mut Context,
     ) -> Result<(), Stop> {
-        let (base, after) = (&self.base, &self.binding);
-        let bindings = match after.target {
-            Target::Area(_) if Bug::FramesPassPivots.is_planted() => {
-                Bindings { base, before: base, after: base }
-            }
-            _ => Bindings { base, before: before.unwrap_or(after), after },
-        };
+        let bindings =
+            Bindings { base: &self.base, before: before.unwrap_or(&self.binding), after: &self.binding };
         let mut section = cx.section(&mut self.exceptions);
         section.transaction(time, changes, bindings);
         if section.is_full() { Err(Stop::TooLarge) } else { Ok(()) }

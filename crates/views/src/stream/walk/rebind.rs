@@ -45,10 +45,10 @@ impl Aiming {
         let marks = reader.end.marks(shard, reader.position(shard, time), Clue::Row(row));
         for (_, event) in marks.filter(|(mark, _)| mark.id == row) {
             let next = Anchor::after(event);
-            if next.whereabouts != self.anchor.whereabouts
-                || next.point != self.anchor.point && selection.walks_with().is_some()
-                || columns().any(|(_, column)| alters(event, column))
-            {
+            let rebinds = next.point != self.anchor.point && selection.walks_with().is_some()
+                || next.whereabouts == self.anchor.whereabouts
+                    && columns().any(|(_, column)| alters(event, column));
+            if next.whereabouts != self.anchor.whereabouts || rebinds && !Bug::FramesPassPivots.is_planted() {
                 self.next = Some((Time::of(event), Trace::after(event), next.point));
                 break;
             }
@@ -75,6 +75,9 @@ impl Walk {
         let read = binding.named.iter().flat_map(|named| named.through.iter().copied());
         for row in read.chain(selection.walks_with().map(|(row, _)| row)).chain(binding.target.owner()) {
             let mut aiming = Aiming { anchor: anchor(row), next: None };
+            if walk.aiming.iter().any(|other| other.anchor.row == row) {
+                continue;
+            }
             walk.has_moved |= aiming.look_ahead(cursor, selection, reader);
             walk.aiming.push(aiming);
         }
@@ -218,11 +221,10 @@ impl Walk {
         Ok(followed.into())
     }
 
-    /// Whether the planted bug has kept keys that the walk must drop before the frame ends.
-    pub(super) fn has_kept_lost_keys(&self) -> bool {
-        Bug::ChangesOutlastAccess.is_planted()
-            && self.first_step.is_some()
-            && !self.keys.is_empty()
+    /// Whether a planted bug may have kept an outdated binding, which the walk corrects only at the frame's end.
+    pub(super) fn has_planted_binding(&self) -> bool {
+        (Bug::ChangesOutlastAccess.is_planted() || Bug::FramesPassPivots.is_planted())
+            && self.has_moved
             && self.cursor != Time::END
     }
 
