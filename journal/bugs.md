@@ -92,7 +92,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-9](bugs/backup-9-resumed-load-doubles-rows.md) | An interrupted load that was run again doubled rows | fixed |
 | [backup-10](bugs/backup-10-keys-minted-twice.md) | A restored world minted keys that another world of the same past had minted | promise withdrawn, and collisions refused |
 | [backup-2341](bugs/backup-2341-two-backups-give-the-same-keys.md) | The first restores from two backups of one world minted the same keys | promise withdrawn, and collisions refused |
-| [logic-2500](bugs/logic-2500-row-is-ticked-twice-at-the-upgrade.md), logic-2480 | A row can be ticked twice in the period of the upgrade from release 0.2 | partly fixed |
+| [logic-2500](bugs/logic-2500-row-is-ticked-twice-at-the-upgrade.md), logic-2480 | A row can be ticked twice in the period of the upgrade from release 0.2 | fixed |
 | [backup-29](bugs/backup-29-loaded-key-minted-again.md) | A world minted the key of a row that had come from another grid | fixed |
 | [hooks-1](bugs/hooks-1-late-arrival.md) | A late arrival brings back a player who has gone | fixed |
 | [hooks-2](bugs/hooks-2-old-reports.md) | `onDisconnect` deletes a player who has been playing for 11 s | fixed |

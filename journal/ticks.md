@@ -66,6 +66,27 @@ The profile is flat, with no function over 6%. Two changes made the tuned build,
 - A pass prefetches 32 rows at a time. Cache misses on the table of rows had been 5%.
 - QuickJS frees a hidden class with its last object, and a run leaves no objects. So each run built the classes of its row again, one property at a time. The runtime now keeps specimens alive, which helps calls too.
 
+## The period of an upgrade
+
+Release 0.2 kept only a tick's last run in each zone, and a row took no record over a border. So its data cannot say which rows have had their run in the present period, and T1 allows only one.
+
+| Option | What happened |
+|---|---|
+| Count an old tick as having run for every table, and let rows carry that | Built and undone. A walking player ended other tables' passes ([logic-1481](bugs/logic-1481-walker-ends-a-pass.md)), and deleted rows kept records ([logic-1582](bugs/logic-1582-periods-of-deleted-rows-fill-memory.md)) |
+| Each zone lists its old ticks, sends the list ahead of rows, and leaves out the rows that have crossed a border | Commit 23e19fe7 has it, in about 140 lines. A zone cannot list a tick that it never ran and that the game lacks just then, so [logic-2500](bugs/logic-2500-row-is-ticked-twice-at-the-upgrade.md) remained |
+| Each zone notes when it first runs under this release | Not built. An idle zone may first wake days later, and would skip a period then |
+| **One time for the world, in the map** | `ticks_from`. No `everyRow` runs in a period that began before it, however rows have moved and whatever was published |
+
+A new world's `ticks_from` is zero. The directory gives its own time to a map that has none, once other clocks confirm that time. All servers stop for the upgrade, so every earlier run came before it. Until its node's map has the field, an `everyRow`
+looks again every 500 ms and does not use up its period. An `everyZone` is not held back, because a zone's own last run was always recorded.
+
+The price is that rows miss one period if they had not had its run. A world that 23e19fe7 founded pays it too, although its records are whole: its map does not say which release founded it.
+
+A backup's segments store the field and a restore copies it. Otherwise every restore would look like an upgrade, and cost the rest of a daily tick's period. An earlier release's backup has none, so the restored directory adds its own time.
+
+`postcard` has no optional fields, and a directory's snapshot has commands right behind the map, so the field could not go at the end. A map's version comes first and is never 0, so a leading 0 now announces the field (`model/src/map/encoding.rs`).
+The zones' lists still decode, and are ignored.
+
 ## Checking
 
 T1 and T2 are in the checker. A log cannot show a run that is missing, since idle runs are not logged. So each function of the simulator's game (`--focus ticks`) changes something a fixed number of times,

@@ -37,3 +37,7 @@ If a tick's name has ever changed tables, rows that had not had their run can mi
 ## Review
 
 An independent tester ran six soak tests on real processes, with kills, pauses, backups and restores, on worlds that were new or upgraded from release 0.1 or 0.2. All held. The tester judged the changed tests to be at least as strict as before, and showed logic-2500 on real processes.
+
+## Later
+
+`tick_upgrade.rs` and its list are deleted. No `everyRow` runs in [the period of an upgrade](../ticks.md#the-period-of-an-upgrade) at all, whatever its name.

@@ -1,6 +1,6 @@
 # logic-2500: A row can be ticked twice in the period of the upgrade from release 0.2
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -17,6 +17,10 @@ Only a period that had begun by the upgrade is affected. Release 0.2 allowed bot
 Release 0.2 kept one record for each tick in a zone: the period and the row of its last run. A row took nothing along over a border, and a run at another interval replaced the record.
 
 ## Fix
+
+The map has the time of the upgrade, and no `everyRow` runs in a period that began before it ([Ticks](../ticks.md#the-period-of-an-upgrade)). No later release can undo a second run that release 0.2 made itself.
+
+## The earlier fix, which is deleted
 
 The data does not say whether a row has had its run, so a cure must skip rows that may not have had it. T1 allows that. Skipping the period for every row was considered and not built, since it would end every pass that the upgrade interrupted.
 
@@ -35,17 +39,13 @@ On real processes, with release 0.2 killed, the tester's two players who had cro
 
 ## Test
 
-These are in `crates/shard/tests/shard/ticks.rs`. All but the test of a world that was not upgraded start from checkpoints that commit 501c02f wrote.
-
-- `a_row_that_crossed_a_border_before_an_upgrade_is_not_run_again_in_that_period`, `a_row_is_not_run_again_in_the_same_period_if_its_ticks_interval_changed_before_an_upgrade` and `a_row_that_crossed_a_border_before_an_upgrade_is_left_out_of_that_period_everywhere_and_of_no_other` fail without the fix.
-- `a_period_that_began_while_a_world_was_down_for_its_upgrade_leaves_no_row_out` and `a_world_that_was_not_upgraded_runs_a_row_that_crossed_a_border_before_the_tick_was_published` check that nothing else is skipped.
-- `a_row_that_crossed_a_border_is_not_run_again_if_its_tick_was_unpublished_during_an_upgrade` is expected to fail.
+In `crates/shard/tests/shard/ticks.rs`, `a_row_that_crossed_a_border_is_not_run_again_if_its_tick_was_unpublished_during_an_upgrade` failed with the earlier fix. It and the other tests of upgrades there start from checkpoints that commit 501c02f wrote.
+`the_directory_gives_a_map_of_an_earlier_release_the_time_from_which_rows_are_ticked_once` is in the node's tests.
 
 ## Cost
 
-A row that has ever crossed a border, and that had not had its run when release 0.2 stopped, misses that one period. A zone whose clock is behind leaves it out of the period before too.
-Each entry of the list has one more timestamp, and each zone logs the empty list once, at its first arrival.
+Every row that had not had its run in the period of the upgrade misses that one period.
 
-## Review
+## Review of the earlier fix
 
 An independent tester could not make a new world look upgraded, and found [logic-2580](logic-2580-idle-zone-takes-a-new-tick-for-old.md). The changed tests were judged stricter.

@@ -25,3 +25,7 @@ None. The list commits with the zone's next transaction, so a zone that has no w
 ## Review
 
 An independent tester reran the script, which held in three runs of three. Upgraded idle nodes did not spin, and every row got the old tick and the new one exactly once, through kills, a drain and restores.
+
+## Later
+
+`tick_upgrade.rs` and its list are deleted. No `everyRow` runs in [the period of an upgrade](../ticks.md#the-period-of-an-upgrade) at all, whatever its name.

@@ -81,13 +81,18 @@ pub struct Segment {
     pub logs: Vec<(ShardId, Bytes)>,
     /// By shard: how far the cut of `point` may go. Format 1 has none.
     pub limits: Vec<Limit>,
-    /// A mark that the world's directory had committed. A segment that has none ends before this field.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "unless_ended")]
+    /// A mark that the world's directory had committed. A segment that has none may end before this field.
+    #[serde(deserialize_with = "unless_ended")]
     pub mark: Option<Mark>,
+    /// That of the world's map. A segment of an earlier release ends before this field.
+    #[serde(deserialize_with = "unless_ended")]
+    pub ticks_from: Option<Timestamp>,
 }
 
 /// The frame's checksum has shown that the body is whole, so it can only fail for the lack of this field.
-fn unless_ended<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Mark>, D::Error> {
+fn unless_ended<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(deserializer).unwrap_or(None))
 }
 

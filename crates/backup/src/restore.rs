@@ -25,6 +25,8 @@ pub struct Restored {
     pub world: World,
     /// Nothing that was committed after this time is in the cut.
     pub time: Timestamp,
+    /// That of the world's map. A backup of an earlier release has none.
+    pub ticks_from: Option<Timestamp>,
     /// The version of `game`. No shard has used a later one.
     pub game_version: u64,
     /// The game at that time.
@@ -39,7 +41,8 @@ impl Restored {
     /// The world that `shards` make, which were read from the disks of the cluster with this map. It mends them.
     pub fn salvaged(map: &Map, shards: Vec<Shard>, time: Timestamp, warnings: Vec<String>) -> Self {
         let (world, game_version, game) = (map.world.clone(), map.game_version, Game::clone(&map.game));
-        let mut restored = Self { world, time, game_version, game, shards, warnings };
+        let mut restored =
+            Self { world, time, ticks_from: map.ticks_from, game_version, game, shards, warnings };
         restored.warnings.extend(Shard::mend(&mut restored.shards));
         restored
     }
@@ -47,6 +50,7 @@ impl Restored {
     /// Turns the first map of an empty world into the first map of this one.
     pub fn complete_map(&self, map: &mut Map) {
         (map.game_version, map.game) = (self.game_version, self.game.clone().into());
+        map.ticks_from = self.ticks_from;
         // The shared shard, if there is one, begins beside the first zone.
         map.placements.resize(self.shards.len(), map.placements[0].clone());
         // At version 1 the founders of a shard would begin it empty if none of them had its state.
@@ -205,7 +209,15 @@ impl Backup<'_> {
                         shards.push(Shard::new(world.grid.shared_shard(), world.grid));
                     }
                     warnings.extend(Shard::mend(&mut shards));
-                    return Ok(Restored { world, time: point.time, game_version, game, shards, warnings });
+                    return Ok(Restored {
+                        world,
+                        time: point.time,
+                        ticks_from: segment.ticks_from,
+                        game_version,
+                        game,
+                        shards,
+                        warnings,
+                    });
                 }
                 Err(flaw @ Failure::Flaw(_, Culprit::Base(_))) => _ = failure.get_or_insert(flaw),
                 Err(other @ Failure::Error(_)) => return Err(other),

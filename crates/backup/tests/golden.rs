@@ -54,6 +54,7 @@ fn purses(restored: &Restored) -> Vec<(u64, i64)> {
 
 #[test]
 fn format_1_is_restored() {
+    assert_eq!(restore(&of_format(1), Target::Latest).unwrap().ticks_from, None);
     check_contents(of_format(1));
 }
 

@@ -3,7 +3,7 @@
 use crate::{curve, placement};
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_model::map::{Group, Holds, Map, Member, Placement, World};
-use zonedb_model::{NodeId, Point, ReplicaId, ShardId};
+use zonedb_model::{NodeId, Point, ReplicaId, ShardId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FoundingError {
@@ -36,6 +36,7 @@ pub fn found(world: World, nodes: BTreeMap<NodeId, Member>) -> Result<Map, Found
 
     let mut map = Map {
         version: 1,
+        ticks_from: Some(Timestamp(0)),
         world,
         nodes,
         gateways: BTreeMap::new(),

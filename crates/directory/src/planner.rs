@@ -72,6 +72,8 @@ pub struct Planner {
     dismisses_gateways: bool,
     /// The time that commands are recorded with.
     wall: Timestamp,
+    /// Whether other clocks bear that time out.
+    is_wall_confirmed: bool,
     effects: Vec<Effect>,
 }
 
@@ -100,6 +102,7 @@ impl Planner {
             emptied_at: BTreeMap::new(),
             dismisses_gateways: false,
             wall: Timestamp::default(),
+            is_wall_confirmed: false,
             effects: Vec::new(),
         }
     }
@@ -110,8 +113,8 @@ impl Planner {
     }
 
     /// Tells it the wall clock, before a poll.
-    pub fn set_wall(&mut self, wall: Timestamp) {
-        self.wall = wall;
+    pub fn set_wall(&mut self, wall: Timestamp, is_confirmed: bool) {
+        (self.wall, self.is_wall_confirmed) = (wall, is_confirmed);
     }
 
     pub fn on_node_report(&mut self, now: Moment, report: NodeReport) {
@@ -170,6 +173,10 @@ impl Planner {
             self.next_round = now + ROUND_EVERY;
             if edits.is_empty() {
                 edits.extend(self.place_shared_shard_afresh(now, map));
+            }
+            if map.ticks_from.is_none() && self.is_wall_confirmed {
+                rare!("planner: the map of an earlier release is given the time from which rows are ticked");
+                edits.push(Edit::TicksFrom(self.wall));
             }
             edits.extend(self.leases(now, map));
             edits.extend(self.surveyor.plan(now, map, &self.news));

@@ -14,6 +14,7 @@ pub fn context() -> Context {
     let placement = Placement { replicas, leaving: vec![], writer: NodeId(1), newest: ReplicaId(3) };
     let map = Map {
         version: 1,
+        ticks_from: None,
         world: World { history: HistoryId(1), grid, replicas: 3, retention: Duration::from_secs(60) },
         nodes: BTreeMap::new(),
         gateways: BTreeMap::new(),

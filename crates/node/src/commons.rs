@@ -29,6 +29,8 @@ use zonedb_shard::{Context, SharedTables};
 pub struct Loaded {
     pub version: u64,
     pub game: Arc<Game>,
+    /// That of the node's map.
+    pub ticks_from: Option<Timestamp>,
     /// The game's logic, behind the rules for sharing the thread. A publish begins with no debts.
     pub scheduler: Scheduler,
 }
@@ -44,6 +46,7 @@ impl Loaded {
         self.scheduler.begin(shard, work);
         Context {
             wall,
+            ticks_from: self.ticks_from,
             game_version: self.version,
             schema: &self.game.schema,
             logic: &mut self.scheduler,

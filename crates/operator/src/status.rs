@@ -324,6 +324,7 @@ mod tests {
             Placement { replicas: vec![(replica, id)], leaving: vec![], writer: id, newest: replica };
         let map = Arc::new(Map {
             version: 1,
+            ticks_from: None,
             world: World { history: HistoryId(1), grid, replicas: 1, retention: Duration::ZERO },
             nodes: [(id, Member::new("node", "machine", Holds::Both))].into(),
             gateways: BTreeMap::new(),

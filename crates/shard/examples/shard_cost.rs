@@ -64,6 +64,7 @@ fn measure(players: u64) {
     };
     let mut context = Context {
         wall: Timestamp(1 << 50),
+        ticks_from: None,
         game_version: 1,
         schema: &schema,
         logic: &mut Walk,

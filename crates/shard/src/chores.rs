@@ -28,11 +28,7 @@ pub fn next_deadline(state: &State, writer: &Writer, wall: Timestamp) -> Option<
     let is_waiting = !state.books.parked.is_empty() || !state.books.detained.is_empty();
     let parked = is_waiting.then(|| writer.detours.next_deadline(wall));
     let delayed = writer.lines_aside.next_deadline(wall);
-    let upgrade = state.has_old_ticks_to_list().then_some(wall);
-    [errand, timer, delayed, writer.ticks.next_deadline(wall), leases, parked, upgrade]
-        .into_iter()
-        .flatten()
-        .min()
+    [errand, timer, delayed, writer.ticks.next_deadline(wall), leases, parked].into_iter().flatten().min()
 }
 
 pub fn tick(state: &mut State, writer: &mut Writer, context: &mut Context, gateways: &dyn Gateways) {

@@ -68,10 +68,7 @@ impl Transaction<'_> {
                 self.close_gifts(*position, owners, needs);
                 Cause::Upkeep
             }
-            Content::OldTicks(old) => {
-                self.learn_old_ticks(old);
-                Cause::Upkeep
-            }
+            Content::OldTicks(_) => Cause::Upkeep,
             Content::Came(owner) => {
                 self.stop_withholding(*owner);
                 Cause::Upkeep

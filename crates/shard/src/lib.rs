@@ -57,7 +57,6 @@ mod tick_health;
 mod tick_pace;
 mod tick_past;
 mod tick_turns;
-mod tick_upgrade;
 mod ticks;
 mod timer_gaps;
 mod timers;

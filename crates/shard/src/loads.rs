@@ -111,7 +111,6 @@ impl Transaction<'_> {
             |key: &Key| key.is_minted() && key.minted_count(id).is_none_or(|count| count < minted);
         for row in load.rows.iter().filter_map(|row| Some(RowId::new(row.table, row.key.filter(may_be_old)?)))
         {
-            self.rule_out_old_ticks();
             self.note(Note::Trail(row, Some(trail.clone())));
         }
     }

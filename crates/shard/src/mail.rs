@@ -8,7 +8,7 @@
 //! it is the first that has not been taken, and one counts as taken only if it is older than the taking.
 
 use crate::papers::Papers;
-use crate::tick_upgrade::OldTick;
+use crate::ticks::OldTick;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -60,7 +60,7 @@ pub enum Content {
         owners: Vec<RowId>,
         needs: Frontier,
     },
-    /// An earlier release may have run these ticks for the rows that come after this.
+    /// Only earlier releases sent this, and it is ignored.
     OldTicks(Vec<OldTick>),
 }
 

@@ -260,7 +260,6 @@ impl Transaction<'_> {
         plan.following.into_iter().for_each(|errand| self.queue_following(errand));
         plan.detained.into_iter().for_each(|(row, to)| self.detain(row, to));
         for (to, rows) in plan.departures {
-            self.tell_old_ticks(to);
             let rows = rows.into_iter().map(|row| self.depart(row, to, schema)).collect();
             self.post(to, Content::Bundle { rows, origin: plan.origin });
         }
@@ -365,7 +364,6 @@ impl Transaction<'_> {
             self.note(Note::Pointer(id, None));
         }
         if self.state.rows.contains_key(&id) || !id.key().is_minted() {
-            self.rule_out_old_ticks();
             self.note(Note::Trail(id, Some(papers.trail.clone().into())));
         } else {
             self.drop_trail(&papers.trail);

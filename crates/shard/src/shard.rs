@@ -15,7 +15,6 @@ use crate::sizes::MoveBudgets;
 use crate::state::{Note, State};
 use crate::tail::Tail;
 use crate::tick_health::TickHealth;
-use crate::tick_upgrade::list_old_ticks;
 use crate::ticks::{Ticks, run_start_hooks};
 use crate::timers::Agenda;
 use crate::transaction::Transaction;
@@ -47,6 +46,8 @@ const STAMP_MAX: Stamp = Stamp(3 << 62);
 /// What a writer is lent for each input. `game_version`, `schema` and `logic` must be of one published game.
 pub struct Context<'a> {
     pub wall: Timestamp,
+    /// No `everyRow` runs in a period that began before this time, and none runs while it is unknown.
+    pub ticks_from: Option<Timestamp>,
     pub game_version: u64,
     pub schema: &'a Schema,
     pub logic: &'a mut dyn Logic,
@@ -100,8 +101,6 @@ pub struct Writer {
     pub followed_game: u64,
     pub ticks: Ticks,
     pub tick_health: TickHealth,
-    /// The shards to which this writer has sent the present `Books::old_ticks`.
-    pub told_old_ticks: BTreeSet<ShardId>,
     pub borders: Option<Box<Borders>>,
     pub lease_watch: LeaseWatch,
     pub detours: Detours,
@@ -327,7 +326,6 @@ impl Shard {
             followed_game: 0,
             ticks: Ticks::default(),
             tick_health: TickHealth::default(),
-            told_old_ticks: BTreeSet::new(),
             borders: None,
             lease_watch: LeaseWatch::new(&self.state),
             detours: Detours::of(&self.state),
@@ -661,7 +659,6 @@ impl Shard {
         self.meet_game(context.game_version);
         self.follow_game(context.game_version, context.schema);
         let (state, writer) = self.writing();
-        list_old_ticks(state, writer, context.wall, context.schema);
         chores::chase_strays(state, writer, context);
         !writer.ticks.is_starting(context.wall) || run_start_hooks(state, writer, context)
     }

@@ -16,8 +16,8 @@ use crate::payers::Payer;
 use crate::sessions::Earlier;
 use crate::shared::UploadProgress;
 use crate::tick_past::Past;
-use crate::tick_upgrade::OldTick;
 use crate::ticks::LastRun;
+use crate::ticks::OldTick;
 use crate::timers::Timer;
 use serde::{Deserialize, Serialize};
 use std::collections::hash_map::Entry;
@@ -109,9 +109,6 @@ pub struct Books {
     /// For each of `ticks`, by its index: the tables for whose rows it has ever run, each with its last interval there.
     #[serde(skip)]
     pub tick_tables: FastMap<(usize, TableId), Interval>,
-    /// The ticks that an earlier release has run, here or where rows have come from. It is set before any tick takes effect or any row arrives.
-    #[serde(skip)]
-    pub old_ticks: Option<Vec<OldTick>>,
     /// The jobs that are never dropped from `loads`, because they may be run again. Each is with the digest of its rows.
     #[serde(skip)]
     pub jobs: FastMap<u64, u64>,
@@ -214,6 +211,7 @@ pub enum Note {
     TickTable((usize, TableId), Option<Interval>),
     Gift((Position, RowId), Option<Gift>),
     Landings(Position, Option<Frontier>),
+    /// Only earlier releases wrote this, and it is ignored.
     OldTicks(Option<Vec<OldTick>>),
     Job(u64, Option<u64>),
     KeyHistory(KeyHistory),
@@ -444,7 +442,6 @@ impl Books {
         notes.extend(self.withheld.iter().map(|(owner, count)| Note::Withheld(*owner, Some(*count))));
         notes.extend(self.tick_pasts.iter().map(|(index, past)| Note::TickPast(*index, Some(past.clone()))));
         notes.extend(self.tick_tables.iter().map(|(at, interval)| Note::TickTable(*at, Some(*interval))));
-        notes.extend(self.old_ticks.clone().map(|old| Note::OldTicks(Some(old))));
         notes.extend(self.detained.keys().map(|row| Note::Detained(*row, Some(()))));
         notes.extend(self.expected.keys().map(|it| Note::Expected(*it, Some(()))));
         notes.extend(self.gifts.iter().map(|(at, gift)| Note::Gift(*at, Some(*gift))));
@@ -486,7 +483,7 @@ impl Books {
             Note::EarlyReleased(row, slot) => self.release_early(row, slot)?,
             Note::TickPast(at, new) => Undo::Note(Note::TickPast(at, put(&mut self.tick_pasts, at, new))),
             Note::TickTable(at, new) => Undo::Note(Note::TickTable(at, put(&mut self.tick_tables, at, new))),
-            Note::OldTicks(new) => Undo::Note(Note::OldTicks(replace(&mut self.old_ticks, new))),
+            Note::OldTicks(_) => Undo::Note(Note::OldTicks(None)),
             Note::TickPeriodOver(index, interval) => self.end_tick_period(index, interval)?,
             Note::HeldJob(..) => Undo::Note(note),
             Note::Job(job, new) => Undo::Note(Note::Job(job, put(&mut self.jobs, job, new))),

@@ -22,9 +22,6 @@ use zonedb_model::{RowId, Timestamp};
 const NEAR: Duration = Duration::from_secs(10);
 /// A row takes this many spans of periods along.
 const SPANS_MAX: usize = 8;
-/// Stands in for an interval that an earlier release did not record. Any would do, since a period is known by its start,
-/// and a zone compares that with the periods of the interval that its game has then.
-pub const UNKNOWN_INTERVAL: Interval = Interval(1);
 
 /// When one tick may have run a row that has lately arrived.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,10 +78,10 @@ impl Transaction<'_> {
         let books = &self.state.books;
         let mut turns =
             if let Some(Entry::Turns(turns)) = order.remove(&Slot::Turns) { turns } else { Vec::new() };
-        let have_run = books.ticks.iter().enumerate().filter_map(|(index, last)| {
-            let unknown = || books.has_unrecorded_table(index, row.table()).then_some(UNKNOWN_INTERVAL);
-            Some((&last.name, books.tick_tables.get(&(index, row.table())).copied().or_else(unknown)?))
-        });
+        let have_run =
+            books.ticks.iter().enumerate().filter_map(|(index, last)| {
+                Some((&last.name, *books.tick_tables.get(&(index, row.table()))?))
+            });
         let declared = schema.ticks().filter_map(|tick| match tick.schedule {
             Schedule::EveryRow(interval, table) if table == row.table() => Some((&tick.name, interval)),
             _ => None,

@@ -17,7 +17,6 @@ use crate::shared::SharedTables;
 use crate::state::{Books, Note, State, Undo};
 use crate::tick_pace::Pace;
 use crate::tick_past::Past;
-use crate::tick_turns::UNKNOWN_INTERVAL;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -46,6 +45,10 @@ pub struct LastRun {
     pub(crate) row: RowId,
 }
 
+/// What logs and checkpoints of format 4 say of a tick that release 0.2 ran. It is only decoded, since `Context::ticks_from`
+/// rules out all those periods.
+pub type OldTick = (String, Option<TableId>, Timestamp, Timestamp);
+
 /// A writer's schedule for the functions of the game that it runs.
 #[derive(Default)]
 pub struct Ticks {
@@ -71,7 +74,7 @@ struct Tick {
     period: Option<Timestamp>,
     pass: Pass,
     pace: Pace,
-    /// When a run was last unserved. The pass goes on from that row.
+    /// When a run was last unserved, or waited for `Context::ticks_from`. The pass goes on from that row.
     unserved_at: Option<Timestamp>,
 }
 
@@ -176,8 +179,9 @@ impl Tick {
         }
     }
 
-    /// Lists the rows to run in the period that contains `wall`, but for those that an earlier writer has run.
-    fn begin_pass(&mut self, state: &State, writer: &mut Writer, wall: Timestamp) {
+    /// Lists the rows to run in the period that contains `wall`, but for those that an earlier writer has run. An earlier
+    /// release may have run any row in a period that began before `ticks_from`.
+    fn begin_pass(&mut self, state: &State, writer: &mut Writer, wall: Timestamp, ticks_from: Timestamp) {
         let (mut period, interval) = (self.interval.period_at(wall), self.interval.duration());
         if self.pass.turns.len() > 1 {
             // A clock that has gone back a little must not start this pass in a period that the last one has left.
@@ -188,6 +192,14 @@ impl Tick {
             writer.tick_health.on_begun(&self.name, wall - (began + interval), interval, wall);
         }
         let mut rows = match self.table {
+            Some(_) if period < ticks_from => {
+                if ticks_from > wall + interval {
+                    let why =
+                        "it waits, because the clock has gone back to before the world's upgrade".into();
+                    writer.tick_health.on_ended::<()>(&self.name, Err(why), interval, wall);
+                }
+                Vec::new()
+            }
             Some(table) => writer.indexes.of_table(state, table).iter().copied().collect(),
             None => vec![RowId::of_zone(state.id)],
         };
@@ -257,8 +269,12 @@ impl Tick {
             if self.due(context.wall) > context.wall || context.must_wait(state, Entry::Tick(&self.name)) {
                 return count;
             }
+            if self.table.is_some() && context.ticks_from.is_none() {
+                self.unserved_at = Some(context.wall);
+                return count;
+            }
             if self.pass.rows.is_empty() {
-                self.begin_pass(state, writer, context.wall);
+                self.begin_pass(state, writer, context.wall, context.ticks_from.unwrap_or_default());
             }
             self.pass.advanced = context.wall;
             if count % ROWS_PREFETCHED == 0 {
@@ -272,9 +288,7 @@ impl Tick {
             if let Some(row) = self.next_row(state, context.wall).filter(is_here) {
                 // The clock may have been set back since the pass began, and no run comes before its period.
                 let wall = self.period.map_or(context.wall, |period| period.max(context.wall));
-                if !state.had_turn_elsewhere(row, &self.name, self.interval, wall)
-                    && !state.had_turn_unrecorded(row, &self.name, self.interval, wall)
-                {
+                if !state.had_turn_elsewhere(row, &self.name, self.interval, wall) {
                     let before = writer.tail.bytes();
                     Transaction::new(state, writer, wall).run_tick(context, self, row);
                     self.pace.charge(writer.tail.bytes() - before, context.wall);
@@ -370,17 +384,9 @@ impl Transaction<'_> {
         if let Some(index) = pass.record {
             self.note(Note::TickContinued(index, row));
         } else {
-            self.rule_out_old_ticks();
             let is_over = |last: &LastRun| last.name == *name && (last.period != period || last.row >= row);
             if let Some(index) = self.state.books.ticks.iter().position(is_over) {
                 self.note(Note::TickPeriodOver(index, *interval));
-            }
-            if let Some(index) = self.state.books.tick_index(name) {
-                // An earlier release may have made the last run, which is then the only record of its table.
-                let table = self.state.books.ticks[index].row.table();
-                if self.state.books.has_unrecorded_table(index, table) {
-                    self.note(Note::TickTable((index, table), Some(UNKNOWN_INTERVAL)));
-                }
             }
             self.note(Note::TickRan(LastRun { name: name.clone(), period, row }));
             pass.record = self.state.books.tick_index(name);
@@ -411,13 +417,6 @@ impl Books {
     /// Where a tick is in `ticks`, if it has ever taken effect here.
     pub(crate) fn tick_index(&self, name: &str) -> Option<usize> {
         self.ticks.iter().position(|last| last.name == name)
-    }
-
-    /// Whether the last run of the tick at this index was for a row of a table that `tick_tables` lacks. Earlier releases
-    /// did not keep that record.
-    pub(crate) fn has_unrecorded_table(&self, index: usize, table: TableId) -> bool {
-        let row = self.ticks[index].row;
-        row.table() == table && !row.is_zone() && !self.tick_tables.contains_key(&(index, table))
     }
 
     /// The periods in which a run of this tick for this row may have taken effect here.

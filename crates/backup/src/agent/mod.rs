@@ -658,8 +658,14 @@ impl Agent {
             self.note_point(point);
         }
         let (logs, limits) = (std::mem::take(&mut self.logs), limits.unwrap_or_default());
-        let segment =
-            Segment { catalog: self.catalog.clone(), point, logs, limits, mark: self.marks.committed };
+        let segment = Segment {
+            catalog: self.catalog.clone(),
+            point,
+            logs,
+            limits,
+            mark: self.marks.committed,
+            ticks_from: self.map.ticks_from,
+        };
         self.upload(Object::Segment(self.next_segment, Arc::new(segment)));
         (self.next_segment, self.log_bytes) = (self.next_segment + 1, 0);
     }

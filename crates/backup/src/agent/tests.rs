@@ -38,6 +38,7 @@ impl Rig {
         let resumption = Backup::resume(&store, &world).unwrap();
         let map = Map {
             version: 1,
+            ticks_from: None,
             world,
             nodes: (1..=3).map(|id| (NodeId(id), Member::new("", "", Holds::Both))).collect(),
             gateways: BTreeMap::new(),

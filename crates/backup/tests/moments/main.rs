@@ -23,6 +23,10 @@ fn check(rig: &Rig) -> Restored {
         assert_eq!(rig.restore(Target::At(*time)).unwrap().time, *time);
     }
     let (status, latest) = (rig.agent.status(), rig.restore(Target::Latest).unwrap());
+    let mut map = rig.agent.map().clone();
+    map.ticks_from = Some(Timestamp(0));
+    latest.complete_map(&mut map);
+    assert_eq!(map.ticks_from, rig.agent.map().ticks_from);
     assert!(status.is_current(), "{status:?}");
     assert_eq!((status.newest, moments.last()), (Some(latest.time), Some(&latest.time)));
     latest

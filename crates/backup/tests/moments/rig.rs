@@ -101,6 +101,7 @@ impl Rig {
             Placement { replicas: Vec::new(), leaving: Vec::new(), newest: ReplicaId(1), writer: NODE };
         let map = Map {
             version: 1,
+            ticks_from: Some(Timestamp(7)),
             world,
             nodes: [(NODE, Member::new("", "", Holds::Both))].into(),
             gateways: BTreeMap::new(),
@@ -207,7 +208,14 @@ impl Rig {
         let (shard, log) = &mut self.shards[usize::from(zone)];
         input(
             shard,
-            &mut Context { wall: self.wall, game_version, schema, logic: &mut Sowing, shared: None },
+            &mut Context {
+                wall: self.wall,
+                ticks_from: None,
+                game_version,
+                schema,
+                logic: &mut Sowing,
+                shared: None,
+            },
         );
         while let Some(batch) = shard.seal() {
             shard.commit(batch.last());

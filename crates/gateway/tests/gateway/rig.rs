@@ -116,6 +116,7 @@ impl Rig {
         let gateways = served().map(|(_, id)| id).chain(self.is_listed.then_some(GatewayId(1)));
         let map = Map {
             version: self.map_version,
+            ticks_from: None,
             world: World { history: HISTORY, grid, replicas: 1, retention: Duration::from_secs(60) },
             nodes: BTreeMap::from([(NODE, Member::new("node", "machine", Holds::Both))]),
             gateways: gateways.map(|id| (id, GatewayEntry::from(id.0.to_string()))).collect(),

@@ -3,7 +3,7 @@
 use super::{GatewayEntry, Group, Map, Member, Placement, Share};
 use crate::command::Command;
 use crate::schema::Game;
-use crate::{GatewayId, HistoryId, NodeId, ShardId};
+use crate::{GatewayId, HistoryId, NodeId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -39,6 +39,8 @@ pub enum Edit {
     Game(Arc<Game>),
     /// It changes nothing in the map. The directory adds it to its record of commands.
     Command(Command),
+    /// It changes only a map that has no such time.
+    TicksFrom(Timestamp),
 }
 
 impl Delta {
@@ -95,6 +97,7 @@ impl Map {
             Edit::Region(zone, shares) if shares.is_empty() => _ = self.regions.remove(&zone),
             Edit::Region(zone, shares) => _ = self.regions.insert(zone, shares),
             Edit::Command(_) => {}
+            Edit::TicksFrom(time) => _ = self.ticks_from.get_or_insert(time),
             Edit::Game(game) => {
                 self.game_version += 1;
                 self.game = game;

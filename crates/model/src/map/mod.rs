@@ -1,21 +1,29 @@
 //! The directory's picture of the cluster. Every server keeps a copy, and carries on with an old one.
 
 mod changes;
+mod encoding;
 
 pub use changes::{Atlas, Delta, Edit, MapUpdate};
 
 use crate::schema::Game;
-use crate::{GatewayId, Grid, HistoryId, NodeId, ReplicaId, SessionId, ShardId};
+use crate::{GatewayId, Grid, HistoryId, NodeId, ReplicaId, SessionId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// `encoding.rs` writes its first two fields, and then those that are derived here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Map {
     /// Rises by one with each change. The first is 1.
+    #[serde(skip)]
     pub version: u64,
+    /// No `everyRow` runs in a period that began before this time, because an earlier release may have run it and kept no
+    /// record. It is zero in a new world. An earlier release's map has none until the directory adds it, and none runs until then.
+    #[serde(skip)]
+    pub ticks_from: Option<Timestamp>,
     pub world: World,
     pub nodes: BTreeMap<NodeId, Member>,
     pub gateways: BTreeMap<GatewayId, GatewayEntry>,

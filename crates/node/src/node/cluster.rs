@@ -257,10 +257,11 @@ impl Node {
 
     fn load_game(&mut self) {
         let map = self.commons.map();
-        let (version, game) = (map.game_version, map.game.clone());
+        let (version, game, ticks_from) = (map.game_version, map.game.clone(), map.ticks_from);
         // A node that has been told to hold only the directory serves the shards that it has, until they have moved.
         let has_shards = || map.placements.iter().any(|it| it.nodes().any(|node| node == self.commons.me()));
         let is_needed = self.commons.config.holds != Holds::Directory || has_shards();
+        self.commons.game.iter_mut().for_each(|loaded| loaded.ticks_from = ticks_from);
         if !is_needed {
             (self.cluster.load_failure, self.cluster.taking_up) = (None, None);
         } else if self.cluster.game_tried != version {
@@ -274,7 +275,7 @@ impl Node {
             match loaded {
                 Ok(logic) => {
                     let scheduler = Scheduler::new(logic, self.commons.now);
-                    self.commons.game = Some(Loaded { version, game, scheduler });
+                    self.commons.game = Some(Loaded { version, game, ticks_from, scheduler });
                     self.commons.index_shared_again();
                 }
                 Err(error) => {

@@ -66,7 +66,7 @@ impl Replica {
         else {
             return None;
         };
-        planner.set_wall(node.wall);
+        planner.set_wall(node.wall, node.is_time_confirmed());
         let next = planner.poll(node.now, directory.map());
         for effect in planner.effects().collect::<Vec<_>>() {
             match effect {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use zonedb_model::backup::{BackupOrder, BackupResponse, Mark, Piece, StagedPiece, Tip};
 use zonedb_model::map::Map;
 use zonedb_model::operator::{Order, Response, Role};
-use zonedb_model::{HistoryId, Position, ShardId, Stamp};
+use zonedb_model::{HistoryId, Position, ShardId, Stamp, Timestamp, codec};
 use zonedb_node::{CheckpointJob, Recovered};
 use zonedb_shard::Shard;
 
@@ -244,4 +244,26 @@ fn a_mark_never_falls_and_outlasts_a_restart() {
             survey(rig, node).directory.is_some_and(|it| it.marks == marks)
         });
     }
+}
+
+#[test]
+fn the_directory_gives_a_map_of_an_earlier_release_the_time_from_which_rows_are_ticked_once() {
+    let mut scene = Scene::new();
+    assert_eq!(scene.map.ticks_from, Some(Timestamp(0)));
+    let (rig, old) = (&mut scene.rig, Map { ticks_from: None, ..scene.map });
+    // Such a map is stored without the 0 before its version and the `None` after it.
+    let stored = [&[1], &codec::encode(&old)[3..]].concat();
+    assert_eq!(codec::decode(&stored), Ok(old.clone()));
+
+    let wall = |rig: &Rig| Timestamp(1_800_000_000_000_000 + rig.now.0);
+    let times = |rig: &Rig| [0, 1, 2].map(|node| rig.hosts[node].node.as_ref()?.map()?.ticks_from);
+    let before = wall(rig);
+    rig.order(0, Order::Found(Box::new(old)));
+    rig.until("every node has the time", ms(5000), |rig| times(rig).iter().all(Option::is_some));
+    let first = times(rig)[0];
+    assert!((Some(before)..=Some(wall(rig))).contains(&first));
+    (0..3).for_each(|node| rig.hosts[node].crash());
+    (0..3).for_each(|node| rig.restart(node));
+    rig.run(ms(5000));
+    assert_eq!(times(rig), [first; 3]);
 }

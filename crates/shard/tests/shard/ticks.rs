@@ -6,7 +6,7 @@ use std::time::Duration;
 use zonedb_model::log::{Cause, Fate};
 use zonedb_model::request::Ask;
 use zonedb_model::ticks::Interval;
-use zonedb_model::{ColumnId, Position, ShardId, Value, codec};
+use zonedb_model::{ColumnId, Position, ShardId, Timestamp, Value, codec};
 use zonedb_shard::Shard;
 
 const A: ShardId = SHARDS[0];
@@ -601,10 +601,10 @@ fn a_row_that_moves_while_its_tick_is_gone_or_changed_is_not_run_again_in_the_sa
 fn upgrade(world: &mut World, shard: ShardId, intervals: &[Interval]) {
     let mut checkpoint = world.zone(shard).follower.image().encode().to_vec();
     let tables = intervals.iter().map(|it| codec::encode(&((0_usize, player(1).table()), Some(*it))).len());
-    let old_ticks = codec::encode(&Some(Vec::<()>::new())).len();
     // They are the last notes, and one byte before each says which kind of note it is.
-    checkpoint.truncate(checkpoint.len() - tables.chain([old_ticks]).map(|bytes| bytes + 1).sum::<usize>());
+    checkpoint.truncate(checkpoint.len() - tables.map(|bytes| bytes + 1).sum::<usize>());
     world.start_from(Shard::restore(shard, GRID, &checkpoint).unwrap());
+    world.ticks_from = Some(world.wall + Duration::from_micros(1));
 }
 
 #[test]
@@ -681,7 +681,7 @@ const CROSSED: [&[u8]; 2] =
 fn upgraded(checkpoints: &[&[u8]]) -> (World, u64) {
     let mut world = world("");
     world.wall = world.wall + Duration::from_secs(7);
-    world.game_version = 3;
+    (world.game_version, world.ticks_from) = (3, Some(world.wall));
     for (shard, checkpoint) in SHARDS.into_iter().zip(checkpoints) {
         world.start_from(Shard::restore(shard, GRID, checkpoint).unwrap());
     }
@@ -723,10 +723,15 @@ fn a_row_that_crossed_a_border_before_an_upgrade_is_left_out_of_that_period_ever
 }
 
 #[test]
-fn a_period_that_began_while_a_world_was_down_for_its_upgrade_leaves_no_row_out() {
+fn no_row_is_run_until_the_time_of_the_upgrade_is_known_and_no_later_period_is_lost_by_that() {
     let (mut world, _) = upgraded(&CROSSED);
-    world.wall = world.wall + Duration::from_secs(3600);
+    world.ticks_from = None;
     publish(&mut world, WAGE);
+    pass(&mut world, 3_600_000);
+    assert_eq!([counts(&world, A), counts(&world, B)], [[1], [1]]);
+    // The node's map comes late, in the period after that of the upgrade.
+    world.ticks_from = Some(Timestamp(world.wall.0 - 3_600_000_000));
+    pass(&mut world, 500);
     assert_eq!([counts(&world, A), counts(&world, B)], [[2], [2]]);
 }
 
@@ -740,27 +745,43 @@ fn a_world_that_was_not_upgraded_runs_a_row_that_crossed_a_border_before_the_tic
     assert_eq!(counts(&world, B), [1]);
 }
 
-/// Bug logic-2580: an idle zone took the ticks of the first game that woke it for those of release 0.2.
 #[test]
-fn an_idle_zone_notes_its_game_at_an_upgrade_and_runs_a_later_tick_for_every_row() {
+fn only_ticks_of_rows_skip_the_period_of_an_upgrade() {
     let (mut world, _) = upgraded(&CROSSED);
-    let wall = world.wall;
-    if world.zone(B).writer.next_deadline(wall).is_some_and(|due| due <= wall) {
-        world.tick(B);
-    }
-    assert_eq!(world.zone(B).writer.next_deadline(wall), None);
-    publish(&mut world, &WAGE.replace("export const ", "export const new_"));
-    assert_eq!(counts(&world, B), [2]);
+    let whole = "export const whole = everyZone(3_600_000, (ctx) => ctx.all(thing).forEach(({ id }) => add(ctx, id, 10)));";
+    publish(&mut world, &format!("{whole}{}", WAGE.replace("export const ", "export const new_")));
+    assert_eq!(counts(&world, B), [11]);
+    pass(&mut world, 3_600_000);
+    assert_eq!(counts(&world, B), [22]);
 }
 
-/// What is left of logic-2500.
 #[test]
-#[should_panic(expected = "logic-2500")]
+fn a_tick_says_that_it_waits_if_the_clock_is_far_behind_the_time_of_the_upgrade() {
+    let (mut world, _) = upgraded(&CROSSED);
+    world.ticks_from = Some(world.wall + Duration::from_secs(86_400));
+    publish(&mut world, WAGE);
+    assert!(troubles(&mut world)[0].ends_with("before the world's upgrade"));
+}
+
+/// The checkpoint ends with the note by which format 4 listed the ticks of release 0.2.
+#[test]
+fn a_checkpoint_that_lists_old_ticks_still_opens() {
+    const OLD_TICKS: u8 = 48;
+    let mut world = world(WAGE);
+    world.join(A, A);
+    let image = world.zone(A).follower.image().encode();
+    let mut checkpoint = image.to_vec();
+    codec::append(&(OLD_TICKS, Some(vec![("wage", Some(0u8), 300u64, 400u64)])), &mut checkpoint);
+    assert_eq!(Shard::restore(A, GRID, &checkpoint).unwrap().image().encode(), image);
+}
+
+/// Bug logic-2500.
+#[test]
 fn a_row_that_crossed_a_border_is_not_run_again_if_its_tick_was_unpublished_during_an_upgrade() {
     let (mut world, key) = upgraded(&CROSSED);
     world.call(key, "move", &[middle(B)]).unwrap();
     publish(&mut world, WAGE);
-    assert_eq!(counts(&world, B), [1], "logic-2500: paid twice in the period of the upgrade");
+    assert_eq!(counts(&world, B), [1], "paid twice in the period of the upgrade");
 }
 
 /// Bug logic-1481.
@@ -786,6 +807,8 @@ fn walk_into_a_pass_after_an_upgrade(is_unpublished_meanwhile: bool) {
     world.call(builder, "build", &[middle(B)]).unwrap();
     publish(&mut world, &format!("{houses}{rent}"));
     upgrade(&mut world, A, &[Interval(3_600_000)]);
+    // No row runs in the period of the upgrade, so the pass is that of the next.
+    pass(&mut world, 3_600_000);
     if is_unpublished_meanwhile {
         publish(&mut world, houses);
     }
@@ -797,7 +820,7 @@ fn walk_into_a_pass_after_an_upgrade(is_unpublished_meanwhile: bool) {
     world.keep_busy(B, 60);
     world.fail_over(B);
     world.wait(1);
-    assert_eq!(counts(&world, B).iter().sum::<i64>(), 2);
+    assert_eq!(counts(&world, B).iter().sum::<i64>(), 3);
 }
 
 /// Bug logic-1582.

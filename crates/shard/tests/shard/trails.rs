@@ -29,7 +29,8 @@ fn commit(shard: &mut Shard) -> usize {
 #[test]
 fn a_move_of_an_owner_stays_bounded_however_many_zones_it_has_walked_through() {
     let (schema, wall, key) = (game::schema(), Timestamp(1 << 50), Key(1));
-    let mut context = Context { wall, game_version: 1, schema: &schema, logic: &mut Game, shared: None };
+    let mut context =
+        Context { wall, ticks_from: None, game_version: 1, schema: &schema, logic: &mut Game, shared: None };
     let start = |zone| {
         let mut shard = Shard::new(zone, GRID);
         shard.lead(Limits { carried_bytes: CARRIED_BYTES, ..Limits::default() }, 0);

@@ -25,7 +25,8 @@ fn upload_rows(world: &mut World, shard: &mut Shard, counts: &[(&str, u64)], bas
         tables.push(table.id);
         edits.extend((1..=count).map(|key| (RowId::new(table.id, Key(key)), Some(cells.clone()))));
     }
-    let mut context = Context { wall: *wall, game_version: 1, schema, logic: &mut **logic, shared: None };
+    let mut context =
+        Context { wall: *wall, ticks_from: None, game_version: 1, schema, logic: &mut **logic, shared: None };
     let send = |part| {
         let request = Request { ticket: 0, shard: shard.id(), awaiting: None, ask: Ask::Upload(part) };
         shard.request(&mut context, &request).result

@@ -98,6 +98,7 @@ pub struct World {
     pub gateways: Vec<GatewayId>,
     pub gateways_ignore_kicks: bool,
     /// That of whichever writer is given an input next.
+    pub ticks_from: Option<Timestamp>,
     pub game_version: u64,
     /// The openings of leases that were declined, and have not been answered since.
     declined: Vec<Presence>,
@@ -123,6 +124,7 @@ impl World {
             clock_error: Duration::ZERO,
             gateways: vec![],
             declined: vec![],
+            ticks_from: Some(Timestamp(0)),
             game_version: 1,
             schema: game::schema(),
             logic: Box::new(Game),
@@ -162,6 +164,7 @@ impl World {
     pub fn lend(&mut self, shard: ShardId, input: impl FnOnce(&mut Shard, &mut Context)) {
         let mut context = Context {
             wall: self.wall,
+            ticks_from: self.ticks_from,
             game_version: self.game_version,
             schema: &self.schema,
             logic: &mut *self.logic,
@@ -173,6 +176,7 @@ impl World {
     pub fn request(&mut self, request: &Request) -> Held {
         let mut context = Context {
             wall: self.wall,
+            ticks_from: self.ticks_from,
             game_version: self.game_version,
             schema: &self.schema,
             logic: &mut *self.logic,
