@@ -70,3 +70,11 @@ and answers the first message with a `Goodbye` of `Protocol`, on which every lib
 
 **JSON clients of another history.** The edge packs their arguments itself, for its gateway's history, and used to lift the gateway's refusal with a `Ping` of its own. It now tells that gateway that the client knows no history, and
 ends the token's subscriptions that have arguments in the same record. A flag in that record would have worked too, but the gateway would then have had a second rule.
+
+## Games that release 0.1 compiled
+
+Such a game was spared the sandbox's later checks, by a flag that went through five files. Refusing every such game would have stopped worlds whose game breaks no rule, and most break none. So it now runs by today's rules.
+Each of those only turns a result into an error, at the load or in a run, and the error of a load says to publish again.
+
+That release stored no list of its handlers' parameters, so the next publish has to run the old game to learn how pending timers are packed. It does so without sealing the game, or a game that keeps state would have had its timers' arguments
+swapped by the very publish that corrects it. A game that calls `Function` as it loads cannot be run even so, and the changelog says what to do.

@@ -2,10 +2,8 @@
 //
 // Once sealed, nothing that outlives a call can change, time and chance come from the host, and
 // built-ins that loop without yielding pay for their work in advance. `dates.js` has run before this.
-//
-// A game that release 0.1 published has passed that release's checks, and is spared those that came later.
 
-(function sandbox({ random, log, charge, glance, thrown, classOf, isFromFirstRelease }) {
+(function sandbox({ random, log, charge, glance, thrown, classOf }) {
   const { apply, construct, ownKeys, getPrototypeOf, getOwnPropertyDescriptor, defineProperty } = Reflect;
   const { freeze, isFrozen } = Object;
   const TypedArray = getPrototypeOf(Uint8Array);
@@ -165,7 +163,7 @@
     }
     const entries = kind === mapClass ? mapEntries : kind === setClass ? setValues : undefined;
     const isConstant = entries || kind === regExpClass || plain.includes(kind) || typeof value === "function";
-    if (!isConstant && !isFromFirstRelease) {
+    if (!isConstant) {
       const tag = Object.prototype.toString.call(value).slice(8, -1);
       throw new TypeError(`${name} holds a ${tag}, which could change between calls: keep state in a table`);
     }
@@ -173,14 +171,14 @@
     return entries ? apply(entries, value, []) : [];
   }
 
-  function freezeAll(name, root, moduleClass, takesEntries = true) {
+  function freezeAll(name, root, moduleClass) {
     const pending = [root];
     while (pending.length) {
       const value = pending.pop();
       if (!isObject(value) || frozen.has(value)) continue;
       frozen.add(value);
       pending.push(getPrototypeOf(value));
-      for (const item of freezeOne(name, value, moduleClass)) if (takesEntries) pending.push(item);
+      for (const item of freezeOne(name, value, moduleClass)) pending.push(item);
       for (const key of ownKeys(value)) {
         const property = getOwnPropertyDescriptor(value, key);
         pending.push(property.value, property.get, property.set);
@@ -189,7 +187,7 @@
   }
 
   removeWhatOutlivesACall();
-  if (!isFromFirstRelease) removeWhatEscapesTheChecks();
+  removeWhatEscapesTheChecks();
   askTheHost();
   meterBuiltIns();
   const inherited = Object.getOwnPropertyNames(Object.prototype).filter((name) => name !== "__proto__");
@@ -232,10 +230,6 @@
     ];
     const moduleClass = classOf(library);
     const builtIns = [globalThis, function* () {}, iterators.map(getPrototypeOf), library];
-    const freezeGlobals = () =>
-      freezeAll("a global variable or a built-in", builtIns, moduleClass, !isFromFirstRelease);
-    // Release 0.1 began with these, and did not look into their maps and sets.
-    if (isFromFirstRelease) freezeGlobals();
     for (const [name, read] of kept.splice(0)) {
       let value;
       try {
@@ -246,7 +240,7 @@
       freezeAll(name, value, moduleClass);
     }
     for (const name of Object.keys(exports)) freezeAll(`\`${name}\``, exports[name], moduleClass);
-    freezeGlobals();
+    freezeAll("a global variable or a built-in", builtIns, moduleClass);
 
     if (!cursors.length && !buffers.length) return undefined;
     return function rewind() {

@@ -103,20 +103,17 @@ pub(crate) struct Converter {
     tag: Name,
     /// The class and the prototype of `{}`.
     plain: (qjs::JSClassID, Option<JsObject>),
-    /// Release 0.1 read an object's own properties, and ignored any that it inherits.
-    ignores_inherited: bool,
     _specimens: Vec<JsObject>,
 }
 
 impl Converter {
-    pub fn new(cx: &Cx, ignores_inherited: bool) -> JsResult<Self> {
+    pub fn new(cx: &Cx) -> JsResult<Self> {
         let name = |name| Atom::from_str(cx.clone(), name);
         let empty = Object::new(cx.clone())?;
         Ok(Self {
             plain: (class_of(&empty), empty.get_prototype()),
             _specimens: specimens(cx, ["x", "y"].into_iter())?,
             cx: cx.clone(),
-            ignores_inherited,
             vetted: Cell::new(None),
             items: Scratch::default(),
             fields: Scratch::default(),
@@ -263,7 +260,7 @@ impl Converter {
         };
         let values: Values =
             self.fields.collect(object.keys().filter_map(|name| name.and_then(&mut read).transpose()))?;
-        if object.get_prototype() != self.plain.1 && !self.ignores_inherited {
+        if object.get_prototype() != self.plain.1 {
             // A getter of its class, or a field that it inherits, is not among an object's own keys.
             let unread =
                 shape.fields.iter().filter(|(_, field)| values.iter().all(|(id, _)| *id != field.id));

@@ -95,10 +95,6 @@ impl Engine {
         self.save();
     }
 
-    pub fn is_from_first_release(&self) -> bool {
-        self.program.is_from_first_release
-    }
-
     /// Runs a step of loading the game, under the limits for that.
     pub fn prepare<T>(&self, steps: i64, step: impl FnOnce() -> JsResult<T>) -> Result<T, String> {
         let mut watchdog = Watchdog::start(self.heap.arena.region(), budget::LOAD_TIME)
@@ -175,7 +171,6 @@ impl Engine {
 
     fn load(&self, prelude: Option<&str>) -> JsResult<(JsObject, String, Option<Function<'static>>)> {
         let natives = context::for_sandbox(&self.cx, self.budget.clone())?;
-        natives.set("isFromFirstRelease", self.is_from_first_release())?;
         let set_up = |code: &str| {
             let mut options = EvalOptions::default();
             options.filename = Some("sandbox".into());

@@ -93,7 +93,7 @@ pub fn compile(sources: &Sources, previous: Option<&Game>) -> Result<Game, Strin
 
 /// A handler's newest name is the one that was added last, even if some earlier game had it too.
 fn introduce_handlers(declared: &mut declare::Declared, previous: &Game) {
-    let Some(Ok((_, old))) = (declared.handlers.len() > 1).then(|| start(previous)) else { return };
+    let Some(Ok(old)) = (declared.handlers.len() > 1).then(|| examine(previous)) else { return };
     for handler in declared.handlers.iter().filter(|new| old.handlers.iter().all(|old| old.name != new.name))
     {
         declared.signatures.introduce_handler(&handler.name);
@@ -105,14 +105,14 @@ fn lineage_of(game: &Game) -> Lineage {
         return lineage;
     }
     // A schema does not list handlers, so only running the game finds their parameters.
-    let signatures = start(game).map_or_else(|_| Signatures::of(game), |(_, declared)| declared.signatures);
+    let signatures = examine(game).map_or_else(|_| Signatures::of(game), |declared| declared.signatures);
     Lineage { signatures, has_rounded_floats: !game.program.is_empty() }
 }
 
 /// The handlers of `old` that `new` would fail or misread the messages and timers of, each with why.
 pub fn broken_handlers(old: &Game, new: &Game) -> Vec<(String, String)> {
     // There is nothing to compare with before the first game, or if another version of zonedb compiled it.
-    let (Ok((_, old)), Ok((_, new))) = (start(old), start(new)) else { return Vec::new() };
+    let (Ok(old), Ok(new)) = (examine(old), examine(new)) else { return Vec::new() };
     let check = |old: declare::Handler| {
         let why =
             migrate::handler_may_follow(&old, new.handlers.iter().find(|new| new.name == old.name)).err()?;
@@ -148,9 +148,21 @@ fn start(game: &Game) -> Result<(Engine, declare::Declared), String> {
     start_within(game, budget::LOAD_STEPS)
 }
 
+/// What a game declares. It is not sealed, so this also reads a stored game that keeps state and may no longer run.
+fn examine(game: &Game) -> Result<declare::Declared, String> {
+    start_with(game, Some(""), budget::LOAD_STEPS).map(|(_, declared)| declared)
+}
+
 fn start_within(game: &Game, steps: i64) -> Result<(Engine, declare::Declared), String> {
+    start_with(game, None, steps)
+}
+
+fn start_with(game: &Game, prelude: Option<&str>, steps: i64) -> Result<(Engine, declare::Declared), String> {
     let (program, lineage) = program::unpack(&game.program)?;
-    let engine = Engine::start_with(program, None, steps)?;
+    let engine = Engine::start_with(program, prelude, steps).map_err(|why| match lineage {
+        Some(_) => why,
+        None => format!("{why} (release 0.1 compiled this game: correct it, and publish it again)"),
+    })?;
     let has_rounded_floats = lineage.as_ref().map(|lineage| lineage.has_rounded_floats);
     let signatures = lineage.unwrap_or_default().signatures;
     let mut declared = declare::read(&engine.description, &game.schema, signatures, Purpose::Load)?;

@@ -16,9 +16,6 @@ pub(crate) struct Program {
     /// These are stored after the [`Lineage`], if there are any.
     #[serde(skip)]
     pub links: Links,
-    /// Release 0.1 compiled it and accepted it, so it runs by that release's rules.
-    #[serde(skip)]
-    pub is_from_first_release: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,7 +45,7 @@ pub(crate) fn unpack(bytes: &[u8]) -> Result<(Program, Option<Lineage>), String>
     let foreign = |_| "the game was not compiled by this version of zonedb: publish it again".to_owned();
     let (mut program, rest): (Program, _) = postcard::take_from_bytes(bytes).map_err(foreign)?;
     if rest.is_empty() {
-        return Ok((Program { is_from_first_release: true, ..program }, None));
+        return Ok((program, None));
     }
     let (lineage, rest) = postcard::take_from_bytes(rest).map_err(foreign)?;
     if !rest.is_empty() {
@@ -67,12 +64,7 @@ impl Program {
         for (name, text) in &sources.files {
             modules.insert(name.clone(), stateless::enforce(name, strip::strip(name, text)?)?);
         }
-        Ok(Self {
-            entry: sources.entry.clone(),
-            modules,
-            links: sources.links.clone(),
-            is_from_first_release: false,
-        })
+        Ok(Self { entry: sources.entry.clone(), modules, links: sources.links.clone() })
     }
 
     pub fn resolve(&self, from: &str, import: &str) -> Option<String> {
@@ -109,12 +101,7 @@ impl Bundle {
     pub fn new(sources: &Sources) -> Result<Self, String> {
         let strip = |(name, text): (&String, &String)| Ok((name.clone(), strip::strip(name, text)?));
         let modules = sources.files.iter().map(strip).collect::<Result<_, String>>()?;
-        Ok(Self(Program {
-            entry: sources.entry.clone(),
-            modules,
-            links: sources.links.clone(),
-            is_from_first_release: false,
-        }))
+        Ok(Self(Program { entry: sources.entry.clone(), modules, links: sources.links.clone() }))
     }
 
     /// The name of the module that `import` means in the module `from`.

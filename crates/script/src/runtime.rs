@@ -217,7 +217,7 @@ impl Bindings {
         let ticks = schema.ticks().map(|tick| Ok((tick.name.clone(), routine(&tick.name, &[])?)));
         let tables: Vec<_> = schema.tables.iter().map(table).collect::<JsResult<_>>()?;
         Ok(Self {
-            convert: Converter::new(cx, engine.is_from_first_release())?,
+            convert: Converter::new(cx)?,
             budget: engine.budget.clone(),
             table_indexes: tables.iter().map(|bound| bound.export.clone()).zip(0..).collect(),
             tables,

@@ -64,9 +64,32 @@ fn a_program_that_declares_another_schema_does_not_load() {
     crate::assert_says(zonedb_script::load(&game), &["does not declare the schema"]);
 }
 
-/// Release 0.1 accepted each of these, and a publish now refuses it.
+/// The game as release 0.1 stored it, with nothing after the program's modules, and with a line that only it accepted.
+fn of_release_0_1(line: &str, source: &str) -> Game {
+    let room = format!("globalThis.{}", "x".repeat(line.len() + 1));
+    let game = crate::compile(&format!("{room}; {source}"), None).unwrap();
+    let mut game = crate::soundness::with_code_changed(game, &room, line);
+    type Program = (String, Vec<(String, String, Vec<(u32, u32, u32)>)>);
+    let (_, rest) = postcard::take_from_bytes::<Program>(&game.program).unwrap();
+    game.program = game.program.slice(..game.program.len() - rest.len());
+    game
+}
+
 #[test]
-fn it_runs_by_the_rules_under_which_it_was_published() {
+fn one_that_no_longer_loads_says_what_to_do_and_its_timers_keep_their_arguments_in_the_next() {
+    let paid = "export const paid = handler({ gold: t.u8(), gems: t.u8() }, (ctx, { gold, gems }) => console.log(gold, gems));";
+    let old = of_release_0_1("globalThis.SEASON = new Date(5)", paid);
+    crate::assert_says(zonedb_script::load(&old), &["holds a Date", "release 0.1", "publish it again"]);
+    let reordered = paid.replace("gold: t.u8(), gems: t.u8()", "gems: t.u8(), gold: t.u8()");
+    let mut world = World::of(&crate::compile(&reordered, Some(&old)).unwrap());
+    world.run(RowId::default(), Entry::Handler("paid"), &Cells::numbered([7, 1].map(Value::Int))).unwrap();
+    assert_eq!(world.zone.log, ["7 1"]);
+    assert_eq!(zonedb_script::broken_handlers(&old, &crate::compile("", Some(&old)).unwrap()).len(), 1);
+}
+
+/// Release 0.1 accepted each of these. Each must now fail, and none may give another result.
+#[test]
+fn it_runs_by_the_same_rules_as_any_other_game() {
     for (constant, use_it) in [
         ("globalThis.SEASON = new Date(5)", "SEASON.getTime()"),
         ("globalThis.MEMO = new WeakMap([[Math, 5]])", "MEMO.get(Math)"),
@@ -75,16 +98,9 @@ fn it_runs_by_the_rules_under_which_it_was_published() {
         ("globalThis.hurt = new Function('n', 'return n + 2')", "hurt(3)"),
         ("", "ctx.insert(hero, Object.assign(Object.create({ level: 2 }), { at: { x: 1, y: 1 } })) && 5"),
     ] {
-        let room = format!("globalThis.{}", "x".repeat(constant.len() + 1));
-        let text = format!("{room}; export const go = call(hero, {{}}, (ctx) => {use_it});");
-        let mut game =
-            crate::soundness::with_code_changed(crate::compile(&text, None).unwrap(), &room, constant);
-        let by_new_rules = zonedb_script::load(&game).and_then(|_| World::of(&game).call("go", []));
-        assert!(by_new_rules.is_err(), "{constant}");
-        // That release stored nothing after the program's modules.
-        type Program = (String, Vec<(String, String, Vec<(u32, u32, u32)>)>);
-        let (_, rest) = postcard::take_from_bytes::<Program>(&game.program).unwrap();
-        game.program = game.program.slice(..game.program.len() - rest.len());
-        assert_eq!(World::of(&game).call("go", []), Ok(Value::Int(5)), "{constant}");
+        let game =
+            of_release_0_1(constant, &format!("export const go = call(hero, {{}}, (ctx) => {use_it});"));
+        let outcome = zonedb_script::load(&game).and_then(|_| World::of(&game).call("go", []));
+        assert!(outcome.is_err(), "{constant}");
     }
 }
