@@ -25,6 +25,9 @@ done
 
 compile -target:library -out:"$out/ZoneDb.dll" -recurse:'Runtime/*.cs'
 
+# What only Unity compiles is checked against the declarations of the three methods that it calls.
+compile -target:library -define:UNITY_5_3_OR_NEWER -out:"$out/Unity.dll" -recurse:'Runtime/*.cs' Tests~/Unity/PlayerPrefs.cs
+
 # The sample's bindings must be current. Its MonoBehaviour needs Unity, but all that uses the client compiles here.
 "$zonedb" generate ../../games/fireflies --lang csharp --namespace Fireflies --out "$out/Fireflies.cs" >/dev/null
 diff Samples~/Fireflies/Bindings.cs "$out/Fireflies.cs"
@@ -36,4 +39,4 @@ done
 
 "$zonedb" generate Tests~/game.ts --lang csharp --out "$out/Bindings.cs" >/dev/null
 compile -out:"$out/ZoneDb.Tests.exe" -r:"$out/ZoneDb.dll" -r:System.Web.Extensions Tests~/*.cs "$out/Bindings.cs"
-mono --debug "$out/ZoneDb.Tests.exe" "$(realpath ../..)" "$zonedb"
+XDG_DATA_HOME=$out/data mono --debug "$out/ZoneDb.Tests.exe" "$(realpath ../..)" "$zonedb"

@@ -20,8 +20,11 @@ namespace ZoneDb
         public string Token;
         /// <summary>Gives a fresh JWT for each connection. It is called inside <see cref="Client.Update"/>, and must not block.</summary>
         public Func<Task<string>> GetToken;
-        /// <summary>Where a guest's identity is kept. Without it, each client is a new guest.</summary>
-        public IGuestStorage GuestStorage;
+        /// <summary>
+        /// Where a guest's identity is kept: by default in PlayerPrefs under Unity, and elsewhere in a file of this user and
+        /// program. With null, each client is a new guest.
+        /// </summary>
+        public IGuestStorage GuestStorage = new DefaultGuestStorage();
         /// <summary>Opens the sockets. A WebGL build needs one of its own.</summary>
         public ITransport Transport = new WebSocketTransport();
         /// <summary>Hears what a callback, the transport or <see cref="GetToken"/> threw.</summary>

@@ -32,7 +32,7 @@ namespace ZoneDb.Tests
         {
             // With no limit on silence, a pause of this process cannot cause a reconnect.
             const double Never = double.PositiveInfinity;
-            client = new Client(new Options { Servers = new[] { "ws://first" }, Transport = this, SilenceLimit = Never, ConnectLimit = Never });
+            client = new Client(new Options { Servers = new[] { "ws://first" }, Transport = this, GuestStorage = null, SilenceLimit = Never, ConnectLimit = Never });
             client.Update();
             client.Update();
             Deliver(new ArraySegment<byte>(Scenes.Welcome));

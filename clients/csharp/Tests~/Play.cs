@@ -37,6 +37,7 @@ namespace ZoneDb.Tests
                 play.Test("a field that was left out reads as its default", Defaults);
                 play.Test("events are heard in order, and are not rows", play.Events);
                 play.Test("a guest is the same player again, and another world's credential is kept", play.Guests);
+                play.Test("a guest is kept by default, where only its user can read it, and two clients can play it", play.DefaultGuest);
                 play.Test("a token function is asked for each connection, and a bad token stops the client", play.Tokens);
                 play.Test("callbacks run in Update, one that throws disturbs no other, and Dispose ends what waits", play.Callbacks);
                 play.Test("a client plays over TLS, and does not trust a stranger's certificate", play.Encryption);
@@ -58,7 +59,7 @@ namespace ZoneDb.Tests
 
         void EveryType()
         {
-            var client = Connect(new Options());
+            var client = Connect(new Options { GuestStorage = null });
             var game = new Game(client);
             Check.Equal("join first", Finish(game.Calls.Step(new Point(1, 1))).Reason);
             Commit(game.Calls.Join(new Point(1, 1)));
@@ -92,7 +93,7 @@ namespace ZoneDb.Tests
 
         void Compounds()
         {
-            var game = new Game(Connect(new Options()));
+            var game = new Game(Connect(new Options { GuestStorage = null }));
             Commit(game.Calls.Join(new Point(1, 1)));
             var mules = game.Queries.Mules(Grade.VeryFine).Mule;
             var load = new[] { Value_.Create(7), Value_.Create(8, Grade.Unknown_, new[] { Grade.Poor }) };
@@ -123,7 +124,7 @@ namespace ZoneDb.Tests
                 .Replace("default(\"poor\")", "default({ kind: \"poor\" })")
                 .Replace("[\"very-fine\"]", "[{ kind: \"very-fine\" }]")
                 .Replace(".where(\"grade\", \"==\", grade)", "") + "export const later = call(walker, {}, () => {});");
-            var client = Connect(new Options());
+            var client = Connect(new Options { GuestStorage = null });
             Until("the new game has come", () => client.Schema.Calls.Any(call => call.Name == "later"));
             var game = new Game(client);
             Commit(game.Calls.Join(new Point(1, 1)));
@@ -135,7 +136,7 @@ namespace ZoneDb.Tests
 
         void Events()
         {
-            var game = new Game(Connect(new Options()));
+            var game = new Game(Connect(new Options { GuestStorage = null }));
             var stable = game.Queries.Stable();
             var heard = new List<string>();
             stable.Bray.Happened += bray => heard.Add(bray.Grade.ToString());
@@ -155,6 +156,27 @@ namespace ZoneDb.Tests
             var first = Connect(new Options { GuestStorage = this });
             Check.Equal($"{first.Credential} guest.3.foreign", storedGuests);
             Check.Equal(first.Me, Connect(new Options { GuestStorage = this }).Me);
+        }
+
+        void DefaultGuest()
+        {
+            var first = Connect(new Options());
+            long me = first.Me;
+            first.Dispose();
+            string folder = Path.Combine(Environment.GetEnvironmentVariable("XDG_DATA_HOME"), "zonedb", "ZoneDb.Tests");
+            Check.Equal(new[] { Path.Combine(folder, "guests") }, Directory.GetFiles(folder));
+            Check.Equal(first.Credential, File.ReadAllText(Path.Combine(folder, "guests")));
+            var stat = new System.Diagnostics.ProcessStartInfo("stat", $"-c %a \"{folder}\"") { RedirectStandardOutput = true, UseShellExecute = false };
+            using (var process = System.Diagnostics.Process.Start(stat)) Check.Equal("700", process.StandardOutput.ReadLine());
+
+            // As an editor on Windows would save it.
+            File.WriteAllText(Path.Combine(folder, "guests"), $"\ufeff{first.Credential}\r\n");
+            foreach (var client in new[] { Connect(new Options()), Connect(new Options()) })
+            {
+                Check.Equal(me, client.Me);
+                Check.That(Finish(new Game(client).Calls.Prod(Grade.Poor)).Outcome == Outcome.Committed, "each client's call commits");
+            }
+            Check.That(Connect(new Options { GuestStorage = null }).Me != me, "a client without a storage is a new guest");
         }
 
         void Tokens()
@@ -180,7 +202,7 @@ namespace ZoneDb.Tests
         void Callbacks()
         {
             var thrown = new List<Exception>();
-            var client = Connect(new Options(), thrown.Add);
+            var client = Connect(new Options { GuestStorage = null }, thrown.Add);
             var game = new Game(client);
             var call = game.Calls.Join(new Point(1, 1));
             call.Then(_ => { throw new InvalidDataException(); });
@@ -211,7 +233,7 @@ namespace ZoneDb.Tests
         {
             byte[] pinned = new X509Certificate2(cluster.CertificateFile).RawData;
             var transport = new WebSocketTransport { ValidateCertificate = (_, offered, chain, faults) => offered.GetRawCertData().SequenceEqual(pinned) };
-            var game = new Game(Connect(new Options { Servers = new[] { cluster.EncryptedEdge }, Transport = transport }));
+            var game = new Game(Connect(new Options { GuestStorage = null, Servers = new[] { cluster.EncryptedEdge }, Transport = transport }));
             var mine = game.Queries.Queries_();
             Commit(game.Calls.Join(new Point(1, 1)));
             for (int i = 0; i < 200; i++) game.Calls.Step(new Point(1, i % 60));
@@ -243,7 +265,7 @@ namespace ZoneDb.Tests
         /// <summary>Two players cross borders with several calls in flight, and watch the whole world. The logs then judge all that they saw.</summary>
         void Faults()
         {
-            var walkers = new[] { new Walker(Connect(new Options())), new Walker(Connect(new Options())) };
+            var walkers = new[] { new Walker(Connect(new Options { GuestStorage = null })), new Walker(Connect(new Options { GuestStorage = null })) };
             foreach (var walker in walkers) Commit(new Game(walker.Client).Calls.Join(new Point(1, 1)));
             Until("the results are whole", () => walkers.All(walker => walker.Frames.Count > 0));
             Func<bool, bool> walk = isDone =>

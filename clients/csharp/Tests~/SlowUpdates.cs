@@ -29,7 +29,7 @@ namespace ZoneDb.Tests
 
         SlowUpdates()
         {
-            client = new Client(new Options { Servers = new[] { "ws://first", "ws://second" }, Transport = this, Clock = () => now });
+            client = new Client(new Options { Servers = new[] { "ws://first", "ws://second" }, Transport = this, GuestStorage = null, Clock = () => now });
             client.Stopped += _ => hasStopped = true;
             Update(1, 0);
         }

@@ -19,7 +19,7 @@ export interface Game {
 export interface Options extends Partial<Omit<Config, "credential" | "session" | "random">> {
   /** A JWT, or a function that gives a fresh one for each connection. Without it the player is a guest. */
   token?: string | (() => string | Promise<string>);
-  /** Where a guest's identity is kept. By default `sessionStorage`, so each tab is a player. */
+  /** Where a guest's identity is kept. By default `localStorage`, so all tabs are one player. `sessionStorage` makes each a player. */
   storage?: Pick<Storage, "getItem" | "setItem"> | null;
   /** Needed before Node 22, which has none of its own. */
   WebSocket?: WebSocketClass;

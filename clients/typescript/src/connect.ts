@@ -1,12 +1,9 @@
 // The first connection: finding gateways, and being the same guest as last time.
 
 import { Client, type Game, type Options } from "./client.js";
+import { Guests } from "./guests.js";
 import { Refusal } from "./messages.js";
 
-/** The storage key of a credential for each world that was visited, with spaces between them. */
-const GUESTS = "zonedb.guests";
-/** The only storage key that older clients know. What it holds is never replaced. */
-const FIRST_GUEST = "zonedb.guest";
 const FIRST_WELCOME_WITHIN_MS = 15_000;
 
 /** Resolves once a gateway has welcomed the client. In a page that a gateway serves, it needs no options. */
@@ -14,35 +11,35 @@ export async function connect<G extends Game = Game>(options: Options = {}): Pro
   const gateways = options.gateways ?? (await gatewaysOfThisPage());
   if (options.token) return welcomed(new Client({ ...options, gateways }), gateways);
 
-  const storage = options.storage === undefined ? globalThis.window?.sessionStorage : options.storage;
+  const guests = new Guests(options.storage);
   const asGuest = (token?: string) => welcomed(new Client<G>({ ...options, gateways, token }), gateways);
-  // Only a world can tell which credential is its own. One that it refuses is another world's, and is kept.
-  let client: Client<G> | undefined;
-  for (const credential of guestsIn(storage)) {
-    client ??= await asGuest(credential).catch((error) => {
-      if (error.code !== "unauthorized") throw error;
-      return undefined;
-    });
+  const asStoredGuest = async () => {
+    for (let credential; (credential = guests.next());) {
+      // Only a world can tell which credential is its own. One that it refuses is another world's, and is kept.
+      const client = await asGuest(credential).catch((error) => {
+        if (error.code !== "unauthorized") throw error;
+      });
+      if (client) return client;
+    }
+    return undefined;
+  };
+
+  let client = await asStoredGuest();
+  try {
+    if (!client) {
+      client = await asGuest();
+      // Two tabs that open together both find no guest. The later one takes the other's, or it would displace that.
+      const theirs = guests.hasUntried() && (await asStoredGuest());
+      if (theirs) client.close();
+      client = theirs || client;
+    }
+    guests.keep(client.credential);
+  } catch (error) {
+    client?.close();
+    throw error;
   }
-  client ??= await asGuest();
-  if (storage) {
-    keepGuest(storage, client.credential);
-    client.on("credential", (renewed) => keepGuest(storage, renewed));
-  }
+  client.on("credential", (renewed) => guests.keep(renewed));
   return client;
-}
-
-/** The stored credentials, the most recently used first. */
-function guestsIn(storage: Options["storage"]): string[] {
-  const stored = [GUESTS, FIRST_GUEST].flatMap((key) => storage?.getItem(key)?.split(" ") ?? []);
-  return [...new Set(stored)].filter((credential) => credential !== "");
-}
-
-/** Reads the storage afresh, because another tab may have added a guest while this one was connecting. */
-function keepGuest(storage: NonNullable<Options["storage"]>, credential: string): void {
-  const guests = new Set([credential, ...guestsIn(storage)]);
-  if (!storage.getItem(FIRST_GUEST)) storage.setItem(FIRST_GUEST, credential);
-  storage.setItem(GUESTS, [...guests].join(" "));
 }
 
 async function gatewaysOfThisPage(): Promise<string[]> {

@@ -8,7 +8,8 @@ const element = <T extends HTMLElement>(selector: string) => document.querySelec
 const form = element<HTMLFormElement>("form");
 const notify = (text: string) => void (element("#notice").textContent = text);
 
-export const db = await connect();
+// Each tab is a player, so that you can play against yourself. Without `storage`, a guest outlasts its tab.
+export const db = await connect({ storage: sessionStorage });
 export const view = db.subscribe("view");
 const leaders = db.subscribe("leaders");
 const scene = new Scene(element("canvas"), db.grid);

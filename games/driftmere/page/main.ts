@@ -22,7 +22,10 @@ function notice(error: Error): void {
   noticeTimer = window.setTimeout(() => show("notice", ""), 2500);
 }
 
-export const db = await connect().catch((error) => (show("notice", error.message), Promise.reject(error)));
+// Each tab is a player, so that you can play against yourself. Without `storage`, a guest outlasts its tab.
+export const db = await connect({ storage: sessionStorage }).catch(
+  (error) => (show("notice", error.message), Promise.reject(error)),
+);
 const { columns, rows, zoneSize } = db.grid;
 // Near the middle, where four zones meet.
 const near = (middle: number) => middle - 6 - Math.random() * 10;

@@ -1,6 +1,7 @@
 import { connect } from "./bindings.js";
 
-const db = await connect();
+// Each tab is a player, so that you can play against yourself. Without `storage`, a guest outlasts its tab.
+const db = await connect({ storage: sessionStorage });
 const nearby = db.subscribe("nearby");
 
 const canvas = document.querySelector("canvas")!;

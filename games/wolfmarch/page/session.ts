@@ -16,7 +16,10 @@ const token = new URLSearchParams(location.hash.slice(1)).get("jwt") ?? undefine
 const claims = token ? JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))) : {};
 export const isGameMaster: boolean = claims.roles?.includes("gm") ?? false;
 
-export const db = await connect({ token }).catch((error) => (notice(error, Infinity), Promise.reject(error)));
+// Each tab is a player, so that you can play against yourself. Without `storage`, a guest outlasts its tab.
+export const db = await connect({ token, storage: sessionStorage }).catch(
+  (error) => (notice(error, Infinity), Promise.reject(error)),
+);
 db.on("stopped", (error) => notice(error, Infinity));
 
 export const view = db.subscribe("view");

@@ -8,9 +8,8 @@ namespace Fireflies
     /// Run `zonedb dev games/fireflies`, put this on an object in an empty scene, and press Play.
     /// Each player is a sphere, and yours flies in a circle.
     /// </summary>
-    public sealed class MeadowBehaviour : MonoBehaviour, IGuestStorage
+    public sealed class MeadowBehaviour : MonoBehaviour
     {
-        const string GuestsKey = "zonedb.guests";
         const float SecondsBetweenMoves = 0.1f;
         /// <summary>This point of the world, in metres, is drawn at the scene's origin.</summary>
         const float Centre = 64;
@@ -23,7 +22,7 @@ namespace Fireflies
 
         void Start()
         {
-            meadow = new Meadow(new Options { Servers = servers, GuestStorage = this, OnError = Debug.LogException });
+            meadow = new Meadow(new Options { Servers = servers, OnError = Debug.LogException });
             meadow.Shown += Show;
             meadow.Hidden += Hide;
         }
@@ -51,14 +50,6 @@ namespace Fireflies
         void Hide(long key)
         {
             if (spheres.Remove(key, out GameObject sphere)) Destroy(sphere);
-        }
-
-        string IGuestStorage.Load() => PlayerPrefs.GetString(GuestsKey);
-
-        void IGuestStorage.Save(string text)
-        {
-            PlayerPrefs.SetString(GuestsKey, text);
-            PlayerPrefs.Save();
         }
     }
 }

@@ -5,7 +5,8 @@ import { Meadow } from "./Meadow.js";
 
 const root = createRoot(document.querySelector("main")!);
 
-connect().then(
+// Each tab is a player, so that you can play against yourself. Without `storage`, a guest outlasts its tab.
+connect({ storage: sessionStorage }).then(
   (db) =>
     root.render(
       <StrictMode>

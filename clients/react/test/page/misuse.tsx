@@ -6,7 +6,8 @@ import { createRoot } from "react-dom/client";
 import { useQuery } from "zonedb-react";
 import { connect } from "./bindings.js";
 
-const db = await connect();
+// Each check opens this page in a tab of its own, and needs a new player.
+const db = await connect({ storage: sessionStorage });
 const probe = { db, failures: 0, heard: [] as number[] };
 Object.assign(window, { probe });
 

@@ -1,0 +1,60 @@
+// A guest's stored credentials, one for each world that was visited.
+
+import type { Options } from "./client.js";
+
+type Store = NonNullable<Options["storage"]>;
+
+/** The key of the credentials, with spaces between them and the most recently used first. */
+const GUESTS = "zonedb.guests";
+/** The first clients stored their one credential under this key. */
+const FIRST_GUEST = "zonedb.guest";
+
+/** Each method reads the storage afresh, because another tab may have added a guest. */
+export class Guests {
+  private readonly lasting: Store | null | undefined;
+  /** Earlier clients kept a guest for each tab. Such a tab goes on as that guest, who is now kept for the browser too. */
+  private readonly ofTab: Store | undefined;
+  private readonly tried = new Set<string>();
+  /** The credential that was offered last, unless none was left. */
+  private offered: string | undefined;
+
+  constructor(storage: Options["storage"]) {
+    this.lasting = storage === undefined ? globalThis.window?.localStorage : storage;
+    this.ofTab = storage === undefined ? globalThis.window?.sessionStorage : undefined;
+  }
+
+  hasUntried(): boolean {
+    return this.untried() !== undefined;
+  }
+
+  /** The next credential to offer. */
+  next(): string | undefined {
+    this.offered = this.untried();
+    if (this.offered) this.tried.add(this.offered);
+    return this.offered;
+  }
+
+  /** Keeps a credential that a world has accepted or issued. A tab's own guest does not displace the browser's. */
+  keep(credential: string): void {
+    const isOfTab = this.offered !== undefined && read(this.ofTab).includes(this.offered);
+    const home = isOfTab ? this.ofTab : this.lasting;
+    write(home, [credential, ...read(home)]);
+    if (isOfTab) write(this.lasting, [...read(this.lasting), ...read(this.ofTab)]);
+  }
+
+  private untried(): string | undefined {
+    return [...read(this.ofTab), ...read(this.lasting)].find((credential) => !this.tried.has(credential));
+  }
+}
+
+function read(store: Store | null | undefined): string[] {
+  return [GUESTS, FIRST_GUEST].flatMap((key) => store?.getItem(key)?.split(" ") ?? []).filter(Boolean);
+}
+
+function write(store: Store | null | undefined, credentials: string[]): void {
+  try {
+    store?.setItem(GUESTS, [...new Set(credentials)].join(" "));
+  } catch (cause) {
+    throw new Error(`cannot keep this guest: ${cause} (pass \`storage: null\` to play without keeping it)`);
+  }
+}
