@@ -1,7 +1,7 @@
 //! Checks JWTs. A token's header picks among our keys, but never how a key is used: a public key is
 //! not tried as a shared secret, and nothing unsigned is taken.
 
-use super::key_set::KeySet;
+use super::key_set::{KeySet, ProvidedKey};
 use super::keys::{KeyId, Keys};
 use super::{Args, unauthorized};
 use anyhow::{Result, ensure};
@@ -17,6 +17,8 @@ use zonedb_protocol::Error;
 const LEEWAY_SECONDS: u64 = 30;
 /// A gateway keeps each connection's claims, and may send them along with every call.
 const CLAIMS_BYTES_MAX: usize = 16 << 10;
+/// These claims are one string with spaces between its items, by RFC 8693 and by Microsoft's usage.
+const SCOPE_CLAIMS: [&str; 2] = ["scope", "scp"];
 const WRONG_SIGNATURE: &str = "has a wrong signature";
 
 pub struct Verifier {
@@ -50,14 +52,17 @@ enum Audience {
 
 impl Claims {
     /// What the game may learn. `roles_claim` is the name of a claim or, failing that, a path with dots into one.
-    /// Its value is a list of roles, or a string of them with spaces between.
+    /// Its value is a list of roles, or a string that is one role, whatever it holds. Only a scope is split.
     pub fn for_game(&self, roles_claim: &str) -> Result<access::Claims, Error> {
         let nested = || {
             let (name, path) = roles_claim.split_once('.')?;
             path.split('.').try_fold(self.others.get(name)?, |value, name| value.get(name))
         };
         let roles = match self.others.get(roles_claim).or_else(nested) {
-            Some(Value::String(roles)) => roles.split_whitespace().map(String::from).collect(),
+            Some(Value::String(scope)) if SCOPE_CLAIMS.contains(&roles_claim) => {
+                scope.split(' ').filter(|role| !role.is_empty()).map(String::from).collect()
+            }
+            Some(Value::String(role)) => vec![role.clone()],
             Some(Value::Array(roles)) => roles.iter().filter_map(Value::as_str).map(String::from).collect(),
             _ => Vec::new(),
         };
@@ -97,8 +102,7 @@ impl Verifier {
             validation.required_spec_claims.insert("aud".into());
         }
         if let Some(issuer) = &args.jwt_issuer {
-            validation.set_issuer(&[issuer]);
-            validation.required_spec_claims.insert("iss".into());
+            require_issuer(&mut validation, issuer);
         }
         let follow = |url| KeySet::follow(url, args.jwt_key_set_trust.as_deref());
         Ok(Self { key_set: args.jwt_key_set.clone().map(follow).transpose()?, validation })
@@ -116,7 +120,7 @@ impl Verifier {
         let shared = matches!(header.alg, Algorithm::HS256 | Algorithm::HS384 | Algorithm::HS512);
         let mut refusal = None;
         for (id, key) in if shared { &keys.jwt_secrets } else { &keys.jwt_public_keys } {
-            match self.check(token, header.alg, key) {
+            match self.check(token, header.alg, key, None) {
                 Ok(claims) => return Ok((claims, *id)),
                 // The key that fits has more to say than those that do not.
                 Err(error) if error.message.ends_with(WRONG_SIGNATURE) => _ = refusal.get_or_insert(error),
@@ -124,15 +128,25 @@ impl Verifier {
             }
         }
         if let Some(key_set) = self.key_set.as_ref().filter(|_| !shared) {
-            let (id, key) = key_set.key(header.kid.as_deref())?;
-            return Ok((self.check(token, header.alg, &key)?, id));
+            let ProvidedKey { id, key, issuer } = key_set.key(header.kid.as_deref())?;
+            return Ok((self.check(token, header.alg, &key, issuer.as_deref())?, id));
         }
         Err(refusal
             .unwrap_or_else(|| unauthorized(format!("this gateway has no key for {:?} JWTs", header.alg))))
     }
 
-    fn check(&self, token: &str, algorithm: Algorithm, key: &DecodingKey) -> Result<Claims, Error> {
+    /// `issuer` is the one that the key's provider has named. The operator's own choice overrides it.
+    fn check(
+        &self,
+        token: &str,
+        algorithm: Algorithm,
+        key: &DecodingKey,
+        issuer: Option<&str>,
+    ) -> Result<Claims, Error> {
         let mut validation = self.validation.clone();
+        if let Some(issuer) = issuer.filter(|_| validation.iss.is_none()) {
+            require_issuer(&mut validation, issuer);
+        }
         validation.algorithms = vec![algorithm];
         let why = match jsonwebtoken::decode::<Claims>(token, key, &validation) {
             Ok(token) if token.claims.sub.is_empty() => "has an empty `sub`",
@@ -152,4 +166,23 @@ impl Verifier {
         };
         Err(unauthorized(format!("the JWT {why}")))
     }
+}
+
+fn require_issuer(validation: &mut Validation, issuer: &str) {
+    validation.set_issuer(&[issuer]);
+    validation.required_spec_claims.insert("iss".into());
+}
+
+#[test]
+fn a_string_is_one_role_unless_the_claim_is_a_scope() {
+    let claims = serde_json::json!({
+        "sub": "7", "exp": 0, "roles": "former gm", "realm": { "roles": "not\tgm" }, "groups": ["former gm", "ops"],
+        "scope": "play  gm",
+    });
+    let claims: Claims = serde_json::from_value(claims).unwrap();
+    let roles = |claim| claims.for_game(claim).unwrap().roles;
+    assert_eq!(roles("roles"), ["former gm"]);
+    assert_eq!(roles("realm.roles"), ["not\tgm"]);
+    assert_eq!(roles("groups"), ["former gm", "ops"]);
+    assert_eq!(roles("scope"), ["play", "gm"]);
 }

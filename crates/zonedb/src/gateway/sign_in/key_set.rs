@@ -8,7 +8,7 @@ use crate::sockets::{crypto_provider, is_loopback};
 use anyhow::{Context, Result, ensure};
 use axum::http::Uri;
 use jsonwebtoken::DecodingKey;
-use jsonwebtoken::jwk::{AlgorithmParameters, Jwk};
+use jsonwebtoken::jwk::{AlgorithmParameters, Jwk, PublicKeyUse};
 use serde_json::Value;
 use std::collections::HashMap;
 use std::hash::BuildHasher;
@@ -41,7 +41,15 @@ struct Fetched {
     /// Which of the attempts to fetch them this was, from 1.
     number: u64,
     /// Each with the provider's name for it.
-    keys: Vec<(Option<String>, (KeyId, DecodingKey))>,
+    keys: Vec<(Option<String>, ProvidedKey)>,
+}
+
+#[derive(Clone)]
+pub struct ProvidedKey {
+    pub id: KeyId,
+    pub key: DecodingKey,
+    /// The issuer that the discovery document names. A provider's tenants may share keys, and differ only in this.
+    pub issuer: Option<String>,
 }
 
 impl KeySet {
@@ -72,13 +80,13 @@ impl KeySet {
         let fetched = self.fetched.lock().expect("no holder of this lock panics");
         fetched
             .as_ref()
-            .map(|it| (it.number, it.keys.iter().map(|(_, (id, _))| *id).collect()))
+            .map(|it| (it.number, it.keys.iter().map(|(_, key)| key.id).collect()))
             .unwrap_or_default()
     }
 
     /// An unknown key may be one that the provider has just begun to use. The client is told to try again, unless
     /// we have just looked, and began to do so after a token had first named that key.
-    pub fn key(&self, id: Option<&str>) -> Result<(KeyId, DecodingKey), Error> {
+    pub fn key(&self, id: Option<&str>) -> Result<ProvidedKey, Error> {
         let fetched = self.fetched.lock().expect("no holder of this lock panics");
         let mut keys = fetched.iter().flat_map(|fetched| &fetched.keys);
         if let Some((_, key)) = keys.find(|(other, _)| other.as_deref() == id) {
@@ -116,6 +124,8 @@ fn read_roots(path: &Path) -> Result<RootCerts> {
 
 fn fetch(url: &str, roots: &RootCerts, number: u64) -> Result<Fetched> {
     let mut document = get(url, roots)?;
+    let issuer: Option<String> =
+        serde_json::from_value(document["issuer"].clone()).context("its `issuer` is not a string")?;
     if let Some(url) = document["jwks_uri"].as_str() {
         document = get(url, roots)?;
     }
@@ -124,8 +134,10 @@ fn fetch(url: &str, roots: &RootCerts, number: u64) -> Result<Fetched> {
     let keys = listed.iter().filter_map(|key| {
         let key: Jwk = serde_json::from_value(key.clone()).ok()?;
         let public = !matches!(key.algorithm, AlgorithmParameters::OctetKey(_));
+        let signs = key.common.public_key_use != Some(PublicKeyUse::Encryption);
         let id = KeyId::of(&serde_json::to_string(&key.algorithm).ok()?, "JWT key id");
-        Some((key.common.key_id.clone(), (id, DecodingKey::from_jwk(&key).ok().filter(|_| public)?)))
+        let decoding = DecodingKey::from_jwk(&key).ok().filter(|_| public && signs)?;
+        Some((key.common.key_id, ProvidedKey { id, key: decoding, issuer: issuer.clone() }))
     });
     Ok(Fetched { at: Instant::now(), number, keys: keys.collect() })
 }

@@ -1,7 +1,7 @@
 //! The keys that verify credentials. They are replaced together when the secrets file changes.
 
 use crate::access::derive_key;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use jsonwebtoken::DecodingKey;
 use ring::hmac;
 
@@ -43,8 +43,13 @@ impl Keys {
         };
         let shared =
             |secret: &String| (KeyId::of(secret, "JWT key id"), DecodingKey::from_secret(secret.as_bytes()));
-        let public =
-            |pem: &String| Ok((KeyId::of(pem.trim(), "JWT key id"), read_public_key(pem.as_bytes())?));
+        let public = |pem: &String| {
+            ensure!(
+                pem.matches("-----BEGIN ").count() <= 1,
+                "a `jwt-public-key` holds one key: list several under that name in a --secrets-file"
+            );
+            Ok((KeyId::of(pem.trim(), "JWT key id"), read_public_key(pem.as_bytes())?))
+        };
         Ok(Self {
             guests: signing_secrets.iter().chain(leaked).map(guest).collect(),
             seals: signing_secrets.iter().map(seal).collect(),
@@ -69,4 +74,12 @@ fn read_public_key(pem: &[u8]) -> Result<DecodingKey> {
         .or_else(|_| DecodingKey::from_ec_pem(pem))
         .or_else(|_| DecodingKey::from_ed_pem(pem))
         .context("the `jwt-public-key` is not an RSA, ECDSA or Ed25519 public key in PEM")
+}
+
+#[test]
+fn a_second_public_key_in_one_text_is_not_ignored() {
+    let [one, other] = [(); 2].map(|()| rcgen::KeyPair::generate().unwrap().public_key_pem());
+    let keys = |public: &[String]| Keys::new(&["secret".into()], &[], &[], public);
+    assert!(keys(&[format!("{one}{other}")]).is_err());
+    assert!(keys(&[one, other]).is_ok());
 }

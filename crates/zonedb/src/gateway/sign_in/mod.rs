@@ -59,10 +59,10 @@ pub struct Args {
     /// What a JWT's `aud` must name. Without this, a provider's tokens for any other app would do.
     #[arg(long, env = "ZONEDB_JWT_AUDIENCE", value_name = "AUD")]
     jwt_audience: Option<String>,
-    /// What a JWT's `iss` must be.
+    /// What a JWT's `iss` must be [default: for a key of --jwt-key-set, the issuer that its discovery document names].
     #[arg(long, env = "ZONEDB_JWT_ISSUER", value_name = "ISS")]
     jwt_issuer: Option<String>,
-    /// The claim that lists a player's roles. It may be a path, such as realm_access.roles.
+    /// The claim that has a player's role, or a list of roles. It may be a path, such as realm_access.roles.
     #[arg(long, env = "ZONEDB_JWT_ROLES_CLAIM", default_value = "roles", value_name = "NAME")]
     jwt_roles_claim: String,
     /// One more connection of an identity closes its oldest. A guest has at most 4.

@@ -30,6 +30,11 @@ fn new_key() -> KeyPair {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap()
 }
 
+fn jwk(key: &KeyPair, id: &str) -> Json {
+    let [x, y] = [1..33, 33..65].map(|half| BASE64_URL_SAFE_NO_PAD.encode(&key.public_key_raw()[half]));
+    json!({ "keys": [{ "kty": "strange" }, { "kty": "EC", "crv": "P-256", "kid": id, "x": x, "y": y }] })
+}
+
 fn by_key(key: &KeyPair, id: &str, claims: &Json) -> String {
     let header = Header { kid: Some(id.into()), ..Header::new(Algorithm::ES256) };
     jsonwebtoken::encode(&header, claims, &EncodingKey::from_ec_der(&key.serialize_der())).unwrap()
@@ -135,10 +140,6 @@ async fn a_guest_is_the_same_on_every_gateway_that_takes_guests_and_cannot_becom
 #[tokio::test]
 async fn a_public_key_and_a_providers_changing_key_set_sign_players_in() {
     let [own, old, new] = [(); 3].map(|()| new_key());
-    let jwk = |key: &KeyPair, id: &str| {
-        let [x, y] = [1..33, 33..65].map(|half| BASE64_URL_SAFE_NO_PAD.encode(&key.public_key_raw()[half]));
-        json!({ "keys": [{ "kty": "strange" }, { "kty": "EC", "crv": "P-256", "kid": id, "x": x, "y": y }] })
-    };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let provider = format!("http://{}", listener.local_addr().unwrap());
     let (keys, discovery) =
@@ -263,5 +264,36 @@ async fn the_limit_on_an_identitys_connections_holds_for_all_of_a_gateways_threa
     }
     for wire in &mut wires[..6] {
         assert_eq!(wire.goodbye().await, ErrorCode::Limit);
+    }
+}
+
+#[tokio::test]
+async fn a_providers_key_signs_in_only_players_of_the_issuer_that_it_names_or_that_the_operator_does() {
+    let key = new_key();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let provider = format!("http://{}", listener.local_addr().unwrap());
+    let discovery = json!({ "issuer": "ours", "jwks_uri": format!("{provider}/keys") });
+    let keys = jwk(&key, "shared");
+    let routes = axum::Router::new()
+        .route("/discovery", axum::routing::get(async move || discovery.to_string()))
+        .route("/keys", axum::routing::get(async move || keys.to_string()));
+    tokio::spawn(axum::serve(listener, routes).into_future());
+
+    let mut cluster = Cluster::start(Shape { gateways: 0, ..Shape::default() }).await;
+    for flag in [None, Some("chosen")] {
+        let gateway = cluster.add_gateway();
+        gateway.set("--jwt-key-set", format!("{provider}/discovery"));
+        gateway.set("--jwt-audience", "driftmere");
+        flag.into_iter().for_each(|issuer| gateway.set("--jwt-issuer", issuer));
+        gateway.start();
+        gateway.wait_ready().await;
+        for issuer in [json!("ours"), json!("chosen"), json!("another tenant"), json!(5), Json::Null] {
+            let claims = json!({ "sub": "7", "aud": "driftmere", "iss": issuer, "exp": in_seconds(3600) });
+            let jwt = by_key(&key, "shared", &claims);
+            let attempt =
+                async || Some(caller(gateway, &jwt).await).filter(|it| *it != Err(ErrorCode::Unavailable));
+            let expected = if issuer == flag.unwrap_or("ours") { Ok(Key(7)) } else { REFUSED };
+            assert_eq!(eventually("the provider's keys", attempt).await, expected, "{issuer}");
+        }
     }
 }
