@@ -2,12 +2,13 @@
 //!
 //! A key at the top applies to every verb that has a flag of that name, and a key in a table such
 //! as `[node]` to that verb alone. A key that no verb knows is an error, since it is likely a typo.
+//! So is a list for a flag that takes one value, of which clap would keep the first item.
 //!
 //! clap does not count a default as given, so a flag that needs another must be checked after parsing.
 
-use crate::secrets::parse_toml;
-use anyhow::{Context, Result, bail};
-use clap::{Command, Parser};
+use crate::secrets::{Secrets, parse_toml};
+use anyhow::{Context, Result, bail, ensure};
+use clap::{ArgAction, Command, Parser};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use toml::{Table, Value};
@@ -21,49 +22,107 @@ const SERVERS: [&str; 4] = ["dev", "node", "gateway", "edge"];
 
 pub fn parse<Cli: Parser>(words: Vec<OsString>) -> Result<Cli> {
     let mut command = Cli::command();
-    if let Some(path) = file(&command, &words) {
+    if let Some((path, verbs)) = file(&command, &words) {
         let about = || format!("in the config file {}", path.display());
         let table = parse_toml(&path, &std::fs::read_to_string(&path).with_context(about)?)?;
-        command = with_defaults(command, &table).with_context(about)?;
+        command = with_defaults(command, &table, Some(&verbs)).with_context(about)?;
     }
     Ok(Cli::from_arg_matches(&command.get_matches_from(words)).unwrap_or_else(|error| error.exit()))
 }
 
-fn file(command: &Command, words: &[OsString]) -> Option<PathBuf> {
+/// The config file, and the names that lead to the verb that is being run.
+fn file(command: &Command, words: &[OsString]) -> Option<(PathBuf, Vec<String>)> {
     let matches = command.clone().ignore_errors(true).try_get_matches_from(words).ok()?;
     let (verb, flags) = matches.subcommand()?;
-    flags.get_one::<PathBuf>("config").cloned().or_else(|| {
+    let path = flags.get_one::<PathBuf>("config").cloned().or_else(|| {
         let dev = Path::new(DEV_DATA).join(DEV_CONFIG);
         (!SERVERS.contains(&verb) && dev.exists()).then_some(dev)
-    })
+    })?;
+    let verbs = std::iter::successors(Some((verb, flags)), |(_, flags)| flags.subcommand());
+    Some((path, verbs.map(|(verb, _)| verb.to_owned()).collect()))
 }
 
-fn with_defaults(mut command: Command, table: &Table) -> Result<Command> {
+/// `verbs` leads from `command` to the verb that is being run. It is `None` if that verb is not under `command`.
+fn with_defaults(mut command: Command, table: &Table, verbs: Option<&[String]>) -> Result<Command> {
     for (key, value) in table.iter().filter(|(_, value)| !value.is_table()) {
-        if !set_default(&mut command, key, value) {
-            bail!("`{key}` is not a flag of `{}`: see its --help", command.get_name());
-        }
+        ensure!(key != "config", "a config file cannot name another");
+        let known = set_default(&mut command, key, &texts(key, value)?, verbs)?;
+        ensure!(known, "`{key}` is not a flag of `{}`: see its --help", command.get_name());
     }
     for (key, table) in table.iter().filter_map(|(key, value)| Some((key, value.as_table()?))) {
         let verb = command.find_subcommand_mut(key).with_context(|| format!("`{key}` is not a verb"))?;
-        *verb = with_defaults(std::mem::take(verb), table)?;
+        *verb = with_defaults(std::mem::take(verb), table, below(verbs, key))?;
     }
     Ok(command)
 }
 
+fn below<'a>(verbs: Option<&'a [String]>, verb: &str) -> Option<&'a [String]> {
+    verbs?.split_first().filter(|(first, _)| *first == verb).map(|(_, rest)| rest)
+}
+
+/// A value as it would be written after its flag, or one such text for each item of a list.
+fn texts(key: &str, value: &Value) -> Result<Vec<String>> {
+    let text = |value: &Value| match value {
+        Value::String(text) => Ok(text.clone()),
+        Value::Array(_) | Value::Table(_) => bail!("the list `{key}` may hold only strings and numbers"),
+        other => Ok(other.to_string()),
+    };
+    value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice).iter().map(text).collect()
+}
+
 /// Returns whether the command, or any verb under it, has such a flag.
-fn set_default(command: &mut Command, key: &str, value: &Value) -> bool {
-    let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-    let values = value.as_array().map_or_else(|| vec![text(value)], |list| list.iter().map(text).collect());
-    let id =
-        command.get_arguments().find(|flag| flag.get_long() == Some(key)).map(|flag| flag.get_id().clone());
-    if let Some(id) = &id {
+///
+/// A list is judged only by the verb that is being run, since a flag may take a list in one verb and not in another.
+fn set_default(
+    command: &mut Command,
+    key: &str,
+    values: &[String],
+    verbs: Option<&[String]>,
+) -> Result<bool> {
+    let flag = command.get_arguments().find(|flag| flag.get_long() == Some(key));
+    let mut known = flag.is_some();
+    if let Some(flag) = flag {
+        let (id, fits) =
+            (flag.get_id().clone(), values.len() == 1 || matches!(flag.get_action(), ArgAction::Append));
+        let is_secret = Secrets::default().kinds().iter().any(|(name, _)| *name == key);
+        let advice = if is_secret { ". To rotate it, put the list in a --secrets-file" } else { "" };
+        ensure!(
+            fits || verbs.is_none(),
+            "`{key}` takes one value, and is a list of {}{advice}",
+            values.len()
+        );
         *command = std::mem::take(command).mut_arg(id, |flag| {
             // --help must not print a secret.
             let takes_value = flag.get_action().takes_values();
-            flag.default_values(values).hide_default_value(takes_value).required(false)
+            flag.default_values(values.to_vec()).hide_default_value(takes_value).required(false)
         });
     }
-    let verbs = command.get_subcommands_mut().map(|verb| set_default(verb, key, value));
-    verbs.filter(|&known| known).count() > 0 || id.is_some()
+    for verb in command.get_subcommands_mut() {
+        let verbs = below(verbs, verb.get_name());
+        known |= set_default(verb, key, values, verbs)?;
+    }
+    Ok(known)
+}
+
+#[test]
+fn no_item_of_a_list_is_dropped() {
+    let read = |verb: &str, text: &str| {
+        let command = <crate::Cli as clap::CommandFactory>::command();
+        let command = with_defaults(command, &text.parse().unwrap(), Some(&[verb.into()]));
+        command.map(|command| command.get_matches_from(["zonedb", verb])).map_err(|error| error.to_string())
+    };
+    for text in [
+        "signing-secret = ['new', 'old']",
+        "[gateway]\njwt-audience = ['one', 'other']",
+        "guests = []",
+        "log-json = [true, false]",
+        "join = [['a:1', 'b:1']]",
+        "config = 'other.toml'",
+    ] {
+        assert!(read("gateway", text).is_err(), "{text}");
+    }
+    assert!(read("gateway", "secret = ['new', 'old']").unwrap_err().contains("--secrets-file"));
+    let status =
+        read("status", "join = ['a:1', 'b:1']\nsecret = ['one']\njwt-audience = ['one', 'other']").unwrap();
+    assert_eq!(status.subcommand().unwrap().1.get_many::<String>("join").unwrap().len(), 2);
 }
