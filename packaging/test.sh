@@ -64,6 +64,9 @@ mkdir -p "$root/etc/zonedb" && touch "$root"/etc/zonedb/{zonedb,edge}.toml
 for service in $services; do
   # It reports a misspelt key and still succeeds, so it must also be silent.
   said=$(systemd-analyze verify --man=no --root="$root" "${service/@/@7500}" 2>&1) && [ -z "$said" ] || fail "$service: $said"
+  grep -qx StartLimitIntervalSec=0 "$units/$service" || fail "systemd would give up restarting $service"
+  [[ $service != zonedb-node* ]] || grep -qx TimeoutStopSec=infinity "$units/$service" ||
+    fail "systemd would kill a node that is saving its files"
   grep -q "^$(sed -n 's/^User=//p' "$units/$service"):" "$root/etc/passwd" || fail "the user of $service was not created"
   command=$(sed -z 's/\\\n//g' "$units/$service" | sed -n "s/^ExecStart=//p")
   command=$(sed "s|\${ADDRESS}|127.0.0.1|g; s|\${BACKUP_TO}|$work/backup|; s|%i|7500|g; s| /etc/| $root/etc/|g" <<<"$command")
