@@ -30,7 +30,7 @@ fn failed(why: String) -> Verdict {
 }
 
 fn member_is(map: &Map, node: NodeId, member: Member) -> Verdict {
-    if map.nodes.get(&node) == Some(&member) {
+    if map.nodes.get(&node).is_some_and(|known| known.lists(&member) && known.draining == member.draining) {
         Verdict::Answer(Response::Done { map_version: map.version })
     } else {
         Verdict::Needs(Edit::Node(node, member))
@@ -46,7 +46,7 @@ pub fn join(map: &Map, node: NodeId, member: &Member) -> Verdict {
     // has that node's id only because ids come from addresses.
     let is_new = |known: &Member| {
         known.address == member.address
-            && known.machine != member.machine
+            && known.own_name() != member.own_name()
             && map.groups().all(|(_, placement)| placement.nodes().all(|other| other != node))
     };
     let draining = known.is_some_and(|known| known.draining && !is_new(known));

@@ -17,6 +17,8 @@ pub struct Config {
     /// Where other servers reach this node.
     pub address: String,
     pub machine: String,
+    /// The boot id of its kernel, unless the operator has given `machine`.
+    pub kernel: Option<String>,
     pub holds: Holds,
     /// How many `Peer::Seed` addresses the driver has. They are asked until one gives a map.
     pub seeds: u16,

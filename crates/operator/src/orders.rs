@@ -38,6 +38,7 @@ impl Operator {
                 other => return Err(failure(other)),
             }
         }
+        zonedb_model::map::name_machines(&mut founders);
         Ok(founders)
     }
 

@@ -53,6 +53,7 @@ impl Sim {
             has_new_secret: false,
             address: address + &"+".repeat(node.moves),
             machine,
+            kernel: None,
             holds,
             seeds: self.scenario.founders as u16,
             random_seed: self.dice.bits(),

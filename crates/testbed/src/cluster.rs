@@ -198,6 +198,7 @@ fn start_node(
         has_new_secret: false,
         address: "node".into(),
         machine: "machine".into(),
+        kernel: None,
         holds: Holds::Both,
         seeds: 0,
         random_seed,

@@ -83,7 +83,10 @@ impl Map {
     /// Makes one edit, and leaves the version alone.
     pub fn edit(&mut self, edit: Edit) {
         match edit {
-            Edit::Node(id, member) => _ = self.nodes.insert(id, member),
+            Edit::Node(id, member) => {
+                self.nodes.insert(id, member);
+                super::name_machines(&mut self.nodes);
+            }
             Edit::Gateway(id, Some(entry)) => _ = self.gateways.insert(id, entry),
             Edit::Gateway(id, None) => _ = self.gateways.remove(&id),
             Edit::Placement(Group::Directory, placement) => self.directory = placement,

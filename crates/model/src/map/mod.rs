@@ -2,8 +2,10 @@
 
 mod changes;
 mod encoding;
+mod member;
 
 pub use changes::{Atlas, Delta, Edit, MapUpdate};
+pub use member::{Host, Member, name_machines};
 
 use crate::schema::Game;
 use crate::{GatewayId, Grid, HistoryId, NodeId, ReplicaId, SessionId, ShardId, Timestamp};
@@ -98,21 +100,6 @@ pub struct World {
     pub grid: Grid,
     pub replicas: u8,
     pub retention: Duration,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Member {
-    pub address: String,
-    pub machine: String,
-    pub holds: Holds,
-    /// An operator has asked for it to be emptied. It stays on the map, so that its id is never used again.
-    pub draining: bool,
-}
-
-impl Member {
-    pub fn new(address: impl Into<String>, machine: impl Into<String>, holds: Holds) -> Self {
-        Self { address: address.into(), machine: machine.into(), holds, draining: false }
-    }
 }
 
 /// What a node may be given.

@@ -431,15 +431,17 @@ impl Node {
     fn join_order(&self) -> Option<DirectoryOrder> {
         let config = &self.commons.config;
         let listed = self.commons.map().nodes.get(&config.id);
-        let as_it_is = listed.is_some_and(|it| {
-            (&it.address, &it.machine, it.holds) == (&config.address, &config.machine, config.holds)
-        });
+        let as_it_is = listed.is_some_and(|it| it.lists(&self.member()));
         (!as_it_is).then(|| DirectoryOrder::Join(config.id, self.member()))
     }
 
     fn member(&self) -> Member {
         let config = &self.commons.config;
-        Member::new(&config.address, &config.machine, config.holds)
+        let host = config
+            .kernel
+            .clone()
+            .map(|kernel| zonedb_model::map::Host { name: config.machine.clone(), kernel });
+        Member { host: host.map(Box::new), ..Member::new(&config.address, &config.machine, config.holds) }
     }
 
     fn report(&self) -> NodeReport {

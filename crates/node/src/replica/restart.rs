@@ -169,7 +169,8 @@ impl Inquiry {
 }
 
 fn is_beside(node: &Commons, seat: Seat) -> bool {
-    node.map().nodes.get(&seat.node).is_some_and(|member| member.machine == node.config.machine)
+    let machine = |id| node.map().nodes.get(&id).map(|member| &member.machine);
+    machine(seat.node).is_some_and(|other| *other == node.config.machine || Some(other) == machine(node.me()))
 }
 
 fn is_at_listed_address(node: &Commons, seat: Seat) -> bool {

@@ -44,7 +44,7 @@ pub struct Args {
     /// This node's number, which must outlast its disk [default: a hash of its address]
     #[arg(long, env = "ZONEDB_ID", value_parser = clap::value_parser!(u32).range(1..))]
     id: Option<u32>,
-    /// Nodes that fail together share this name, and so never a shard [default: the host's name]
+    /// Nodes that fail together share this name, and so never a shard [default: the host's name, with one name for all nodes that share a kernel]
     #[arg(long, env = "ZONEDB_MACHINE", value_name = "NAME")]
     machine: Option<String>,
     /// What this node may be given to hold.
@@ -137,6 +137,7 @@ fn config(args: &Args, id: NodeId, address: String, has_new_secret: bool) -> Con
         has_new_secret,
         address,
         machine: args.machine.clone().unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into()),
+        kernel: args.machine.is_none().then(boot_id).flatten(),
         holds: match args.hosts {
             Hosts::All => Holds::Both,
             Hosts::Shards => Holds::Shards,
@@ -147,6 +148,11 @@ fn config(args: &Args, id: NodeId, address: String, has_new_secret: bool) -> Con
         seeds: args.access.join.len() as u16,
         random_seed: zonedb_net::random(),
     }
+}
+
+/// Containers see their host's. Only Linux has one.
+fn boot_id() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().map(|id| id.trim().into())
 }
 
 fn bind(address: SocketAddr, flag: &str) -> Result<TcpSocket> {

@@ -40,7 +40,9 @@ pub async fn run(args: Args) -> Result<()> {
     let founders = operator.founders().await?;
     let machines: BTreeSet<_> = founders.values().map(|member| &member.machine).collect();
     let advice = match machines.len() < founders.len().min(args.replicas.into()) {
-        true => ".\nTo try a cluster on one host, start each node with a --machine name of its own",
+        true => {
+            ".\nContainers on one host are one machine. To try a cluster on one host, start each node with a --machine name of its own"
+        }
         false => "",
     };
     operator.found(zonedb_directory::found(world, founders).map_err(|why| anyhow!("{why}{advice}"))?).await?;

@@ -113,3 +113,17 @@ async fn after_all_nodes_have_restarted_the_world_says_whom_it_waits_for() {
     cluster.nodes[absent].start();
     eventually("the check to pass", async || check(&cluster).await.0.then_some(())).await;
 }
+
+/// Each node has a host's name of its own, as in a container. The test needs `unshare` and user namespaces.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn nodes_that_share_a_kernel_are_one_machine() {
+    let mut cluster = Cluster::start(Shape { gateways: 0, ..one_zone() }).await;
+    for (node, name) in cluster.nodes.iter_mut().zip(["container-b", "container-a"]) {
+        node.kill();
+        node.start_as_host(name);
+    }
+    wait_for_complaint(&cluster, "shard 0 has two replicas on machine container-a, on nodes 1 and 2").await;
+    cluster.add_node().start();
+    eventually("the check to pass", async || check(&cluster).await.0.then_some(())).await;
+}

@@ -157,6 +157,7 @@ impl Rig {
             has_new_secret: false,
             address: format!("node{id}:7400"),
             machine: format!("machine{neighbour}"),
+            kernel: None,
             holds: Holds::Both,
             seeds: 3,
             random_seed: self.random.random::<u32>().into(),

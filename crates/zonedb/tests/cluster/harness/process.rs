@@ -136,9 +136,24 @@ impl Process {
     }
 
     pub fn start(&mut self) {
+        self.spawn(zonedb());
+    }
+
+    /// Starts it without `--machine`, on a host of this name, as in a container.
+    #[cfg(target_os = "linux")]
+    pub fn start_as_host(&mut self, name: &str) {
+        if let Some(at) = self.args.iter().position(|arg| arg == "--machine") {
+            self.args.drain(at..at + 2);
+        }
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--uts", "sh", "-c", r#"hostname "$0" && exec "$@""#, name]);
+        command.arg(zonedb().get_program());
+        self.spawn(command);
+    }
+
+    fn spawn(&mut self, mut command: Command) {
         assert!(self.child.is_none(), "{} is running already", self.name);
         let log = File::options().create(true).append(true).open(&self.log).unwrap();
-        let mut command = zonedb();
         command.envs(self.environment.iter().cloned());
         command.args(&self.args).stdin(Stdio::piped()).stdout(log.try_clone().unwrap()).stderr(log);
         self.child = Some(command.spawn().unwrap());
