@@ -38,4 +38,19 @@ Rotation has not been tried on a large cluster, where that many handshakes at on
 
 - TLS tickets keep the key that their process started with. Resume tokens [follow the list](bugs/edges-190-new-signing-secret-resets-streams.md), and a [leaked secret](bugs/edges-541-leaked-secret-forges-tokens.md) can be kept for guests alone.
 - A guest's credential proves only knowledge of the signing secret. After that has leaked, no design can tell a real guest from a forged one.
-- A gateway that is started with a new cluster secret and no signing secret has nothing to compare with, and refuses the old guests until it is given the old secret as its signing secret.
+- A world that has been upgraded has no record of its guests' secret until a guest comes.
+
+## Starting with only a new secret
+
+A gateway has no disk, so one that was started with only a new secret had nothing to compare with. It told each guest that its credential was of another world, and the clients became new guests.
+
+| Option | Outcome |
+|---|---|
+| Tell such guests to try again for ever | Not built. A guest of another world could never start anew |
+| Record the secret's id in the map | Not built. The map is stored in folders and backups in a format that has no room for a field |
+| Let `--previous-secret-id` stand for the operator's consent | Not built. Whoever changes the cluster's secret must give that anyway, and it is that operator who makes the mistake |
+| Record it when a gateway starts | Not built. It would stop worlds that have never had a guest |
+| **Record 32 bits of it in [the registry](subject-keys.md) of shard 0, at the first guest and at each rotation** | Kept. Backups and restores carry it with no code of their own |
+
+The consent names the id, so a flag that is left in a config file does not disarm the check for the next mistake. A gateway is judged only once, at its start: during a rotation the
+gateways differ on purpose, and none that is running should stop for that. It does not wait for shard 0 before it serves, since that would make one zone the condition for all.

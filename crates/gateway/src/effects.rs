@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use zonedb_model::access::Claims;
+use zonedb_model::registry::{Claimant, Fingerprint};
 use zonedb_model::{EdgeId, GatewayId, Key, Message, NodeId, Peer};
 pub use zonedb_protocol::ConnectionId;
 use zonedb_protocol::{Error, ServerMessage};
@@ -10,6 +11,8 @@ use zonedb_protocol::{Error, ServerMessage};
 #[derive(Clone, Debug)]
 pub struct Admitted {
     pub caller: Key,
+    /// It is set if `caller` is a hash or has just been drawn, and so may be another's.
+    pub claimant: Option<Claimant>,
     /// Anyone can be one, so guests have lower limits.
     pub is_guest: bool,
     /// For a new guest: the credential to present from now on.
@@ -18,6 +21,13 @@ pub struct Admitted {
     pub claims: Arc<Claims>,
     /// The edge that holds its connection.
     pub edge: EdgeId,
+}
+
+impl Admitted {
+    /// Its subject's fingerprint, if its key alone does not tell it from others. A guest's credential names its key.
+    pub fn subject(&self) -> Option<Fingerprint> {
+        self.claimant.filter(|_| !self.is_guest).map(|claimant| claimant.fingerprint)
+    }
 }
 
 #[derive(Debug)]

@@ -9,9 +9,11 @@ use crate::fairness::Fairness;
 use crate::feeds::Feeds;
 use crate::hub::News;
 use crate::intake::{Intake, Rounds};
+use crate::key_claims::{self, Caller, KeyClaims, Settled};
 use crate::presences::{Departure, Presences};
 use crate::router::Router;
 use crate::service_calls::{ServiceCall, ServiceCalls};
+use crate::signing_record::{SigningRecord, SigningVerdict};
 use crate::{Config, Metrics};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -55,6 +57,8 @@ pub struct Gateway {
     /// Each player's latest kick since the last upkeep.
     kicks: FastMap<Key, Kick>,
     service_calls: ServiceCalls,
+    key_claims: KeyClaims,
+    signing_record: SigningRecord,
     /// The last poll gave the queue no turn. That never happens twice running.
     has_skipped_queue: bool,
     next_upkeep: Moment,
@@ -72,6 +76,8 @@ impl Gateway {
             presences: Presences::new(now),
             kicks: FastMap::default(),
             service_calls: ServiceCalls::default(),
+            key_claims: KeyClaims::default(),
+            signing_record: SigningRecord::default(),
             has_skipped_queue: false,
             next_upkeep: now,
             next_report: now,
@@ -248,6 +254,21 @@ impl Gateway {
         }
     }
 
+    /// Takes the ids of the secrets that may have signed guests' credentials. The first is the one that signs now.
+    pub fn set_signing_secrets(&mut self, ids: &[u32]) {
+        self.signing_record.set_secrets(ids);
+    }
+
+    /// Whether the world's guests have credentials that one of those secrets has signed.
+    pub fn signing_verdict(&self) -> SigningVerdict {
+        self.signing_record.verdict
+    }
+
+    /// The id of the secret that the world was last known to have on record.
+    pub fn recorded_signing_secret(&self) -> Option<u32> {
+        self.signing_record.recorded
+    }
+
     /// A client has said hello, and the driver has checked its credential.
     pub fn on_connect(
         &mut self,
@@ -258,6 +279,59 @@ impl Gateway {
         hello: Hello,
     ) {
         self.cx.now = now;
+        let Some(claimant) = admitted.claimant.filter(|_| self.is_ready()) else {
+            return self.open(wall, id, admitted, hello, Duration::ZERO);
+        };
+        if let Some(caller) = self.key_claims.known(&self.cx, claimant) {
+            return self.open(wall, id, Admitted { caller, ..admitted }, hello, Duration::ZERO);
+        }
+        let (inputs, input_bytes) = Default::default();
+        let client = key_claims::Client { id, wall, admitted, hello, inputs, input_bytes };
+        self.key_claims.begin(now, Caller::Client(client.into()), claimant);
+    }
+
+    /// Goes on with the callers whose keys have been settled.
+    fn take_settled_keys(&mut self) {
+        while let Some(Settled { caller, key, waited }) = self.key_claims.next_settled() {
+            let before = self.services.as_ref().expect("it has a map").router.latest();
+            match (caller, key) {
+                (Caller::Service(ticket, call), Ok(caller)) => {
+                    self.start_service_call(ticket, ServiceCall { caller, ..*call })
+                }
+                (Caller::Service(ticket, _), Err(error)) => {
+                    self.service_calls.answer(&mut self.cx, ticket, Answer::Refused(error))
+                }
+                (Caller::Client(client), Ok(caller)) => {
+                    let key_claims::Client { id, wall, admitted, hello, inputs, .. } = *client;
+                    self.open(wall + waited, id, Admitted { caller, ..admitted }, hello, waited);
+                    inputs.into_iter().for_each(|input| self.on_edge_input(self.cx.now, input));
+                }
+                (Caller::Client(client), Err(error)) => self.turn_away(*client, error),
+            }
+            self.services.as_mut().expect("it has a map").router.count_wait(before, waited);
+        }
+    }
+
+    fn turn_away(&mut self, client: key_claims::Client, error: Error) {
+        for input in client.inputs {
+            if let Input::Message(id, ClientMessage::Call(call)) = input {
+                let answer = Answer::Refused(error.clone());
+                self.cx.effects.tell(id, ServerMessage::Answer { number: call.number, answer });
+            }
+        }
+        let may_go_on = error.code == ErrorCode::Unavailable;
+        self.close(client.id, if may_go_on { Farewell::HandOver(Err(error)) } else { error.into() });
+    }
+
+    /// Makes the connection of a client whose key is its own. It has `waited` so long for that to be known.
+    fn open(
+        &mut self,
+        wall: Timestamp,
+        id: ConnectionId,
+        admitted: Admitted,
+        hello: Hello,
+        waited: Duration,
+    ) {
         if !self.is_ready() {
             return self.close(id, unavailable(UNREADY));
         }
@@ -273,13 +347,16 @@ impl Gateway {
             return self
                 .close(id, unavailable("no game has been published, or this gateway has yet to hear of it"));
         }
+        if admitted.is_guest {
+            self.signing_record.on_guest();
+        }
         self.close_earlier(admitted.caller, hello.session, hello.connection);
         let client = self
             .clients
             .insert(|client| Connection::new(&self.cx, (id, client), wall, &admitted, &hello))
             .client;
         self.with(client, |connection, cx, services| {
-            connection.greet(cx, services, admitted.credential, hello.token)
+            connection.greet(cx, services, admitted.credential, hello.token, waited)
         });
     }
 
@@ -293,6 +370,10 @@ impl Gateway {
 
     /// Inputs for a connection that the core has closed are ignored.
     pub fn on_client(&mut self, now: Moment, id: ConnectionId, message: ClientMessage) {
+        self.on_edge_input(now, Input::Message(id, message));
+    }
+
+    fn on_client_message(&mut self, now: Moment, id: ConnectionId, message: ClientMessage) {
         self.cx.now = now;
         if let Some(client) = self.clients.named(id).map(|connection| connection.client) {
             self.with(client, |connection, cx, services| Ok(connection.on_message(cx, services, message)?));
@@ -322,6 +403,16 @@ impl Gateway {
     /// A call that came without a connection. Its answer is listed by `take_service_answers`, under `ticket`.
     pub fn on_service_call(&mut self, now: Moment, ticket: u32, call: ServiceCall) {
         self.cx.now = now;
+        let Some(claimant) = call.claimant.filter(|_| self.is_ready()) else {
+            return self.start_service_call(ticket, call);
+        };
+        match self.key_claims.known(&self.cx, claimant) {
+            Some(caller) => self.start_service_call(ticket, ServiceCall { caller, ..call }),
+            None => self.key_claims.begin(now, Caller::Service(ticket, call.into()), claimant),
+        }
+    }
+
+    fn start_service_call(&mut self, ticket: u32, call: ServiceCall) {
         let is_ready = self.is_ready();
         let started = match self.services.as_mut().filter(|_| is_ready) {
             Some(services) => self.service_calls.start(&mut self.cx, services, ticket, call),
@@ -356,9 +447,11 @@ impl Gateway {
 
     /// Takes an input from the gateway's links to edges. A `Hello` is the driver's to check, and to pass to `on_connect`.
     pub fn on_edge_input(&mut self, now: Moment, input: Input) {
+        self.cx.now = now;
+        let Some(input) = self.key_claims.keep(&self.cx, input) else { return self.take_settled_keys() };
         match input {
             Input::Hello(..) => unreachable!("the driver checks a client's credential"),
-            Input::Message(id, message) => self.on_client(now, id, message),
+            Input::Message(id, message) => self.on_client_message(now, id, message),
             Input::Abandoned(id, ended) => self.on_abandoned(now, id, &ended),
             Input::Admitted(id, admission) => {
                 self.clients.named(id).into_iter().for_each(|it| it.on_earlier_admission(&self.cx, admission))
@@ -367,7 +460,7 @@ impl Gateway {
             Input::Blocked(id) => self.on_blocked(id),
             Input::Drained(id) => self.on_drained(now, id),
             Input::Gone(id) => {
-                self.cx.now = now;
+                self.key_claims.forget(id);
                 self.forget(id);
             }
             Input::Released { id, has_left } => self.presences.release(now, id, has_left),
@@ -407,6 +500,7 @@ impl Gateway {
         let next_ping = self.cx.cluster.poll(now, &mut self.cx.effects);
         let Some(services) = &mut self.services else { return next_ping };
         services.router.poll(&mut self.cx);
+        self.key_claims.poll(&mut self.cx, &mut services.router);
         services.workbench.tidy(now);
         let has_chores = services.feeds.do_chores(&mut self.cx);
         let version = services.feeds.version;
@@ -552,6 +646,8 @@ impl Gateway {
         services.feeds.upkeep(cx, self.clients.round_age(now).max(self.clients.last_round()));
         services.router.upkeep(cx);
         services.router.search(cx);
+        self.key_claims.upkeep(cx, &mut services.router);
+        self.signing_record.upkeep(cx, &mut services.router);
         for (client, presence) in self.presences.take_due(cx, |client| self.clients.get(client).is_some()) {
             let claims = self.clients.get(client).and_then(|connection| connection.all_claims());
             services.router.start_with_claims(cx, client, presence.row, Ask::Presence(presence), claims);
@@ -624,10 +720,21 @@ impl Gateway {
     }
 
     fn hand_out_answers(&mut self) {
+        self.take_settled_keys();
         while let Some(finished) = self.services.as_mut().and_then(|services| services.router.next_finished())
         {
             if ServiceCalls::owns(&finished) {
                 self.service_calls.on_finished(&mut self.cx, finished);
+                continue;
+            }
+            if KeyClaims::owns(&finished) {
+                let router = &mut self.services.as_mut().expect("it has a map").router;
+                self.key_claims.on_finished(&mut self.cx, router, &finished);
+                self.take_settled_keys();
+                continue;
+            }
+            if SigningRecord::owns(&finished) {
+                self.signing_record.on_finished(&finished);
                 continue;
             }
             if let Ask::Presence(news) = &finished.ask {
@@ -786,7 +893,10 @@ impl Gateway {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.stopping_since.is_some() && self.clients.len() == 0 && self.service_calls.is_idle()
+        self.stopping_since.is_some()
+            && self.clients.len() == 0
+            && self.service_calls.is_idle()
+            && self.key_claims.is_idle()
     }
 
     pub fn metrics(&self) -> Metrics {

@@ -215,7 +215,11 @@ impl Dispatch {
 
     /// The shard that it must ask, if that does not depend on where its row is.
     fn fixed_shard(&self) -> Option<ShardId> {
-        if let Ask::Head(shard) = self.ask { Some(shard) } else { self.awaited_at() }
+        match self.ask {
+            Ask::Head(shard) => Some(shard),
+            Ask::Registry(request) => Some(request.shard),
+            _ => self.awaited_at(),
+        }
     }
 }
 
@@ -639,7 +643,7 @@ impl Router {
         }
         self.bytes -= weight(&ask);
         if let (Some(route), Ok(Answer::Done { .. })) = (self.routes.get_mut(&row), &result)
-            && !matches!(ask, Ask::Await { .. } | Ask::Head(_))
+            && !matches!(ask, Ask::Await { .. } | Ask::Head(_) | Ask::Registry(_))
         {
             (route.unanswered_since, route.answered) = (None, cx.now);
             (route.misses, route.lacks_writer) = (0, false);

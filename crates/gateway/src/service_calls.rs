@@ -7,6 +7,7 @@ use crate::connection::{ClientId, answer_to, check_call, inquire};
 use crate::context::{Context, Services};
 use crate::router::Finished;
 use zonedb_model::access::Claims;
+use zonedb_model::registry::Claimant;
 use zonedb_model::request;
 use zonedb_model::{CallId, Cells, Key, SessionId, Timestamp};
 use zonedb_protocol::{Answer, Call, Error};
@@ -18,6 +19,8 @@ const SLOT: u32 = u32::MAX;
 pub struct ServiceCall {
     /// Who the driver found the service to be.
     pub caller: Key,
+    /// It is set if `caller` is a hash, and so may be another's.
+    pub claimant: Option<Claimant>,
     /// What its credential says.
     pub claims: Claims,
     /// Stands for the idempotency key.
@@ -50,7 +53,7 @@ impl ServiceCalls {
         ticket: u32,
         call: ServiceCall,
     ) -> Result<(), Error> {
-        let ServiceCall { caller, claims, session, born, name, args } = call;
+        let ServiceCall { caller, claims, session, born, name, args, .. } = call;
         let mut call = Call { number: 1, name, args, settled_below: 1, born };
         let (row, objection) =
             match check_call(cx, services, (caller, &claims, &cx.config.limits), cx.wall, &call) {

@@ -29,6 +29,7 @@ pub mod planted;
 mod prefetch;
 pub mod query;
 pub mod rare;
+pub mod registry;
 pub mod request;
 mod row;
 pub mod schema;

@@ -6,6 +6,7 @@
 use crate::access::{Claims, Kick, KickId};
 use crate::leg::CallSite;
 use crate::log::Receipt;
+use crate::registry::RegistryRequest;
 use crate::shared::Upload;
 use crate::{
     CallId, Cells, Frontier, GatewayId, Key, Moment, NodeId, Position, RowId, SessionId, ShardId, Stamp,
@@ -59,6 +60,7 @@ impl Request {
             Ask::SearchArchives(search) => Some(search.id.caller),
             Ask::Await { call, .. } => Some(call.caller),
             Ask::Presence(presence) => Some(presence.row.key()),
+            Ask::Registry(request) => Some(request.key),
             Ask::Locate(_)
             | Ask::Head(_)
             | Ask::Load(_)
@@ -95,6 +97,7 @@ pub enum Ask {
     AroundLoad(AroundLoad),
     /// Answered by a transaction of this shard that changes nothing, and so follows all that it had committed before.
     Head(ShardId),
+    Registry(RegistryRequest),
 }
 
 impl Ask {

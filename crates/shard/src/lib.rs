@@ -45,6 +45,7 @@ mod papers;
 mod parked;
 mod payers;
 mod presence;
+mod registry;
 mod requests;
 mod sessions;
 mod shard;

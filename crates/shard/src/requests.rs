@@ -35,6 +35,7 @@ impl Transaction<'_> {
             }
             Ask::Load(load) => return self.load(context.schema, load),
             Ask::AroundLoad(step) => return self.around_load(context.schema, step),
+            Ask::Registry(request) => return self.serve_registry(context.schema, request),
             Ask::Upload(upload) => return self.upload(context.schema, upload),
             Ask::DeadLetters { after, clear } => return self.dead_letters(*after, *clear),
             Ask::SearchArchives(search) => return self.serve_search(search),
@@ -57,6 +58,7 @@ impl Transaction<'_> {
             Ask::Locate(_) if self.state.may_be_condemned(row) => self.reply(Err(Decline::Early)),
             Ask::Locate(_)
             | Ask::Head(_)
+            | Ask::Registry(_)
             | Ask::SearchArchives(_)
             | Ask::Await { .. }
             | Ask::Load(_)

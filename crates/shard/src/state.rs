@@ -30,6 +30,7 @@ use zonedb_model::log::{
     Batch, Change, DeadLetter, Expected, Gift, Letter, LetterId, LoneUpdate, Receipt, Txn,
 };
 use zonedb_model::minting::KeyHistory;
+use zonedb_model::registry::Fingerprint;
 use zonedb_model::request::Outcome;
 use zonedb_model::shared::{RowEdit, Version};
 use zonedb_model::ticks::Interval;
@@ -124,6 +125,9 @@ pub struct Books {
     /// The messages that have been set aside.
     #[serde(skip)]
     pub delayed: Delayed,
+    /// The claims of the keys whose home this is, and copies of other shards' claims.
+    #[serde(skip)]
+    pub registry: FastMap<Key, Fingerprint>,
     /// The large owners whose rows are on their way here.
     #[serde(skip)]
     pub expected: FastMap<Expected, ()>,
@@ -215,6 +219,7 @@ pub enum Note {
     OldTicks(Option<Vec<OldTick>>),
     Job(u64, Option<u64>),
     KeyHistory(KeyHistory),
+    Registered(Key, Option<Fingerprint>),
 }
 
 /// How to take back one step. They are applied last first.
@@ -443,6 +448,7 @@ impl Books {
         notes.extend(self.tick_pasts.iter().map(|(index, past)| Note::TickPast(*index, Some(past.clone()))));
         notes.extend(self.tick_tables.iter().map(|(at, interval)| Note::TickTable(*at, Some(*interval))));
         notes.extend(self.detained.keys().map(|row| Note::Detained(*row, Some(()))));
+        notes.extend(self.registry.iter().map(|(key, owner)| Note::Registered(*key, Some(*owner))));
         notes.extend(self.expected.keys().map(|it| Note::Expected(*it, Some(()))));
         notes.extend(self.gifts.iter().map(|(at, gift)| Note::Gift(*at, Some(*gift))));
         notes.extend(self.landings.iter().map(|(at, needs)| Note::Landings(*at, Some(needs.clone()))));
@@ -476,6 +482,9 @@ impl Books {
             Note::Staged(index, part) => Undo::Note(Note::Staged(index, put(&mut self.staged, index, part))),
             Note::Withheld(row, new) => Undo::Note(Note::Withheld(row, put(&mut self.withheld, row, new))),
             Note::Detained(row, new) => Undo::Note(Note::Detained(row, put(&mut self.detained, row, new))),
+            Note::Registered(key, new) => {
+                Undo::Note(Note::Registered(key, put(&mut self.registry, key, new)))
+            }
             Note::Expected(it, new) => Undo::Note(Note::Expected(it, put(&mut self.expected, it, new))),
             Note::Gift(at, Some(gift)) => Undo::Note(Note::Gift(at, self.gifts.insert(at, gift))),
             Note::Gift(at, None) => Undo::Note(Note::Gift(at, self.gifts.remove(&at))),

@@ -58,6 +58,11 @@ impl Context<'_> {
 pub fn needs_game(ask: &Ask) -> bool {
     !matches!(
         ask,
-        Ask::Locate(_) | Ask::Head(_) | Ask::SearchArchives(_) | Ask::Await { .. } | Ask::DeadLetters { .. }
+        Ask::Locate(_)
+            | Ask::Head(_)
+            | Ask::Registry(_)
+            | Ask::SearchArchives(_)
+            | Ask::Await { .. }
+            | Ask::DeadLetters { .. }
     )
 }

@@ -14,6 +14,7 @@ use zonedb_gateway::hub::{BACKLOG_BYTES, Hub, News, Output};
 use zonedb_gateway::{Admitted, Config, Gateway, turn};
 use zonedb_model::access::Claims;
 use zonedb_model::map::GatewayEntry;
+use zonedb_model::registry::{Claimant, Fingerprint};
 use zonedb_model::{EdgeId, GatewayId, Key, Message, Moment, NodeId, Peer};
 
 /// Half the hubs let a thread fall only this far behind its feeds, so that a short pause is enough to go beyond it.
@@ -191,7 +192,11 @@ impl turn::Driver for Driver<'_> {
                         values: crate::revisions::claims(),
                     }
                     .into();
-                    let admitted = Admitted { caller, is_guest: false, credential: None, claims, edge };
+                    let fingerprint = Fingerprint(u128::from(caller.0).to_be_bytes());
+                    let claimant =
+                        self.sim.scenario.has_subjects.then_some(Claimant { fingerprint, second_key: None });
+                    let admitted =
+                        Admitted { caller, claimant, is_guest: false, credential: None, claims, edge };
                     let wall = self.sim.server(self.host).process.wall(self.sim.now);
                     self.core().on_connect(now, wall, id, admitted, *hello);
                 }

@@ -36,6 +36,9 @@ struct Args {
     /// Make every seed of one kind that is otherwise drawn now and then.
     #[arg(long, value_name = "KIND", conflicts_with = "churn")]
     focus: Option<Focus>,
+    /// Make every player claim its key in the registry, as one whose subject is no number does.
+    #[arg(long)]
+    subjects: bool,
     /// Plant a bug, to see that it is found.
     #[arg(long, value_name = "BUG", value_parser = bug)]
     plant: Option<Bug>,
@@ -59,7 +62,13 @@ fn main() -> ExitCode {
     let seeds: Vec<_> = (args.seed..=u64::MAX).take(args.seeds as usize).collect();
     let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let progress = if args.seeds > 1 { ProgressBar::new(args.seeds) } else { ProgressBar::hidden() };
-    let options = Options { planted: args.plant, churn: args.churn, focus: args.focus, trace: args.trace };
+    let options = Options {
+        planted: args.plant,
+        churn: args.churn,
+        focus: args.focus,
+        subjects: args.subjects,
+        trace: args.trace,
+    };
     let summary = run_seeds(&seeds, threads, options, |report| {
         progress.inc(1);
         match &report.failure {

@@ -21,6 +21,8 @@ pub struct Options {
     pub churn: bool,
     /// Every seed is of this kind.
     pub focus: Option<Focus>,
+    /// Players sign in with subjects that are hashed, and so must claim their keys.
+    pub subjects: bool,
     /// Prints every event.
     pub trace: bool,
 }

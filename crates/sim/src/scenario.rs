@@ -110,6 +110,8 @@ pub struct Scenario {
     pub has_stale_copies: bool,
     /// Bad weather loses every kick that a node sends.
     pub loses_kicks: bool,
+    /// Every player must claim its key.
+    pub has_subjects: bool,
     /// The world was restored from a backup.
     pub is_restored: bool,
     /// For this long from the start, faults strike the founding too.
@@ -189,6 +191,7 @@ impl Scenario {
             spares_zones: focus == Some(Focus::LoneSharedOutage),
             has_stale_copies: focus == Some(Focus::StaleCopies),
             loses_kicks: focus == Some(Focus::LostKicks),
+            has_subjects: false,
             is_restored: false,
             has_keeper: replicas == 3
                 && machines[..founders].starts_with(&[0, 1, 2, 3, 4])

@@ -143,7 +143,10 @@ impl Process {
 impl Sim {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut dice = Dice::new(seed);
-        let scenario = Scenario::draw(&mut dice, options.churn, options.focus);
+        let scenario = Scenario {
+            has_subjects: options.subjects,
+            ..Scenario::draw(&mut dice, options.churn, options.focus)
+        };
         Self::of(scenario, dice, options.trace)
     }
 

@@ -1,7 +1,7 @@
 //! The flags that say where a cluster is and prove the right to talk to it.
 
 use crate::secrets::{Secrets, SecretsFile, or_flag};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use ring::hmac;
 use std::net::SocketAddr;
 use zonedb_model::Peer;
@@ -100,6 +100,11 @@ pub fn is_strong(secret: Option<&str>) -> bool {
 /// Tells a secret from others, and is too short to give it away.
 pub fn fingerprint(secret: &str, purpose: &str) -> u32 {
     u32::from_le_bytes(*derive_key(secret, purpose).as_ref().first_chunk().expect("a tag has 32 bytes"))
+}
+
+/// Reads a fingerprint as errors print it.
+pub fn secret_id(text: &str) -> Result<u32> {
+    u32::from_str_radix(text, 16).context("it has eight hexadecimal digits")
 }
 
 /// A key that is the same wherever the secret is, and of no use for any other purpose.

@@ -9,15 +9,16 @@
 
 use super::{Connection, Farewell};
 use crate::context::Context;
-use crate::effects::Effect;
+use crate::effects::{Admitted, Effect};
 use crate::kicks::ADMISSION_LASTS;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_edge::Admission;
 use zonedb_model::access::{Claims, Kick};
 use zonedb_model::planted::Bug;
+use zonedb_model::registry::Fingerprint;
 use zonedb_model::request::Outcome;
-use zonedb_model::{Stamp, TableId, Timestamp, codec, rare};
+use zonedb_model::{Key, SessionId, Stamp, TableId, Timestamp, codec, rare};
 use zonedb_protocol::{Error, ErrorCode};
 use zonedb_views::stream::TokenKeys;
 
@@ -27,7 +28,26 @@ const VERDICT_WAIT: Duration = Duration::from_millis(50);
 /// How often an edge is given a new record of the admission.
 const ATTEST_EVERY: Duration = Duration::from_secs(10);
 
+/// Whom a record of an admission is for. It names the subject, so it also proves that the subject has claimed the key.
+pub type Holder = (Key, Option<Fingerprint>, SessionId);
+
+fn admission_tag(
+    cx: &Context,
+    keys: &TokenKeys,
+    holder: Holder,
+    says: (Option<TableId>, Stamp, Timestamp),
+) -> u64 {
+    keys.tag_admission(&codec::encode(&(cx.history(), holder, says)))
+}
+
+/// Whether a gateway made this record for this holder, at any time.
+pub fn is_attested(cx: &Context, holder: Holder, Admission { table, stamp, at, tag }: Admission) -> bool {
+    let mut keys = std::iter::once(&cx.token_keys).chain(&cx.other_token_keys);
+    keys.any(|keys| admission_tag(cx, keys, holder, (table, stamp, at)) == tag)
+}
+
 pub struct Access {
+    subject: Option<Fingerprint>,
     /// All that the credential says.
     claims: Arc<Claims>,
     /// The part of it that shards are sent.
@@ -44,11 +64,12 @@ pub struct Access {
 }
 
 impl Access {
-    pub fn new(cx: &Context, claims: Arc<Claims>) -> Self {
-        let rules = cx.schema.access();
+    pub fn new(cx: &Context, caller: &Admitted) -> Self {
+        let (rules, claims) = (cx.schema.access(), caller.claims.clone());
         let admitted =
             (!rules.has_admit_hook || Bug::WelcomeBeforeAdmission.is_planted()).then_some(Stamp(0));
         Self {
+            subject: caller.subject(),
             readable: rules.readable(&claims),
             claims,
             admitted,
@@ -87,13 +108,8 @@ impl Connection {
         }
     }
 
-    fn admission_tag(
-        &self,
-        cx: &Context,
-        keys: &TokenKeys,
-        says: (Option<TableId>, Stamp, Timestamp),
-    ) -> u64 {
-        keys.tag_admission(&codec::encode(&(cx.history(), self.caller, self.session, says)))
+    fn holder(&self) -> Holder {
+        (self.caller, self.access.subject, self.session)
     }
 
     /// Gives its edge this gateway's word for its admission, if that is due. One that rests on an earlier word gets none
@@ -107,18 +123,17 @@ impl Connection {
         let is_trusted = self.access.earlier.is_none() || cx.now - self.connected.0 >= ATTEST_EVERY;
         if is_trusted && self.access.attested.is_none_or(is_stale) {
             self.access.attested = Some(at);
-            let tag = self.admission_tag(cx, &cx.token_keys, (table, stamp, at));
+            let tag = admission_tag(cx, &cx.token_keys, self.holder(), (table, stamp, at));
             cx.effects.0.push(Effect::Attest(self.id, Admission { table, stamp, at, tag }));
         }
     }
 
     /// Takes what its edge says of its admission at an earlier gateway. An edge is not believed without the tag.
-    pub fn on_earlier_admission(&mut self, cx: &Context, Admission { table, stamp, at, tag }: Admission) {
-        let now = self.client_time(cx.now);
-        let mut keys = std::iter::once(&cx.token_keys).chain(&cx.other_token_keys);
+    pub fn on_earlier_admission(&mut self, cx: &Context, admission: Admission) {
+        let (now, Admission { table, stamp, at, .. }) = (self.client_time(cx.now), admission);
         if !self.access.is_admitted()
             && (now - at).max(at - now) <= ADMISSION_LASTS
-            && keys.any(|keys| self.admission_tag(cx, keys, (table, stamp, at)) == tag)
+            && is_attested(cx, self.holder(), admission)
         {
             self.access.earlier = Some((table, stamp, at));
         }

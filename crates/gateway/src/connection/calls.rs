@@ -212,6 +212,7 @@ impl Connection {
                 | Ask::Load(_)
                 | Ask::Upload(_)
                 | Ask::AroundLoad(_)
+                | Ask::Registry(_)
                 | Ask::DeadLetters { .. },
                 _,
             ) => {}

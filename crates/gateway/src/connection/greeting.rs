@@ -29,18 +29,32 @@ pub struct Greeting {
     token: Option<Token>,
     /// What the client has sent since its `Hello`.
     early: Vec<ClientMessage>,
-    early_bytes: usize,
+    early_bytes: EarlyBytes,
+    /// How long it had waited for its key before the connection was made.
+    waited: Duration,
+}
+
+/// Counts what a client has sent before its `Welcome`.
+#[derive(Default)]
+pub struct EarlyBytes(usize);
+
+impl EarlyBytes {
+    /// On `Err` the connection is to be closed.
+    pub fn add(&mut self, message: &ClientMessage) -> Result<(), Error> {
+        self.0 += size_of::<ClientMessage>() + zonedb_model::codec::encode(message).len();
+        if self.0 > EARLY_BYTES_MAX {
+            return Err(Error::new(ErrorCode::Overloaded, "too much was sent before the welcome"));
+        }
+        Ok(())
+    }
 }
 
 impl Greeting {
     /// Keeps a message until after the `Welcome`. On `Err` the connection is to be closed.
     pub fn keep(&mut self, message: ClientMessage) -> Result<(), Error> {
-        self.early_bytes += size_of::<ClientMessage>() + zonedb_model::codec::encode(&message).len();
+        let counted = self.early_bytes.add(&message);
         self.early.push(message);
-        if self.early_bytes > EARLY_BYTES_MAX {
-            return Err(Error::new(ErrorCode::Overloaded, "too much was sent before the welcome"));
-        }
-        Ok(())
+        counted
     }
 }
 
@@ -60,9 +74,11 @@ impl Connection {
         services: &mut Services,
         credential: Option<String>,
         token: Option<Token>,
+        waited: Duration,
     ) -> Result<(), Farewell> {
         services.feeds.work.add(Step::Opening, 1);
-        let greeting = Greeting { credential, token, early: Vec::new(), early_bytes: 0 };
+        let greeting =
+            Greeting { credential, token, early: Vec::new(), early_bytes: EarlyBytes::default(), waited };
         if self.access.is_admitted() && !self.needs_confirmation(cx) {
             self.welcome(cx, services, greeting)?;
         } else {
@@ -90,7 +106,11 @@ impl Connection {
         let is_safe = self.access.is_admitted() && (self.arrival.is_none() || !self.needs_confirmation(cx));
         if let Some(greeting) = self.greeting.take_if(|_| is_safe) {
             self.welcome(cx, services, *greeting)?;
-        } else if cx.now - self.connected.0 > WELCOME_WAIT_MAX {
+        } else if self
+            .greeting
+            .as_ref()
+            .is_some_and(|it| cx.now - self.connected.0 + it.waited > WELCOME_WAIT_MAX)
+        {
             let why = match self.access.is_admitted() {
                 true => "this gateway is not yet known to every node, and cannot reach this player's zone",
                 false => "this gateway cannot reach this player's zone, where the game's `onAdmit` must run",
@@ -166,7 +186,7 @@ impl Connection {
         self.bounce(cx, &services.router, lacks_mirrors)?;
         let before = services.router.latest();
         let taken = greeting.early.into_iter().try_for_each(|message| self.on_message(cx, services, message));
-        services.router.count_wait(before, cx.now - self.connected.0);
+        services.router.count_wait(before, cx.now - self.connected.0 + greeting.waited);
         Ok(taken?)
     }
 }

@@ -8,7 +8,9 @@ mod greeting;
 mod steering;
 mod subscriptions;
 
+pub use admission::is_attested;
 pub use calls::{answer_to, check_call, inquire};
+pub use greeting::EarlyBytes;
 
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId};
@@ -110,7 +112,7 @@ impl Connection {
             is_urgent: false,
             is_guest: admitted.is_guest,
             foreign_ids: (hello.known.is_some() && !is_this_history).then(ForeignIds::default),
-            access: admission::Access::new(cx, admitted.claims.clone()),
+            access: admission::Access::new(cx, admitted),
             greeting: None,
             arrival: None,
             announced_at: Moment(0),

@@ -4,6 +4,7 @@ mod crowds;
 mod frame_ends;
 mod histories;
 mod isolation;
+mod key_claims;
 mod large_owners;
 mod large_results;
 mod limits;

@@ -34,6 +34,7 @@ pub struct Rig {
     pub are_redirected: bool,
     /// Whether players are guests.
     pub are_guests: bool,
+    pub claimant: Option<zonedb_model::registry::Claimant>,
     /// What players' credentials say.
     pub claims: std::sync::Arc<access::Claims>,
     /// What the next client to connect resumes with.
@@ -86,6 +87,7 @@ impl Rig {
             servers,
             are_redirected: false,
             are_guests: false,
+            claimant: None,
             claims: Default::default(),
             token: None,
             known_history: HISTORY,
@@ -149,6 +151,7 @@ impl Rig {
     ) -> ConnectionId {
         let admitted = Admitted {
             caller: Key(player),
+            claimant: self.claimant,
             is_guest: self.are_guests,
             credential: None,
             claims: self.claims.clone(),

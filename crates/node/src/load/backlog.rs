@@ -268,6 +268,7 @@ fn size(request: &Request) -> usize {
             }
             Ask::Locate(_)
             | Ask::Head(_)
+            | Ask::Registry(_)
             | Ask::AroundLoad(_)
             | Ask::SearchArchives(_)
             | Ask::Await { .. }

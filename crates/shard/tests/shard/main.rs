@@ -16,6 +16,7 @@ mod paging;
 mod properties;
 mod publishing;
 mod pursuit;
+mod registry;
 mod sizes;
 mod ticks;
 mod trails;

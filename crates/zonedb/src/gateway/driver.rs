@@ -42,6 +42,7 @@ pub struct Driver {
     clock: Clock,
     next_check: Moment,
     exit: Exit,
+    logged_signer: Option<u32>,
 }
 
 impl Driver {
@@ -54,7 +55,20 @@ impl Driver {
         clock: Clock,
     ) -> Self {
         let (http_calls, figures, next_check, exit) = Default::default();
-        Self { id, core, edges, own_edge, hub, sign_in, clock, http_calls, figures, next_check, exit }
+        Self {
+            id,
+            core,
+            edges,
+            own_edge,
+            hub,
+            sign_in,
+            clock,
+            http_calls,
+            figures,
+            next_check,
+            exit,
+            logged_signer: None,
+        }
     }
 
     pub async fn run(mut self) -> Result<()> {
@@ -73,12 +87,13 @@ impl Driver {
         let (start, wall) = (self.clock.now(), self.clock.wall());
         self.core.set_wall(start, wall);
         events.drain(..).for_each(|event| self.on_event(start, wall, event));
+        self.sign_in.take_verdict(self.core.signing_verdict())?;
         let reading = self.clock.now();
         self.own_edge.read(start, wall)?;
         self.run_own_edge(reading);
         self.edges.read();
         if start >= self.next_check {
-            self.check(start);
+            self.check(start)?;
         }
         let (made, core_due) = turn::finish_turn(self, start, reading);
         self.http_calls.finish(&mut self.core);
@@ -180,13 +195,19 @@ impl Driver {
         self.edges.tell(id, ServerMessage::Goodbye(error));
     }
 
-    fn check(&mut self, now: Moment) {
+    fn check(&mut self, now: Moment) -> Result<()> {
         self.next_check = now + CHECK_EVERY;
         while let Some(id) = self.sign_in.next_expired(now, self.clock.wall()) {
             self.dismiss(id, Error::new(ErrorCode::Expired, "the JWT has expired: resume with a new one"));
         }
         let outdated = self.sign_in.take_outdated();
         self.core.set_seal_keys(self.sign_in.seal_keys());
+        let signing_ids = self.sign_in.signing_ids();
+        self.core.set_signing_secrets(&signing_ids);
+        let recorded = self.core.recorded_signing_secret().filter(|id| Some(id) == signing_ids.first());
+        if let Some(id) = recorded.filter(|id| self.logged_signer.replace(*id) != Some(*id)) {
+            tracing::info!(id = format!("{id:08x}"), "the world has recorded which secret signs its guests");
+        }
         outdated.stale.into_iter().for_each(|id| self.edges.renew_credential(id));
         for id in outdated.revoked {
             let why = "the credential's key has been removed: resume with a new credential";
@@ -202,6 +223,7 @@ impl Driver {
         self.figures.sockets.held_bytes += self.edges.buffered_bytes();
         self.figures.core = self.core.metrics();
         self.hub.send(Up::Figures(Box::new(self.figures.clone())));
+        Ok(())
     }
 }
 

@@ -74,7 +74,7 @@ fn read(
     let bad = |why: &str| Error::new(ErrorCode::Protocol, why);
     let jwt = header("authorization").and_then(|value| value.strip_prefix("Bearer "));
     let jwt = jwt.ok_or_else(|| Error::new(ErrorCode::Unauthorized, "send `Authorization: Bearer JWT`"))?;
-    let (caller, claims) = authenticator.identify(jwt)?;
+    let (caller, claimant, claims) = authenticator.identify(jwt)?;
     if !claims.has_role(SERVICE_ROLE) {
         return Err(Error::new(
             ErrorCode::Unauthorized,
@@ -95,7 +95,7 @@ fn read(
     let args = if body.is_empty() { Ok(Value::Null) } else { serde_json::from_slice(body) };
     let args =
         args.map_err(|error| Error::new(ErrorCode::BadArguments, format!("the body is not JSON: {error}")))?;
-    Ok((ServiceCall { caller, claims, session, born, name, args: Cells::default() }, args))
+    Ok((ServiceCall { caller, claimant, claims, session, born, name, args: Cells::default() }, args))
 }
 
 /// Such a UUID begins with the time at which it was made (RFC 9562).
@@ -171,7 +171,8 @@ mod tests {
         {
             let (hub, mut requests) = mpsc::channel::<Box<Request>>(1);
             let (caller, claims, born, name, args) = Default::default();
-            let call = ServiceCall { caller, claims, session: SessionId(1), born, name, args };
+            let call =
+                ServiceCall { caller, claimant: None, claims, session: SessionId(1), born, name, args };
             let stop = async {
                 let request = requests.recv().await.unwrap();
                 if is_taken {

@@ -9,7 +9,7 @@ mod welcome;
 
 pub use driver::RUN_LIMIT;
 
-use crate::access::Access;
+use crate::access::{Access, secret_id};
 use crate::disk::{Folder, Scrubber};
 use crate::monitor::Monitor;
 use crate::secrets::Uses;
@@ -165,10 +165,6 @@ fn bind(address: SocketAddr, flag: &str) -> Result<TcpSocket> {
 fn listen(socket: TcpSocket, flag: &str) -> Result<TcpListener> {
     let address = socket.local_addr()?;
     socket.listen(BACKLOG).with_context(|| format!("cannot listen on {address}, so choose another {flag}"))
-}
-
-fn secret_id(text: &str) -> Result<u32> {
-    u32::from_str_radix(text, 16).context("it has eight hexadecimal digits")
 }
 
 fn seconds(text: &str) -> Result<Duration> {

@@ -21,6 +21,7 @@ mod game_tests;
 mod harness;
 mod homes;
 mod http_calls;
+mod identities;
 mod large_rows;
 mod loading;
 mod lost_files;

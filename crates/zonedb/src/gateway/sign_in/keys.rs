@@ -1,6 +1,6 @@
 //! The keys that verify credentials. They are replaced together when the secrets file changes.
 
-use crate::access::derive_key;
+use crate::access::{derive_key, fingerprint};
 use anyhow::{Context, Result, ensure};
 use jsonwebtoken::DecodingKey;
 use ring::hmac;
@@ -18,6 +18,8 @@ impl KeyId {
 pub struct Keys {
     /// Never empty. The first signs guests' credentials.
     pub guests: Vec<(KeyId, hmac::Key)>,
+    /// The ids of their secrets, which an operator may be shown.
+    pub signing_ids: Vec<u32>,
     /// The keys of resume tokens, in the same order. Leaked secrets have none.
     pub seals: Vec<[u8; 16]>,
     pub jwt_secrets: Vec<(KeyId, DecodingKey)>,
@@ -52,6 +54,11 @@ impl Keys {
         };
         Ok(Self {
             guests: signing_secrets.iter().chain(leaked).map(guest).collect(),
+            signing_ids: signing_secrets
+                .iter()
+                .chain(leaked)
+                .map(|it| fingerprint(it, "guests' secret id"))
+                .collect(),
             seals: signing_secrets.iter().map(seal).collect(),
             jwt_secrets: jwt_secrets.iter().filter(|secret| !secret.is_empty()).map(shared).collect(),
             jwt_public_keys: public_keys.iter().map(public).collect::<Result<_>>()?,

@@ -1,7 +1,8 @@
 //! Who a client is, and how much one identity or address may have.
 //!
 //! A caller's key comes only from here. Chosen keys are in three ranges that cannot meet: numbers that a
-//! JWT's subject spells out, hashes of other subjects, and guests.
+//! JWT's subject spells out, hashes of other subjects, and guests. Within the last two, the core has the world's
+//! registry confirm that a key is nobody else's.
 
 mod expiries;
 mod jwt;
@@ -10,7 +11,7 @@ mod keys;
 
 use crate::access::{SECRET_BYTES_MIN, is_strong};
 use crate::secrets::{Secrets, or_flag};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use expiries::{Expiries, Expiry};
@@ -23,8 +24,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 use zonedb_edge::household;
-use zonedb_gateway::{Admitted, ConnectionId};
+use zonedb_gateway::{Admitted, ConnectionId, SigningVerdict};
 use zonedb_model::access::Claims;
+use zonedb_model::registry::{Claimant, Fingerprint};
 use zonedb_model::{EdgeId, FastMap, Key, Moment, SessionId, Timestamp};
 use zonedb_protocol::{Error, ErrorCode, Hello};
 
@@ -44,6 +46,9 @@ pub struct Args {
     /// Signs guests' credentials and resume tokens. Set it to the old --secret before you change that [default: --secret].
     #[arg(long, env = "ZONEDB_SIGNING_SECRET", hide_env_values = true, value_name = "SECRET")]
     signing_secret: Option<String>,
+    /// Start without the signing secret of this id, although the guests whose credentials it signed lose their characters.
+    #[arg(long, env = "ZONEDB_ABANDON_GUESTS", value_name = "ID", value_parser = crate::access::secret_id)]
+    abandon_guests: Option<u32>,
     /// Take JWTs that are signed with this secret (HS256, HS384 or HS512).
     #[arg(long, env = "ZONEDB_JWT_SECRET", hide_env_values = true, value_name = "SECRET")]
     jwt_secret: Option<String>,
@@ -149,9 +154,9 @@ pub struct Outdated {
 
 impl Pass {
     fn guest(caller: Key, credential: Option<String>, verified_by: KeyId, keys: &Keys) -> Self {
-        let (claims, edge) = Default::default();
+        let (claimant, claims, edge) = Default::default();
         Self {
-            admitted: Admitted { caller, is_guest: true, credential, claims, edge },
+            admitted: Admitted { caller, claimant, is_guest: true, credential, claims, edge },
             expires: None,
             basis: Basis { verified_by, signed_by: Some(keys.guests[0].0) },
         }
@@ -163,18 +168,29 @@ impl Pass {
         let signature = BASE64_URL_SAFE_NO_PAD.encode(hmac::sign(key, &caller.0.to_le_bytes()));
         Self::guest(caller, Some(format!("{GUEST_PREFIX}{caller}.{signature}")), *id, keys)
     }
+
+    /// Its key has just been drawn.
+    fn new_guest(caller: Key, keys: &Keys) -> Self {
+        let mut pass = Self::signed_guest(caller, keys);
+        let random = u128::from(zonedb_net::random()) << 64 | u128::from(zonedb_net::random());
+        pass.admitted.claimant =
+            Some(Claimant { fingerprint: Fingerprint(random.to_le_bytes()), second_key: None });
+        pass
+    }
 }
 
 /// One worker's view of who is signed in. The limits count the connections of the whole process.
 pub struct SignIn {
     shared: Arc<Shared>,
     worker: usize,
-    callers: FastMap<ConnectionId, (Key, Basis)>,
+    callers: FastMap<ConnectionId, (Identity, Basis)>,
     /// The shared keys, as of the last `take_outdated`.
     checked_keys: Arc<Keys>,
     /// How often the provider's key set had been fetched then.
     checked_fetches: u64,
     expiries: Expiries,
+    /// The gateway may have been started without the secret that has signed the guests' credentials.
+    may_lack_secret: bool,
 }
 
 /// Credentials are verified outside the lock.
@@ -192,8 +208,11 @@ struct Usage {
     new_guests: HashMap<IpAddr, u32>,
     minute_began: Moment,
     /// Oldest first, each with its session and its number in that session.
-    connections: FastMap<Key, Vec<(WorkerConnection, SessionId, u64)>>,
+    connections: FastMap<Identity, Vec<(WorkerConnection, SessionId, u64)>>,
 }
+
+/// Two subjects may hash to one key.
+type Identity = (Key, Option<Fingerprint>);
 
 /// A worker's index, and one of its connections.
 pub type WorkerConnection = (usize, ConnectionId);
@@ -213,9 +232,10 @@ impl Shared {
 pub struct Authenticator(Arc<Shared>);
 
 impl Authenticator {
-    pub fn identify(&self, jwt: &str) -> Result<(Key, Claims), Error> {
+    pub fn identify(&self, jwt: &str) -> Result<(Key, Option<Claimant>, Claims), Error> {
         let (claims, _) = self.0.verifier.claims(jwt, &self.0.keys())?;
-        Ok((key_of_subject(&claims.sub), claims.for_game(&self.0.args.jwt_roles_claim)?))
+        let (caller, claimant) = key_of_subject(&claims.sub);
+        Ok((caller, claimant, claims.for_game(&self.0.args.jwt_roles_claim)?))
     }
 
     /// The secrets that credentials may rest on, by the names of their flags, given what the secrets file holds.
@@ -258,7 +278,15 @@ impl SignIn {
 
     fn of(shared: Arc<Shared>, worker: usize) -> Self {
         let (callers, expiries) = Default::default();
-        Self { checked_keys: shared.keys(), checked_fetches: 0, shared, worker, callers, expiries }
+        Self {
+            checked_keys: shared.keys(),
+            checked_fetches: 0,
+            shared,
+            worker,
+            callers,
+            expiries,
+            may_lack_secret: true,
+        }
     }
 
     pub fn admit(
@@ -272,8 +300,10 @@ impl SignIn {
         match credential.strip_prefix(GUEST_PREFIX) {
             None if !credential.is_empty() => {
                 let (claims, verified_by) = self.shared.verifier.claims(credential, &keys)?;
+                let (caller, claimant) = key_of_subject(&claims.sub);
                 let admitted = Admitted {
-                    caller: key_of_subject(&claims.sub),
+                    caller,
+                    claimant,
                     is_guest: false,
                     credential: None,
                     claims: claims.for_game(&self.shared.args.jwt_roles_claim)?.into(),
@@ -291,9 +321,15 @@ impl SignIn {
                 let code = if guest.is_some() { ErrorCode::Forbidden } else { ErrorCode::Unauthorized };
                 Err(Error::new(code, "guests are not allowed: bring a JWT"))
             }
-            None => Ok(Pass::signed_guest(self.new_guest(now, address)?, &keys)),
-            Some(signed) => old_guest(signed, &keys).ok_or_else(|| {
-                unauthorized("this guest's credential is not from this cluster: leave it out to get another")
+            None => Ok(Pass::new_guest(self.new_guest(now, address)?, &keys)),
+            Some(signed) => old_guest(signed, &keys).ok_or_else(|| match self.may_lack_secret {
+                true => Error::new(
+                    ErrorCode::Unavailable,
+                    "this gateway has yet to learn which secret signs this world's guests",
+                ),
+                false => unauthorized(
+                    "this guest's credential is not from this cluster: leave it out to get another",
+                ),
             }),
         }
     }
@@ -301,7 +337,7 @@ impl SignIn {
     /// Returns a connection of that caller to close, if it now has too many. The newest is kept, since
     /// the others may be dead without our knowing. One that the newest replaces goes before the oldest.
     pub fn remember(&mut self, id: ConnectionId, pass: &Pass, hello: &Hello) -> Option<WorkerConnection> {
-        let Admitted { caller, is_guest, .. } = pass.admitted;
+        let (caller, is_guest) = ((pass.admitted.caller, pass.admitted.subject()), pass.admitted.is_guest);
         self.callers.insert(id, (caller, pass.basis));
         pass.expires.into_iter().for_each(|expires| self.expiries.insert(id, expires));
         let mut usage = self.shared.usage();
@@ -339,6 +375,26 @@ impl SignIn {
     /// The keys of resume tokens, as of the last `take_outdated`. There is at least one.
     pub fn seal_keys(&self) -> &[[u8; 16]] {
         &self.checked_keys.seals
+    }
+
+    /// The ids of the secrets that the world may have on record, as of the last `take_outdated`. The first signs.
+    pub fn signing_ids(&self) -> Vec<u32> {
+        let args = &self.shared.args;
+        let ids = self.checked_keys.signing_ids.iter().copied().chain(args.abandon_guests);
+        ids.filter(|_| args.guests == "on").collect()
+    }
+
+    /// Takes what the world's record says of those ids. On `Err` the gateway must stop.
+    pub fn take_verdict(&mut self, verdict: SigningVerdict) -> Result<()> {
+        if let SigningVerdict::Lacks(id) = verdict {
+            bail!(
+                "this world's guests have credentials that were signed with another secret, and would all lose their \
+                 characters. Give that secret as --signing-secret, which is --secret unless it is set, or list it under \
+                 `signing-secret` in the --secrets-file. To give those guests up, add --abandon-guests {id:08x}"
+            );
+        }
+        self.may_lack_secret = verdict == SigningVerdict::Pending;
+        Ok(())
     }
 
     /// Whether anybody could forge a credential or a resume token, by guessing a secret.
@@ -392,17 +448,22 @@ pub fn admit_unsigned(mut claims: serde_json::Map<String, serde_json::Value>) ->
     claims.insert("exp".into(), 0.into());
     let claims: jwt::Claims = serde_json::from_value(claims.into())
         .map_err(|error| unauthorized(format!("a claim is wrong: {error}")))?;
-    let (caller, claims) = (key_of_subject(&claims.sub), claims.for_game("roles")?.into());
-    Ok(Admitted { caller, is_guest: false, credential: None, claims, edge: EdgeId::default() })
+    let ((caller, claimant), claims) = (key_of_subject(&claims.sub), claims.for_game("roles")?.into());
+    Ok(Admitted { caller, claimant, is_guest: false, credential: None, claims, edge: EdgeId::default() })
 }
 
-fn key_of_subject(subject: &str) -> Key {
+/// The key that a subject has unless another has claimed it. A number is its own key, and needs no claim.
+fn key_of_subject(subject: &str) -> (Key, Option<Claimant>) {
     let spelt =
         subject.parse().ok().filter(|number: &u64| *number < FIRST_HASHED && number.to_string() == subject);
-    Key(spelt.unwrap_or_else(|| {
-        let hash = digest::digest(&digest::SHA256, subject.as_bytes());
-        FIRST_HASHED + u64::from_be_bytes(*hash.as_ref().first_chunk().expect("a hash is 32 bytes")) % RANGE
-    }))
+    if let Some(number) = spelt {
+        return (Key(number), None);
+    }
+    let hash = digest::digest(&digest::SHA256, subject.as_bytes());
+    let (words, _) = hash.as_ref().as_chunks();
+    let key = |word: usize| Key(FIRST_HASHED + u64::from_be_bytes(words[word]) % RANGE);
+    let fingerprint = Fingerprint(*hash.as_ref().last_chunk().expect("a hash is 32 bytes"));
+    (key(0), Some(Claimant { fingerprint, second_key: Some(key(1)) }))
 }
 
 fn unauthorized(why: impl Into<String>) -> Error {
@@ -422,9 +483,9 @@ mod tests {
 
     #[test]
     fn only_the_plain_spelling_of_a_number_is_that_key() {
-        assert_eq!(key_of_subject("7"), Key(7));
+        assert_eq!(key_of_subject("7"), (Key(7), None));
         for subject in ["07", "+7", "7 ", "alice", &FIRST_HASHED.to_string(), &FIRST_GUEST.to_string()] {
-            assert!((FIRST_HASHED..FIRST_GUEST).contains(&key_of_subject(subject).0), "{subject}");
+            assert!((FIRST_HASHED..FIRST_GUEST).contains(&key_of_subject(subject).0.0), "{subject}");
         }
     }
 

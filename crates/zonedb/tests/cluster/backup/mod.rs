@@ -2,6 +2,7 @@
 
 mod from_folders;
 mod games;
+mod identities;
 mod looking_back;
 mod lost_site;
 mod operating;

@@ -1,0 +1,76 @@
+//! A caller whose key is a hash, or has just been drawn, is served only once the registry has confirmed the key.
+
+use crate::rig::{Rig, goodbye};
+use std::time::Duration;
+use zonedb_edge::Input;
+use zonedb_model::registry::{Claimant, Fingerprint};
+use zonedb_model::request::{Answer, Ask, Decline, Outcome};
+use zonedb_model::schema::Schema;
+use zonedb_model::{Key, Position, ShardId, Value};
+use zonedb_protocol::{ErrorCode, ServerMessage};
+
+const OURS: Fingerprint = Fingerprint([1; 16]);
+const THEIRS: Fingerprint = Fingerprint([2; 16]);
+const LONG_ENOUGH: Duration = Duration::from_secs(2);
+
+/// Its clients ask for the key 1, and then for 2.
+fn rig(fingerprint: Fingerprint) -> Rig {
+    let mut rig = Rig::new(Schema::default(), |_| {});
+    rig.claimant = Some(Claimant { fingerprint, second_key: Some(Key(2)) });
+    rig
+}
+
+fn owners(owners: [Fingerprint; 2]) -> impl FnMut(&Ask) -> Result<Answer, Decline> {
+    move |ask| {
+        let Ask::Registry(request) = ask else { panic!("{ask:?}") };
+        let outcome = Outcome::Committed(Value::Bytes(owners[request.key.0 as usize - 1].0.into()));
+        Ok(Answer::Done { shard: ShardId(0), position: Position(1), outcome })
+    }
+}
+
+fn stopped(_: &Ask) -> Result<Answer, Decline> {
+    Err(Decline::NotWriter(None))
+}
+
+fn welcomed(told: &[ServerMessage]) -> Option<Key> {
+    told.iter()
+        .find_map(|it| if let ServerMessage::Welcome(welcome) = it { Some(welcome.caller) } else { None })
+}
+
+#[test]
+fn a_subject_gets_the_first_key_that_is_its_own_or_is_refused() {
+    for (registry, key) in
+        [([OURS, THEIRS], Some(Key(1))), ([THEIRS, OURS], Some(Key(2))), ([THEIRS; 2], None)]
+    {
+        let mut rig = rig(OURS);
+        rig.connect(1, None);
+        let told = rig.pass(LONG_ENOUGH, owners(registry));
+        assert_eq!(welcomed(&told), key);
+        assert_eq!(goodbye(&told), key.is_none().then_some(ErrorCode::Forbidden));
+    }
+}
+
+#[test]
+fn a_new_guest_whose_key_is_taken_is_sent_to_draw_another() {
+    let mut rig = rig(OURS);
+    (rig.are_guests, rig.claimant) = (true, Some(Claimant { fingerprint: OURS, second_key: None }));
+    rig.connect(1, None);
+    let told = rig.pass(LONG_ENOUGH, owners([THEIRS; 2]));
+    assert_eq!((welcomed(&told), goodbye(&told)), (None, Some(ErrorCode::Unavailable)));
+}
+
+#[test]
+fn a_move_between_gateways_needs_no_shard_and_proves_only_its_own_subjects_key() {
+    let mut first = rig(OURS);
+    first.connect(1, None);
+    first.pass(LONG_ENOUGH, owners([THEIRS, OURS]));
+    let admission = first.admission.expect("its edge has been told");
+    for (fingerprint, key) in [(OURS, Some(Key(2))), (THEIRS, None)] {
+        let mut next = rig(fingerprint);
+        let id = next.connect(1, None);
+        next.gateway.on_edge_input(next.now, Input::Admitted(id, admission));
+        let told = next.pass(LONG_ENOUGH, stopped);
+        assert_eq!(welcomed(&told), key);
+        assert_eq!(goodbye(&told), key.is_none().then_some(ErrorCode::Unavailable));
+    }
+}

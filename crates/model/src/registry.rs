@@ -1,0 +1,51 @@
+//! The registry: for each hashed or random key, whose it is.
+//!
+//! A key is too short to tell all subjects apart, so its home records the fingerprint of the first one that asks for it.
+//! That claim never moves and never changes, so whoever has learnt of one may rely on it for the rest of the history.
+
+use crate::{HistoryId, Key, ShardId, Value};
+use serde::{Deserialize, Serialize};
+
+/// Stands for a whole subject, or for one new guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fingerprint(pub [u8; 16]);
+
+impl Fingerprint {
+    /// What a copy of a claim holds. A restored world may have a copy without its claim, and must not believe it.
+    pub fn in_history(self, history: HistoryId) -> Self {
+        Self((u128::from_le_bytes(self.0) ^ u128::from(history.0)).to_le_bytes())
+    }
+
+    /// Reads the outcome of a [`RegistryRequest`].
+    pub fn of_outcome(value: &Value) -> Option<Self> {
+        let Value::Bytes(bytes) = value else { return None };
+        bytes[..].try_into().ok().map(Self)
+    }
+}
+
+/// A caller that may have its key only if the registry agrees.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Claimant {
+    pub fingerprint: Fingerprint,
+    /// The key that it gets if another has its first.
+    pub second_key: Option<Key>,
+}
+
+/// Its outcome is the fingerprint that the shard then has for the key, as bytes, or null. It may be sent again safely.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RegistryRequest {
+    pub shard: ShardId,
+    pub key: Key,
+    pub action: RegistryAction,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RegistryAction {
+    Read,
+    /// To the key's home. It records the fingerprint unless there is one.
+    Claim(Fingerprint),
+    /// The same, unless any table has a row of this key. That may be of a player from before there was a registry.
+    ClaimUnused(Fingerprint),
+    /// It replaces what is there, and so is never sent to a claimed key's home.
+    Set(Fingerprint),
+}

@@ -1,0 +1,49 @@
+//! Claims of keys.
+
+use crate::world::{SHARDS, World, key_at, reloaded};
+use zonedb_model::Key;
+use zonedb_model::registry::RegistryAction::{Claim, ClaimUnused, Read};
+use zonedb_model::registry::{Fingerprint, RegistryAction, RegistryRequest};
+use zonedb_model::request::{Answer, Ask, Outcome, Request};
+
+const FIRST: Fingerprint = Fingerprint([1; 16]);
+const SECOND: Fingerprint = Fingerprint([2; 16]);
+
+fn ask(key: u64, action: RegistryAction) -> Ask {
+    Ask::Registry(RegistryRequest { shard: SHARDS[0], key: Key(key), action })
+}
+
+fn owner(world: &mut World, key: u64, action: RegistryAction) -> Option<Fingerprint> {
+    match world.ask(SHARDS[0], ask(key, action)) {
+        Ok(Answer::Done { outcome: Outcome::Committed(value), .. }) => Fingerprint::of_outcome(&value),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_claim_counts_only_once_it_has_committed_and_then_for_good() {
+    let (mut world, key) = (World::default(), key_at(SHARDS[0], 0));
+    let request =
+        |claimant| Request { ticket: 0, shard: SHARDS[0], awaiting: None, ask: ask(key, Claim(claimant)) };
+    let claimed = world.request(&request(SECOND)).until;
+    assert_eq!([SECOND, FIRST].map(|claimant| world.request(&request(claimant)).until), [claimed; 2]);
+    world.fail_over(SHARDS[0]);
+    assert_eq!(owner(&mut world, key, Claim(FIRST)), Some(FIRST));
+    world.commit(SHARDS[0]);
+    let writer = &world.zone(SHARDS[0]).writer;
+    assert_eq!(reloaded(writer).image(), writer.image());
+    world.fail_over(SHARDS[0]);
+    assert_eq!(owner(&mut world, key, Claim(SECOND)), Some(FIRST));
+}
+
+#[test]
+fn a_key_with_a_row_from_before_the_registry_is_its_subjects_and_no_new_guests() {
+    let mut world = World::default();
+    for zone in [SHARDS[0], SHARDS[1]] {
+        let key = world.join(SHARDS[0], zone);
+        assert_eq!(owner(&mut world, key, ClaimUnused(SECOND)), None);
+        assert_eq!(owner(&mut world, key, Read), None);
+        assert_eq!(owner(&mut world, key, Claim(FIRST)), Some(FIRST));
+    }
+    assert_eq!(owner(&mut world, key_at(SHARDS[0], 99), ClaimUnused(SECOND)), Some(SECOND));
+}

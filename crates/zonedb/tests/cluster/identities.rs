@@ -1,0 +1,147 @@
+//! No two accounts share a key, and no guest is lost to a new secret by mistake.
+
+use crate::front_door::{Wire, hello};
+use crate::harness::{Cluster, JWT_SECRET, Process, SECRET, Shape, eventually, node_id};
+use crate::http_calls::{headers, post};
+use serde_json::json;
+use std::time::Duration;
+use zonedb_client::{Client, sign_jwt_with};
+use zonedb_model::map::Map;
+use zonedb_model::{Key, Value};
+use zonedb_protocol::ErrorCode;
+
+/// Both subjects hash to `SHARED_KEY`.
+pub const TWINS: [&str; 2] = ["user-779666315433242", "user-334809062743675"];
+pub const SHARED_KEY: Key = Key(2_931_283_407_166_915);
+const WHOAMI: &str = "export const whoami = call(player, {}, (ctx) => ctx.caller);";
+const NEW_SECRET: &str = "the second signing secret of a test";
+
+pub fn jwt(subject: &str) -> String {
+    sign_jwt_with(JWT_SECRET, subject, Duration::from_secs(3600), json!({ "roles": ["service"] }))
+}
+
+/// Asks again for as long as the answer is to do that.
+pub async fn sign_in(gateway: &Process, credential: &str) -> Result<Key, ErrorCode> {
+    let attempt = async || Wire::greet(gateway, hello(credential)).await.map(|(_, welcome)| welcome.caller);
+    eventually("a verdict", async || Some(attempt().await).filter(|it| *it != Err(ErrorCode::Unavailable)))
+        .await
+}
+
+async fn restart(gateway: &mut Process) {
+    gateway.kill();
+    gateway.start();
+    gateway.wait_ready().await;
+}
+
+pub async fn client(cluster: &Cluster, subject: &str) -> Client {
+    Client::builder(cluster.urls().iter()).credential(jwt(subject)).connect().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_subject_whose_hash_is_taken_plays_under_a_key_of_its_own_for_good() {
+    let game = Some(crate::harness::driftmere_with(WHOAMI));
+    let mut cluster = Cluster::start(Shape { game, gateways: 2, edges: 1, ..Shape::default() }).await;
+    let first = client(&cluster, TWINS[0]).await;
+    assert_eq!(first.caller(), SHARED_KEY);
+    first.call("join", json!({})).await.unwrap();
+    first.call("move", json!({ "to": { "x": 150, "y": 150 } })).await.unwrap();
+
+    let second = client(&cluster, TWINS[1]).await;
+    let second_key = second.caller();
+    assert_ne!(second_key, SHARED_KEY);
+    assert!(second.subscribe("inventory", json!({})).await.unwrap().rows().is_empty());
+    second.call("join", json!({})).await.unwrap();
+    assert_eq!(second.call("whoami", json!({})).await.unwrap().value, Value::Int(second_key.0 as i64));
+    drop((first, second));
+
+    cluster.nodes.iter_mut().chain(&mut cluster.gateways).for_each(Process::kill);
+    cluster.nodes.iter_mut().chain(&mut cluster.gateways).for_each(Process::start);
+    cluster.wait_ready().await;
+    for (subject, key) in [(TWINS[1], second_key), (TWINS[0], SHARED_KEY)] {
+        assert_eq!(sign_in(&cluster.gateways[0], &jwt(subject)).await, Ok(key));
+        let mut headers = headers(json!([]), "once");
+        headers[0].1 = format!("Bearer {}", jwt(subject));
+        let call = async || {
+            post(cluster.gateways[1].address, "whoami", &headers, json!({})).await.filter(|it| it.0 != 503)
+        };
+        assert_eq!(eventually("an answer", call).await.1["value"], key.0);
+    }
+}
+
+#[tokio::test]
+async fn twins_that_come_at_once_by_two_gateways_get_two_keys() {
+    let cluster = Cluster::start(Shape { gateways: 2, ..Shape::default() }).await;
+    let jwts = TWINS.map(jwt);
+    let keys = tokio::join!(sign_in(&cluster.gateways[0], &jwts[0]), sign_in(&cluster.gateways[1], &jwts[1]));
+    assert!(keys.0.is_ok() && keys.1.is_ok() && keys.0 != keys.1, "{keys:?}");
+    assert!([keys.0, keys.1].contains(&Ok(SHARED_KEY)));
+}
+
+#[tokio::test]
+async fn a_stopped_home_keeps_out_only_a_subject_that_has_no_key_yet() {
+    let arrange = |map: &mut Map| {
+        let home = usize::from(map.world.grid.home(SHARED_KEY).0);
+        for (index, placement) in map.placements.iter_mut().chain([&mut map.directory]).enumerate() {
+            placement.writer = node_id((index == home).into());
+            placement.replicas[0].1 = placement.writer;
+        }
+    };
+    let mut cluster = Cluster::start(Shape { nodes: 2, replicas: 1, arrange, ..Shape::default() }).await;
+    let first = client(&cluster, TWINS[0]).await;
+    first.call("join", json!({})).await.unwrap();
+    drop(first);
+    cluster.nodes[1].kill();
+    restart(&mut cluster.gateways[0]).await;
+    assert_eq!(sign_in(&cluster.gateways[0], &jwt(TWINS[0])).await, Ok(SHARED_KEY));
+    assert_eq!(
+        Wire::greet(&cluster.gateways[0], hello(jwt(TWINS[1]))).await.err(),
+        Some(ErrorCode::Unavailable)
+    );
+}
+
+#[tokio::test]
+async fn a_gateway_that_lacks_the_guests_secret_stops_unless_that_is_meant() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    let file = cluster.folder().join("secrets.toml");
+    let list = |secrets: &[&str]| std::fs::write(&file, format!("signing-secret = {secrets:?}")).unwrap();
+    let (_, guest) = Wire::greet(&cluster.gateways[0], hello("")).await.unwrap();
+    let credential = guest.credential.unwrap();
+    cluster.gateways[0].wait_for_log("recorded which secret signs").await;
+
+    let gateway = cluster.add_gateway();
+    list(&[NEW_SECRET]);
+    gateway.set("--secrets-file", file.display());
+    gateway.start();
+    assert_eq!(gateway.wait().await.code(), Some(1));
+    let id = gateway.log().rsplit_once("--abandon-guests ").unwrap().1.trim().to_owned();
+
+    // A rotation moves the record, and the first gateway would now be the one to lose guests.
+    list(&[NEW_SECRET, SECRET]);
+    gateway.start();
+    gateway.wait_for_log("recorded which secret signs").await;
+    assert_eq!(sign_in(gateway, &credential).await, Ok(guest.caller));
+    list(&[NEW_SECRET]);
+    restart(gateway).await;
+    assert_eq!(sign_in(gateway, &credential).await, Err(ErrorCode::Unauthorized));
+
+    let gateway = &mut cluster.gateways[0];
+    gateway.kill();
+    gateway.set("--abandon-guests", &id);
+    gateway.start();
+    assert_eq!(gateway.wait().await.code(), Some(1), "an id gives up only the guests of its own secret");
+    let id = gateway.log().rsplit_once("--abandon-guests ").unwrap().1.trim().to_owned();
+    gateway.set("--abandon-guests", id);
+    gateway.start();
+    gateway.wait_ready().await;
+    assert_eq!(sign_in(gateway, "guest.1.unknown").await, Err(ErrorCode::Unauthorized));
+}
+
+#[tokio::test]
+async fn a_world_without_guests_takes_any_signing_secret() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    let gateway = &mut cluster.gateways[0];
+    assert_eq!(sign_in(gateway, "guest.1.unknown").await, Err(ErrorCode::Unauthorized));
+    gateway.set("--signing-secret", NEW_SECRET);
+    restart(gateway).await;
+    assert_eq!(sign_in(gateway, "guest.1.unknown").await, Err(ErrorCode::Unauthorized));
+}

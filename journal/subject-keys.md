@@ -1,0 +1,52 @@
+# One key for each subject
+
+**The problem.** A subject that is no number was hashed to 50 bits, and that was its key. Among n accounts, two collide with a chance of about n² / 2^51: one world in 2,000 with a million accounts,
+and one in 23 with ten million. The second account then played the first one's character. Guests' random keys had the same odds. A search by distinguished points found the colliding pair in
+`crates/zonedb/tests/cluster/identities.rs` in under four minutes of Python, on four cores.
+
+Existing players must keep their keys, so the first hash has to stay, and something must remember which subject it belongs to.
+
+## Where the claim is kept
+
+None but the last was built. The figures are reasoned.
+
+| Option | Why not |
+|---|---|
+| Longer keys | A key is a JavaScript number, with 53 bits, and every player's key would change |
+| In the directory | It is never on a call's path, and one group would hold every account |
+| With the row's papers, so that it moves along | A key has a row in any number of tables, or in none, and a game without hooks has no table that is the player's |
+| Check it in each call, at the row's shard | Queries never reach a shard, and neither does `q.caller` |
+| Three shards and a majority | New subjects could sign in while one has stopped. But a backup's cut could hold a player's rows and not the majority of its claim |
+| **At the key's home, written once** | Kept |
+
+A key's rows are created only at its home, and after the claim. So any consistent cut that has such a row has its claim too, with no new rule in the backup. The claim never moves, since homes do not.
+
+The fingerprint is the last 128 bits of the subject's SHA-256, and the two keys come from the first 128. The second account gets the second key, by the same claim. A subject is refused only if both are taken,
+which among ten million accounts happens in about one world in three billion. Both answers are final, so two gateways cannot give one subject two keys.
+
+A new guest claims its random key under a random fingerprint, and is sent to draw again if that is taken or has a row. The test for a row protects guests from before there were claims. A subject is not tested so,
+because the row is almost surely its own.
+
+## When the home has stopped
+
+A player in a healthy zone could sign in while its key's home was stopped ([keys-and-homes.md](keys-and-homes.md#when-the-home-has-stopped)), and a move between gateways needed no shard. A claim at the home alone would undo both.
+But a claim never changes, so any record of it is proof:
+
+- A gateway's thread remembers the last 65,536. A backend's calls over HTTP therefore pay once.
+- The record of an admission that an edge carries now has the fingerprint under its tag. That needed no change to edges.
+- The two zones after the home keep copies, which a gateway writes after each answer of the home and reads once the home is 100 ms late.
+
+A copy is not ordered with its claim, so a restored world could hold the copy alone, while another subject then claims the key. A copy therefore holds the fingerprint mixed with the history's id, and is written again at the next sign-in.
+
+Asking the home's surviving replicas would need no copies, but there may be none.
+
+## What it costs
+
+A sign-in at a gateway that does not know the subject takes one round trip more, and the first takes a commit. Each account has three entries of 24 bytes, on each of three replicas, and a guest has one. They are never deleted.
+Subjects that are numbers pay nothing.
+
+A waiting client is not yet a connection, so that nothing in the gateway (rates, kicks, leases, the closing of a session's earlier connection) ever sees a key that may be another's.
+
+## What is left
+
+Only the key was ever stored, so after an upgrade or a load nobody can tell which of two colliding subjects came first. The first to sign in gets the key.
