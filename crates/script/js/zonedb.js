@@ -2,10 +2,54 @@
 // and `zonedb.d.ts` explains it. A game can change these records, so the checks here only give better errors.
 
 // An object, so that it is frozen with everything else once the game has loaded.
-const declared = { count: 0, expected: [] };
+const declared = { count: 0, expected: [], copies: [], selects: [], columns: [], indexedParams: [] };
+
+/** Whether whatever would be ignored is refused. Games that were published before that rule must still load. */
+const isStrict = Boolean(globalThis.__zonedb_strict);
 
 function need(condition, message) {
   if (!condition) throw new TypeError(message);
+}
+
+/** The same, for something that would be ignored. */
+function needStrictly(condition, message) {
+  need(condition || !isStrict, message);
+}
+
+/** A function that refuses more than `most` arguments, unless they are those that an array's method gives a callback. */
+function taking(most, name, act) {
+  if (!isStrict) return act;
+  return function (...args) {
+    const isCallback =
+      most <= 1 && Array.isArray(args[2]) && args[1] in args[2] && args[2][args[1]] === args[0];
+    if (args.length > most && !isCallback && args.slice(most).some((arg) => arg !== undefined))
+      need(false, `${name}() was given more arguments than the ${most} that it takes`);
+    return act.apply(this, args);
+  };
+}
+
+/** Applies `taking` to each method of `owner` that `counts` names. */
+function limitArguments(owner, prefix, counts) {
+  for (const [name, most] of Object.entries(counts)) owner[name] = taking(most, prefix + name, owner[name]);
+}
+
+/** Notes in `list` that the method `name` has made `copy` of `original`, for `needCopiesUsed`. */
+function copied(list, name, original, copy) {
+  if (!isStrict) return copy;
+  const message = `${name}() returns a changed copy, and nothing uses that: use its result`;
+  list.push({ copy, error: new TypeError(message) });
+  return Object.assign(copy, { copiedFrom: original });
+}
+
+/** Refuses a copy in `list` that has led to none of `results`, while its original has. It empties the list. */
+function needCopiesUsed(list, results) {
+  const used = new Set();
+  for (const result of results) for (let step = result; step; step = step.copiedFrom) used.add(step);
+  for (const { copy, error } of list.splice(0)) if (!used.has(copy) && used.has(copy.copiedFrom)) throw error;
+}
+
+function needOnce(earlier, name) {
+  needStrictly(earlier === undefined, `${name}() may be used once, since the second would replace the first`);
 }
 
 class Type {
@@ -16,6 +60,7 @@ class Type {
     return new Type({ ...this.spec, optional: true });
   }
   default(value) {
+    needOnce(this.spec.has_default, ".default");
     // JSON has no Infinity or NaN, and writes them as null.
     const plain = this.spec.depth > 0 || value instanceof Uint8Array ? withArrays(value) : value;
     return new Type({ ...this.spec, default: plain, has_default: value != null });
@@ -119,13 +164,43 @@ export const t = {
   },
 };
 
+limitArguments(Type.prototype, ".", { optional: 0, default: 1, indexed: 0 });
+limitArguments(t, "t.", { bool: 0, float: 0, string: 0, bytes: 0, key: 0, point: 0, position: 0 });
+limitArguments(t, "t.", { u8: 0, u16: 0, u32: 0, i32: 0, int: 2 });
+limitArguments(t, "t.", { owner: 1, positionOrOwner: 1, struct: 1, list: 1 });
+
 function fieldsOf(types) {
   refuseConstructor(types);
   need(types?.constructor === Object, "expected an object of types, such as { name: t.string() }");
   return Object.entries(types).map(([name, type]) => {
     need(type instanceof Type, `\`${name}\` needs a type, such as t.string()`);
+    needStrictly(
+      type.spec.has_default !== false || type.spec.optional,
+      `the default of \`${name}\` is ${type.spec.default}: give it a value, or make it .optional()`,
+    );
     return { name, ...type.spec };
   });
+}
+
+function columnsOf(types) {
+  const fields = fieldsOf(types);
+  const [key] = fields;
+  needStrictly(
+    key?.kind !== "key" || !(key.optional || key.has_default || key.indexed),
+    "a table's first field is its key, which cannot be .optional() or .indexed(), or have a .default()",
+  );
+  if (isStrict) declared.columns.push(...Object.values(types).filter((type) => type.spec.indexed));
+  return fields;
+}
+
+/** A parameter may share its type with an indexed column. Any other index would be ignored. */
+function paramsOf(types) {
+  const fields = fieldsOf(types);
+  for (const { name } of fields.filter((field) => isStrict && field.indexed)) {
+    const error = new TypeError(`the parameter \`${name}\` cannot be .indexed(): only a table's columns are`);
+    declared.indexedParams.push({ type: types[name], error });
+  }
+  return fields;
 }
 
 /** Something that counts once it is exported, and takes the export's name. */
@@ -148,6 +223,10 @@ function expectExport(declaration, message, insteadOf) {
 
 function runnable(run) {
   need(typeof run === "function", "expected a function, such as (ctx, args) => { ... }");
+  needStrictly(
+    run[Symbol.toStringTag] !== "GeneratorFunction",
+    "a generator would never run: remove the `*`",
+  );
   return run;
 }
 
@@ -167,7 +246,9 @@ class Table extends Declaration {
       this.spec.table?.some((field) => field.kind.place?.position),
       "only a table with a t.position() can be visible across borders",
     );
-    return Object.assign(new Table(this.spec), { reach: Math.round(metres * 1000) });
+    needOnce(this.reach, ".visibleAcross");
+    const copy = Object.assign(new Table(this.spec), { reach: Math.round(metres * 1000) });
+    return copied(declared.copies, ".visibleAcross", this, copy);
   }
   without(...names) {
     return new Source(this, false, names);
@@ -188,7 +269,11 @@ class Event extends Declaration {
 }
 
 /** An event is declared as a table whose key has no name. */
-export const event = (fields) => new Event({ table: [{ name: "", kind: "key" }, ...fieldsOf(fields)] });
+export const event = taking(
+  1,
+  "event",
+  (fields) => new Event({ table: [{ name: "", kind: "key" }, ...fieldsOf(fields)] }),
+);
 
 function numberOf(table) {
   need(table instanceof Table, "expected a table here");
@@ -214,12 +299,18 @@ const UNGUARDED =
 
 class Call extends Declaration {
   addressedTo(key) {
+    needStrictly(
+      typeof key === "string",
+      '.addressedTo() takes the name of a parameter, as in .addressedTo("who")',
+    );
+    needOnce(this.spec.call.key, ".addressedTo");
     const copy = new Call({ call: { ...this.spec.call, key } }, this.run);
-    return Object.assign(copy, { original: this });
+    return copied(declared.copies, ".addressedTo", this, Object.assign(copy, { original: this }));
   }
   requires(...roles) {
     const call = { ...this.spec.call, roles: rolesFor(this.spec.call, roles) };
-    return expectExport(new Call({ call }, this.run), UNGUARDED, this);
+    const copy = copied(declared.copies, ".requires", this, new Call({ call }, this.run));
+    return expectExport(copy, UNGUARDED, this);
   }
 }
 
@@ -230,32 +321,45 @@ class Query extends Declaration {
   }
 }
 
-/** A copy of a handler or request, with some of its parts replaced. */
-function amended(original, parts) {
+/** A copy of a handler or request, to which its method `name` has added a part. */
+function amended(original, name, parts) {
   const copy = new original.constructor(original.spec, original.run);
-  return Object.assign(copy, { ...original, number: copy.number }, parts);
+  return copied(
+    declared.copies,
+    name,
+    original,
+    Object.assign(copy, { ...original, number: copy.number }, parts),
+  );
 }
 
 class Handler extends Declaration {
   returned(undo) {
-    return amended(this, { undo: runnable(undo) });
+    needOnce(this.undo, ".returned");
+    return amended(this, ".returned", { undo: runnable(undo) });
   }
   ordered() {
-    return amended(this, { isOrdered: true });
+    return amended(this, ".ordered", { isOrdered: true });
   }
 }
 
 class Request extends Declaration {
   returned(undo) {
-    return amended(this, { undo: runnable(undo) });
+    needOnce(this.undo, ".returned");
+    return amended(this, ".returned", { undo: runnable(undo) });
   }
   replied(onReply) {
-    return amended(this, { onReply: runnable(onReply) });
+    needOnce(this.onReply, ".replied");
+    return amended(this, ".replied", { onReply: runnable(onReply) });
   }
 }
 
+limitArguments(Table.prototype, ".", { visibleAcross: 1 });
+limitArguments(Call.prototype, ".", { addressedTo: 1 });
+limitArguments(Handler.prototype, ".", { returned: 1, ordered: 0 });
+limitArguments(Request.prototype, ".", { returned: 1, replied: 1 });
+
 /** Rows are stored under these keys, so the result for a text must never change. */
-export function keyOf(text) {
+export const keyOf = taking(1, "keyOf", (text) => {
   need(typeof text === "string", "keyOf takes a string");
   let [high, low] = [0x811c9dc5, 0x9e3779b9];
   // A closure that assigned to these would count as state, and a game could not call this while it loads.
@@ -265,28 +369,40 @@ export function keyOf(text) {
     low = Math.imul(low ^ high, 0x2c1b3c6d) ^ (high >>> 15);
   }
   return (high >>> 12) * 2 ** 32 + (low >>> 0);
-}
+});
 
-export const table = (columns) => new Table({ table: fieldsOf(columns) });
-export function shared(columns) {
-  const fields = fieldsOf(columns);
+export const table = taking(1, "table", (columns) => new Table({ table: columnsOf(columns) }));
+export const shared = taking(1, "shared", (columns) => {
+  const fields = columnsOf(columns);
   need(
     fields.every((field) => !field.kind.place),
     "a shared table is in no zone, so it has no t.position() or t.owner(): use t.point() or t.key()",
   );
   return Object.assign(new Table({ table: fields }), { is_shared: true });
-}
-export const call = (on, params, run) =>
-  new Call({ call: { table: numberOf(on), params: fieldsOf(params) } }, runnable(run));
-export const handler = (params, run) => new Handler({ handler: fieldsOf(params) }, runnable(run));
-export const request = (params, run) =>
-  amended(new Request({ request: fieldsOf(params) }, runnable(run)), { isRequest: true });
-export const onConnect = (on, run) => new Declaration({ connect: numberOf(on) }, runnable(run));
-export const onDisconnect = (on, run) => new Declaration({ disconnect: numberOf(on) }, runnable(run));
+});
+export const call = taking(
+  3,
+  "call",
+  (on, params, run) => new Call({ call: { table: numberOf(on), params: paramsOf(params) } }, runnable(run)),
+);
+export const handler = taking(
+  2,
+  "handler",
+  (params, run) => new Handler({ handler: paramsOf(params) }, runnable(run)),
+);
+export const request = taking(2, "request", (params, run) =>
+  Object.assign(new Request({ request: paramsOf(params) }, runnable(run)), { isRequest: true }),
+);
 const unexported = (what) =>
   `this ${what} would never run, because the game's entry file does not export it: write \`export const name = ...\``;
-export const onAdmit = (on, run) =>
-  expectExport(new Declaration({ admit: numberOf(on) }, runnable(run)), unexported("onAdmit hook"));
+const hook = (name, kind, needsExport) =>
+  taking(2, name, (on, run) => {
+    const declaration = new Declaration({ [kind]: numberOf(on) }, runnable(run));
+    return needsExport ? expectExport(declaration, unexported(`${name} hook`)) : declaration;
+  });
+export const onConnect = hook("onConnect", "connect", isStrict);
+export const onDisconnect = hook("onDisconnect", "disconnect", isStrict);
+export const onAdmit = hook("onAdmit", "admit", true);
 export const claims = (...names) => new Declaration({ claims: namesOf(names, 'claims("name")') });
 
 function interval(ms) {
@@ -302,9 +418,11 @@ const tick = (schedule, run) =>
     new Declaration({ tick: schedule }, runnable(run)),
     unexported(schedule === "start" ? "start hook" : "tick"),
   );
-export const onZoneStart = (run) => tick("start", run);
-export const everyZone = (ms, run) => tick({ zone: interval(ms) }, run);
-export const everyRow = (on, ms, run) => tick({ row: [numberOf(on), interval(ms)] }, run);
+export const onZoneStart = taking(1, "onZoneStart", (run) => tick("start", run));
+export const everyZone = taking(2, "everyZone", (ms, run) => tick({ zone: interval(ms) }, run));
+export const everyRow = taking(3, "everyRow", (on, ms, run) =>
+  tick({ row: [numberOf(on), interval(ms)] }, run),
+);
 
 class Operand {
   constructor(spec) {
@@ -356,27 +474,31 @@ class Select {
     this.spec = spec;
   }
   only(tables) {
-    return new Select({ ...this.spec, only: operand(tables) });
+    needOnce(this.spec.only, ".only");
+    return refined(this, ".only", { only: operand(tables) });
   }
   where(column, test, value) {
     need(["==", "!=", "<", "<=", ">", ">="].includes(test), "a filter's test is one of == != < <= > >=");
-    return new Select({
-      ...this.spec,
+    return refined(this, ".where", {
       filters: [...this.spec.filters, { column, test, value: operand(value) }],
     });
   }
   within(radius) {
-    const around = (centre) => scoped(this, { within: { centre, radius: operand(radius) } });
-    return {
-      of: (on, key) =>
-        around(on instanceof Table ? { row: [on.number, operand(key)] } : { point: operand(on) }),
+    const around = (centre) => scoped(this, ".of", { within: { centre, radius: operand(radius) } });
+    const of = (on, key) => {
+      needStrictly(
+        on instanceof Table || key === undefined,
+        ".of() needs a point alone, or a table and a key",
+      );
+      return around(on instanceof Table ? { row: [on.number, operand(key)] } : { point: operand(on) });
     };
+    return { of: taking(2, ".of", of) };
   }
   nearest(count) {
     need(this.spec.scope?.within, ".nearest() follows .within(radius).of(...)");
     need(!this.spec.order?.limit, "a select takes .nearest() or .limit(), not both");
-    return new Select({
-      ...this.spec,
+    needOnce(this.spec.scope.within.nearest, ".nearest");
+    return refined(this, ".nearest", {
       scope: { within: { ...this.spec.scope.within, nearest: operand(count) } },
     });
   }
@@ -384,7 +506,7 @@ class Select {
     need(!this.spec.order, "a select has one .orderBy(), and rows with equal values are ordered by key");
     need(["asc", "desc"].includes(direction), 'the direction of .orderBy() is "asc" or "desc"');
     this.spec.sources.forEach((source) => needOrder(source, column));
-    return new Select({ ...this.spec, order: { column, descending: direction === "desc" } });
+    return refined(this, ".orderBy", { order: { column, descending: direction === "desc" } });
   }
   limit(count) {
     need(this.spec.order, ".limit() follows .orderBy(column), which says which rows come first");
@@ -393,25 +515,34 @@ class Select {
       count == null || count instanceof Operand || (Number.isSafeInteger(count) && count >= 1),
       ".limit() takes a whole number, at least 1",
     );
-    return new Select({ ...this.spec, order: { ...this.spec.order, limit: operand(count) } });
+    needOnce(this.spec.order.limit, ".limit");
+    return refined(this, ".limit", { order: { ...this.spec.order, limit: operand(count) } });
   }
   inside(min, max) {
-    return scoped(this, { inside: [operand(min), operand(max)] });
+    return scoped(this, ".inside", { inside: [operand(min), operand(max)] });
   }
   keys(keys) {
-    return scoped(this, { keys: keyOperand(keys, true) });
+    return scoped(this, ".keys", { keys: keyOperand(keys, true) });
   }
   all() {
-    return scoped(this, "all");
+    return scoped(this, ".all", "all");
   }
   ownedBy(owner, key) {
-    return scoped(this, { owned: [numberOf(owner), keyOperand(key)] });
+    return scoped(this, ".ownedBy", { owned: [numberOf(owner), keyOperand(key)] });
   }
 }
 
-function scoped(select, scope) {
+limitArguments(Select.prototype, ".", { only: 1, where: 3, orderBy: 2, limit: 1, nearest: 1 });
+limitArguments(Select.prototype, ".", { within: 1, inside: 2, keys: 1, all: 0, ownedBy: 2 });
+
+/** A copy of a select, to which its method `name` has added `parts`. */
+function refined(select, name, parts) {
+  return copied(declared.selects, name, select, new Select({ ...select.spec, ...parts }));
+}
+
+function scoped(select, name, scope) {
   need(!select.spec.scope, "a select takes only one of .within(), .inside(), .keys() and .ownedBy()");
-  return new Select({ ...select.spec, scope });
+  return refined(select, name, { scope });
 }
 
 const builder = {
@@ -439,20 +570,27 @@ const builder = {
   },
 };
 
-export function query(types, build) {
-  const params = fieldsOf(types);
+limitArguments(builder, "q.", { row: 2 });
+
+export const query = taking(2, "query", (types, build) => {
+  const params = paramsOf(types);
   const args = Object.fromEntries(params.map(({ name }, param) => [name, new Operand({ param })]));
-  const selectsFor = (q, args) =>
-    [runnable(build)(q, args)].flat().map((select) => {
+  const selectsFor = (q, args) => {
+    const selects = [runnable(build)(q, args)].flat();
+    const specs = selects.map((select) => {
       need(
         select?.spec?.scope,
         "a query returns q.from(...) with .within(...).of(...), .inside(), .keys(), .ownedBy() or .all()",
       );
       return select.spec;
     });
+    // Only the probe judges these, since its own errors say more.
+    needCopiesUsed(declared.selects, globalThis.__zonedb_probe ? selects : []);
+    return specs;
+  };
   globalThis.__zonedb_probe?.(selectsFor, builder, params, args); // See `probe.js`.
   return new Query({ query: { params, selects: selectsFor(builder, args) } });
-}
+});
 
 /** For the runtime: what a game exports, in the order declared. */
 export function __describe(exports) {
@@ -462,6 +600,12 @@ export function __describe(exports) {
   for (const { declaration, insteadOf, error } of declared.expected.splice(0)) {
     if (!exported.has(declaration) && (!insteadOf || exported.has(insteadOf))) throw error;
   }
+  needCopiesUsed(
+    declared.copies,
+    found.map(([, value]) => value),
+  );
+  const columns = new Set(declared.columns.splice(0));
+  for (const { type, error } of declared.indexedParams.splice(0)) if (!columns.has(type)) throw error;
   // A struct or an enum that is exported takes the export's name, wherever it is used.
   const typeNames = new Map();
   for (const [name, value] of Object.entries(exports)) {

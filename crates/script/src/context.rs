@@ -76,12 +76,50 @@ impl IntoJsFunc<'static, ()> for Native {
     }
 }
 
+/// A function of `ctx`, which refuses more than `most` arguments.
+struct Method {
+    name: &'static str,
+    most: usize,
+    native: Native,
+}
+
+impl Method {
+    fn has_too_many(&self, params: &Params<'_, 'static>) -> bool {
+        // `roles.some(ctx.hasRole)` also passes an index and the array, and `Array.from({ length }, ctx.random)` an index.
+        let is = |index, test: fn(&Js) -> bool| params.arg(index).as_ref().is_some_and(test);
+        let is_callback =
+            || self.most <= 1 && is(1, Js::is_number) && (is(2, Js::is_array) || is(0, Js::is_undefined));
+        (self.most..params.len()).any(|index| !is(index, Js::is_undefined)) && !is_callback()
+    }
+}
+
+impl IntoJsFunc<'static, ()> for Method {
+    fn param_requirements() -> ParamRequirement {
+        ParamRequirement::any()
+    }
+
+    fn call<'a>(&self, params: Params<'a, 'static>) -> JsResult {
+        if self.has_too_many(&params) {
+            let Self { name, most, .. } = self;
+            let why = match *name {
+                "kick" => access::KICK_USAGE.into(),
+                _ => format!("ctx.{name} was given more arguments than the {most} that it takes"),
+            };
+            with_run(|run| run.map_or(Ok(()), |run| run.convert.fail(&why)))?;
+        }
+        self.native.call(params)
+    }
+}
+
 fn with_run<T>(act: impl FnOnce(Option<&Run>) -> T) -> T {
     // SAFETY: the pointer is set only while `Run::current` borrows that run, further up this stack.
     act(unsafe { CURRENT.get().cast::<Run>().as_ref() })
 }
 
-fn object_of(cx: &Cx, functions: impl IntoIterator<Item = (&'static str, Native)>) -> JsResult<JsObject> {
+fn object_of(
+    cx: &Cx,
+    functions: impl IntoIterator<Item = (&'static str, impl IntoJsFunc<'static, ()> + 'static)>,
+) -> JsResult<JsObject> {
     let object = Object::new(cx.clone())?;
     for (name, function) in functions {
         object.set(name, Function::new(cx.clone(), function)?)?;
@@ -89,31 +127,35 @@ fn object_of(cx: &Cx, functions: impl IntoIterator<Item = (&'static str, Native)
     Ok(object)
 }
 
-pub(crate) fn for_game(cx: &Cx) -> JsResult<JsObject> {
+pub(crate) fn for_game(cx: &Cx, is_strict: bool) -> JsResult<JsObject> {
+    // Each with the most arguments that it takes.
     let methods = [
-        ("get", Native(get)),
-        ("insert", Native(|run, args| insert(run.for_writing()?, args))),
-        ("update", Native(|run, args| update(run.for_writing()?, args))),
-        ("delete", Native(|run, args| delete(run.for_writing()?, args))),
-        ("all", Native(all)),
-        ("ownedBy", Native(owned_by)),
-        ("within", Native(within)),
-        ("nearby", Native(nearby)),
-        ("find", Native(|run, args| between(run, args, 2))),
-        ("between", Native(|run, args| between(run, args, 3))),
-        ("emit", Native(|run, args| emit(run.for_writing()?, args))),
-        ("send", Native(|run, args| send(run.for_writing()?, args))),
-        ("setTimer", Native(|run, args| set_timer(run.for_writing()?, args))),
-        ("cancelTimer", Native(|run, args| cancel_timer(run.for_writing()?, args))),
-        ("setInterval", Native(|run, args| set_interval(run.for_writing()?, args))),
-        ("ask", Native(|run, args| ask(run.for_writing()?, args))),
-        ("random", Native(random)),
-        ("reject", Native(reject)),
-        ("log", Native(log)),
-        ("hasRole", Native(access::has_role)),
-        ("claim", Native(access::claim)),
-        ("kick", Native(|run, args| access::kick(run.for_writing()?, args))),
+        ("get", 2, Native(get)),
+        ("insert", 2, Native(|run, args| insert(run.for_writing()?, args))),
+        ("update", 3, Native(|run, args| update(run.for_writing()?, args))),
+        ("delete", 2, Native(|run, args| delete(run.for_writing()?, args))),
+        ("all", 2, Native(all)),
+        ("ownedBy", 3, Native(owned_by)),
+        ("within", 4, Native(within)),
+        ("nearby", 4, Native(nearby)),
+        ("find", 4, Native(|run, args| between(run, args, 2))),
+        ("between", 5, Native(|run, args| between(run, args, 3))),
+        ("emit", 2, Native(|run, args| emit(run.for_writing()?, args))),
+        ("send", 4, Native(|run, args| send(run.for_writing()?, args))),
+        ("setTimer", 5, Native(|run, args| set_timer(run.for_writing()?, args))),
+        ("cancelTimer", 3, Native(|run, args| cancel_timer(run.for_writing()?, args))),
+        ("setInterval", 5, Native(|run, args| set_interval(run.for_writing()?, args))),
+        ("ask", 4, Native(|run, args| ask(run.for_writing()?, args))),
+        ("random", 0, Native(random)),
+        ("reject", 1, Native(reject)),
+        ("log", usize::MAX, Native(log)),
+        ("hasRole", 1, Native(access::has_role)),
+        ("claim", 1, Native(access::claim)),
+        ("kick", 1, Native(|run, args| access::kick(run.for_writing()?, args))),
     ];
+    let methods = methods.map(|(name, most, native)| {
+        (name, Method { name, most: if is_strict { most } else { usize::MAX }, native })
+    });
     let getters = [
         ("caller", Native(|run, _| run.key(run.host().caller()))),
         ("key", Native(|run, _| run.key(Some(run.host().row().key())))),

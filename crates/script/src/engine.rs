@@ -95,6 +95,10 @@ impl Engine {
         self.save();
     }
 
+    pub fn is_strict(&self) -> bool {
+        self.program.is_strict
+    }
+
     /// Runs a step of loading the game, under the limits for that.
     pub fn prepare<T>(&self, steps: i64, step: impl FnOnce() -> JsResult<T>) -> Result<T, String> {
         let mut watchdog = Watchdog::start(self.heap.arena.region(), budget::LOAD_TIME)
@@ -177,6 +181,10 @@ impl Engine {
             self.cx.eval_with_options::<Function, _>(code, options)?.call::<_, Js>((natives.clone(),))
         };
         set_up(crate::DATES)?;
+        if self.is_strict() {
+            set_up(crate::LOCALES)?;
+            self.cx.globals().set("__zonedb_strict", true)?;
+        }
         let seal: Function = set_up(include_str!("../js/sandbox.js"))?.get()?;
         prelude.map(|prelude| self.cx.eval::<(), _>(prelude)).transpose()?;
 

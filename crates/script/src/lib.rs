@@ -14,6 +14,7 @@ mod context;
 mod convert;
 mod copies;
 mod declare;
+mod duplicates;
 mod engine;
 mod failure;
 mod glances;
@@ -59,6 +60,8 @@ pub const TYPES: &str = include_str!("../js/zonedb.d.ts");
 pub const LIBRARY: &str = include_str!("../js/zonedb.js");
 /// A function that takes `{ now }`, and makes `Date` read that clock and take local time for UTC.
 pub const DATES: &str = include_str!("../js/dates.js");
+/// A function that takes `{}`, and makes the built-ins refuse locales and their options. It must run after [`DATES`].
+pub const LOCALES: &str = include_str!("../js/locales.js");
 
 /// The example game, compiled for a new world.
 pub fn driftmere() -> Game {
@@ -84,10 +87,9 @@ pub fn compile(sources: &Sources, previous: Option<&Game>) -> Result<Game, Strin
     introduce_handlers(&mut declared, previous);
     declared.schema.keep_removed_calls(&previous.schema);
     let lineage = Lineage { signatures: declared.signatures, ..lineage };
-    let mut packed = postcard::to_extend(&lineage, packed).expect("a lineage is plain data");
-    if !sources.links.is_empty() {
-        packed = postcard::to_extend(&sources.links, packed).expect("links are plain data");
-    }
+    let is_strict = true;
+    let packed =
+        postcard::to_extend(&(lineage, &sources.links, is_strict), packed).expect("these are plain data");
     Ok(Game { schema: declared.schema, program: packed.into() })
 }
 

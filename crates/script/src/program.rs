@@ -2,7 +2,7 @@
 
 use crate::signatures::Signatures;
 use crate::sources::{self, Links, Sources};
-use crate::{callees, stateless, strip};
+use crate::{callees, duplicates, stateless, strip};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -13,9 +13,13 @@ const SOURCE_LIMIT_BYTES: usize = 1 << 20;
 pub(crate) struct Program {
     pub entry: String,
     pub modules: BTreeMap<String, Module>,
-    /// These are stored after the [`Lineage`], if there are any.
+    /// These are stored after the [`Lineage`].
     #[serde(skip)]
     pub links: Links,
+    /// Whatever it gives and zonedb would ignore is an error. A game that was stored without this mark, which follows
+    /// the links, was accepted without that rule and must go on running.
+    #[serde(skip)]
+    pub is_strict: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,9 +51,12 @@ pub(crate) fn unpack(bytes: &[u8]) -> Result<(Program, Option<Lineage>), String>
     if rest.is_empty() {
         return Ok((program, None));
     }
-    let (lineage, rest) = postcard::take_from_bytes(rest).map_err(foreign)?;
+    let (lineage, mut rest) = postcard::take_from_bytes(rest).map_err(foreign)?;
     if !rest.is_empty() {
-        program.links = postcard::from_bytes(rest).map_err(foreign)?;
+        (program.links, rest) = postcard::take_from_bytes(rest).map_err(foreign)?;
+    }
+    if !rest.is_empty() {
+        program.is_strict = postcard::from_bytes(rest).map_err(foreign)?;
     }
     Ok((program, Some(lineage)))
 }
@@ -62,9 +69,11 @@ impl Program {
         }
         let mut modules = BTreeMap::new();
         for (name, text) in &sources.files {
-            modules.insert(name.clone(), stateless::enforce(name, strip::strip(name, text)?)?);
+            let module = strip::strip(name, text)?;
+            duplicates::check(name, &module)?;
+            modules.insert(name.clone(), stateless::enforce(name, module)?);
         }
-        Ok(Self { entry: sources.entry.clone(), modules, links: sources.links.clone() })
+        Ok(Self { entry: sources.entry.clone(), modules, links: sources.links.clone(), is_strict: true })
     }
 
     pub fn resolve(&self, from: &str, import: &str) -> Option<String> {
@@ -101,7 +110,12 @@ impl Bundle {
     pub fn new(sources: &Sources) -> Result<Self, String> {
         let strip = |(name, text): (&String, &String)| Ok((name.clone(), strip::strip(name, text)?));
         let modules = sources.files.iter().map(strip).collect::<Result<_, String>>()?;
-        Ok(Self(Program { entry: sources.entry.clone(), modules, links: sources.links.clone() }))
+        Ok(Self(Program {
+            entry: sources.entry.clone(),
+            modules,
+            links: sources.links.clone(),
+            is_strict: true,
+        }))
     }
 
     /// The name of the module that `import` means in the module `from`.

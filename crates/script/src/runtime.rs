@@ -79,7 +79,7 @@ pub(crate) struct Routine {
 impl Runtime {
     pub fn new(engine: Engine, declared: &Declared, time_limit: Option<TimeLimit>) -> Result<Self, String> {
         let (bindings, ctx) = engine.prepare(LOAD_STEPS, || {
-            Ok((Bindings::new(&engine, declared)?, context::for_game(&engine.cx)?))
+            Ok((Bindings::new(&engine, declared)?, context::for_game(&engine.cx, engine.is_strict())?))
         })?;
         engine.save();
         engine.budget.time_limit.set(time_limit);

@@ -115,6 +115,7 @@ impl TestFile {
             cx.globals().set("__natives", natives(cx, self.setup.clone(), slot)?)?;
             cx.eval::<Function, _>(zonedb_script::DATES)?
                 .call::<_, ()>((cx.eval::<Object, _>("({ now: __natives.wallMs })")?,))?;
+            cx.eval::<Function, _>(zonedb_script::LOCALES)?.call::<_, ()>((Object::new(cx.clone())?,))?;
             Module::import(cx, TEST_MODULE)?.finish::<Object>()?;
             let code = self.bundle.code(&self.entry).ok_or_else(|| Error::new_loading(&self.entry))?;
             Module::evaluate(cx.clone(), self.entry.as_str(), code)?.finish::<()>()

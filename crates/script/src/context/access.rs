@@ -6,6 +6,9 @@ use zonedb_model::Value;
 use zonedb_model::access::Claims;
 use zonedb_model::logic::Entry;
 
+pub(super) const KICK_USAGE: &str =
+    "ctx.kick takes only a reason. It kicks the player whose row the run is addressed to: use .addressedTo()";
+
 impl Run<'_> {
     /// This run, if it may change anything.
     pub(super) fn for_writing(&self) -> JsResult<&Self> {
@@ -63,9 +66,7 @@ pub(super) fn claim(run: &Run, args: &Args) -> JsResult {
 
 pub(super) fn kick(run: &Run, args: &Args) -> JsResult {
     if !args.at(0).is_string() {
-        return run.convert.fail(
-            "ctx.kick takes only a reason. It kicks the player whose row the run is addressed to: use .addressedTo()",
-        );
+        return run.convert.fail(KICK_USAGE);
     }
     run.pay(ROW_STEPS)?;
     let reason = text(run, &args.at(0));
