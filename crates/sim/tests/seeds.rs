@@ -62,6 +62,15 @@ fn large_rows_bundles_and_transactions_pass() {
 }
 
 #[test]
+fn players_who_must_claim_their_keys_pass() {
+    for focus in [None, Some(Focus::Moves)] {
+        let options = Options { focus, subjects: true, ..Options::default() };
+        let summary = run_seeds(&Vec::from_iter(1..=50), threads(), options, |_| ControlFlow::Continue(()));
+        assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    }
+}
+
+#[test]
 fn clients_that_are_always_moved_between_gateways_pass() {
     let summary = all_pass_with(Some(Focus::Moves), &Vec::from_iter(1..=100));
     for path in [

@@ -88,7 +88,8 @@ async fn ban(cluster: &Cluster, who: u64) {
 async fn calls_and_queries_that_require_a_role_refuse_all_who_lack_it() {
     let cluster = Cluster::start(shape()).await;
     let master = client(&cluster, 1, json!({ "roles": ["gm", "tester"], "name": "Ada" })).await;
-    let support = client(&cluster, 2, json!({ "roles": "tester support" })).await;
+    let support = client(&cluster, 2, json!({ "roles": "support" })).await;
+    let former = client(&cluster, 3, json!({ "roles": "former gm" })).await;
     let guest = Client::builder(cluster.urls().iter()).patience(PATIENCE).connect().await.unwrap();
 
     let text = |text: &str| Value::Text(text.into());
@@ -100,7 +101,7 @@ async fn calls_and_queries_that_require_a_role_refuse_all_who_lack_it() {
     assert_eq!(whoami(&guest).await, Value::List(vec![Value::Bool(false), Value::Null]));
 
     master.call("pardon", json!({ "who": 2 })).await.unwrap();
-    for client in [&support, &guest] {
+    for client in [&support, &former, &guest] {
         assert_eq!(code_of(client.call("pardon", json!({ "who": 2 })).await), Some(ErrorCode::Unauthorized));
     }
     assert_eq!(code_of(guest.subscribe("inspect", json!({ "who": 1 })).await), Some(ErrorCode::Unauthorized));
