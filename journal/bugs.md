@@ -442,7 +442,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-1041](bugs/replication-1041-snapshots-never-finish-over-a-slow-link.md) | Over a link of limited bandwidth a replica's snapshots never finish | fixed |
 | [backup-1042](bugs/backup-1042-restore-over-a-slow-link.md) | `zonedb restore` could not finish over a slow link | fixed |
 | [replication-1045](bugs/replication-1045-a-cut-link-between-two-writers-strands-rows.md) | One cut link between two zones' writers strands every row that crosses | partly fixed |
-| [replication-1046](bugs/replication-1046-replacing-two-machines-at-once.md) | The runbook for replacing a machine, used on two at once, loses committed calls | partly fixed |
+| [replication-1046](bugs/replication-1046-replacing-two-machines-at-once.md) | The runbook for replacing a machine, used on two at once, loses committed calls | fixed |
 | [replication-1047](bugs/replication-1047-a-new-machine-at-a-drained-address.md) | A new machine at a drained node's address gets no share | fixed |
 | [edges-1120](bugs/edges-1120-idle-mirrors-pile-up.md) | One guest can make a gateway mirror the whole world, because idle mirrors are dropped too slowly | fixed |
 | [edges-1121](bugs/edges-1121-forged-hello-stalls-a-gateway.md) | A forged `Hello` that names every zone stalls a gateway, and its sender is not charged | fixed |
@@ -463,7 +463,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [calls-2481](bugs/calls-2481-walker-still-fires-no-timer.md) | A row that moves by messages to itself could still fire none of its own timers | partly fixed |
 | [calls-2482](bugs/calls-2482-timer-starves-messages.md) | On slow disks, a timer that gave its row away held off that row's messages | fixed |
 | [checks-1241](bugs/checks-1241-deposed-twin-counts-as-leader.md) | The simulator took a deposed twin for a leader while its group was between two others | fixed |
-| [replication-1260](bugs/replication-1260-a-directory-behind-its-nodes-map.md) | A directory that has lost commits makes changes that no node takes | partly fixed |
+| [replication-1260](bugs/replication-1260-a-directory-behind-its-nodes-map.md) | A directory that has lost commits makes changes that no node takes | fixed |
 | [backup-1280](bugs/backup-1280-waiting-agent-reports-nothing.md) | An agent that waited for a replica served no age, and told `zonedb status` nothing | fixed |
 | [backup-1281](bugs/backup-1281-search-reads-every-missing-segment.md) | A look for lost objects asked the store for every missing segment | fixed |
 | [backup-1840](bugs/backup-1840-unreadable-object-stops-every-restore.md) | An object that could not be read stopped every restore, and the status said that the backup was current | fixed |
@@ -486,8 +486,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-1401](bugs/replication-1401-a-detour-outlives-its-cut.md) | A detour outlives its cut, and strands rows if it is cut in its turn | fixed |
 | [replication-1480](bugs/replication-1480-one-override-undoes-another.md) | Giving up two former folders one at a time locks the operator out of the override | fixed |
 | [logic-1481](bugs/logic-1481-walker-ends-a-pass.md) | In an upgraded world, a player who walks in makes a zone drop the rest of a pass at its next failover | fixed |
-| [replication-1482](bugs/replication-1482-a-lost-map-that-comes-late.md) | A lost map that arrives after the override leaves two maps with one version | partly fixed |
-| [replication-1483](bugs/replication-1483-one-empty-replacement-and-one-old-copy.md) | One empty replacement and one from an old copy lose committed calls | partly fixed |
+| [replication-1482](bugs/replication-1482-a-lost-map-that-comes-late.md) | A lost map that arrives after the override leaves two maps with one version | fixed |
+| [replication-1483](bugs/replication-1483-one-empty-replacement-and-one-old-copy.md) | One empty replacement and one from an old copy lose committed calls | fixed |
 | [calls-1520](bugs/calls-1520-waiting-exchanges-get-others-refused.md) | A few guests' exchanges that wait for gifts get honest callers refused between healthy zones | fixed |
 | [logic-1582](bugs/logic-1582-periods-of-deleted-rows-fill-memory.md) | In an upgraded world, zones keep a record of every deleted row that has crossed a border | fixed |
 | [logic-1583](bugs/logic-1583-walker-ends-an-unpublished-ticks-pass.md) | A player who walks while a tick is unpublished still ends that tick's pass | fixed |

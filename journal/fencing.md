@@ -140,7 +140,7 @@ With it on, seeds 1,000 to 3,999 and the first 2,000 with `--churn` all passed.
 
 - The model has one replaced process in a run, and no order of incarnations. It does not repeat votes, and has no snapshots, so those two parts of the
   rule are reasoned. The first has a direct test.
-- Two replacements at new addresses make their shard wait for a former folder if one is empty, or if both are copies that lack a known commit. Other old copies are not noticed ([replication-1046](bugs/replication-1046-replacing-two-machines-at-once.md)).
+- Several replacements at once are the subject of [disk-identity.md](disk-identity.md).
 - A copy displaces a node that no other node hears for 2 s, since that is what a replacement is. Two such copies at once are two restored disks.
 - A whole copy with the live secret can still harm the original, if one of its nodes cannot reach any live node while another can reach some but
   not its own original. A new secret, which the staging procedure requires, rules that out.

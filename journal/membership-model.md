@@ -74,6 +74,8 @@ With one part of the rule taken out, each of these is found within bounds where 
 proposed memberships are heeded at all. Without them a replica can vote twice in a term, but no second leader came of it. At first we checked for that
 too. By our reading of one trace the whole rule allows it, harmlessly, once a swap has been called off, so we dropped it. Both parts stay.
 
+With `doubts`, any number of disks are lost at once, and with `waivers` an operator waives running voters. [disk-identity.md](disk-identity.md#what-the-model-found) has those bounds.
+
 The model also has two processes with one id. [fencing.md](fencing.md#evidence) lists those bounds, and the six parts of that rule which it can tell.
 
 ## The bounds
@@ -111,7 +113,7 @@ the last testimony (as the server does), and stopping where no further leader ca
 ## Not covered
 
 - **Progress.** It checks safety alone, but for the power cut after a move. The stall that our own fix caused was found by the simulator.
-- **Snapshots, trimming, founding and the operator's override,** and groups of other than three voters. Writing this list showed one more case:
+- **Snapshots, trimming, and founding,** and groups of other than three voters. Writing this list showed one more case:
   just after a snapshot a voter knows of a membership that is ahead of its log, which is news of a commit without its floor, as the learner's was.
   Our first fix (`7a9cf6b`) waited until some log reached the membership's index. A reviewer showed that an old disk's long tail satisfies that. The fault in both
   cases is late news with early testimony, so now news of a commit makes a replica hear everyone again. That goes for its own news too, as a second review pointed out.

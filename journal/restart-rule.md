@@ -48,7 +48,7 @@ which replicas have left for good, so those do not answer, and no membership tha
 **The map may be alone in knowing of a commit.** It retires a replica on the word of a writer, and a power cut can then erase that news from every replica. At first a starting
 replica waited for a witness that knew, which was for ever ([replication-1](bugs/replication-1-power-cut-after-a-move.md)). But the map names the voters of that membership: they are
 the listed replicas with the lowest ids. A majority of them has it on disk, so a replica that hears them all finds it among the proposals, and goes on. If none has it, two disks
-have gone back, and only the override ends the wait. The map's news makes a replica hear everyone again, as a witness's does.
+have gone back, and it waits. The map's news makes a replica hear everyone again, as a witness's does.
 
 **A floor can be too high.** It includes unsynced entries, and their only holder may lose them in a crash. With two followers
 floored on that entry, nobody could be elected with all three up. A replica that stays leaderless below its floor inquires again,
@@ -65,6 +65,8 @@ by Raft's heartbeat, so "commit past the end of the log" cannot happen.
 
 **The old process may still be running.** This rule assumed that it was not, and lost calls for it. [fencing.md](fencing.md) adds an order on a node's
 starts after all, which the other nodes supply when a disk cannot.
+
+**Several disks may be bad at once.** [disk-identity.md](disk-identity.md) adds the rule for that.
 
 **Founding is the same rule.** The operator gives one node the first map. Each group's founders inquire, find that nobody has anything,
 and each write the same entry 1. No flag founds anything, so a wiped node has nothing to repeat. Once a witness knows that entry to have committed, nobody writes it again,

@@ -87,6 +87,7 @@ nothing checked it, while the independent audit found one bug in leases after an
 | The servers' own load controllers, with simulated processor time | `cpu.rs` |
 | Edges, their links and their faults ([simulating-edges.md](simulating-edges.md)) | `edges.rs`, `--focus moves` |
 | Two processes with one node id | `twins.rs` |
+| Two machines' disks emptied, copied or rolled back at once | `disasters.rs` |
 | Ticks, repeating timers, start hooks and searches over borders ([ticks.md](ticks.md)) | `ticking.rs`, only with `--focus ticks` |
 | Owners that are over the limits, and move or are deleted in steps while replies are under way ([large-transactions.md](large-transactions.md)) | `hoarding.rs`, only with `--focus owners` |
 | Shared tables, and streams that resume while their shard is stopped ([shared-tables.md](shared-tables.md)) | `sharing.rs` and `outages.rs`, with `--focus shared`, `stale-copies`, `shared-outage` and `lone-shared-outage` |

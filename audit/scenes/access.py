@@ -1,7 +1,6 @@
 """Secrets, origins and staging worlds."""
 
 import json
-import re
 import shutil
 import signal
 import socket
@@ -15,6 +14,7 @@ from stage import (
     expect,
     expect_receipts,
     fetch,
+    is_listening,
     is_ready,
     jwt,
     require,
@@ -126,7 +126,7 @@ def a_staging_copy_keeps_to_itself(stage):
         live.servers[port].send_signal(signal.SIGSTOP)
     time.sleep(0.2)
     for n in range(3):
-        shutil.copytree(stage.folder / f"live{n}", stage.folder / f"staging{n}")
+        shutil.copytree(stage.folder / f"live{n}", stage.folder / f"copy{n}")
     for port in live.nodes:
         live.servers[port].send_signal(signal.SIGCONT)
     copied, guest = dict(player.receipts), Player(gateway).first["credential"]
@@ -136,9 +136,8 @@ def a_staging_copy_keeps_to_itself(stage):
     token, player.outcomes = player.heard[-1]["token"], []
     with player.walking():
         copy.start_nodes()
-        for port in copy.nodes:
-            expect(eventually(lambda: copy.servers[port].poll(), 20), "a copy starts with another secret unasked")
-            copy.restart(port, "--previous-secret-id", re.search(r"previous-secret-id\W+(\w+)", stage.said(port))[1])
+        require(eventually(lambda: all(map(is_listening, copy.nodes)), 30), "the staging nodes do not listen")
+        copy.must("restore", "--from-folders", *(f"copy{n}" for n in range(3)))
         expect(copy.becomes_whole(), "the staging world does not become whole")
         theirs = copy.gateway()
         tester = copy.player(theirs)

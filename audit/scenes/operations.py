@@ -1,6 +1,7 @@
 """Waiting shards, the backup's window and `zonedb dev`."""
 
 import json
+import shutil
 import signal
 import time
 
@@ -22,9 +23,32 @@ def stop_waiting_loses_nothing_with_intact_disks(stage):
     world.restart(current)
     require(eventually(lambda: "wait" in world.tool("status")[1], 30), "no shard waits")
     time.sleep(3)
-    expect(eventually(lambda: world.tool("stop-waiting", "m2", "--accept-data-loss")[0], 30), "the command fails")
+    expect(eventually(lambda: world.tool("stop-waiting", "m2")[0], 30), "the command fails")
     later = world.player(gateway).walk()
     expect_receipts(player.receipts | later.receipts, world.player(gateway), "after `stop-waiting`")
+
+
+@scene("O15")
+def a_shard_waits_for_the_only_disk_that_has_a_commit(stage):
+    """One survivor is behind, and the other has been wiped. The copy of the third's folder is adopted in the end."""
+    world = World(stage).found()
+    gateway, (behind, wiped, gone) = world.gateway(), world.nodes
+    world.kill(behind)
+    player = world.player(gateway).walk()
+    world.kill(wiped, gone)
+    shutil.rmtree(stage.folder / "live1")
+    world.restart(behind)
+    world.restart(wiped)
+    expect(eventually(lambda: "zonedb adopt" in world.tool("status")[1], 30), "the status does not say what to do")
+    expect(not world.tool("stop-waiting", "m2")[0], "`stop-waiting` claims to have ended the wait")
+    time.sleep(3)
+    expect("NO WRITER" in world.tool("status")[1], "the shards have gone on without their commits")
+    (stage.folder / "live2").rename(stage.folder / "former")
+    shutil.copytree(stage.folder / "former", stage.folder / "live2")
+    world.must("adopt", "live2", "--address", f"127.0.0.1:{gone}")
+    world.restart(gone)
+    expect(world.becomes_whole(), "the world does not go on from the adopted folder")
+    expect_receipts(player.receipts, world.player(gateway), "after `adopt`")
 
 
 @scene("B6")

@@ -1,6 +1,10 @@
 # replication-1046: The runbook for replacing a machine, used on two at once, loses committed calls
 
-**Status:** partly fixed
+**Status:** fixed
+
+## How it ended
+
+Every empty, copied or moved folder is now doubted at any address, and a group does not start on a doubted majority. `any_two_of_empty_folders_and_old_copies_wait_at_any_address`, in `crates/node/tests/node/doubts.rs`, has the cases that had remained, and `crates/zonedb/tests/cluster/adopting.rs` runs them on real processes. [disk-identity.md](../disk-identity.md) has the rule. The sections below describe the earlier, partial fixes, which it replaced.
 
 ## How it showed
 

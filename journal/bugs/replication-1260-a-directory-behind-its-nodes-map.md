@@ -1,6 +1,10 @@
 # replication-1260: A directory that has lost commits makes changes that no node takes
 
-**Status:** partly fixed
+**Status:** fixed
+
+## How it ended
+
+The directory no longer starts without its commits, and is founded only from its first map. If it is behind its node's map all the same, it changes nothing and reports `map_lost` (`a_directory_that_is_behind_its_nodes_map_changes_nothing_and_says_so`, in `crates/node/tests/node/doubts.rs`). [disk-identity.md](../disk-identity.md) has the rule. The sections below describe the earlier, partial fixes, which it replaced.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # replication-1482: A lost map that arrives after the override leaves two maps with one version
 
-**Status:** partly fixed
+**Status:** fixed
+
+## How it ended
+
+The override is gone, so the directory never goes back, and no version is used twice. `assert_waits_for_folders`, in `crates/node/tests/node/doubts.rs`, checks that the directory waits whatever an operator orders. [disk-identity.md](../disk-identity.md) has the rule. The sections below describe the earlier, partial fixes, which it replaced.
 
 ## How it showed
 

@@ -1,6 +1,10 @@
 # replication-1483: One empty replacement and one from an old copy lose committed calls
 
-**Status:** partly fixed
+**Status:** fixed
+
+## How it ended
+
+A copy is now noticed by its inode, and a rollback in place by the versions that peers have heard. The tests are `a_disk_that_has_gone_back_in_place_waits_beside_an_empty_one_and_cannot_be_adopted`, in `crates/node/tests/node/doubts.rs`, and those in `crates/zonedb/tests/cluster/adopting.rs`. A rollback that leaves no evidence is in [the fault model](../../docs/guarantees.md#disks). [disk-identity.md](../disk-identity.md) has the rule. The sections below describe the earlier, partial fixes, which it replaced.
 
 ## How it showed
 

@@ -51,11 +51,6 @@ impl Directory {
         snapshot
     }
 
-    /// The same commands and marks, with another map.
-    pub fn with_map(&self, map: Map) -> Self {
-        Self { map, commands: self.commands.clone(), marks: self.marks.clone() }
-    }
-
     /// The highest mark of each recent backup.
     pub fn marks(&self) -> &[Mark] {
         &self.marks

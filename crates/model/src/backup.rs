@@ -97,7 +97,7 @@ pub struct Tip {
     /// The last transaction in the copy.
     pub position: Position,
     /// The low bits of that transaction's logical timestamp. They reveal a cluster that has lost the transaction and
-    /// given its position to another, as can happen after `zonedb stop-waiting`.
+    /// given its position to another, as can happen after a false `zonedb adopt`.
     check: u16,
 }
 

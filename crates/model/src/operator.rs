@@ -27,8 +27,8 @@ pub enum Order {
     Introduce,
     /// Any node answers with its own `Report`, made afresh.
     Status,
-    /// The node's starting replicas stop waiting to hear from the voters on the nodes `without`. What only those
-    /// had synced is lost. Answered with `Overridden`.
+    /// Waives the nodes `without`, until they are heard again. Replicas that are not doubted then start without hearing
+    /// from them. Answered with `Overridden`.
     Override { without: Vec<NodeId> },
     /// For the directory's writer. Any other node answers `NotWriter`.
     Directory(DirectoryOrder),
@@ -36,9 +36,6 @@ pub enum Order {
     Backup(BackupOrder),
     /// Answered with `Shared`, from the node's copy of the shared tables.
     ReadShared(PageRequest),
-    /// An `Override`, unless this node knows the directory to await the former folder of any of those nodes. Then it
-    /// does nothing and answers `Failed`. It is for when some other node may have a later map than the directory.
-    OverrideKeepingMap { without: Vec<NodeId> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -194,13 +191,34 @@ pub enum StallCause {
     Unanswered,
     /// Too many of the followers' disks are nearly full or have hung.
     FollowersDisks,
-    /// Most of its replicas have started empty or from folders that may be old copies, and the rest may lack committed calls.
-    Replaced {
-        /// Those of their nodes that have been at another address, where their folders may still be.
-        nodes: Vec<NodeId>,
-    },
+    /// These voters make a majority, so they may have committed calls that the rest lack.
+    Doubted { doubted: Vec<(NodeId, Doubt)>, absent: Vec<NodeId> },
+    /// The directory's map is older than one that it has given out.
+    MapLost,
     /// The clock of the writer's node has leapt ahead, and too few other machines have said what the time is.
     UnknownTime,
+}
+
+/// Why a replica may lack what its node has acknowledged. It is stored, so the order of the variants must not change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Doubt {
+    /// It started with nothing, or with damaged files.
+    Empty,
+    /// Its folder is a copy, is at a new address, or has been followed by another. Only this one yields to `zonedb adopt`.
+    Moved,
+    /// A peer has heard that the process which last wrote its folder had synced more.
+    RolledBack,
+}
+
+/// The rest of a sentence whose subject is a node's folder.
+impl fmt::Display for Doubt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Empty => "was empty or damaged",
+            Self::Moved => "has been moved or copied, and may not be its latest",
+            Self::RolledBack => "is older than one that it has had",
+        })
+    }
 }
 
 impl StallCause {
@@ -218,7 +236,8 @@ impl StallCause {
             Self::Timers => "timers",
             Self::Unanswered => "unanswered",
             Self::FollowersDisks => "followers_disks",
-            Self::Replaced { .. } => "replaced",
+            Self::Doubted { .. } => "doubted",
+            Self::MapLost => "map_lost",
             Self::UnknownTime => "unknown_time",
         }
     }
@@ -232,17 +251,25 @@ impl fmt::Display for Stall {
                 let nodes = lacking.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
                 return write!(f, "an entry of {bytes} bytes has not reached the disks of nodes {nodes}");
             }
-            StallCause::Replaced { nodes } => {
-                let nodes = nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(" ");
+            StallCause::Doubted { doubted, absent } => {
+                let doubts = doubted.iter().map(|(node, doubt)| format!("node {node}'s folder {doubt}"));
+                let reasons = Vec::from_iter(doubts.chain(absent.iter().map(|node| format!("node {node} is away"))));
+                let first = if absent.is_empty() { "" } else { "Bring back a node that is away, with its folder. " };
                 return write!(
                     f,
-                    "most of its replicas have started empty or from what may be an old copy, so the former folders of the \
-                     replaced nodes ({nodes}) may have the only copies of committed calls. Stop a replacement and start it with \
-                     the former folder. If those are lost or already in use, run `zonedb stop-waiting {nodes}`"
+                    "its latest calls may be only on disks that it cannot trust or reach ({}). {first}If you have the latest \
+                     folder of one of those nodes, stop that node, run `zonedb adopt FOLDER --address ADDRESS` and start it on \
+                     that folder. If those folders are lost, make a new cluster with `zonedb restore`, from a backup or \
+                     --from-folders",
+                    reasons.join("; ")
                 );
             }
+            StallCause::MapLost => {
+                "it has lost changes to the map, so make a new cluster with `zonedb restore`, from a backup or --from-folders"
+            }
             StallCause::DataLost => {
-                "every replica has lost its files, so stop all its nodes, and put back the files of every one before starting any"
+                "every replica has lost its files, so stop all its nodes, and put back the files of every one before starting any. \
+                 Copies of them need `zonedb adopt`. If they are gone, use `zonedb restore`"
             }
             StallCause::DiskFull => "its writer's disk is full or failing",
             StallCause::NoGame => "its writer's node has not loaded the game that it needs",

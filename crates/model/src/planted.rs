@@ -10,6 +10,8 @@ pub enum Bug {
     ArrivalNeedsOnlySource,
     ReleaseNeedsNothing,
     TrustRestartedDisk,
+    /// A group starts once its voters have heard each other, however many of them are doubted or waived.
+    StartOnDoubtedMajority,
     /// A node counts the votes and acknowledgements of every process with a voter's id.
     HeedSupersededProcess,
     ForgetCallsInMove,
@@ -130,12 +132,13 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 62] = [
+    pub const ALL: [Self; 63] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
         Self::ReleaseNeedsNothing,
         Self::TrustRestartedDisk,
+        Self::StartOnDoubtedMajority,
         Self::HeedSupersededProcess,
         Self::ForgetCallsInMove,
         Self::ResumeOffByOne,

@@ -86,6 +86,8 @@ pub struct Recovered {
     pub map: Option<Bytes>,
     pub incarnations: Option<Bytes>,
     pub trust: Option<Bytes>,
+    /// `trust` was written to other files than those it has been read from.
+    pub is_copy: bool,
     pub groups: BTreeMap<GroupId, RecoveredGroup>,
 }
 
@@ -127,7 +129,7 @@ impl Recovered {
             DiskOp::State(group, state) => self.groups.entry(group).or_default().state = Some(state),
             DiskOp::Map(map) => self.map = Some(map),
             DiskOp::Incarnations(table) => self.incarnations = Some(table),
-            DiskOp::Trust(record) => self.trust = Some(record),
+            DiskOp::Trust(record) => (self.trust, self.is_copy) = (Some(record), false),
         }
     }
 }

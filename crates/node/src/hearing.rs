@@ -4,20 +4,24 @@
 
 use crate::members::{Members, Seat};
 use crate::wire::Testimony;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use zonedb_model::NodeId;
 use zonedb_model::planted::Bug;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Hearing {
-    heard: BTreeSet<Seat>,
+    /// Each witness, and whether it was sound.
+    heard: BTreeMap<Seat, bool>,
     /// The highest of all that was heard.
     sum: Testimony,
+    is_second_round: bool,
 }
 
 /// What the listener knows besides, from its map and its operator.
 pub struct Outlook<'a> {
     pub me: Seat,
+    /// The listener may lack what its node has acknowledged, and the group is not being founded.
+    pub is_doubted: bool,
     /// The first membership, if the listener may found it.
     pub founders: Option<&'a Members>,
     /// The voters of the last membership that the map knows to have committed.
@@ -32,7 +36,7 @@ pub struct Outlook<'a> {
 
 impl Hearing {
     pub fn add(&mut self, witness: Seat, testimony: Testimony) {
-        self.heard.insert(witness);
+        self.heard.insert(witness, testimony.is_sound);
         let sum = &mut self.sum;
         sum.term = sum.term.max(testimony.term);
         let Testimony { end, settled, mut proposed, .. } = testimony;
@@ -59,16 +63,32 @@ impl Hearing {
 
     /// What they said still counts, but all the others must be heard again.
     pub fn forget_all_but(&mut self, witness: Seat) {
-        self.heard.retain(|other| *other == witness);
+        self.heard.retain(|other, _| *other == witness);
+    }
+
+    /// A doubted listener that has heard enough must hear it all once more. Returns whether that begins now.
+    ///
+    /// Its former disk's acknowledgement counts until the leader has answered. It may help to commit an entry which reaches
+    /// another voter after that one has answered, and which the leader loses in a crash before it answers.
+    pub fn begin_second_round(&mut self, me: Seat) -> bool {
+        let begins = !std::mem::replace(&mut self.is_second_round, true);
+        if begins {
+            self.forget_all_but(me);
+        }
+        begins
     }
 
     /// A later process has taken over `node`, so it must be heard again. What the earlier one said still counts.
     pub fn forget(&mut self, node: NodeId) {
-        self.heard.retain(|witness| witness.node != node);
+        self.heard.retain(|witness, _| witness.node != node);
     }
 
     pub fn has_heard(&self, witness: Seat) -> bool {
-        self.heard.contains(&witness)
+        self.heard.contains_key(&witness)
+    }
+
+    pub fn is_sound(&self, witness: Seat) -> bool {
+        self.heard.get(&witness) == Some(&true)
     }
 
     pub fn sum(&self) -> &Testimony {
@@ -85,14 +105,19 @@ impl Hearing {
         self.memberships().flat_map(|members| members.voters.iter().chain(&members.nominee)).copied()
     }
 
-    /// Whether these replicas could have committed something without any other.
-    pub fn could_commit(&self, counts: impl Fn(Seat) -> bool) -> bool {
-        self.memberships().any(|members| members.has_majority(&counts))
-    }
-
     /// The listener's own testimony must have been added.
     pub fn is_enough(&self, outlook: &Outlook) -> bool {
-        let Outlook { me, founders, mapped, is_retired, is_waived, is_beside } = *outlook;
+        let Outlook { me, is_doubted, founders, mapped, is_retired, is_waived, is_beside } = *outlook;
+        let is_doubted =
+            is_doubted && !Bug::StartOnDoubtedMajority.is_planted() && !Bug::TrustRestartedDisk.is_planted();
+        let may_be_last = |members: &&Members| !members.voters.iter().copied().any(is_retired);
+        if is_doubted
+            && self.memberships().filter(may_be_last).any(|it| it.has_majority(|seat| !self.is_sound(seat)))
+        {
+            return false;
+        }
+        // A waived voter may be running, and count what a doubted one has forgotten that it said.
+        let is_waived = |seat: Seat| is_waived(seat) && !is_doubted;
         // A replica that has left will never answer. Only a proposal that was lost or superseded can still name it.
         let excused = |seat: Seat| self.has_heard(seat) || is_waived(seat) || is_retired(seat);
         if self.has_found_nothing() && !founders.is_some_and(|founders| founders.seats().all(excused)) {
@@ -102,11 +127,10 @@ impl Hearing {
         let Some(oldest) = self.memberships().min_by_key(|members| members.index) else { return true };
         if Bug::TrustRestartedDisk.is_planted() {
             true
-        } else if oldest.voters.iter().copied().any(is_retired) {
+        } else if !may_be_last(&oldest) {
             // The map knows of a later commit than any witness does, since a power cut can erase the news of one. A
             // majority of the mapped voters has that membership on disk, so one of them must name it as a proposal.
-            let is_named = self.memberships().any(|it| !it.voters.iter().copied().any(is_retired));
-            (is_named || mapped.iter().copied().any(is_waived))
+            self.memberships().any(|it| may_be_last(&it))
                 && self.voters().chain(mapped.iter().copied()).all(excused)
         } else if self.voters().any(|seat| seat == me) {
             self.voters().all(excused)
@@ -128,7 +152,15 @@ impl Outlook<'_> {
     /// That of a listener which knows nothing besides.
     pub fn unmapped(me: Seat) -> Self {
         let no = &|_| false;
-        Self { me, founders: None, mapped: &[], is_retired: no, is_waived: no, is_beside: no }
+        Self {
+            me,
+            is_doubted: false,
+            founders: None,
+            mapped: &[],
+            is_retired: no,
+            is_waived: no,
+            is_beside: no,
+        }
     }
 }
 
@@ -235,12 +267,12 @@ mod tests {
         assert!(!is_enough_for(&hearing, 2, &[1, 3]));
     }
 
-    /// At least two disks have gone back, so only an operator may decide to go on.
+    /// At least two disks have gone back, so no operator can make it go on.
     #[test]
-    fn voters_that_all_lack_the_end_of_their_move_wait_for_the_override() {
+    fn voters_that_all_lack_the_end_of_their_move_wait() {
         let mut hearing = Hearing::default();
         [2, 3].into_iter().for_each(|id| hearing.add(seat(id), swapping(&[])));
-        assert!(is_enough_without(&hearing, 2, &[1], &[4]));
+        assert!(!is_enough_without(&hearing, 2, &[1], &[4]));
         hearing.add(seat(4), swapping(&[]));
         assert!(!is_enough_for(&hearing, 2, &[1]));
     }

@@ -64,11 +64,6 @@ impl Incarnations {
         self.known.get(&node).map(|known| known.incarnation)
     }
 
-    /// Whether this id has ever been taken over from another address, where a folder may have been left.
-    pub fn was_taken_over(&self, node: NodeId) -> bool {
-        self.of(node).is_some_and(|it| it.moves > MOVES_OF_A_TAKEOVER)
-    }
-
     pub fn vector(&self) -> CrashVector {
         self.known.iter().map(|(node, known)| (*node, known.incarnation)).collect()
     }

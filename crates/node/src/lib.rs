@@ -35,7 +35,7 @@ mod scheduler;
 mod search;
 mod shared;
 mod stamp_clock;
-mod trust;
+pub mod trust;
 pub mod wire;
 mod writes;
 

@@ -1,36 +1,89 @@
-//! The record that a node stores once a second: the version of its disk, those that it has heard of its peers' disks, and
-//! the nodes that an operator has said not to wait for.
+//! Whether this node's disk is its latest. `replica/restart.rs` says what a replica does if it may not be.
+//!
+//! A disk is doubted if it is a copy, if it has come to another address, or if it has gone back. Only its peers can show
+//! the last. Once a replica has taken part, the disk's version rises once a second. Peers store the greatest that they
+//! hear, and say it back in every header. A version that this disk never had belongs to a later state of the node.
+//!
+//! `zonedb adopt` is the operator's word against all of that, except a later count of a process that ran on this disk.
 
-use crate::disk::{DiskOp, WriteId};
+use crate::disk::{DiskOp, Recovered, WriteId};
 use crate::wire::{DiskVersion, Versions};
 use crate::writes::Writes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_model::fencing::Incarnation;
+use zonedb_model::operator::Doubt;
 use zonedb_model::{Moment, NodeId, Timestamp, codec};
 
 const STORE_EVERY: Duration = Duration::from_secs(1);
 
+/// The record that a node stores once a second.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Trust {
-    version: DiskVersion,
+    /// The last version that every replica has checked with its voters, and then the last of each later process. A peer
+    /// that was away throughout those processes can thus still show that one in between is missing.
+    versions: Vec<DiskVersion>,
+    /// The disk is a copy or has moved, and its replicas have yet to store that.
+    pub has_moved: bool,
+    /// The hash of the address for which an operator has adopted the disk, until every replica has started.
+    adopted_at: Option<u32>,
     /// The greatest version that each peer has said it has synced.
     heard: BTreeMap<NodeId, DiskVersion>,
     waived: BTreeSet<NodeId>,
     /// The last time that other clocks confirmed.
     pub confirmed_time: Option<Timestamp>,
     #[serde(skip)]
-    store_at: Moment,
-    /// The write that holds `version`.
+    pub check: Check,
     #[serde(skip)]
+    store_at: Moment,
+    /// The last write of this record, and a version that is durable.
+    #[serde(skip)]
+    stored: (WriteId, DiskVersion),
+}
+
+/// What one incarnation has learnt of its disk from its peers.
+#[derive(Default)]
+pub struct Check {
+    /// Those that may be up, and have not said what they have heard.
+    pub unanswered: BTreeSet<NodeId>,
+    found: Option<Doubt>,
+    /// The write in which the replicas store what was found.
     write: WriteId,
+}
+
+/// The record with which a stopped node's disk is taken for its latest, at its next start at `address`.
+pub fn adopt(disk: &Recovered, address: &str) -> DiskOp {
+    let adopted_at = Some(Incarnation::hash(address));
+    Trust { has_moved: false, adopted_at, ..Trust::restore(disk) }.transcribe()
 }
 
 impl Trust {
     /// A disk of format 4 or earlier has no record.
-    pub fn restore(bytes: Option<&[u8]>) -> Self {
-        bytes.and_then(|bytes| codec::decode(bytes).ok()).unwrap_or_default()
+    pub fn restore(disk: &Recovered) -> Self {
+        let trust: Self = disk.trust.as_deref().and_then(|it| codec::decode(it).ok()).unwrap_or_default();
+        let adopted_at = trust.adopted_at.filter(|_| !disk.is_copy);
+        Self { has_moved: trust.has_moved || disk.is_copy, adopted_at, ..trust }
+    }
+
+    /// The process starts at the address with the hash `here`, and its disk last ran at `last`.
+    pub fn start_at(&mut self, here: u32, last: Option<u32>) {
+        self.has_moved |= self.adopted_at.or(last).is_some_and(|expected| expected != here);
+        self.adopted_at.take_if(|_| self.has_moved);
+    }
+
+    /// The version that it last stored.
+    pub fn version(&self) -> DiskVersion {
+        self.versions.last().copied().unwrap_or_default()
+    }
+
+    /// The greatest version that it has heard of a peer's disk.
+    pub fn heard_of(&self, node: NodeId) -> DiskVersion {
+        self.heard.get(&node).copied().unwrap_or_default()
+    }
+
+    pub fn is_adopted(&self) -> bool {
+        self.adopted_at.is_some()
     }
 
     /// Whether `zonedb stop-waiting` has named this node, and nothing has come from it since.
@@ -42,22 +95,79 @@ impl Trust {
         self.waived.extend(nodes);
     }
 
-    /// Takes the versions in a peer's header, and returns those to send back.
-    pub fn exchange(&mut self, from: NodeId, theirs: Versions, writes: &Writes) -> Versions {
+    /// Takes the versions in a peer's header. Returns those to send back, and a new doubt for the replicas to store now.
+    pub(crate) fn exchange(
+        &mut self,
+        from: NodeId,
+        theirs: Versions,
+        writes: &mut Writes,
+    ) -> (Versions, Option<Doubt>) {
         self.waived.remove(&from);
         let heard = self.heard.entry(from).or_default();
         *heard = theirs.own.max(*heard);
-        let own = if writes.is_synced(self.write) { self.version } else { DiskVersion::default() };
-        Versions { own, heard: Some(*heard) }
+        let mut answer = Versions { own: DiskVersion::default(), heard: Some(*heard) };
+        let Some(heard_of_mine) = theirs.heard else { return (answer, None) };
+        self.check.unanswered.remove(&from);
+        let doubt = self.judge(heard_of_mine).filter(|doubt| Some(*doubt) > self.check.found);
+        if doubt.is_some() {
+            (self.check.found, self.check.write) = (doubt, writes.next_id());
+            self.store(writes);
+        }
+        // A new version replaces the peer's evidence, so it is held back until a crash cannot undo the doubt.
+        if writes.is_synced(self.check.write) {
+            answer.own = self.synced_version(writes);
+        }
+        (answer, doubt)
     }
 
-    /// At every tick, while the node holds its id.
-    pub fn tick(&mut self, now: Moment, me: Incarnation, writes: &mut Writes) {
-        if now >= self.store_at && writes.is_synced(self.write) && !writes.is_cramped {
-            self.version = DiskVersion { moves: me.moves, start: me.start, count: self.version.count + 1 };
-            (self.store_at, self.write) = (now + STORE_EVERY, writes.next_id());
-            writes.push(self.transcribe());
+    fn judge(&self, heard: DiskVersion) -> Option<Doubt> {
+        match self.versions.iter().find(|own| (own.moves, own.start) == (heard.moves, heard.start)) {
+            Some(own) => (heard.count > own.count).then_some(Doubt::RolledBack),
+            None if self.is_adopted() => None,
+            None => (heard > self.versions.first().copied().unwrap_or_default()).then_some(Doubt::Moved),
         }
+    }
+
+    fn synced_version(&self, writes: &Writes) -> DiskVersion {
+        let (write, durable) = self.stored;
+        if writes.is_synced(write) { self.version() } else { durable }
+    }
+
+    /// At every tick, while the node holds its id. `started` says whether each replica has ended its first inquiry.
+    pub(crate) fn tick(
+        &mut self,
+        now: Moment,
+        me: Incarnation,
+        started: impl Iterator<Item = bool>,
+        writes: &mut Writes,
+    ) {
+        let first = DiskVersion { moves: me.moves, start: me.start, count: 0 };
+        let is_counting = self.version() >= first;
+        let is_due = now >= self.store_at && !writes.is_cramped;
+        if !writes.is_synced(self.stored.0) || is_counting && !is_due {
+            return;
+        }
+        let (any, all) = started.fold((false, true), |(any, all), it| (any || it, all && it));
+        if !any && !is_due {
+            return;
+        }
+        let durable = self.synced_version(writes);
+        if any && !is_counting {
+            // The default version stands for a disk that has never taken part.
+            self.versions.extend(self.versions.is_empty().then(DiskVersion::default));
+            self.versions.push(first);
+        }
+        self.versions.last_mut().into_iter().for_each(|version| version.count += u32::from(any));
+        if any && all {
+            self.versions.drain(..self.versions.len() - 1);
+            self.adopted_at = None;
+        }
+        (self.store_at, self.stored) = (now + STORE_EVERY, (writes.next_id(), durable));
+        self.store(writes);
+    }
+
+    pub(crate) fn store(&self, writes: &mut Writes) {
+        writes.push(self.transcribe());
     }
 
     pub fn transcribe(&self) -> DiskOp {

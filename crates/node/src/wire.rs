@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::fencing::{CrashVector, Incarnation};
+use zonedb_model::operator::Doubt;
 use zonedb_model::schema::Game;
 use zonedb_model::shared::Version;
 use zonedb_model::{HistoryId, Moment, NodeId, ReplicaId, ShardId, Stamp, TimelineId};
@@ -310,8 +311,10 @@ pub enum Note {
         term: u64,
     },
 
+    /// The sender's `doubt` is only for operators, who may be unable to reach it.
     Inquiry {
         nonce: u64,
+        doubt: Option<Doubt>,
     },
     Testimony {
         nonce: u64,
@@ -343,17 +346,6 @@ pub enum Note {
         records: Vec<Bytes>,
         end: EntryId,
     },
-    /// The sender's inquiry waits for the former folders of these nodes. An operator may be unable to reach it, so the
-    /// receiver reports that, and passes on the override.
-    AwaitsFolders {
-        nonce: u64,
-        nodes: Vec<NodeId>,
-    },
-    /// Answers that, once an operator has given them up.
-    FoldersGivenUp {
-        nonce: u64,
-        nodes: Vec<NodeId>,
-    },
 
     /// Pieces of the snapshot `index` have not come. The answer queues behind them, so it shows whether they were lost.
     PiecesLate {
@@ -374,18 +366,8 @@ pub struct Testimony {
     pub end: EntryId,
     pub settled: Members,
     pub proposed: Vec<Members>,
-    /// The last index that it knows to have committed.
-    pub commit: u64,
-    pub doubt: Option<Doubt>,
-}
-
-/// Why a replica may lack what its node has acknowledged. It lasts, through restarts, until its log reaches its floor.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Doubt {
-    /// It started with nothing.
-    Refilling,
-    /// Its folder has come to a new address, and may be an old copy.
-    Moved,
+    /// It has ended its own inquiry and is not doubted, so it has all that its node ever acknowledged in this group.
+    pub is_sound: bool,
 }
 
 /// Names a snapshot's bytes. The index alone does not, since the same state can be encoded with its rows in any order.

@@ -84,7 +84,7 @@ impl Hub {
             if let Some(Response::Failed(why)) =
                 self.order(Peer::Seed(seed), Order::Introduce, ASK_WITHIN).await
             {
-                return Err(Error::MapLost(format!("no node has a map. At {address}, {why}")));
+                return Err(Error::MapLost(format!("no node gave a map. At {address}, {why}")));
             }
         }
         Err(Error::NotFounded(seeds))

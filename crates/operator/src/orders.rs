@@ -191,35 +191,19 @@ impl Operator {
         }
     }
 
-    /// Tells every restarted replica to start without hearing from the `lost` nodes, and returns the groups that were
-    /// waiting. If such a replica's disk is older than it seems, committed calls that only `lost` had are gone.
+    /// Tells every node not to wait for the `lost` ones, and returns the groups that have stopped waiting. A doubted
+    /// replica goes on waiting, so nothing is lost.
     pub async fn stop_waiting_for(&self, lost: Vec<NodeId>) -> Result<Vec<Group>> {
         let status = self.status().await?;
         if let Some(stranger) = lost.iter().find(|node| !status.map.nodes.contains_key(node)) {
             return Err(Error::Failed(format!("there is no node {stranger}: `zonedb status` lists them")));
         }
-        let is_alive = |node: &&NodeId| status.reports.contains_key(node) && !status.awaits_folder_of(**node);
-        if let Some(alive) = lost.iter().find(is_alive) {
+        if let Some(alive) = lost.iter().find(|node| status.reports.contains_key(node)) {
             return Err(Error::Failed(format!(
                 "node {alive} answers, so it is not lost: mend its network, or stop it first"
             )));
         }
-        let absent = Vec::from_iter(status.may_have_a_later_map(&lost).map(|node| node.to_string()));
-        if !absent.is_empty() && lost.iter().any(|node| status.directory_awaits_folder_of(*node)) {
-            return Err(Error::Failed(format!(
-                "nothing was done, because nodes that do not answer or whose former folders are awaited ({}) may have a later \
-                 map than the directory would go on from. Bring them up first, each replacement with its former folder. Name \
-                 them too only if those folders are gone for good, or if they already run with them",
-                absent.join(" ")
-            )));
-        }
-        // The directory may have begun to wait too lately for the status to show it.
-        let order = if absent.is_empty() {
-            Order::Override { without: lost }
-        } else {
-            Order::OverrideKeepingMap { without: lost }
-        };
-        let orders = status.reports.keys().map(|node| (*node, order.clone()));
+        let orders = status.reports.keys().map(|node| (*node, Order::Override { without: lost.clone() }));
         let mut groups = Vec::new();
         for (node, response) in self.order_each(orders, PATIENCE).await {
             match response {

@@ -98,29 +98,10 @@ impl Status {
     pub fn stall(&self, group: impl Into<Group>) -> Option<&Stall> {
         let replicas = self.replicas(group).iter().map(|(_, replica)| replica);
         let latest = replicas.clone().map(|replica| replica.term).max()?;
-        replicas.filter(|replica| replica.term == latest).find_map(|replica| replica.stall.as_ref())
-    }
-
-    /// Whether some group waits for the folder that this node had before it was replaced.
-    pub fn awaits_folder_of(&self, node: NodeId) -> bool {
-        let mut stalls = self.reports.values().flat_map(|report| &report.replicas).flat_map(|it| &it.stall);
-        stalls.any(|it| matches!(&it.cause, StallCause::Replaced { nodes } if nodes.contains(&node)))
-    }
-
-    /// Whether the directory waits for the folder that this node had before it was replaced.
-    pub(crate) fn directory_awaits_folder_of(&self, node: NodeId) -> bool {
-        let mut stalls = self.replicas(Group::Directory).iter().flat_map(|(_, replica)| &replica.stall);
-        stalls.any(|it| matches!(&it.cause, StallCause::Replaced { nodes } if nodes.contains(&node)))
-    }
-
-    /// The nodes, other than the `lost` ones, that are silent or whose former folders only shards await. Had one of them
-    /// heard of changes that the directory has lost, it would return with another map under the same version numbers.
-    pub(crate) fn may_have_a_later_map(&self, lost: &[NodeId]) -> impl Iterator<Item = NodeId> {
-        self.map.nodes.keys().copied().filter(move |node| {
-            let is_silent = !self.reports.contains_key(node) && !self.map.is_emptied(*node);
-            let may_return = is_silent || self.awaits_folder_of(*node);
-            may_return && !lost.contains(node) && !self.directory_awaits_folder_of(*node)
-        })
+        // A doubted replica that is cut off cannot know that the others have a writer.
+        let has_writer = replicas.clone().any(|replica| replica.role == Role::Writer);
+        let mut stalls = replicas.filter(|replica| replica.term == latest).flat_map(|replica| &replica.stall);
+        stalls.find(|stall| !(has_writer && matches!(stall.cause, StallCause::Doubted { .. })))
     }
 
     /// Says how a group's replicas break the rules of placement, as the rest of a sentence whose subject is the group.
@@ -355,36 +336,6 @@ mod tests {
         let unreadiness = |game_version| one_node(|it| it.game_version = game_version).unreadiness();
         assert!(unreadiness(1).is_some_and(|why| why.contains("has not loaded version 2")));
         assert_eq!(unreadiness(2), None);
-    }
-
-    /// Node 1 answers, and nodes 2 to 4 are silent. The directory and the shard await these former folders.
-    fn awaiting(by_directory: &[u32], by_shard: &[u32]) -> Status {
-        let mut status = one_node(|report| {
-            for (replica, nodes) in report.replicas.iter_mut().zip([by_directory, by_shard]) {
-                let cause = StallCause::Replaced { nodes: nodes.iter().copied().map(NodeId).collect() };
-                replica.stall = Some(Stall { span: Duration::from_secs(3), cause });
-            }
-        });
-        let silent = (2..=4).map(|id| (NodeId(id), Member::new("node", "machine", Holds::Both)));
-        Arc::make_mut(&mut status.map).nodes.extend(silent);
-        status
-    }
-
-    /// Bug replication-2001.
-    #[test]
-    fn a_former_folder_that_only_a_shard_awaits_may_have_a_later_map() {
-        let suspects = |status: &Status, lost: &[u32]| {
-            let lost = Vec::from_iter(lost.iter().copied().map(NodeId));
-            Vec::from_iter(status.may_have_a_later_map(&lost).map(|node| node.0))
-        };
-        let mut status = awaiting(&[2, 3], &[3, 4]);
-        assert_eq!(suspects(&status, &[2, 3]), [4]);
-        assert_eq!(suspects(&status, &[2, 3, 4]), [0; 0]);
-        // The directory's own may be given up one at a time.
-        assert_eq!(suspects(&status, &[2, 4]), [0; 0]);
-        // A replacement that answers says nothing of its former folder.
-        status.reports.insert(NodeId(4), NodeReport { id: NodeId(4), ..NodeReport::default() });
-        assert_eq!(suspects(&status, &[2, 3]), [4]);
     }
 
     /// Bug backup-931.

@@ -89,6 +89,24 @@ impl Disk {
         clears.into_iter().chain(ops).for_each(|op| files.apply(op));
     }
 
+    pub fn contents(&self) -> Contents {
+        self.durable.clone()
+    }
+
+    /// Its files are not those that were written. One that has never stored its record cannot show that, so it is emptied.
+    pub fn mark_as_copy(&mut self, dice: &mut Dice) {
+        self.durable.files.is_copy = true;
+        if self.durable.files.trust.is_none() {
+            self.harm(Harm::Wipe, dice);
+        }
+    }
+
+    /// An operator puts these contents in its place, and runs `zonedb adopt`.
+    pub fn adopt(&mut self, contents: Contents, address: &str) {
+        self.durable = contents;
+        self.durable.files.apply(zonedb_node::trust::adopt(&self.durable.files, address));
+    }
+
     pub fn take_copy(&mut self) {
         self.copies.push(self.durable.clone());
     }

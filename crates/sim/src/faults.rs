@@ -46,6 +46,8 @@ kinds! {
     HarmDisk: 8,
     /// The schedule in which plain Raft loses committed calls to one rolled-back disk.
     Amnesia: 3,
+    /// The disks of two machines are emptied, copied or rolled back together.
+    Disaster: 3,
     /// A frozen node is replaced by another process with its id, and then wakes.
     Twin: 4,
     Destroy: 1,
@@ -79,7 +81,10 @@ kinds! {
 impl Kind {
     pub fn may_restart_a_node(self) -> bool {
         use Kind::*;
-        matches!(self, Crash | Doom | Blackout | Restart | RewriteLog | HarmDisk | Amnesia | Twin | FullDisk)
+        matches!(
+            self,
+            Crash | Doom | Blackout | Restart | RewriteLog | HarmDisk | Amnesia | Disaster | Twin | FullDisk
+        )
     }
 }
 
@@ -117,6 +122,9 @@ pub enum What {
     /// The nodes of each of these two share a machine.
     HarmDisks(Vec<usize>, Harm),
     Destroy(Vec<usize>),
+    Disaster {
+        machines: [usize; 2],
+    },
     Replace(Replacement),
     Scrub(usize, ShardId),
     RewriteLog(usize),
@@ -255,6 +263,7 @@ impl Sim {
             },
             Kind::HarmDisk => What::HarmDisks(self.scenario.nodes_on(machine), dice.pick(&HARMS)),
             Kind::Amnesia => self.draw_amnesia(),
+            Kind::Disaster => self.draw_disaster(),
             Kind::Twin => What::Replace(self.draw_replacement(node)),
             Kind::Destroy => What::Destroy(self.scenario.nodes_on(machine)),
             Kind::FullDisk => What::FullDisk(node),

@@ -26,6 +26,7 @@ mod commits;
 mod continuity;
 mod cpu;
 mod dice;
+mod disasters;
 mod disk;
 mod edge_faults;
 mod edges;

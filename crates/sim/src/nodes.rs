@@ -41,17 +41,22 @@ pub fn member(scenario: &Scenario, index: usize) -> Member {
 }
 
 impl Sim {
+    pub fn address_of(&self, index: usize) -> String {
+        member(&self.scenario, index).address + &"+".repeat(self.nodes[index].moves)
+    }
+
     pub fn start_node(&mut self, index: usize) {
+        let address = self.address_of(index);
         let node = &mut self.nodes[index];
         if node.core.is_some() {
             return;
         }
-        let Member { address, machine, holds, .. } = member(&self.scenario, index);
+        let Member { machine, holds, .. } = member(&self.scenario, index);
         let config = Config {
             id: node_id(index),
             id_is_given: true,
             has_new_secret: false,
-            address: address + &"+".repeat(node.moves),
+            address,
             machine,
             kernel: None,
             holds,

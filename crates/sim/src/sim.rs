@@ -81,6 +81,7 @@ pub struct Sim {
     pub staging: Staging,
     /// The machine whose disks have lost something that has not yet been made good.
     pub harmed: Option<usize>,
+    pub disaster: Option<crate::disasters::Disaster>,
     pub outages: Outages,
     pub parting: Option<Parting>,
     pub absences: Absences,
@@ -172,6 +173,7 @@ impl Sim {
             auditor: Auditor::new(&scenario),
             commits: Default::default(),
             harmed: None,
+            disaster: None,
             outages: Outages::default(),
             parting: None,
             absences: Absences::default(),

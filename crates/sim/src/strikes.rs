@@ -49,6 +49,7 @@ impl Sim {
             What::Destroy(nodes) => {
                 has_struck = self.can_do_without(&nodes) && self.harm(&nodes, Harm::Wipe, NEVER)
             }
+            What::Disaster { machines } => has_struck = self.begin_disaster(machines, until),
             What::Replace(replacement) => has_struck = self.replace(replacement, until),
             What::Scrub(node, shard) => {
                 self.with_node(node, |core, now| core.on_checkpoint_damaged(now, shard.into()))
@@ -141,10 +142,12 @@ impl Sim {
         }
     }
 
-    /// Losing two of a shard's three disks is beyond the promises, so one machine must be whole before the next.
+    /// A shard that loses two of its three disks for good must wait, so one machine must be whole before the next.
     pub fn may_harm(&self, node: usize) -> bool {
         let has_copies = self.scenario.replicas > 1 && self.phase != Phase::Founding;
-        has_copies && self.harmed.is_none_or(|machine| machine == self.scenario.machines[node])
+        has_copies
+            && self.disaster.is_none()
+            && self.harmed.is_none_or(|machine| machine == self.scenario.machines[node])
     }
 
     pub fn harm(&mut self, nodes: &[usize], harm: Harm, until: Moment) -> bool {
@@ -174,12 +177,16 @@ impl Sim {
         if !self.is_free_of_twins() {
             return;
         }
-        let (Some(machine), Some(newest)) = (self.harmed, self.newest_map()) else { return };
+        let Some(newest) = self.newest_map() else { return };
         let is_whole = |&index: &usize| {
             let node = &self.nodes[index];
             let is_current =
                 |core: &Node| core.is_ready() && core.map().is_some_and(|map| map.version == newest.version);
             node.core.as_deref().is_some_and(is_current) && !node.disk_failed && node.disk.is_idle()
+        };
+        let Some(machine) = self.harmed else {
+            let is_whole = self.disaster.is_some() && (0..self.nodes.len()).all(|index| is_whole(&index));
+            return self.look_after_disaster(is_whole);
         };
         // A destroyed node is made good once the map, which all the others agree on, has given it up.
         let is_replaced = |&index: &usize| {

@@ -56,6 +56,11 @@ fn it_finds_a_leader_that_lacks_a_committed_entry() {
 }
 
 #[test]
+fn it_finds_a_start_on_a_doubted_majority() {
+    is_found(Bug::StartOnDoubtedMajority, &["without the committed entry"]);
+}
+
+#[test]
 fn large_rows_bundles_and_transactions_pass() {
     let summary = all_pass_with(Some(Focus::Large), &Vec::from_iter(1..=20));
     assert!(summary.largest_message_bytes > 500_000, "{summary}");

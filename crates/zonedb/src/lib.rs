@@ -85,8 +85,10 @@ enum Verb {
     Commands(operate::commands::Args),
     /// Move everything off a node, so that it can be taken away.
     Drain(operate::drain::Args),
-    /// Let restarted replicas go on without nodes that are gone for good. It may lose data.
+    /// Let restarted replicas go on without nodes that are gone for good. It loses no data.
     StopWaiting(operate::stop_waiting::Args),
+    /// Say that a stopped node's folder is its latest, though it has been moved or copied.
+    Adopt(operate::adopt::Args),
 }
 
 impl Verb {
@@ -113,6 +115,7 @@ impl Verb {
             Self::Export(args) => backup::export::run(args).await,
             Self::Commands(args) => operate::commands::run(args).await,
             Self::Drain(args) => operate::drain::run(args).await,
+            Self::Adopt(args) => operate::adopt::run(&args),
             Self::StopWaiting(args) => operate::stop_waiting::run(args).await,
         }
     }

@@ -157,12 +157,12 @@ fn a_snapshot_keeps_the_commands_and_the_marks_that_were_raised_last() {
     stage.run(5);
     stage.order(publish("first", 0));
     let mut directory = stage.directory;
-    let (earlier, map) = (directory.snapshot(), directory.map().clone());
+    let earlier = directory.snapshot();
     for series in 1..1000 {
         directory.raise(Mark { series, number: 1 });
         directory.raise(Mark { series: 0, number: 1000 - u64::from(series) });
     }
-    let restored = zonedb_directory::Directory::restore(&directory.with_map(map).snapshot()).unwrap();
+    let restored = zonedb_directory::Directory::restore(&directory.snapshot()).unwrap();
     assert_eq!((restored.marks(), restored.commands()), (directory.marks(), directory.commands()));
     assert_eq!((restored.marks().len(), restored.marks()[255]), (256, Mark { series: 0, number: 999 }));
     assert!(!restored.commands().is_empty() && restored.snapshot().starts_with(&earlier));

@@ -1,4 +1,4 @@
-//! A zone loses transactions that the gateway has mirrored, as after `zonedb stop-waiting --accept-data-loss`.
+//! A zone loses transactions that the gateway has mirrored, as after a false `zonedb adopt`.
 
 use crate::logs::{World, at, text};
 use crate::resuming::*;

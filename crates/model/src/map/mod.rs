@@ -40,6 +40,11 @@ pub struct Map {
 }
 
 impl Map {
+    /// Whether a cluster may be founded from it. A new world's first map has version 1, and a restored world's has 2.
+    pub fn is_first(&self) -> bool {
+        self.version <= 2
+    }
+
     pub fn placement(&self, shard: ShardId) -> &Placement {
         &self.placements[usize::from(shard.0)]
     }

@@ -33,6 +33,9 @@ const DIRECTORY_SILENT_AFTER: Duration = REPORT_EVERY.saturating_mul(2);
 const DIRECTORY_INFORMED_AFTER: Duration = REPORT_EVERY.saturating_mul(3);
 /// A node that has not said for this long that it is loading a game has finished, or has stopped.
 const PRELOADING_HEARD_FOR: Duration = Duration::from_millis(500);
+const ALL_MOVED: &str = "every node of the cluster is at a new address, and the directory has yet to start. It waits \
+    until the folders are known to be their nodes' latest: stop each node, run `zonedb adopt FOLDER --address ADDRESS`, \
+    and start it again. To run a copy of a world, use `zonedb restore --from-folders` instead";
 
 pub struct Cluster {
     load: LoadLogic,
@@ -148,6 +151,7 @@ impl Node {
             self.load_game();
             self.end_staging();
             let damaged = self.recover_replicas();
+            self.doubt_moved_disk();
             self.host_replicas();
             for group in damaged {
                 match self.replicas.get_mut(group) {
@@ -300,7 +304,10 @@ impl Node {
                 None => Replica::recover(&mut self.commons, group, disk),
             };
             match (on_map && !is_foreign).then(recover) {
-                Some(Ok(replica)) => {
+                Some(Ok(mut replica)) => {
+                    if self.commons.trust.is_adopted() {
+                        replica.adopt(&mut self.commons);
+                    }
                     self.commons.peers.clock.recall(replica.last_stamp());
                     self.commons.start.recall(self.commons.now, replica.last_stamp());
                     self.replicas.insert(group, replica);
@@ -545,6 +552,7 @@ impl Node {
                 Response::Report(Box::new(NodeReport { trimmed, ..self.report() }))
             }
             Order::ReadShared(wanted) => Response::Shared(self.commons.shared_page(wanted)),
+            Order::Introduce if self.commons.lists_vacated_replicas() => Response::Failed(ALL_MOVED.into()),
             Order::Introduce => Response::Introduced {
                 node: self.commons.me(),
                 member: self.member(),
@@ -559,18 +567,9 @@ impl Node {
             }
             Order::Backup(order) => self.on_backup_order(order),
             Order::Found(map) => self.on_found(*map),
-            Order::OverrideKeepingMap { without }
-                if let Some(directory) = self.replicas.get(GroupId::DIRECTORY)
-                    && directory.folders_awaited_by_any(&self.commons).iter().any(|it| without.contains(it)) =>
-            {
-                Response::Failed(
-                    "the directory has just begun to wait for former folders, and other nodes may have a later map, so it \
-                     goes on waiting. Run this again once `zonedb status` reports that wait"
-                        .into(),
-                )
-            }
-            Order::Override { without } | Order::OverrideKeepingMap { without } => {
+            Order::Override { without } => {
                 self.commons.trust.waive(&without);
+                self.commons.trust.store(&mut self.commons.writes);
                 self.roll_call.stop_waiting_for(&without);
                 let mut groups = self.replicas.groups();
                 groups.sort_unstable();

@@ -10,15 +10,16 @@
 
 use super::Node;
 use crate::commons::Commons;
-use crate::disk::{GroupId, WriteId};
+use crate::disk::GroupId;
 use crate::incarnations::MOVES_OF_A_TAKEOVER;
 use crate::members::Seat;
-use crate::wire::Note;
+use crate::replica::Replica;
+use crate::wire::{Note, Versions};
 use rand::Rng;
 use std::cmp::Ordering;
 use std::time::Duration;
 use zonedb_model::fencing::{Branch, Fencing, Incarnation};
-use zonedb_model::operator::{DirectoryOrder, Order};
+use zonedb_model::operator::{DirectoryOrder, Doubt, Order};
 use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, FastSet, Message, Moment, NodeId, Peer, ReplicaId, rare};
 
@@ -50,10 +51,8 @@ pub struct Identity {
     accepted_by: FastSet<NodeId>,
     /// Its disk has run as this node: it was started on stored data, or some node has accepted it.
     is_established: bool,
-    /// Inquiries that wait until their sender's incarnation is durable: the group, sender, addressee and nonce.
-    deferred: Vec<(GroupId, Seat, ReplicaId, u64)>,
-    /// The write that records that its folder has come to a new address.
-    doubt_write: WriteId,
+    /// Inquiries that wait until their sender's incarnation is durable: the group, sender, addressee and note.
+    deferred: Vec<(GroupId, Seat, ReplicaId, Note)>,
 }
 
 enum State {
@@ -88,7 +87,6 @@ impl Identity {
             accepted_by: FastSet::default(),
             is_established: false,
             deferred: Vec::new(),
-            doubt_write: WriteId::default(),
         }
     }
 
@@ -188,6 +186,7 @@ impl Node {
         }
         let stored = self.commons.incarnations.of(self.commons.me());
         let last_address = stored.map(|it| it.address).or(self.listed_address_hash());
+        self.commons.trust.start_at(self.address_hash(), last_address);
         self.identity.is_established = is_from_disk;
         // A disk of format 2 has counted no moves. But a node that moved has a later map than any copy that it left behind.
         let version = self.commons.atlas.version().min(u64::from(MOVES_OF_A_TAKEOVER) - 1);
@@ -214,6 +213,14 @@ impl Node {
         node.incarnations.learn(node.config.id, incarnation, node.writes.next_id());
         node.peers.badge.incarnation = incarnation;
         node.map_reshaped = true;
+        node.trust.check = Default::default();
+        for peer in witnesses(node) {
+            if let Peer::Node(other) = peer
+                && other != node.me()
+            {
+                node.trust.check.unanswered.insert(other);
+            }
+        }
         self.identity.state = State::Holding;
         self.identity.accepted_by.clear();
     }
@@ -279,8 +286,37 @@ impl Node {
     pub(super) fn tend_trust(&mut self) {
         let node = &mut self.commons;
         if self.identity.is_held() && !self.stopped {
-            node.trust.tick(node.now, node.peers.badge.incarnation, &mut node.writes);
+            node.trust.check.unanswered.retain(|other| {
+                node.peers.share_with(*other);
+                node.peers.is_up(*other)
+            });
+            let started = self.replicas.iter().map(Replica::has_started);
+            node.trust.tick(node.now, node.peers.badge.incarnation, started, &mut node.writes);
         }
+    }
+
+    /// Call it once the replicas have been recovered. The doubt is stored in the same write as the new address.
+    pub(super) fn doubt_moved_disk(&mut self) {
+        if std::mem::take(&mut self.commons.trust.has_moved) {
+            self.doubt_disk(Doubt::Moved);
+            self.commons.trust.store(&mut self.commons.writes);
+        }
+    }
+
+    /// Takes the versions in a peer's header, and returns those to send back.
+    pub(super) fn exchange_versions(&mut self, from: NodeId, theirs: Versions) -> Versions {
+        let (answer, doubt) = self.commons.trust.exchange(from, theirs, &mut self.commons.writes);
+        doubt.into_iter().for_each(|doubt| self.doubt_disk(doubt));
+        answer
+    }
+
+    fn doubt_disk(&mut self, doubt: Doubt) {
+        rare!("node: a disk was doubted");
+        tracing::info!(
+            "this node's folder {doubt}: its replicas count for nothing until they have caught up"
+        );
+        self.replicas.iter_mut().for_each(|replica| replica.doubt(&mut self.commons, doubt));
+        self.replicas.rouse_all(self.commons.now);
     }
 
     fn take_over(&mut self) {
@@ -289,33 +325,18 @@ impl Node {
             self.commons.incarnations.of(self.commons.me()).is_some_and(|it| it.address == here);
         let State::Probing(probing) = &mut self.identity.state else { return };
         let Probing { holder, vacated, reused, .. } = std::mem::take(probing);
-        if last_ran_here && holder.address != here && (self.identity.is_established || listed != Some(here)) {
+        let was_replaced = holder.address != here && (self.identity.is_established || listed != Some(here));
+        if last_ran_here && was_replaced && !self.commons.trust.is_adopted() {
             // It is the machine that was replaced, and its replacement is only down for now. The replacement's disk may
             // have the last copy of a call, whether or not the directory has heard of it.
             return self.fence(Fenced::Superseded);
         }
         rare!("node: a process took over an id from another address");
         tracing::info!("nobody has heard from this node at its former address: taking over its id");
-        // A folder that is put in the place of a replacement's is taken for the node's latest. So are the folders of a
-        // cluster that moves as a whole, since it may be meant as a copy.
-        let may_be_old = holder.address != here && vacated.iter().all(|(node, _)| *node != self.commons.me());
         self.commons.incarnations.set_reused(reused);
         self.commons.incarnations.set_vacated(vacated);
         self.take_id(Incarnation { moves: holder.moves.max(MOVES_OF_A_TAKEOVER), ..holder }, 1);
         self.follow_map();
-        if may_be_old {
-            for replica in self.replicas.iter_mut() {
-                if replica.doubt_folder(&mut self.commons) {
-                    self.identity.doubt_write = self.commons.writes.next_id();
-                }
-            }
-        }
-    }
-
-    /// Whether it must send nothing, because its folder's doubt is not durable yet. If the others learned of the takeover
-    /// and a crash then undid that write, the folder would pass for one that was put in the place of a replacement's.
-    pub(super) fn must_keep_silent(&self) -> bool {
-        !self.commons.writes.is_synced(self.identity.doubt_write)
     }
 
     fn has_vacated(&self, node: NodeId, address: &str) -> bool {
@@ -499,20 +520,20 @@ impl Node {
     /// Keeps an inquiry back until its sender's incarnation is durable. Returns whether it did.
     ///
     /// A node whose disk has failed answers at once. It counts as a lost disk until it has restarted and inquired.
-    pub(super) fn defer_inquiry(&mut self, group: GroupId, from: Seat, to: ReplicaId, nonce: u64) -> bool {
+    pub(super) fn defer_inquiry(&mut self, group: GroupId, from: Seat, to: ReplicaId, note: &Note) -> bool {
         let node = &self.commons;
         let must_wait =
             !node.writes.is_synced(node.incarnations.write_of(from.node)) && !node.writes.has_failed();
         if must_wait && self.identity.deferred.len() < DEFERRED_MAX {
-            self.identity.deferred.push((group, from, to, nonce));
+            self.identity.deferred.push((group, from, to, note.clone()));
         }
         must_wait
     }
 
     /// After a sync.
     pub(super) fn answer_deferred_inquiries(&mut self) {
-        for (group, from, to, nonce) in std::mem::take(&mut self.identity.deferred) {
-            self.on_note(group, from, to, Note::Inquiry { nonce });
+        for (group, from, to, note) in std::mem::take(&mut self.identity.deferred) {
+            self.on_note(group, from, to, note);
         }
     }
 }

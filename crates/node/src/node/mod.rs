@@ -79,11 +79,11 @@ pub struct Node {
 impl Node {
     /// A node with no map waits for one from its seeds, or for `found`. It never founds by itself.
     pub fn new(config: Config, recovered: Recovered, load: LoadLogic, now: Moment, wall: Timestamp) -> Self {
-        let map = recovered.map.and_then(|bytes| codec::decode(&bytes).ok());
+        let map = recovered.map.as_deref().and_then(|bytes| codec::decode(bytes).ok());
         let mut commons = Commons::new(config, map.map(Atlas::new).unwrap_or_default(), now, wall);
         commons.busy_until = now + WARM_UP;
         commons.incarnations = Incarnations::restore(recovered.incarnations.as_deref());
-        commons.trust = Trust::restore(recovered.trust.as_deref());
+        commons.trust = Trust::restore(&recovered);
         let identity = identity::Identity::new(commons.random.random());
         let cluster = cluster::Cluster::new(load, commons.atlas.version(), recovered.groups);
         let roll_call = roll_call::RollCall::new(commons.random.random());
@@ -448,9 +448,6 @@ impl Node {
     }
 
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
-        if self.must_keep_silent() {
-            self.commons.effects.retain(|effect| !matches!(effect, Effect::Send(..)));
-        }
         self.commons.effects.drain(..)
     }
 

@@ -155,7 +155,7 @@ impl Node {
         }
         self.ask_for_map(from, header.map_version);
         if self.map().is_some() {
-            let answer = self.commons.trust.exchange(from, header.versions, &self.commons.writes);
+            let answer = self.exchange_versions(from, header.versions);
             self.commons.peers.on_header(from, &header, answer);
             header.clock.into_iter().for_each(|reading| self.on_clock_reading(from, reading));
             for item in codec::each(items).flatten() {
@@ -266,13 +266,13 @@ impl Node {
     }
 
     pub(super) fn on_note(&mut self, group: GroupId, from: Seat, to: ReplicaId, note: Note) {
-        if matches!(note, Note::Inquiry { nonce } if self.defer_inquiry(group, from, to, nonce)) {
+        if matches!(note, Note::Inquiry { .. }) && self.defer_inquiry(group, from, to, &note) {
             return;
         }
         if self.replicas.get(group).is_some_and(|replica| replica.id == to) {
             self.replicas
                 .give(group, self.commons.now, |replica| replica.on_note(&mut self.commons, from, note));
-        } else if let Note::Inquiry { nonce } = note
+        } else if let Note::Inquiry { nonce, .. } = note
             && !self.commons.is_retired(group, to)
         {
             // This node's map is too old to list the replica, and its disk may be too.

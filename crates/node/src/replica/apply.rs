@@ -103,6 +103,7 @@ impl Replica {
             }
             (Payload::Founding(state), Machine::Directory(directory)) => {
                 let founded = Directory::restore(state).expect("a committed map can be read");
+                // An earlier release may have logged a second founding.
                 if directory.as_ref().is_none_or(|it| it.map().version < founded.map().version) {
                     *directory = Some(Box::new(founded));
                 }

@@ -129,12 +129,10 @@ impl Replica {
             self.contacts.truncate(CONTACTS_MAX);
         }
         match note {
-            Note::Inquiry { nonce } => self.on_inquiry(node, from, nonce),
+            Note::Inquiry { nonce, doubt } => self.on_inquiry(node, from, nonce, doubt),
             Note::TailWanted { after } => self.on_tail_wanted(node, from, after),
             _ if node.health() == Health::Gone => {}
             Note::Testimony { nonce, testimony } => self.on_testimony(node, from, nonce, *testimony),
-            Note::AwaitsFolders { nonce, nodes } => self.on_awaits_folders(node, from, nonce, nodes),
-            Note::FoldersGivenUp { nonce, nodes } => self.on_folders_given_up(node, nonce, &nodes),
             _ if !self.standing.is_trusted() => {}
             Note::Append { term, after, commit, records } => {
                 self.on_append(node, from, term, after, commit, records);

@@ -11,14 +11,8 @@ use zonedb_model::{Message, Moment};
 
 impl Replica {
     pub(super) fn start_planning(&mut self, node: &mut Commons) {
-        // A node's map is ahead of a new writer's only if the directory has lost commits. Nodes would ignore its changes.
-        if !matches!(&self.machine, Machine::Directory(Some(it)) if it.map().version >= node.atlas.version())
-        {
-            let directory = match &self.machine {
-                Machine::Directory(Some(it)) => it.with_map(node.map().clone()),
-                _ => Directory::new(node.map().clone()),
-            };
-            self.propose(node, &Payload::Founding(&directory.snapshot()));
+        if matches!(self.machine, Machine::Directory(None)) && node.map().is_first() {
+            self.propose(node, &Payload::Founding(&Directory::new(node.map().clone()).snapshot()));
         }
         tracing::info!(term = self.raft.term, "now the directory's writer");
         let mut planner = Planner::new(node.config.planning.clone(), node.now);
@@ -27,6 +21,11 @@ impl Replica {
             planner.dismiss_gateways();
         }
         self.planner = Some(Box::new(planner));
+    }
+
+    /// A node's map is ahead of a writer's only if the directory has lost commits. New changes would then reuse versions.
+    pub(super) fn is_behind_map(&self, node: &Commons) -> bool {
+        self.position().0 < node.atlas.version()
     }
 
     /// `None` unless this replica writes the directory, and will go on doing so.
@@ -60,7 +59,7 @@ impl Replica {
 
     /// Returns when the planner next has something to do.
     pub(super) fn plan(&mut self, node: &mut Commons) -> Option<Moment> {
-        let frozen = self.is_handing_over() || node.writes.has_failed();
+        let frozen = self.is_handing_over() || node.writes.has_failed() || self.is_behind_map(node);
         let (Some(planner), Machine::Directory(Some(directory)), false) =
             (&mut self.planner, &self.machine, frozen)
         else {

@@ -99,11 +99,10 @@ impl Replica {
     /// What keeps waiting work from being committed at this moment. It is often something that passes at once.
     fn obstacle(&self, node: &Commons) -> Option<StallCause> {
         if self.leading.is_none() {
-            if self.has_lost_all_copies(node) {
-                return Some(StallCause::DataLost);
-            }
-            let nodes = self.folders_awaited_by_any(node);
-            return (!nodes.is_empty()).then_some(StallCause::Replaced { nodes });
+            return self.obstacle_to_start(node);
+        }
+        if self.planner.is_some() && self.is_behind_map(node) {
+            return Some(StallCause::MapLost);
         }
         if node.writes.has_failed() || node.writes.is_cramped {
             return Some(StallCause::DiskFull);

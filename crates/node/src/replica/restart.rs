@@ -19,10 +19,10 @@
 //! The process that a starting one replaces may only be frozen. Each answer therefore also promises to ignore every
 //! earlier process with the asker's node id (`incarnations.rs`).
 //!
-//! If a majority has come back empty, the rest may lack committed calls. After lost disks there is nothing better to go on
-//! from. But a node that was replaced may have left its folder intact, so the group then waits for that or for the override.
-//! A folder that has just come to a new address may be an old copy. It counts as empty beside an empty one, or if it is
-//! certain that such folders have lost a commit.
+//! A replica is *doubted* if it starts empty, or on a disk that may not be its node's latest (`trust.rs`). It stays so,
+//! through restarts, until its log reaches its floor. A replica that is not doubted, and has ended its own
+//! inquiry, is *sound*. A doubted replica waits for as long as the voters that are not sound make a majority, since they
+//! could have committed something by themselves. No operator can end that wait, and only a founder is spared it.
 //!
 //! Whether it has heard enough is decided in `hearing.rs`.
 
@@ -32,12 +32,12 @@ use crate::hearing::{Hearing, Outlook};
 use crate::log::EntryId;
 use crate::members::{Members, Seat};
 use crate::record::{self, Payload};
-use crate::wire::{Doubt, Note, Testimony};
+use crate::wire::{Note, Testimony};
 use raft::eraftpb::Entry;
 use rand::Rng;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::fencing::Incarnation;
+use zonedb_model::operator::{Doubt, StallCause};
 use zonedb_model::{Moment, NodeId, rare};
 
 /// A vote for no replica, which uses up a term's.
@@ -54,26 +54,15 @@ pub struct Standing {
     floor: Option<EntryId>,
     inquiry: Option<Inquiry>,
     concluded: Moment,
-    /// The nodes that an operator has said not to wait for, in all orders since it last had a leader. An order lapses
-    /// for a node when a later process takes its id.
-    waived: BTreeSet<NodeId>,
-    /// Those of them whose former folders were awaited when the order came.
-    given_up: BTreeSet<NodeId>,
     /// It is stored with the replica's term and vote.
     pub doubt: Option<Doubt>,
-    /// The nodes whose former folders another replica waits for, and until when to believe that.
-    others_await: (Vec<NodeId>, Moment),
+    /// The doubt that each other replica named when it last inquired, and when that was.
+    askers: BTreeMap<Seat, (Option<Doubt>, Moment)>,
 }
 
 struct Inquiry {
     nonce: u64,
     hearing: Hearing,
-    /// The witnesses whose latest answer was that they have nothing, or are refilling.
-    empty: BTreeSet<Seat>,
-    /// Those whose latest answer was that their folder may be an old copy, and the last index of its log.
-    moved: BTreeMap<Seat, u64>,
-    /// The last index that any witness knew to have committed.
-    commit: u64,
     /// The voters that the map named while these witnesses were heard.
     mapped: Vec<Seat>,
     ask_at: Moment,
@@ -88,10 +77,8 @@ impl Standing {
             floor: None,
             inquiry: Some(inquiry),
             concluded: node.now,
-            waived: BTreeSet::new(),
-            given_up: BTreeSet::new(),
-            doubt: None,
-            others_await: Default::default(),
+            doubt: Some(Doubt::Empty),
+            askers: BTreeMap::new(),
         }
     }
 
@@ -109,9 +96,6 @@ impl Inquiry {
         Self {
             nonce: node.random.random(),
             hearing: Hearing::default(),
-            empty: BTreeSet::new(),
-            moved: BTreeMap::new(),
-            commit: 0,
             mapped: Vec::new(),
             ask_at: node.now,
             asked_all: node.now,
@@ -124,17 +108,6 @@ impl Inquiry {
         if nonce != self.nonce {
             return false;
         }
-        if testimony.end.index == 0 || testimony.doubt == Some(Doubt::Refilling) {
-            self.empty.insert(witness);
-        } else {
-            self.empty.remove(&witness);
-        }
-        if testimony.doubt == Some(Doubt::Moved) {
-            self.moved.insert(witness, testimony.end.index);
-        } else {
-            self.moved.remove(&witness);
-        }
-        self.commit = self.commit.max(testimony.commit);
         let known = self.hearing.sum().settled.index.max(FOUNDED_AT);
         self.hearing.add(witness, testimony);
         let is_news = self.hearing.sum().settled.index > known;
@@ -143,19 +116,6 @@ impl Inquiry {
             self.nonce = self.nonce.wrapping_add(1);
         }
         is_news
-    }
-
-    fn doubts(&self, seat: Seat) -> bool {
-        self.empty.contains(&seat) || self.moved.contains_key(&seat)
-    }
-
-    /// Whether a call may have committed that none of the voters has. Folders that have only moved are believed, since
-    /// nodes may move together. But of any majority that has kept its folders, one has each commit.
-    fn fears_a_loss(&self) -> bool {
-        let is_behind = |seat| self.moved.get(&seat).is_some_and(|end| *end < self.commit);
-        let has_empty = self.hearing.voters().any(|seat| self.empty.contains(&seat));
-        has_empty && self.hearing.could_commit(|seat| self.doubts(seat))
-            || self.hearing.could_commit(is_behind)
     }
 
     /// Other voters on the map are news of a commit too.
@@ -173,26 +133,30 @@ fn is_beside(node: &Commons, seat: Seat) -> bool {
     machine(seat.node).is_some_and(|other| *other == node.config.machine || Some(other) == machine(node.me()))
 }
 
-fn is_at_listed_address(node: &Commons, seat: Seat) -> bool {
-    let listed = node.map().nodes.get(&seat.node).map(|member| Incarnation::hash(&member.address));
-    node.incarnations.of(seat.node).is_some_and(|it| Some(it.address) == listed)
-}
-
 impl Replica {
     fn testimony(&self) -> Testimony {
         let log = self.log();
         let (settled, proposed) = (log.settled_members().clone(), log.proposed_members().to_vec());
-        let (commit, doubt) = (self.raft.raft_log.committed, self.standing.doubt);
-        Testimony { term: self.raft.term, end: log.end(), settled, proposed, commit, doubt }
+        let is_sound = self.standing.is_trusted() && self.standing.doubt.is_none();
+        Testimony { term: self.raft.term, end: log.end(), settled, proposed, is_sound }
     }
 
-    /// Its node has just taken its id over at a new address. Returns whether there is anything to doubt.
-    pub fn doubt_folder(&mut self, node: &mut Commons) -> bool {
-        let has_log = self.log().end().index > 0;
-        if has_log {
-            self.set_doubt(node, self.standing.doubt.or(Some(Doubt::Moved)));
+    /// Whether it has ended its first inquiry.
+    pub fn has_started(&self) -> bool {
+        self.standing.is_trusted()
+    }
+
+    /// Its node's disk may not be the latest. That no longer matters to a replica that has caught up since it started.
+    pub fn doubt(&mut self, node: &mut Commons, doubt: Doubt) {
+        if !self.caught_up && self.standing.doubt.is_none_or(|known| known == Doubt::Moved) {
+            self.set_doubt(node, Some(doubt));
+            self.start_afresh(node);
         }
-        has_log
+    }
+
+    /// An operator has said that its node's disk is the latest.
+    pub fn adopt(&mut self, node: &mut Commons) {
+        self.set_doubt(node, self.standing.doubt.filter(|doubt| *doubt != Doubt::Moved));
     }
 
     fn set_doubt(&mut self, node: &mut Commons, doubt: Option<Doubt>) {
@@ -203,7 +167,7 @@ impl Replica {
 
     /// Call it when the log or the floor has changed. The doubt then leaves the disk in the write that ends it.
     pub(super) fn review_doubt(&mut self, node: &mut Commons) {
-        if self.standing.doubt.is_some() && self.standing.admits(self.log().end()) {
+        if self.standing.admits(self.log().end()) {
             self.set_doubt(node, None);
         }
     }
@@ -214,8 +178,6 @@ impl Replica {
         match note {
             // The asker may have lost its disk.
             Note::Testimony { .. } => true,
-            // The receiver must not pass on an override that was about earlier processes.
-            Note::AwaitsFolders { .. } => true,
             // The receiver may become a voter by this membership.
             Note::Piece(_) => true,
             Note::Append { records, .. } | Note::Tail { records, .. } => {
@@ -228,10 +190,7 @@ impl Replica {
     }
 
     /// A later process has taken over `other`, so an inquiry that is under way must hear from that one.
-    /// No override was about that process, nor about the folder that it may have left behind.
     pub fn forget_answer_of(&mut self, other: NodeId) {
-        self.standing.waived.remove(&other);
-        self.standing.given_up.remove(&other);
         if let Some(inquiry) = &mut self.standing.inquiry {
             inquiry.hearing.forget(other);
         }
@@ -245,7 +204,8 @@ impl Replica {
         self.standing = Standing { doubt: self.standing.doubt, ..Standing::suspect(node) };
     }
 
-    pub(super) fn on_inquiry(&mut self, node: &mut Commons, from: Seat, nonce: u64) {
+    pub(super) fn on_inquiry(&mut self, node: &mut Commons, from: Seat, nonce: u64, doubt: Option<Doubt>) {
+        self.standing.askers.insert(from, (doubt, node.now));
         self.tell(node, from, Note::Testimony { nonce, testimony: Box::new(self.testimony()) });
         if self.raft.leader_id == from.replica.0 {
             self.stand_down(node);
@@ -266,8 +226,7 @@ impl Replica {
     pub(super) fn tend_inquiry(&mut self, node: &mut Commons) {
         if self.leader().is_some() {
             self.standing.inquiry = None;
-            self.standing.waived.clear();
-            self.standing.given_up.clear();
+            self.standing.askers.clear();
         } else if self.leaderless_for(node.now).min(node.now - self.standing.concluded) >= INQUIRE_AGAIN {
             // Its floor may be an unsynced entry that its witness has since lost. Asking again is as safe as a restart.
             let floored = !self.standing.admits(self.log().end());
@@ -298,15 +257,14 @@ impl Replica {
         if asks_again {
             inquiry.asked_all = node.now;
         }
-        witnesses.retain(|seat| seat.replica != self.id && (asks_again || !inquiry.hearing.has_heard(*seat)));
-        let (nonce, awaited) = (inquiry.nonce, self.awaited_folders(node));
+        let (nonce, doubt, hearing) = (inquiry.nonce, self.standing.doubt, &inquiry.hearing);
+        let is_done =
+            |seat: Seat| if doubt.is_some() { hearing.is_sound(seat) } else { hearing.has_heard(seat) };
+        witnesses.retain(|seat| seat.replica != self.id && (asks_again || !is_done(*seat)));
         for witness in witnesses {
             node.peers.share_with(witness.node);
             if node.peers.is_up(witness.node) || node.peers.has_stopped(witness.node) {
-                self.tell(node, witness, Note::Inquiry { nonce });
-                if !awaited.is_empty() {
-                    self.tell(node, witness, Note::AwaitsFolders { nonce, nodes: awaited.clone() });
-                }
+                self.tell(node, witness, Note::Inquiry { nonce, doubt });
             }
         }
     }
@@ -314,18 +272,27 @@ impl Replica {
     fn try_to_conclude(&mut self, node: &mut Commons) {
         let (me, own) = (self.seat(node), self.testimony());
         let (founders, mapped) = (self.founders(node), self.mapped_voters(node));
+        let may_be_new = self.may_be_new(node);
         let Some(inquiry) = &mut self.standing.inquiry else { return };
         inquiry.follow_map(me, mapped);
         inquiry.hear(me, inquiry.nonce, own);
+        let is_founding = may_be_new && inquiry.hearing.sum().end.index <= FOUNDED_AT;
         let outlook = Outlook {
             me,
+            is_doubted: self.standing.doubt.is_some() && !is_founding,
             founders: founders.as_ref(),
             mapped: &inquiry.mapped,
             is_retired: &|seat| node.is_retired(self.group, seat.replica),
-            is_waived: &|seat| self.standing.waived.contains(&seat.node) && node.trust.is_waived(seat.node),
+            is_waived: &|seat| node.trust.is_waived(seat.node),
             is_beside: &|seat| is_beside(node, seat),
         };
-        if inquiry.hearing.is_enough(&outlook) && self.awaited_folders(node).is_empty() {
+        // A peer in another group may be the only one to know that this disk has gone back.
+        let is_checked = self.standing.doubt.is_some() || node.trust.check.unanswered.is_empty();
+        if is_checked && inquiry.hearing.is_enough(&outlook) {
+            if outlook.is_doubted && inquiry.hearing.begin_second_round(me) {
+                inquiry.nonce = inquiry.nonce.wrapping_add(1);
+                return self.inquire(node);
+            }
             let hearing = self.standing.inquiry.take().expect("it was there just now").hearing;
             let sum = hearing.sum();
             let first = sum.proposed.iter().find(|members| members.index == FOUNDED_AT);
@@ -356,9 +323,6 @@ impl Replica {
         }
         self.absorb(node);
         (self.standing.floor, self.standing.concluded) = (Some(sum.end), node.now);
-        if was_empty && !self.standing.admits(self.log().end()) {
-            self.set_doubt(node, Some(Doubt::Refilling));
-        }
         self.review_doubt(node);
         self.rouse(node.now);
     }
@@ -388,95 +352,56 @@ impl Replica {
     }
 
     /// The directory takes a world's first game only once every shard has had a writer. The same goes for the shared shard and
-    /// the first game with a shared table. The directory itself may always
-    /// begin again, because its state is the map, of which every node has a copy.
+    /// the first game with a shared table.
     fn may_be_new(&self, node: &Commons) -> bool {
         if self.is_shared_shard(node) {
             return node.map().game.schema.shared_tables().is_empty();
         }
-        self.group.shard().is_none() || node.map().game_version == 0 || node.map().version == 1
+        match self.group.shard() {
+            Some(_) => node.map().game_version == 0 || node.map().version == 1,
+            None => node.map().is_first(),
+        }
     }
 
     fn is_shared_shard(&self, node: &Commons) -> bool {
         self.group.shard() == Some(node.map().world.grid.shared_shard())
     }
 
-    /// Whether every replica has answered its inquiry, and none has anything of a shard that must have been founded.
-    pub(super) fn has_lost_all_copies(&self, node: &Commons) -> bool {
-        self.standing.inquiry.as_ref().is_some_and(|Inquiry { hearing, .. }| {
-            let mut placed = node.placement(self.group).replicas.iter().map(Seat::from);
-            hearing.has_found_nothing()
-                && !self.may_be_new(node)
-                && placed.all(|seat| hearing.has_heard(seat))
-        })
-    }
-
-    /// The replaced nodes whose former folders may have the only copies of committed calls. It is enough that the doubted
-    /// replicas wait, since they are a majority. It names them all until all are given up, because an operator may
-    /// name a live node only while it is awaited.
-    fn awaited_folders(&self, node: &Commons) -> Vec<NodeId> {
-        let Some(inquiry @ Inquiry { hearing, .. }) = &self.standing.inquiry else { return Vec::new() };
-        let is_founding = hearing.sum().end.index <= FOUNDED_AT && self.may_be_new(node);
-        if is_founding || !inquiry.doubts(self.seat(node)) || !inquiry.fears_a_loss() {
-            return Vec::new();
+    /// Why the group cannot start, if that is for want of sound replicas.
+    pub(super) fn obstacle_to_start(&self, node: &Commons) -> Option<StallCause> {
+        let end = self.standing.inquiry.as_ref().map_or(self.log().end(), |it| it.hearing.sum().end);
+        if self.leader().is_some() || self.may_be_new(node) && end.index <= FOUNDED_AT {
+            return None;
         }
-        // Only the directory can list a new address, so it must not wait where no override could reach it.
-        if self.group.shard().is_none() && !hearing.voters().any(|seat| is_at_listed_address(node, seat)) {
-            return Vec::new();
+        let mut placed = node.placement(self.group).replicas.iter().map(Seat::from);
+        if let Some(Inquiry { hearing, .. }) = &self.standing.inquiry
+            && hearing.has_found_nothing()
+            && placed.all(|seat| hearing.has_heard(seat))
+        {
+            return Some(StallCause::DataLost);
         }
-        let nodes =
-            BTreeSet::from_iter(hearing.voters().filter(|seat| inquiry.doubts(*seat)).map(|seat| seat.node));
-        let replaced = Vec::from_iter(nodes.into_iter().filter(|it| node.incarnations.was_taken_over(*it)));
-        if self.has_given_up(&replaced) { Vec::new() } else { replaced }
-    }
-
-    fn has_given_up(&self, nodes: &[NodeId]) -> bool {
-        nodes.iter().all(|it| self.standing.given_up.contains(it))
-    }
-
-    /// The same, or else what another replica has lately said that it waits for.
-    pub fn folders_awaited_by_any(&self, node: &Commons) -> Vec<NodeId> {
-        let (own, (others, until)) = (self.awaited_folders(node), &self.standing.others_await);
-        if own.is_empty() && node.now < *until && self.leader().is_none() { others.clone() } else { own }
-    }
-
-    pub(super) fn on_awaits_folders(
-        &mut self,
-        node: &mut Commons,
-        from: Seat,
-        nonce: u64,
-        nodes: Vec<NodeId>,
-    ) {
-        if self.has_given_up(&nodes) {
-            self.tell(node, from, Note::FoldersGivenUp { nonce, nodes });
-        } else {
-            self.standing.others_await = (nodes, node.now + 3 * INQUIRE_AGAIN);
+        let (voters, mut doubted, mut absent) = (self.mapped_voters(node), Vec::new(), Vec::new());
+        for seat in &voters {
+            let asked = self.standing.askers.get(seat).filter(|(_, at)| node.now - *at < 3 * INQUIRE_AGAIN);
+            let own = self.standing.doubt.filter(|_| seat.replica == self.id);
+            match asked.and_then(|(doubt, _)| *doubt).or(own) {
+                Some(doubt) => doubted.push((seat.node, doubt)),
+                None => absent.extend(Some(seat.node).filter(|it| !node.peers.is_up(*it))),
+            }
         }
+        doubted.sort_unstable();
+        (!doubted.is_empty() && (doubted.len() + absent.len()) * 2 > voters.len())
+            .then_some(StallCause::Doubted { doubted, absent })
     }
 
-    pub(super) fn on_folders_given_up(&mut self, node: &mut Commons, nonce: u64, nodes: &[NodeId]) {
-        if self.standing.inquiry.as_ref().is_some_and(|inquiry| inquiry.nonce == nonce) {
-            self.stop_waiting_for(node, nodes);
-        }
-    }
-
-    /// The operator's override. Returns whether this replica was waiting for any of `nodes`, and awaits no other's folder.
+    /// An operator has waived `nodes`. Returns whether this replica was waiting for any of them, and no longer is.
     pub fn stop_waiting_for(&mut self, node: &mut Commons, nodes: &[NodeId]) -> bool {
-        let placed = node.placement(self.group).replicas.iter().map(Seat::from);
-        let placed = placed.chain(self.mapped_voters(node));
-        let awaits_answer = self.standing.inquiry.as_ref().is_some_and(|Inquiry { hearing, .. }| {
-            hearing.voters().chain(placed).any(|seat| nodes.contains(&seat.node) && !hearing.has_heard(seat))
+        let mapped = self.mapped_voters(node);
+        let was_waiting = self.standing.inquiry.as_ref().is_some_and(|Inquiry { hearing, .. }| {
+            hearing.voters().chain(mapped).any(|seat| nodes.contains(&seat.node) && !hearing.has_heard(seat))
         });
-        let mut folders = self.folders_awaited_by_any(node);
-        folders.retain(|it| nodes.contains(it));
-        if !awaits_answer && folders.is_empty() {
-            return false;
-        }
-        tracing::warn!(group = %self.group, ?nodes, "overridden: what only these nodes had synced may be lost");
-        self.standing.waived.extend(nodes);
-        self.standing.given_up.extend(folders);
         self.try_to_conclude(node);
-        self.has_given_up(&self.folders_awaited_by_any(node))
+        was_waiting && self.standing.doubt.is_none()
     }
 }
 
@@ -496,17 +421,8 @@ mod tests {
     }
 
     fn inquiry() -> Inquiry {
-        let (hearing, empty, moved, mapped) = Default::default();
-        Inquiry {
-            nonce: 8,
-            hearing,
-            empty,
-            moved,
-            commit: 0,
-            mapped,
-            ask_at: Moment(0),
-            asked_all: Moment(0),
-        }
+        let (hearing, mapped) = Default::default();
+        Inquiry { nonce: 8, hearing, mapped, ask_at: Moment(0), asked_all: Moment(0) }
     }
 
     #[test]

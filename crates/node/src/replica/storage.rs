@@ -10,11 +10,12 @@ use crate::disk::{DiskOp, GroupId, RecoveredGroup, WriteId};
 use crate::log::{Allowance, Base, EntryId, Log};
 use crate::machine::Machine;
 use crate::members::{Members, Seat};
-use crate::wire::{Doubt, Note};
+use crate::wire::Note;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use zonedb_model::codec::{self, Malformed};
+use zonedb_model::operator::Doubt;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Grid, Moment, ReplicaId, rare};
 
@@ -142,7 +143,7 @@ impl Replica {
         let Stored { id, vote, commit, doubt, log, machine, applied, checkpoint_bytes } =
             Stored::read(group, grid, disk, allowance, node.now)?;
         let mut replica = Self::empty(node, group, id);
-        replica.standing.doubt = doubt;
+        replica.standing.doubt = if log.end().index == 0 { Some(Doubt::Empty) } else { doubt };
         (replica.machine, replica.applied) = (machine, applied);
         replica.checkpoints.stored(applied, checkpoint_bytes);
         replica.raft = consensus::new_raft(id, log, vote.0, vote.1);

@@ -20,6 +20,10 @@ pub struct Bounds {
     pub fragile: Option<u8>,
     /// A lost disk may come back with any prefix of its log, and not only empty.
     pub restores: bool,
+    /// Every loss is noticed, so the replica is doubted. Any number of machines may then lose their disks together.
+    pub doubts: bool,
+    /// An operator may waive any voters at any time, though they are running.
+    pub waivers: bool,
     /// The process of one lost disk may go on running, beside the one that replaces it.
     pub twins: bool,
     /// With the disk as it was, and inquiries that are made again.
@@ -69,6 +73,10 @@ pub enum Flaw {
     CopiesAnyLongerLog,
     /// Only the term is taken from a learner. This was the rule of release 0.1.
     IgnoresLearners,
+    /// A doubted replica goes on like any other. This was the rule up to commit 23e19fe7, after an override at the latest.
+    StartsOnDoubtedMajority,
+    /// A doubted replica goes on as soon as it has heard enough for the first time.
+    NoSecondRound,
 }
 
 impl Bounds {

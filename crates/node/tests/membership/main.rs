@@ -33,6 +33,8 @@ const LEAST: Bounds = Bounds {
     losses: 1,
     fragile: None,
     restores: false,
+    doubts: false,
+    waivers: false,
     twins: false,
     restarts: 0,
     slow_syncs: false,
@@ -82,7 +84,16 @@ const TWINS_OF_A_VOTER_IN_A_MOVE: Bounds =
     Bounds { first_leaders: &[2], calls: 1, twins: true, fragile: Some(1), ..MOVE };
 const TWINS_OF_A_LEARNER: Bounds = Bounds { fragile: Some(3), ..TWINS_OF_A_VOTER_IN_A_MOVE };
 
+const SEVERAL_DISKS: Bounds =
+    Bounds { first_leaders: &[2], calls: 1, losses: 3, restores: true, doubts: true, waivers: true, ..LEAST };
+const TWO_DISKS_AND_A_CRASH: Bounds =
+    Bounds { losses: 2, restarts: 1, slow_syncs: true, waivers: false, ..SEVERAL_DISKS };
+const TWO_DISKS_IN_A_MOVE: Bounds =
+    Bounds { first_leaders: &[2], changes: 2, losses: 2, doubts: true, ..MOVE };
+
 const SHORT: &[Bounds] = &[
+    SEVERAL_DISKS,
+    TWO_DISKS_AND_A_CRASH,
     STEADY,
     WRITER_LOST_IN_A_MOVE,
     FOLLOWER_LOST_IN_A_MOVE,
@@ -123,6 +134,14 @@ const WIDE: &[Bounds] = &[
     Bounds { changes: 7, ..TAKEN_BACK },
     Bounds { calls: 1, ..SECOND_MOVE },
     Bounds { changes: 7, fragile: Some(2), ..SECOND_MOVE },
+    Bounds { terms: 3, campaigns: 2, ..SEVERAL_DISKS },
+    Bounds { twins: true, losses: 2, ..SEVERAL_DISKS },
+    Bounds { waivers: true, ..TWO_DISKS_AND_A_CRASH },
+    Bounds { changes: 3, calls: 1, ..TWO_DISKS_IN_A_MOVE },
+    Bounds { campaigns: 2, ..TWO_DISKS_IN_A_MOVE },
+    Bounds { restores: true, waivers: true, ..TWO_DISKS_IN_A_MOVE },
+    Bounds { forgets_commits: true, ..TWO_DISKS_IN_A_MOVE },
+    Bounds { losses: 2, doubts: true, ..TAKEN_BACK },
 ];
 
 fn check(bounds: Bounds, threads: usize, until: HasDiscoveries) -> impl Checker<Group> {
@@ -153,6 +172,16 @@ fn it_finds_a_start_that_hears_too_few_or_learns_too_little() {
     finds(Flaw::NoHearing, STEADY, NOTHING_LOST);
     finds(Flaw::NoFloor, STEADY, NOTHING_LOST);
     finds(Flaw::VotesInAdoptedTerm, STEADY, ONE_LEADER);
+}
+
+#[test]
+fn it_finds_a_start_on_a_doubted_majority() {
+    finds(Flaw::StartsOnDoubtedMajority, SEVERAL_DISKS, NOTHING_LOST);
+}
+
+#[test]
+fn it_finds_a_commit_that_the_first_round_of_answers_misses() {
+    finds(Flaw::NoSecondRound, TWO_DISKS_AND_A_CRASH, NOTHING_LOST);
 }
 
 #[test]

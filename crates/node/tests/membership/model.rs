@@ -67,6 +67,8 @@ pub enum Step {
         map: Option<u8>,
         /// Neither knows whether the last membership in its log has committed.
         forgets: bool,
+        /// All those that it has not heard are waived.
+        waives: bool,
     },
     /// Takes the log of another replica up to `index`, and tells nobody.
     Copy {
@@ -381,7 +383,9 @@ impl Model for Group {
                 state.spent.restarts += 1;
                 state.replicas[who].hearing = Some(Default::default());
             }
-            Step::Hear { who, witness, map, forgets } => self.hear(&mut state, who, witness, map, forgets)?,
+            Step::Hear { who, witness, map, forgets, waives } => {
+                self.hear(&mut state, who, witness, map, forgets, waives)?
+            }
             Step::Copy { who, from, index } => {
                 let end = state.reign(state.replicas[from].end.term).at(index);
                 (state.replicas[who].end, state.replicas[who].role) = (end, Role::Follower);

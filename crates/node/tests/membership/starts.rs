@@ -20,7 +20,10 @@ impl Group {
             {
                 for forgets in [false].into_iter().chain(self.bounds.forgets_commits.then_some(true)) {
                     let maps = [None].into_iter().chain(self.mapped_rosters(state).map(Some));
-                    steps.extend(maps.map(|map| Step::Hear { who, witness, map, forgets }));
+                    for map in maps {
+                        let waivers = [false].into_iter().chain(self.bounds.waivers.then_some(true));
+                        steps.extend(waivers.map(|waives| Step::Hear { who, witness, map, forgets, waives }));
+                    }
                 }
             }
             // A restart of the superseded process would be a second successor.
@@ -56,7 +59,9 @@ impl Group {
 
     fn loss_steps(&self, state: &State, machine: u8, steps: &mut Vec<Step>) {
         let victims = self.victims(state, machine);
-        if state.unmended & !victims == 0 && self.bounds.fragile.is_none_or(|fragile| fragile == machine) {
+        if (state.unmended & !victims == 0 || self.bounds.doubts)
+            && self.bounds.fragile.is_none_or(|fragile| fragile == machine)
+        {
             let restorable = self.processes(state).filter(|who| has(victims, *who) && self.bounds.restores);
             let mut lengths = restorable.map(|who| state.replicas[who].end.index);
             let (first, second) = (lengths.next().unwrap_or(0), lengths.next().unwrap_or(0));
@@ -73,28 +78,29 @@ impl Group {
     }
 
     /// An old disk has the lowest term that its log allows, and no vote.
-    fn old_disk(state: &State, who: Who, index: u8) -> Replica {
+    fn old_disk(&self, state: &State, who: Who, index: u8) -> Replica {
         let term = state.log(state.replicas[who].end)[..index.into()].last().map_or(0, |entry| entry.term);
-        Replica { term, end: End { term, index }, hearing: Some(Arc::default()), ..Replica::default() }
+        let (is_doubted, hearing) = (self.bounds.doubts, Some(Arc::default()));
+        Replica { term, end: End { term, index }, hearing, is_doubted, ..Replica::default() }
     }
 
     pub fn lose(&self, state: &mut State, machine: u8, kept: [u8; 2]) {
         let victims = self.victims(state, machine);
         for (who, index) in self.processes(state).filter(|who| has(victims, *who)).zip(kept) {
-            state.replicas[who] = Self::old_disk(state, who, index);
+            state.replicas[who] = self.old_disk(state, who, index);
         }
         self.after_loss(state, victims);
     }
 
     pub fn replace(&self, state: &mut State, who: Who, kept: u8) {
-        state.replicas[self.successor()] = Self::old_disk(state, who, kept);
+        state.replicas[self.successor()] = self.old_disk(state, who, kept);
         state.superseded = Some(who as u8);
         self.after_loss(state, 1 << self.successor());
     }
 
     fn after_loss(&self, state: &mut State, victims: Set) {
         self.teach(state, self.successor());
-        state.unmended = victims;
+        state.unmended = if self.bounds.doubts { 0 } else { victims };
         state.spent.losses += 1;
     }
 
@@ -118,6 +124,7 @@ impl Group {
             {
                 state.unmended &= !(1 << who);
             }
+            state.replicas[who].is_doubted &= floor.is_none_or(|floor| end < floor);
             // It will never be below that again, so states that differ only in it are one.
             if floor.is_some_and(|floor| state.holds(end, floor) && state.holds(state.committed(), floor)) {
                 state.replicas[who].floor = Some(End::default());
@@ -128,8 +135,10 @@ impl Group {
     /// A witness knows of every commit in its log, unless it `forgets` that of the last membership. The entry that
     /// follows a membership with another always brings the news that the first has committed.
     fn testimony(&self, state: &State, witness: Who, listener: Who, forgets: bool) -> Testimony {
-        let Replica { term, end, .. } = state.replicas[witness];
-        let mut testimony = Testimony { term: term.into(), end: end.into(), ..Testimony::default() };
+        let Replica { term, end, floor, is_doubted, .. } = state.replicas[witness];
+        let is_sound = self.bounds.doubts && floor.is_some() && !is_doubted;
+        let mut testimony =
+            Testimony { term: term.into(), end: end.into(), is_sound, ..Testimony::default() };
         let mut before = None;
         for (index, &entry) in (1..).zip(state.log(end)) {
             if before.replace(entry.roster) == Some(entry.roster) {
@@ -163,6 +172,7 @@ impl Group {
         witness: Who,
         map: Option<u8>,
         forgets: bool,
+        waives: bool,
     ) -> Option<()> {
         let (bounds, mapped) = (&self.bounds, map.map(|roster| &self.rosters[usize::from(roster)]));
         if me == self.successor() {
@@ -174,16 +184,25 @@ impl Group {
         let mut hearing = Arc::unwrap_or_clone(state.replicas[me].hearing.take()?);
         let (mine, theirs) = (self.replica_of(state, me), self.replica_of(state, witness));
         let testimony = self.testimony(state, witness, mine, forgets);
-        // To hear a witness again can only make it wait for more, unless that has news of a commit.
+        // To hear a witness again can only make it wait for more, unless that has news of a commit or has become sound.
         if witness != me
             && hearing.has_heard(seat(theirs))
+            && (hearing.is_sound(seat(theirs)) || !testimony.is_sound)
             && testimony.settled.index <= hearing.sum().settled.index
         {
             return None;
         }
         hearing.add(seat(theirs), testimony);
         hearing.add(seat(mine), self.testimony(state, me, mine, forgets));
-        if self.is_enough(&hearing, mine, mapped) {
+        let is_doubted = state.replicas[me].is_doubted;
+        let is_enough = self.is_enough(&hearing, mine, mapped, is_doubted, waives);
+        if is_enough
+            && is_doubted
+            && !bounds.has(Flaw::NoSecondRound)
+            && hearing.begin_second_round(seat(mine))
+        {
+            state.replicas[me].hearing = Some(Arc::new(hearing));
+        } else if is_enough {
             self.conclude(&mut state.replicas[me], hearing.sum());
         } else if witness == me {
             // It only looked again at what it had.
@@ -195,16 +214,24 @@ impl Group {
     }
 
     /// `mapped` is the membership that ended a move, if the listener's map knows of it.
-    fn is_enough(&self, hearing: &Hearing, me: Who, mapped: Option<&Roster>) -> bool {
+    fn is_enough(
+        &self,
+        hearing: &Hearing,
+        me: Who,
+        mapped: Option<&Roster>,
+        is_doubted: bool,
+        waives: bool,
+    ) -> bool {
         let bounds = &self.bounds;
         let is_beside = |seat| bounds.machines[who(seat)] == bounds.machines[me];
         let is_retired = &|seat| mapped.and_then(|it| it.retired).is_some_and(|it| has(it, who(seat)));
         let outlook = Outlook {
             me: seat(me),
+            is_doubted: is_doubted && !bounds.has(Flaw::StartsOnDoubtedMajority),
             founders: None,
             mapped: mapped.map_or(&[], |it| &it.members.voters),
             is_retired,
-            is_waived: &|_| false,
+            is_waived: &|_| waives,
             is_beside: &|seat| is_beside(seat) && !bounds.has(Flaw::BelievesItsNeighbour),
         };
         let waits = bounds.has(Flaw::WaitsForNewsOfRetirement)
@@ -222,7 +249,7 @@ impl Group {
         let goes_on = |me: Who| {
             let mut hearing = Hearing::default();
             voters().for_each(|witness| hearing.add(seat(witness), self.testimony(state, witness, me, true)));
-            self.is_enough(&hearing, me, Some(mapped))
+            self.is_enough(&hearing, me, Some(mapped), false, false)
         };
         !mapped.is_last || voters().all(goes_on)
     }

@@ -47,6 +47,7 @@ pub struct Replica {
     /// `None` while it takes no part.
     pub floor: Option<End>,
     pub hearing: Option<Arc<Hearing>>,
+    pub is_doubted: bool,
     /// It ignores the superseded process.
     pub knows_successor: bool,
 }

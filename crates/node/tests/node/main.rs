@@ -5,6 +5,7 @@ mod bad_disks;
 mod chases;
 mod clocks;
 mod decoding;
+mod doubts;
 mod failover;
 mod feeds;
 mod fencing;

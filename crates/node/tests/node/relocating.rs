@@ -1,5 +1,6 @@
 //! Clusters whose nodes all start at other addresses. The rig delivers by id, so these look at whom a node would dial.
 
+use crate::doubts::start_adopted;
 use crate::rig::{Rig, Shape, ms};
 use zonedb_model::NodeId;
 use zonedb_model::fencing::Branch;
@@ -9,13 +10,14 @@ fn cores(rig: &Rig) -> impl Iterator<Item = &Node> {
     rig.hosts.iter().filter_map(|host| host.node.as_ref())
 }
 
-/// Stops the first `count` nodes, and starts them at these addresses.
+/// Stops the first `count` nodes, and adopts and starts them at these addresses.
 fn relocate(rig: &mut Rig, count: usize, address: impl Fn(usize) -> String) {
     (0..count).for_each(|node| rig.hosts[node].crash());
     rig.run(ms(100));
     for node in 0..count {
         rig.hosts[node].config.address = address(node);
-        rig.restart(node);
+        let folder = rig.hosts[node].disk.clone();
+        start_adopted(rig, node, folder);
     }
 }
 

@@ -4,7 +4,7 @@ use crate::rig::{Rig, Shape, ZONE, ms};
 use std::cell::Cell;
 use std::rc::Rc;
 use zonedb_model::NodeId;
-use zonedb_model::operator::{Order, Response, Role};
+use zonedb_model::operator::{Order, Role};
 use zonedb_node::wire::Note;
 use zonedb_node::{EntryId, Recovered};
 
@@ -19,7 +19,7 @@ fn short_retention() -> Rig {
 fn with_the_only_copy_away() -> (Rig, [usize; 3]) {
     let mut rig = Rig::new(Shape::default());
     let [writer, behind, restored] = rig.cast();
-    let copy = rig.hosts[restored].disk.clone();
+    let copy = Recovered { is_copy: true, ..rig.hosts[restored].disk.clone() };
     rig.hosts[behind].deaf = true;
     rig.run(ms(2000));
     rig.hosts[writer].crash();
@@ -39,14 +39,15 @@ fn a_shard_waits_for_the_only_copy_of_a_committed_call() {
 }
 
 #[test]
-fn an_operator_can_end_the_wait() {
-    let (mut rig, [writer, _, restored]) = with_the_only_copy_away();
-    // What only the writer had is given up, so the history that was read so far is no longer the one.
-    (rig.players.active, rig.audited) = (false, false);
-    rig.players.give_up();
-    let overridden = rig.order(restored, Order::Override { without: vec![NodeId(writer as u32)] });
-    assert!(matches!(overridden, Response::Overridden(groups) if groups.contains(&ZONE.into())));
-    rig.until("there is a writer", ms(2000), |rig| rig.nodes_that_are(Role::Writer).len() == 1);
+fn no_operator_can_end_the_wait() {
+    let (mut rig, [writer, behind, restored]) = with_the_only_copy_away();
+    for node in [behind, restored] {
+        rig.order(node, Order::Override { without: vec![NodeId(writer as u32)] });
+    }
+    rig.run(ms(5000));
+    assert_eq!(rig.nodes_that_are(Role::Writer), [0; 0]);
+    rig.restart(writer);
+    rig.finish();
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The processes of a development cluster. One that dies is started again.
 
 use super::Settings;
+use crate::disk;
 use crate::project::{BUILT_PAGE, PAGE, SHARED, uses_vite};
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
@@ -58,6 +59,10 @@ impl Servers {
         let mut servers = Vec::new();
         for ((address, monitor), id) in settings.join.iter().zip(&settings.monitors).zip(1..) {
             let name = node_name(id);
+            // Nobody else runs these nodes, so their folders are the latest wherever they have been moved or copied.
+            if let Err(error) = disk::adopt(&data.join(&name), address) {
+                tracing::debug!("{name} starts without being adopted: {error:#}");
+            }
             let mut command = command("node", address, settings)?;
             command.args(["--id", &id.to_string(), "--machine", &name, "--data"]).arg(data.join(&name));
             command.args(["--http", &monitor.to_string(), "--exceptions-logged", &usize::MAX.to_string()]);

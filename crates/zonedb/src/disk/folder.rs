@@ -14,11 +14,12 @@ use super::label::Owner;
 use super::medium::{if_found, make_folder, sync_ancestors, sync_folder};
 use super::relabel::relabel;
 use super::sums::file_id;
-use super::{Medium, log, manifest, room};
+use super::{Medium, checkpoints, log, manifest, rewrite, room};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use zonedb_model::{HistoryId, NodeId};
@@ -29,6 +30,7 @@ const FORMAT: u32 = 5;
 const OLDEST_FORMAT: u32 = 2;
 pub(super) const IDENTITY: &str = "identity.toml";
 pub(super) const LOCK: &str = "lock";
+const CORRUPT: &str = "corrupt";
 /// The disk number that stands for the files of format 2.
 const UNLABELLED: u64 = 0;
 
@@ -121,6 +123,7 @@ impl Folder {
 
     fn prepare(&mut self, is_stored: bool, address: &str) -> io::Result<()> {
         self.medium.set_lock(file_id(&self.lock.metadata()?));
+        make_private(&self.path)?;
         if !is_stored {
             sync_ancestors(&self.path)?;
         }
@@ -284,6 +287,38 @@ impl Identity {
     }
 }
 
+/// From now on, only its owner can read a file that this process makes, whichever library makes it.
+pub fn keep_new_files_private() {
+    use nix::sys::stat::{Mode, umask};
+    umask(Mode::S_IRWXG | Mode::S_IRWXO);
+}
+
+/// Takes other users' rights from a data folder and its files, which a copy or an earlier release may have left readable.
+/// It does not touch what is not a node's, nor a folder that is meant for everybody, as `/tmp` is.
+fn make_private(folder: &Path) -> io::Result<()> {
+    const STICKY: u32 = 0o1000;
+    let parts = [LOCK, IDENTITY, log::FOLDER, log::PROBE, checkpoints::FOLDER, rewrite::WORKSHOP, CORRUPT];
+    let mut paths =
+        Vec::from_iter(parts.map(|part| folder.join(part)).into_iter().chain([folder.to_owned()]));
+    while let Some(path) = paths.pop() {
+        let Some(metadata) = if_found(fs::metadata(&path))? else { continue };
+        let mode = metadata.permissions().mode();
+        if mode & 0o077 != 0 && mode & STICKY == 0 {
+            match fs::set_permissions(&path, fs::Permissions::from_mode(mode & !0o077)) {
+                // A volume's root may belong to another user.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+                other => other?,
+            }
+        }
+        if metadata.is_dir() && path != folder {
+            for entry in fs::read_dir(&path)? {
+                paths.push(entry?.path());
+            }
+        }
+    }
+    Ok(())
+}
+
 /// It fits a TOML integer.
 fn new_disk() -> u64 {
     (zonedb_net::random() >> 11).max(UNLABELLED + 1)
@@ -321,7 +356,7 @@ fn holds_lock(folder: &Path, medium: &Medium) -> io::Result<bool> {
 /// A new, empty place for what was found corrupt.
 pub(super) fn place_aside(folder: &Path) -> io::Result<PathBuf> {
     let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let (corrupt, mut count) = (make_folder(folder.join("corrupt"))?, 1);
+    let (corrupt, mut count) = (make_folder(folder.join(CORRUPT))?, 1);
     let mut place = corrupt.join(seconds.to_string());
     while place.try_exists()? {
         count += 1;

@@ -12,17 +12,19 @@ use super::{Medium, originals, tail};
 use bytes::Bytes;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Config, Error, LogBatch, MessageExt, ReadableSize, Result};
+use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 use std::{fs, io};
 use zonedb_model::codec;
 use zonedb_node::{DiskOp, GroupId, Recovered, RecoveredGroup};
 
 pub const FOLDER: &str = "log";
 /// The file that an idle node syncs. Nothing reads it.
-const PROBE: &str = "pulse";
+pub const PROBE: &str = "pulse";
 /// raft-engine begins a new file once the last is this long.
 pub const FILE_BYTES: u64 = 16 << 20;
 /// A file begins with its label and raft-engine's header, whose last eight bytes are an alignment. Ours is always 0.
@@ -33,6 +35,8 @@ const NODE: u64 = 1 << 32;
 const MAP: &[u8] = b"map";
 const INCARNATIONS: &[u8] = b"incarnations";
 const TRUST: &[u8] = b"trust";
+/// The [`FolderId`] of the folder in which the last `TRUST` was written.
+const FOLDER_ID: &[u8] = b"folder";
 const STATE: &[u8] = b"state";
 /// No record is below this. raft-engine may forget a trim of records that it has rewritten.
 const TRIM_POINT: &[u8] = b"floor";
@@ -43,6 +47,17 @@ const ALL_TRIMMED: u64 = u64::MAX;
 const SEAL: &[u8] = b"seal";
 
 pub type Engine = raft_engine::Engine<LogFiles>;
+
+/// An inode's number and its time of birth, which no copy has. Both are needed, since file systems reuse the numbers.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct FolderId(u64, Option<SystemTime>);
+
+impl FolderId {
+    /// Some file systems and kernels give no time of birth.
+    fn is(self, other: Self) -> bool {
+        self.0 == other.0 && self.1.zip(other.1).is_none_or(|(one, other)| one == other)
+    }
+}
 
 /// raft-engine wants a protobuf message. Only the index and the data are used.
 struct Record;
@@ -74,6 +89,7 @@ pub struct Log {
     probe_path: PathBuf,
     probe: Option<fs::File>,
     batch: LogBatch,
+    folder_id: FolderId,
     /// Set once the manifest names it.
     seal: Option<tail::Seal>,
     trim_points: HashMap<GroupId, u64>,
@@ -111,7 +127,8 @@ impl Log {
 
     /// All that the log holds. It mends the ends of the newest files, and writes nothing else.
     pub fn peek(folder: &Path, medium: &Medium, synced: &Lengths) -> anyhow::Result<Contents> {
-        let (log, Recovered { map, incarnations, trust, groups }) = Self::recover(folder, medium, synced)?;
+        let (log, Recovered { map, incarnations, trust, groups, .. }) =
+            Self::recover(folder, medium, synced)?;
         medium.check()?;
         anyhow::ensure!(groups.values().all(|group| !group.corrupt), "some records are corrupt");
         let groups = groups.into_iter().map(|(id, it)| (id, it.state, it.first, it.records)).collect();
@@ -136,7 +153,12 @@ impl Log {
         };
         let engine = Engine::open_with_file_system(config, files.clone().into())?.into();
         sync_folder(&folder)?;
+        let metadata = fs::metadata(&folder)?;
         let mut log = Self {
+            folder_id: FolderId(
+                metadata.ino(),
+                metadata.created().ok().filter(|it| *it > SystemTime::UNIX_EPOCH),
+            ),
             engine,
             files,
             medium: medium.clone(),
@@ -180,7 +202,10 @@ impl Log {
             DiskOp::State(group, state) => self.batch.put(number(group), STATE.to_vec(), state.into()),
             DiskOp::Map(map) => self.batch.put(NODE, MAP.to_vec(), map.into()),
             DiskOp::Incarnations(table) => self.batch.put(NODE, INCARNATIONS.to_vec(), table.into()),
-            DiskOp::Trust(record) => self.batch.put(NODE, TRUST.to_vec(), record.into()),
+            DiskOp::Trust(record) => {
+                self.batch.put(NODE, FOLDER_ID.to_vec(), codec::encode(&self.folder_id))?;
+                self.batch.put(NODE, TRUST.to_vec(), record.into())
+            }
         }
     }
 
@@ -227,6 +252,8 @@ impl Log {
             Recovered { map: self.engine.get(NODE, MAP).map(Into::into), ..Recovered::default() };
         recovered.incarnations = self.engine.get(NODE, INCARNATIONS).map(Into::into);
         recovered.trust = self.engine.get(NODE, TRUST).map(Into::into);
+        let is_here = |id: Vec<u8>| codec::decode(&id).is_ok_and(|id| self.folder_id.is(id));
+        recovered.is_copy = !self.engine.get(NODE, FOLDER_ID).is_none_or(is_here);
         let groups = self.engine.raft_groups().into_iter().filter_map(|number| number.checked_sub(1));
         for group in groups.filter_map(|number| u16::try_from(number).ok()).map(GroupId) {
             let point =

@@ -14,7 +14,7 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use std::collections::HashMap;
 use std::fs::{self, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak};
 use std::time::{Duration, Instant};
@@ -375,10 +375,10 @@ pub(super) fn sync_folder(folder: &Path) -> io::Result<()> {
     fs::File::open(folder)?.sync_all()
 }
 
-/// Makes a folder that will still be there after a power cut.
+/// Makes a folder that only its owner can enter, and that will still be there after a power cut.
 pub(super) fn make_folder(folder: PathBuf) -> io::Result<PathBuf> {
     let has_parent = folder.parent().map_or(Ok(true), Path::try_exists)?;
-    fs::create_dir_all(&folder)?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
     sync_folder(&folder)?;
     sync_folder(&folder.join(".."))?;
     if !has_parent {

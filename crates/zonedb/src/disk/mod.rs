@@ -10,6 +10,7 @@
 //! One rule holds throughout. An error is never evidence about a file's contents, recovery never cuts or deletes what was
 //! synced, and what cannot be understood is set aside and reported.
 
+mod adopt;
 mod checkpoints;
 #[cfg(all(test, target_os = "linux", target_env = "gnu"))]
 mod fault_tests;
@@ -35,7 +36,8 @@ mod tail;
 #[cfg(test)]
 mod tests;
 
-pub use folder::Folder;
+pub use adopt::adopt;
+pub use folder::{Folder, keep_new_files_private};
 pub use medium::Medium;
 pub use repair::{Memory, is_blank};
 pub use salvage::Remains;

@@ -2,7 +2,7 @@
 
 use anyhow::{Error, Result, anyhow, bail};
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use zonedb_model::NodeId;
 use zonedb_node::Fenced;
@@ -21,16 +21,22 @@ pub struct Fence {
 impl Fence {
     /// Fails if an earlier start found the folder to be a copy of a running node's.
     pub fn check(node: NodeId, folder: PathBuf, has_data: bool) -> Result<Self> {
+        Self::refuse_copy(&folder)?;
+        Ok(Self { node, folder, has_data })
+    }
+
+    /// The same, for a folder that is not about to run.
+    pub fn refuse_copy(folder: &Path) -> Result<()> {
         let file = folder.join(FILE);
         if file.exists() {
             bail!(
-                "{} says that this folder was started while node {node} was running in another process, so its \
+                "{} says that this folder was started while its node was running in another process, so its \
                  data is out of date. Empty the folder and give this node an --id of its own. Only if the other \
                  process is gone for good, delete that file and start again",
                 file.display()
             );
         }
-        Ok(Self { node, folder, has_data })
+        Ok(())
     }
 
     /// Fails if the address that this process advertises leads to another with its id. Other nodes could not tell
@@ -55,14 +61,13 @@ impl Fence {
         match why {
             Fenced::Superseded => anyhow!(
                 "another process has taken over node {node}, so this one has stopped. Keep {folder} until \
-                 `zonedb status --check` passes, since a shard may be waiting for it. Keep it longer if two machines \
-                 were replaced at once: it may have the last copy of some calls. Otherwise, to use this machine again, \
-                 empty that folder and give the node an --id of its own"
+                 `zonedb status --check` passes, since a shard may be waiting for it to be adopted. After that, to use this \
+                 machine again, empty that folder and give the node an --id of its own"
             ),
             Fenced::InUse => anyhow!(
                 "node {node} is running in another process, so this one has stopped. To add a node, give it an \
                  empty --data and an --id of its own. To replace node {node}, stop it first. To run a copy of a \
-                 world, give every copy a new --secret and --admin-token"
+                 world, use `zonedb restore --from-folders`"
             ),
             Fenced::IdTaken => anyhow!(
                 "the default id for this address is {node}, which belongs to a node that has moved away from it. \

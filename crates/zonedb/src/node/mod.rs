@@ -1,7 +1,7 @@
 //! `zonedb node`: gives a node's core its sockets, its disk and the time.
 
 mod driver;
-mod fence;
+pub mod fence;
 mod metrics;
 mod stopwatch;
 mod watchdog;
@@ -10,7 +10,7 @@ mod welcome;
 pub use driver::RUN_LIMIT;
 
 use crate::access::{Access, secret_id};
-use crate::disk::{Folder, Scrubber};
+use crate::disk::{Folder, Scrubber, keep_new_files_private};
 use crate::monitor::Monitor;
 use crate::secrets::Uses;
 use crate::signals::Stop;
@@ -101,6 +101,7 @@ pub async fn run(args: Args) -> Result<()> {
     let local = socket.local_addr()?;
     let address = args.advertise.clone().unwrap_or_else(|| local.to_string());
     let hashed = NodeId(crc32fast::hash(address.as_bytes()).max(1));
+    keep_new_files_private();
     args.previous_disk.map_or(Ok(()), |disk| Folder::resume_relabelling(&args.data, disk))?;
     let folder = Folder::claim(&args.data, args.id.map(NodeId), hashed, &address)?;
     folder.check_secret(&args.access.secret_fingerprints(), args.previous_secret_id)?;

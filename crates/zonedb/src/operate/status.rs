@@ -17,6 +17,10 @@ use zonedb_operator::Status;
 
 /// Lists of zones are cut to this length. `--json` has them all.
 const LISTED_MAX: usize = 10;
+const STARTING: &str = "has restarted and waits to hear from every other voter";
+const SILENT: &str = "is silent";
+const WAITING_ADVICE: &str = "Restarted replicas wait for silent nodes. Start those, or run `zonedb stop-waiting NODE` \
+    for any that is gone for good.";
 const DAMAGED: &str = "DAMAGED";
 
 #[derive(clap::Args)]
@@ -266,8 +270,13 @@ impl Summary {
         let damage =
             damaged.then(|| "A DAMAGED node has lost files, and is writing them again from memory.".into());
         let wait = self.wait_for_clock.as_ref().map(|why| format!("The world is WAITING: {why}."));
+        let waits = |quorum: &Quorum| {
+            let says = |what| quorum.trouble.iter().any(|it| it.ends_with(what));
+            quorum.writer.is_none() && quorum.stall.is_none() && says(STARTING) && says(SILENT)
+        };
+        let advice = self.groups().any(|(_, quorum)| waits(quorum)).then(|| WAITING_ADVICE.into());
         let troubles: Vec<_> =
-            [wait, stalls, misplacements, damage, self.shortages()].into_iter().flatten().collect();
+            [wait, stalls, misplacements, damage, self.shortages(), advice].into_iter().flatten().collect();
         if troubles.is_empty() {
             vec!["Every shard has its writer and all its replicas.".into()]
         } else {
@@ -370,9 +379,9 @@ fn quorum(status: &Status, group: Group) -> Quorum {
             Some(Role::Writer | Role::Follower) => return None,
             Some(Role::Electing) => "knows no writer",
             Some(Role::CatchingUp) => "is catching up",
-            Some(Role::Starting) => "has restarted and waits to hear from every other voter",
+            Some(Role::Starting) => STARTING,
             None if status.reports.contains_key(&node) => "has no replica yet",
-            None => "is silent",
+            None => SILENT,
         };
         Some(format!("node {node} {what}"))
     };

@@ -129,6 +129,31 @@ async fn it_runs_driftmere_restarts_what_dies_and_has_its_data_next_time() {
 }
 
 #[tokio::test]
+async fn it_runs_the_same_world_from_a_copy_of_its_folder_and_at_other_ports() {
+    let (_turn, place) = (take_turn().await, tempfile::tempdir().unwrap());
+    let folders = ["first", "copy", "elsewhere"].map(|name| place.path().join(name));
+    fs::create_dir(&folders[0]).unwrap();
+    fs::write(folders[0].join("index.ts"), GAME).unwrap();
+    let node_ports = [(); 3].map(|()| Port::reserve());
+    for (run, folder) in folders.iter().enumerate() {
+        if run > 0 {
+            crate::disks::copy_folder(&folders[run - 1], folder);
+        }
+        if run == 2 {
+            let path = folder.join("zonedb-data/config.toml");
+            let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+            config["join"] = Vec::from_iter(node_ports.iter().map(|it| it.address.to_string())).into();
+            fs::write(path, config.to_string()).unwrap();
+        }
+        let port = Port::reserve();
+        let dev = Dev::start(folder, &["--port", &port.address.port().to_string()]).await;
+        let output = dev.run(&["call", "count", "--as", "5"]);
+        assert!(output.contains(&format!("\"value\":{}", run + 1)), "{output}");
+        dev.interrupt().await;
+    }
+}
+
+#[tokio::test]
 async fn it_publishes_on_every_save_and_shows_the_games_log() {
     let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
     let save = |text: &str| {

@@ -1,6 +1,7 @@
 //! Two processes with one node id: replacements, copies of data folders, and reused addresses.
-//! These tests also run the procedures in docs/operations.md for replacing a machine and making a staging world.
+//! These tests also run the procedures in docs/operations.md for replacing a machine.
 
+use crate::adopting::adopt;
 use crate::disks::copy_folder;
 use crate::harness::{
     ADMIN_TOKEN, Cluster, Crowd, PATIENCE, Process, SECRET, Shape, Tally, eventually, node_id,
@@ -17,7 +18,7 @@ use zonedb_operator::Operator;
 const SHARD: ShardId = ShardId(0);
 const STAGING_SECRET: &str = "the secret of the staging world";
 
-async fn one_zone() -> (Cluster, Client) {
+pub async fn one_zone() -> (Cluster, Client) {
     let grid = Grid { columns: 1, rows: 1, zone_mm: 100_000 };
     let cluster = Cluster::start(Shape { grid, ..Shape::default() }).await;
     cluster.load_players([(Key(1), cluster.centre(SHARD))]).await;
@@ -26,7 +27,7 @@ async fn one_zone() -> (Cluster, Client) {
 }
 
 /// Commits a move to each `x` in turn, and returns each with its position in the shard's log.
-async fn walk(client: &Client, xs: impl Iterator<Item = i32>) -> Vec<(i32, Position)> {
+pub async fn walk(client: &Client, xs: impl Iterator<Item = i32>) -> Vec<(i32, Position)> {
     let mut committed = Vec::new();
     for x in xs {
         let step = async || client.call("move", json!({ "to": { "x": x, "y": 1 } })).await.ok();
@@ -36,7 +37,7 @@ async fn walk(client: &Client, xs: impl Iterator<Item = i32>) -> Vec<(i32, Posit
 }
 
 /// The `x` of the move that the shard's log has at each of these positions.
-async fn logged(cluster: &Cluster, moves: &[(i32, Position)]) -> Vec<(i32, Position)> {
+pub async fn logged(cluster: &Cluster, moves: &[(i32, Position)]) -> Vec<(i32, Position)> {
     let log = cluster.log(SHARD).await;
     let at = |position: Position| match &log.get(position.0 as usize - 1)?.1.cause {
         Cause::Call { args, .. } => {
@@ -48,7 +49,7 @@ async fn logged(cluster: &Cluster, moves: &[(i32, Position)]) -> Vec<(i32, Posit
 }
 
 /// A process that is not yet started, with the flags of `original` but its own ports and an empty folder.
-fn elsewhere(cluster: &Cluster, original: &Process) -> Process {
+pub fn elsewhere(cluster: &Cluster, original: &Process) -> Process {
     let mut process = Process::new("node", format!("{}-again", original.name), cluster.folder());
     for pair in original.args[2..].chunks(2) {
         if !["--listen", "--http", "--data"].contains(&&*pair[0]) {
@@ -71,6 +72,7 @@ fn copy_all(cluster: &Cluster) -> Vec<Process> {
 
 /// Starts a copy with the staging world's secret. Its first start stops, and says which secret it must be told to leave.
 async fn start_for_staging(copy: &mut Process) {
+    adopt(copy);
     copy.set("--secret", STAGING_SECRET);
     copy.start();
     assert_stops(copy, "--previous-secret-id").await;
@@ -79,7 +81,7 @@ async fn start_for_staging(copy: &mut Process) {
     copy.start();
 }
 
-fn addresses(nodes: &[Process]) -> Vec<String> {
+pub fn addresses(nodes: &[Process]) -> Vec<String> {
     nodes.iter().map(|node| node.address.to_string()).collect()
 }
 
@@ -207,13 +209,15 @@ async fn copies_of_a_live_worlds_folders_stop_and_disturb_nothing() {
     assert_eq!((unknown, resets), (0, 0));
 }
 
-/// The copies cannot tell this from a cluster whose nodes have all moved, so they run. They must keep to themselves.
+/// The copies cannot tell this from a cluster whose nodes have all moved, so they run if they are adopted. They must keep to
+/// themselves.
 #[tokio::test]
 async fn copies_that_start_while_the_whole_live_world_is_frozen_never_meet_it() {
     let (mut cluster, client) = one_zone().await;
     let mut copies = copy_all(&cluster);
     let mut committed = walk(&client, 1..=20).await;
     cluster.nodes.iter().for_each(Process::pause);
+    copies.iter().for_each(adopt);
     copies.iter_mut().for_each(Process::start);
     for copy in &copies {
         copy.wait_for_log("taking over").await;
@@ -289,10 +293,11 @@ async fn a_new_node_at_a_moved_nodes_old_address_does_not_take_its_id() {
     assert_eq!((map.node_at(&old_address), map.node_at(&new_address)), (Some(node_id(3)), Some(id)));
 }
 
-/// Starts a stopped node's folder at another address. Its `--join` is left as it was.
+/// Adopts a stopped node's folder at another address, and starts it. Its `--join` is left as it was.
 fn move_node(cluster: &mut Cluster, node: usize) {
     let moved = elsewhere(cluster, &cluster.nodes[node]);
     fs::rename(&cluster.nodes[node].data, &moved.data).unwrap();
+    adopt(&moved);
     cluster.nodes[node] = moved;
     cluster.nodes[node].start();
 }
@@ -394,6 +399,7 @@ async fn a_copy_of_a_world_never_gives_out_a_map_with_the_originals_gateways() {
     let (mut cluster, _client) = one_zone().await;
     let mut copies = copy_all(&cluster);
     cluster.nodes.iter_mut().for_each(Process::kill);
+    copies.iter().for_each(adopt);
     copies.iter_mut().for_each(Process::start);
     let operator = Operator::new(addresses(&copies), ADMIN_TOKEN);
     let map = eventually("the copy's first map", async || operator.map().await.ok()).await;
@@ -496,6 +502,7 @@ async fn a_gateway_that_is_left_running_through_a_refresh_of_a_staging_world_sto
     for (node, copy) in live.nodes.iter().zip(&mut staging.nodes) {
         copy.wipe();
         copy_folder(&node.data, &copy.data);
+        adopt(copy);
     }
     live.nodes.iter().for_each(Process::resume);
     staging.nodes.iter_mut().for_each(Process::start);
@@ -504,61 +511,4 @@ async fn a_gateway_that_is_left_running_through_a_refresh_of_a_staging_world_sto
     staging.gateways[0].start();
     staging.wait_ready().await;
     walk(&staging.client(Key(1)).await, 23..=24).await;
-}
-
-/// Bug replication-1046.
-#[tokio::test]
-async fn a_shard_with_two_empty_replacements_goes_on_when_the_risk_is_accepted() {
-    let (mut cluster, client) = one_zone().await;
-    walk(&client, 1..=3).await;
-    let replaced = [1, 2];
-    for node in replaced {
-        cluster.nodes[node].kill();
-        cluster.nodes[node] = elsewhere(&cluster, &cluster.nodes[node]);
-    }
-    replaced.into_iter().for_each(|node| cluster.nodes[node].start());
-    let is_reported = async || {
-        let status = cluster.operator.status().await.ok()?;
-        let says_why =
-            |group| status.stall(group).is_some_and(|it| it.to_string().contains("zonedb stop-waiting"));
-        [Group::Shard(SHARD), Group::Directory].into_iter().all(says_why).then_some(())
-    };
-    eventually("the wait to be reported", is_reported).await;
-    let [one, other] = replaced.map(|node| node_id(node).to_string());
-    let accepted = cluster.cli(&["stop-waiting", &one, &other, "--accept-data-loss"]).await;
-    assert!(accepted.status.success(), "{accepted:?}");
-    cluster.wait_ready().await;
-}
-
-/// Bug replication-1482. The node that is away may have changes that the directory has lost.
-#[tokio::test]
-async fn the_directorys_former_folders_are_not_given_up_while_another_node_is_away() {
-    let (mut cluster, _client) = one_zone_apart_from_the_directory().await;
-    let (away, replaced) = (0, [4, 5]);
-    cluster.nodes[away].kill();
-    for node in replaced {
-        cluster.nodes[node].kill();
-        cluster.nodes[node] = elsewhere(&cluster, &cluster.nodes[node]);
-    }
-    replaced.into_iter().for_each(|node| cluster.nodes[node].start());
-    let is_reported = async || {
-        let status = cluster.operator.status().await.ok()?;
-        replaced.into_iter().all(|node| status.awaits_folder_of(node_id(node))).then_some(())
-    };
-    eventually("the wait to be reported", is_reported).await;
-    let [one, other] = replaced.map(|node| node_id(node).to_string());
-    let command = ["stop-waiting", &one, &other, "--accept-data-loss"];
-    let is_refused = async || {
-        let said = String::from_utf8(cluster.cli(&command).await.stderr).unwrap();
-        said.contains(&format!("({}) may have a later map", node_id(away))).then_some(())
-    };
-    eventually("the override to be refused", is_refused).await;
-
-    cluster.nodes[away].start();
-    let has_gone_on = async || {
-        cluster.cli(&command).await;
-        cluster.operator.status().await.ok()?.writer(Group::Directory)
-    };
-    eventually("the directory to go on", has_gone_on).await;
-    cluster.wait_ready().await;
 }

@@ -47,15 +47,22 @@ pub async fn wait_for_complaint(cluster: &Cluster, words: &str) -> String {
     eventually(&format!("`zonedb status --check` to say `{words}`"), complaint).await.1
 }
 
-/// Asks one node, by leaving it the only one that has the shard's files.
+/// Asks one node, by restoring a world from its folder alone. Then every node runs again.
 async fn assert_has_the_rows(cluster: &mut Cluster, survivor: usize) {
     cluster.nodes.iter_mut().filter(|node| node.is_running()).for_each(Process::kill);
-    for (index, node) in cluster.nodes.iter_mut().enumerate() {
-        if index != survivor {
-            fs::remove_dir_all(&node.data).unwrap();
-        }
-        node.start();
-    }
+    let restored = Cluster::unfounded(Shape { nodes: 1, replicas: 1, ..shape() });
+    let folder = cluster.nodes[survivor].data.to_str().unwrap();
+    let output = restored.cli(&["restore", "--replicas", "1", "--from-folders", folder]).await;
+    assert!(
+        output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("damaged"),
+        "{output:?}"
+    );
+    restored.wait_ready().await;
+    assert_eq!(restored.rows(SHARD).await.len(), ROWS);
+
+    // With one other disk gone, the shard starts only if this node's replica is sound.
+    fs::remove_dir_all(&cluster.nodes[(survivor + 1) % 3].data).unwrap();
+    cluster.nodes.iter_mut().for_each(Process::start);
     cluster.wait_ready().await;
     assert_eq!(cluster.rows(SHARD).await.len(), ROWS);
 }
@@ -133,7 +140,7 @@ async fn a_node_whose_files_are_deleted_while_another_is_away_goes_on_storing_wh
 }
 
 #[tokio::test]
-async fn a_shard_whose_every_checkpoint_is_lost_waits_for_one_and_does_not_start_empty() {
+async fn a_shard_whose_every_checkpoint_is_lost_waits_for_them_and_does_not_start_empty() {
     let mut cluster = filled_cluster().await;
     // A trim is stored a moment after it is made.
     for node in &mut cluster.nodes {
@@ -145,10 +152,15 @@ async fn a_shard_whose_every_checkpoint_is_lost_waits_for_one_and_does_not_start
     assert!(text.contains("shard 0 has NO WRITER"), "{text}");
 
     // The start has not destroyed the log that the checkpoint goes with.
-    let node = &mut cluster.nodes[1];
-    node.kill();
-    replace(&node.data.with_extension("kept"), &node.data.join("checkpoints"));
-    node.start();
+    for index in [1, 2] {
+        let node = &mut cluster.nodes[index];
+        node.kill();
+        replace(&node.data.with_extension("kept"), &node.data.join("checkpoints"));
+        node.start();
+        if index == 1 {
+            wait_for_complaint(&cluster, "node 3's folder was empty or damaged").await;
+        }
+    }
     cluster.wait_ready().await;
     assert_eq!(cluster.rows(SHARD).await.len(), ROWS);
 }
@@ -167,10 +179,12 @@ async fn nodes_that_have_all_lost_their_logs_say_so_and_cannot_be_founded_again(
     let founded = cluster.cli(&["found", "--zones", "1x1"]).await;
     assert!(String::from_utf8_lossy(&founded.stderr).contains("founded before"), "{founded:?}");
 
-    let node = &mut cluster.nodes[0];
-    node.kill();
-    replace(&node.data.with_extension("kept"), &node.data.join("log"));
-    node.start();
+    for node in &mut cluster.nodes[..2] {
+        node.kill();
+        replace(&node.data.with_extension("kept"), &node.data.join("log"));
+        crate::adopting::adopt(node);
+        node.start();
+    }
     cluster.wait_ready().await;
     assert_eq!(cluster.rows(SHARD).await.len(), ROWS);
 }

@@ -2,6 +2,7 @@
 
 mod absent_rows;
 mod access;
+mod adopting;
 mod aimed_queries;
 mod arena;
 mod backup;

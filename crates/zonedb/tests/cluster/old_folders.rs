@@ -1,26 +1,29 @@
 //! Data folders that an earlier release wrote must still open.
 //!
-//! `tests/fixtures/format-2` holds the folders of three nodes that ran commit 1f32755 and were killed. Its `make.mjs`
-//! says what the world contains. If this test fails after a change to a stored type, the change must learn to read
+//! Each of `tests/fixtures/format-*` holds the folders of three nodes that ran an earlier release and were killed.
+//! `format-2/make.mjs` says what their worlds contain. If this test fails after a change to a stored type, the change must learn to read
 //! the old encoding. The fixture is never made again.
 
 use crate::harness::{Cluster, Shape, eventually, patiently, take_turn};
 use futures_util::{SinkExt, StreamExt};
 use serde_json::{Value as Json, json};
 use std::net::{SocketAddr, UdpSocket};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use tokio::net::TcpStream;
 use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
 use zonedb_model::{Key, ShardId};
 use zonedb_operator::Operator;
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-2");
+fn fixture(format: u32) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{format}"))
+}
 
 /// The stopped nodes of the fixture, at the addresses that their map has for them. The socket keeps other tests
 /// from using those addresses at the same time.
-pub async fn old_cluster() -> (Cluster, UdpSocket) {
-    let address = |index: usize| SocketAddr::from(([127, 0, 0, 1], 9701 + index as u16));
+pub async fn old_cluster(format: u32) -> (Cluster, UdpSocket) {
+    let first_port = [9701, 21701, 21711][format as usize - 2];
+    let address = |index: usize| SocketAddr::from(([127, 0, 0, 1], first_port + index as u16));
     let held = eventually("the fixture's ports", async || UdpSocket::bind(address(0)).ok()).await;
     let mut cluster = Cluster::unfounded(Shape { game: None, ..Shape::default() });
     for (index, node) in cluster.nodes.iter_mut().enumerate() {
@@ -32,46 +35,64 @@ pub async fn old_cluster() -> (Cluster, UdpSocket) {
     let join = cluster.join();
     cluster.nodes.iter_mut().for_each(|node| node.set("--join", &join));
     cluster.operator = Operator::new(join.split(',').map(Into::into).collect(), crate::harness::ADMIN_TOKEN);
-    unpack(cluster.folder());
+    unpack(format, cluster.folder());
     (cluster, held)
 }
 
 /// Puts the fixture's three data folders into `place`.
-pub fn unpack(place: &Path) {
+pub fn unpack(format: u32, place: &Path) {
     let mut tar = Command::new("tar");
-    tar.arg("-xzf").arg(Path::new(FIXTURE).join("folders.tar.gz")).arg("-C").arg(place);
+    tar.arg("-xzf").arg(fixture(format).join("folders.tar.gz")).arg("-C").arg(place);
     assert!(tar.status().unwrap().success());
 }
 
 #[tokio::test]
 async fn folders_of_format_2_open_with_their_rows_timers_call_records_and_game() {
+    open_in_place(2).await;
+}
+
+#[tokio::test]
+async fn so_do_folders_of_format_3() {
+    open_in_place(3).await;
+}
+
+#[tokio::test]
+async fn so_do_folders_of_format_4() {
+    open_in_place(4).await;
+}
+
+async fn open_in_place(format: u32) {
     let _turn = take_turn().await;
-    let (mut cluster, _ports) = old_cluster().await;
+    let (mut cluster, _ports) = old_cluster(format).await;
     cluster.nodes.iter_mut().for_each(|node| node.start());
     cluster.add_gateway().start();
     cluster.wait_ready().await;
-    assert_holds_the_world(&cluster).await;
+    assert_holds_the_world(format, &cluster).await;
 
     // What this release has made of the folders opens too, and the game's source is still a valid successor.
-    let published = cluster.cli(&["publish", &format!("{FIXTURE}/game")]).await;
+    let published = cluster.cli(&["publish", fixture(2).join("game").to_str().unwrap()]).await;
     assert!(published.status.success(), "{}", String::from_utf8_lossy(&published.stderr));
     cluster.nodes.iter_mut().for_each(|node| node.kill());
     cluster.nodes.iter_mut().for_each(|node| node.start());
     cluster.wait_ready().await;
-    assert_holds_the_world(&cluster).await;
+    assert_holds_the_world(format, &cluster).await;
     let client = cluster.client(Key(2)).await;
     client.call("buy", json!({ "name": "shield", "price": 70 })).await.unwrap();
     assert!(client.call("buy", json!({ "name": "apple", "price": 1 })).await.is_err());
 
     for node in &cluster.nodes {
         assert!(!node.log().contains("damaged") && !node.data.join("corrupt").exists(), "{}", node.log());
+        assert!(!node.log().contains("this node's folder"), "it was doubted: {}", node.log());
+        assert!(
+            std::fs::read_to_string(node.data.join("identity.toml")).unwrap().starts_with("format = 5\n")
+        );
     }
     let dead_letters = cluster.cli(&["dead-letters"]).await.stdout;
     assert_eq!(String::from_utf8_lossy(&dead_letters).matches("\"ring\"").count(), 4);
 }
 
-pub async fn assert_holds_the_world(cluster: &Cluster) {
-    let calls = std::fs::read(Path::new(FIXTURE).join("calls.json")).unwrap();
+pub async fn assert_holds_the_world(format: u32, cluster: &Cluster) {
+    let calls = std::fs::read(fixture(format).join("calls.json")).unwrap();
     let calls: Vec<Json> = serde_json::from_slice(&calls).unwrap();
     for player in 1..=4 {
         // Each call that is sent again gets its first answer, and so must not run again.

@@ -139,12 +139,12 @@ async fn calls_streams_resumes_and_failovers_go_on_without_the_directory() {
 }
 
 #[tokio::test]
-async fn shards_that_wait_for_a_lost_machine_go_on_only_when_the_risk_is_accepted() {
+async fn shards_that_wait_for_a_lost_machine_go_on_when_it_is_named() {
     let mut cluster = Cluster::start(Shape::default()).await;
     let crowd = Crowd::start(&cluster).await;
     let lost = node_index(cluster.wait_ready().await.map.directory.writer);
     let machine = cluster.machine(lost);
-    let too_soon = cluster.cli(&["stop-waiting", &machine, "--accept-data-loss"]).await;
+    let too_soon = cluster.cli(&["stop-waiting", &machine]).await;
     assert!(String::from_utf8_lossy(&too_soon.stderr).contains("is not lost"), "{too_soon:?}");
 
     cluster.nodes.iter_mut().for_each(Process::kill);
@@ -156,15 +156,10 @@ async fn shards_that_wait_for_a_lost_machine_go_on_only_when_the_risk_is_accepte
     };
     cluster.operator.wait_until(PATIENCE, not_all_waiting).await.unwrap();
 
-    let warned = cluster.cli(&["stop-waiting", &machine]).await;
-    let warning = String::from_utf8_lossy(&warned.stderr);
-    assert!(
-        !warned.status.success() && warning.contains("5 groups wait") && warning.contains("may be lost"),
-        "{warning}"
-    );
+    crate::lost_files::wait_for_complaint(&cluster, "run `zonedb stop-waiting NODE`").await;
     cluster.operator.wait_until(PATIENCE, not_all_waiting).await.unwrap();
 
-    let accepted = cluster.cli(&["stop-waiting", &machine, "--accept-data-loss"]).await;
+    let accepted = cluster.cli(&["stop-waiting", &machine]).await;
     assert!(accepted.status.success(), "{accepted:?}");
     crowd.carry_on().await;
     // Both disks were current, so nothing is lost.

@@ -42,6 +42,7 @@ async fn all_that_was_acknowledged_is_in_what_the_system_was_asked_to_sync() {
     fs::remove_dir_all(&node.data).unwrap();
     rebuild(&durable, &root.to_string(), &node.data);
     node.environment.clear();
+    crate::adopting::adopt(node);
     node.start();
     let outcome = async || {
         let log = cluster.nodes[0].log();

@@ -238,12 +238,14 @@ async fn a_damaged_folder_is_reported_and_the_others_are_used() {
 }
 
 #[tokio::test]
-async fn folders_of_format_2_are_restored_with_their_rows_timers_call_records_and_game() {
+async fn folders_of_earlier_formats_are_restored_with_their_rows_timers_call_records_and_game() {
     let _turn = take_turn().await;
-    let place = tempfile::tempdir().unwrap();
-    unpack(place.path());
-    let folders = Vec::from_iter(fs::read_dir(place.path()).unwrap().map(|entry| entry.unwrap().path()));
-    let (new, warnings) = restored(Shape { game: None, ..Shape::default() }, &folders, &[]).await;
-    assert_eq!(warnings, "");
-    assert_holds_the_world(&new).await;
+    for format in 2..=4 {
+        let place = tempfile::tempdir().unwrap();
+        unpack(format, place.path());
+        let folders = Vec::from_iter(fs::read_dir(place.path()).unwrap().map(|entry| entry.unwrap().path()));
+        let (new, warnings) = restored(Shape { game: None, ..Shape::default() }, &folders, &[]).await;
+        assert_eq!(warnings, "");
+        assert_holds_the_world(format, &new).await;
+    }
 }

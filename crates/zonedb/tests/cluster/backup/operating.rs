@@ -220,6 +220,7 @@ async fn the_agent_of_a_copy_of_the_world_is_refused_the_backup_of_the_original(
         node.data.clone_from(&original.data);
         node.set("--data", original.data.display());
         node.set("--admin-token", TOKEN);
+        crate::adopting::adopt(node);
         node.start();
     }
     let mut stranger = store.agent(&copy);
@@ -246,6 +247,8 @@ async fn the_agent_of_a_copy_with_the_same_addresses_and_token_is_refused_the_ba
 
     cluster.nodes[0].kill();
     cluster.nodes[0].set("--data", copy.display());
+    cluster.nodes[0].data = copy;
+    crate::adopting::adopt(&cluster.nodes[0]);
     cluster.nodes[0].start();
     agent.start();
     agent.wait_for_log("a transaction that this world lacks").await;
@@ -283,6 +286,8 @@ async fn a_standby_agent_outlasts_a_loss_of_data_in_its_own_world() {
     active.pause();
     cluster.nodes[0].kill();
     cluster.nodes[0].set("--data", copy.display());
+    cluster.nodes[0].data = copy;
+    crate::adopting::adopt(&cluster.nodes[0]);
     cluster.nodes[0].start();
     let has_noticed = || ["starting over", "this world lacks"].iter().any(|it| standby.log().contains(it));
     eventually("the standby to notice", async || has_noticed().then_some(())).await;

@@ -1,0 +1,109 @@
+//! Two machines' disks are emptied, copied or rolled back at once, which may be most of a group's.
+//!
+//! The true disks are kept. Nothing may be lost while they are away, though the operator says to stop waiting for those
+//! machines. In the end the operator puts one machine's disks back and adopts them, and the other's are filled again.
+
+use crate::agenda::Host;
+use crate::dice::millis;
+use crate::disk::{Contents, Harm};
+use crate::faults::{What, links};
+use crate::network::{node_id, node_index};
+use crate::sim::{Sim, trace};
+use std::time::Duration;
+use zonedb_model::Moment;
+use zonedb_model::operator::Order;
+use zonedb_node::trust::Trust;
+
+pub struct Disaster {
+    nodes: Vec<usize>,
+    /// The disks that will be put back, at `until`.
+    kept: Vec<(usize, Contents)>,
+    until: Moment,
+}
+
+impl Sim {
+    /// A third machine is cut off for a while first, so that only the two may have the latest calls.
+    pub fn draw_disaster(&mut self) -> What {
+        let (count, servers) = (self.scenario.founders, self.servers());
+        let first = self.dice.roll(0..count);
+        let [absent, one, other] = [0, 1, 2].map(|step| (first + step) % count);
+        let (heard_for, cut_for) = (self.dice.span(1, 3_000), self.dice.span(200, 1_500));
+        let absent = [Host::Node(absent)];
+        self.schedule(
+            heard_for,
+            What::Cut([links(&absent, &servers), links(&servers, &absent)].concat()),
+            cut_for,
+        );
+        let (machines, lasts) =
+            ([one, other].map(|node| self.scenario.machines[node]), self.dice.span(2_000, 8_000));
+        self.schedule(heard_for + cut_for, What::Disaster { machines }, lasts);
+        What::CopyDisks
+    }
+
+    /// Returns whether it could.
+    pub fn begin_disaster(&mut self, machines: [usize; 2], until: Moment) -> bool {
+        let nodes = machines.map(|machine| self.scenario.nodes_on(machine)).concat();
+        let is_whole = self.harmed.is_none() && (0..self.nodes.len()).all(|node| !self.is_destroyed(node));
+        if machines[0] == machines[1] || !is_whole || !self.may_harm(nodes[0]) || self.scenario.is_timed {
+            return false;
+        }
+        let mut kept = Vec::new();
+        for &index in &nodes {
+            let away = self.dice.up_to(millis(500));
+            self.stop_node(index, self.now + away);
+            if self.scenario.machines[index] == machines[0] {
+                kept.push((index, self.nodes[index].disk.contents()));
+            }
+            let harm = self.dice.pick(&[
+                Harm::Wipe,
+                Harm::RollBack,
+                Harm::RollBackToLastCopy,
+                Harm::RollBackToLastCopy,
+            ]);
+            self.nodes[index].disk.harm(harm, &mut self.dice);
+            // A disk that has gone back in place, and has left no evidence, is outside the fault model.
+            let is_in_place = self.dice.chance(0.6) && self.all_peers_know_better(index, &nodes);
+            let node = &mut self.nodes[index];
+            if !is_in_place {
+                node.disk.mark_as_copy(&mut self.dice);
+                node.moves += usize::from(self.dice.chance(0.5));
+            }
+            trace!(self, "Node({index}) suffers {harm:?}, in place: {is_in_place}");
+        }
+        self.disaster = Some(Disaster { nodes, kept, until });
+        true
+    }
+
+    /// Whether each group of this node has another replica outside `stricken`, and all those have stored a later version of
+    /// its disk.
+    fn all_peers_know_better(&self, index: usize, stricken: &[usize]) -> bool {
+        let trust = |node: usize| Trust::restore(&self.nodes[node].disk.read());
+        let Some(map) = self.newest_map() else { return false };
+        let mut shared = map.groups().filter(|(_, it)| it.nodes().any(|node| node == node_id(index)));
+        shared.all(|(_, placement)| {
+            let peers = Vec::from_iter(placement.nodes().map(node_index).filter(|it| !stricken.contains(it)));
+            !peers.is_empty()
+                && peers.iter().all(|peer| trust(*peer).heard_of(node_id(index)) > trust(index).version())
+        })
+    }
+
+    /// At every round. `is_whole` says whether every node has caught up.
+    pub fn look_after_disaster(&mut self, is_whole: bool) {
+        let Some(disaster) = &mut self.disaster else { return };
+        if is_whole && disaster.kept.is_empty() {
+            trace!(self, "the disaster has been made good");
+            self.disaster = None;
+        } else if self.now < disaster.until {
+            let without = disaster.nodes.iter().copied().map(node_id).collect();
+            let node = self.dice.roll(0..self.nodes.len());
+            self.order_once(node, Order::Override { without });
+        } else {
+            for (index, contents) in std::mem::take(&mut disaster.kept) {
+                trace!(self, "Node({index})'s former disk is put back and adopted");
+                self.stop_node(index, self.now + Duration::from_millis(1));
+                let address = self.address_of(index);
+                self.nodes[index].disk.adopt(contents, &address);
+            }
+        }
+    }
+}

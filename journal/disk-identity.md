@@ -1,0 +1,59 @@
+# Trust belongs to a disk
+
+**Problem.** [Every start is suspect](restart-rule.md) makes one bad disk harmless. With two, a group went on from the third replica, which could lack committed calls
+([replication-1046](bugs/replication-1046-replacing-two-machines-at-once.md), [1483](bugs/replication-1483-one-empty-replacement-and-one-old-copy.md)). Three rounds of fixes guessed from addresses when to wait,
+and each exception that spared an operator a wait was the next loss. The override that ended those waits let the directory go back, which gave two maps one version
+([1260](bugs/replication-1260-a-directory-behind-its-nodes-map.md), [1482](bugs/replication-1482-a-lost-map-that-comes-late.md)). Independent testers showed all four on real processes.
+
+**The rule.** A replica is *doubted* if its disk is empty, damaged, copied, moved or rolled back, until its log reaches its floor. One that is not doubted and has ended its own inquiry is *sound*.
+A doubted replica waits while the voters that are not sound make a majority of any membership that may be in force. Nothing overrides that.
+The code is in `crates/node/src`: `trust.rs` for the disk, and `hearing.rs` and `replica/restart.rs` for the group. The idea that a voter is a disk comes from Kafka's KIP-853.
+
+## Where it differs from the first design
+
+All of these were reasoned, unless they say otherwise.
+
+| The first design | What was built, and why |
+|---|---|
+| Every listener judges every voter, from the versions in all testimonies | Each node judges only its own disk, and a witness counts as sound only once it has ended its own inquiry. A copy that has yet to learn its age is thus not trusted. A replica that is not doubted restarts as in plain Raft and never waits for doubts, so there is no deadlock. Testimony gained one bit and lost two fields |
+| `identity.toml` stores the inode and birth time of `log/` | The log stores them, in the same batch as the node's record. The new inode then becomes durable together with the doubts that it caused. With two files, a crash between them would turn a copy into the original. It also survives a deleted `identity.toml`, and a log that is written again from memory needs no special case |
+| A starting node keeps its old version until its witnesses have answered | One absent witness would then stop the count for as long as it was away, while other groups took calls. The node counts as soon as any replica takes part. It keeps the last version of each process since all its replicas last started, and a version outside that list is evidence. It tells a peer of a new version only after that peer's evidence has been heard and its doubt is durable |
+| Doubted and waived voters must not make a majority | A doubted replica heeds no waiver at all. With five replicas, a waived leader that is still running could count an acknowledgement that the doubted one has forgotten. With an odd number of voters this costs nothing, since the sound ones are a majority by themselves |
+| The directory is founded only from its first map | A restored world's first map has version 2, so the test is "version 2 or less". A directory that is behind its node's map stops and says so |
+
+A replica that is not doubted also waits until each node that shares any group with its node has answered or has been found down, which takes 500 ms. The only evidence of a rollback may be in another group.
+
+## What the model found
+
+The [model of memberships](membership-model.md) had one rule for its own sake: no second disk is lost until the first has all that is committed. The new bounds lift that, and let an operator waive any running voter.
+The rule as designed failed there, with a trace of 14 steps:
+
+1. The leader sends an entry that it has not synced. Follower A acknowledges it, and loses its disk.
+2. A hears B, which lacks the entry. B then takes it, and the entry commits on A's old acknowledgement and B's.
+3. The leader crashes, loses the entry, and answers A. A's floor lacks a committed entry, though both its witnesses were sound.
+4. B loses its disk, and A and the old leader elect each other.
+
+**Our first fix was wrong.** We had foreseen steps 1 to 3, and made a doubt last until a leader had been heard. The model showed that this does not help, because a doubted replica that has a floor votes.
+Making a commit wait for the leader's own sync would help, but would put the slowest disk on the path of every call. So a doubted replica that has heard enough now hears it all a second time.
+Its old acknowledgement cannot count once the leader has answered, so by the second round each commit that used it is on a sound witness's disk. That costs one round trip, and only after a lost disk. The doubt then ends at the floor again.
+
+| Bounds | States | With a part taken out |
+|---|--:|---|
+| Three losses that may be restores, waivers, a call | 595,100 | Without the rule, a committed entry is lost |
+| Two losses, a restart, slow syncs, a call | 1,595,336 | Without the second round, a committed entry is lost |
+
+The model's earlier bounds have as many states as before. It takes every loss to be noticed, and has three voters, so `trust.rs` and five replicas have only direct tests and the simulator.
+
+The simulator's fault `Disaster` empties, copies or rolls back the disks of two machines at once, while the operator keeps waiving them. In the end one machine's true disks are put back and adopted.
+`--plant start-on-doubted-majority` takes the rule out.
+
+## What it costs
+
+- Two lost disks of three need a restore, even if the third replica happens to have everything. Seven tests relied on such a refill, and now check the survivor's folder by restoring from it.
+- Moving most of a shard's nodes at once takes `zonedb adopt`.
+- A packet's header is 33 bytes longer, and an idle node writes one record a second. That has about 20 bytes for each peer that it has ever heard.
+
+## What remains
+
+A false `adopt`, and a rollback in place of which no reachable peer has heard, leave no evidence. [The guarantees](../docs/guarantees.md#disks) state both. We considered refusing `adopt` whenever a peer has heard any later version.
+In a cluster of more than three nodes a replacement works for the shards that can start, so that would refuse the very folder that the others wait for.
