@@ -6,7 +6,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 | | |
 |---|---|
 | **Shards** | [Transactions](shard-transactions.md), [moves](moves.md), [keys and homes](keys-and-homes.md), [call records](call-records.md), [who pays](who-pays.md), [seeing players off](seeing-players-off.md), [the game's runtime](game-runtime.md), [parameters across publishes](signatures.md), [queries' placeholders](query-placeholders.md), [errors for callers](errors-for-callers.md), [resuming a load](resuming-loads.md), [large transactions](large-transactions.md), [stopping scripts](stopping-scripts.md), [ticks](ticks.md), [seeing over borders](seeing-over-borders.md), [requests with replies](requests-and-replies.md), [shared tables](shared-tables.md), [imports](imports.md), [ignoring nothing](ignoring-nothing.md) |
-| **Nodes** | [Every start is suspect](restart-rule.md), [two processes with one id](fencing.md), [trust belongs to a disk](disk-identity.md), [changing members](changing-members.md), [their model](membership-model.md), [starting the logical clock](roll-call.md), [liveness](liveness.md), [failover](failover.md), [sharing a node](node-fairness.md), [a hot zone's writer](hot-writer.md), [batching](node-batching.md), [who serves feeds](feeds-from-followers.md), [too many pictures](backfills.md), [old values](old-values.md), [one log and one sync](log-and-sync.md), [lost and foreign files](stored-files.md), [the log in memory](log-in-memory.md), [links](links.md), [what counts as a machine](machines.md), [starting 2,000 zones](starting-2000-zones.md) |
+| **Nodes** | [Every start is suspect](restart-rule.md), [two processes with one id](fencing.md), [trust belongs to a disk](disk-identity.md), [changing members](changing-members.md), [their model](membership-model.md), [a node goes by its own clock](time.md), [starting the logical clock](roll-call.md), [liveness](liveness.md), [failover](failover.md), [sharing a node](node-fairness.md), [a hot zone's writer](hot-writer.md), [batching](node-batching.md), [who serves feeds](feeds-from-followers.md), [too many pictures](backfills.md), [old values](old-values.md), [one log and one sync](log-and-sync.md), [lost and foreign files](stored-files.md), [the log in memory](log-in-memory.md), [links](links.md), [what counts as a machine](machines.md), [starting 2,000 zones](starting-2000-zones.md) |
 | **The directory** | [Placement](placement.md), [regions](regions.md), [a thousand processes](many-processes.md) |
 | **Gateways** | [One way to make a frame](frames.md), [finding changes](finding-changes.md), [the sweep and overload](overload.md), [floods through an edge](floods.md), [waiting for memory](gateway-cache.md), [far zones](far-zones.md), [limits and aiming columns](limits-and-columns.md), [several threads](gateway-threads.md), [sockets](client-sockets.md), [from accept to WebSocket](listener.md), [the cost of TLS](tls-cost.md), [budgets](client-budgets.md), [sharing a gateway among players](gateway-isolation.md) |
 | **Edges** | [One connection for a player](edges.md), [their benchmarks](edge-measurements.md), [why gateways got slower](gateway-regression.md), [on separate machines](scale-with-edges.md) |
@@ -30,7 +30,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
   Few seeds reach a window that a row moves into. The simulator's disk has no files, so it does not purge.
 - Dead letters are kept until an operator clears them. A zone that has 64 MiB of them stops their senders, and has as much room again for new callers ([moves.md](moves.md#dead-letters-have-no-bound)).
 - Gifts from other zones can make a row own five times its limit, and a little more. It can always move and be deleted, in steps ([large-transactions.md](large-transactions.md#owners-that-gifts-have-made-too-large)).
-- Clocks that are far out can get a session's calls refused, or answered *unknown*, for as long as they were out by ([call-records.md](call-records.md), [calls-552](bugs/calls-552-overlapping-calls-keep-a-wrong-clock.md)).
+- A wrong time that most nodes start with, or that an operator accepts, can get a session's calls refused, or answered *unknown*, for as long as it was out by ([time.md](time.md#not-covered)).
 - Every limit on a payer is for one identity or one row, so many guests together get many shares ([who-pays.md](who-pays.md#not-covered)).
 - A disk that something other than the log fills waits for an operator ([log-and-sync.md](log-and-sync.md#a-full-disk)).
 - One run of a script can hold its node's thread for about 270 ms ([stopping-scripts.md](stopping-scripts.md#not-covered)).

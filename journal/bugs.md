@@ -220,7 +220,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-17](bugs/replication-17-full-followers-do-not-refuse.md) | A call was not refused when both followers' disks were full | fixed |
 | [replication-18](bugs/replication-18-new-gateway-stops-after-a-move.md) | A new gateway exited when the nodes had come back at each other's addresses | fixed |
 | [replication-19](bugs/replication-19-refused-drain-drains-a-node.md) | A drain of a machine that was refused still drained some of its nodes | fixed |
-| [hooks-9](bugs/hooks-9-after-a-machines-clock-was-far-ahead-for.md) | After a machine's clock was far ahead for 25 minutes, its zones answer `unknown` to every new player until that time comes | partly fixed |
+| [hooks-9](bugs/hooks-9-after-a-machines-clock-was-far-ahead-for.md) | After a machine's clock was far ahead for 25 minutes, its zones answer `unknown` to every new player until that time comes | fixed within the fault model |
 | [hooks-10](bugs/hooks-10-clock-jump-stops-repeating-timers.md) | A clock that is a day ahead for a second stops repeating timers for a day | fixed |
 | [hooks-12](bugs/hooks-12-a-client-that-is-welcomed-while-a-gateways.md) | A client that was welcomed while a gateway's clock was briefly behind had its calls answered `unknown` for as long as it stayed connected | fixed |
 | [hooks-18](bugs/hooks-18-early-birth-ties-a-row.md) | One call that was born under a clock far ahead tied a row to a zone that it had left | fixed |
@@ -242,9 +242,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [access-320](bugs/access-320-token-ahead-of-the-log-waits.md) | After a world is put back to a copy, a token that is ahead of the log gets no answer at an edge | fixed |
 | [calls-280](bugs/calls-280-given-row-circles-between-zones.md) | A row that is given to an owner in a stopped zone can circle between two healthy zones | fixed |
 | [calls-420](bugs/calls-420-early-message-waits-for-a-stopped-home.md) | A message that is sent just after its row's home has stopped waits for that home | open |
-| [calls-552](bugs/calls-552-overlapping-calls-keep-a-wrong-clock.md) | A client that has met a clock far ahead is refused until that time comes | partly fixed |
+| [calls-552](bugs/calls-552-overlapping-calls-keep-a-wrong-clock.md) | A client that has met a clock far ahead is refused until that time comes | fixed within the fault model |
 | [edges-483](bugs/edges-483-world-falls-behind.md) | Gateways fall behind for good under the load of `world.toml`, which release 0.2 carried | fixed |
-| [hooks-203](bugs/hooks-203-ticks-wait-after-a-clock-is-set-back.md) | After a clock has been set back, ticks wait for as long as it went back | partly fixed |
+| [hooks-203](bugs/hooks-203-ticks-wait-after-a-clock-is-set-back.md) | After a clock has been set back, ticks wait for as long as it went back | fixed within the fault model |
 | [queries-263](bugs/queries-263-tracing-waits-for-an-unrelated-zone.md) | A stream waits for a stopped zone that none of its queries touches | fixed |
 | [queries-481](bugs/queries-481-pivots-need-too-many-frames.md) | The pivots of a nearest K or a limit can need more frames than a busy gateway makes | partly fixed |
 
@@ -500,15 +500,15 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-1581](bugs/hooks-1581-slow-network-makes-a-clock-wrong.md) | A slow network makes a clock that is within the tolerance a `WRONG CLOCK` for good | fixed |
 | [queries-1640](bugs/queries-1640-a-frame-searches-for-ever.md) | A stream whose query reads a column through another row searches for ever, and sends no further frame | fixed |
 | [hooks-1680](bugs/hooks-1680-miscounted-suspension-passes-for-true-time.md) | A suspension that the operating system miscounts passes for true time, and timers fire early | fixed |
-| [hooks-2020](bugs/hooks-2020-one-stale-clock-overrules-a-right-one.md) | After a suspension, a node with a right clock takes the time of one stale clock | partly fixed |
+| [hooks-2020](bugs/hooks-2020-one-stale-clock-overrules-a-right-one.md) | After a suspension, a node with a right clock takes the time of one stale clock | fixed within the fault model |
 | [hooks-2021](bugs/hooks-2021-directorys-node-stops-waiting-for-the-time.md) | With one replica, the directory's node stops waiting for the time after 3 s | fixed |
 | [hooks-2022](bugs/hooks-2022-a-tie-ends-the-wait-for-the-time.md) | A node that waits for the time takes its own wrong clock when the one machine that it hears restarts | fixed |
-| [hooks-2023](bugs/hooks-2023-zones-wait-for-the-time.md) | After a leap of its clock, a node's zones wait for machines that they do not use | partly fixed |
-| [hooks-2120](bugs/hooks-2120-two-wrong-clocks-confirm-each-other.md) | Two clocks of six that jump alike confirm each other, and timers fire early | open |
+| [hooks-2023](bugs/hooks-2023-zones-wait-for-the-time.md) | After a leap of its clock, a node's zones wait for machines that they do not use | part of the fault model |
+| [hooks-2120](bugs/hooks-2120-two-wrong-clocks-confirm-each-other.md) | Two clocks of six that jump alike confirm each other, and timers fire early | fixed within the fault model |
 | [hooks-2170](bugs/hooks-2170-a-dead-witness-prevents-a-vote.md) | A machine that was down kept a wrong clock from being outvoted | fixed |
-| [hooks-2171](bugs/hooks-2171-restarted-node-takes-overruled-clocks.md) | A node that restarts while the directory is down can take the time of two overruled clocks | open |
+| [hooks-2171](bugs/hooks-2171-restarted-node-takes-overruled-clocks.md) | A node that restarts while the directory is down can take the time of two overruled clocks | fixed within the fault model |
 | [hooks-2360](bugs/hooks-2360-a-dead-neighbour-prevents-a-vote.md) | A neighbouring zone's machine that is down keeps a wrong clock from being outvoted | fixed |
-| [hooks-2361](bugs/hooks-2361-wrong-clocks-are-most-of-a-few.md) | Wrong clocks can be most of the few that a node hears | open |
+| [hooks-2361](bugs/hooks-2361-wrong-clocks-are-most-of-a-few.md) | Wrong clocks can be most of the few that a node hears | fixed within the fault model |
 | [hooks-2450](bugs/hooks-2450-a-node-that-starts-ignores-two-right-clocks.md) | A node that started with a wrong clock ignored the two right clocks that it heard | fixed |
 | [hooks-2452](bugs/hooks-2452-dead-machines-stop-every-live-zone.md) | With right clocks, dead machines stopped every live zone after a suspension | fixed |
 | [replication-1700](bugs/replication-1700-a-damaged-timestamp-stops-a-writer.md) | A damaged logical timestamp from another server stops a zone's writer | fixed |
@@ -578,7 +578,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [logic-2580](bugs/logic-2580-idle-zone-takes-a-new-tick-for-old.md) | After an upgrade, an idle zone took a newly published tick for an old one | fixed |
 | [queries-2590](bugs/queries-2590-long-list-is-decoded-at-every-step.md) | An honest resume stalled a gateway, if a long list aimed its query | fixed |
 | [hooks-2570](bugs/hooks-2570-slow-directory-stops-disconnect-hooks.md) | While the directory's syncs take seconds, a dead gateway stops `onDisconnect` | open |
-| [hooks-2571](bugs/hooks-2571-overruled-node-waits-after-a-suspension.md) | After a suspension, a node whose wrong clock was overruled can stop its zones until that clock is corrected | open |
+| [hooks-2571](bugs/hooks-2571-overruled-node-waits-after-a-suspension.md) | After a suspension, a node whose wrong clock was overruled can stop its zones until that clock is corrected | fixed within the fault model |
 | [replication-2572](bugs/replication-2572-slow-disks-elect-no-writer.md) | If all disks of the directory or of an idle shard turn slow, it can be left without a writer | open |
 | [edges-2620](bugs/edges-2620-client-does-not-catch-up-in-one-seed.md) | In one simulated run, a client had not caught up 28 s after the last fault | open |
 | [checks-2621](bugs/checks-2621-old-connection-is-closed-before-its-kick.md) | The test of a kick failed if the higher connection closed the lower first | fixed |

@@ -169,6 +169,26 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'zonedb_clock_confirmed', values: 0x40 }
+      - { series: 'zonedb_replicas', values: 3x40 }
+    alert_rule_test:
+      - alertname: ZonedbClockUnconfirmed
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "A node may not write, because other clocks do not confirm its own."
+              description: "`zonedb status` says why. Do not restart the node before its clock is right."
+              runbook: docs/operations.md#when-a-node-may-not-write-by-its-clock
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_clock_confirmed', values: 0x40 }
+      - { series: 'zonedb_replicas', values: 0x40 }
+    alert_rule_test:
+      - { alertname: ZonedbClockUnconfirmed, eval_time: 30m }
+
+  - interval: 1m
+    input_series:
       - { series: 'zonedb_disk_damaged', values: 1x40 }
     alert_rule_test:
       - alertname: ZonedbDiskDamaged

@@ -85,6 +85,15 @@ groups:
           description: "Make room, or replace the disk."
           runbook: docs/operations.md#repair
 
+      - alert: ZonedbClockUnconfirmed
+        expr: zonedb_clock_confirmed == 0 and zonedb_replicas > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A node may not write, because other clocks do not confirm its own."
+          description: "`zonedb status` says why. Do not restart the node before its clock is right."
+          runbook: docs/operations.md#when-a-node-may-not-write-by-its-clock
+
       - alert: ZonedbDiskDamaged
         expr: zonedb_disk_damaged == 1
         for: 5m

@@ -4,11 +4,10 @@ from collections import Counter, defaultdict
 from math import inf
 
 from . import driftmere, post
-from .record import CLOCK_ERROR_S, Broken
+from .record import Broken
 
 REMEMBERED = 1024
 GUEST_CALLS_A_SECOND, GUEST_CALLS_AT_ONCE = 1000, 4096
-BIRTH_AHEAD_S = 30
 HOLD_S = 1.5  # A gateway holds a call for this long before it refuses it for want of a writer.
 TAPE_ERROR_S = 0.0005  # A tape has whole milliseconds.
 
@@ -38,7 +37,7 @@ class Calls:
         if outcome == "refused":
             self.refusals[id] += 1
             self.seen[f"calls refused as {answer['error']['code']}"] += 1
-            if answer["error"]["code"] not in self.fitting_codes(self.made[id], sent_s, time_s):
+            if answer["error"]["code"] not in self.fitting_codes(self.made[id]):
                 raise Broken("true answers", f"{self.made[id]} got {answer}")
         elif outcome == "unknown":
             shard, position, cause = self.history.calls.get((self.caller, *id), (None, None, {}))
@@ -62,14 +61,12 @@ class Calls:
         """Whether a fault that may make calls fail was in force during some of this wait."""
         return any(f["cost"] != "nothing" and f["from"] < answered_s and sent_s < f["to"] for f in self.history.faults)
 
-    def fitting_codes(self, call, sent_s, answered_s):
+    def fitting_codes(self, call):
         codes = {"overloaded", "unavailable"}
         if call["name"] not in driftmere.CALLS | post.CALLS:
             codes.add("unknown_name")
         if "floods" in self.last:
             codes.add("limit")
-        if self.history.skew_s("gateway", sent_s - CLOCK_ERROR_S, answered_s + CLOCK_ERROR_S) > BIRTH_AHEAD_S:
-            codes.add("clock")
         return codes
 
     def check_rate(self):

@@ -11,7 +11,6 @@ from math import inf
 from .record import CLOCK_ERROR_S, Broken
 from .waits import ACK_S
 
-CLOCKS_DIFFER_S = 20  # A client that is moved between such gateways must reconnect, to learn the time again.
 SILENCE_S = 1  # An edge sends something every 450 ms, and a client takes this much silence for a failure.
 
 
@@ -104,19 +103,8 @@ def check_kept(notes, stay, seen):
     if any(message["type"] == "subscription_failed" for message in stay.messages):
         seen["residents who left for a failed subscription"] += 1
         return
-    if is_closed_for_a_clock(notes, stay):
-        seen["residents closed after a gateway's clock was far wrong"] += 1
-        return
     met = [fault for fault in notes["faults"] if stay.may_have_ended_in(fault)]
     raise Broken("one connection", f"{stay.name} at {stay.url} ended after {stay.alive:.3f}, during {met}")
-
-
-def is_closed_for_a_clock(notes, stay):
-    """Whether it ended as `unavailable`, and was welcomed or closed while a gateway's clock was far wrong."""
-    ends = [(stay.alive, time) for time, code in stay.goodbyes() if code == "unavailable"]
-    spans = [(stay.opened, stay.times[0]), *ends] if ends else []
-    wrong_clocks = [s for s in notes["skews"] if s["role"] == "gateway" and abs(s["seconds"]) > CLOCKS_DIFFER_S]
-    return any(start < skew["time"] and skew["began"] < end for skew in wrong_clocks for start, end in spans)
 
 
 def check_told(notes, stay):

@@ -10,7 +10,7 @@ from math import inf
 
 from . import driftmere
 from .post import UNWRITTEN, Post
-from .record import CLOCK_ERROR_S, Broken, millimetres, row_of
+from .record import CLOCK_ERROR_S, CONFIRMED_WITHIN_S, Broken, millimetres, row_of
 
 SAVE_EVERY = 16
 
@@ -225,11 +225,12 @@ class History:
         return self.shards[step.shard].times_s[step.position]
 
     def skew_s(self, role, start_s, end_s):
-        """The most that the clock of a node or of a gateway was put wrong by, at some time between these."""
+        """The most that the clock of a gateway, or of a node that could write, was put wrong by between these times."""
         skews = [
             skew for skew in self.skews if skew["role"] == role and skew["began"] < end_s and start_s < skew["time"]
         ]
-        return max((abs(skew["seconds"]) for skew in skews), default=0)
+        errors_s = (abs(skew["seconds"]) for skew in skews)
+        return max((error_s for error_s in errors_s if role != "node" or error_s <= CONFIRMED_WITHIN_S), default=0)
 
     def clock_error_s(self, logged_s):
         """How far a time in a log may be from the players' clock."""

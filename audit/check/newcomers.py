@@ -3,7 +3,6 @@
 from collections import Counter
 from math import inf
 
-from .calls import BIRTH_AHEAD_S
 from .record import LEASE_S, Broken
 from .waits import ACK_S, REFUSAL_S
 
@@ -45,22 +44,12 @@ def check(history, notes):
     check_hook_first(history, untaped, {id: attempt["opened"] for id, attempt in attempts(notes)})
     for id, attempt in attempts(notes):
         codes = {"unavailable", "overloaded"}
-        if may_be_born_ahead(attempt, notes):
-            codes.add("clock")
         check_answer(id, attempt.get("got", {}), codes, *history.calls.get(id, (None, None, {})))
     for visit in notes["visits"]:
         if "ended" not in visit:
             raise Broken("recovers", f"a newcomer never had a call run: {visit}")
         if notes["timed"]:
             check_waits(visit, notes["faults"])
-
-
-def may_be_born_ahead(attempt, notes):
-    """A call without a birth gets one by its edge's clock, which is ahead of a gateway whose clock is behind."""
-    if "answered" not in attempt or attempt["url"] not in notes["edges"]:
-        return False
-    behind = (skew for skew in notes["skews"] if skew["role"] == "gateway" and skew["seconds"] < -BIRTH_AHEAD_S)
-    return any(skew["began"] < attempt["answered"] and attempt["opened"] < skew["time"] for skew in behind)
 
 
 def check_answer(id, answer, fitting_codes, shard, position, cause):

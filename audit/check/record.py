@@ -6,6 +6,7 @@ from functools import cache
 from typing import NamedTuple
 
 CLOCK_ERROR_S = 1
+CONFIRMED_WITHIN_S = 7  # Clocks agree within 5 s, and one that is ahead is allowed a round trip of 2 s more.
 LEASE_S = 10
 GUESTS = range(2**51 + 2**50, 2**52)
 

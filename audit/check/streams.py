@@ -8,6 +8,7 @@ from .calls import Calls
 from .frames import Held
 from .record import CLOCK_ERROR_S, GUESTS, Broken, positions
 
+FAR_WRONG_S = 600  # No fault holds a welcome up for so long.
 LEEWAY_S = 30
 PASSING_ERRORS = ("unavailable", "overloaded", "limit")
 
@@ -103,7 +104,10 @@ class Connection:
                     raise Broken("identity", f"{self.opening} was welcomed as {message['caller']}")
                 self.welcomed = True
                 self.seen["welcomes of guests"] += self.caller in GUESTS
-                self.seen["welcomes by a clock that is far wrong"] += abs(message["time"] / 1e6 - time_s) > 600
+                if abs(message["time"] / 1e6 - time_s) > FAR_WRONG_S:
+                    raise Broken("well formed", f"{self.opening} was welcomed at {time_s} with the time {message['time']}")
+                is_far_wrong = self.history.skew_s("gateway", time_s, time_s) > FAR_WRONG_S
+                self.seen["welcomes while a gateway's clock was far wrong"] += is_far_wrong
             case "garbled":
                 raise Broken("well formed", f"{message}")
             case "goodbye":

@@ -39,7 +39,7 @@ MUST_SEE_IN = {
     "a row forgets its sessions": ["calls sent again to a row that had forgotten them"],
     "a guest's flood": ["guests' floods of two bursts or more", "calls refused as limit"],
     "flood": ["calls refused as limit", "calls refused as overloaded"],
-    "gateway's clock an hour behind": ["welcomes by a clock that is far wrong"],
+    "gateway's clock an hour behind": ["welcomes while a gateway's clock was far wrong"],
     "players come back to paused nodes": ["stays after coming back"],
     "gateway started, with no directory": ["stays at a gateway that started with no directory"],
     "game published": ["resets for redefined, in mid-stream", "hooks for coming back"],

@@ -145,15 +145,6 @@ class Watch:
 
     def check_expiry(self):
         expires = {e["connection"]: e["opened"].get("expires", inf) for e in self.events if "opened" in e}
-        for skew in self.notes["skews"]:
-            if skew["role"] == "gateway" and skew["seconds"] < 0:
-                for event in self.events:
-                    if (
-                        "opened" in event
-                        and event["time"] < skew["time"]
-                        and skew["began"] < expires[event["connection"]]
-                    ):
-                        expires[event["connection"]] = max(expires[event["connection"]], skew["time"])
         for event in self.events:
             message, late_s = event.get("got", {}), event["time"] - expires[event["connection"]]
             if message.get("type") == "frame" and late_s > EXPIRY_S:

@@ -146,15 +146,15 @@ class Server:
             self.args += ["--data", self.data, "--machine", machine, "--hosts", hosts]
             self.args += ["--repair-after", self.REPAIR_AFTER_S]
         self.clock = cluster.folder / f"{name}.clock"
-        self.clock.write_bytes(bytes(16))
+        self.clock.write_bytes(bytes(8))
 
     def start(self, *flags):
         env = {"LD_PRELOAD": str(self.cluster.preloaded), "AUDIT_CLOCK": str(self.clock)}
         self.process = self.cluster.spawn(self.name, "zonedb", *self.args, *flags, stdout=subprocess.PIPE, env=env)
 
-    def skew(self, seconds, suspended_s=0):
+    def skew(self, seconds: int) -> None:
         with open(self.clock, "r+b") as file:
-            file.write(struct.pack("qq", seconds, suspended_s))
+            file.write(struct.pack("q", seconds))
 
     def resident_bytes(self):
         with open(f"/proc/{self.process.pid}/statm") as pages:
@@ -178,7 +178,7 @@ class Server:
 
 def build_false_clock(folder):
     library, source = folder.resolve() / "clock.so", Path(__file__).resolve().parents[1] / "clock.c"
-    subprocess.run(["cc", "-D_GNU_SOURCE", "-O2", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
     return library
 
 

@@ -92,13 +92,20 @@ class FastWorld(Cluster):
     async def let_time_pass(self):
         """A zone counts at most a second for each transaction, and only if calls are born as late.
 
-        A node does not count time that its wall clock alone has jumped over, so the boot clock moves on too.
+        A node writes by no clock that runs so fast. So the whole silence passes in one step, which is accepted. The clock
+        then moves to and fro by less than would be another step, and the zone counts three moves of every four.
         """
-        for second in range(1, SILENCE_S + 1):
+        for server in self.servers:
+            server.skew(SILENCE_S)
+        if not await until(lambda: self.succeeds("accept-time")):
+            raise CannotRun("`zonedb accept-time` failed for the world with fast clocks")
+        await asyncio.sleep(1)  # The gateway learns the time from the node.
+        for number in range(1, SILENCE_S * 4 // 3 + 1):
             for server in self.servers:
-                server.skew(0, suspended_s=second)
-            call = {"number": second, "settled_below": second, "name": "stamp", "born": int((time.time() + second) * 1e6)}
-            await settle(self, 100 + second % SESSIONS_KEPT, call)
+                server.skew(SILENCE_S + number % 4)
+            born = int((time.time() + SILENCE_S) * 1e6)
+            call = {"number": number, "settled_below": number, "name": "stamp", "born": born}
+            await settle(self, 100 + number % SESSIONS_KEPT, call)
 
 
 @asynccontextmanager

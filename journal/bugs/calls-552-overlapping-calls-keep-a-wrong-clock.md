@@ -1,6 +1,9 @@
 # calls-552: A client that has met a clock far ahead is refused until that time comes
 
-**Status:** partly fixed
+**Status:** fixed within the fault model
+
+[A node now goes only by its own clock](../time.md). A gateway dates welcomes by the nodes' confirmed time, so its own clock reaches no client. A time that an operator accepts is outside the fault model.
+In `crates/node/tests/node/clocks.rs`, see `only_a_confirmed_node_tells_gateways_the_time`, and the cluster test `a_gateway_s_own_clock_reaches_no_client`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
 ## How it showed
 

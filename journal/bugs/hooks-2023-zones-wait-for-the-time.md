@@ -1,6 +1,9 @@
 # hooks-2023: After a leap of its clock, a node's zones wait for machines that they do not use
 
-**Status:** partly fixed
+**Status:** part of the fault model
+
+[A node now goes only by its own clock](../time.md). A stepped node needs half of its jury, hands its zones to confirmed followers, and can be released by `zonedb stop-waiting` and `zonedb accept-time`. That it waits when it has no witness is the fault model, since hooks-1580 shows that no choice of a time is safe.
+In `crates/node/tests/node/clocks.rs`, see `a_suspended_node_needs_only_half_of_its_jury_and_not_the_directory` and `one_with_no_witness_waits_until_an_operator_gives_the_others_up_and_accepts_its_time`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
 ## How it showed
 

@@ -1,6 +1,9 @@
 # hooks-203: After a clock has been set back, ticks wait for as long as it went back
 
-**Status:** partly fixed
+**Status:** fixed within the fault model
+
+[A node now goes only by its own clock](../time.md). No tick runs by a clock that has stepped by over 5 s and is not confirmed, even on one machine, so none waits when it is corrected. A time that an operator accepts is outside the fault model.
+In `crates/node/tests/node/clocks.rs`, see `a_tick_carries_on_after_most_clocks_or_the_only_one_have_been_fast`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
 ## How it showed
 

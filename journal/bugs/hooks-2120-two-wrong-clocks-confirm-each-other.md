@@ -1,6 +1,9 @@
 # hooks-2120: Two clocks of six that jump alike confirm each other, and timers fire early
 
-**Status:** open
+**Status:** fixed within the fault model
+
+[A node now goes only by its own clock](../time.md). The map fixes a jury of up to nine machines, and clocks that have all stepped confirm nothing.
+In `crates/node/tests/node/clocks.rs`, see `a_few_clocks_that_step_alike_do_not_confirm_each_other_or_stop_the_rest`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
 ## How it showed
 

@@ -1,6 +1,9 @@
 # hooks-2171: A node that restarts while the directory is down can take the time of two overruled clocks
 
-**Status:** open
+**Status:** fixed within the fault model
+
+[A node now goes only by its own clock](../time.md). A node takes no time from others, and its jury does not depend on whom it hears.
+In `crates/node/tests/node/clocks.rs`, see `a_node_that_restarts_while_the_directory_is_down_does_not_go_by_two_wrong_clocks`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
 ## How it showed
 

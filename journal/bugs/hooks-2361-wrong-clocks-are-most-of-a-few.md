@@ -1,6 +1,9 @@
 # hooks-2361: Wrong clocks can be most of the few that a node hears
 
-**Status:** open
+**Status:** fixed within the fault model
+
+[A node now goes only by its own clock](../time.md). A node writes only once half of a jury that the map fixes agrees with it.
+In `crates/node/tests/node/clocks.rs`, see `a_node_that_starts_with_the_same_wrong_clock_as_the_directory_s_does_not_write`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
 ## How it showed
 

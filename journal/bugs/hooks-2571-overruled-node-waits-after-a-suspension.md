@@ -1,6 +1,9 @@
 # hooks-2571: After a suspension, a node whose wrong clock was overruled can stop its zones until that clock is corrected
 
-**Status:** open
+**Status:** fixed within the fault model
+
+[A node now goes only by its own clock](../time.md). A node that is not confirmed hands its zones to a follower that is.
+In `crates/node/tests/node/clocks.rs`, see `zones_go_on_after_the_suspension_of_a_node_while_another_is_down`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
 ## How it showed
 

@@ -1,6 +1,9 @@
 # hooks-9: After a machine's clock was far ahead for 25 minutes, its zones answer `unknown` to every new player until that time comes
 
-**Status:** partly fixed
+**Status:** fixed within the fault model
+
+[A node now goes only by its own clock](../time.md). Nothing is written by clocks that have stepped, or that start over a day after the stored time, however often they start. Clocks that start less far ahead, or that an operator accepts, are outside the fault model.
+In `crates/node/tests/node/clocks.rs`, see `so_does_one_whose_nodes_have_all_started_with_such_a_clock_however_often`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
 ## How it showed
 

@@ -419,12 +419,11 @@ fn a_wrong_clock_is_left_behind_by_calls_that_overlap() {
     assert_eq!(last.born, Timestamp(5_000_000), "its calls are refused for an hour");
 }
 
-/// What is left of the bug calls-552. It cannot be had together with `no_call_is_born_before_one_that_may_yet_run`.
+/// That call may yet run. A client meets such a clock only if an operator has accepted it.
 #[test]
-#[should_panic(expected = "its calls are refused for an hour")]
-fn a_wrong_clock_is_left_behind_after_a_call_has_ended_as_unknown() {
-    let (_, second) = births_across_an_hour(Some(Answer::Unknown));
-    assert_eq!(second, Timestamp(5_000_000), "its calls are refused for an hour");
+fn a_birth_is_not_left_behind_after_its_call_has_ended_as_unknown() {
+    let (first, second) = births_across_an_hour(Some(Answer::Unknown));
+    assert!(first > Timestamp(3_600_000_000) && second >= first);
 }
 
 #[test]

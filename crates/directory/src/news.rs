@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
+use zonedb_model::clocks::ClockDoubt;
 use zonedb_model::map::{GatewayReport, Group, Map, Placement};
 use zonedb_model::operator::{Disk, NodeReport, ReplicaReport, Role};
 use zonedb_model::{FastMap, GatewayId, Moment, NodeId, Position, ReplicaId, ShardId};
@@ -99,7 +100,9 @@ impl News {
             node.useful = now;
         }
         (node.heard, node.disk, node.is_joining) = (now, report.disk, report.is_joining);
-        node.has_wrong_clock = report.has_wrong_clock;
+        // A node that has only heard too few clocks is likely to hear more soon, and its writers flee meanwhile.
+        node.has_wrong_clock =
+            report.clock_doubt.as_deref().is_some_and(|it| !matches!(it, ClockDoubt::Unheard { .. }));
         node.blank =
             report.replicas.iter().filter(|replica| replica.term == 0).map(|replica| replica.group).collect();
         for replica in report.replicas.into_iter().filter(|replica| replica.role == Role::Writer) {

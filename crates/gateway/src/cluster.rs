@@ -4,11 +4,12 @@
 //! pings, not in seconds, so a gateway that was itself paused does not wake up blaming everyone. A pong
 //! can be stuck behind a busy feed, so a node that says anything at all is given longer to send one.
 
+use crate::confirmed_time::ConfirmedTime;
 use crate::effects::{Effect, Effects};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::map::{Map, MapUpdate, Placement};
-use zonedb_model::{GatewayId, Message, Moment, NodeId, Peer, ShardId};
+use zonedb_model::{GatewayId, Message, Moment, NodeId, Peer, ShardId, Timestamp};
 
 pub const PING_EVERY: Duration = Duration::from_millis(100);
 const SILENT_AFTER_PINGS: u32 = 4;
@@ -31,6 +32,7 @@ pub struct Cluster {
     next_map_request: Moment,
     /// Part of a large message has come since the last round.
     is_receiving: bool,
+    pub time: ConfirmedTime,
 }
 
 struct Link {
@@ -76,6 +78,7 @@ impl Cluster {
             next_round: now,
             next_map_request: now,
             is_receiving: false,
+            time: ConfirmedTime::default(),
         }
     }
 
@@ -94,7 +97,7 @@ impl Cluster {
     /// Whether a node has answered lately. From now on it is pinged.
     pub fn reach(&mut self, now: Moment, node: NodeId, effects: &mut Effects) -> bool {
         let link = self.links.entry(node).or_insert_with(|| {
-            effects.send(node, Message::Ping);
+            effects.send(node, Message::Ping(self.time.at(now)));
             Link { needed: now, has_answered: false, silence: Silence { unanswered: 1, unheard: 1 } }
         });
         link.needed = now;
@@ -142,7 +145,15 @@ impl Cluster {
         }
     }
 
-    pub fn on_pong(&mut self, now: Moment, node: NodeId, map_version: u64, effects: &mut Effects) {
+    pub fn on_pong(
+        &mut self,
+        now: Moment,
+        node: NodeId,
+        map_version: u64,
+        time: Option<Timestamp>,
+        effects: &mut Effects,
+    ) {
+        time.into_iter().for_each(|time| self.time.hear(now, time));
         self.silence = Silence::default();
         if let Some(link) = self.links.get_mut(&node) {
             (link.has_answered, link.silence) = (true, Silence::default());
@@ -183,11 +194,12 @@ impl Cluster {
         self.links.retain(|_, link| now - link.needed < FORGET_AFTER);
         for (node, link) in &mut self.links {
             link.silence.lengthen();
-            effects.send(*node, Message::Ping);
+            effects.send(*node, Message::Ping(self.time.at(now)));
         }
         // What comes before the first map is that map, and each request would queue another copy of its game.
         let is_getting_map = std::mem::take(&mut self.is_receiving) && self.map.is_none();
-        if !is_getting_map && (self.silence.unanswered > 0 || self.links.is_empty() || self.map.is_none()) {
+        let was_told_the_time = self.time.end_round();
+        if !is_getting_map && (!was_told_the_time || self.links.is_empty() || self.map.is_none()) {
             self.look_further(now, effects);
         }
         if self.map.is_some() {
@@ -196,7 +208,7 @@ impl Cluster {
         self.next_round
     }
 
-    /// None of the nodes in use answers. That need not mean that the gateway is cut off.
+    /// None of the nodes in use answers, or none knows the time. That need not mean that the gateway is cut off.
     fn look_further(&mut self, now: Moment, effects: &mut Effects) {
         let have = self.map.as_ref().map_or(0, |map| map.version);
         let seed = Peer::Seed((self.rounds % usize::from(self.seeds.max(1))) as u16);

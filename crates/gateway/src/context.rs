@@ -17,7 +17,7 @@ use zonedb_model::fencing::Branch;
 use zonedb_model::map::{GATEWAY_HOLD, Map};
 use zonedb_model::request::NodeClock;
 use zonedb_model::schema::Schema;
-use zonedb_model::{FastMap, JumpWatch, Moment, NodeId, ShardId, Timestamp};
+use zonedb_model::{FastMap, Moment, NodeId, ShardId, Timestamp};
 use zonedb_views::Want;
 use zonedb_views::mirror::Litter;
 use zonedb_views::stream::{TokenKeys, Workbench};
@@ -25,10 +25,6 @@ use zonedb_views::stream::{TokenKeys, Workbench};
 /// What every part needs.
 pub struct Context {
     pub now: Moment,
-    /// The last reading of the wall clock.
-    pub wall: Timestamp,
-    /// It is set from that clock's first reading on.
-    pub jumps: Option<JumpWatch>,
     pub config: Config,
     /// They seal tokens. The others only open them, while the signing secret is being changed.
     pub token_keys: TokenKeys,
@@ -59,8 +55,6 @@ impl Context {
         let cluster = Cluster::new(config.id, config.seeds, now);
         Self {
             now,
-            wall: Timestamp::default(),
-            jumps: None,
             token_keys: TokenKeys::new(&config.seal_key, &config.seal_key),
             other_token_keys: Vec::new(),
             branch: Branch::default(),
@@ -84,6 +78,11 @@ impl Context {
     /// a game with hooks must be confirmed by its own shard.
     pub fn is_known_to_nodes(&self) -> bool {
         self.now + GATEWAY_HOLD / 2 < self.may_serve_until
+    }
+
+    /// The time by the nodes' confirmed clocks.
+    pub fn time(&self) -> Timestamp {
+        self.cluster.time.at(self.now).expect("nobody is served before the time is known")
     }
 
     /// A time that a node's clock will have reached by `moment`.

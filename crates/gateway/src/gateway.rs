@@ -24,7 +24,7 @@ use zonedb_model::map::{GatewayReport, Map, MapUpdate};
 use zonedb_model::request::{Ask, Relay, Relayed};
 use zonedb_model::schema::Schema;
 use zonedb_model::usage::Cost;
-use zonedb_model::{FastMap, FastSet, Key, Message, Moment, NodeId, Peer, SessionId, Timestamp, rare};
+use zonedb_model::{FastMap, FastSet, Key, Message, Moment, NodeId, Peer, SessionId, rare};
 use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
 use zonedb_views::stream::{TokenKeys, Workbench};
 use zonedb_views::work::{Step, cost_of_feed};
@@ -108,7 +108,9 @@ impl Gateway {
             }
             (Message::Reply(reply), Some(services)) => services.router.on_reply(cx, reply),
             (Message::RowsFound(found), Some(services)) => services.router.on_rows_found(now, &found),
-            (Message::Pong { map_version }, _) => cx.cluster.on_pong(now, node, map_version, &mut cx.effects),
+            (Message::Pong { map_version, time }, _) => {
+                cx.cluster.on_pong(now, node, map_version, time, &mut cx.effects)
+            }
             (Message::PresenceAck(ack), _) if ack.gateway == cx.config.id => {
                 self.presences.on_ack(cx, node, ack, None)
             }
@@ -232,10 +234,9 @@ impl Gateway {
         }
     }
 
-    /// Say it often, so that a clock which has been put forward counts for the connections that are already open.
-    pub fn set_wall(&mut self, now: Moment, wall: Timestamp) {
-        self.cx.wall = wall;
-        self.cx.jumps.get_or_insert(zonedb_model::JumpWatch::new(now, wall)).observe(now, wall);
+    /// The time by the nodes' confirmed clocks, once one of them has told it.
+    pub fn time(&self, now: Moment) -> Option<zonedb_model::Timestamp> {
+        self.cx.cluster.time.at(now)
     }
 
     /// Resume tokens name the branch, since copies of a cluster's folders have one history's id but other logs.
@@ -270,23 +271,16 @@ impl Gateway {
     }
 
     /// A client has said hello, and the driver has checked its credential.
-    pub fn on_connect(
-        &mut self,
-        now: Moment,
-        wall: Timestamp,
-        id: ConnectionId,
-        admitted: Admitted,
-        hello: Hello,
-    ) {
+    pub fn on_connect(&mut self, now: Moment, id: ConnectionId, admitted: Admitted, hello: Hello) {
         self.cx.now = now;
         let Some(claimant) = admitted.claimant.filter(|_| self.is_ready()) else {
-            return self.open(wall, id, admitted, hello, Duration::ZERO);
+            return self.open(id, admitted, hello, Duration::ZERO);
         };
         if let Some(caller) = self.key_claims.known(&self.cx, claimant) {
-            return self.open(wall, id, Admitted { caller, ..admitted }, hello, Duration::ZERO);
+            return self.open(id, Admitted { caller, ..admitted }, hello, Duration::ZERO);
         }
         let (inputs, input_bytes) = Default::default();
-        let client = key_claims::Client { id, wall, admitted, hello, inputs, input_bytes };
+        let client = key_claims::Client { id, admitted, hello, inputs, input_bytes };
         self.key_claims.begin(now, Caller::Client(client.into()), claimant);
     }
 
@@ -302,8 +296,8 @@ impl Gateway {
                     self.service_calls.answer(&mut self.cx, ticket, Answer::Refused(error))
                 }
                 (Caller::Client(client), Ok(caller)) => {
-                    let key_claims::Client { id, wall, admitted, hello, inputs, .. } = *client;
-                    self.open(wall + waited, id, Admitted { caller, ..admitted }, hello, waited);
+                    let key_claims::Client { id, admitted, hello, inputs, .. } = *client;
+                    self.open(id, Admitted { caller, ..admitted }, hello, waited);
                     inputs.into_iter().for_each(|input| self.on_edge_input(self.cx.now, input));
                 }
                 (Caller::Client(client), Err(error)) => self.turn_away(*client, error),
@@ -324,14 +318,7 @@ impl Gateway {
     }
 
     /// Makes the connection of a client whose key is its own. It has `waited` so long for that to be known.
-    fn open(
-        &mut self,
-        wall: Timestamp,
-        id: ConnectionId,
-        admitted: Admitted,
-        hello: Hello,
-        waited: Duration,
-    ) {
+    fn open(&mut self, id: ConnectionId, admitted: Admitted, hello: Hello, waited: Duration) {
         if !self.is_ready() {
             return self.close(id, unavailable(UNREADY));
         }
@@ -351,10 +338,8 @@ impl Gateway {
             self.signing_record.on_guest();
         }
         self.close_earlier(admitted.caller, hello.session, hello.connection);
-        let client = self
-            .clients
-            .insert(|client| Connection::new(&self.cx, (id, client), wall, &admitted, &hello))
-            .client;
+        let client =
+            self.clients.insert(|client| Connection::new(&self.cx, (id, client), &admitted, &hello)).client;
         self.with(client, |connection, cx, services| {
             connection.greet(cx, services, admitted.credential, hello.token, waited)
         });
@@ -872,7 +857,11 @@ impl Gateway {
 
     /// Whether it has a map, hears from the cluster and is not stopping.
     pub fn is_ready(&self) -> bool {
-        self.services.is_some() && !self.cx.cluster.is_cut_off() && self.stopping_since.is_none()
+        let knows_the_time = self.cx.cluster.time.at(self.cx.now).is_some();
+        self.services.is_some()
+            && knows_the_time
+            && !self.cx.cluster.is_cut_off()
+            && self.stopping_since.is_none()
     }
 
     /// Whether every node has answered its reports. Until then it may turn away players of a game that has hooks.

@@ -14,7 +14,7 @@ use zonedb_edge::Input;
 use zonedb_model::map::WELCOME_WAIT_MAX;
 use zonedb_model::registry::{Claimant, Fingerprint, RegistryAction, RegistryRequest};
 use zonedb_model::request::{Answer, Ask, Outcome};
-use zonedb_model::{FastMap, Grid, Key, Moment, RowId, ShardId, Timestamp};
+use zonedb_model::{FastMap, Grid, Key, Moment, RowId, ShardId};
 use zonedb_protocol::{Error, ErrorCode, Hello};
 
 /// No connection has this slot. The router knows each caller that waits here by it, with its ticket as the serial number.
@@ -35,8 +35,6 @@ pub enum Caller {
 /// A client that has said hello, and has no connection yet.
 pub struct Client {
     pub id: ConnectionId,
-    /// The wall clock's time when it came.
-    pub wall: Timestamp,
     pub admitted: Admitted,
     pub hello: Hello,
     /// What its edge has said of it since.

@@ -12,6 +12,7 @@ mod allowance;
 mod clients;
 mod cluster;
 mod config;
+mod confirmed_time;
 mod connection;
 mod context;
 mod edges;

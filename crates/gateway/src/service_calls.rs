@@ -56,7 +56,7 @@ impl ServiceCalls {
         let ServiceCall { caller, claims, session, born, name, args, .. } = call;
         let mut call = Call { number: 1, name, args, settled_below: 1, born };
         let (row, objection) =
-            match check_call(cx, services, (caller, &claims, &cx.config.limits), cx.wall, &call) {
+            match check_call(cx, services, (caller, &claims, &cx.config.limits), cx.time(), &call) {
                 Ok(row) => (row, None),
                 Err(error) => inquire(cx, caller, &mut call, error)?,
             };

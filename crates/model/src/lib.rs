@@ -3,10 +3,10 @@
 //! Only data lives here, with the few pure functions that everyone must compute alike.
 
 pub mod access;
-mod agreed_time;
 pub mod backup;
 pub mod borders;
 mod cells;
+pub mod clocks;
 pub mod codec;
 pub mod command;
 pub mod edge;
@@ -16,7 +16,6 @@ mod frontier;
 mod geometry;
 mod hashing;
 mod ids;
-mod jumps;
 pub mod leg;
 pub mod log;
 pub mod logic;
@@ -41,13 +40,11 @@ mod time;
 pub mod usage;
 mod value;
 
-pub use agreed_time::{AgreedTime, PeerClock};
 pub use cells::{Cells, CellsBuf, CellsRef, ColumnSet};
 pub use frontier::Frontier;
 pub use geometry::{Grid, Point, Rect};
 pub use hashing::{FastMap, FastSet, seed_tables};
 pub use ids::*;
-pub use jumps::{JumpWatch, StartWatch, allow_for_delay, is_outvoted};
 pub use message::{Message, Peer};
 pub use prefetch::prefetch;
 pub use row::{Place, Row};

@@ -35,10 +35,12 @@ pub enum Message {
     FeedEvent(FeedEvent),
     /// Between nodes, in the node crate's own format.
     Replication(Bytes),
-    /// To a node, which answers `Pong`.
-    Ping,
+    /// To a node, which answers `Pong`. A gateway adds the time that pongs have told it, by which a node learns of a pause.
+    Ping(Option<crate::Timestamp>),
     Pong {
         map_version: u64,
+        /// The node's wall clock, if that is confirmed.
+        time: Option<crate::Timestamp>,
     },
     /// To a node, which answers `Map` if it has a later version. 0 means none.
     MapWanted {

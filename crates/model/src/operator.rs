@@ -3,13 +3,14 @@
 //! Every order may be sent again safely.
 
 use crate::backup::{BackupOrder, BackupReport, BackupResponse};
+use crate::clocks::ClockDoubt;
 use crate::command::Command;
 use crate::map::{Group, Map, Member};
 use crate::schema::Game;
 use crate::shared::{Page, PageRequest};
 use crate::ticks::TickTrouble;
 use crate::usage::Consumer;
-use crate::{GatewayId, NodeId, Position, ReplicaId, ShardId};
+use crate::{GatewayId, NodeId, Position, ReplicaId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
@@ -30,6 +31,8 @@ pub enum Order {
     /// Waives the nodes `without`, until they are heard again. Replicas that are not doubted then start without hearing
     /// from them. Answered with `Overridden`.
     Override { without: Vec<NodeId> },
+    /// Clears the node's step, if enough other clocks agree with its own. Answered with `Clock`.
+    AcceptTime,
     /// For the directory's writer. Any other node answers `NotWriter`.
     Directory(DirectoryOrder),
     /// From the backup agent or `zonedb restore`. Answered with `Backup`.
@@ -75,6 +78,12 @@ pub enum Response {
     Report(Box<NodeReport>),
     /// The groups that were waiting for those nodes.
     Overridden(Vec<Group>),
+    Clock {
+        /// What its clock reads, if this order has cleared a step.
+        accepted: Option<Timestamp>,
+        /// Why it still may not write.
+        doubt: Option<ClockDoubt>,
+    },
     Overview(Overview),
     Published {
         game_version: u64,
@@ -106,8 +115,8 @@ pub struct NodeReport {
     pub is_damaged: bool,
     /// The map does not yet show the address, machine or `--hosts` that it was started with.
     pub is_joining: bool,
-    /// Most of the nodes that it hears agree on a time that is far from its own.
-    pub has_wrong_clock: bool,
+    /// Why its clock is not confirmed, unless that has only just begun.
+    pub clock_doubt: Option<Box<ClockDoubt>>,
     /// It has replicas, and has not got the logical clock since it started. So it writes no zone.
     pub lacks_clock: bool,
     /// From the directory's writer only: the nodes that must answer before it starts that clock.
@@ -195,7 +204,7 @@ pub enum StallCause {
     Doubted { doubted: Vec<(NodeId, Doubt)>, absent: Vec<NodeId> },
     /// The directory's map is older than one that it has given out.
     MapLost,
-    /// The clock of the writer's node has leapt ahead, and too few other machines have said what the time is.
+    /// The clock of the writer's node is not confirmed. That node's report says why.
     UnknownTime,
 }
 
@@ -282,9 +291,7 @@ impl fmt::Display for Stall {
             }
             StallCause::ChangingWriter => "its writer keeps changing",
             StallCause::FollowersDisks => "its followers' disks are nearly full or have hung",
-            StallCause::UnknownTime => {
-                "its writer's clock has leapt ahead, or its machine was suspended, and it waits to hear the time from more machines"
-            }
+            StallCause::UnknownTime => "its writer's clock is not confirmed, and no follower can take over",
             StallCause::Timers => "its timers are overdue",
             StallCause::Unanswered => "calls arrive at its writer and none is answered",
         })

@@ -40,6 +40,10 @@ pub enum Bug {
     TrustOldReports,
     /// A lease measures its gateway's silence by the wall clock.
     TimeSilenceByWallClock,
+    /// Clocks that have all stepped confirm each other.
+    ConfirmWithoutWitness,
+    /// A node takes no notice of times that are far ahead of its own.
+    OverlookPauses,
     /// A player counts as online in a game whose only hook is `onAdmit`.
     OnlineWithoutHooks,
     /// A session's lease at one gateway replaces its leases at the others.
@@ -132,7 +136,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 63] = [
+    pub const ALL: [Self; 65] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -154,6 +158,8 @@ impl Bug {
         Self::TakeExpiredArrivals,
         Self::TrustOldReports,
         Self::TimeSilenceByWallClock,
+        Self::ConfirmWithoutWitness,
+        Self::OverlookPauses,
         Self::OnlineWithoutHooks,
         Self::CloseLeasesOfOtherGateways,
         Self::IgnoreAbsentMintedKeys,

@@ -198,7 +198,7 @@ mod tests {
     fn from_an_edge_only_its_own_messages_are_decoded_and_only_in_small_frames() {
         let from_edge = |wire: &[u8]| Inbox { is_from_edge: true, ..Inbox::default() }.take(wire, |_| {});
         assert_eq!(from_edge(&written(&[Message::Edge(EdgeMessage::Discover(EdgeId(7)))], 0)), Ok(()));
-        assert_eq!(from_edge(&written(&[Message::Ping], 0)), Err(Malformed));
+        assert_eq!(from_edge(&written(&[Message::Ping(None)], 0)), Err(Malformed));
         assert_eq!(from_edge(&(1u64 << 30).to_le_bytes()), Err(Malformed));
     }
 

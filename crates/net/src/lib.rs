@@ -11,8 +11,8 @@
 //! loop {
 //!     net.receive(&mut events).await;
 //!     for event in events.drain(..) {
-//!         if let Event::Message(peer, Message::Ping) = event {
-//!             net.send(peer, &Message::Pong { map_version: 0 });
+//!         if let Event::Message(peer, Message::Ping(_)) = event {
+//!             net.send(peer, &Message::Pong { map_version: 0, time: None });
 //!         }
 //!     }
 //! }

@@ -86,7 +86,7 @@ async fn messages_keep_their_order_and_are_answered_on_the_same_connection() {
         let (mut one, address) = node(Config { encryption, ..config(ONE) }).await;
         let mut gateway = Net::new(Config { encryption, seeds: vec![address], ..config(GATEWAY) });
         let large = Message::Replication(vec![5; 20 << 20].into());
-        let sent: Vec<_> = (0..50_000).map(numbered).chain([large, Message::Ping]).collect();
+        let sent: Vec<_> = (0..50_000).map(numbered).chain([large, Message::Ping(None)]).collect();
         sent.iter().for_each(|message| gateway.send(Peer::Seed(0), message));
         let (got, _) = hear(sent.len(), &mut one, &mut gateway).await;
         assert!(got.into_iter().eq(sent.into_iter().map(|message| Event::Message(GATEWAY, message))));
@@ -104,7 +104,7 @@ async fn a_seed_is_reached_on_the_link_that_already_leads_to_its_address() {
     let (mut one, address) = node(config(ONE)).await;
     let mut gateway = dialler(Config { seeds: vec![address.clone()], ..config(GATEWAY) }, &address);
     for to in [ONE, Peer::Seed(0)] {
-        gateway.send(to, &Message::Ping);
+        gateway.send(to, &Message::Ping(None));
         hear(1, &mut one, &mut gateway).await;
     }
     assert_eq!(one.traffic().links, 1);
@@ -114,7 +114,7 @@ async fn a_seed_is_reached_on_the_link_that_already_leads_to_its_address() {
 async fn an_owner_that_is_too_busy_to_wait_still_hears_a_peer_with_much_to_say() {
     let (mut one, address) = node(config(ONE)).await;
     let mut gateway = dialler(config(GATEWAY), &address);
-    gateway.send(ONE, &Message::Ping);
+    gateway.send(ONE, &Message::Ping(None));
     hear(1, &mut one, &mut gateway).await;
     (0..40).for_each(|_| one.send(GATEWAY, &Message::Replication(vec![5; 1 << 20].into())));
     let (mut events, mut unexpected, deadline) = (Vec::new(), Vec::new(), Instant::now() + PATIENCE);
@@ -161,13 +161,13 @@ async fn each_kind_of_stranger_is_refused_unheard() {
     for (config, history, refusal) in strangers {
         let mut stranger = dialler(config, &address);
         stranger.set_history(HistoryId(history));
-        stranger.send(ONE, &Message::Ping);
+        stranger.send(ONE, &Message::Ping(None));
         assert_eq!(hear(1, &mut stranger, &mut one).await, (vec![Event::Refused(ONE, refusal)], vec![]));
     }
 
     let mut misled = Net::new(config(GATEWAY));
     misled.set_address(NodeId(2), &address);
-    misled.send(TWO, &Message::Ping);
+    misled.send(TWO, &Message::Ping(None));
     let refused = Event::Refused(TWO, Refusal::OtherNode(NodeId(1)));
     assert_eq!(hear(1, &mut misled, &mut one).await, (vec![refused], vec![]));
 }
@@ -187,16 +187,16 @@ async fn one_secret_in_common_is_enough_and_a_link_ends_when_its_secrets_are_rem
     let mut thief = dialler(holding(GATEWAY, &["guess", "old"]).0, &address);
     let mut two = dialler(holding(TWO, &["old", "a", "b", "new"]).0, &address);
     for (net, name) in [(&mut thief, GATEWAY), (&mut two, TWO)] {
-        net.send(ONE, &Message::Ping);
-        assert_eq!(hear(1, &mut one, net).await.0, [Event::Message(name, Message::Ping)]);
+        net.send(ONE, &Message::Ping(None));
+        assert_eq!(hear(1, &mut one, net).await.0, [Event::Message(name, Message::Ping(None))]);
     }
 
     secrets.lock().unwrap().pop();
     assert_eq!(hear(1, &mut thief, &mut one).await.0, [Event::Broken(ONE)]);
-    thief.send(ONE, &Message::Ping);
+    thief.send(ONE, &Message::Ping(None));
     assert_eq!(hear(1, &mut thief, &mut one).await.0, [Event::Refused(ONE, Refusal::Secret)]);
-    one.send(TWO, &Message::Ping);
-    assert_eq!(hear(1, &mut two, &mut one).await.0, [Event::Message(ONE, Message::Ping)]);
+    one.send(TWO, &Message::Ping(None));
+    assert_eq!(hear(1, &mut two, &mut one).await.0, [Event::Message(ONE, Message::Ping(None))]);
 }
 
 #[tokio::test]
@@ -219,7 +219,7 @@ async fn damaged_handshakes_are_closed_unheard() {
     let (mut one, address) = node(config(ONE)).await;
     let (relay, heard) = eavesdrop(address.clone()).await;
     let mut gateway = dialler(config(GATEWAY), &relay);
-    gateway.send(ONE, &Message::Ping);
+    gateway.send(ONE, &Message::Ping(None));
     hear(1, &mut one, &mut gateway).await;
     let valid = heard.lock().unwrap().clone();
     for (at, flip) in (0..valid.len()).flat_map(|at| [(at, 0x01), (at, 0x80), (at, 0x6c)]) {
@@ -250,7 +250,7 @@ async fn a_peer_that_falls_silent_is_given_up_and_one_that_only_listens_is_not()
     let (mut two, address_of_two) = node(config(TWO)).await;
     let mut gateway = dialler(config(GATEWAY), &address);
     gateway.set_address(NodeId(2), &address_of_two);
-    gateway.send(TWO, &Message::Ping);
+    gateway.send(TWO, &Message::Ping(None));
     hear(1, &mut two, &mut gateway).await;
     gateway.send(ONE, &numbered(1));
     hear(1, &mut one, &mut gateway).await;
@@ -270,9 +270,9 @@ async fn a_peer_that_falls_silent_is_given_up_and_one_that_only_listens_is_not()
 async fn an_idle_link_is_closed_without_a_word() {
     let (mut one, address) = node(config(ONE)).await;
     let mut gateway = dialler(config(GATEWAY), &address);
-    gateway.send(ONE, &Message::Ping);
+    gateway.send(ONE, &Message::Ping(None));
     hear(1, &mut one, &mut gateway).await;
-    one.send(GATEWAY, &Message::Ping);
+    one.send(GATEWAY, &Message::Ping(None));
     hear(1, &mut gateway, &mut one).await;
 
     tokio::time::pause();

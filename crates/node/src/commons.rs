@@ -13,6 +13,7 @@ use crate::peers::Peers;
 use crate::scheduler::{Scheduler, Work};
 use crate::search::Search;
 use crate::shared::Shared;
+use crate::time::Time;
 use crate::trust::Trust;
 use crate::wire::{Health, Item};
 use crate::writes::Writes;
@@ -81,13 +82,7 @@ pub struct Commons {
     pub now: Moment,
     pub wall: Timestamp,
     pub random: SmallRng,
-    jumps: zonedb_model::JumpWatch,
-    pub start: zonedb_model::StartWatch,
-    agreed: zonedb_model::AgreedTime,
-    /// How far `wall` is ahead by a jump, or a start, that is still in doubt.
-    pub lead_by_jump: std::time::Duration,
-    /// `Peers::clock_lead`, as of the last tick.
-    pub lead_over_peers: std::time::Duration,
+    pub time: Time,
     pub atlas: Atlas,
     /// The map's nodes, placements or game have changed since the node last looked.
     pub map_reshaped: bool,
@@ -131,17 +126,13 @@ impl Commons {
     pub fn new(config: Config, atlas: Atlas, now: Moment, wall: Timestamp) -> Self {
         Self {
             random: SmallRng::seed_from_u64(config.random_seed),
-            peers: Peers::new(config.id, now, wall),
+            peers: Peers::new(config.id, now),
             config,
             now,
             wall,
             atlas,
             map_reshaped: false,
-            jumps: zonedb_model::JumpWatch::new(now, wall),
-            start: Default::default(),
-            agreed: zonedb_model::AgreedTime::new(now, wall),
-            lead_by_jump: Default::default(),
-            lead_over_peers: Default::default(),
+            time: Time::new(now, wall),
             gateways: GatewayReports::new(now, wall),
             search: Search::default(),
             game: None,
@@ -166,95 +157,36 @@ impl Commons {
         }
     }
 
-    /// Whether most machines agree on a time that is far from that of `node`, which may be this one. A jump that this node
-    /// merely leaves out does not count.
-    pub fn has_wrong_clock(&self, node: NodeId) -> bool {
-        let time = (self.now, self.wall);
-        node == self.me() && self.agreed.is_overruled() && !self.jumps.believes(time)
-            || self.atlas.map().is_some_and(|map| self.peers.is_clock_outvoted(map, node, time))
-    }
-
-    /// Whether it should write nothing yet, because it may be about to learn that its clock is wrong.
-    pub fn is_time_undecided(&self) -> bool {
-        self.agreed.is_undecided() && self.map().nodes.len() > 1
-    }
-
-    /// Whether it must begin no transaction, because its clock has leapt and it cannot know the time yet.
+    /// Whether it may write by its wall clock.
     #[inline]
-    pub fn is_time_unknown(&self) -> bool {
-        self.agreed.is_unsure()
-    }
-
-    /// Whether other clocks leave no doubt of its own.
     pub fn is_time_confirmed(&self) -> bool {
-        !self.is_time_unknown() && !self.is_time_undecided()
+        self.time.confirmed().is_some()
     }
 
-    /// Takes a reading of the wall clock. The node goes by it unless the other nodes' clocks show it to be wrong.
-    pub fn set_wall(&mut self, reading: Timestamp) {
-        if self.agreed.notice_jump((self.now, reading)) {
-            self.peers.void_round_trips();
-            self.call_witnesses();
-        }
-        self.peers.date_readings(self.wall);
-        self.jumps.observe(self.now, reading);
-        self.jumps.accept_correction((self.now, reading), self.peers.readings());
-        let others = || Self::other_clocks(&self.peers, &self.atlas, self.config.id);
-        self.wall = self.agreed.read((self.now, reading), others);
-        let time = (self.now, self.wall);
-        self.lead_by_jump = self.jumps.lead(time).max(self.start.lead(time));
-        let badge = &mut self.peers.badge;
-        badge.time = Timestamp(self.wall.0.saturating_sub(self.lead_by_jump.as_micros() as u64));
-        (badge.wall, badge.is_confirmed) = (reading, self.agreed.is_own_confirmed());
-        badge.has_jumped = self.jumps.undisputed_time(self.now).is_none();
-    }
-
-    pub fn on_suspended(&mut self, span: Duration) {
-        self.peers.on_suspended(span);
-        self.jumps.on_suspended(span);
-        self.start.on_suspended(span);
-        if self.agreed.on_suspended(span) {
-            self.peers.drop_readings();
-            self.call_witnesses();
-        }
-    }
-
-    /// After its clock has leapt, keeps time with two other machines, beginning with that of the directory's writer. With
-    /// three replicas, its groups do that. It asks only nodes that hold replicas, since any other may be gone for good.
-    fn call_witnesses(&mut self) {
-        let Some(map) =
-            self.atlas.map().filter(|map| self.agreed.needs_witnesses() && map.world.replicas < 3)
-        else {
-            return;
-        };
-        let Some(me) = map.nodes.get(&self.me()) else { return };
-        let mut machines = vec![&me.machine];
-        let holders = map.groups().flat_map(|(_, placement)| placement.nodes());
-        let witnesses = self.writer_of(GroupId::DIRECTORY).into_iter().chain(holders).filter(|node| {
-            let member = map.nodes.get(node).filter(|it| !it.draining && !machines.contains(&&it.machine));
-            member.inspect(|member| machines.push(&member.machine)).is_some()
-        });
-        witnesses.take(2).for_each(|node| self.peers.keep_time_with(node));
-    }
-
-    /// Compares its time with the other nodes' clocks, at each tick.
-    pub fn review_time(&mut self) {
-        self.call_witnesses();
-        let others = Self::other_clocks(&self.peers, &self.atlas, self.me());
-        self.agreed.review(self.peers.badge.has_jumped, &others);
-        self.start.review((self.now, self.wall), self.peers.undoubted_times());
-        self.lead_over_peers = self.peers.clock_lead();
-    }
-
-    fn other_clocks(peers: &Peers, atlas: &Atlas, me: NodeId) -> Vec<Option<zonedb_model::PeerClock>> {
-        atlas.map().map_or_else(Vec::new, |map| peers.wall_clocks(map, me, None))
-    }
-
-    /// The wall clock is carried forward until the next poll reads it again.
+    /// The wall clock is carried forward until it is read again.
     pub fn set_time(&mut self, now: Moment) {
-        self.wall = self.wall + (now - self.now);
         self.now = now;
         self.peers.advance_clock(now);
+        self.with_time(|time| time.advance(now));
+    }
+
+    /// Gives `time` an input, and keeps the wall clock and the headers in step with it.
+    #[inline]
+    pub fn with_time<T>(&mut self, input: impl FnOnce(&mut Time) -> T) -> T {
+        let result = input(&mut self.time);
+        self.peers.badge.time = self.time.signal();
+        self.wall = self.peers.badge.time.wall;
+        result
+    }
+
+    /// At every tick.
+    pub fn review_time(&mut self) {
+        if let Some(map) = self.atlas.map() {
+            self.time.tick(map, self.config.id, &self.config.machine, self.trust.waived());
+            self.trust.confirmed_time = self.time.confirmed().or(self.trust.confirmed_time);
+            self.peers.badge.time = self.time.signal();
+            self.time.witnesses().for_each(|node| self.peers.keep_time_with(node));
+        }
     }
 
     pub fn me(&self) -> NodeId {
@@ -287,7 +219,10 @@ impl Commons {
             MapUpdate::Whole(_) => true,
             MapUpdate::Deltas(deltas) => deltas.iter().flat_map(|delta| &delta.edits).any(reshapes),
         };
-        self.map_reshaped |= self.atlas.update(update) && reshaped;
+        if self.atlas.update(update) && reshaped {
+            self.map_reshaped = true;
+            self.time.on_map_reshaped();
+        }
     }
 
     /// The best guess at a group's writer.

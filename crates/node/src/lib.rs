@@ -35,6 +35,7 @@ mod scheduler;
 mod search;
 mod shared;
 mod stamp_clock;
+mod time;
 pub mod trust;
 pub mod wire;
 mod writes;

@@ -13,12 +13,10 @@
 
 use crate::api::Effect;
 use crate::stamp_clock::{Reading, StampClock};
-use crate::wire::{Header, Health, Item, Versions};
-use std::collections::BTreeMap;
+use crate::wire::{ClockSignal, Header, Health, Item, Versions};
 use std::time::Duration;
 use zonedb_model::fencing::Incarnation;
-use zonedb_model::map::Map;
-use zonedb_model::{FastMap, HistoryId, Message, Moment, NodeId, Peer, PeerClock, Stamp, codec, rare};
+use zonedb_model::{FastMap, HistoryId, Message, Moment, NodeId, Peer, Stamp, codec, rare};
 
 /// A peer that was sent nothing for this long is sent a heartbeat at the next tick.
 const QUIET_MAX: Duration = Duration::from_millis(10);
@@ -36,9 +34,6 @@ const GRACE_LASTS: Duration = Duration::from_secs(30);
 const GAP_MAX: Duration = Duration::from_millis(75);
 /// Replicas say whom they share with about once a second.
 const SHARED_FOR: Duration = Duration::from_secs(3);
-/// A reading of a peer's wall clock is dropped unless it is known to be younger than this. One that was held up, by the
-/// network or by a pause of either node, makes that clock seem slow.
-const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 /// A packet is sent once it is this large.
 const PACKET_BYTES: usize = 256 << 10;
 
@@ -62,12 +57,7 @@ struct Link {
     incarnation: Incarnation,
     /// The answer to those in its last header.
     versions: Versions,
-    /// How far its wall clock was behind this node's in its last header.
-    lag: Option<Duration>,
-    /// When that header came, and its `time`.
-    time: Option<(Moment, zonedb_model::Timestamp)>,
-    /// The last reading of its wall clock that came within [`ROUND_TRIP_MAX`].
-    wall: Option<PeerClock>,
+    is_time_confirmed: bool,
     echo: u32,
     grace: Duration,
     grace_until: Moment,
@@ -78,11 +68,7 @@ struct Link {
 /// What this node says of itself in every header.
 #[derive(Clone, Copy, Default)]
 pub struct Badge {
-    pub time: zonedb_model::Timestamp,
-    pub wall: zonedb_model::Timestamp,
-    pub has_jumped: bool,
-    pub is_confirmed: bool,
-    pub sent: u32,
+    pub time: ClockSignal,
     pub history: HistoryId,
     pub incarnation: Incarnation,
     pub map_version: u64,
@@ -96,10 +82,6 @@ pub struct Peers {
     pub clock: StampClock,
     links: FastMap<NodeId, Link>,
     urgent: Vec<NodeId>,
-    /// The headers that have come since the node last read its clocks.
-    undated: Vec<(NodeId, Header)>,
-    /// What `Header::sent` counts from. It differs from one start to the next, so that no old echo passes for a new one.
-    origin: u32,
     /// A clock that stands still while this node does.
     waking: Moment,
     last_input: Moment,
@@ -109,61 +91,15 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(me: NodeId, now: Moment, wall: zonedb_model::Timestamp) -> Self {
-        let (links, urgent, undated, clock, changed) = Default::default();
-        let (waking, origin) = (Moment(0) + SHARED_FOR, (wall.0.wrapping_sub(now.0) / 1000) as u32);
-        let badge = Badge { time: wall, wall, sent: (wall.0 / 1000) as u32, ..Badge::default() };
-        Self {
-            me,
-            badge,
-            clock,
-            links,
-            urgent,
-            undated,
-            origin,
-            waking,
-            last_input: now,
-            judge_at: waking,
-            changed,
-        }
+    pub fn new(me: NodeId, now: Moment) -> Self {
+        let (badge, links, urgent, clock, changed) = Default::default();
+        let waking = Moment(0) + SHARED_FOR;
+        Self { me, badge, clock, links, urgent, waking, last_input: now, judge_at: waking, changed }
     }
 
     pub fn advance_clock(&mut self, now: Moment) {
         self.waking = self.waking + (now - self.last_input).min(GAP_MAX);
         self.last_input = now;
-        self.badge.sent = self.origin.wrapping_add((now.0 / 1000) as u32);
-    }
-
-    /// Takes up the peers' readings that have come. The node must have read both its clocks since they did.
-    pub fn date_readings(&mut self, time: zonedb_model::Timestamp) {
-        for (from, Header { wall, is_confirmed, has_jumped, sent, echo, .. }) in self.undated.drain(..) {
-            let Some(link) = self.links.get_mut(&from) else { continue };
-            link.echo = sent;
-            let round_trip = Duration::from_millis(self.badge.sent.wrapping_sub(echo).into());
-            if round_trip < ROUND_TRIP_MAX {
-                let wall = zonedb_model::allow_for_delay(wall, round_trip, time);
-                link.wall = Some(PeerClock { reading: (self.last_input, wall), is_confirmed, has_jumped });
-            }
-        }
-    }
-
-    /// The steady clock has stood still for `span`. That counts towards the age of each reading, and of each round trip.
-    pub fn on_suspended(&mut self, span: Duration) {
-        self.origin = self.origin.wrapping_add(span.as_millis() as u32);
-        for link in self.links.values_mut() {
-            link.time = link.time.map(|(then, time)| (then, time + span));
-            link.wall.iter_mut().for_each(|clock| clock.reading.1 = clock.reading.1 + span);
-        }
-    }
-
-    /// This node may have stood still unawares, so no packet that is on its way has a reading that is known to be recent.
-    pub fn void_round_trips(&mut self) {
-        self.origin = self.origin.wrapping_add(ROUND_TRIP_MAX.as_millis() as u32);
-        self.advance_clock(self.last_input);
-    }
-
-    pub fn drop_readings(&mut self) {
-        self.links.values_mut().for_each(|link| link.wall = None);
     }
 
     /// Watches `node` for a while. One that was not watched until now is given time to answer.
@@ -198,11 +134,12 @@ impl Peers {
             link.grace = Duration::ZERO;
         }
         link.mutual = link.mutual.max(Moment(now.0.saturating_sub(header.silence.as_micros() as u64)));
-        (link.time, link.lag) = (Some((self.last_input, header.time)), Some(self.badge.time - header.time));
-        self.undated.push((from, *header));
+        link.echo = header.time.sent;
+        let is_confirmed = header.time.is_confirmed;
+        self.changed |= std::mem::replace(&mut link.is_time_confirmed, is_confirmed) != is_confirmed;
         (link.health, link.versions) = (header.health, answer);
         self.changed |= std::mem::replace(&mut link.is_blocked, header.is_blocked) != header.is_blocked;
-        if header.health != Health::Well {
+        if header.health != Health::Well || !is_confirmed {
             link.unfit_at = now;
         }
         if header.shares {
@@ -220,60 +157,9 @@ impl Peers {
         }
     }
 
-    /// How far this node's wall clock is ahead of at least half of the clocks that it hears, its own included.
-    pub fn clock_lead(&self) -> Duration {
-        let mut lags: Vec<_> =
-            self.links.values().filter_map(|link| link.lag).chain([Duration::ZERO]).collect();
-        lags.sort_unstable();
-        lags[lags.len() / 2]
-    }
-
-    /// The latest reading from each machine that it is in touch with, or `None` for one that it has not heard. It leaves out
-    /// the machine of `judged`. A machine's nodes share its clock, so they have one vote, and none on each other.
-    pub fn wall_clocks(&self, map: &Map, judged: NodeId, own: Option<PeerClock>) -> Vec<Option<PeerClock>> {
-        let machine = |node| map.nodes.get(&node).map(|member| member.machine.as_str());
-        let mut latest = BTreeMap::<_, Option<PeerClock>>::new();
-        let voters = self.links.iter().filter(|(_, link)| self.has_vote(link));
-        for (node, clock) in voters.map(|(node, link)| (*node, link.wall)).chain([(self.me, own)]) {
-            let Some(name) = machine(node) else { continue };
-            let slot = latest.entry(name).or_default();
-            if clock.map(|it| it.reading) > slot.map(|it| it.reading) {
-                *slot = clock;
-            }
-        }
-        latest
-            .into_iter()
-            .filter(|(name, _)| Some(*name) != machine(judged))
-            .map(|(_, clock)| clock)
-            .collect()
-    }
-
-    /// Whether the node at the other end counts towards a majority of clocks. One that is only sent an item now and then, such
-    /// as a neighbouring zone's, counts only with a reading. It may be down, and would then upset every vote.
-    fn has_vote(&self, link: &Link) -> bool {
-        link.wall.is_some()
-            || link.shared_until.max(link.keeps_time_until).max(link.expects_until) > self.waking
-    }
-
-    /// The time of each node that it has heard, less any jump ahead which that node doubts.
-    pub fn undoubted_times(&self) -> impl Iterator<Item = (Moment, zonedb_model::Timestamp)> {
-        self.links.values().filter_map(|link| link.time)
-    }
-
-    /// The last reading of each wall clock that it has heard, or `None` for one that had jumped.
-    pub fn readings(&self) -> impl Iterator<Item = Option<(Moment, zonedb_model::Timestamp)>> {
-        self.links.values().filter(|link| link.lag.is_some()).map(|link| link.reading())
-    }
-
-    /// Whether most machines' clocks agree on another time than that of `node`, given this node's own reading. A node that is
-    /// down counts by its last reading, or else one absence among three nodes would leave a wrong clock uncontradicted.
-    pub fn is_clock_outvoted(&self, map: &Map, node: NodeId, own: (Moment, zonedb_model::Timestamp)) -> bool {
-        let judged = if node == self.me { Some(own) } else { self.links.get(&node).and_then(Link::reading) };
-        let clock = PeerClock { reading: own, is_confirmed: false, has_jumped: false };
-        let heard = self.wall_clocks(map, node, Some(clock)).into_iter().flatten();
-        let others: Vec<_> = heard.map(|clock| (!clock.has_jumped).then_some(clock.reading)).collect();
-        // The readings are compared as of now, so that none of them lies in the future.
-        judged.is_some_and(|(then, wall)| zonedb_model::is_outvoted((own.0, wall + (own.0 - then)), &others))
+    /// Whether `node` has said that it may write by its clock.
+    pub fn is_time_confirmed(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.is_time_confirmed)
     }
 
     /// A node that is not watched counts as up.
@@ -386,11 +272,6 @@ impl Peers {
 }
 
 impl Link {
-    /// When its last header came and what its wall clock read, unless that had jumped.
-    fn reading(&self) -> Option<(Moment, zonedb_model::Timestamp)> {
-        self.wall.filter(|clock| !clock.has_jumped).map(|clock| clock.reading)
-    }
-
     fn hear(&mut self, now: Moment) {
         let silence = now - self.unheard_since();
         if self.silent && (SILENT_AFTER..FALSE_ALARM_MAX).contains(&silence) {
@@ -427,27 +308,12 @@ impl Link {
     }
 
     fn send(&mut self, to: NodeId, badge: Badge, now: Moment, clock: Option<Reading>) -> Effect {
-        let Badge {
-            time,
-            wall,
-            has_jumped,
-            is_confirmed,
-            sent,
-            history,
-            incarnation,
-            map_version,
-            health,
-            is_blocked,
-        } = badge;
+        let Badge { time, history, incarnation, map_version, health, is_blocked } = badge;
         let mut packet = std::mem::take(&mut self.packet);
         packet.resize(packet.len().max(Header::BYTES), 0);
         let (silence, shares) = (now - self.heard, self.shared_until.max(self.keeps_time_until) > now);
         Header {
             time,
-            wall,
-            has_jumped,
-            is_confirmed,
-            sent,
             echo: self.echo,
             history,
             incarnation,

@@ -91,6 +91,10 @@ impl Trust {
         self.waived.contains(&node)
     }
 
+    pub fn waived(&self) -> &BTreeSet<NodeId> {
+        &self.waived
+    }
+
     pub fn waive(&mut self, nodes: &[NodeId]) {
         self.waived.extend(nodes);
     }

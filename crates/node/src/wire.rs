@@ -7,6 +7,7 @@ use crate::disk::GroupId;
 use crate::log::{Base, EntryId};
 use crate::members::Members;
 pub use crate::stamp_clock::Reading;
+pub use crate::time::ClockSignal;
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -40,17 +41,8 @@ pub struct Header {
     pub incarnation: Incarnation,
     pub versions: Versions,
     pub map_version: u64,
-    /// The time that the sender goes by, less any jump ahead that it doubts.
-    pub time: zonedb_model::Timestamp,
-    /// What the sender's wall clock reads, whether or not the sender goes by it.
-    pub wall: zonedb_model::Timestamp,
-    /// That clock has jumped, so it is no witness against one that has not.
-    pub has_jumped: bool,
-    /// The sender goes by that clock, and other clocks have confirmed it.
-    pub is_confirmed: bool,
-    /// When it was sent, in milliseconds by a steady clock that only the sender can interpret.
-    pub sent: u32,
-    /// The last `sent` that the sender had from the receiver before it read `wall`. So that reading is no older than this.
+    pub time: ClockSignal,
+    /// The last `ClockSignal::sent` that the sender had from the receiver. So `time` is no older than that.
     pub echo: u32,
     /// How long the sender has not heard from the receiver. It is how a one-way cut is seen from both ends.
     pub silence: Duration,
@@ -65,7 +57,7 @@ pub struct Header {
 
 impl Header {
     /// It has a fixed size, so that it can be filled in after the items.
-    pub const BYTES: usize = 80 + Versions::BYTES;
+    pub const BYTES: usize = 72 + Versions::BYTES;
 
     pub fn write(&self, mut out: &mut [u8]) {
         out.put_u64_le(self.history.0);
@@ -77,19 +69,19 @@ impl Header {
         out.put_u64_le(self.map_version);
         out.put_u64_le(self.clock.map_or(0, |it| it.timeline.0));
         out.put_u64_le(self.clock.map_or(0, |it| it.stamp.0));
-        out.put_u64_le(self.time.0);
-        out.put_u64_le(self.wall.0);
-        out.put_u32_le(self.sent);
+        out.put_u64_le(self.time.wall.0);
+        out.put_u32_le(self.time.sent);
         out.put_u32_le(self.echo);
         out.put_u16_le(self.silence.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u8(self.health as u8);
-        let of_clock = u8::from(self.has_jumped) << 2 | u8::from(self.is_confirmed) << 3;
+        let of_clock = u8::from(self.time.has_stepped) << 2 | u8::from(self.time.is_confirmed) << 3;
         out.put_u8(u8::from(self.shares) | u8::from(self.is_blocked) << 1 | of_clock);
     }
 
     /// Returns the items too.
     pub fn read(packet: &[u8]) -> Result<(Self, &[u8]), Malformed> {
         let (mut head, items) = packet.split_at_checked(Self::BYTES).ok_or(Malformed)?;
+        let flags = head[Self::BYTES - 1];
         let healths = [Health::Well, Health::Busy, Health::Unwell, Health::Gone];
         let header = Self {
             history: HistoryId(head.get_u64_le()),
@@ -103,16 +95,17 @@ impl Header {
             map_version: head.get_u64_le(),
             clock: Some(Reading { timeline: TimelineId(head.get_u64_le()), stamp: Stamp(head.get_u64_le()) })
                 .filter(|it| it.timeline != TimelineId::NONE),
-            time: zonedb_model::Timestamp(head.get_u64_le()),
-            wall: zonedb_model::Timestamp(head.get_u64_le()),
-            sent: head.get_u32_le(),
+            time: ClockSignal {
+                wall: zonedb_model::Timestamp(head.get_u64_le()),
+                sent: head.get_u32_le(),
+                has_stepped: flags & 4 != 0,
+                is_confirmed: flags & 8 != 0,
+            },
             echo: head.get_u32_le(),
             silence: Duration::from_millis(head.get_u16_le().into()),
             health: *healths.get(usize::from(head.get_u8())).ok_or(Malformed)?,
-            shares: head[0] & 1 != 0,
-            is_blocked: head[0] & 2 != 0,
-            has_jumped: head[0] & 4 != 0,
-            is_confirmed: head[0] & 8 != 0,
+            shares: flags & 1 != 0,
+            is_blocked: flags & 2 != 0,
         };
         Ok((header, items))
     }

@@ -63,7 +63,7 @@ impl Hub {
         };
         for round in 0.. {
             for to in self.informants(round) {
-                _ = self.outgoing.send(Outgoing { to, message: Message::Ping, answer: None }).await;
+                _ = self.outgoing.send(Outgoing { to, message: Message::Ping(None), answer: None }).await;
             }
             let is_latest = |known: &Known| known.map.as_ref().is_some_and(|map| map.version >= known.latest);
             _ = timeout(4 * RETRY_AFTER, known.wait_for(|known| is_fresh(known) && is_latest(known))).await;
@@ -181,7 +181,7 @@ impl Task {
         let ticket = match message {
             Message::Reply(ref reply) => reply.ticket,
             Message::Response { ticket, .. } => ticket,
-            Message::Pong { map_version } => {
+            Message::Pong { map_version, .. } => {
                 let have = self.map.as_ref().map_or(0, |map| map.version);
                 if map_version > have {
                     self.net.send(from, &Message::MapWanted { have });

@@ -3,6 +3,7 @@
 //! An [`Operator`] talks to nodes directly, with the admin token. Whatever it sends may safely be sent again, so it
 //! rides out failovers. Only what changes the map needs the directory.
 
+mod clocks;
 mod error;
 mod hub;
 mod keys;
@@ -15,6 +16,7 @@ mod status;
 mod tail;
 mod writers;
 
+pub use clocks::Acceptance;
 pub use error::{Error, Result};
 pub use load_job::{CheckedLoad, ParsedRow};
 pub use shared::Shared;

@@ -156,10 +156,16 @@ impl Status {
         self.unreadiness().or_else(|| self.wrong_clock())
     }
 
-    /// Names a node that has replicas and a wrong clock. The cluster is ready all the same, and waiting does not help.
+    /// Names a node that has replicas and may not write by its clock. The cluster is ready all the same if that node is no
+    /// group's writer, and waiting need not help.
     pub fn wrong_clock(&self) -> Option<String> {
-        let id = self.reports.values().find(|it| it.has_wrong_clock && !it.replicas.is_empty())?.id;
-        Some(format!("node {id}'s clock is over ten seconds from that of most other nodes"))
+        self.clock_doubt_among(|_| true)
+    }
+
+    /// Says why a node may not write, of those with a replica that `matters`.
+    fn clock_doubt_among(&self, matters: impl Fn(&ReplicaReport) -> bool) -> Option<String> {
+        let mut reports = self.reports.values().filter(|it| it.replicas.iter().any(&matters));
+        reports.find_map(|it| Some(format!("node {} {}", it.id, it.clock_doubt.as_ref()?)))
     }
 
     /// The first reason why the cluster is not as its map says, if there is one.
@@ -188,7 +194,9 @@ impl Status {
             _ => None,
         };
         let stall = |(group, _)| Some(format!("{group} {}", self.stall(group)?));
-        let stalled = self.wait_for_clock().or_else(|| self.map.groups().find_map(stall));
+        let unconfirmed = self.clock_doubt_among(|replica| replica.role == Role::Writer);
+        let stalled =
+            unconfirmed.or_else(|| self.wait_for_clock()).or_else(|| self.map.groups().find_map(stall));
         stalled.or_else(|| self.reports.values().find_map(node_trouble)).or_else(|| self.group_trouble())
     }
 
@@ -340,14 +348,22 @@ mod tests {
 
     /// Bug backup-931.
     #[test]
-    fn a_wrong_clock_is_trouble_on_a_node_with_replicas_but_leaves_the_cluster_ready() {
-        let mut status = one_node(|it| it.has_wrong_clock = true);
+    fn a_wrong_clock_is_trouble_on_a_node_with_replicas_but_leaves_the_cluster_ready_unless_it_writes() {
+        let doubt = zonedb_model::clocks::ClockDoubt::Stepped { time: Default::default() };
+        let (id, clock_doubt) = (NodeId(2), Some(Box::new(doubt)));
+        let status = one_node(|it| it.clock_doubt.clone_from(&clock_doubt));
+        assert!(status.unreadiness().is_some_and(|why| why.contains("accept-time")));
+
+        let mut status = one_node(|_| {});
+        let mut replicas = status.reports[&NodeId(1)].replicas.clone();
+        replicas.iter_mut().for_each(|replica| replica.role = Role::Follower);
+        let empty =
+            NodeReport { id, clock_doubt, game_version: status.map.game_version, ..NodeReport::default() };
+        status.reports.insert(id, NodeReport { replicas, ..empty.clone() });
         assert_eq!(status.unreadiness(), None);
         assert!(status.trouble().is_some_and(|why| why.contains("clock")));
 
-        status = one_node(|_| {});
-        let id = NodeId(2);
-        status.reports.insert(id, NodeReport { id, has_wrong_clock: true, ..NodeReport::default() });
+        status.reports.insert(id, empty);
         assert_eq!(status.trouble(), None);
     }
 }

@@ -1,9 +1,8 @@
 //! How old is old enough to forget, by a wall clock that may jump.
 //!
-//! A clock that was hours ahead for a moment must not make a writer forget calls that were born just now, or by
-//! that same wrong clock: their rows would then answer `Unknown` until the true time caught up. Nor must a clock
-//! that stays ahead, so the births of calls, which come from the gateways' clocks, have to agree that time has passed.
-//! A gateway on the same machine agrees with any clock, so time that the node has seen its clock jump over does not count.
+//! A writer's clock is confirmed, but an operator may have accepted a wrong one. A clock that was hours ahead for a moment
+//! must not make a writer forget calls that were born just now, or by that same wrong clock: their rows would then answer
+//! `Unknown` until the true time caught up. So the births of calls have to agree that time has passed.
 
 use std::time::Duration;
 use zonedb_model::Timestamp;
@@ -13,8 +12,6 @@ const LONGEST_STEP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Age {
-    /// How far the wall clock has jumped ahead, or is ahead of the other nodes'.
-    pub lead: Duration,
     last_reading: Option<Timestamp>,
     /// How long the present period has lasted, and the lowest reading in it.
     period: (Duration, Timestamp),
@@ -28,7 +25,6 @@ pub struct Age {
 impl Age {
     #[inline]
     pub fn observe(&mut self, wall: Timestamp, period: Duration) {
-        let wall = self.without_jump(wall);
         let Some(last) = self.last_reading.replace(wall) else {
             return (self.period.1, self.birth_before_period) = (wall, self.latest_birth);
         };
@@ -37,12 +33,6 @@ impl Age {
             self.long_ago = self.period.1.min(self.birth_before_period + Duration::from_micros(1));
             (self.period, self.birth_before_period) = ((Duration::ZERO, wall), self.latest_birth);
         }
-    }
-
-    /// What the wall clock would read if it had not jumped ahead.
-    #[inline]
-    pub fn without_jump(&self, wall: Timestamp) -> Timestamp {
-        Timestamp(wall.0.saturating_sub(self.lead.as_micros() as u64))
     }
 
     /// A call with this birth has run here, or on a row that has come here.

@@ -119,7 +119,7 @@ impl Transaction<'_> {
 
     /// Takes the sessions that were born far ahead out of a row's record, if there is room to send them along.
     fn take_misdated(&mut self, row: RowId) -> Vec<Session> {
-        let limit = self.writer.age.without_jump(self.wall) + MISDATED_BEYOND;
+        let limit = self.wall + MISDATED_BEYOND;
         let room = self.writer.limits.carried_call_bytes.saturating_add(MISDATED_BYTES);
         let misdated =
             self.state.books.calls[&row].born_after(limit, room.saturating_sub(self.carried_call_bytes));

@@ -173,12 +173,6 @@ impl Shard {
         books.key_history = books.key_history.inherited(books.minted, cluster);
     }
 
-    /// Tells a writer how far its wall clock seems to be ahead. Call it before each input.
-    #[inline]
-    pub fn doubt_clock(&mut self, lead: std::time::Duration) {
-        self.writer.iter_mut().for_each(|writer| writer.age.lead = lead);
-    }
-
     pub fn dead_letter_count(&self) -> usize {
         self.state.books.dead_letters.len()
     }

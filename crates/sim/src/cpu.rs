@@ -78,9 +78,10 @@ impl Sim {
             has_sent: false,
         };
         driver.requests_charged = driver.parts().1.requests_run();
-        let began = driver.now();
+        let (began, wall) = (driver.now(), driver.wall());
         driver.sim.spend(host, SERVER_MESSAGE_MICROS * inbox.len() as u64);
         let (node, load) = driver.parts();
+        node.read_clocks(began, wall);
         inbox.drain(..).for_each(|(from, message)| load.receive(node, began, from, message));
         let next = load::turn(&mut driver);
         let ended = driver.now();

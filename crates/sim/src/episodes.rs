@@ -96,9 +96,7 @@ impl Sim {
             What::Crash { hosts: self.gateway_hosts(), silently: false },
             millis(2_000),
         );
-        for node in 0..self.nodes.len() {
-            let jump = What::SetClock(Host::Node(node), JUMP.as_micros() as i64);
-            self.schedule(leaving + millis(1_500), jump, Duration::ZERO);
-        }
+        let jump = What::SetClocks((0..self.nodes.len()).collect(), JUMP.as_micros() as i64);
+        self.schedule(leaving + millis(1_500), jump, Duration::ZERO);
     }
 }

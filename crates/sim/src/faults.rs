@@ -1,6 +1,7 @@
 //! Which fault strikes next, whom, and for how long. `strikes` carries them out.
 
 use crate::agenda::{Event, Host};
+use crate::clocks::Stillness;
 use crate::dice::millis;
 use crate::disk::Harm;
 use crate::game::Edition;
@@ -152,7 +153,10 @@ pub enum What {
     LoseReports,
     /// The node is sent no entries, but still answers inquiries and votes.
     Lag(usize),
-    SetClock(Host, i64),
+    /// These nodes' wall clocks are so many microseconds ahead from now on.
+    SetClocks(Vec<usize>, i64),
+    /// These nodes' machines are paused or suspended.
+    StandStill(Vec<usize>, Stillness),
     Drain(usize),
     Publish,
     ClearDeadLetters(ShardId),
@@ -286,10 +290,7 @@ impl Sim {
                 straying: dice.pick(&[0.0, 0.02, 0.3]),
                 detour: dice.span(2, 4_000),
             }),
-            Kind::JumpClock => {
-                let error = self.scenario.clock_error.as_micros() as i64;
-                What::SetClock(host, dice.roll(-error..=error))
-            }
+            Kind::JumpClock => self.draw_clock_fault(node),
             Kind::Drain => What::Drain(node),
             Kind::RewriteLog => What::RewriteLog(node),
             Kind::Scrub => What::Scrub(node, shard),

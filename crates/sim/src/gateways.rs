@@ -113,11 +113,10 @@ impl Sim {
 
     fn take_gateway_news(&mut self, host: Host, thread: usize, now: Moment) {
         let server = self.server(host);
-        let (wall, drops) = (server.process.wall(self.now), self.now < server.drops_until);
+        let drops = self.now < server.drops_until;
         let it = self.thread(host, thread);
         let from_links = std::mem::take(&mut it.from_links);
         let GatewayThread { core, from_hub, .. } = it.gateway();
-        core.set_wall(now, wall);
         if drops {
             core.on_drops();
         }
@@ -197,8 +196,7 @@ impl turn::Driver for Driver<'_> {
                         self.sim.scenario.has_subjects.then_some(Claimant { fingerprint, second_key: None });
                     let admitted =
                         Admitted { caller, claimant, is_guest: false, credential: None, claims, edge };
-                    let wall = self.sim.server(self.host).process.wall(self.sim.now);
-                    self.core().on_connect(now, wall, id, admitted, *hello);
+                    self.core().on_connect(now, id, admitted, *hello);
                 }
                 input => self.core().on_edge_input(now, input),
             }

@@ -22,6 +22,7 @@ mod bot;
 mod bulk;
 mod campaign;
 mod clients;
+mod clocks;
 mod commits;
 mod continuity;
 mod cpu;

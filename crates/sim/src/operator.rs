@@ -16,7 +16,7 @@ use zonedb_model::request::{Answer, Ask, Decline, Load, NewRow, Outcome, Reply, 
 use zonedb_model::shared::Upload;
 use zonedb_model::{Cells, HistoryId, Key, Message, Peer, RowId, ShardId, Value};
 
-const OPERATOR: Peer = Peer::Operator(1);
+pub const OPERATOR: Peer = Peer::Operator(1);
 
 #[derive(Clone)]
 pub enum Task {

@@ -21,9 +21,6 @@ const HEALING_LIMIT: Duration = Duration::from_secs(28);
 /// By then the operator has concluded that a destroyed machine will not come back.
 const OVERRIDE_AFTER: Duration = Duration::from_secs(3);
 
-/// Clocks that are further off than this are set right when the faults end. The rest stay wrong.
-const LASTING_CLOCK_ERROR: Duration = Duration::from_secs(10);
-
 impl Sim {
     pub fn advance_phase(&mut self) {
         match self.phase {
@@ -72,8 +69,8 @@ impl Sim {
         trace!(self, "the storm is over");
         self.phase = Phase::Healed { since: self.now };
         self.nodes.iter_mut().for_each(|node| node.doomed = None);
-        if self.scenario.clock_error > LASTING_CLOCK_ERROR {
-            self.servers().into_iter().for_each(|host| self.process(host).skew_micros = 0);
+        self.correct_clocks();
+        if self.scenario.has_wrong_clocks() {
             // A client reads the time from a gateway when it connects.
             for index in 0..self.clients.len() {
                 self.befall(index, Mishap::Away, self.now);
@@ -119,6 +116,7 @@ impl Sim {
 
     /// The simulator's own checks of the logs, which need no rest. The checker judges every run, however it ends.
     fn check_safety(&self) -> Result<(), String> {
+        self.check_times()?;
         self.check_arrivals()?;
         self.check_absences()?;
         self.check_appraisals()

@@ -6,6 +6,7 @@
 use crate::agenda::Host;
 use crate::bot::Deed;
 use crate::bulk::Bulk;
+use crate::clocks::{ClockModel, TIME_ERROR_MAX};
 use crate::cpu::Cpu;
 use crate::dice::{Dice, millis};
 use crate::edge_faults::EdgeKind;
@@ -61,6 +62,8 @@ pub enum Focus {
     Leases,
     /// One fault lasts for over ten minutes, which is longer than any timeout in the servers. No seed draws this.
     LongOutage,
+    /// Clocks step, and machines are paused and suspended, within the fault model of timers. No seed draws this.
+    Clocks,
 }
 
 #[derive(Clone, Debug)]
@@ -85,8 +88,9 @@ pub struct Scenario {
     pub cpu: Cpu,
     pub latency: Duration,
     pub sync_time: Duration,
-    /// How far a server's wall clock may be set off.
+    /// How far a transaction's time may be from the true one.
     pub clock_error: Duration,
+    pub clock_model: ClockModel,
 
     pub clients: usize,
     /// The last so many clients sign in as the first client's player.
@@ -148,6 +152,7 @@ impl Scenario {
             Some(Focus::Publishes) => Edition::Evolving(dice.roll(0..SEQUENCES)),
             Some(Focus::Growth) => Edition::Evolving(GROWING),
             Some(Focus::Ticks) => Edition::Ticking,
+            Some(Focus::Clocks) if dice.chance(0.4) => Edition::Ticking,
             Some(Focus::Owners) => Edition::Hoarding,
             Some(Focus::Kicks | Focus::TimedKicks | Focus::LostKicks | Focus::LongKicks) => Edition::Guarded,
             Some(Focus::Shared | Focus::StaleCopies | Focus::SharedOutage | Focus::LoneSharedOutage) => {
@@ -212,6 +217,7 @@ impl Scenario {
             latency,
             sync_time: Duration::from_micros(dice.pick(&[300, 1_500, 8_000, 25_000])),
             clock_error,
+            clock_model: ClockModel::None,
             clients,
             extra_sessions: 0,
             bulk: None,
@@ -275,6 +281,7 @@ impl Scenario {
                 }
             }
             Focus::Leases => return self.into_episode(Episode::draw(dice)),
+            Focus::Clocks => return self.into_clock_faults(dice),
             Focus::LongOutage => return self.into_long_outage(),
             Focus::Backup => self.faults.push((Kind::Publish, all_faults / 20 + 1)),
             Focus::Kicks => self.deeds.push((Deed::Expel, 1)),
@@ -358,6 +365,32 @@ impl Scenario {
             stormy_for,
             fault_gap: stormy_for / 3,
             edge_fault_gap: stormy_for / 2,
+            ..self
+        }
+    }
+
+    /// A third of the faults are of clocks. No machine is lost, since the jury that is left could be mostly wrong.
+    fn into_clock_faults(mut self, dice: &mut Dice) -> Self {
+        self.machines.truncate(self.founders);
+        let count = self.machines.iter().max().map_or(0, |last| last + 1);
+        let (clock_model, stormy_for) = (ClockModel::draw(dice, count), millis(40_000));
+        self.faults.retain(|(kind, _)| {
+            let is_barred =
+                clock_model == ClockModel::Majority && (kind.may_restart_a_node() || *kind == Kind::Vanish);
+            !is_barred && !matches!(kind, Kind::Destroy | Kind::Twin | Kind::JumpClock)
+        });
+        let others: u32 = self.faults.iter().map(|(_, weight)| weight).sum();
+        self.faults.push((Kind::JumpClock, others / 2 + 1));
+        Self {
+            clock_model,
+            clock_error: TIME_ERROR_MAX,
+            // A machine that keeps its replicas through a pause is soon handed its writers back.
+            repair_after: if dice.chance(0.7) { millis(20_000) } else { self.repair_after },
+            stormy_founding: Duration::ZERO,
+            deed_gap: self.deed_gap * 3,
+            stormy_for,
+            fault_gap: stormy_for / dice.roll(8..24),
+            edge_fault_gap: stormy_for / 3,
             ..self
         }
     }

@@ -5,6 +5,7 @@ use crate::agenda::{Agenda, Event, Host};
 use crate::auditor::Auditor;
 use crate::backup::{AGENT, SimBackup};
 use crate::clients::Client;
+use crate::clocks::{STILL_MAX, Stillness};
 use crate::dice::{Dice, millis};
 use crate::edges::LinkNews;
 use crate::network::Network;
@@ -82,6 +83,8 @@ pub struct Sim {
     /// The machine whose disks have lost something that has not yet been made good.
     pub harmed: Option<usize>,
     pub disaster: Option<crate::disasters::Disaster>,
+    /// Wrong clocks have been half of some jury, so nothing is promised of transactions' times.
+    pub has_left_clock_model: bool,
     pub outages: Outages,
     pub parting: Option<Parting>,
     pub absences: Absences,
@@ -110,6 +113,8 @@ pub struct Process {
     /// What its steady clock reads at `Moment(0)`.
     pub origin: u64,
     pub skew_micros: i64,
+    /// Its steady clock has stood still since then.
+    pub still: Option<(Moment, Stillness)>,
     /// Until then it is short of CPU, and each of its turns comes this much late.
     pub starved: (Moment, Duration),
     /// Until then all its work takes this many times as long.
@@ -122,11 +127,11 @@ pub struct Process {
 
 impl Process {
     pub fn steady(&self, now: Moment) -> Moment {
-        Moment(now.max(self.busy_until).0 + self.origin)
+        Moment(self.still.map_or(now.max(self.busy_until), |(since, _)| since).0 + self.origin)
     }
 
     pub fn wall(&self, now: Moment) -> Timestamp {
-        Timestamp((EPOCH.0 + now.0).saturating_add_signed(self.skew_micros))
+        Timestamp((EPOCH.0 + now.max(self.busy_until).0).saturating_add_signed(self.skew_micros))
     }
 
     /// The earliest moment at which it can begin a turn.
@@ -136,8 +141,8 @@ impl Process {
 
     pub fn start(&mut self, dice: &mut Dice) {
         self.life += 1;
-        self.busy_until = Moment(0);
-        (self.wake, self.origin) = (NEVER, dice.roll(0..1 << 36));
+        (self.busy_until, self.still) = (Moment(0), None);
+        (self.wake, self.origin) = (NEVER, STILL_MAX.as_micros() as u64 + dice.roll(0..1 << 36));
     }
 }
 
@@ -174,6 +179,7 @@ impl Sim {
             commits: Default::default(),
             harmed: None,
             disaster: None,
+            has_left_clock_model: false,
             outages: Outages::default(),
             parting: None,
             absences: Absences::default(),
@@ -245,6 +251,9 @@ impl Sim {
 
     fn resume(&mut self, host: Host, now: Moment) {
         let ended = self.process(host).pause.take_if(|(until, _)| *until <= now);
+        if ended.is_some() {
+            self.process(host).move_again(now);
+        }
         ended.into_iter().flat_map(|(_, backlog)| backlog).for_each(|event| self.handle(event));
     }
 
@@ -299,6 +308,7 @@ impl Sim {
                 self.audit();
                 self.look_after_backup();
                 self.look_after_harm();
+                self.look_after_clocks();
                 self.check_silences();
                 self.advance_phase();
             }

@@ -67,9 +67,8 @@ impl Sim {
             What::Weather(weather) => (self.network.weather, self.network.weather_until) = (weather, until),
             What::EdgeWeather(weather) => self.network.edge_weather = (until, weather),
             What::BreakLink(edge, gateway) => self.break_link(edge, gateway),
-            What::SetClock(host, skew) => {
-                has_struck = std::mem::replace(&mut self.process(host).skew_micros, skew) != skew
-            }
+            What::SetClocks(nodes, skew) => has_struck = self.set_clocks(&nodes, skew),
+            What::StandStill(nodes, stillness) => has_struck = self.stand_still(&nodes, stillness, until),
             What::HoldFeed(shard) => _ = self.network.feeds_held_until.insert(shard, until),
             What::HoldCopies(nodes) => {
                 self.network.copies_held_until.extend(nodes.into_iter().map(|node| (Host::Node(node), until)))

@@ -401,6 +401,24 @@ fn it_finds_an_old_report_that_sees_off_a_player_who_has_come_back() {
 }
 
 #[test]
+fn no_timer_fires_early_under_steps_pauses_and_suspensions() {
+    let summary = all_pass_with(Some(Focus::Clocks), &Vec::from_iter(1..=150));
+    for path in ["node: a juror's clock began to disagree", "node: a peer's confirmed time is far ahead"] {
+        assert!(!summary.never_reached().contains(&path), "{summary}");
+    }
+}
+
+#[test]
+fn it_finds_a_node_that_writes_by_a_clock_that_nobody_bears_out() {
+    is_found_with(Some(Focus::Clocks), Bug::ConfirmWithoutWitness, &["timers can fire early"]);
+}
+
+#[test]
+fn it_finds_a_paused_node_that_goes_by_old_readings() {
+    is_found_with(Some(Focus::Clocks), Bug::OverlookPauses, &["timers can fire early"]);
+}
+
+#[test]
 fn it_finds_a_jump_of_the_clock_that_sees_a_player_off_early() {
     is_found_with(Some(Focus::Leases), Bug::TimeSilenceByWallClock, &["had not been away"]);
 }

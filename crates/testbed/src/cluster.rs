@@ -105,7 +105,7 @@ impl Cluster {
         };
         let not_ours = |_| Error::new(ErrorCode::Unauthorized, "a test connects with world.connect()");
         match serde_json::from_str(&hello.credential).map_err(not_ours).and_then(self.setup.sign_in) {
-            Ok(admitted) => self.gateway.on_connect(self.now, self.wall(), id, admitted, *hello),
+            Ok(admitted) => self.gateway.on_connect(self.now, id, admitted, *hello),
             Err(error) => self.to_clients.push_back((id, ServerMessage::Goodbye(error))),
         }
     }
@@ -161,7 +161,6 @@ impl Cluster {
     /// Returns when the next turn is due.
     fn run_gateway(&mut self) -> Moment {
         use zonedb_gateway::Effect;
-        self.gateway.set_wall(self.now, self.wall());
         let mut due = self.gateway.poll(self.now);
         for effect in self.gateway.effects() {
             match effect {

@@ -85,6 +85,8 @@ enum Verb {
     Commands(operate::commands::Args),
     /// Move everything off a node, so that it can be taken away.
     Drain(operate::drain::Args),
+    /// Let a world go on after most of its clocks have stepped, a suspension, or over a day switched off.
+    AcceptTime(operate::accept_time::Args),
     /// Let restarted replicas go on without nodes that are gone for good. It loses no data.
     StopWaiting(operate::stop_waiting::Args),
     /// Say that a stopped node's folder is its latest, though it has been moved or copied.
@@ -116,6 +118,7 @@ impl Verb {
             Self::Commands(args) => operate::commands::run(args).await,
             Self::Drain(args) => operate::drain::run(args).await,
             Self::Adopt(args) => operate::adopt::run(&args),
+            Self::AcceptTime(args) => operate::accept_time::run(args).await,
             Self::StopWaiting(args) => operate::stop_waiting::run(args).await,
         }
     }

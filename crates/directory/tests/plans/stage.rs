@@ -137,7 +137,13 @@ impl Stage {
             trimmed: Box::default(),
             id,
             map_version: map.version,
-            has_wrong_clock: self.wrong_clocks.contains(&id),
+            clock_doubt: self.wrong_clocks.contains(&id).then(|| {
+                zonedb_model::clocks::ClockDoubt::Disputed {
+                    disagreeing: vec![("other".into(), 60)],
+                    unheard: Vec::new(),
+                }
+                .into()
+            }),
             disk: self.disks.get(&id).copied().unwrap_or_default(),
             ..Default::default()
         };

@@ -152,7 +152,7 @@ impl Connection {
         }
         self.calls.reserved -= 1;
         // The client goes by the time that it was welcomed with, or by a better one.
-        let wall = cx.wall.max(self.client_time(cx.now));
+        let wall = cx.time().max(self.client_time(cx.now));
         check_call(cx, services, (self.caller, self.access.claims(), limits), wall, call)
     }
 
@@ -161,12 +161,7 @@ impl Connection {
         match (finished.ask, finished.result) {
             (Ask::Call(call), result) => {
                 self.calls.unanswered_bytes -= call.args.view().bytes().len();
-                let is_unknown = matches!(result, Ok(request::Answer::Unknown));
                 self.end_call(cx, call.id, finished.began, result, finished.sent);
-                // A clock that has been put forward may be wrong itself. But this client may need it to be served at all.
-                if is_unknown && cx.wall > self.client_time(cx.now) {
-                    self.check_clock(cx.now, cx.wall)?;
-                }
             }
             (Ask::Await { call, .. }, result) => {
                 self.end_call(cx, call, finished.began, result, finished.sent)

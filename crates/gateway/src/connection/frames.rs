@@ -456,9 +456,7 @@ impl Connection {
         self.attest_if_due(cx);
         let (now, feeds) = (cx.now, &mut services.feeds);
         self.pace.next_upkeep = now + UPKEEP_EVERY;
-        cx.jumps
-            .and_then(|jumps| jumps.undisputed_time(now))
-            .map_or(Ok(()), |time| self.check_clock(now, time))?;
+        self.check_clock(now, cx.time())?;
         let grid = feeds.world().grid;
         feeds.work.add(
             Step::Lookup,

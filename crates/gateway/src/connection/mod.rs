@@ -85,13 +85,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(
-        cx: &Context,
-        ids: (ConnectionId, ClientId),
-        wall: Timestamp,
-        admitted: &Admitted,
-        hello: &Hello,
-    ) -> Self {
+    pub fn new(cx: &Context, ids: (ConnectionId, ClientId), admitted: &Admitted, hello: &Hello) -> Self {
         let (world, limits) = (&cx.map().world, cx.config.limits_of(admitted.is_guest));
         let is_this_history = hello.known.is_some_and(|known| known.history == cx.history());
         let trusted = |positions: &Frontier| {
@@ -124,7 +118,7 @@ impl Connection {
                 trusted(&hello.floors),
                 trusted(&hello.answered),
             ),
-            connected: (cx.now, wall),
+            connected: (cx.now, cx.time()),
             calls: calls::Calls::new(limits),
             pace: frames::Pace::new(cx.now),
             steering: steering::Steering::new(hello.redirected),

@@ -88,7 +88,7 @@ impl Hub {
             (Message::Request(request), _) => {
                 request.ticket = request.ticket * self.threads as u64 + thread as u64;
             }
-            (Message::Ping, Peer::Node(node)) if !self.link(node).pings.must_send(now, thread) => return,
+            (Message::Ping(_), Peer::Node(node)) if !self.link(node).pings.must_send(now, thread) => return,
             _ => {}
         }
         match (message, to) {

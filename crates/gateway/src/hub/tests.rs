@@ -129,7 +129,7 @@ fn one_ping_a_period_serves_all_threads_and_goes_on_when_its_sender_stops() {
     let mut pings_in = |periods: usize, threads: &[usize]| {
         for thread in (0..3).cycle().take(3 * periods) {
             rig.now = rig.now + Duration::from_millis(34);
-            threads.contains(&thread).then(|| rig.thread_sends(thread, Message::Ping));
+            threads.contains(&thread).then(|| rig.thread_sends(thread, Message::Ping(None)));
         }
         std::mem::take(&mut rig.sent).len()
     };

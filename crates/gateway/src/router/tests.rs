@@ -12,7 +12,7 @@ fn one_request() -> (Context, Router) {
     let mut cx = crate::testing::context();
     let (mut router, row) = (Router::new(cx.map().world.grid), RowId::new(TableId(0), Key(1)));
     cx.cluster.reach(cx.now, NodeId(1), &mut cx.effects);
-    cx.cluster.on_pong(cx.now, NodeId(1), 1, &mut cx.effects);
+    cx.cluster.on_pong(cx.now, NodeId(1), 1, None, &mut cx.effects);
     router.start(&mut cx, ClientId { slot: 0, serial: 1 }, row, Ask::Locate(row));
     (cx, router)
 }
@@ -138,7 +138,7 @@ fn a_request_whose_every_attempt_is_declined_is_refused_however_slow_the_node() 
                 if is_row_answering {
                     router.routes.values_mut().for_each(|route| route.answered = cx.now);
                 }
-                cx.cluster.on_pong(cx.now, NodeId(1), 1, &mut cx.effects);
+                cx.cluster.on_pong(cx.now, NodeId(1), 1, None, &mut cx.effects);
                 router.poll(&mut cx);
                 router.upkeep(&mut cx);
                 while let Some((_, ticket)) = replies.pop_front_if(|(due, _)| *due <= cx.now) {

@@ -146,7 +146,7 @@ impl Crowd {
         let end = self.rig.now + span;
         while self.rig.now < end {
             let (now, before) = (self.rig.now, self.rig.gateway.metrics().work_nanos);
-            self.rig.hear(Message::Pong { map_version: 1 });
+            self.rig.pong();
             self.make_calls();
             let due = self.rig.gateway.poll(now);
             self.carry_out();

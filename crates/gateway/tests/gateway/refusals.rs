@@ -84,7 +84,8 @@ fn a_clock_that_was_behind_refuses_no_more_calls_once_it_is_put_right() {
         })
     };
     assert_eq!(refusal(&mut rig, 1), Some(ErrorCode::Clock));
-    rig.gateway.set_wall(rig.now, true_time);
+    rig.clock_error = Some(HOUR);
+    rig.pong();
     assert_eq!(refusal(&mut rig, 2), Some(ErrorCode::Overloaded), "it reaches the shard");
 }
 
@@ -97,36 +98,54 @@ fn join(number: u64, args: Cells) -> ClientMessage {
     ClientMessage::Call(Call { number, name: "join".into(), args, settled_below: 1, born: Timestamp(0) })
 }
 
-/// What the gateway tells its clients in two seconds, while its wall clock is `error` ahead of its steady one.
-fn pass_with_clock(rig: &mut Rig, error: Duration) -> Vec<ServerMessage> {
-    rig.gateway.set_wall(rig.now, Timestamp(rig.now.0) + error);
-    rig.pass(Duration::from_secs(2), |_| Ok(request::Answer::Unknown))
+/// What the gateway tells its clients in five seconds, while the node's confirmed clock is `error` ahead.
+fn pass_with_clock(rig: &mut Rig, error: Option<Duration>) -> Vec<ServerMessage> {
+    rig.clock_error = error;
+    rig.pass(Duration::from_secs(5), |_| Ok(request::Answer::Unknown))
 }
 
 const HOUR: Duration = Duration::from_secs(3600);
 
-/// The rig welcomes every client with the time of the steady clock.
-#[test]
-fn a_client_that_was_welcomed_during_a_glitch_of_the_clock_is_asked_to_connect_again_afterwards() {
-    let mut rig = with_join();
-    pass_with_clock(&mut rig, HOUR);
-    pass_with_clock(&mut rig, Duration::ZERO);
-    rig.connect(1, None);
-    assert_eq!(goodbye(&pass_with_clock(&mut rig, Duration::ZERO)), None);
-    assert_eq!(goodbye(&pass_with_clock(&mut rig, HOUR)), Some(ErrorCode::Unavailable));
+/// How many whole seconds ahead a new client is told that it is.
+fn welcomed_ahead(rig: &mut Rig, player: u64) -> u64 {
+    let connected = Timestamp(rig.now.0);
+    rig.connect(player, None);
+    let told = rig.pass(Duration::from_millis(10), |_| Ok(request::Answer::Unknown));
+    let Some(ServerMessage::Welcome(welcome)) = told.first() else { panic!("no welcome in {told:?}") };
+    (welcome.time - connected).as_secs()
 }
 
 #[test]
-fn a_clock_that_is_put_forward_sends_away_only_the_clients_whose_calls_end_unknown() {
+fn a_client_is_asked_to_connect_again_once_the_confirmed_time_has_moved_either_way() {
     let mut rig = with_join();
-    let id = rig.connect(1, None);
-    rig.gateway.on_client(rig.now, id, join(1, Cells::default()));
-    assert_eq!(goodbye(&pass_with_clock(&mut rig, Duration::ZERO)), None);
-    assert_eq!(goodbye(&pass_with_clock(&mut rig, HOUR)), None);
-    rig.gateway.on_client(rig.now, id, join(2, Cells::default()));
-    let told = pass_with_clock(&mut rig, HOUR);
-    assert!(told.contains(&ServerMessage::Answer { number: 2, answer: Answer::Unknown }));
-    assert_eq!(goodbye(&told), Some(ErrorCode::Unavailable));
+    rig.connect(1, None);
+    assert_eq!(goodbye(&pass_with_clock(&mut rig, Some(Duration::ZERO))), None);
+    assert_eq!(goodbye(&pass_with_clock(&mut rig, Some(HOUR))), Some(ErrorCode::Unavailable));
+    assert_eq!(welcomed_ahead(&mut rig, 2), 3600);
+    assert_eq!(goodbye(&pass_with_clock(&mut rig, Some(Duration::ZERO))), Some(ErrorCode::Unavailable));
+    assert_eq!(welcomed_ahead(&mut rig, 3), 0);
+}
+
+#[test]
+fn a_gateway_carries_the_time_forward_while_no_node_is_confirmed() {
+    let mut rig = with_join();
+    pass_with_clock(&mut rig, Some(HOUR));
+    rig.connect(1, None);
+    assert_eq!(goodbye(&pass_with_clock(&mut rig, None)), None);
+    assert_eq!(welcomed_ahead(&mut rig, 2), 3600);
+}
+
+#[test]
+fn pongs_that_have_waited_through_a_gateway_s_pause_do_not_put_its_time_back() {
+    let mut rig = with_join();
+    rig.connect(1, None);
+    pass_with_clock(&mut rig, Some(Duration::ZERO));
+    let time = Some(Timestamp(rig.now.0));
+    rig.now = rig.now + Duration::from_secs(40);
+    rig.gateway.poll(rig.now);
+    rig.hear(zonedb_model::Message::Pong { map_version: 1, time });
+    rig.clock_error = None;
+    assert_eq!(goodbye(&rig.pass(Duration::from_millis(300), |_| Ok(request::Answer::Unknown))), None);
 }
 
 #[test]

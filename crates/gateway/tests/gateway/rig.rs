@@ -28,6 +28,8 @@ pub struct Rig {
     /// But for renewals, which the rig answers.
     pub feed_requests: Vec<FeedRequest>,
     map_version: u64,
+    /// How far the node's clock is ahead of `now`, if it is confirmed.
+    pub clock_error: Option<Duration>,
     /// The world is a row of zones. Each has its gateway, if any.
     servers: Vec<Option<GatewayId>>,
     /// Whether players say that they came by a redirect.
@@ -84,6 +86,7 @@ impl Rig {
             replies: VecDeque::new(),
             feed_requests: Vec::new(),
             map_version: 0,
+            clock_error: Some(Duration::ZERO),
             servers,
             are_redirected: false,
             are_guests: false,
@@ -104,6 +107,7 @@ impl Rig {
             admission: None,
         };
         rig.publish(schema);
+        rig.pong();
         rig
     }
 
@@ -167,7 +171,7 @@ impl Rig {
             answered: std::mem::take(&mut self.answered),
             token: self.token.take(),
         };
-        self.gateway.on_connect(self.now, Timestamp(self.now.0), id, admitted, hello);
+        self.gateway.on_connect(self.now, id, admitted, hello);
         id
     }
 
@@ -227,10 +231,15 @@ impl Rig {
                 self.hear(Message::Reply(reply));
             }
             self.now = self.now + Duration::from_millis(1);
-            self.hear(Message::Pong { map_version: self.map_version });
+            self.pong();
             self.gateway.poll(self.now);
         }
         told
+    }
+
+    pub fn pong(&mut self) {
+        let time = self.clock_error.map(|error| Timestamp(self.now.0) + error);
+        self.hear(Message::Pong { map_version: self.map_version, time });
     }
 
     pub fn hear(&mut self, message: Message) {

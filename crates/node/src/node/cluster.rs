@@ -8,6 +8,7 @@ use crate::commons::Loaded;
 use crate::disk::{CheckpointJob, DiskOp, GroupId, RecoveredGroup, WriteId};
 use crate::replica::{Origin, Replica};
 use crate::scheduler::Scheduler;
+use crate::time::Time;
 use crate::wire::Item;
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -309,7 +310,6 @@ impl Node {
                         replica.adopt(&mut self.commons);
                     }
                     self.commons.peers.clock.recall(replica.last_stamp());
-                    self.commons.start.recall(self.commons.now, replica.last_stamp());
                     self.replicas.insert(group, replica);
                 }
                 None if is_foreign => Replica::erase(&mut self.commons, group),
@@ -465,9 +465,9 @@ impl Node {
             shared_version: node.shared.version(),
             disk: node.writes.condition(node.now),
             is_damaged: self.is_damaged,
-            has_wrong_clock: node.has_wrong_clock(node.me()),
             lacks_clock: self.lacks_clock(),
             roll_call: self.awaited_by_roll_call().into(),
+            clock_doubt: node.time.doubt().filter(|_| node.time.is_doubt_lasting()).map(Box::new),
             is_joining: self.map().is_some() && self.join_order().is_some(),
             stopping: self.stopping_since.is_some() && !node.writes.has_failed(),
             replicas,
@@ -564,6 +564,10 @@ impl Node {
                     && let Err(response) = self.try_out(game) =>
             {
                 response
+            }
+            Order::AcceptTime => {
+                let accepted = self.commons.with_time(Time::accept).then_some(self.commons.wall);
+                Response::Clock { accepted, doubt: self.commons.time.doubt() }
             }
             Order::Backup(order) => self.on_backup_order(order),
             Order::Found(map) => self.on_found(*map),

@@ -161,7 +161,7 @@ impl Node {
             (State::Holding, _) if matches!(from, Peer::Gateway(_)) => !self.commons.lists_vacated_replicas(),
             (State::Holding | State::Undecided, _) => true,
             (State::Probing(_), Message::Fencing(_) | Message::Map(_)) => true,
-            (State::Probing(_), Message::MapWanted { .. } | Message::Ping) => is_server,
+            (State::Probing(_), Message::MapWanted { .. } | Message::Ping(_)) => is_server,
             (State::Probing(_) | State::Fenced(_), _) => false,
         }
     }

@@ -84,6 +84,8 @@ impl Node {
         commons.busy_until = now + WARM_UP;
         commons.incarnations = Incarnations::restore(recovered.incarnations.as_deref());
         commons.trust = Trust::restore(&recovered);
+        let confirmed_time = commons.trust.confirmed_time;
+        commons.with_time(|time| time.recall(confirmed_time));
         let identity = identity::Identity::new(commons.random.random());
         let cluster = cluster::Cluster::new(load, commons.atlas.version(), recovered.groups);
         let roll_call = roll_call::RollCall::new(commons.random.random());
@@ -252,21 +254,11 @@ impl Node {
         self.stopped
     }
 
-    /// The machine has been suspended for `span`, which the steady clock has not counted. Say so before the first `poll`
-    /// with a wall clock that has.
-    pub fn on_suspended(&mut self, span: std::time::Duration) {
-        self.commons.on_suspended(span);
-    }
-
     /// Takes a reading of both clocks. Call it between receiving input and giving it to the node, which would otherwise run
     /// it by the time of the last `poll`, however long the machine has stood still since.
     pub fn read_clocks(&mut self, now: Moment, wall: Timestamp) {
         self.commons.set_time(now);
-        let was_unknown = self.commons.is_time_unknown();
-        self.commons.set_wall(wall);
-        if was_unknown && !self.commons.is_time_unknown() {
-            self.replicas.rouse_all(now);
-        }
+        self.commons.with_time(|time| time.read(wall));
     }
 
     /// Does what is due, and returns when it next has something to do.
@@ -279,7 +271,7 @@ impl Node {
             self.tick();
         }
         let watch_at = now + self.commons.peers.watch();
-        if self.commons.peers.take_changed() {
+        if self.commons.peers.take_changed() | self.commons.time.take_changed() {
             self.replicas.rouse_all(now);
         }
         self.replicas.ring_alarms(now);
@@ -514,6 +506,11 @@ impl Node {
 
     pub fn logs(&self) -> impl Iterator<Item = crate::LogView<'_>> {
         self.replicas.iter().map(Replica::log_view)
+    }
+
+    /// Whether its clock is confirmed, without which it begins no transaction.
+    pub fn is_time_confirmed(&self) -> bool {
+        self.commons.is_time_confirmed()
     }
 
     /// Whether it has asked for a checkpoint of this group, and has not yet been told that it is durable.

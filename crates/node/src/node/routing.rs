@@ -20,11 +20,14 @@ impl Node {
             (Message::Replication(packet), Peer::Node(from)) => self.on_packet(from, &packet),
             (Message::Busy, Peer::Node(from)) => self.commons.peers.on_progress(from),
             (Message::FeedRequest(request), _) => self.on_feed_request(from, request),
-            (Message::Ping, _) => {
+            (Message::Ping(told), _) => {
                 if let Peer::Gateway(gateway) = from {
                     self.audience.insert(gateway, self.commons.now);
+                    told.into_iter()
+                        .for_each(|told| self.commons.with_time(|time| time.hear_confirmed(from, told)));
                 }
-                self.commons.send(from, Message::Pong { map_version: self.commons.atlas.version() });
+                let (map_version, time) = (self.commons.atlas.version(), self.commons.time.confirmed());
+                self.commons.send(from, Message::Pong { map_version, time });
             }
             (Message::MapWanted { have }, _) => {
                 if let Some(update) = self.commons.atlas.since(have) {
@@ -39,7 +42,7 @@ impl Node {
                 self.commons.learn(update);
                 self.follow_map();
             }
-            (Message::Pong { map_version }, Peer::Node(from)) => self.ask_for_map(from, map_version),
+            (Message::Pong { map_version, .. }, Peer::Node(from)) => self.ask_for_map(from, map_version),
             (Message::ReportTaken { map_version, is_stalled, stopped }, Peer::Node(from)) => {
                 self.set_stopped(stopped);
                 self.on_report_taken(from, map_version, is_stalled)
@@ -158,6 +161,7 @@ impl Node {
             let answer = self.exchange_versions(from, header.versions);
             self.commons.peers.on_header(from, &header, answer);
             header.clock.into_iter().for_each(|reading| self.on_clock_reading(from, reading));
+            self.commons.with_time(|time| time.hear(from, header.time, header.echo));
             for item in codec::each(items).flatten() {
                 if matches!(&item, Item::Note { vector, .. } if !self.merge(from, vector)) {
                     return;

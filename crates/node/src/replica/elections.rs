@@ -19,7 +19,7 @@ const TURN: Duration = Duration::from_millis(60);
 const ELECTION: Duration = Duration::from_millis(150);
 const DOUBLINGS_MAX: u32 = 4;
 /// After a start, the writer that the map wants has this much head start. So has a well node over one that is
-/// unwell or has a wrong clock.
+/// unwell or whose clock is not confirmed.
 const HEAD_START: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
@@ -66,11 +66,7 @@ impl Replica {
         if self.raft.leader_id != INVALID_ID || !self.may_lead() {
             return;
         }
-        let mut at = self.election.campaign_at.unwrap_or_else(|| node.now + self.turn(node));
-        // A starting replica has heard the clocks of all its voters, but fewer than three can outvote none.
-        if node.now >= at && self.log().members().voters.len() < 3 && node.is_time_undecided() {
-            at = node.now + node.jitter(TURN);
-        }
+        let at = self.election.campaign_at.unwrap_or_else(|| node.now + self.turn(node));
         self.election.campaign_at = Some(at);
         let reachable = self.log().members().has_majority(|seat| node.peers.is_up(seat.node));
         // Raft requires a new leader's log to be durable.
@@ -93,7 +89,7 @@ impl Replica {
         voters.rotate_left(shift);
         voters.sort_by_key(|seat| seat.node != wanted);
         let place = voters.iter().position(|seat| seat.replica == self.id).unwrap_or(0) as u32;
-        let is_unfit = node.health() >= Health::Unwell || node.has_wrong_clock(node.me());
+        let is_unfit = node.health() >= Health::Unwell || node.time.is_doubt_lasting();
         let yields = is_unfit || !self.election.has_had_leader && place > 0;
         TURN * place + if yields { HEAD_START } else { Duration::ZERO }
     }

@@ -147,7 +147,6 @@ impl Replica {
         }
         self.set_terms(node);
         let shard = self.machine.shard();
-        shard.doubt_clock(node.lead_by_jump + node.lead_over_peers);
         shard.set_clock(node.peers.stamp());
         shard.set_senders_shared_version(versions.shared);
         let game = node.game.as_mut().expect("it was admitted");

@@ -131,7 +131,7 @@ impl Replica {
         if self.awaits_shared_tables(node) {
             return Some(StallCause::NoSharedTables);
         }
-        if node.is_time_unknown() {
+        if !node.is_time_confirmed() {
             return Some(StallCause::UnknownTime);
         }
         match self.admit(node).and(self.check_log_size(node)) {

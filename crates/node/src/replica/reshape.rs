@@ -1,5 +1,5 @@
 //! Brings a group's members and writer in line with the map, one step at a time, and moves a writer off a node
-//! that is unwell.
+//! that is unwell or whose clock is not confirmed.
 
 use super::Replica;
 use crate::commons::Commons;
@@ -21,7 +21,8 @@ impl Replica {
         if self.writer.is_none() && self.planner.is_none() || self.is_handing_over() {
             return;
         }
-        let reshaping = if node.health() >= Health::Unwell && self.flee(node) {
+        let is_unwell = node.health() >= Health::Unwell;
+        let reshaping = if (is_unwell || node.time.is_doubt_lasting()) && self.flee(node, !is_unwell) {
             true
         } else {
             self.change_members(node) || self.restore_writer(node)
@@ -43,16 +44,18 @@ impl Replica {
         seat.replica == self.id || node.peers.is_up(seat.node) && self.lag_of(seat).is_some()
     }
 
-    /// Hands over to the best voter there is. Returns whether there is one, now or soon.
-    fn flee(&mut self, node: &mut Commons) -> bool {
+    /// Hands over to the best voter there is. Returns whether there is one, now or soon. A writer that leaves only
+    /// `for_its_clock` gains nothing by an heir that may not write either.
+    fn flee(&mut self, node: &mut Commons, for_its_clock: bool) -> bool {
         let placement = node.placement(self.group);
         let mut voters = self.log().members().voters.clone();
         voters.retain(|seat| seat.replica != self.id && node.peers.health(seat.node) < Health::Unwell);
+        voters.retain(|seat| !for_its_clock || node.peers.is_time_confirmed(seat.node));
         let merit = |seat: &Seat| {
             let leaving = !placement.replicas.contains(&(seat.replica, seat.node));
             let spread = (seat.replica.0 + u64::from(self.group.0 / 2)) % 2;
-            let has_wrong_clock = node.has_wrong_clock(seat.node);
-            (leaving, has_wrong_clock, node.peers.health(seat.node), seat.node != placement.writer, spread)
+            let is_unconfirmed = !node.peers.is_time_confirmed(seat.node);
+            (is_unconfirmed, leaving, node.peers.health(seat.node), seat.node != placement.writer, spread)
         };
         let heir = voters.iter().copied().filter(|seat| self.is_fit(node, *seat)).min_by_key(merit);
         if heir.is_some_and(|heir| self.hand_over(node, heir)) {
@@ -70,10 +73,6 @@ impl Replica {
         else {
             return false;
         };
-        // The directory may not yet know that its clock is wrong.
-        if node.has_wrong_clock(wanted) && !node.has_wrong_clock(node.me()) {
-            return false;
-        }
         if node.budgets.handovers > 0 && self.hand_over(node, heir) {
             rare!("node: a writer moved to where the map wants it");
             node.budgets.handovers -= 1;
@@ -97,7 +96,7 @@ impl Replica {
         let (me, wanted) = (self.seat(node), wanted.collect::<Vec<_>>());
         match self.next_members(node, &wanted) {
             // A leader never removes itself: it hands over, and is removed by its heir.
-            Some(next) if !next.is_voter(self.id) => _ = self.flee(node),
+            Some(next) if !next.is_voter(self.id) => _ = self.flee(node, false),
             // A membership is in force at once, so one without a working majority would stop the group.
             Some(next) if next.has_majority(|seat| seat == me || self.is_fit(node, seat)) => {
                 rare!("node: a group's members changed");

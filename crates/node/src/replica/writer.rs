@@ -122,7 +122,7 @@ impl Replica {
         if self.is_tail_full(node, identity) || node.writes.is_full(node.config.limits.unsynced_bytes) {
             return Err(Decline::Overloaded);
         }
-        if node.game.is_none() || node.is_time_unknown() {
+        if node.game.is_none() || !node.is_time_confirmed() {
             return Err(Decline::Early);
         }
         let may_go_on = |shard: &Shard| node.shared.is_overdue && !shard.cannot_start_without_shared();
@@ -177,6 +177,9 @@ impl Replica {
     /// Runs a request, and returns how many bytes it added to the log.
     pub fn on_request(&mut self, node: &mut Commons, from: Peer, request: &Request) -> Result<u64, Decline> {
         self.admit_for(node, request.identity())?;
+        if node.time.is_behind(from) {
+            return Err(Decline::Early);
+        }
         self.check_log_size(node)?;
         let uncommitted = self.machine.shard().uncommitted_bytes();
         let usage = match &request.ask {
@@ -196,7 +199,6 @@ impl Replica {
         }
         let shard = self.machine.shard();
         shard.set_burdens(&node.burdens.all);
-        shard.doubt_clock(node.lead_by_jump + node.lead_over_peers);
         shard.set_clock(node.peers.stamp());
         let held = shard.request(
             &mut game.context(node.wall, node.shared.copy.as_ref(), request.shard, Work::Request(usage)),
@@ -317,7 +319,6 @@ impl Replica {
             let mut context =
                 node.game.as_mut()?.context(node.wall, node.shared.copy.as_ref(), id, Work::Background);
             let uncommitted = self.machine.shard().uncommitted_bytes();
-            self.machine.shard().doubt_clock(node.lead_by_jump + node.lead_over_peers);
             let has_ticked = self.machine.shard().tick(&mut context, &gateways);
             drop(gateways);
             node.send_kicks(id, &self.machine.shard().take_repeated_kicks());

@@ -80,7 +80,7 @@ fn a_node_is_not_made_ready_by_a_peer_whose_map_is_as_old_as_its_own() {
     rig.restart(new);
     rig.run(ms(100));
     let map_version = rig.hosts[new].node.as_ref().unwrap().map().unwrap().version;
-    rig.hosts[new].inbox.push((Peer::Node(NodeId(0)), Message::Pong { map_version }));
+    rig.hosts[new].inbox.push((Peer::Node(NodeId(0)), Message::Pong { map_version, time: None }));
     rig.run(ms(1000));
     assert!(rig.metrics(new).replicas == 0 && !rig.hosts[new].node.as_ref().unwrap().is_ready());
     rig.hosts[new].deaf = false;

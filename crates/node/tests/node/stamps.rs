@@ -81,6 +81,7 @@ fn idle(shape: Shape, clock_error_ms: u64) -> Rig {
 fn restart_all(rig: &mut Rig, clock_error_ms: u64) {
     rig.hosts.iter_mut().for_each(|host| host.clock_error = ms(clock_error_ms));
     (0..rig.hosts.len()).for_each(|node| rig.restart(node));
+    rig.accept_time();
 }
 
 #[test]
@@ -97,6 +98,9 @@ fn after_a_restart_no_zone_stamps_below_what_another_has_logged_that_has_no_writ
 fn unreplicated() -> Rig {
     let mut rig = idle(Shape { replicas: 1, ..Shape::default() }, 60_000);
     rig.hosts.iter_mut().for_each(|host| host.clock_error = ms(0));
+    rig.accept_time();
+    // By then each has stored that time.
+    rig.run(ms(1500));
     rig
 }
 

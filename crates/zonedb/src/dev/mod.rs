@@ -29,6 +29,7 @@ const NODES: usize = 3;
 const GATEWAYS: usize = 2;
 const RETENTION: Duration = Duration::from_secs(60);
 const READY_WITHIN: Duration = Duration::from_secs(120);
+const ACCEPT_TIME_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -53,6 +54,7 @@ pub async fn run(args: Args) -> Result<()> {
     let result = tokio::select! {
         () = stop.requested() => Ok(()),
         result = servers.supervise() => result,
+        () = accept_time(&settings) => Ok(()),
         result = serve(&args.data, &args.grid, &settings, source) => result,
     };
     servers.stop().await;
@@ -103,6 +105,23 @@ async fn serve(data: &Path, grid: &GridArgs, settings: &Settings, mut source: So
         bots::wander(settings, ready.map.world.grid).await;
     }
     source.follow(&operator).await
+}
+
+/// The nodes share this machine's clock, so all of them stop when it is suspended or has been off for a day. No developer
+/// should have to vouch for that clock. It never returns.
+async fn accept_time(settings: &Settings) {
+    let operator = Operator::new(settings.join.clone(), &settings.admin_token);
+    loop {
+        // It fails only while there is no cluster to ask, which `serve` reports.
+        let accepted = operator.accept_time().await.ok().and_then(|it| it.accepted.into_values().max());
+        if let Some(time) = accepted {
+            println!(
+                "This machine's clock has moved, so the world goes on from {}.",
+                zonedb_backup::show_time(time)
+            );
+        }
+        tokio::time::sleep(ACCEPT_TIME_EVERY).await;
+    }
 }
 
 /// An earlier run may have been stopped halfway through this, so one node with a map is enough.

@@ -85,7 +85,6 @@ impl Driver {
     /// Returns when the next turn is due at the latest.
     fn turn(&mut self, events: &mut Vec<Down>) -> Result<Moment> {
         let (start, wall) = (self.clock.now(), self.clock.wall());
-        self.core.set_wall(start, wall);
         events.drain(..).for_each(|event| self.on_event(start, wall, event));
         self.sign_in.take_verdict(self.core.signing_verdict())?;
         let reading = self.clock.now();
@@ -144,6 +143,11 @@ impl Driver {
         (due, has_own_packet)
     }
 
+    /// A JWT has expired once either this machine's clock or the nodes' says so.
+    fn jwt_time(&self, now: Moment) -> Timestamp {
+        self.clock.wall().max(self.core.time(now).unwrap_or_default())
+    }
+
     fn on_event(&mut self, now: Moment, wall: Timestamp, event: Down) {
         match event {
             Down::Node(node, news) => {
@@ -176,12 +180,12 @@ impl Driver {
     }
 
     fn on_hello(&mut self, now: Moment, id: ConnectionId, edge: EdgeId, address: IpAddr, hello: Hello) {
-        match self.sign_in.admit(now, self.clock.wall(), address, &hello.credential) {
+        match self.sign_in.admit(now, self.jwt_time(now), address, &hello.credential) {
             Ok(pass) => {
                 if let Some((worker, connection)) = self.sign_in.remember(id, &pass, &hello) {
                     self.hub.send(Up::Evict { worker, connection });
                 }
-                self.core.on_connect(now, self.clock.wall(), id, Admitted { edge, ..pass.admitted }, hello);
+                self.core.on_connect(now, id, Admitted { edge, ..pass.admitted }, hello);
             }
             Err(error) => {
                 tracing::debug!(%address, "refused a sign-in: {error}");
@@ -197,7 +201,7 @@ impl Driver {
 
     fn check(&mut self, now: Moment) -> Result<()> {
         self.next_check = now + CHECK_EVERY;
-        while let Some(id) = self.sign_in.next_expired(now, self.clock.wall()) {
+        while let Some(id) = self.sign_in.next_expired(now, self.jwt_time(now)) {
             self.dismiss(id, Error::new(ErrorCode::Expired, "the JWT has expired: resume with a new one"));
         }
         let outdated = self.sign_in.take_outdated();

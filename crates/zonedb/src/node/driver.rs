@@ -62,8 +62,6 @@ pub struct Driver {
     /// The log is being written again. The scrubber forgets its damage as soon as its files are closed.
     is_repairing_log: bool,
     clock: Clock,
-    /// How much of [`Clock::suspended`] the core has been told of, or came before its start.
-    suspended: Duration,
     monitor: Monitor,
     sync_seconds: Histogram,
     welcome: Welcome,
@@ -139,7 +137,6 @@ impl Driver {
             scrubber,
             is_repairing_log: false,
             clock,
-            suspended: Duration::ZERO,
             sync_seconds: monitor.latency("sync_seconds", "Writing and syncing one batch of the log"),
             monitor,
             welcome: Welcome::default(),
@@ -248,7 +245,7 @@ impl Driver {
         }
         self.restart_if_reopened();
         // The wall clock is read first, so that a pause between the two readings cannot put the node's time ahead.
-        let (wall, now) = (load::Driver::wall(self), self.clock.now());
+        let (wall, now) = (self.clock.wall(), self.clock.now());
         self.node.read_clocks(now, wall);
         self.net.lock().take_receiving().into_iter().for_each(|peer| self.node.on_progress(now, peer));
         for event in events.drain(..) {
@@ -398,7 +395,6 @@ impl Driver {
         {
             tracing::warn!("the disk works again");
             self.node = new_core(&self.config, recovered, self.clock);
-            self.suspended = self.clock.suspended();
             (self.storage, self.is_repairing_log) = (Storage::Working(disk), false);
         }
     }
@@ -550,12 +546,7 @@ impl load::Driver for Driver {
     }
 
     fn wall(&mut self) -> Timestamp {
-        // In this order, the core knows of every suspension that the wall clock shows.
-        let (wall, suspended) = (self.clock.wall(), self.clock.suspended());
-        if suspended > self.suspended {
-            self.node.on_suspended(suspended - std::mem::replace(&mut self.suspended, suspended));
-        }
-        wall
+        self.clock.wall()
     }
 
     fn carry_out_effects(&mut self) {

@@ -76,6 +76,8 @@ pub fn publish_troubles(monitor: &Monitor, node: &Node) {
     let stalls = node.stalls();
     let help = "1 while files on the disk are damaged or missing, and not yet repaired";
     monitor.gauge("disk_damaged", help, u8::from(node.is_damaged()).into());
+    let help = "1 while other machines' clocks bear this node's out, without which it may not write";
+    monitor.gauge("clock_confirmed", help, u8::from(node.is_time_confirmed()).into());
     monitor.gauge("stalled_shards", "Groups that have work and are not committing it", stalls.len() as f64);
     let series = stalls.into_iter().map(|(group, stall)| {
         let shard = group.shard().map_or("directory".into(), |shard| shard.to_string());

@@ -99,14 +99,16 @@ mod tests {
 
     /// Sends a ping, and returns how many of the watchdog's heartbeats the peer gets before it.
     async fn heartbeats_before_a_ping(watched: &WatchedNet, peer: &mut Net) -> u32 {
-        watched.lock().send(Peer::Node(NodeId(2)), &Message::Ping);
+        watched.lock().send(Peer::Node(NodeId(2)), &Message::Ping(None));
         let (mut ours, mut theirs) = (Vec::new(), Vec::new());
         loop {
             tokio::select! {
                 () = watched.receive(&mut ours) => {}
                 () = peer.receive(&mut theirs) => {}
             }
-            if let Some(count) = theirs.iter().position(|it| matches!(it, Event::Message(_, Message::Ping))) {
+            if let Some(count) =
+                theirs.iter().position(|it| matches!(it, Event::Message(_, Message::Ping(None))))
+            {
                 return count as u32;
             }
         }

@@ -35,7 +35,7 @@ impl Welcome {
         match self.refused {
             _ if self.accepted => {}
             Some((since, refusal)) if now - since >= PATIENCE => bail!("cannot join the cluster: {refusal}"),
-            _ => (0..seeds).for_each(|seed| net.send(Peer::Seed(seed), &Message::Ping)),
+            _ => (0..seeds).for_each(|seed| net.send(Peer::Seed(seed), &Message::Ping(None))),
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! The operator's verbs. Each is a thin layer of words over `zonedb_operator`.
 
+pub mod accept_time;
 pub mod adopt;
 pub mod commands;
 pub mod dead_letters;

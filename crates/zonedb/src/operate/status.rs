@@ -8,6 +8,7 @@ use serde::Serialize;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io::Write;
+use zonedb_model::clocks::ClockDoubt;
 use zonedb_model::map::Group;
 use zonedb_model::operator::{Disk, NodeReport, Role};
 use zonedb_model::ticks::TickTrouble;
@@ -88,6 +89,8 @@ struct Node {
     machine: String,
     address: String,
     state: &'static str,
+    /// Why it may not write, if its clock is not confirmed.
+    clock_doubt: Option<String>,
     replicas: usize,
     writers: usize,
     load: u32,
@@ -201,6 +204,7 @@ impl Summary {
             cells(&[&it.machine, &it.id, &it.address, &it.state, &it.replicas, &it.writers, &it.load])
         };
         parts.push(table("machine node address state replicas writers txn/s", self.nodes.iter().map(node)));
+        parts.extend(self.nodes.iter().filter_map(|node| node.clock_doubt.clone()).take(LISTED_MAX));
         let gateway =
             |it: &Gateway| cells(&[&it.id, &it.url, &it.zones, &or_dash(it.clients), &or_dash(it.mirrors)]);
         if self.gateways.is_empty() {
@@ -322,7 +326,11 @@ fn node(status: &Status, id: NodeId, zones: &[Zone]) -> Node {
         Some(NodeReport { disk: Disk::Hung, .. }) => "DISK HUNG",
         Some(NodeReport { is_damaged: true, .. }) => DAMAGED,
         Some(NodeReport { disk: Disk::Slow, .. }) => "DISK SLOW",
-        Some(NodeReport { has_wrong_clock: true, .. }) => "WRONG CLOCK",
+        Some(NodeReport { clock_doubt: Some(doubt), .. }) => match **doubt {
+            ClockDoubt::Disputed { .. } => "WRONG CLOCK",
+            ClockDoubt::Stepped { .. } => "CLOCK STEPPED",
+            ClockDoubt::Unheard { .. } => "CLOCK UNCONFIRMED",
+        },
         Some(NodeReport { stopping: true, .. }) => "stopping",
         Some(_) if member.draining => "draining",
         Some(_) => "up",
@@ -334,6 +342,12 @@ fn node(status: &Status, id: NodeId, zones: &[Zone]) -> Node {
         machine: member.machine.clone(),
         address: member.address.clone(),
         state,
+        clock_doubt: report.and_then(|it| it.clock_doubt.as_deref()).map(|doubt| match doubt {
+            ClockDoubt::Stepped { time } => {
+                format!("Node {id} {doubt}. Its clock reads {}.", zonedb_backup::show_time(*time))
+            }
+            _ => format!("Node {id} {doubt}."),
+        }),
         replicas,
         writers,
         load,

@@ -90,10 +90,16 @@ async fn a_clock_that_was_briefly_ahead_does_not_reset_a_client_whose_followed_r
     watcher.sees_at(followed, &leaver, away).await;
     stage.until_logged(home, 1, |change| matches!(change, Change::Release(_))).await;
 
-    let writer = stage.writer(home).await;
-    stage.nodes[writer].switch_now("clock_ahead 90000").await;
-    resident.commit(walk(at_home)).await;
-    stage.nodes[writer].switch_now("clock_ahead 0").await;
+    // No node writes by such a clock unless an operator accepts it.
+    for ahead in [15_000, 0] {
+        for node in &mut stage.nodes {
+            node.switch_now(&format!("clock_ahead {ahead}")).await;
+        }
+        assert!(stage.cli(&["accept-time"]).await.status.success());
+        if ahead > 0 {
+            resident.commit(walk(at_home)).await;
+        }
+    }
     // The transaction from the future must be older than the history that nodes serve.
     tokio::time::sleep(2 * RETENTION + Duration::from_secs(1)).await;
     resident.commit(walk(at_home)).await;

@@ -4,8 +4,9 @@ use crate::harness::{Port, eventually, send_signal, take_turn, zonedb};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::process::Child;
+use std::process::{Child, Command};
 use zonedb_client::{Client, Subscription, json};
 
 const GAME: &str = r#"import { call, t, table } from "zonedb";
@@ -27,8 +28,11 @@ struct Dev {
 
 impl Dev {
     async fn start(folder: &Path, args: &[&str]) -> Self {
+        Self::start_as(zonedb(), folder, args).await
+    }
+
+    async fn start_as(mut command: Command, folder: &Path, args: &[&str]) -> Self {
         let output = File::create(folder.join("output")).unwrap();
-        let mut command = zonedb();
         command.arg("dev").args(args).current_dir(folder).stdout(output.try_clone().unwrap()).stderr(output);
         let mut dev = Self { child: command.spawn().unwrap(), folder: folder.to_owned(), url: String::new() };
         dev.wait_for("Ctrl-C").await;
@@ -250,5 +254,49 @@ async fn a_running_world_gets_a_shared_table_and_its_file_is_loaded_on_every_sav
     save("shared-tables.json", r#"{ "rule": [{ "id": 1, "step": 100 }, { "id": 2, "step": 0 }] }"#);
     dev.wait_for("2 rows written").await;
     assert_eq!(count().await, 107.0);
+    dev.interrupt().await;
+}
+
+#[tokio::test]
+async fn it_goes_on_after_a_week_away_and_after_a_suspension() {
+    const WEEK: i64 = 7 * 86_400;
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
+    let (args, path) = (["--port", &port.address.port().to_string()], |name| folder.path().join(name));
+    fs::write(path("index.ts"), GAME).unwrap();
+    // The library puts the wall clock of dev and its servers so many seconds ahead.
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../audit/clock.c");
+    let built =
+        Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(path("clock.so")).status();
+    assert!(built.unwrap().success());
+    let clock = File::create(path("clock")).unwrap();
+    let set_clock = |seconds: i64| clock.write_all_at(&seconds.to_ne_bytes(), 0).unwrap();
+    let start = async || {
+        let mut command = zonedb();
+        command.env("LD_PRELOAD", path("clock.so")).env("AUDIT_CLOCK", path("clock"));
+        Dev::start_as(command, folder.path(), &args).await
+    };
+    let count = async |dev: &Dev| {
+        let call =
+            async || Client::builder([&dev.url]).connect().await.ok()?.call("count", json!({})).await.ok();
+        eventually("a new player's call", call).await
+    };
+
+    set_clock(0);
+    let dev = start().await;
+    count(&dev).await;
+    // A node stores its time once a second.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    dev.interrupt().await;
+
+    set_clock(WEEK);
+    let mut dev = start().await;
+    dev.wait_for("the world goes on from").await;
+    count(&dev).await;
+    let before = dev.output().matches("the world goes on from").count();
+    set_clock(WEEK + 3600);
+    let has_accepted =
+        async || (dev.output().matches("the world goes on from").count() > before).then_some(());
+    eventually("the suspension to be accepted", has_accepted).await;
+    count(&dev).await;
     dev.interrupt().await;
 }

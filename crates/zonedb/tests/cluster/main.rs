@@ -7,6 +7,7 @@ mod aimed_queries;
 mod arena;
 mod backup;
 mod bad_input;
+mod clocks;
 mod containment;
 mod crashes;
 mod crossings;

@@ -1,7 +1,6 @@
 //! The operator's verbs, and the library under them.
 
 use crate::harness::{ADMIN_TOKEN, Cluster, Crowd, Shape, Tally, eventually, patiently};
-use crate::lost_files::{check, wait_for_complaint};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use std::fs;
@@ -296,20 +295,4 @@ async fn a_log_that_has_been_trimmed_is_printed_from_the_oldest_transaction_that
     let output = cluster.cli(&["log", "0"]).await;
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success() && said.contains("the oldest that are kept"), "{said}");
-}
-
-/// A wrong clock leaves the cluster ready, so the check must look at more than readiness.
-#[tokio::test]
-async fn the_check_fails_until_a_wrong_clock_is_corrected() {
-    let mut cluster = Cluster::start(Shape::default()).await;
-    // A process always starts with the machine's clock, so it is the other two that are moved.
-    cluster.nodes[2].kill();
-    for node in &mut cluster.nodes[..2] {
-        node.switch_now("clock_ahead 60000").await;
-    }
-    cluster.nodes[2].start();
-    let text = wait_for_complaint(&cluster, "node 3's clock is over ten seconds from").await;
-    assert!(text.contains("WRONG CLOCK"), "{text}");
-    cluster.nodes[2].switch_now("clock_ahead 60000").await;
-    eventually("the check to pass", async || check(&cluster).await.0.then_some(())).await;
 }

@@ -139,20 +139,20 @@ fn mutants(valid: &[Message], runner: &mut TestRunner) -> Vec<Message> {
         codec::decode(&bytes).ok()
     };
     let mutants = damage.new_tree(runner).unwrap().current().into_iter().filter_map(mutate);
-    mutants.filter(|mutant| *mutant != Message::Ping).collect()
+    mutants.filter(|mutant| *mutant != Message::Ping(None)).collect()
 }
 
 /// What the node says until it has read all that was sent.
 async fn exchange(net: &mut Net, node: Peer) -> Vec<Message> {
     let (mut events, mut heard) = (Vec::new(), Vec::new());
-    net.send(node, &Message::Ping);
+    net.send(node, &Message::Ping(None));
     let until_pong = async {
         while !heard.iter().any(|message| matches!(message, Message::Pong { .. })) {
             net.receive(&mut events).await;
             for event in events.drain(..) {
                 match event {
                     Event::Message(_, message) => heard.push(message),
-                    Event::Broken(_) | Event::Refused(..) => net.send(node, &Message::Ping),
+                    Event::Broken(_) | Event::Refused(..) => net.send(node, &Message::Ping(None)),
                 }
             }
         }

@@ -103,7 +103,7 @@ async fn refusal(address: String, me: Peer, secret: &str) -> Refusal {
     let config =
         Config { me, cluster_secret: Secret::new(secret), ..Config::operator(vec![address], secret) };
     let (mut net, mut events) = (Net::new(config), Vec::new());
-    net.send(Peer::Seed(0), &Message::Ping);
+    net.send(Peer::Seed(0), &Message::Ping(None));
     tokio::time::timeout(PATIENCE, net.receive(&mut events)).await.expect("the peer is refused");
     let [Event::Refused(_, refusal)] = events[..] else { panic!("{events:?}") };
     refusal

@@ -21,6 +21,8 @@ pub struct Host {
     pub disk_full: bool,
     /// How far its wall clock is ahead, unless it has a `load`.
     pub clock_error: Duration,
+    /// How far it is behind, likewise.
+    pub clock_lag: Duration,
     /// For how long all its clocks have stood still while it was paused.
     pub stood_still: Duration,
     pub paused: bool,
@@ -116,6 +118,7 @@ impl Host {
             sync_time: Duration::from_millis(1),
             disk_full: false,
             clock_error: Duration::ZERO,
+            clock_lag: Duration::ZERO,
             stood_still: Duration::ZERO,
             paused: false,
             deaf: false,
@@ -140,6 +143,7 @@ impl Host {
 
     pub fn start(&mut self, now: Moment) {
         self.crash();
+        let now = Moment(now.0 - self.stood_still.as_micros() as u64);
         self.config.random_seed += 1 << 32;
         let (total, loads_to_fail) = (self.script_time.clone(), self.loads_to_fail.clone());
         let load_time = self.load_time.clone();
@@ -155,8 +159,7 @@ impl Host {
             total.update(|total| total + time_here.get());
             load_here(game)
         });
-        let mut node =
-            Node::new(self.config.clone(), self.disk.clone(), load_here, now, wall(now) + self.clock_error);
+        let mut node = Node::new(self.config.clone(), self.disk.clone(), load_here, now, self.wall(now));
         let clock = self.clock.clone();
         node.load_later_games_with(Box::new(move |game| {
             let (mut loaded, clock, done) = (Some(load(game)), clock.clone(), clock.get() + load_time.get());
@@ -164,6 +167,11 @@ impl Host {
         }));
         self.node = Some(node);
         self.wake = now;
+    }
+
+    /// Its wall clock, when its monotonic clock reads `now`.
+    fn wall(&self, now: Moment) -> Timestamp {
+        Timestamp((wall(now) + self.clock_error).0 - self.clock_lag.as_micros() as u64)
     }
 
     /// Whatever was not synced is lost.
@@ -196,15 +204,17 @@ impl Host {
         self.inbox.retain(|(_, message)| !(self.gets_no_maps && matches!(message, Message::Map(_))));
         self.inbox.retain(|(_, message)| !(self.gets_no_fencing && matches!(message, Message::Fencing(_))));
         let input = self.finish_disk_work(now) | !self.inbox.is_empty();
+        let wall = self.wall(now);
         let node = self.node.as_mut().unwrap();
         if let Some(load) = &mut self.load {
             self.inbox.drain(..).for_each(|(from, message)| load.receive(node, now, from, message));
             let clock = &|| now + (self.script_time.get() - script_time);
             self.wake = load::turn(&mut Turn { node, load, clock });
         } else {
+            node.read_clocks(now, wall);
             self.inbox.drain(..).for_each(|(from, message)| node.on_message(now, from, message));
             if input || now >= self.wake {
-                self.wake = node.poll(now, wall(now) + self.clock_error);
+                self.wake = node.poll(now, wall);
             }
         }
         let turn = self.script_time.get() - script_time;

@@ -159,7 +159,7 @@ impl Rig {
             machine: format!("machine{neighbour}"),
             kernel: None,
             holds: Holds::Both,
-            seeds: 3,
+            seeds: self.shape.nodes.min(3) as u16,
             random_seed: self.random.random::<u32>().into(),
             planning: zonedb_directory::Settings {
                 repair_after: self.shape.repair_after,
@@ -197,8 +197,7 @@ impl Rig {
         let mut packet = vec![0; Header::BYTES];
         Header {
             versions: Default::default(),
-            time: zonedb_model::Timestamp(u64::MAX),
-            wall: zonedb_model::Timestamp(1_800_000_000_000_000 + self.now.0),
+            time: wire::ClockSignal::default(),
             history,
             incarnation,
             map_version: 1,
@@ -206,9 +205,6 @@ impl Rig {
             health: Health::Well,
             shares: true,
             is_blocked: false,
-            has_jumped: false,
-            is_confirmed: false,
-            sent: 0,
             echo: 0,
             clock: None,
         }
@@ -386,6 +382,19 @@ impl Rig {
 
     pub fn restart(&mut self, node: usize) {
         self.hosts[node].start(self.now);
+    }
+
+    /// The nodes that are neither down nor paused.
+    pub fn running(&self) -> Vec<usize> {
+        (0..self.hosts.len())
+            .filter(|node| self.hosts[*node].node.is_some() && !self.hosts[*node].paused)
+            .collect()
+    }
+
+    /// As `zonedb accept-time` does, once the nodes have had time to hear each other.
+    pub fn accept_time(&mut self) {
+        self.run(ms(300));
+        self.running().into_iter().for_each(|node| _ = self.order(node, Order::AcceptTime));
     }
 
     /// Of the nodes that are running.

@@ -1,0 +1,43 @@
+//! The time by which a gateway dates welcomes and checks births. It comes from the nodes whose clocks are confirmed, so a
+//! gateway's own clock reaches no client.
+//!
+//! A pong that was held up shows an earlier time, and so does a node that was paused. So the latest time is the best. It is
+//! dropped once nodes have shown only earlier ones for a while, since their clocks have then been corrected.
+
+use zonedb_model::clocks::Offset;
+use zonedb_model::{Moment, Timestamp};
+
+/// A time counts for one to two periods of this many rounds of pings, which is up to 3 s. Only rounds in which a node
+/// has told the time are counted, so a gateway that was paused or cut off does not go by the old pongs that come first.
+const ROUNDS_A_PERIOD: u32 = 15;
+
+#[derive(Default)]
+pub struct ConfirmedTime {
+    /// The latest times of the period before this one, and of this one.
+    earlier: Option<Offset>,
+    recent: Option<Offset>,
+    rounds: u32,
+    is_told_this_round: bool,
+}
+
+impl ConfirmedTime {
+    /// `None` until a node has told it.
+    pub fn at(&self, now: Moment) -> Option<Timestamp> {
+        self.earlier.max(self.recent).map(|offset| offset.at(now))
+    }
+
+    pub fn hear(&mut self, now: Moment, time: Timestamp) {
+        self.recent = self.recent.max(Some(Offset::between(now, time)));
+        self.is_told_this_round = true;
+    }
+
+    /// Ends a round of pings. Returns whether any node has told the time in it.
+    pub fn end_round(&mut self) -> bool {
+        let was_told = std::mem::take(&mut self.is_told_this_round);
+        self.rounds += u32::from(was_told);
+        if self.rounds == ROUNDS_A_PERIOD {
+            (self.earlier, self.rounds) = (self.recent.take(), 0);
+        }
+        was_told
+    }
+}

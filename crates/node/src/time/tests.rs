@@ -1,0 +1,259 @@
+//! The rules alone, on machines that exchange only headers.
+
+use super::*;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use std::collections::BTreeMap;
+use zonedb_model::map::{Holds, Member, World};
+use zonedb_model::{Grid, HistoryId};
+
+const SECOND: i64 = 1_000_000;
+const EPOCH: i64 = 1_800_000_000 * SECOND;
+
+fn map_of(machines: u32, replicas: u8, columns: u16) -> Map {
+    let member = |id| (NodeId(id), Member::new(format!("node{id}"), format!("machine{id}"), Holds::Both));
+    let grid = Grid { columns, rows: 1, zone_mm: 64_000 };
+    let world = World { history: HistoryId(1), grid, replicas, retention: Duration::from_secs(60) };
+    zonedb_directory::found(world, (0..machines).map(member).collect()).unwrap()
+}
+
+struct Machine {
+    /// `None` while it is down.
+    time: Option<Time>,
+    stored: Option<Timestamp>,
+    /// How far each of its clocks is ahead.
+    wall_error: i64,
+    steady_error: i64,
+    /// It has been paused, and has yet to be answered by a right clock that has not stepped.
+    is_blind: bool,
+}
+
+struct Machines {
+    map: Map,
+    all: Vec<Machine>,
+    now: i64,
+}
+
+impl Machines {
+    /// They have all heard each other.
+    fn new(count: usize) -> Self {
+        let machine =
+            |_| Machine { time: None, stored: None, wall_error: 0, steady_error: 0, is_blind: false };
+        let mut it =
+            Self { map: map_of(count as u32, 1, 16), all: (0..count).map(machine).collect(), now: 0 };
+        (0..count).for_each(|index| it.start(index));
+        it.talk();
+        it
+    }
+
+    fn clocks(&self, index: usize) -> (Moment, Timestamp) {
+        let Machine { wall_error, steady_error, .. } = self.all[index];
+        (
+            Moment((EPOCH / 2 + self.now + steady_error) as u64),
+            Timestamp((EPOCH + self.now + wall_error) as u64),
+        )
+    }
+
+    fn start(&mut self, index: usize) {
+        let (now, wall) = self.clocks(index);
+        let mut time = Time::new(now, wall);
+        time.recall(self.all[index].stored);
+        (self.all[index].time, self.all[index].is_blind) = (Some(time), false);
+        self.poll(index);
+    }
+
+    fn poll(&mut self, index: usize) -> Option<&mut Time> {
+        let ((now, wall), machine) = (self.clocks(index), &mut self.all[index]);
+        let time = machine.time.as_mut()?;
+        time.advance(now);
+        time.read(wall);
+        time.tick(&self.map, NodeId(index as u32), &format!("machine{index}"), &BTreeSet::new());
+        machine.stored = time.confirmed().or(machine.stored);
+        Some(time)
+    }
+
+    /// One round trip.
+    fn ask(&mut self, asker: usize, other: usize) {
+        let Some(echo) = self.poll(asker).map(|time| time.sent()) else { return };
+        let Some(signal) = self.poll(other).map(|time| time.signal()) else { return };
+        self.poll(asker).unwrap().hear(NodeId(other as u32), signal, echo);
+        self.all[asker].is_blind &= self.all[other].wall_error != 0 || signal.has_stepped;
+    }
+
+    fn pairs(&self) -> Vec<(usize, usize)> {
+        let all = 0..self.all.len();
+        all.clone().flat_map(|a| all.clone().map(move |b| (a, b))).filter(|(a, b)| a != b).collect()
+    }
+
+    fn talk(&mut self) {
+        for _ in 0..4 {
+            self.now += SECOND / 2;
+            self.pairs().into_iter().for_each(|(asker, other)| self.ask(asker, other));
+        }
+    }
+
+    fn is_confirmed(&mut self, index: usize) -> bool {
+        self.poll(index).is_some_and(|time| time.confirmed().is_some())
+    }
+
+    fn confirmed(&mut self) -> Vec<bool> {
+        (0..self.all.len()).map(|index| self.is_confirmed(index)).collect()
+    }
+
+    #[track_caller]
+    fn check(&mut self, index: usize, seed: u64) {
+        let is_confirmed = self.is_confirmed(index);
+        let is_excused = self.all[index].wall_error == 0 || self.all[index].is_blind;
+        assert!(is_excused || !is_confirmed, "seed {seed}: {index} is confirmed on a wrong time");
+    }
+}
+
+#[test]
+fn no_wrong_clock_is_confirmed_while_most_are_right() {
+    for seed in 0..1500 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let count = random.random_range(3..=9);
+        let (mut machines, mut order) = (Machines::new(count), Vec::from_iter(0..count));
+        order.shuffle(&mut random);
+        for _ in 0..20 {
+            let (any, faulty) =
+                (random.random_range(0..count), order[random.random_range(0..(count - 1) / 2)]);
+            let it = &mut machines.all[faulty];
+            match random.random_range(0..9) {
+                0 => it.wall_error = [3600, 40, -40][random.random_range(0..3)] * SECOND,
+                1 => it.wall_error = 0,
+                // A pause, a suspension, and one that is miscounted.
+                2 if it.time.is_some() => {
+                    (it.wall_error, it.steady_error) =
+                        (it.wall_error - 40 * SECOND, it.steady_error - 40 * SECOND);
+                    it.is_blind = true;
+                    machines.now += 40 * SECOND;
+                }
+                3 => {
+                    machines.all[any].steady_error -= 40 * SECOND;
+                    machines.now += 40 * SECOND;
+                }
+                4 => {
+                    (it.wall_error, it.steady_error) =
+                        (it.wall_error + 3600 * SECOND, it.steady_error - 40 * SECOND);
+                    machines.now += 40 * SECOND;
+                }
+                5 => machines.all[any].time = None,
+                6 => machines.start(any),
+                _ => machines.now += SECOND,
+            }
+            (0..count).for_each(|index| machines.check(index, seed));
+            let mut pairs = machines.pairs();
+            pairs.shuffle(&mut random);
+            for (asker, other) in pairs.into_iter().take(random.random_range(0..count * count)) {
+                machines.ask(asker, other);
+                machines.check(asker, seed);
+            }
+        }
+        for index in 0..count {
+            machines.all[index].wall_error = 0;
+            if machines.all[index].time.is_none() {
+                machines.start(index);
+            }
+        }
+        machines.talk();
+        if machines.confirmed().contains(&false) {
+            assert!(
+                (0..count).all(|index| machines.poll(index).unwrap().has_stepped()),
+                "seed {seed} is stuck"
+            );
+            assert!(machines.poll(0).unwrap().accept());
+            machines.talk();
+            assert!(
+                !machines.confirmed().contains(&false),
+                "seed {seed} is stuck after its time was accepted"
+            );
+        }
+    }
+}
+
+#[test]
+fn none_is_when_most_step_alike_until_an_operator_accepts_that() {
+    for (count, stepped) in (1..=9).flat_map(|count| (count / 2 + 1..=count).map(move |most| (count, most))) {
+        let mut machines = Machines::new(count);
+        machines.all[..stepped].iter_mut().for_each(|it| it.wall_error = 3600 * SECOND);
+        machines.talk();
+        assert_eq!(machines.confirmed(), vec![false; count]);
+        let accepted = Vec::from_iter((0..count).map(|index| machines.poll(index).unwrap().accept()));
+        machines.talk();
+        let most = Vec::from_iter((0..count).map(|index| index < stepped));
+        assert_eq!((accepted, machines.confirmed()), (most.clone(), most));
+    }
+}
+
+#[test]
+fn a_wrong_clock_is_not_accepted_and_so_does_not_unsettle_a_right_one() {
+    let mut machines = Machines::new(3);
+    (machines.all[1].wall_error, machines.all[2].time) = (60 * SECOND, None);
+    machines.talk();
+    assert!(!machines.poll(1).unwrap().accept());
+    machines.talk();
+    assert_eq!(machines.confirmed(), [true, false, false]);
+}
+
+#[test]
+fn a_clock_that_starts_far_from_the_stored_time_has_stepped_until_it_is_corrected() {
+    for (error, has_stepped) in [(-6, true), (-4, false), (86_000, false), (87_000, true)] {
+        let mut machines = Machines::new(1);
+        machines.poll(0);
+        machines.all[0].wall_error = error * SECOND;
+        for _ in 0..2 {
+            machines.start(0);
+            assert_eq!(machines.confirmed(), [!has_stepped], "{error}");
+        }
+        if has_stepped {
+            machines.all[0].wall_error = 600 * SECOND;
+            assert_eq!(machines.confirmed(), [true]);
+            machines.all[0].wall_error = 660 * SECOND;
+            assert_eq!(machines.confirmed(), [false], "a later step goes unnoticed");
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_hovers_at_the_edge_of_agreement_discards_readings_only_once() {
+    let mut machines = Machines::new(3);
+    let mut doubts = 0;
+    for error in (0..49).chain([51, 49].repeat(20)) {
+        // It drifts, so its monotonic clock goes with it.
+        (machines.all[1].wall_error, machines.all[1].steady_error) =
+            (error * SECOND / 10, error * SECOND / 10);
+        machines.ask(0, 1);
+        doubts += usize::from(!machines.is_confirmed(0));
+        machines.talk();
+    }
+    assert_eq!(doubts, 1);
+}
+
+#[test]
+fn a_packet_from_before_a_pause_does_not_confirm_the_paused_clock_again() {
+    let mut machines = Machines::new(3);
+    let (echo, held_up) = (machines.poll(0).unwrap().sent(), machines.poll(2).unwrap().signal());
+    machines.now += 40 * SECOND;
+    (machines.all[0].wall_error, machines.all[0].steady_error) = (-40 * SECOND, -40 * SECOND);
+    machines.ask(0, 1);
+    machines.poll(0).unwrap().hear(NodeId(2), held_up, echo);
+    assert!(!machines.is_confirmed(0));
+}
+
+#[test]
+fn a_jury_has_all_machines_that_share_a_group_and_is_filled_up_to_nine() {
+    for (replicas, columns) in [(1, 40), (3, 12), (3, 400)] {
+        let mut map = map_of(20, replicas, columns);
+        map.nodes.insert(NodeId(20), Member::new("spare", "a machine with no replica", Holds::Both));
+        let me = map.placements[0].writer;
+        let jurors = jury::seat(&map, me, &map.nodes[&me].machine, &BTreeSet::new());
+        let seated = BTreeMap::from_iter(jurors.iter().map(|juror| (juror.nodes[0], &juror.machine)));
+        let shared = map.groups().filter(|(_, it)| it.nodes().any(|node| node == me));
+        let partners = BTreeSet::from_iter(shared.flat_map(|(_, it)| it.nodes()).filter(|node| *node != me));
+        assert!(partners.iter().all(|node| seated.contains_key(node)));
+        assert_eq!(seated.len(), partners.len().max(8));
+        assert!(!seated.contains_key(&me) && !seated.contains_key(&NodeId(20)));
+    }
+}

@@ -1,0 +1,50 @@
+# A node goes only by its own clock
+
+## The problem
+
+Until commit `23e19fe7`, a node that doubted its clock tried to choose the right time: it took that of most of the machines that it heard, and carried it forward.
+Some twenty bugs were found in those rules, most of them in the fix of the one before, and the guarantee for timers had grown to fourteen sentences of exceptions. Nine were still open:
+[hooks-2020](bugs/hooks-2020-one-stale-clock-overrules-a-right-one.md), [hooks-2120](bugs/hooks-2120-two-wrong-clocks-confirm-each-other.md), [hooks-2171](bugs/hooks-2171-restarted-node-takes-overruled-clocks.md), [hooks-2361](bugs/hooks-2361-wrong-clocks-are-most-of-a-few.md),
+[hooks-9](bugs/hooks-9-after-a-machines-clock-was-far-ahead-for.md), [hooks-203](bugs/hooks-203-ticks-wait-after-a-clock-is-set-back.md), [hooks-2571](bugs/hooks-2571-overruled-node-waits-after-a-suspension.md), [hooks-2023](bugs/hooks-2023-zones-wait-for-the-time.md) and [calls-552](bugs/calls-552-overlapping-calls-keep-a-wrong-clock.md).
+
+They had two causes. A node that can choose a time can take a wrong one from others. And its voters were whoever it happened to hear, so any few could be a majority.
+
+## The decision
+
+A node never takes a time. Other clocks decide only whether it may write, and the map fixes whose clocks those are. `crates/node/src/time` has the rules, and [the runbook](../docs/operations.md#when-a-node-may-not-write-by-its-clock) states them.
+
+If most clocks of a jury are right, then any half of it has a right one. So a confirmed clock was within 5 s of a right one when that was read, or 7 s with the allowance for the round trip.
+Readings age by the monotonic clock, so what is left is a monotonic clock that has stood still. A suspension shows as a step, which discards all readings. A pause of all clocks shows only as others moving ahead, which discards the readings that agree.
+
+The price is waits. One machine, or most clocks stepping alike, gives no evidence either way, so the world stops until the step is undone or `zonedb accept-time` is run. The old rules went on there, and a step ahead fired every pending timer.
+
+## What changed from the first design
+
+| First design | What is built | Why |
+|---|---|---|
+| `accept-time` clears every node's step | It clears a step only where the jury's count bears the clock out | With one machine of three down and another stepped wrongly, clearing that step makes it a steady clock that disagrees. The right node must then discard its reading of the third, and the command stops a running world (`a_wrong_clock_is_not_accepted_and_so_does_not_unsettle_a_right_one`) |
+| Readings are discarded when a juror "begins to disagree" | They are when its clock has moved by over 5 s since it last did, or has ceased to be stepped, and disagrees | A clock that drifts past 5 s flaps with every packet's delay. At 50 parts in a million, 50 ms of noise lasts for a quarter of an hour, in which every healthy node would keep losing its confirmation. This is also why the bound is 10 s and not 5 |
+| A discard drops readings | It also voids the round trips that are under way | A paused machine wakes to packets from before the pause, whose round trips look short by its own clock. One of those would put back the reading that had just been discarded. A model without a network cannot show that |
+| Half of the jury is enough | Exactly half is enough only a second after the start | Otherwise one of two machines that starts with a wrong clock writes until it hears the other. That is outside the model, but the old rules prevented it |
+| Gateways put their time on pings and on requests | They put it on pings only | A gateway sends a request only to a node that it pings every 100 ms and that has lately answered, on the same ordered link. So a request that was made after a pause comes behind a ping that was too. It saves 8 bytes on every request |
+| Only gateways and jurors reveal a pause | So does any confirmed node that is over 10 s ahead | A neighbouring zone's writer need not be a juror, and its messages set timers too |
+| A gateway keeps the latest time of the last 3 s | It counts rounds of pings in which it was told a time | After a gateway has been stopped for 40 s, the first pongs that it reads are 40 s old. By seconds it would have nothing newer, and would close every client for its clock |
+| Gateways' clocks judge JWTs | The later of that clock and the nodes' time does | A gateway whose clock was behind would otherwise welcome an expired token with a time that shows it to be expired |
+
+Writers flee only after half a second of doubt. Every discard leaves healthy nodes unconfirmed for a heartbeat or two, and fleeing at once would move all their zones whenever one node started with a wrong clock.
+
+## How it is checked
+
+- `time/tests.rs` runs the real rules on three to nine machines, in 1,500 random runs of steps, pauses, suspensions, restarts and lost packets. Its first failure, in run 1,132, was the test's own: it did not poll a machine between a suspension and a step back, which together are a pause.
+- `crates/node/tests/node/clocks.rs` has each old bug's scene on whole nodes.
+- `zonedb-sim --focus clocks` keeps to the fault model, and holds every transaction's time against the true one. It finds two planted bugs: stepped clocks that confirm each other, and a node that overlooks times which are far ahead.
+  The other runs with wrong clocks keep to no model. Their operator accepts whatever most clocks show, or they would only test a stopped world.
+- The audit steps real processes' clocks, and now allows nothing for a node's clock that is over 7 s wrong or for any gateway's.
+
+## Not covered
+
+- A restart forgets a step of under a day ahead, since the node cannot tell it from having been off. So restarting most nodes accepts their time. Storing the step would close that, but then a corrected clock would need `accept-time` after every restart, and it would do nothing for a clock that steps while its node is down.
+- A paused machine whose only peer has stepped goes on by its old time, unless a gateway tells it. It has the same input as a right clock beside a wrong one while the third machine is down, and hooks-2571 asks that to go on.
+- One node that restarts with a wrong clock while another of three is down stops the third too, which cannot tell that from its own pause.
+- An edge dates a JSON call that has no `born` by its own clock.
+- The simulator pauses and suspends only nodes' machines. Gateways' leases rest on monotonic clocks that do not stand still.
