@@ -10,6 +10,8 @@ pub enum Bug {
     ArrivalNeedsOnlySource,
     ReleaseNeedsNothing,
     TrustRestartedDisk,
+    /// A group starts once its voters have heard each other, however many of them are doubted or waived.
+    StartOnDoubtedMajority,
     /// A node counts the votes and acknowledgements of every process with a voter's id.
     HeedSupersededProcess,
     ForgetCallsInMove,
@@ -38,6 +40,10 @@ pub enum Bug {
     TrustOldReports,
     /// A lease measures its gateway's silence by the wall clock.
     TimeSilenceByWallClock,
+    /// Clocks that have all stepped confirm each other.
+    ConfirmWithoutWitness,
+    /// A node takes no notice of times that are far ahead of its own.
+    OverlookPauses,
     /// A player counts as online in a game whose only hook is `onAdmit`.
     OnlineWithoutHooks,
     /// A session's lease at one gateway replaces its leases at the others.
@@ -130,12 +136,13 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 62] = [
+    pub const ALL: [Self; 65] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
         Self::ReleaseNeedsNothing,
         Self::TrustRestartedDisk,
+        Self::StartOnDoubtedMajority,
         Self::HeedSupersededProcess,
         Self::ForgetCallsInMove,
         Self::ResumeOffByOne,
@@ -151,6 +158,8 @@ impl Bug {
         Self::TakeExpiredArrivals,
         Self::TrustOldReports,
         Self::TimeSilenceByWallClock,
+        Self::ConfirmWithoutWitness,
+        Self::OverlookPauses,
         Self::OnlineWithoutHooks,
         Self::CloseLeasesOfOtherGateways,
         Self::IgnoreAbsentMintedKeys,

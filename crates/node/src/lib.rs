@@ -35,7 +35,8 @@ mod scheduler;
 mod search;
 mod shared;
 mod stamp_clock;
-mod trust;
+mod time;
+pub mod trust;
 pub mod wire;
 mod writes;
 

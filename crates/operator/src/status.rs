@@ -98,29 +98,10 @@ impl Status {
     pub fn stall(&self, group: impl Into<Group>) -> Option<&Stall> {
         let replicas = self.replicas(group).iter().map(|(_, replica)| replica);
         let latest = replicas.clone().map(|replica| replica.term).max()?;
-        replicas.filter(|replica| replica.term == latest).find_map(|replica| replica.stall.as_ref())
-    }
-
-    /// Whether some group waits for the folder that this node had before it was replaced.
-    pub fn awaits_folder_of(&self, node: NodeId) -> bool {
-        let mut stalls = self.reports.values().flat_map(|report| &report.replicas).flat_map(|it| &it.stall);
-        stalls.any(|it| matches!(&it.cause, StallCause::Replaced { nodes } if nodes.contains(&node)))
-    }
-
-    /// Whether the directory waits for the folder that this node had before it was replaced.
-    pub(crate) fn directory_awaits_folder_of(&self, node: NodeId) -> bool {
-        let mut stalls = self.replicas(Group::Directory).iter().flat_map(|(_, replica)| &replica.stall);
-        stalls.any(|it| matches!(&it.cause, StallCause::Replaced { nodes } if nodes.contains(&node)))
-    }
-
-    /// The nodes, other than the `lost` ones, that are silent or whose former folders only shards await. Had one of them
-    /// heard of changes that the directory has lost, it would return with another map under the same version numbers.
-    pub(crate) fn may_have_a_later_map(&self, lost: &[NodeId]) -> impl Iterator<Item = NodeId> {
-        self.map.nodes.keys().copied().filter(move |node| {
-            let is_silent = !self.reports.contains_key(node) && !self.map.is_emptied(*node);
-            let may_return = is_silent || self.awaits_folder_of(*node);
-            may_return && !lost.contains(node) && !self.directory_awaits_folder_of(*node)
-        })
+        // A doubted replica that is cut off cannot know that the others have a writer.
+        let has_writer = replicas.clone().any(|replica| replica.role == Role::Writer);
+        let mut stalls = replicas.filter(|replica| replica.term == latest).flat_map(|replica| &replica.stall);
+        stalls.find(|stall| !(has_writer && matches!(stall.cause, StallCause::Doubted { .. })))
     }
 
     /// Says how a group's replicas break the rules of placement, as the rest of a sentence whose subject is the group.
@@ -175,10 +156,16 @@ impl Status {
         self.unreadiness().or_else(|| self.wrong_clock())
     }
 
-    /// Names a node that has replicas and a wrong clock. The cluster is ready all the same, and waiting does not help.
+    /// Names a node that has replicas and may not write by its clock. The cluster is ready all the same if that node is no
+    /// group's writer, and waiting need not help.
     pub fn wrong_clock(&self) -> Option<String> {
-        let id = self.reports.values().find(|it| it.has_wrong_clock && !it.replicas.is_empty())?.id;
-        Some(format!("node {id}'s clock is over ten seconds from that of most other nodes"))
+        self.clock_doubt_among(|_| true)
+    }
+
+    /// Says why a node may not write, of those with a replica that `matters`.
+    fn clock_doubt_among(&self, matters: impl Fn(&ReplicaReport) -> bool) -> Option<String> {
+        let mut reports = self.reports.values().filter(|it| it.replicas.iter().any(&matters));
+        reports.find_map(|it| Some(format!("node {} {}", it.id, it.clock_doubt.as_ref()?)))
     }
 
     /// The first reason why the cluster is not as its map says, if there is one.
@@ -207,7 +194,9 @@ impl Status {
             _ => None,
         };
         let stall = |(group, _)| Some(format!("{group} {}", self.stall(group)?));
-        let stalled = self.wait_for_clock().or_else(|| self.map.groups().find_map(stall));
+        let unconfirmed = self.clock_doubt_among(|replica| replica.role == Role::Writer);
+        let stalled =
+            unconfirmed.or_else(|| self.wait_for_clock()).or_else(|| self.map.groups().find_map(stall));
         stalled.or_else(|| self.reports.values().find_map(node_trouble)).or_else(|| self.group_trouble())
     }
 
@@ -324,6 +313,7 @@ mod tests {
             Placement { replicas: vec![(replica, id)], leaving: vec![], writer: id, newest: replica };
         let map = Arc::new(Map {
             version: 1,
+            ticks_from: None,
             world: World { history: HistoryId(1), grid, replicas: 1, retention: Duration::ZERO },
             nodes: [(id, Member::new("node", "machine", Holds::Both))].into(),
             gateways: BTreeMap::new(),
@@ -356,46 +346,24 @@ mod tests {
         assert_eq!(unreadiness(2), None);
     }
 
-    /// Node 1 answers, and nodes 2 to 4 are silent. The directory and the shard await these former folders.
-    fn awaiting(by_directory: &[u32], by_shard: &[u32]) -> Status {
-        let mut status = one_node(|report| {
-            for (replica, nodes) in report.replicas.iter_mut().zip([by_directory, by_shard]) {
-                let cause = StallCause::Replaced { nodes: nodes.iter().copied().map(NodeId).collect() };
-                replica.stall = Some(Stall { span: Duration::from_secs(3), cause });
-            }
-        });
-        let silent = (2..=4).map(|id| (NodeId(id), Member::new("node", "machine", Holds::Both)));
-        Arc::make_mut(&mut status.map).nodes.extend(silent);
-        status
-    }
-
-    /// Bug replication-2001.
-    #[test]
-    fn a_former_folder_that_only_a_shard_awaits_may_have_a_later_map() {
-        let suspects = |status: &Status, lost: &[u32]| {
-            let lost = Vec::from_iter(lost.iter().copied().map(NodeId));
-            Vec::from_iter(status.may_have_a_later_map(&lost).map(|node| node.0))
-        };
-        let mut status = awaiting(&[2, 3], &[3, 4]);
-        assert_eq!(suspects(&status, &[2, 3]), [4]);
-        assert_eq!(suspects(&status, &[2, 3, 4]), [0; 0]);
-        // The directory's own may be given up one at a time.
-        assert_eq!(suspects(&status, &[2, 4]), [0; 0]);
-        // A replacement that answers says nothing of its former folder.
-        status.reports.insert(NodeId(4), NodeReport { id: NodeId(4), ..NodeReport::default() });
-        assert_eq!(suspects(&status, &[2, 3]), [4]);
-    }
-
     /// Bug backup-931.
     #[test]
-    fn a_wrong_clock_is_trouble_on_a_node_with_replicas_but_leaves_the_cluster_ready() {
-        let mut status = one_node(|it| it.has_wrong_clock = true);
+    fn a_wrong_clock_is_trouble_on_a_node_with_replicas_but_leaves_the_cluster_ready_unless_it_writes() {
+        let doubt = zonedb_model::clocks::ClockDoubt::Stepped { time: Default::default() };
+        let (id, clock_doubt) = (NodeId(2), Some(Box::new(doubt)));
+        let status = one_node(|it| it.clock_doubt.clone_from(&clock_doubt));
+        assert!(status.unreadiness().is_some_and(|why| why.contains("accept-time")));
+
+        let mut status = one_node(|_| {});
+        let mut replicas = status.reports[&NodeId(1)].replicas.clone();
+        replicas.iter_mut().for_each(|replica| replica.role = Role::Follower);
+        let empty =
+            NodeReport { id, clock_doubt, game_version: status.map.game_version, ..NodeReport::default() };
+        status.reports.insert(id, NodeReport { replicas, ..empty.clone() });
         assert_eq!(status.unreadiness(), None);
         assert!(status.trouble().is_some_and(|why| why.contains("clock")));
 
-        status = one_node(|_| {});
-        let id = NodeId(2);
-        status.reports.insert(id, NodeReport { id, has_wrong_clock: true, ..NodeReport::default() });
+        status.reports.insert(id, empty);
         assert_eq!(status.trouble(), None);
     }
 }

@@ -95,8 +95,8 @@ impl Engine {
         self.save();
     }
 
-    pub fn is_from_first_release(&self) -> bool {
-        self.program.is_from_first_release
+    pub fn is_strict(&self) -> bool {
+        self.program.is_strict
     }
 
     /// Runs a step of loading the game, under the limits for that.
@@ -175,13 +175,16 @@ impl Engine {
 
     fn load(&self, prelude: Option<&str>) -> JsResult<(JsObject, String, Option<Function<'static>>)> {
         let natives = context::for_sandbox(&self.cx, self.budget.clone())?;
-        natives.set("isFromFirstRelease", self.is_from_first_release())?;
         let set_up = |code: &str| {
             let mut options = EvalOptions::default();
             options.filename = Some("sandbox".into());
             self.cx.eval_with_options::<Function, _>(code, options)?.call::<_, Js>((natives.clone(),))
         };
         set_up(crate::DATES)?;
+        if self.is_strict() {
+            set_up(crate::LOCALES)?;
+            self.cx.globals().set("__zonedb_strict", true)?;
+        }
         let seal: Function = set_up(include_str!("../js/sandbox.js"))?.get()?;
         prelude.map(|prelude| self.cx.eval::<(), _>(prelude)).transpose()?;
 

@@ -14,6 +14,7 @@ mod context;
 mod convert;
 mod copies;
 mod declare;
+mod duplicates;
 mod engine;
 mod failure;
 mod glances;
@@ -59,6 +60,8 @@ pub const TYPES: &str = include_str!("../js/zonedb.d.ts");
 pub const LIBRARY: &str = include_str!("../js/zonedb.js");
 /// A function that takes `{ now }`, and makes `Date` read that clock and take local time for UTC.
 pub const DATES: &str = include_str!("../js/dates.js");
+/// A function that takes `{}`, and makes the built-ins refuse locales and their options. It must run after [`DATES`].
+pub const LOCALES: &str = include_str!("../js/locales.js");
 
 /// The example game, compiled for a new world.
 pub fn driftmere() -> Game {
@@ -84,16 +87,15 @@ pub fn compile(sources: &Sources, previous: Option<&Game>) -> Result<Game, Strin
     introduce_handlers(&mut declared, previous);
     declared.schema.keep_removed_calls(&previous.schema);
     let lineage = Lineage { signatures: declared.signatures, ..lineage };
-    let mut packed = postcard::to_extend(&lineage, packed).expect("a lineage is plain data");
-    if !sources.links.is_empty() {
-        packed = postcard::to_extend(&sources.links, packed).expect("links are plain data");
-    }
+    let is_strict = true;
+    let packed =
+        postcard::to_extend(&(lineage, &sources.links, is_strict), packed).expect("these are plain data");
     Ok(Game { schema: declared.schema, program: packed.into() })
 }
 
 /// A handler's newest name is the one that was added last, even if some earlier game had it too.
 fn introduce_handlers(declared: &mut declare::Declared, previous: &Game) {
-    let Some(Ok((_, old))) = (declared.handlers.len() > 1).then(|| start(previous)) else { return };
+    let Some(Ok(old)) = (declared.handlers.len() > 1).then(|| examine(previous)) else { return };
     for handler in declared.handlers.iter().filter(|new| old.handlers.iter().all(|old| old.name != new.name))
     {
         declared.signatures.introduce_handler(&handler.name);
@@ -105,14 +107,14 @@ fn lineage_of(game: &Game) -> Lineage {
         return lineage;
     }
     // A schema does not list handlers, so only running the game finds their parameters.
-    let signatures = start(game).map_or_else(|_| Signatures::of(game), |(_, declared)| declared.signatures);
+    let signatures = examine(game).map_or_else(|_| Signatures::of(game), |declared| declared.signatures);
     Lineage { signatures, has_rounded_floats: !game.program.is_empty() }
 }
 
 /// The handlers of `old` that `new` would fail or misread the messages and timers of, each with why.
 pub fn broken_handlers(old: &Game, new: &Game) -> Vec<(String, String)> {
     // There is nothing to compare with before the first game, or if another version of zonedb compiled it.
-    let (Ok((_, old)), Ok((_, new))) = (start(old), start(new)) else { return Vec::new() };
+    let (Ok(old), Ok(new)) = (examine(old), examine(new)) else { return Vec::new() };
     let check = |old: declare::Handler| {
         let why =
             migrate::handler_may_follow(&old, new.handlers.iter().find(|new| new.name == old.name)).err()?;
@@ -148,9 +150,21 @@ fn start(game: &Game) -> Result<(Engine, declare::Declared), String> {
     start_within(game, budget::LOAD_STEPS)
 }
 
+/// What a game declares. It is not sealed, so this also reads a stored game that keeps state and may no longer run.
+fn examine(game: &Game) -> Result<declare::Declared, String> {
+    start_with(game, Some(""), budget::LOAD_STEPS).map(|(_, declared)| declared)
+}
+
 fn start_within(game: &Game, steps: i64) -> Result<(Engine, declare::Declared), String> {
+    start_with(game, None, steps)
+}
+
+fn start_with(game: &Game, prelude: Option<&str>, steps: i64) -> Result<(Engine, declare::Declared), String> {
     let (program, lineage) = program::unpack(&game.program)?;
-    let engine = Engine::start_with(program, None, steps)?;
+    let engine = Engine::start_with(program, prelude, steps).map_err(|why| match lineage {
+        Some(_) => why,
+        None => format!("{why} (release 0.1 compiled this game: correct it, and publish it again)"),
+    })?;
     let has_rounded_floats = lineage.as_ref().map(|lineage| lineage.has_rounded_floats);
     let signatures = lineage.unwrap_or_default().signatures;
     let mut declared = declare::read(&engine.description, &game.schema, signatures, Purpose::Load)?;

@@ -2,7 +2,7 @@
 
 use crate::signatures::Signatures;
 use crate::sources::{self, Links, Sources};
-use crate::{callees, stateless, strip};
+use crate::{callees, duplicates, stateless, strip};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -13,12 +13,13 @@ const SOURCE_LIMIT_BYTES: usize = 1 << 20;
 pub(crate) struct Program {
     pub entry: String,
     pub modules: BTreeMap<String, Module>,
-    /// These are stored after the [`Lineage`], if there are any.
+    /// These are stored after the [`Lineage`].
     #[serde(skip)]
     pub links: Links,
-    /// Release 0.1 compiled it and accepted it, so it runs by that release's rules.
+    /// Whatever it gives and zonedb would ignore is an error. A game that was stored without this mark, which follows
+    /// the links, was accepted without that rule and must go on running.
     #[serde(skip)]
-    pub is_from_first_release: bool,
+    pub is_strict: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,11 +49,14 @@ pub(crate) fn unpack(bytes: &[u8]) -> Result<(Program, Option<Lineage>), String>
     let foreign = |_| "the game was not compiled by this version of zonedb: publish it again".to_owned();
     let (mut program, rest): (Program, _) = postcard::take_from_bytes(bytes).map_err(foreign)?;
     if rest.is_empty() {
-        return Ok((Program { is_from_first_release: true, ..program }, None));
+        return Ok((program, None));
     }
-    let (lineage, rest) = postcard::take_from_bytes(rest).map_err(foreign)?;
+    let (lineage, mut rest) = postcard::take_from_bytes(rest).map_err(foreign)?;
     if !rest.is_empty() {
-        program.links = postcard::from_bytes(rest).map_err(foreign)?;
+        (program.links, rest) = postcard::take_from_bytes(rest).map_err(foreign)?;
+    }
+    if !rest.is_empty() {
+        program.is_strict = postcard::from_bytes(rest).map_err(foreign)?;
     }
     Ok((program, Some(lineage)))
 }
@@ -65,14 +69,11 @@ impl Program {
         }
         let mut modules = BTreeMap::new();
         for (name, text) in &sources.files {
-            modules.insert(name.clone(), stateless::enforce(name, strip::strip(name, text)?)?);
+            let module = strip::strip(name, text)?;
+            duplicates::check(name, &module)?;
+            modules.insert(name.clone(), stateless::enforce(name, module)?);
         }
-        Ok(Self {
-            entry: sources.entry.clone(),
-            modules,
-            links: sources.links.clone(),
-            is_from_first_release: false,
-        })
+        Ok(Self { entry: sources.entry.clone(), modules, links: sources.links.clone(), is_strict: true })
     }
 
     pub fn resolve(&self, from: &str, import: &str) -> Option<String> {
@@ -113,7 +114,7 @@ impl Bundle {
             entry: sources.entry.clone(),
             modules,
             links: sources.links.clone(),
-            is_from_first_release: false,
+            is_strict: true,
         }))
     }
 

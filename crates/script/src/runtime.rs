@@ -79,7 +79,7 @@ pub(crate) struct Routine {
 impl Runtime {
     pub fn new(engine: Engine, declared: &Declared, time_limit: Option<TimeLimit>) -> Result<Self, String> {
         let (bindings, ctx) = engine.prepare(LOAD_STEPS, || {
-            Ok((Bindings::new(&engine, declared)?, context::for_game(&engine.cx)?))
+            Ok((Bindings::new(&engine, declared)?, context::for_game(&engine.cx, engine.is_strict())?))
         })?;
         engine.save();
         engine.budget.time_limit.set(time_limit);
@@ -217,7 +217,7 @@ impl Bindings {
         let ticks = schema.ticks().map(|tick| Ok((tick.name.clone(), routine(&tick.name, &[])?)));
         let tables: Vec<_> = schema.tables.iter().map(table).collect::<JsResult<_>>()?;
         Ok(Self {
-            convert: Converter::new(cx, engine.is_from_first_release())?,
+            convert: Converter::new(cx)?,
             budget: engine.budget.clone(),
             table_indexes: tables.iter().map(|bound| bound.export.clone()).zip(0..).collect(),
             tables,

@@ -16,8 +16,8 @@ use crate::payers::Payer;
 use crate::sessions::Earlier;
 use crate::shared::UploadProgress;
 use crate::tick_past::Past;
-use crate::tick_upgrade::OldTick;
 use crate::ticks::LastRun;
+use crate::ticks::OldTick;
 use crate::timers::Timer;
 use serde::{Deserialize, Serialize};
 use std::collections::hash_map::Entry;
@@ -30,6 +30,7 @@ use zonedb_model::log::{
     Batch, Change, DeadLetter, Expected, Gift, Letter, LetterId, LoneUpdate, Receipt, Txn,
 };
 use zonedb_model::minting::KeyHistory;
+use zonedb_model::registry::Fingerprint;
 use zonedb_model::request::Outcome;
 use zonedb_model::shared::{RowEdit, Version};
 use zonedb_model::ticks::Interval;
@@ -109,9 +110,6 @@ pub struct Books {
     /// For each of `ticks`, by its index: the tables for whose rows it has ever run, each with its last interval there.
     #[serde(skip)]
     pub tick_tables: FastMap<(usize, TableId), Interval>,
-    /// The ticks that an earlier release has run, here or where rows have come from. It is set before any tick takes effect or any row arrives.
-    #[serde(skip)]
-    pub old_ticks: Option<Vec<OldTick>>,
     /// The jobs that are never dropped from `loads`, because they may be run again. Each is with the digest of its rows.
     #[serde(skip)]
     pub jobs: FastMap<u64, u64>,
@@ -127,6 +125,9 @@ pub struct Books {
     /// The messages that have been set aside.
     #[serde(skip)]
     pub delayed: Delayed,
+    /// The claims of the keys whose home this is, and copies of other shards' claims.
+    #[serde(skip)]
+    pub registry: FastMap<Key, Fingerprint>,
     /// The large owners whose rows are on their way here.
     #[serde(skip)]
     pub expected: FastMap<Expected, ()>,
@@ -214,9 +215,11 @@ pub enum Note {
     TickTable((usize, TableId), Option<Interval>),
     Gift((Position, RowId), Option<Gift>),
     Landings(Position, Option<Frontier>),
+    /// Only earlier releases wrote this, and it is ignored.
     OldTicks(Option<Vec<OldTick>>),
     Job(u64, Option<u64>),
     KeyHistory(KeyHistory),
+    Registered(Key, Option<Fingerprint>),
 }
 
 /// How to take back one step. They are applied last first.
@@ -444,8 +447,8 @@ impl Books {
         notes.extend(self.withheld.iter().map(|(owner, count)| Note::Withheld(*owner, Some(*count))));
         notes.extend(self.tick_pasts.iter().map(|(index, past)| Note::TickPast(*index, Some(past.clone()))));
         notes.extend(self.tick_tables.iter().map(|(at, interval)| Note::TickTable(*at, Some(*interval))));
-        notes.extend(self.old_ticks.clone().map(|old| Note::OldTicks(Some(old))));
         notes.extend(self.detained.keys().map(|row| Note::Detained(*row, Some(()))));
+        notes.extend(self.registry.iter().map(|(key, owner)| Note::Registered(*key, Some(*owner))));
         notes.extend(self.expected.keys().map(|it| Note::Expected(*it, Some(()))));
         notes.extend(self.gifts.iter().map(|(at, gift)| Note::Gift(*at, Some(*gift))));
         notes.extend(self.landings.iter().map(|(at, needs)| Note::Landings(*at, Some(needs.clone()))));
@@ -479,6 +482,9 @@ impl Books {
             Note::Staged(index, part) => Undo::Note(Note::Staged(index, put(&mut self.staged, index, part))),
             Note::Withheld(row, new) => Undo::Note(Note::Withheld(row, put(&mut self.withheld, row, new))),
             Note::Detained(row, new) => Undo::Note(Note::Detained(row, put(&mut self.detained, row, new))),
+            Note::Registered(key, new) => {
+                Undo::Note(Note::Registered(key, put(&mut self.registry, key, new)))
+            }
             Note::Expected(it, new) => Undo::Note(Note::Expected(it, put(&mut self.expected, it, new))),
             Note::Gift(at, Some(gift)) => Undo::Note(Note::Gift(at, self.gifts.insert(at, gift))),
             Note::Gift(at, None) => Undo::Note(Note::Gift(at, self.gifts.remove(&at))),
@@ -486,7 +492,7 @@ impl Books {
             Note::EarlyReleased(row, slot) => self.release_early(row, slot)?,
             Note::TickPast(at, new) => Undo::Note(Note::TickPast(at, put(&mut self.tick_pasts, at, new))),
             Note::TickTable(at, new) => Undo::Note(Note::TickTable(at, put(&mut self.tick_tables, at, new))),
-            Note::OldTicks(new) => Undo::Note(Note::OldTicks(replace(&mut self.old_ticks, new))),
+            Note::OldTicks(_) => Undo::Note(Note::OldTicks(None)),
             Note::TickPeriodOver(index, interval) => self.end_tick_period(index, interval)?,
             Note::HeldJob(..) => Undo::Note(note),
             Note::Job(job, new) => Undo::Note(Note::Job(job, put(&mut self.jobs, job, new))),

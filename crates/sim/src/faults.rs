@@ -1,6 +1,7 @@
 //! Which fault strikes next, whom, and for how long. `strikes` carries them out.
 
 use crate::agenda::{Event, Host};
+use crate::clocks::Stillness;
 use crate::dice::millis;
 use crate::disk::Harm;
 use crate::game::Edition;
@@ -46,6 +47,8 @@ kinds! {
     HarmDisk: 8,
     /// The schedule in which plain Raft loses committed calls to one rolled-back disk.
     Amnesia: 3,
+    /// The disks of two machines are emptied, copied or rolled back together.
+    Disaster: 3,
     /// A frozen node is replaced by another process with its id, and then wakes.
     Twin: 4,
     Destroy: 1,
@@ -79,7 +82,10 @@ kinds! {
 impl Kind {
     pub fn may_restart_a_node(self) -> bool {
         use Kind::*;
-        matches!(self, Crash | Doom | Blackout | Restart | RewriteLog | HarmDisk | Amnesia | Twin | FullDisk)
+        matches!(
+            self,
+            Crash | Doom | Blackout | Restart | RewriteLog | HarmDisk | Amnesia | Disaster | Twin | FullDisk
+        )
     }
 }
 
@@ -117,6 +123,9 @@ pub enum What {
     /// The nodes of each of these two share a machine.
     HarmDisks(Vec<usize>, Harm),
     Destroy(Vec<usize>),
+    Disaster {
+        machines: [usize; 2],
+    },
     Replace(Replacement),
     Scrub(usize, ShardId),
     RewriteLog(usize),
@@ -144,7 +153,10 @@ pub enum What {
     LoseReports,
     /// The node is sent no entries, but still answers inquiries and votes.
     Lag(usize),
-    SetClock(Host, i64),
+    /// These nodes' wall clocks are so many microseconds ahead from now on.
+    SetClocks(Vec<usize>, i64),
+    /// These nodes' machines are paused or suspended.
+    StandStill(Vec<usize>, Stillness),
     Drain(usize),
     Publish,
     ClearDeadLetters(ShardId),
@@ -255,6 +267,7 @@ impl Sim {
             },
             Kind::HarmDisk => What::HarmDisks(self.scenario.nodes_on(machine), dice.pick(&HARMS)),
             Kind::Amnesia => self.draw_amnesia(),
+            Kind::Disaster => self.draw_disaster(),
             Kind::Twin => What::Replace(self.draw_replacement(node)),
             Kind::Destroy => What::Destroy(self.scenario.nodes_on(machine)),
             Kind::FullDisk => What::FullDisk(node),
@@ -277,10 +290,7 @@ impl Sim {
                 straying: dice.pick(&[0.0, 0.02, 0.3]),
                 detour: dice.span(2, 4_000),
             }),
-            Kind::JumpClock => {
-                let error = self.scenario.clock_error.as_micros() as i64;
-                What::SetClock(host, dice.roll(-error..=error))
-            }
+            Kind::JumpClock => self.draw_clock_fault(node),
             Kind::Drain => What::Drain(node),
             Kind::RewriteLog => What::RewriteLog(node),
             Kind::Scrub => What::Scrub(node, shard),

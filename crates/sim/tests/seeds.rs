@@ -56,9 +56,23 @@ fn it_finds_a_leader_that_lacks_a_committed_entry() {
 }
 
 #[test]
+fn it_finds_a_start_on_a_doubted_majority() {
+    is_found(Bug::StartOnDoubtedMajority, &["without the committed entry"]);
+}
+
+#[test]
 fn large_rows_bundles_and_transactions_pass() {
     let summary = all_pass_with(Some(Focus::Large), &Vec::from_iter(1..=20));
     assert!(summary.largest_message_bytes > 500_000, "{summary}");
+}
+
+#[test]
+fn players_who_must_claim_their_keys_pass() {
+    for focus in [None, Some(Focus::Moves)] {
+        let options = Options { focus, subjects: true, ..Options::default() };
+        let summary = run_seeds(&Vec::from_iter(1..=50), threads(), options, |_| ControlFlow::Continue(()));
+        assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    }
 }
 
 #[test]
@@ -384,6 +398,24 @@ fn it_finds_a_late_arrival_that_keeps_a_player_online() {
 #[test]
 fn it_finds_an_old_report_that_sees_off_a_player_who_has_come_back() {
     is_found_with(Some(Focus::Leases), Bug::TrustOldReports, &["had not been away"]);
+}
+
+#[test]
+fn no_timer_fires_early_under_steps_pauses_and_suspensions() {
+    let summary = all_pass_with(Some(Focus::Clocks), &Vec::from_iter(1..=150));
+    for path in ["node: a juror's clock began to disagree", "node: a peer's confirmed time is far ahead"] {
+        assert!(!summary.never_reached().contains(&path), "{summary}");
+    }
+}
+
+#[test]
+fn it_finds_a_node_that_writes_by_a_clock_that_nobody_bears_out() {
+    is_found_with(Some(Focus::Clocks), Bug::ConfirmWithoutWitness, &["timers can fire early"]);
+}
+
+#[test]
+fn it_finds_a_paused_node_that_goes_by_old_readings() {
+    is_found_with(Some(Focus::Clocks), Bug::OverlookPauses, &["timers can fire early"]);
 }
 
 #[test]

@@ -8,7 +8,9 @@ mod greeting;
 mod steering;
 mod subscriptions;
 
+pub use admission::is_attested;
 pub use calls::{answer_to, check_call, inquire};
+pub use greeting::EarlyBytes;
 
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId};
@@ -83,13 +85,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(
-        cx: &Context,
-        ids: (ConnectionId, ClientId),
-        wall: Timestamp,
-        admitted: &Admitted,
-        hello: &Hello,
-    ) -> Self {
+    pub fn new(cx: &Context, ids: (ConnectionId, ClientId), admitted: &Admitted, hello: &Hello) -> Self {
         let (world, limits) = (&cx.map().world, cx.config.limits_of(admitted.is_guest));
         let is_this_history = hello.known.is_some_and(|known| known.history == cx.history());
         let trusted = |positions: &Frontier| {
@@ -110,7 +106,7 @@ impl Connection {
             is_urgent: false,
             is_guest: admitted.is_guest,
             foreign_ids: (hello.known.is_some() && !is_this_history).then(ForeignIds::default),
-            access: admission::Access::new(cx, admitted.claims.clone()),
+            access: admission::Access::new(cx, admitted),
             greeting: None,
             arrival: None,
             announced_at: Moment(0),
@@ -122,7 +118,7 @@ impl Connection {
                 trusted(&hello.floors),
                 trusted(&hello.answered),
             ),
-            connected: (cx.now, wall),
+            connected: (cx.now, cx.time()),
             calls: calls::Calls::new(limits),
             pace: frames::Pace::new(cx.now),
             steering: steering::Steering::new(hello.redirected),

@@ -28,12 +28,15 @@ pub struct Rig {
     /// But for renewals, which the rig answers.
     pub feed_requests: Vec<FeedRequest>,
     map_version: u64,
+    /// How far the node's clock is ahead of `now`, if it is confirmed.
+    pub clock_error: Option<Duration>,
     /// The world is a row of zones. Each has its gateway, if any.
     servers: Vec<Option<GatewayId>>,
     /// Whether players say that they came by a redirect.
     pub are_redirected: bool,
     /// Whether players are guests.
     pub are_guests: bool,
+    pub claimant: Option<zonedb_model::registry::Claimant>,
     /// What players' credentials say.
     pub claims: std::sync::Arc<access::Claims>,
     /// What the next client to connect resumes with.
@@ -83,9 +86,11 @@ impl Rig {
             replies: VecDeque::new(),
             feed_requests: Vec::new(),
             map_version: 0,
+            clock_error: Some(Duration::ZERO),
             servers,
             are_redirected: false,
             are_guests: false,
+            claimant: None,
             claims: Default::default(),
             token: None,
             known_history: HISTORY,
@@ -102,6 +107,7 @@ impl Rig {
             admission: None,
         };
         rig.publish(schema);
+        rig.pong();
         rig
     }
 
@@ -116,6 +122,7 @@ impl Rig {
         let gateways = served().map(|(_, id)| id).chain(self.is_listed.then_some(GatewayId(1)));
         let map = Map {
             version: self.map_version,
+            ticks_from: None,
             world: World { history: HISTORY, grid, replicas: 1, retention: Duration::from_secs(60) },
             nodes: BTreeMap::from([(NODE, Member::new("node", "machine", Holds::Both))]),
             gateways: gateways.map(|id| (id, GatewayEntry::from(id.0.to_string()))).collect(),
@@ -148,6 +155,7 @@ impl Rig {
     ) -> ConnectionId {
         let admitted = Admitted {
             caller: Key(player),
+            claimant: self.claimant,
             is_guest: self.are_guests,
             credential: None,
             claims: self.claims.clone(),
@@ -163,7 +171,7 @@ impl Rig {
             answered: std::mem::take(&mut self.answered),
             token: self.token.take(),
         };
-        self.gateway.on_connect(self.now, Timestamp(self.now.0), id, admitted, hello);
+        self.gateway.on_connect(self.now, id, admitted, hello);
         id
     }
 
@@ -223,10 +231,15 @@ impl Rig {
                 self.hear(Message::Reply(reply));
             }
             self.now = self.now + Duration::from_millis(1);
-            self.hear(Message::Pong { map_version: self.map_version });
+            self.pong();
             self.gateway.poll(self.now);
         }
         told
+    }
+
+    pub fn pong(&mut self) {
+        let time = self.clock_error.map(|error| Timestamp(self.now.0) + error);
+        self.hear(Message::Pong { map_version: self.map_version, time });
     }
 
     pub fn hear(&mut self, message: Message) {

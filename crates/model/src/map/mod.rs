@@ -1,21 +1,31 @@
 //! The directory's picture of the cluster. Every server keeps a copy, and carries on with an old one.
 
 mod changes;
+mod encoding;
+mod member;
 
 pub use changes::{Atlas, Delta, Edit, MapUpdate};
+pub use member::{Host, Member, name_machines};
 
 use crate::schema::Game;
-use crate::{GatewayId, Grid, HistoryId, NodeId, ReplicaId, SessionId, ShardId};
+use crate::{GatewayId, Grid, HistoryId, NodeId, ReplicaId, SessionId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// `encoding.rs` writes its first two fields, and then those that are derived here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Map {
     /// Rises by one with each change. The first is 1.
+    #[serde(skip)]
     pub version: u64,
+    /// No `everyRow` runs in a period that began before this time, because an earlier release may have run it and kept no
+    /// record. It is zero in a new world. An earlier release's map has none until the directory adds it, and none runs until then.
+    #[serde(skip)]
+    pub ticks_from: Option<Timestamp>,
     pub world: World,
     pub nodes: BTreeMap<NodeId, Member>,
     pub gateways: BTreeMap<GatewayId, GatewayEntry>,
@@ -30,6 +40,11 @@ pub struct Map {
 }
 
 impl Map {
+    /// Whether a cluster may be founded from it. A new world's first map has version 1, and a restored world's has 2.
+    pub fn is_first(&self) -> bool {
+        self.version <= 2
+    }
+
     pub fn placement(&self, shard: ShardId) -> &Placement {
         &self.placements[usize::from(shard.0)]
     }
@@ -90,21 +105,6 @@ pub struct World {
     pub grid: Grid,
     pub replicas: u8,
     pub retention: Duration,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Member {
-    pub address: String,
-    pub machine: String,
-    pub holds: Holds,
-    /// An operator has asked for it to be emptied. It stays on the map, so that its id is never used again.
-    pub draining: bool,
-}
-
-impl Member {
-    pub fn new(address: impl Into<String>, machine: impl Into<String>, holds: Holds) -> Self {
-        Self { address: address.into(), machine: machine.into(), holds, draining: false }
-    }
 }
 
 /// What a node may be given.

@@ -8,6 +8,7 @@ use crate::commons::Loaded;
 use crate::disk::{CheckpointJob, DiskOp, GroupId, RecoveredGroup, WriteId};
 use crate::replica::{Origin, Replica};
 use crate::scheduler::Scheduler;
+use crate::time::Time;
 use crate::wire::Item;
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -33,6 +34,9 @@ const DIRECTORY_SILENT_AFTER: Duration = REPORT_EVERY.saturating_mul(2);
 const DIRECTORY_INFORMED_AFTER: Duration = REPORT_EVERY.saturating_mul(3);
 /// A node that has not said for this long that it is loading a game has finished, or has stopped.
 const PRELOADING_HEARD_FOR: Duration = Duration::from_millis(500);
+const ALL_MOVED: &str = "every node of the cluster is at a new address, and the directory has yet to start. It waits \
+    until the folders are known to be their nodes' latest: stop each node, run `zonedb adopt FOLDER --address ADDRESS`, \
+    and start it again. To run a copy of a world, use `zonedb restore --from-folders` instead";
 
 pub struct Cluster {
     load: LoadLogic,
@@ -148,6 +152,7 @@ impl Node {
             self.load_game();
             self.end_staging();
             let damaged = self.recover_replicas();
+            self.doubt_moved_disk();
             self.host_replicas();
             for group in damaged {
                 match self.replicas.get_mut(group) {
@@ -257,10 +262,11 @@ impl Node {
 
     fn load_game(&mut self) {
         let map = self.commons.map();
-        let (version, game) = (map.game_version, map.game.clone());
+        let (version, game, ticks_from) = (map.game_version, map.game.clone(), map.ticks_from);
         // A node that has been told to hold only the directory serves the shards that it has, until they have moved.
         let has_shards = || map.placements.iter().any(|it| it.nodes().any(|node| node == self.commons.me()));
         let is_needed = self.commons.config.holds != Holds::Directory || has_shards();
+        self.commons.game.iter_mut().for_each(|loaded| loaded.ticks_from = ticks_from);
         if !is_needed {
             (self.cluster.load_failure, self.cluster.taking_up) = (None, None);
         } else if self.cluster.game_tried != version {
@@ -274,7 +280,7 @@ impl Node {
             match loaded {
                 Ok(logic) => {
                     let scheduler = Scheduler::new(logic, self.commons.now);
-                    self.commons.game = Some(Loaded { version, game, scheduler });
+                    self.commons.game = Some(Loaded { version, game, ticks_from, scheduler });
                     self.commons.index_shared_again();
                 }
                 Err(error) => {
@@ -299,9 +305,11 @@ impl Node {
                 None => Replica::recover(&mut self.commons, group, disk),
             };
             match (on_map && !is_foreign).then(recover) {
-                Some(Ok(replica)) => {
+                Some(Ok(mut replica)) => {
+                    if self.commons.trust.is_adopted() {
+                        replica.adopt(&mut self.commons);
+                    }
                     self.commons.peers.clock.recall(replica.last_stamp());
-                    self.commons.start.recall(self.commons.now, replica.last_stamp());
                     self.replicas.insert(group, replica);
                 }
                 None if is_foreign => Replica::erase(&mut self.commons, group),
@@ -430,15 +438,17 @@ impl Node {
     fn join_order(&self) -> Option<DirectoryOrder> {
         let config = &self.commons.config;
         let listed = self.commons.map().nodes.get(&config.id);
-        let as_it_is = listed.is_some_and(|it| {
-            (&it.address, &it.machine, it.holds) == (&config.address, &config.machine, config.holds)
-        });
+        let as_it_is = listed.is_some_and(|it| it.lists(&self.member()));
         (!as_it_is).then(|| DirectoryOrder::Join(config.id, self.member()))
     }
 
     fn member(&self) -> Member {
         let config = &self.commons.config;
-        Member::new(&config.address, &config.machine, config.holds)
+        let host = config
+            .kernel
+            .clone()
+            .map(|kernel| zonedb_model::map::Host { name: config.machine.clone(), kernel });
+        Member { host: host.map(Box::new), ..Member::new(&config.address, &config.machine, config.holds) }
     }
 
     fn report(&self) -> NodeReport {
@@ -455,9 +465,9 @@ impl Node {
             shared_version: node.shared.version(),
             disk: node.writes.condition(node.now),
             is_damaged: self.is_damaged,
-            has_wrong_clock: node.has_wrong_clock(node.me()),
             lacks_clock: self.lacks_clock(),
             roll_call: self.awaited_by_roll_call().into(),
+            clock_doubt: node.time.doubt().filter(|_| node.time.is_doubt_lasting()).map(Box::new),
             is_joining: self.map().is_some() && self.join_order().is_some(),
             stopping: self.stopping_since.is_some() && !node.writes.has_failed(),
             replicas,
@@ -542,6 +552,7 @@ impl Node {
                 Response::Report(Box::new(NodeReport { trimmed, ..self.report() }))
             }
             Order::ReadShared(wanted) => Response::Shared(self.commons.shared_page(wanted)),
+            Order::Introduce if self.commons.lists_vacated_replicas() => Response::Failed(ALL_MOVED.into()),
             Order::Introduce => Response::Introduced {
                 node: self.commons.me(),
                 member: self.member(),
@@ -554,20 +565,15 @@ impl Node {
             {
                 response
             }
+            Order::AcceptTime => {
+                let accepted = self.commons.with_time(Time::accept).then_some(self.commons.wall);
+                Response::Clock { accepted, doubt: self.commons.time.doubt() }
+            }
             Order::Backup(order) => self.on_backup_order(order),
             Order::Found(map) => self.on_found(*map),
-            Order::OverrideKeepingMap { without }
-                if let Some(directory) = self.replicas.get(GroupId::DIRECTORY)
-                    && directory.folders_awaited_by_any(&self.commons).iter().any(|it| without.contains(it)) =>
-            {
-                Response::Failed(
-                    "the directory has just begun to wait for former folders, and other nodes may have a later map, so it \
-                     goes on waiting. Run this again once `zonedb status` reports that wait"
-                        .into(),
-                )
-            }
-            Order::Override { without } | Order::OverrideKeepingMap { without } => {
+            Order::Override { without } => {
                 self.commons.trust.waive(&without);
+                self.commons.trust.store(&mut self.commons.writes);
                 self.roll_call.stop_waiting_for(&without);
                 let mut groups = self.replicas.groups();
                 groups.sort_unstable();

@@ -1,7 +1,7 @@
 //! `zonedb node`: gives a node's core its sockets, its disk and the time.
 
 mod driver;
-mod fence;
+pub mod fence;
 mod metrics;
 mod stopwatch;
 mod watchdog;
@@ -9,8 +9,8 @@ mod welcome;
 
 pub use driver::RUN_LIMIT;
 
-use crate::access::Access;
-use crate::disk::{Folder, Scrubber};
+use crate::access::{Access, secret_id};
+use crate::disk::{Folder, Scrubber, keep_new_files_private};
 use crate::monitor::Monitor;
 use crate::secrets::Uses;
 use crate::signals::Stop;
@@ -44,7 +44,7 @@ pub struct Args {
     /// This node's number, which must outlast its disk [default: a hash of its address]
     #[arg(long, env = "ZONEDB_ID", value_parser = clap::value_parser!(u32).range(1..))]
     id: Option<u32>,
-    /// Nodes that fail together share this name, and so never a shard [default: the host's name]
+    /// Nodes that fail together share this name, and so never a shard [default: the host's name, with one name for all nodes that share a kernel]
     #[arg(long, env = "ZONEDB_MACHINE", value_name = "NAME")]
     machine: Option<String>,
     /// What this node may be given to hold.
@@ -101,6 +101,7 @@ pub async fn run(args: Args) -> Result<()> {
     let local = socket.local_addr()?;
     let address = args.advertise.clone().unwrap_or_else(|| local.to_string());
     let hashed = NodeId(crc32fast::hash(address.as_bytes()).max(1));
+    keep_new_files_private();
     args.previous_disk.map_or(Ok(()), |disk| Folder::resume_relabelling(&args.data, disk))?;
     let folder = Folder::claim(&args.data, args.id.map(NodeId), hashed, &address)?;
     folder.check_secret(&args.access.secret_fingerprints(), args.previous_secret_id)?;
@@ -137,6 +138,7 @@ fn config(args: &Args, id: NodeId, address: String, has_new_secret: bool) -> Con
         has_new_secret,
         address,
         machine: args.machine.clone().unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into()),
+        kernel: args.machine.is_none().then(boot_id).flatten(),
         holds: match args.hosts {
             Hosts::All => Holds::Both,
             Hosts::Shards => Holds::Shards,
@@ -149,6 +151,11 @@ fn config(args: &Args, id: NodeId, address: String, has_new_secret: bool) -> Con
     }
 }
 
+/// Containers see their host's. Only Linux has one.
+fn boot_id() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().map(|id| id.trim().into())
+}
+
 fn bind(address: SocketAddr, flag: &str) -> Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
@@ -159,10 +166,6 @@ fn bind(address: SocketAddr, flag: &str) -> Result<TcpSocket> {
 fn listen(socket: TcpSocket, flag: &str) -> Result<TcpListener> {
     let address = socket.local_addr()?;
     socket.listen(BACKLOG).with_context(|| format!("cannot listen on {address}, so choose another {flag}"))
-}
-
-fn secret_id(text: &str) -> Result<u32> {
-    u32::from_str_radix(text, 16).context("it has eight hexadecimal digits")
 }
 
 fn seconds(text: &str) -> Result<Duration> {

@@ -8,6 +8,7 @@ use serde::Serialize;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io::Write;
+use zonedb_model::clocks::ClockDoubt;
 use zonedb_model::map::Group;
 use zonedb_model::operator::{Disk, NodeReport, Role};
 use zonedb_model::ticks::TickTrouble;
@@ -17,6 +18,10 @@ use zonedb_operator::Status;
 
 /// Lists of zones are cut to this length. `--json` has them all.
 const LISTED_MAX: usize = 10;
+const STARTING: &str = "has restarted and waits to hear from every other voter";
+const SILENT: &str = "is silent";
+const WAITING_ADVICE: &str = "Restarted replicas wait for silent nodes. Start those, or run `zonedb stop-waiting NODE` \
+    for any that is gone for good.";
 const DAMAGED: &str = "DAMAGED";
 
 #[derive(clap::Args)]
@@ -84,6 +89,8 @@ struct Node {
     machine: String,
     address: String,
     state: &'static str,
+    /// Why it may not write, if its clock is not confirmed.
+    clock_doubt: Option<String>,
     replicas: usize,
     writers: usize,
     load: u32,
@@ -197,6 +204,7 @@ impl Summary {
             cells(&[&it.machine, &it.id, &it.address, &it.state, &it.replicas, &it.writers, &it.load])
         };
         parts.push(table("machine node address state replicas writers txn/s", self.nodes.iter().map(node)));
+        parts.extend(self.nodes.iter().filter_map(|node| node.clock_doubt.clone()).take(LISTED_MAX));
         let gateway =
             |it: &Gateway| cells(&[&it.id, &it.url, &it.zones, &or_dash(it.clients), &or_dash(it.mirrors)]);
         if self.gateways.is_empty() {
@@ -266,8 +274,13 @@ impl Summary {
         let damage =
             damaged.then(|| "A DAMAGED node has lost files, and is writing them again from memory.".into());
         let wait = self.wait_for_clock.as_ref().map(|why| format!("The world is WAITING: {why}."));
+        let waits = |quorum: &Quorum| {
+            let says = |what| quorum.trouble.iter().any(|it| it.ends_with(what));
+            quorum.writer.is_none() && quorum.stall.is_none() && says(STARTING) && says(SILENT)
+        };
+        let advice = self.groups().any(|(_, quorum)| waits(quorum)).then(|| WAITING_ADVICE.into());
         let troubles: Vec<_> =
-            [wait, stalls, misplacements, damage, self.shortages()].into_iter().flatten().collect();
+            [wait, stalls, misplacements, damage, self.shortages(), advice].into_iter().flatten().collect();
         if troubles.is_empty() {
             vec!["Every shard has its writer and all its replicas.".into()]
         } else {
@@ -313,7 +326,11 @@ fn node(status: &Status, id: NodeId, zones: &[Zone]) -> Node {
         Some(NodeReport { disk: Disk::Hung, .. }) => "DISK HUNG",
         Some(NodeReport { is_damaged: true, .. }) => DAMAGED,
         Some(NodeReport { disk: Disk::Slow, .. }) => "DISK SLOW",
-        Some(NodeReport { has_wrong_clock: true, .. }) => "WRONG CLOCK",
+        Some(NodeReport { clock_doubt: Some(doubt), .. }) => match **doubt {
+            ClockDoubt::Disputed { .. } => "WRONG CLOCK",
+            ClockDoubt::Stepped { .. } => "CLOCK STEPPED",
+            ClockDoubt::Unheard { .. } => "CLOCK UNCONFIRMED",
+        },
         Some(NodeReport { stopping: true, .. }) => "stopping",
         Some(_) if member.draining => "draining",
         Some(_) => "up",
@@ -325,6 +342,12 @@ fn node(status: &Status, id: NodeId, zones: &[Zone]) -> Node {
         machine: member.machine.clone(),
         address: member.address.clone(),
         state,
+        clock_doubt: report.and_then(|it| it.clock_doubt.as_deref()).map(|doubt| match doubt {
+            ClockDoubt::Stepped { time } => {
+                format!("Node {id} {doubt}. Its clock reads {}.", zonedb_backup::show_time(*time))
+            }
+            _ => format!("Node {id} {doubt}."),
+        }),
         replicas,
         writers,
         load,
@@ -370,9 +393,9 @@ fn quorum(status: &Status, group: Group) -> Quorum {
             Some(Role::Writer | Role::Follower) => return None,
             Some(Role::Electing) => "knows no writer",
             Some(Role::CatchingUp) => "is catching up",
-            Some(Role::Starting) => "has restarted and waits to hear from every other voter",
+            Some(Role::Starting) => STARTING,
             None if status.reports.contains_key(&node) => "has no replica yet",
-            None => "is silent",
+            None => SILENT,
         };
         Some(format!("node {node} {what}"))
     };

@@ -2,10 +2,12 @@
 
 mod absent_rows;
 mod access;
+mod adopting;
 mod aimed_queries;
 mod arena;
 mod backup;
 mod bad_input;
+mod clocks;
 mod containment;
 mod crashes;
 mod crossings;
@@ -21,6 +23,7 @@ mod game_tests;
 mod harness;
 mod homes;
 mod http_calls;
+mod identities;
 mod large_rows;
 mod loading;
 mod lost_files;
