@@ -17,8 +17,8 @@ pub enum Owed {
 
 pub type Changes = BTreeMap<(ShardId, Position, RowId), Owed>;
 
-/// The changes that a select is owed in a frame, if the shards that join count at once, or if they count as late as they may.
-pub fn changes(truth: &Truth, select: &Select, received: &Received, are_late: bool) -> Changes {
+/// The transactions of the shards that a frame reads, in order, from the first that its start lacks.
+pub fn transactions(truth: &Truth, received: &Received) -> Vec<(Time, Position)> {
     let (start, end) = (&received.before.token.frontier, received.end());
     let mut transactions = Vec::new();
     for (shard, last) in end.iter() {
@@ -27,8 +27,12 @@ pub fn changes(truth: &Truth, select: &Select, received: &Received, are_late: bo
     }
     transactions.sort();
     let begins = transactions.iter().position(|((_, shard), _)| start.contains(*shard));
-    let transactions = transactions.split_off(begins.unwrap_or(transactions.len()));
+    transactions.split_off(begins.unwrap_or(transactions.len()))
+}
 
+/// The changes that a select is owed in a frame, if the shards that join count at once, or if they count as late as they may.
+pub fn changes(truth: &Truth, select: &Select, received: &Received, are_late: bool) -> Changes {
+    let (start, end) = (&received.before.token.frontier, received.end());
     let (cut, reached, known, owner, owned) = Default::default();
     let mut view =
         View { truth, select, received, are_late, now: Time::default(), cut, reached, known, owner, owned };
@@ -36,7 +40,7 @@ pub fn changes(truth: &Truth, select: &Select, received: &Received, are_late: bo
     view.known = view.anchors(&truth.state(start)).into_iter().collect();
     view.look();
     let mut changes = Changes::new();
-    for (time @ (_, shard), position) in transactions {
+    for (time @ (_, shard), position) in transactions(truth, received) {
         let joined = end.iter().filter(|(shard, _)| !start.contains(*shard));
         joined.for_each(|(other, last)| view.cut.set(other, truth.position_at(other, time).min(last)));
         view.cut.set(shard, position.previous());

@@ -24,7 +24,7 @@ fn require(holds: bool, what: impl FnOnce() -> String) -> Result<(), String> {
     if holds { Ok(()) } else { Err(what()) }
 }
 
-pub fn judge(play: &Play, counts: &mut Counts) -> Result<(), String> {
+pub fn judge(play: &Play, counts: &mut Counts, is_verbose: bool) -> Result<(), String> {
     let truth = Truth::new(&play.world);
     for (index, received) in play.frames.iter().enumerate() {
         let (before, end) = (&received.before, received.end());
@@ -44,6 +44,11 @@ pub fn judge(play: &Play, counts: &mut Counts) -> Result<(), String> {
             let selects = play.selects(id);
             let sources = Vec::from_iter(selects.iter().map(Select::source));
             section(&truth, received, id, selects, counts)
+                .inspect_err(|_| {
+                    if is_verbose {
+                        print_frame(&truth, received, id)
+                    }
+                })
                 .map_err(|what| which(format!("{sources:?}: {what}")))?;
         }
         counts.frames += 1;
@@ -54,6 +59,20 @@ pub fn judge(play: &Play, counts: &mut Counts) -> Result<(), String> {
     let results =
         |frontier| Vec::from_iter(play.wanted.iter().map(|id| result(&truth, play.selects(*id), frontier)));
     require(results(&held.frontier) == results(&play.world.heads()), || "the client never caught up".into())
+}
+
+/// Prints the rows at a frame's start, its transactions, and the ops of one section.
+fn print_frame(truth: &Truth, received: &Received, id: SubscriptionId) {
+    truth.state(&received.before.token.frontier).iter().for_each(|row| println!("start {row:?}"));
+    for ((stamp, shard), position) in definition::transactions(truth, received) {
+        truth
+            .entry(shard, position)
+            .changes
+            .iter()
+            .for_each(|it| println!("{} {shard}@{position} {it:?}", stamp.0));
+    }
+    let sections = received.frame.sections.iter().filter(|it| it.subscription == id);
+    sections.flat_map(|it| it.ops.iter()).flatten().for_each(|op| println!("sent {op:?}"));
 }
 
 fn result(truth: &Truth, selects: &[Select], frontier: &Frontier) -> Rows {

@@ -2,7 +2,7 @@
 //!
 //! Each seed makes up a game's queries, a history of real shards, the lag of each feed, the gateway's budgets, and the
 //! client's resumes. The checker judges the same runs, so that a mistake in either model shows as a disagreement.
-//! `ORACLE_SEEDS=1000..2000` runs other seeds.
+//! `ORACLE_SEEDS=1000..2000` runs other seeds. A range of one seed also prints the frame that is wrong.
 
 mod definition;
 mod feeds;
@@ -39,16 +39,17 @@ fn first_violation(play: &Play) -> Option<Violation> {
 fn frames_hold_what_the_definition_says() {
     let seeds = std::env::var("ORACLE_SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").expect("ORACLE_SEEDS is a range");
+    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     let try_seed = |seed| {
         let (play, mut counts) = (Play::run(seed), Counts::default());
-        match (judge::judge(&play, &mut counts).err(), first_violation(&play)) {
+        match (judge::judge(&play, &mut counts, seeds.end - seeds.start == 1).err(), first_violation(&play)) {
             (None, None) => Ok(counts),
             (evaluator, checker) => {
                 Err(format!("The evaluator: {}\n  The checker: {checker:?}", evaluator.unwrap_or_default()))
             }
         }
     };
-    let outcomes = (first.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter().map(|seed| {
+    let outcomes = seeds.clone().into_par_iter().map(|seed| {
         let outcome = std::panic::catch_unwind(|| try_seed(seed)).unwrap_or(Err("It panicked.".into()));
         outcome.inspect_err(|what| println!("Seed {seed}\n  {what}")).ok()
     });
