@@ -19,12 +19,12 @@ pub enum Joining {
     Latest,
 }
 
-/// A row that the select names, is centred on or reads a column of.
-#[derive(Clone, Copy)]
-struct Followed<'a> {
-    stage: Stage<'a>,
-    /// A row that a column has come to name is unknown to the select until its shards count.
-    is_known: bool,
+/// Why a select follows a row. One row may have both roles.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    /// It is the centre or the owner, or has a column that the select reads.
+    Aiming,
+    Key,
 }
 
 pub struct Walk<'a, 'b> {
@@ -42,7 +42,11 @@ pub struct Walk<'a, 'b> {
     sweep: Option<Rect>,
     /// The shards outside the first frontier that it has reached, and whether each counts yet.
     reached: BTreeMap<ShardId, bool>,
-    followed: BTreeMap<RowId, Followed<'a>>,
+    followed: BTreeMap<(Role, RowId), Stage<'a>>,
+    /// For each row that a column has come to name: the last transaction before its shards count.
+    named_after: BTreeMap<RowId, Time>,
+    /// Whether some row that a column names is not followed yet.
+    is_waiting: bool,
     owner: Option<RowId>,
     owned: FastMap<RowId, Held<'a>>,
     debt: Debt<'a>,
@@ -57,30 +61,30 @@ impl<'a, 'b> Walk<'a, 'b> {
         end: &'b Frontier,
         joining: Joining,
     ) -> Self {
-        let (now, agenda, reached, followed, owned, debt) = Default::default();
-        let (span, aim, is_certain, sweep, owner) = (Span { from, end }, aim.clone(), true, None, None);
         Self {
             lens,
-            span,
+            span: Span { from, end },
             floors,
             joining,
-            is_certain,
-            now,
-            agenda,
-            aim,
-            sweep,
-            reached,
-            followed,
-            owner,
-            owned,
-            debt,
+            is_certain: true,
+            now: Time::default(),
+            agenda: BinaryHeap::new(),
+            aim: aim.clone(),
+            sweep: None,
+            reached: BTreeMap::new(),
+            followed: BTreeMap::new(),
+            named_after: BTreeMap::new(),
+            is_waiting: false,
+            owner: None,
+            owned: FastMap::default(),
+            debt: Debt::default(),
         }
     }
 
     /// Returns what the select is owed, and whether that is the same whenever the joining shards begin to count.
     pub fn finish(mut self) -> (Debt<'a>, bool) {
-        for id in Vec::from_iter(self.lens.anchors(&self.aim)) {
-            self.follow(id, self.span.from.row(id).map_or(Stage::Absent(None), Stage::Held), true);
+        for (role, id) in self.anchors() {
+            self.follow(role, id, self.span.from.row(id).map_or(Stage::Absent(None), Stage::Held));
         }
         self.sweep = self.sweep();
         self.span.from.frontier.shards().for_each(|shard| self.plan_visits(shard));
@@ -90,9 +94,16 @@ impl<'a, 'b> Walk<'a, 'b> {
                 self.visit(time, index);
             }
         }
-        let known = self.followed.values().filter(|it| it.is_known).filter_map(|it| it.stage.held());
-        self.debt.followed = known.chain(self.owned.into_values()).collect();
+        let followed = self.followed.values().filter_map(|stage| stage.held());
+        self.debt.followed = followed.chain(self.owned.into_values()).collect();
         (self.debt, self.is_certain)
+    }
+
+    fn anchors(&self) -> BTreeSet<(Role, RowId)> {
+        let read = self.lens.columns_read(&self.aim).map(|(id, _)| (Role::Aiming, id));
+        let is_keyed = matches!(self.lens.shape(&self.aim), Shape::Rows(_));
+        let role = if is_keyed { Role::Key } else { Role::Aiming };
+        read.chain(self.lens.named_rows(&self.aim).iter().map(|id| (role, *id))).collect()
     }
 
     fn sweep(&self) -> Option<Rect> {
@@ -106,7 +117,7 @@ impl<'a, 'b> Walk<'a, 'b> {
             _ => return None,
         };
         let next = |stage: &Stage<'a>| self.span.next(centre, *stage).map(Stage::after);
-        let path = std::iter::successors(Some(self.followed[&centre].stage), next);
+        let path = std::iter::successors(Some(self.followed[&(Role::Aiming, centre)]), next);
         let squares = path.filter_map(|stage| Some(Rect::around(stage.held()?.version.point()?, radius_mm)));
         squares.reduce(|one, other| Rect {
             min: Point { x: one.min.x.min(other.min.x), y: one.min.y.min(other.min.y) },
@@ -147,13 +158,13 @@ impl<'a, 'b> Walk<'a, 'b> {
         let timeline = self.span.history().timeline(time.shard).expect("its edit is on the agenda");
         let indexes = timeline.edits_beside(index);
         self.now = time;
-        if self.reached.values().any(|counts| !counts) || self.followed.values().any(|it| !it.is_known) {
+        if self.reached.values().any(|counts| !counts) || self.is_waiting {
             self.aim_anew();
         }
         let before: SmallVec<[_; 2]> = indexes.clone().map(|index| self.before((timeline, index))).collect();
 
         self.now.is_after = true;
-        let mut moves_aim = false;
+        let mut moves_aim = self.is_waiting;
         for index in indexes.clone() {
             moves_aim |= self.advance((timeline, index));
         }
@@ -179,7 +190,7 @@ impl<'a, 'b> Walk<'a, 'b> {
                 self.owned.get(&edit.id).is_some_and(|it| self.leads_to(Stage::Held(*it), at))
             }
             (Shape::Rows(_), _) if !self.lens.is_shared => {
-                self.followed.get(&edit.id).is_some_and(|it| it.is_known && self.leads_to(it.stage, at))
+                self.followed.get(&(Role::Key, edit.id)).is_some_and(|it| self.leads_to(*it, at))
             }
             (_, Kind::Arrive(source)) => self.counts(source) && self.counts(timeline.shard),
             _ => self.counts(timeline.shard),
@@ -199,7 +210,9 @@ impl<'a, 'b> Walk<'a, 'b> {
         let is_in_state = match self.lens.shape(&self.aim) {
             Shape::OwnedBy(_) if edit.kind == Kind::Emit => self.shows_owned_rows(timeline.shard),
             Shape::OwnedBy(_) => self.owned.get(&edit.id).is_some_and(is_new),
-            Shape::Rows(_) if !self.lens.is_shared => self.row(edit.id).as_ref().is_some_and(is_new),
+            Shape::Rows(_) if !self.lens.is_shared => {
+                self.row(Role::Key, edit.id).as_ref().is_some_and(is_new)
+            }
             _ => self.span.shards_of(edit.id, Stage::Held(new)).into_iter().all(|shard| self.counts(shard)),
         };
         is_in_state && self.lens.matches(&self.aim, new.version, edit.points()[1])
@@ -236,11 +249,11 @@ impl<'a, 'b> Walk<'a, 'b> {
                 moves_aim = self.reach(self.span.shards_of(id, stage)[1]);
             }
         }
-        if let Some(followed) = self.followed.get(&id).filter(|it| self.leads_to(it.stage, at)) {
-            let is_only_shown = matches!(self.lens.shape(&self.aim), Shape::Rows(_))
-                && self.lens.columns_read(&self.aim).all(|(row, _)| row != id);
-            moves_aim |= !(followed.is_known && is_only_shown);
-            self.follow(id, stage, followed.is_known);
+        for role in [Role::Aiming, Role::Key] {
+            if self.followed.get(&(role, id)).is_some_and(|it| self.leads_to(*it, at)) {
+                self.follow(role, id, stage);
+                moves_aim |= role == Role::Aiming;
+            }
         }
         moves_aim
     }
@@ -268,38 +281,38 @@ impl<'a, 'b> Walk<'a, 'b> {
     /// The shard in which the owner's next edit will be shows its rows and events even before it counts.
     fn shows_owned_rows(&self, shard: ShardId) -> bool {
         self.owner.is_some_and(|owner| {
-            self.counts(shard) || self.span.shards_of(owner, self.followed[&owner].stage)[1] == shard
+            self.counts(shard)
+                || self.span.shards_of(owner, self.followed[&(Role::Aiming, owner)])[1] == shard
         })
     }
 
     fn own(&mut self, held: Held<'a>) {
         self.owned.insert(held.version.id, held);
-        self.go_on(held.version.id, Stage::Held(held), true);
+        self.go_on(held.version.id, Stage::Held(held));
     }
 
-    fn follow(&mut self, id: RowId, stage: Stage<'a>, is_known: bool) {
-        self.followed.insert(id, Followed { stage, is_known });
-        self.go_on(id, stage, is_known);
+    fn follow(&mut self, role: Role, id: RowId, stage: Stage<'a>) {
+        self.followed.insert((role, id), stage);
+        self.go_on(id, stage);
     }
 
-    fn go_on(&mut self, id: RowId, stage: Stage<'a>, must_be_read: bool) {
-        let shards = self.span.shards_of(id, stage);
-        let unread = shards.into_iter().find(|shard| must_be_read && !self.span.end.contains(*shard));
+    fn go_on(&mut self, id: RowId, stage: Stage<'a>) {
+        let unread = self.span.shards_of(id, stage).into_iter().find(|shard| !self.span.end.contains(*shard));
         self.debt.unread.extend(unread.map(|shard| (Some(id), shard)));
         self.span.next(id, stage).into_iter().for_each(|next| self.plan_visit(next));
     }
 
-    fn row(&self, id: RowId) -> Option<Held<'a>> {
-        self.followed.get(&id).filter(|it| it.is_known)?.stage.held()
+    fn row(&self, role: Role, id: RowId) -> Option<Held<'a>> {
+        self.followed.get(&(role, id))?.held()
     }
 
     fn counts(&self, shard: ShardId) -> bool {
         self.span.from.frontier.contains(shard) || self.reached.get(&shard) == Some(&true)
     }
 
-    fn may_count(&mut self, shard: ShardId) -> bool {
-        let is_late = self.joining == Joining::Latest
-            && self.span.last_before_joining(shard, self.floors) >= Time { is_after: false, ..self.now };
+    /// Whether the time has come for something that may have to wait for a transaction.
+    fn is_past(&mut self, time: Time) -> bool {
+        let is_late = self.joining == Joining::Latest && time >= Time { is_after: false, ..self.now };
         self.is_certain &= !is_late;
         !is_late
     }
@@ -317,7 +330,7 @@ impl<'a, 'b> Walk<'a, 'b> {
     fn aim_anew(&mut self) {
         self.debt.was_aimed_anew = true;
         while self.name_rows() {}
-        let anchors = BTreeSet::from_iter(self.lens.anchors(&self.aim));
+        let anchors = self.anchors();
         self.debt.has_dropped_a_name |=
             self.followed.extract_if(.., |id, _| !anchors.contains(id)).count() > 0;
         for zone in self.aim.area.zones(&self.span.history().setting.grid) {
@@ -332,11 +345,13 @@ impl<'a, 'b> Walk<'a, 'b> {
     /// Aims the select by the rows that it knows, and looks for those that it comes to name. Returns whether it now
     /// knows more of them.
     fn name_rows(&mut self) -> bool {
-        self.aim = self.lens.scope(|id| self.row(id));
-        let is_unknown = |id: &RowId| self.followed.get(id).is_none_or(|it| !it.is_known);
+        self.aim = self.lens.scope(|id| self.row(Role::Aiming, id));
         let mut knows_more = false;
-        for id in Vec::from_iter(self.lens.anchors(&self.aim).filter(is_unknown)) {
-            let stage = self.followed.get(&id).map_or_else(|| self.span.locate(id, self.now), |it| it.stage);
+        self.is_waiting = false;
+        for (role, id) in
+            Vec::from_iter(self.anchors().into_iter().filter(|it| !self.followed.contains_key(it)))
+        {
+            let stage = self.span.locate(id, self.now);
             let mut shards = Vec::from(self.span.shards_of(id, stage));
             if let Stage::Absent(deletion) = stage {
                 // A gateway finds out that a row was absent by tracing it back from where it is later.
@@ -344,9 +359,17 @@ impl<'a, 'b> Walk<'a, 'b> {
                     self.span.history().life(id).into_iter().filter(|it| it.stamp() >= self.now.stamp);
                 shards.extend(later.map(|it| it.timeline.shard).chain(deletion.map(|at| at.shard)));
             }
-            let is_known = shards.into_iter().all(|shard| self.may_count(shard));
-            self.follow(id, stage, is_known);
-            knows_more |= is_known;
+            let waits = shards.into_iter().map(|shard| self.span.last_before_joining(shard, self.floors));
+            let after = self.named_after.entry(id).or_default();
+            *after = waits.fold(*after, Time::max);
+            if self.is_past(self.named_after[&id]) {
+                self.follow(role, id, stage);
+                knows_more = true;
+            } else {
+                // Its next edit may be the first after the wait.
+                self.span.next(id, stage).into_iter().for_each(|next| self.plan_visit(next));
+                self.is_waiting = true;
+            }
         }
         knows_more
     }
@@ -354,7 +377,7 @@ impl<'a, 'b> Walk<'a, 'b> {
     /// Reaches the owner's shards, lets those shards count whose time has come, and takes in the owner's rows there.
     fn take_owner(&mut self) {
         let named = if let Shape::OwnedBy(owner) = self.lens.shape(&self.aim) { Some(*owner) } else { None };
-        let owner = named.filter(|owner| self.followed[owner].is_known);
+        let owner = named.filter(|owner| self.followed.contains_key(&(Role::Aiming, *owner)));
         let mut has_more = owner != self.owner;
         if has_more {
             self.owner = owner;
@@ -363,7 +386,7 @@ impl<'a, 'b> Walk<'a, 'b> {
             shards.into_iter().for_each(|shard| self.plan_visits(shard));
         }
         if let Some(owner) = owner {
-            let stage = self.followed[&owner].stage;
+            let stage = self.followed[&(Role::Aiming, owner)];
             let doubtful = self.shard_left_by(stage).filter(|it| has_more && !self.counts(*it));
             self.is_certain &= doubtful.is_none();
             for shard in doubtful
@@ -375,7 +398,7 @@ impl<'a, 'b> Walk<'a, 'b> {
             }
         }
         for shard in Vec::from_iter(self.reached.iter().filter(|(_, counts)| !**counts).map(|it| *it.0)) {
-            if self.may_count(shard) {
+            if self.is_past(self.span.last_before_joining(shard, self.floors)) {
                 self.reached.insert(shard, true);
                 self.debt.unread.extend((!self.span.end.contains(shard)).then_some((None, shard)));
                 has_more = true;
@@ -412,11 +435,11 @@ impl<'a, 'b> Walk<'a, 'b> {
     /// Finds the last row of a nearest K or of a limit again.
     fn bound(&mut self) {
         self.debt.was_aimed_anew = true;
-        let scope = self.lens.scope(|id| self.row(id));
+        let scope = self.lens.scope(|id| self.row(Role::Aiming, id));
         self.aim = match self.lens.shape(&scope) {
             Shape::OwnedBy(_) => self.lens.bounded_among(scope, self.owned.values().copied()),
             Shape::Rows(ids) if !self.lens.is_shared => {
-                let rows = Vec::from_iter(ids.iter().filter_map(|id| self.row(*id)));
+                let rows = Vec::from_iter(ids.iter().filter_map(|id| self.row(Role::Key, *id)));
                 self.lens.bounded_among(scope, rows)
             }
             _ => self.lens.bounded(scope, &self.cut()),
