@@ -186,7 +186,8 @@ class Walk:
             self.aim_anew()
         for step in steps:
             is_new = step.op != "event" and step.row not in self.owned and self.is_owned(step)
-            if is_new and all(map(self.shows_owned_rows, self.shards_of(step.row, step))):
+            is_shown = self.shows_owned_rows(step.shard) if step.to is None else {step.shard, step.to} <= self.counted
+            if is_new and is_shown:
                 self.owned[step.row] = step
         if moves_bound:
             self.last_rank.clear()

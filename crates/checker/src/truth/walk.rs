@@ -263,11 +263,10 @@ impl<'a, 'b> Walk<'a, 'b> {
         if let Some(held) = Stage::after(at).held().filter(|held| self.is_owned(held))
             && at.0.edit(at.1).kind != Kind::Emit
             && !self.owned.contains_key(&held.version.id)
-            && self
-                .span
-                .shards_of(held.version.id, Stage::Held(held))
-                .iter()
-                .all(|it| self.shows_owned_rows(*it))
+            && match held.version.bound() {
+                Some((to, _)) => self.counts(held.timeline.shard) && self.counts(to),
+                None => self.shows_owned_rows(held.timeline.shard),
+            }
         {
             self.own(held);
         }

@@ -258,7 +258,8 @@ impl View<'_> {
         for id in ids {
             if is_step(self, id)
                 && is_owned(self, id)
-                && self.whereabouts(id).iter().all(|it| self.shows_owned_rows(*it))
+                && self.whereabouts(id)[1] == shard
+                && self.shows_owned_rows(shard)
             {
                 self.owned.insert(id);
             }

@@ -93,7 +93,13 @@ impl Play {
         }
         play.world.settle();
         play.is_lagging = [false; SHARDS];
-        (0..16).for_each(|_| play.settle());
+        // On the smallest budgets it takes many seconds to catch up.
+        let mut quiet = 0;
+        while quiet < 8 && play.rig.now < Moment(0) + Duration::from_secs(50) {
+            let frames = play.frames.len();
+            play.settle();
+            quiet = if play.frames.len() == frames { quiet + 1 } else { 0 };
+        }
         play
     }
 
@@ -228,7 +234,8 @@ impl Play {
             self.rig = gateway(&self.world, &mut self.random);
             (self.feeds, self.heard) = Default::default();
         }
-        if let Some(earlier) = self.frames.choose(&mut self.random).filter(|_| self.random.random_bool(0.2)) {
+        let earlier = self.frames.choose(&mut self.random).filter(|_| self.random.random_bool(0.2));
+        if let Some(earlier) = earlier.filter(|it| it.before.token.frontier != self.held.token.frontier) {
             self.held = earlier.before.clone();
         }
         let shard = ShardId(self.random.random_range(0..GRID.columns));
