@@ -379,7 +379,7 @@ impl<'a, 'b> Walk<'a, 'b> {
         let owner = named.filter(|owner| self.followed.contains_key(&(Role::Aiming, *owner)));
         let mut has_more = owner != self.owner;
         if has_more {
-            self.owner = owner;
+            self.debt.has_dropped_a_name |= std::mem::replace(&mut self.owner, owner).is_some();
             self.owned.clear();
             let shards = Vec::from_iter(self.span.from.frontier.shards().chain(self.reached.keys().copied()));
             shards.into_iter().for_each(|shard| self.plan_visits(shard));
