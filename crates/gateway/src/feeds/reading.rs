@@ -8,7 +8,7 @@ use std::time::Duration;
 use zonedb_model::feed::{Ending, FeedId, FeedRequest, Part, Since, Start};
 use zonedb_model::log::Batch;
 use zonedb_model::{Message, Moment, NodeId, Position, ShardId, Sieve, Stamp, rare};
-use zonedb_views::mirror::{Development, Mirror, Picture};
+use zonedb_views::mirror::{FeedSnapshot, Mirror, Replay};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 const RETRY_AFTER_MAX: Duration = Duration::from_millis(400);
@@ -26,9 +26,9 @@ pub struct Reading {
     /// How much of the past its picture is to have.
     pub since: Option<Since>,
     /// From its first part to its last.
-    picture: Option<Box<Picture>>,
+    picture: Option<Box<FeedSnapshot>>,
     /// From then until it is a mirror.
-    development: Option<Box<Development>>,
+    development: Option<Box<Replay>>,
     /// The last transaction that it has been sent. A replica checks that before it sends the next.
     tip: Option<(Position, Stamp)>,
     state: State,
@@ -189,8 +189,9 @@ impl Reading {
             return self.reopen(cx);
         }
         let (shard, grid) = (self.id.shard, cx.map().world.grid);
-        let blank =
-            || Picture::new(shard, self.sieve, grid.area(shard)).listing_rows(shard == grid.shared_shard());
+        let blank = || {
+            FeedSnapshot::new(shard, self.sieve, grid.area(shard)).listing_rows(shard == grid.shared_shard())
+        };
         let mut picture = self.picture.take().unwrap_or_else(|| Box::new(blank()));
         let Some(outline) = picture.add(part) else { return self.picture = Some(picture) };
         self.tip = Some((outline.position, outline.stamp));

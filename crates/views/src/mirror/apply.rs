@@ -88,7 +88,7 @@ impl Mirror {
                 }
                 Change::Obituary(id) => {
                     let from = txn.received.expect("an obituary comes in an envelope").from;
-                    self.obituaries.push_back((at.position, id, from));
+                    self.tombstones.push_back((at.position, id, from));
                     continue;
                 }
                 Change::Release(transit) => {
@@ -131,7 +131,7 @@ impl Mirror {
         });
     }
 
-    /// For a change to a row that the picture left out. If that puts it in the window, the window is no more use.
+    /// For a change to a row that the snapshot left out. If that puts it in the window, the window is no more use.
     pub(super) fn pass_over(&mut self, id: RowId, patch: CellsRef) {
         assert!(!self.sieve.passes(id), "only a row that exists is updated");
         if self.sieve.has_in_window(id, patch) {

@@ -12,8 +12,8 @@ mod history;
 mod index;
 mod lifetimes;
 mod losses;
-mod picture;
 mod reel;
+mod snapshot;
 mod sorted;
 #[cfg(test)]
 mod tests;
@@ -22,7 +22,7 @@ mod timeline;
 pub use history::{Event, History, Kind, Mark, Packed, Spot, Version};
 pub use index::Clue;
 pub use lifetimes::Whose;
-pub use picture::{Development, Picture};
+pub use snapshot::{FeedSnapshot, Replay};
 pub use sorted::{Extent, SortedBy};
 
 use crate::work::{Step, Work};
@@ -75,7 +75,7 @@ pub struct Mirror {
     departed_by_owner: BTreeSet<(Option<RowId>, TransitKey)>,
     released_by_owner: BTreeSet<(Option<RowId>, usize, usize)>,
     /// The deletions in other shards that it has heard of as the keys' home: when, of which row and from where.
-    obituaries: VecDeque<(Position, RowId, ShardId)>,
+    tombstones: VecDeque<(Position, RowId, ShardId)>,
     needs: Timeline,
     received: Timeline,
     scratch: Vec<u8>,
@@ -150,7 +150,7 @@ impl Mirror {
             released_by_class: Vec::new(),
             departed_by_owner: BTreeSet::new(),
             released_by_owner: BTreeSet::new(),
-            obituaries: VecDeque::new(),
+            tombstones: VecDeque::new(),
             needs: Timeline::default(),
             received: Timeline::default(),
             scratch: Vec::new(),
@@ -181,7 +181,7 @@ impl Mirror {
             self.last_released.pop_front_if(|(_, number)| *number == self.trimmed_releases);
             self.trimmed_releases += 1;
         }
-        while self.obituaries.pop_front_if(|(heard, ..)| *heard <= position).is_some() {}
+        while self.tombstones.pop_front_if(|(heard, ..)| *heard <= position).is_some() {}
     }
 
     /// The values that rows had at `position` and have since lost.
@@ -419,9 +419,9 @@ impl Mirror {
     }
 
     /// When it first heard after `position` that another shard had deleted this row, and which shard that was.
-    pub fn obituary_after(&self, position: Position, row: RowId) -> Option<(Position, ShardId)> {
-        let first = self.obituaries.partition_point(|(heard, ..)| *heard <= position);
-        self.obituaries.range(first..).find(|(_, id, _)| *id == row).map(|&(heard, _, from)| (heard, from))
+    pub fn tombstone_after(&self, position: Position, row: RowId) -> Option<(Position, ShardId)> {
+        let first = self.tombstones.partition_point(|(heard, ..)| *heard <= position);
+        self.tombstones.range(first..).find(|(_, id, _)| *id == row).map(|&(heard, _, from)| (heard, from))
     }
 
     pub fn has_received_at(&self, position: Position, from: ShardId, seq: Seq) -> bool {
@@ -434,23 +434,23 @@ impl Mirror {
     }
 
     /// How far another shard must be for this one to be at `position`.
-    pub fn need_at(&self, position: Position, other: ShardId) -> Position {
+    pub fn dependency_at(&self, position: Position, other: ShardId) -> Position {
         Position(self.needs.value_at(other, position))
     }
 
     /// The first position from `position` on that is not in the middle of a change, or else the last down to `lowest`.
     pub fn whole_near(&self, position: Position, lowest: Position) -> Option<Position> {
         let near = (position.0..=self.head().0).chain((lowest.0..position.0).rev());
-        near.map(Position).find(|it| self.need_at(*it, self.shard) <= *it)
+        near.map(Position).find(|it| self.dependency_at(*it, self.shard) <= *it)
     }
 
     /// The shards that this one depends on.
-    pub fn needs(&self) -> impl ExactSizeIterator<Item = ShardId> {
+    pub fn dependencies(&self) -> impl ExactSizeIterator<Item = ShardId> {
         self.needs.shards()
     }
 
     /// The shards of which it has come to need more after `position`, some of them several times.
-    pub fn needs_raised_after(&self, position: Position) -> impl ExactSizeIterator<Item = ShardId> {
+    pub fn dependencies_raised_after(&self, position: Position) -> impl ExactSizeIterator<Item = ShardId> {
         self.needs.risen_after(position)
     }
 

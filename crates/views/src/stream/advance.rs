@@ -6,6 +6,7 @@ use super::reader::Stop;
 use super::resolution::Resolution;
 use super::wants::merge;
 use super::{Query, Sealer, Stream, Workbench};
+use crate::work::Step;
 use crate::{Limits, Mirrors, Want};
 use std::time::Duration;
 use zonedb_model::feed::Since;
@@ -73,7 +74,7 @@ pub struct Progress {
 }
 
 /// Why a stream cannot move on just now.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Wait {
     /// These shards must be mirrored.
     Mirrors(Vec<Want>),
@@ -139,15 +140,16 @@ impl Stream {
                     return Outcome::Unfinished;
                 }
                 Err(Stop::Wait(more)) => more,
-                Err(Stop::EndAt(_) | Stop::TooLarge) => unreachable!("the draft begins again after these"),
+                Err(_) => unreachable!("the draft begins again after any other stop"),
             };
-            let terms = std::mem::take(&mut underway).terms;
+            let mut terms = std::mem::take(&mut underway).terms;
             // A snapshot that cannot be made yet does not hold up the subscriptions that have theirs.
             if terms.with_snapshots && !self.awaits_snapshots() {
                 underway.terms.postponed =
                     more.into_iter().filter(|wait| !matches!(wait, Wait::Past(..))).collect();
                 continue;
             }
+            waits.append(&mut terms.postponed);
             // Followed rows that keep moving could keep a frame waiting for ever new mirrors, so its end is fixed now.
             if !terms.with_snapshots
                 && more.iter().any(|it| matches!(it, Wait::Mirrors(_) | Wait::Past(..) | Wait::Rows(_)))
@@ -158,25 +160,19 @@ impl Stream {
                     .shards()
                     .map(head)
                     .try_fold(Stamp(0), |all, it| Some(all.max(it?)));
-                self.awaited = terms.cap.or(heads).map(|cap| Box::new((cap, terms.joining)));
+                self.awaited = terms.cap.or(heads).map(|cap| Box::new(Terms { cap: Some(cap), ..terms }));
             }
-            waits.extend(terms.postponed.into_iter().chain(more));
+            waits.extend(more);
             return Outcome::Wait(waits);
         }
     }
 
     /// A frame that is cut short has no snapshots.
     fn first_terms(&mut self, request: &Request) -> Terms {
-        let (goal, joining) =
-            self.awaited.as_deref().cloned().map_or((None, Vec::new()), |(at, it)| (Some(at), it));
+        let awaited = self.awaited.as_deref().cloned().unwrap_or_default();
         self.stride = self.stride.max(request.limits.changes_a_frame);
-        let cap = goal.into_iter().chain(self.end_of_stride(request)).min();
-        Terms {
-            with_snapshots: cap.is_none() && self.has_snapshots_ready(),
-            cap,
-            joining,
-            postponed: Vec::new(),
-        }
+        let cap = awaited.cap.into_iter().chain(self.end_of_stride(request)).min();
+        Terms { with_snapshots: cap.is_none() && self.has_snapshots_ready(), cap, ..awaited }
     }
 
     /// The timestamp of the first change beyond the stride in any shard, if there is one.
@@ -211,6 +207,14 @@ impl Stream {
                     if self.awaits_snapshots() && !self.has_snapshots_ready() {
                         return Err(Stop::Wait(Vec::new()));
                     }
+                    terms.sought.retain(|row| !self.has_found(*row));
+                    if !terms.sought.is_empty() {
+                        mirrors.work().add(Step::Change, terms.sought.len());
+                        return Err(Stop::Wait(vec![
+                            Wait::Rows(terms.sought.clone()),
+                            Wait::Mirrors(terms.joining.clone()),
+                        ]));
+                    }
                     terms.with_snapshots &= self.has_snapshots_ready();
                     if terms.with_snapshots {
                         self.thin_sources(mirrors, request.limits.anchors)?;
@@ -229,14 +233,11 @@ impl Stream {
                     current.suspend(&end);
                     return Err(stop);
                 }
-                Stop::Wait(mut waits) => {
-                    let Some(Wait::Mirrors(wants)) = waits.last_mut() else { return Err(Stop::Wait(waits)) };
-                    terms.joining.append(wants);
+                Stop::Wait(_) => return Err(stop),
+                Stop::Lacks { mut mirrors, rows } => {
+                    terms.joining.append(&mut mirrors);
                     merge(&mut terms.joining);
-                    if waits.len() > 1 {
-                        waits[1] = Wait::Mirrors(terms.joining.clone());
-                        return Err(Stop::Wait(waits));
-                    }
+                    terms.sought = rows;
                 }
                 Stop::EndAt(cap) => *terms = Terms { cap: Some(cap), ..Terms::default() },
                 Stop::TooLarge => {

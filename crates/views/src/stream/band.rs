@@ -83,10 +83,10 @@ pub struct Band {
     high: Option<Ranking>,
 }
 
-/// How many rankings a band keeps on each side of the last row. A search, which costs about `count`, then serves for so
-/// many changes that each bears a bounded share of it.
+/// How many rankings a band keeps on each side of the last row. A search costs about `count`, and serves for at least
+/// so many changes. Each change may shift the whole band, which is therefore bounded.
 pub fn margin(count: usize) -> usize {
-    16 + count / 8
+    16 + count.min(4096) / 8
 }
 
 impl Band {

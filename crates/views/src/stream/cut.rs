@@ -52,7 +52,7 @@ impl<'a> Cut<'a> {
             .map(|(mirror, (_, low))| low.max(mirror.history.oldest()))
             .collect();
         if cap.is_some() {
-            raise_to_needs(&mirrors, known, &mut lowest, work);
+            raise_to_dependencies(&mirrors, known, &mut lowest, work);
         }
         if let Some((late, _)) = mirrors.iter().zip(&lowest).find(|(mirror, low)| mirror.head() < **low) {
             return Err(Wait::Progress(late.shard));
@@ -93,17 +93,21 @@ impl<'a> Cut<'a> {
                 };
                 // Go through the shortest list that has every shard on which this one can be waiting.
                 let since = known.get(mirror.shard).filter(|_| shards.len() > FEW_SHARDS);
-                match since.map(|position| mirror.needs_raised_after(position)) {
-                    Some(raised) if raised.len() + joined.len() < shards.len().min(mirror.needs().len()) => {
+                match since.map(|position| mirror.dependencies_raised_after(position)) {
+                    Some(raised)
+                        if raised.len() + joined.len() < shards.len().min(mirror.dependencies().len()) =>
+                    {
                         raised.chain(joined.iter().copied()).try_for_each(&mut satisfy)?
                     }
-                    _ if mirror.needs().len() < shards.len() => mirror.needs().try_for_each(&mut satisfy)?,
+                    _ if mirror.dependencies().len() < shards.len() => {
+                        mirror.dependencies().try_for_each(&mut satisfy)?
+                    }
                     _ => shards.shards().try_for_each(&mut satisfy)?,
                 }
             }
         }
         if let Some(late) = held_by {
-            raise_to_needs(&mirrors, known, &mut lowest, work);
+            raise_to_dependencies(&mirrors, known, &mut lowest, work);
             if least_stamp(&lowest) >= first_held {
                 return Err(Wait::Progress(late));
             }
@@ -211,17 +215,18 @@ impl<'a> Cut<'a> {
 }
 
 /// Raises `lowest` until it is consistent. It already is among the shards that are where `known` has them.
-fn raise_to_needs(mirrors: &[&Mirror], known: &Frontier, lowest: &mut [Position], work: &Work) {
+fn raise_to_dependencies(mirrors: &[&Mirror], known: &Frontier, lowest: &mut [Position], work: &Work) {
     let is_new = |x: &usize| known.get(mirrors[*x].shard) != Some(lowest[*x]);
     let mut unchecked: Vec<_> = (0..mirrors.len()).filter(is_new).collect();
     for &y in &unchecked {
-        let needs = mirrors.iter().zip(&*lowest).map(|(other, low)| other.need_at(*low, mirrors[y].shard));
+        let needs =
+            mirrors.iter().zip(&*lowest).map(|(other, low)| other.dependency_at(*low, mirrors[y].shard));
         lowest[y] = needs.fold(lowest[y], Position::max);
     }
     while let Some(x) = unchecked.pop() {
         work.add(Step::Change, mirrors.len());
         for (y, other) in mirrors.iter().enumerate() {
-            let need = mirrors[x].need_at(lowest[x], other.shard);
+            let need = mirrors[x].dependency_at(lowest[x], other.shard);
             if need > lowest[y] {
                 lowest[y] = need;
                 unchecked.push(y);
@@ -236,7 +241,8 @@ fn step_back_over_blanks(mirrors: &[&Mirror], lowest: &[Position], ends: &mut [P
         let certain = mirror.history.before_blanks(ends[x]).max(lowest[x]);
         if certain < ends[x] && ends[x] < mirror.head() {
             work.add(Step::Change, mirrors.len());
-            let needs = mirrors.iter().zip(&*ends).map(|(other, end)| other.need_at(*end, mirror.shard));
+            let needs =
+                mirrors.iter().zip(&*ends).map(|(other, end)| other.dependency_at(*end, mirror.shard));
             ends[x] = needs.fold(certain, Position::max).min(ends[x]);
         }
     }

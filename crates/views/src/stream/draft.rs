@@ -14,7 +14,7 @@ use super::{Request, Search, Stream, Wait, Workbench};
 use crate::work::Step;
 use crate::{Mirrors, Want};
 use zonedb_model::feed::Since;
-use zonedb_model::{Frontier, Position, ShardId, Sieve, Stamp, rare};
+use zonedb_model::{Frontier, Position, RowId, ShardId, Sieve, Stamp, rare};
 use zonedb_protocol::SubscriptionId;
 
 /// A frame takes no further snapshot once it has this many bytes of them. The driver copies a frame in one go.
@@ -23,7 +23,7 @@ const SNAPSHOT_BYTES_A_FRAME: usize = 4 << 20;
 const SNAPSHOTS_A_RESET: usize = 4;
 
 /// What a draft keeps when it begins again.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Terms {
     pub with_snapshots: bool,
     /// Why the snapshots are left out, if a draft with them has been tried.
@@ -32,6 +32,8 @@ pub struct Terms {
     pub cap: Option<Stamp>,
     /// The mirrors that the frame has been found to read, beyond what its start has.
     pub joining: Vec<Want>,
+    /// The rows that it has been found to need searches for.
+    pub sought: Vec<RowId>,
 }
 
 pub struct Draft {
@@ -172,7 +174,7 @@ impl Draft {
         self.has_lost_part = true;
     }
 
-    /// Works until the draft is finished. `Stop::Wait` of `Wait::Mirrors` says that it must begin again with those.
+    /// Works until the draft is finished.
     pub fn proceed<'a>(
         &mut self,
         stream: &Stream,
@@ -245,11 +247,7 @@ impl Draft {
         merge(&mut wants);
         end.work.add(Step::Change, 2 * (anchors.len() + wants.len()));
         wants.iter_mut().for_each(|want| want.sieve = want.sieve | reads.filter(want.shard));
-        let waits = [
-            (!rows.is_empty()).then_some(Wait::Rows(rows)),
-            (!wants.is_empty()).then_some(Wait::Mirrors(wants)),
-        ];
-        Err(Stop::Wait(waits.into_iter().flatten().collect()))
+        Err(Stop::Lacks { mirrors: wants, rows })
     }
 
     /// Writes the rows that enter and leave each result, and the snapshots.

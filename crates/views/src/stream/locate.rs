@@ -150,7 +150,7 @@ impl<'a> Reader<'_, 'a> {
             }
             let mut lead = |other: ShardId, position| {
                 if leads.iter().all(|(shard, _)| *shard != other) {
-                    leads.push((other, mirror.need_at(position, other)));
+                    leads.push((other, mirror.dependency_at(position, other)));
                 }
             };
             // A row that left before the cut is on its way, or in the shard that it left for.
@@ -163,7 +163,7 @@ impl<'a> Reader<'_, 'a> {
             }
             next_change = first.map_or(next_change, |event| next_change.min(Time::of(event)));
             let is_first = |(heard, _): &(Position, _)| first.is_none_or(|event| *heard < event.at.position);
-            let tombstone = mirror.obituary_after(reached, row).filter(is_first);
+            let tombstone = mirror.tombstone_after(reached, row).filter(is_first);
             match (tombstone, first.map(|event| (event.kind, event.at.position))) {
                 (Some((heard, from)), _) => {
                     lead(from, heard);

@@ -41,11 +41,10 @@ pub use advance::{Outcome, Progress, Request, Wait};
 pub use token::{Resumed, Sealer, TokenKeys};
 pub use workbench::Workbench;
 
-use crate::Want;
 use crate::plan::{Plan, Selection};
 use advance::Underway;
 use binding::Binding;
-use draft::Draft;
+use draft::{Draft, Terms};
 use follow::Anchor;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
@@ -104,8 +103,8 @@ pub struct Stream {
     stride: usize,
     /// The next frame, if that takes more than one turn.
     underway: Option<Box<Underway>>,
-    /// If the next frame has had to wait: the timestamp at which it ends, and the mirrors that it is known to read.
-    awaited: Option<Box<(Stamp, Vec<Want>)>>,
+    /// If the next frame has had to wait: where it ends, and what it is known to need.
+    awaited: Option<Box<Terms>>,
 }
 
 /// One subscription, and how its query is evaluated.
@@ -383,6 +382,10 @@ impl Stream {
             self.start(query.subscription, query.plan);
         }
         (self.reset, self.owes_frame) = (Some(why), true);
+    }
+
+    fn has_found(&self, row: RowId) -> bool {
+        matches!(self.named.get(&row), Some(Search::Found { .. }))
     }
 
     /// Searches for the rows of a `Wait::Rows`, as far as `may_search` allows for each new one.

@@ -76,6 +76,11 @@ pub enum Stop {
     /// The turn's budget is spent. The next turn goes on from here.
     Budget,
     Wait(Vec<Wait>),
+    /// The draft must begin again once it has these mirrors, and searches have found these rows.
+    Lacks {
+        mirrors: Vec<Want>,
+        rows: Vec<RowId>,
+    },
     /// The draft must begin again, and end no later than this.
     EndAt(Stamp),
     /// A subscription's changes have outgrown the frame.
@@ -153,7 +158,8 @@ impl<'a> Reader<'_, 'a> {
 
     /// How far the frame's start depends on a shard that it lacks.
     pub fn dependency_on(&self, shard: ShardId) -> Position {
-        let needs = self.start.iter().map(|(other, position)| self.end.at(other).0.need_at(position, shard));
+        let needs =
+            self.start.iter().map(|(other, position)| self.end.at(other).0.dependency_at(position, shard));
         needs.max().unwrap_or_default()
     }
 

@@ -1,12 +1,13 @@
 //! Shard resolution: which of the shards that a frame has read stay in the stream's next frontier.
 
+use super::Stream;
 use super::binding::Target;
 use super::cut::Cut;
 use super::draft::Draft;
 use super::follow::{Anchor, Whereabouts};
 use super::part::Part;
+use super::reader::Stop;
 use super::wants::Reads;
-use super::{Stream, Wait};
 use crate::Want;
 use crate::work::Step;
 use smallvec::SmallVec;
@@ -25,7 +26,7 @@ pub struct Resolution {
 
 impl Resolution {
     /// For a draft whose parts have all been walked.
-    pub fn new(stream: &Stream, draft: &Draft, end: &Cut, grid: &Grid) -> Result<Self, Wait> {
+    pub fn new(stream: &Stream, draft: &Draft, end: &Cut, grid: &Grid) -> Result<Self, Stop> {
         let walks = || draft.parts.iter().flat_map(|part| &part.walks);
         let is_settled = !stream.may_shrink
             && draft.start.len() == draft.end.len()
@@ -51,7 +52,7 @@ impl Resolution {
                 |want: &Want| end.get(want.shard).is_none_or(|(it, _)| !it.sieve.includes(want.sieve));
             let missing: Vec<_> = wants.filter(is_missing).collect();
             if !missing.is_empty() {
-                return Err(Wait::Mirrors(missing));
+                return Err(Stop::Lacks { mirrors: missing, rows: Vec::new() });
             }
         }
         let frontier = shards.iter().map(|shard| (*shard, end.at(*shard).1)).collect();

@@ -92,7 +92,8 @@ impl Stream {
         shared: ShardId,
     ) -> Result<(), Wait> {
         let held = self.frontier.get(shared).filter(|_| !start.contains(shared));
-        let is_ahead = |held| end.iter().any(|(mirror, position)| mirror.need_at(position, shared) > held);
+        let is_ahead =
+            |held| end.iter().any(|(mirror, position)| mirror.dependency_at(position, shared) > held);
         if held.is_some_and(is_ahead) { Err(Wait::Progress(shared)) } else { Ok(()) }
     }
 }

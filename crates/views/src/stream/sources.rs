@@ -124,9 +124,9 @@ impl Stream {
                 let Some(arrived) = end.get(*to).filter(has_it) else { return true };
                 arrivals.raise(*to, arrived);
             }
-            let needs = mirror.needs().map(|other| (other, mirror.need_at(position, other)));
+            let needs = mirror.dependencies().map(|other| (other, mirror.dependency_at(position, other)));
             needs.chain(arrivals.iter()).for_each(|(other, position)| answered.raise(other, position));
-            noted += mirror.needs().len();
+            noted += mirror.dependencies().len();
             false
         });
         mirrors.work().add(Step::Change, noted);

@@ -227,6 +227,7 @@ impl Walk {
         let changes = self.changes(time, &events, cx);
         let mut before = None;
         if let Some(band) = &mut self.band {
+            cx.reader.end.work.add(Price::Change, changes.len());
             let Some(last) = band.apply(selection, &self.binding, &changes).and_then(|()| band.last()) else {
                 return Ok(false);
             };

@@ -1,4 +1,4 @@
-//! Makes a mirror from a node's picture of a shard.
+//! Makes a mirror from a feed snapshot.
 //!
 //! A node sends the present and the transactions that led to it. Those are undone, newest first, and
 //! then applied again, so that a cold mirror's history is made by the same code as a live one's.
@@ -20,7 +20,7 @@ use zonedb_model::{Cells, FastMap, Frontier, Moment, Position, Rect, RowId, Seq,
 const BEFORE: Position = Position(0);
 
 /// The parts so far.
-pub struct Picture {
+pub struct FeedSnapshot {
     pub parts: u32,
     /// What it will take to apply the past that has come.
     pub work_of_past: Duration,
@@ -30,7 +30,7 @@ pub struct Picture {
     condemned: FastMap<RowId, Cells>,
 }
 
-impl Picture {
+impl FeedSnapshot {
     pub fn new(shard: ShardId, sieve: Sieve, area: Rect) -> Self {
         Self {
             parts: 0,
@@ -65,7 +65,7 @@ impl Picture {
         None
     }
 
-    pub fn finish(self, outline: Outline) -> Result<Development, Malformed> {
+    pub fn finish(self, outline: Outline) -> Result<Replay, Malformed> {
         let Self { mut mirror, past, condemned, .. } = self;
         let count = past.iter().map(|batch| u64::from(batch.count)).sum();
         let oldest = Position(outline.position.0.checked_sub(count).ok_or(Malformed)?);
@@ -73,7 +73,7 @@ impl Picture {
         mirror.expected.extend(outline.expected.iter().map(|expected| (*expected, BEFORE..NEVER)));
         outline.gifts.into_iter().for_each(|gift| mirror.gifts.open(gift));
         outline.transits.into_iter().for_each(|transit| mirror.depart(transit, BEFORE));
-        Ok(Development {
+        Ok(Replay {
             mirror,
             head: outline.position,
             needs: outline.needs,
@@ -86,8 +86,8 @@ impl Picture {
     }
 }
 
-/// A whole picture, on its way to being a mirror.
-pub struct Development {
+/// A whole snapshot, on its way to being a mirror.
+pub struct Replay {
     /// Its history begins where it finally will, but it cannot be read yet.
     pub mirror: Mirror,
     /// The last position that it has been sent.
@@ -100,11 +100,11 @@ pub struct Development {
     /// The past. The next batch is the last of each list.
     to_undo: Vec<Batch>,
     to_redo: Vec<Batch>,
-    /// The batches that have come since the picture.
+    /// The batches that have come since the snapshot.
     later: VecDeque<Batch>,
 }
 
-impl Development {
+impl Replay {
     /// How many steps are left.
     pub fn remaining(&self) -> usize {
         2 * self.to_undo.len() + self.to_redo.len() + self.later.len()
