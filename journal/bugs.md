@@ -136,7 +136,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-151](bugs/queries-151-joining-zone-has-lost-the-past.md) | A zone that has lost the past joins beyond a pivot, with no reset | fixed |
 | [queries-180](bugs/queries-180-frontier-lacks-the-deleting-zone.md) | A frontier lacks the zone that deleted a newly named row | fixed |
 | [queries-260](bugs/queries-260-zone-is-ahead-of-the-shared-table.md) | A frame shows a zone ahead of the shared version that it used, or part of one version | fixed |
-| [queries-261](bugs/queries-261-resume-skips-rows-that-made-the-cut.md) | A resume skips the changes of a row that came within a limit or a nearest K | partly fixed |
+| [queries-261](bugs/queries-261-resume-skips-rows-that-made-the-cut.md) | A resume skips the changes of a row that came within a limit or a nearest K | fixed |
 | [queries-262](bugs/queries-262-large-reset-leaves-results-empty.md) | A reset leaves some results empty if the snapshots are too large together | fixed |
 | [queries-271](bugs/queries-271-zone-joins-beyond-a-step.md) | A zone joins a frame beyond a change that matched after the centre had moved | fixed |
 | [queries-441](bugs/queries-441-forced-frame-skips-a-members-last-changes.md) | A member misses its guild's last changes if a joining zone forces a frame past its expulsion | fixed |
@@ -246,7 +246,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [edges-483](bugs/edges-483-world-falls-behind.md) | Gateways fall behind for good under the load of `world.toml`, which release 0.2 carried | fixed |
 | [hooks-203](bugs/hooks-203-ticks-wait-after-a-clock-is-set-back.md) | After a clock has been set back, ticks wait for as long as it went back | fixed within the fault model |
 | [queries-263](bugs/queries-263-tracing-waits-for-an-unrelated-zone.md) | A stream waits for a stopped zone that none of its queries touches | fixed |
-| [queries-481](bugs/queries-481-pivots-need-too-many-frames.md) | The pivots of a nearest K or a limit can need more frames than a busy gateway makes | partly fixed |
+| [queries-481](bugs/queries-481-pivots-need-too-many-frames.md) | The pivots of a nearest K or a limit can need more frames than a busy gateway makes | fixed |
 
 ## Other broken promises
 
@@ -431,7 +431,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-960, queries-961](bugs/queries-960-snapshot-lacks-the-rest-of-a-gift.md) | A snapshot lacks its client's gift, if the row that stands for the gift has left its owner | fixed |
 | [hooks-990](bugs/hooks-990-jump-after-most-clocks-were-corrected.md) | After most nodes' clocks have been corrected, one node's jump fires timers early | fixed |
 | [queries-985](bugs/queries-985-gift-whose-first-row-is-deleted-on-the-way.md) | A snapshot lacks its client's gift, if the row that stands for it is deleted on the way | fixed |
-| [promises-980](bugs/promises-980-reset-within-the-retention.md) | A client that is within the retention can be reset | withdrawn |
+| [promises-980](bugs/promises-980-reset-within-the-retention.md) | A client that is within the retention can be reset | fixed |
 | [checks-999](bugs/checks-999-ordered-messages-missing-from-a-record.md) | A test of ordered messages once found fewer taken than committed | fixed |
 | [calls-1000](bugs/calls-1000-search-misses-a-row-in-transit.md) | While its key's home is stopped, calls to a row that often crosses borders are refused | fixed |
 | [calls-1001](bugs/calls-1001-row-outruns-its-calls.md) | Calls and messages never catch a row that leaves each zone as soon as it arrives | partly fixed |
@@ -570,7 +570,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-2420](bugs/queries-2420-token-of-lost-transactions-is-believed.md) | A token of lost transactions is believed if another of its zones has gone on | open |
 | [backup-2421](bugs/backup-2421-node-keeps-lost-shared-tables.md) | Zones read a version of the shared tables that the shared shard has lost | open |
 | [queries-2470](bugs/queries-2470-forged-floor-stalls-a-gateway.md) | One hello with a forged floor stalled a gateway for seconds | fixed |
-| [queries-2471](bugs/queries-2471-forced-frame-skips-a-key-named-in-passing.md) | A forced frame skipped the changes of a key that a list named in passing | partly fixed |
+| [queries-2471](bugs/queries-2471-forced-frame-skips-a-key-named-in-passing.md) | A forced frame skipped the changes of a key that a list named in passing | fixed |
 | [calls-2550](bugs/calls-2550-http-call-with-a-slow-first-step.md) | A call over HTTP with a slow first step was closed before its 504 | fixed |
 | [checks-2413](bugs/checks-2413-flipped-seals-use-up-a-rate.md) | The test of doctored tokens used up its own player's subscriptions | fixed |
 | [checks-2560](bugs/checks-2560-l3-forgets-a-query-that-was-given-up.md) | The check of L3 blames a stream whose client gave up the query that touched a stopped zone | fixed |

@@ -46,3 +46,8 @@ The index takes 4 more bytes for each change that a gateway keeps.
 
 An independent tester attacked these changes together with the fix of edges-483. It found no wrong or missing row in 36 runs of a fuzzer with long absences, or in one check of a record.
 What it found about the cost of catching up is in the review of [edges-483](edges-483-world-falls-behind.md).
+
+## Since the new definition of a frame
+
+One frame now passes any number of a player's steps ([frame-definition.md](../frame-definition.md)), and `a_gateway_that_can_afford_one_frame_a_turn_carries_a_crowd` passes.
+The bug stays open, because `three_armies.toml` has not been run with that, and a late gateway still takes calls while its streams fall behind.

@@ -1,6 +1,6 @@
 # promises-980: A client that is within the retention can be reset
 
-**Status:** withdrawn
+**Status:** fixed
 
 ## How it showed
 
@@ -21,3 +21,7 @@ None. That bug's file says why making the frame exact was rejected. S6 now state
 ## Cost
 
 Such a client gets a snapshot in place of its changes and events.
+
+## How it ended
+
+[The new definition of a frame](../frame-definition.md) replaced the code that is described above. A frame may pass a column's change and still hold the earlier changes of what the column named, so S6 has lost its third cause. `a_member_that_is_within_the_retention_is_not_reset_if_a_joining_zone_forces_a_long_frame` now passes.

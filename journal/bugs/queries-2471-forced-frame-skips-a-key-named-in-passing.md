@@ -1,6 +1,6 @@
 # queries-2471: A forced frame skipped the changes of a key that a list named in passing
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -26,3 +26,7 @@ The gateway has not followed that key, so it resets such a client even if the ke
 ## Review
 
 An independent tester found that three of the script's four cases now reset, and found no reset of a frame that was not forced. That tester judged the wider check acceptable, though it does not require the gain and the drop to be in one frame.
+
+## How it ended
+
+[The new definition of a frame](../frame-definition.md) replaced the code that is described above. A select follows a key from the transaction that names it to the one that drops it, however long the frame is. No such frame is a reset any more. The tests above now ask for the very changes, and `a_forced_frame_does_not_skip_the_changes_of_a_row_that_a_list_has_gained` passes.

@@ -1,6 +1,6 @@
 # queries-261: A resume skips the changes of a row that came within a limit or a nearest K
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -49,3 +49,7 @@ A full result's changes are read twice, and it may take one more frame for each 
 
 An independent review read the fix, and ran 860 new seeds of the simulator and 8 of the fuzzer. It found nothing.
 It corrected the documents, which said 100 ms where a frame may run on for 1 s. Counting that second from the frame's start came after that review.
+
+## How it ended
+
+[The new definition of a frame](../frame-definition.md) replaced the code that is described above. A walk keeps the last row of a nearest K or a limit exact after every transaction, and a row enters just before its first change. There is no exception for crowds. `a_resume_has_the_changes_of_a_row_that_became_the_nearest_in_a_crowd` now passes, and is in `crates/gateway/tests/gateway/frame_ends.rs`.

@@ -1,6 +1,6 @@
 # queries-481: The pivots of a nearest K or a limit can need more frames than a busy gateway makes
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -31,3 +31,7 @@ It widens what is left of queries-261: a resume may skip the passing changes of 
 ## Review
 
 An independent review found that the first test passed without the fix, and replaced it with one that does not. It also found the case of several quiet selections.
+
+## How it ended
+
+[The new definition of a frame](../frame-definition.md) replaced the code that is described above. A frame no longer ends where a result's last row changes, so any number of such changes share one. `five_quiet_nearest_ks_together_need_few_frames` now passes.

@@ -210,10 +210,11 @@ impl Stream {
                     terms.sought.retain(|row| !self.has_found(*row));
                     if !terms.sought.is_empty() {
                         mirrors.work().add(Step::Change, terms.sought.len());
-                        return Err(Stop::Wait(vec![
-                            Wait::Rows(terms.sought.clone()),
-                            Wait::Mirrors(terms.joining.clone()),
-                        ]));
+                        let mut waits = vec![Wait::Rows(terms.sought.clone())];
+                        waits.extend(
+                            (!terms.joining.is_empty()).then(|| Wait::Mirrors(terms.joining.clone())),
+                        );
+                        return Err(Stop::Wait(waits));
                     }
                     terms.with_snapshots &= self.has_snapshots_ready();
                     if terms.with_snapshots {

@@ -53,7 +53,14 @@ impl World {
     fn lend<T>(&mut self, shard: ShardId, input: impl FnOnce(&mut Shard, &mut Context) -> T) -> T {
         let index = usize::from(shard.0);
         let (wall, logic) = (Timestamp(self.now.0 + self.skews[index]), &mut *self.logic);
-        let mut context = Context { wall, game_version: 1, schema: &self.schema, logic, shared: None };
+        let mut context = Context {
+            wall,
+            game_version: 1,
+            schema: &self.schema,
+            logic,
+            shared: None,
+            ticks_from: Some(Timestamp(0)),
+        };
         let shard = &mut self.shards[index];
         let output = input(shard, &mut context);
         while let Some(batch) = shard.seal() {
