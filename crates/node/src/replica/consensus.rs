@@ -19,6 +19,8 @@ use zonedb_model::{Moment, ReplicaId, rare};
 /// Together these bound what a follower has been sent and has not acknowledged.
 const APPENDS_IN_FLIGHT_MAX: usize = 64;
 pub const APPEND_BYTES: u64 = 128 << 10;
+/// Raft's buffer of new entries keeps room for this many, which is enough for a follower that is not catching up.
+const UNSTABLE_ENTRIES_KEPT: usize = 16;
 
 #[derive(Default)]
 pub struct Following {
@@ -134,15 +136,15 @@ impl Replica {
             }
         }
         self.raft.msgs = messages;
+        debug_assert!(
+            self.raft.state != StateRole::Leader
+                || self.raft.prs().iter().all(|(id, it)| *id == self.id.0 || it.next_idx > it.matched),
+            "a leader would send a follower entries that it is known to have"
+        );
     }
 
     fn take_entries(&mut self, node: &mut Commons) {
-        let entries = self.raft.raft_log.unstable_entries();
-        let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return };
-        let (first, end) = (first.index, EntryId { term: last.term, index: last.index });
-        let records: Vec<Bytes> = entries.iter().map(record_of).collect();
-        self.raft.raft_log.stable_entries(end.index, end.term);
-
+        let Some((first, records)) = take_unstable(&mut self.raft) else { return };
         let log = self.raft.mut_store();
         let members_before = log.members().index;
         if first <= log.end().index {
@@ -273,6 +275,18 @@ impl Replica {
     }
 }
 
+/// Takes the entries that Raft has added since the last time, as records, with the index of the first.
+fn take_unstable(raft: &mut Raft<Log>) -> Option<(u64, Vec<Bytes>)> {
+    let entries = raft.raft_log.unstable_entries();
+    let (first, last) = (entries.first()?.index, entries.last()?);
+    let (end, records) =
+        (EntryId { term: last.term, index: last.index }, entries.iter().map(record_of).collect());
+    raft.raft_log.stable_entries(end.index, end.term);
+    // raft-rs 0.7 lacks its fix #589, so each replica would keep room for its longest append for ever.
+    raft.raft_log.unstable.entries.shrink_to(UNSTABLE_ENTRIES_KEPT);
+    Some((first, records))
+}
+
 /// `None` if a record cannot be read.
 pub fn entries_after(after: EntryId, records: Vec<Bytes>) -> Option<Vec<Entry>> {
     let entry = |(data, offset): (Bytes, u64)| {
@@ -290,4 +304,27 @@ fn has_trimmed_in_vain(node: &Commons) -> bool {
 /// Raft makes a leader's first entry itself, with no data.
 fn record_of(entry: &Entry) -> Bytes {
     if entry.data.is_empty() { record::encode(entry.term, &Payload::Empty) } else { entry.data.clone() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::members::Members;
+    use zonedb_model::NodeId;
+
+    #[test]
+    fn a_follower_keeps_no_room_for_its_longest_append() {
+        let voters = [1, 2].map(|id| Seat { replica: ReplicaId(id.into()), node: NodeId(id) }).into();
+        let log = Log::new(Default::default(), Members { voters, ..Members::default() }, Default::default());
+        let mut raft = new_raft(ReplicaId(1), log, 1, 0);
+        let entries =
+            entries_after(EntryId::default(), vec![record::encode(1, &Payload::Empty); 4000]).unwrap().into();
+        let msg_type = MessageType::MsgAppend;
+        raft.step(Message { msg_type, from: 2, to: 1, term: 1, entries, ..Message::default() }).unwrap();
+
+        let (first, records) = take_unstable(&mut raft).unwrap();
+        assert_eq!((first, records.len()), (1, 4000));
+        let kept_bytes = raft.raft_log.unstable.entries.capacity() * size_of::<Entry>();
+        assert!(kept_bytes <= 2048, "it keeps {kept_bytes} bytes");
+    }
 }

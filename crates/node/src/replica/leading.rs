@@ -142,6 +142,7 @@ impl Replica {
         index: u64,
         hint: EntryId,
     ) {
+        let hint = EntryId { index: hint.index.min(index), ..hint };
         // This also stands in for raft-rs's fix #557: no rejection can bring the next index down to the matched one.
         let resume_after =
             self.raft.raft_log.find_conflict_by_term(hint.index, hint.term).0.min(index.saturating_sub(1));
@@ -152,7 +153,7 @@ impl Replica {
         }
         let mut message = self.message(MessageType::MsgAppendResponse, from, term);
         (message.reject, message.index) = (true, index);
-        (message.reject_hint, message.log_term) = (hint.index.min(index), hint.term);
+        (message.reject_hint, message.log_term) = (hint.index, hint.term);
         self.step(node, message);
     }
 

@@ -14,6 +14,7 @@ mod leases;
 mod payers;
 mod promotions;
 mod publishing;
+mod rejections;
 mod relocating;
 mod repair;
 mod restarts;
