@@ -9,6 +9,7 @@ mod clients;
 mod failover;
 mod keys;
 mod listener;
+mod other_worlds;
 mod rust_client;
 mod set_up;
 mod sign_in;
