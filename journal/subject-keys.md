@@ -2,7 +2,7 @@
 
 **The problem.** A subject that is no number was hashed to 50 bits, and that was its key. Among n accounts, two collide with a chance of about n² / 2^51: one world in 2,000 with a million accounts,
 and one in 23 with ten million. The second account then played the first one's character. Guests' random keys had the same odds. A search by distinguished points found the colliding pair in
-`crates/zonedb/tests/cluster/identities.rs` in under four minutes of Python, on four cores.
+`crates/zonedb/tests/cluster/identities.rs` within five minutes of Python, on four cores.
 
 Existing players must keep their keys, so the first hash has to stay, and something must remember which subject it belongs to.
 
@@ -22,7 +22,7 @@ None but the last was built. The figures are reasoned.
 A key's rows are created only at its home, and after the claim. So any consistent cut that has such a row has its claim too, with no new rule in the backup. The claim never moves, since homes do not.
 
 The fingerprint is the last 128 bits of the subject's SHA-256, and the two keys come from the first 128. The second account gets the second key, by the same claim. A subject is refused only if both are taken,
-which among ten million accounts happens in about one world in three billion. Both answers are final, so two gateways cannot give one subject two keys.
+which among ten million accounts happens in about one world in 2.5 billion. Both answers are final, so two gateways cannot give one subject two keys.
 
 A new guest claims its random key under a random fingerprint, and is sent to draw again if that is taken or has a row. The test for a row protects guests from before there were claims. A subject is not tested so,
 because the row is almost surely its own.
