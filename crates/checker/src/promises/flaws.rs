@@ -6,7 +6,7 @@
 use crate::Counts;
 use crate::stream::{Part, Presented, Step, Watch};
 use crate::truth::{Aim, Cut, Debt, Due, Held, Verb};
-use zonedb_model::{Cells, CellsRef, ColumnSet, FastMap, FastSet, Position, RowId, Stamp};
+use zonedb_model::{Cells, CellsRef, ColumnSet, FastMap, FastSet, Frontier, Position, RowId, Stamp};
 use zonedb_protocol::{At, Op, SubscriptionId};
 
 #[derive(Debug)]
@@ -30,8 +30,10 @@ pub enum Fault {
     },
     /// A change came that this frame, or an earlier one, had already covered.
     Repeated,
-    /// A change came after one with a later timestamp, or in a snapshot.
+    /// A change came after a later one of its shard, or in a snapshot.
     OutOfOrder,
+    /// A change came after another shard's that has a later timestamp.
+    Overtaken,
     /// A change came after a later one of its row.
     Backwards,
     /// The log has no such change.
@@ -145,14 +147,18 @@ impl<'h> Reading<'_, '_, 'h> {
         };
         let ops: Vec<_> = ops.into_iter().map(parts_of).collect();
         let changes_end = ops.iter().rposition(|(at, ..)| at.is_some()).map_or(0, |last| last + 1);
-        let (mut reached, mut entered, mut scratch) = (None, FastSet::default(), Vec::new());
+        let (mut reached, mut latest) = (Frontier::default(), None);
+        let (mut entered, mut scratch) = (FastSet::default(), Vec::new());
         for (index, &(at, id, verb, cells)) in ops.iter().enumerate() {
             if let Some(at) = at {
-                let time = Some((self.step.stream.history.stamp(at), at.shard, at.position));
-                if self.part.is_fresh() || self.debt.is_some() && time < reached {
+                let time = Some((self.step.stream.history.stamp(at), at.shard));
+                if self.part.is_fresh() || reached.get(at.shard) > Some(at.position) {
                     self.flaw(Some(id), Some(at), Fault::OutOfOrder);
+                } else if self.debt.is_some() && time < latest {
+                    self.flaw(Some(id), Some(at), Fault::Overtaken);
                 }
-                reached = reached.max(time);
+                reached.raise(at.shard, at.position);
+                latest = latest.max(time);
                 let fault = match owed.get_mut(&(at, id)).map(Option::take) {
                     Some(Some(due)) => self.mismatch(due, verb, cells, cache, &mut scratch),
                     Some(None) => Some(Fault::Repeated),
@@ -180,6 +186,8 @@ impl<'h> Reading<'_, '_, 'h> {
             self.change(cache, at, id, verb, cells);
         }
         for due in dues.iter().filter(|due| due.verb.is_some() && owed[&(due.at(), due.id())].is_some()) {
+            // That explains why the row was stale at its next change.
+            self.flaws.retain(|flaw| flaw.row != Some(due.id()) || !matches!(flaw.kind, Fault::Stale(_)));
             let in_part = owed.iter().any(|((at, _), still_owed)| *at == due.at() && still_owed.is_none());
             self.flaw(Some(due.id()), Some(due.at()), Fault::Missed { in_part });
             if self.flaws.len() > 100 {

@@ -81,8 +81,10 @@ pub fn s1_ordered(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
     for had in step.behind(&step.stream.seen) {
         verdict.add(step.breaks(Promise::S1, format!("shard {} went back from {}", had.shard, had.position)));
     }
-    step.report(Promise::S1, flaws, verdict, |flaw| {
-        (flaw.kind == Fault::OutOfOrder).then(|| "a change came out of order".into())
+    step.report(Promise::S1, flaws, verdict, |flaw| match flaw.kind {
+        Fault::OutOfOrder => Some("a change came out of order".into()),
+        Fault::Overtaken => Some("a change came after one with a later timestamp".into()),
+        _ => None,
     });
 }
 

@@ -249,7 +249,10 @@ fn r5_a_row_that_goes_back_between_two_shards() {
         };
         forgery.edit_step(92, |ops, _| ops.sort_by_key(shard));
     });
-    assert!(!verdict.broken.contains_key(&Promise::S1), "each shard's changes are still in order");
+    let has =
+        |words| verdict.violations.iter().any(|it| it.promise == Promise::S1 && it.what.contains(words));
+    assert!(!has("out of order"), "each shard's changes are still in order");
+    assert!(has("a later timestamp"), "but the section's are not");
 }
 
 #[test]
