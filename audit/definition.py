@@ -5,7 +5,6 @@ says which changes it is owed: those whose row is in its result just before thei
 """
 
 from bisect import bisect_left
-from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from heapq import nsmallest
@@ -49,8 +48,7 @@ class Aim(NamedTuple):
     tables: Container[str]
     admits: Callable[[Step], Any]  # Whether a value is in its scope and passes its filters.
     show: Callable[[Step], Cells]
-    anchors: Iterable[Row] = ()  # Those rows, and its owner.
-    keys: Iterable[Row] = ()
+    anchors: Iterable[Row] = ()  # Those rows, and the keys or the owner that it names.
     zones: Iterable[int] = ()
     owner: Row | None = None
     owns: Callable[[Step], bool] | None = None
@@ -150,21 +148,14 @@ class Walk:
         self.counted, self.reached = set(frame.start), set(frame.start)
         self.visited: set[int] = set()
         self.followed: dict[Row, Step | None] = {}  # The last step of each, which may be its deletion.
-        # A row that a column has come to name is known, as an anchor or as a key, once the shards count that it awaits.
-        self.anchors: set[Row] = set()
-        self.keys: set[Row] = set()
-        self.awaited: defaultdict[Row, set[int]] = defaultdict(set)
-        self.is_waiting = False
+        self.unknown: set[Row] = set()  # Those of them that a column has come to name, until their shards count.
         self.owner: Row | None = None
         self.owned: dict[Row, Step] = {}
         self.last_rank: list[Any] = []  # Empty until it is needed. It then has the rank of a full result's last row.
         self.aim = select({})
-        while new := set(self.aim.anchors) - self.anchors:
-            self.anchors |= new
+        while new := [row for row in self.aim.anchors if row not in self.followed]:
             self.followed |= {row: frame.state.get(row) for row in new}
-            self.aim = select(self.values(self.anchors))
-        self.keys.update(self.aim.keys)
-        self.followed |= {row: frame.state.get(row) for row in self.keys}
+            self.aim = select(self.known())
         self.take_owner()
 
     def finish(self) -> Changes:
@@ -176,7 +167,7 @@ class Walk:
 
     def take(self, steps: Sequence[Step]) -> Changes:
         self.is_after = False
-        if self.is_waiting or self.counted != self.reached:
+        if self.unknown or self.counted != self.reached:
             self.aim_anew()
         olds = [self.old_value(step) for step in steps]
         shown = [old and self.is_within(old) and self.aim.show(old) for old in olds]
@@ -186,8 +177,7 @@ class Walk:
             self.aim_anew()
         for step in steps:
             is_new = step.op != "event" and step.row not in self.owned and self.is_owned(step)
-            is_shown = self.shows_owned_rows(step.shard) if step.to is None else {step.shard, step.to} <= self.counted
-            if is_new and is_shown:
+            if is_new and all(map(self.shows_owned_rows, self.shards_of(step.row, step))):
                 self.owned[step.row] = step
         if moves_bound:
             self.last_rank.clear()
@@ -220,7 +210,7 @@ class Walk:
         if self.aim.kind == "owner":
             return self.shows_owned_rows(step.shard) if step.op == "event" else self.owned.get(step.row) is step
         if self.aim.kind == "keys":
-            return self.followed.get(step.row) is step and step.row in self.keys
+            return self.followed.get(step.row) is step and step.row not in self.unknown
         return step.shard in self.counted and (step.to is None or step.to in self.counted)
 
     def is_within(self, step: Step) -> bool:
@@ -230,7 +220,7 @@ class Walk:
         if aim.count is None:
             return True
         if not self.last_rank:
-            rows = {"owner": lambda: self.owned, "keys": lambda: self.values(self.keys)}.get(aim.kind, self.state)().values()
+            rows = {"owner": lambda: self.owned, "keys": self.known}.get(aim.kind, self.state)().values()
             ranks = nsmallest(aim.count, (aim.rank(it) for it in rows if it.row[0] in aim.tables and aim.admits(it)))
             self.last_rank.append(ranks[-1] if 0 < len(ranks) == aim.count else None)
         return aim.count > 0 and (self.last_rank[0] is None or aim.rank(step) <= self.last_rank[0])
@@ -243,8 +233,9 @@ class Walk:
         cut = {shard: self.frame.position_before(shard, self.instant()) for shard in self.counted}
         return self.frame.state if cut == self.frame.start else self.logs.state(cut)
 
-    def values(self, rows: Iterable[Row]) -> dict[Row, Step]:
-        return {row: step for row in rows if (step := self.followed[row]) and step.value is not None}
+    def known(self) -> dict[Row, Step]:
+        steps = self.followed.items()
+        return {row: step for row, step in steps if step and step.value is not None and row not in self.unknown}
 
     def shards_of(self, row: Row, step: Step | None) -> tuple[int, int]:
         """The shard that holds a row or is its home, and the one in which its next step will be."""
@@ -267,8 +258,8 @@ class Walk:
         is_birth = step.op != "arrive" and (not step.before or step.before.value is None)
         if step.before is last if last else is_birth and step.shard == self.logs.home(step.row):
             self.followed[step.row] = step
-            self.visited |= {following} if step.row in self.anchors or step.row in self.keys else set()
-            return is_reaching or self.is_waiting or step.row in self.anchors
+            self.visited |= set() if step.row in self.unknown else {following}
+            return True
         return is_reaching
 
     def is_owned(self, step: Step) -> bool:
@@ -297,33 +288,34 @@ class Walk:
             index += 1
         return life[index - 1] if index else None
 
-    def may_follow(self, row: Row) -> bool:
-        step = self.followed[row] = self.followed[row] if row in self.followed else self.locate(row)
-        self.awaited[row].update(self.shards_of(row, step))
-        if not step or step.value is None:  # A gateway traces an absent row back from where it is later.
-            life = self.logs.life(row)
-            self.awaited[row].update(it.shard for it in life[life.index(step) if step else 0 :])
-        is_ready = all(map(self.may_count, self.awaited[row]))
-        self.visited.update(self.shards_of(row, step) if is_ready else ())
-        return is_ready
+    def name_rows(self) -> bool:
+        """Looks for the rows that columns have come to name. Returns whether the select now knows more of them."""
+        self.aim, knows_more = self.select(self.known()), False
+        for row in [row for row in self.aim.anchors if row not in self.followed or row in self.unknown]:
+            step = self.followed[row] = self.followed[row] if row in self.followed else self.locate(row)
+            shards = set(self.shards_of(row, step))
+            if not step or step.value is None:  # A gateway traces an absent row back from where it is later.
+                life = self.logs.life(row)
+                shards |= {it.shard for it in life[life.index(step) if step else 0 :]}
+            self.unknown.add(row)
+            if all(map(self.may_count, shards)):
+                self.unknown.remove(row)
+                self.visited |= set(self.shards_of(row, step))
+                knows_more = True
+        return knows_more
 
     def aim_anew(self) -> None:
-        self.aim = self.select(self.values(self.anchors))
-        while new := set(filter(self.may_follow, set(self.aim.anchors) - self.anchors)):
-            self.anchors |= new
-            self.aim = self.select(self.values(self.anchors))
-        anchors, keys = set(self.aim.anchors), set(self.aim.keys)
-        self.anchors &= anchors
-        self.keys = self.keys & keys | set(filter(self.may_follow, keys - self.keys))
-        self.is_waiting = (self.anchors, self.keys) != (anchors, keys)
-        self.followed = {row: self.followed[row] for row in anchors | keys}
+        while self.name_rows():
+            pass
+        self.followed = {row: self.followed[row] for row in self.aim.anchors}
+        self.unknown &= self.followed.keys()
         self.reached.update(self.aim.zones)
         self.take_owner()
         self.last_rank.clear()
 
     def take_owner(self) -> None:
         """Reaches the owner's shards, lets those shards count whose time has come, and takes in the owner's rows there."""
-        owner = self.aim.owner if self.aim.owner in self.anchors else None
+        owner = None if self.aim.owner in self.unknown else self.aim.owner
         is_new = owner != self.owner
         if is_new:
             self.owner, self.owned = owner, {}

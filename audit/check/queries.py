@@ -150,7 +150,7 @@ class Follow(Query):
 
     def selects(self) -> list[Select]:
         rows = self.rows()
-        aim = Aim("keys", {table for table, _ in rows}, lambda step: step.row in rows, self.shown, keys=rows)
+        aim = Aim("keys", {table for table, _ in rows}, lambda step: step.row in rows, self.shown, anchors=rows)
         return [lambda _: aim]
 
 

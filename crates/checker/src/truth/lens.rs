@@ -282,18 +282,14 @@ impl Lens {
         })
     }
 
-    /// Its centre, its owner, or the rows of its keys unless those are shared.
-    pub fn named_rows<'s>(&'s self, aim: &'s Aim) -> &'s [RowId] {
-        match self.shape(aim) {
+    /// The rows that decide which shards a frontier needs, beside its area.
+    pub fn anchors<'s>(&'s self, aim: &'s Aim) -> impl Iterator<Item = RowId> {
+        let named: &[RowId] = match self.shape(aim) {
             Shape::Around { centre: Middle::Row(id), .. } | Shape::OwnedBy(id) => std::slice::from_ref(id),
             Shape::Rows(ids) if !self.is_shared => ids,
             _ => &[],
-        }
-    }
-
-    /// The rows that decide which shards a frontier needs, beside its area.
-    pub fn anchors<'s>(&'s self, aim: &'s Aim) -> impl Iterator<Item = RowId> {
-        self.named_rows(aim).iter().copied().chain(self.columns_read(aim).map(|(row, _)| row))
+        };
+        named.iter().copied().chain(self.columns_read(aim).map(|(row, _)| row))
     }
 
     pub fn aim(&self, cut: &Cut) -> Aim {

@@ -19,12 +19,12 @@ pub enum Joining {
     Latest,
 }
 
-/// Why a select follows a row. One row may have both roles.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Role {
-    /// It is the centre or the owner, or has a column that the select reads.
-    Aiming,
-    Key,
+/// A row that the select names, is centred on or reads a column of.
+#[derive(Clone, Copy)]
+struct Followed<'a> {
+    stage: Stage<'a>,
+    /// A row that a column has come to name is unknown to the select until its shards count.
+    is_known: bool,
 }
 
 pub struct Walk<'a, 'b> {
@@ -42,11 +42,7 @@ pub struct Walk<'a, 'b> {
     sweep: Option<Rect>,
     /// The shards outside the first frontier that it has reached, and whether each counts yet.
     reached: BTreeMap<ShardId, bool>,
-    followed: BTreeMap<(Role, RowId), Stage<'a>>,
-    /// For each row that a column has come to name: the last transaction before its shards count.
-    named_after: BTreeMap<RowId, Time>,
-    /// Whether some row that a column names is not followed yet.
-    is_waiting: bool,
+    followed: BTreeMap<RowId, Followed<'a>>,
     owner: Option<RowId>,
     owned: FastMap<RowId, Held<'a>>,
     debt: Debt<'a>,
@@ -61,30 +57,30 @@ impl<'a, 'b> Walk<'a, 'b> {
         end: &'b Frontier,
         joining: Joining,
     ) -> Self {
+        let (now, agenda, reached, followed, owned, debt) = Default::default();
+        let (span, aim, is_certain, sweep, owner) = (Span { from, end }, aim.clone(), true, None, None);
         Self {
             lens,
-            span: Span { from, end },
+            span,
             floors,
             joining,
-            is_certain: true,
-            now: Time::default(),
-            agenda: BinaryHeap::new(),
-            aim: aim.clone(),
-            sweep: None,
-            reached: BTreeMap::new(),
-            followed: BTreeMap::new(),
-            named_after: BTreeMap::new(),
-            is_waiting: false,
-            owner: None,
-            owned: FastMap::default(),
-            debt: Debt::default(),
+            is_certain,
+            now,
+            agenda,
+            aim,
+            sweep,
+            reached,
+            followed,
+            owner,
+            owned,
+            debt,
         }
     }
 
     /// Returns what the select is owed, and whether that is the same whenever the joining shards begin to count.
     pub fn finish(mut self) -> (Debt<'a>, bool) {
-        for (role, id) in self.anchors() {
-            self.follow(role, id, self.span.from.row(id).map_or(Stage::Absent(None), Stage::Held));
+        for id in Vec::from_iter(self.lens.anchors(&self.aim)) {
+            self.follow(id, self.span.from.row(id).map_or(Stage::Absent(None), Stage::Held), true);
         }
         self.sweep = self.sweep();
         self.span.from.frontier.shards().for_each(|shard| self.plan_visits(shard));
@@ -94,16 +90,9 @@ impl<'a, 'b> Walk<'a, 'b> {
                 self.visit(time, index);
             }
         }
-        let followed = self.followed.values().filter_map(|stage| stage.held());
-        self.debt.followed = followed.chain(self.owned.into_values()).collect();
+        let known = self.followed.values().filter(|it| it.is_known).filter_map(|it| it.stage.held());
+        self.debt.followed = known.chain(self.owned.into_values()).collect();
         (self.debt, self.is_certain)
-    }
-
-    fn anchors(&self) -> BTreeSet<(Role, RowId)> {
-        let read = self.lens.columns_read(&self.aim).map(|(id, _)| (Role::Aiming, id));
-        let is_keyed = matches!(self.lens.shape(&self.aim), Shape::Rows(_));
-        let role = if is_keyed { Role::Key } else { Role::Aiming };
-        read.chain(self.lens.named_rows(&self.aim).iter().map(|id| (role, *id))).collect()
     }
 
     fn sweep(&self) -> Option<Rect> {
@@ -117,7 +106,7 @@ impl<'a, 'b> Walk<'a, 'b> {
             _ => return None,
         };
         let next = |stage: &Stage<'a>| self.span.next(centre, *stage).map(Stage::after);
-        let path = std::iter::successors(Some(self.followed[&(Role::Aiming, centre)]), next);
+        let path = std::iter::successors(Some(self.followed[&centre].stage), next);
         let squares = path.filter_map(|stage| Some(Rect::around(stage.held()?.version.point()?, radius_mm)));
         squares.reduce(|one, other| Rect {
             min: Point { x: one.min.x.min(other.min.x), y: one.min.y.min(other.min.y) },
@@ -158,13 +147,13 @@ impl<'a, 'b> Walk<'a, 'b> {
         let timeline = self.span.history().timeline(time.shard).expect("its edit is on the agenda");
         let indexes = timeline.edits_beside(index);
         self.now = time;
-        if self.reached.values().any(|counts| !counts) || self.is_waiting {
+        if self.reached.values().any(|counts| !counts) || self.followed.values().any(|it| !it.is_known) {
             self.aim_anew();
         }
         let before: SmallVec<[_; 2]> = indexes.clone().map(|index| self.before((timeline, index))).collect();
 
         self.now.is_after = true;
-        let mut moves_aim = self.is_waiting;
+        let mut moves_aim = false;
         for index in indexes.clone() {
             moves_aim |= self.advance((timeline, index));
         }
@@ -190,7 +179,7 @@ impl<'a, 'b> Walk<'a, 'b> {
                 self.owned.get(&edit.id).is_some_and(|it| self.leads_to(Stage::Held(*it), at))
             }
             (Shape::Rows(_), _) if !self.lens.is_shared => {
-                self.followed.get(&(Role::Key, edit.id)).is_some_and(|it| self.leads_to(*it, at))
+                self.followed.get(&edit.id).is_some_and(|it| it.is_known && self.leads_to(it.stage, at))
             }
             (_, Kind::Arrive(source)) => self.counts(source) && self.counts(timeline.shard),
             _ => self.counts(timeline.shard),
@@ -210,9 +199,7 @@ impl<'a, 'b> Walk<'a, 'b> {
         let is_in_state = match self.lens.shape(&self.aim) {
             Shape::OwnedBy(_) if edit.kind == Kind::Emit => self.shows_owned_rows(timeline.shard),
             Shape::OwnedBy(_) => self.owned.get(&edit.id).is_some_and(is_new),
-            Shape::Rows(_) if !self.lens.is_shared => {
-                self.row(Role::Key, edit.id).as_ref().is_some_and(is_new)
-            }
+            Shape::Rows(_) if !self.lens.is_shared => self.row(edit.id).as_ref().is_some_and(is_new),
             _ => self.span.shards_of(edit.id, Stage::Held(new)).into_iter().all(|shard| self.counts(shard)),
         };
         is_in_state && self.lens.matches(&self.aim, new.version, edit.points()[1])
@@ -249,11 +236,11 @@ impl<'a, 'b> Walk<'a, 'b> {
                 moves_aim = self.reach(self.span.shards_of(id, stage)[1]);
             }
         }
-        for role in [Role::Aiming, Role::Key] {
-            if self.followed.get(&(role, id)).is_some_and(|it| self.leads_to(*it, at)) {
-                self.follow(role, id, stage);
-                moves_aim |= role == Role::Aiming;
-            }
+        if let Some(followed) = self.followed.get(&id).filter(|it| self.leads_to(it.stage, at)) {
+            let is_only_shown = matches!(self.lens.shape(&self.aim), Shape::Rows(_))
+                && self.lens.columns_read(&self.aim).all(|(row, _)| row != id);
+            moves_aim |= !(followed.is_known && is_only_shown);
+            self.follow(id, stage, followed.is_known);
         }
         moves_aim
     }
@@ -263,10 +250,11 @@ impl<'a, 'b> Walk<'a, 'b> {
         if let Some(held) = Stage::after(at).held().filter(|held| self.is_owned(held))
             && at.0.edit(at.1).kind != Kind::Emit
             && !self.owned.contains_key(&held.version.id)
-            && match held.version.bound() {
-                Some((to, _)) => self.counts(held.timeline.shard) && self.counts(to),
-                None => self.shows_owned_rows(held.timeline.shard),
-            }
+            && self
+                .span
+                .shards_of(held.version.id, Stage::Held(held))
+                .iter()
+                .all(|it| self.shows_owned_rows(*it))
         {
             self.own(held);
         }
@@ -280,38 +268,38 @@ impl<'a, 'b> Walk<'a, 'b> {
     /// The shard in which the owner's next edit will be shows its rows and events even before it counts.
     fn shows_owned_rows(&self, shard: ShardId) -> bool {
         self.owner.is_some_and(|owner| {
-            self.counts(shard)
-                || self.span.shards_of(owner, self.followed[&(Role::Aiming, owner)])[1] == shard
+            self.counts(shard) || self.span.shards_of(owner, self.followed[&owner].stage)[1] == shard
         })
     }
 
     fn own(&mut self, held: Held<'a>) {
         self.owned.insert(held.version.id, held);
-        self.go_on(held.version.id, Stage::Held(held));
+        self.go_on(held.version.id, Stage::Held(held), true);
     }
 
-    fn follow(&mut self, role: Role, id: RowId, stage: Stage<'a>) {
-        self.followed.insert((role, id), stage);
-        self.go_on(id, stage);
+    fn follow(&mut self, id: RowId, stage: Stage<'a>, is_known: bool) {
+        self.followed.insert(id, Followed { stage, is_known });
+        self.go_on(id, stage, is_known);
     }
 
-    fn go_on(&mut self, id: RowId, stage: Stage<'a>) {
-        let unread = self.span.shards_of(id, stage).into_iter().find(|shard| !self.span.end.contains(*shard));
+    fn go_on(&mut self, id: RowId, stage: Stage<'a>, must_be_read: bool) {
+        let shards = self.span.shards_of(id, stage);
+        let unread = shards.into_iter().find(|shard| must_be_read && !self.span.end.contains(*shard));
         self.debt.unread.extend(unread.map(|shard| (Some(id), shard)));
         self.span.next(id, stage).into_iter().for_each(|next| self.plan_visit(next));
     }
 
-    fn row(&self, role: Role, id: RowId) -> Option<Held<'a>> {
-        self.followed.get(&(role, id))?.held()
+    fn row(&self, id: RowId) -> Option<Held<'a>> {
+        self.followed.get(&id).filter(|it| it.is_known)?.stage.held()
     }
 
     fn counts(&self, shard: ShardId) -> bool {
         self.span.from.frontier.contains(shard) || self.reached.get(&shard) == Some(&true)
     }
 
-    /// Whether the time has come for something that may have to wait for a transaction.
-    fn is_past(&mut self, time: Time) -> bool {
-        let is_late = self.joining == Joining::Latest && time >= Time { is_after: false, ..self.now };
+    fn may_count(&mut self, shard: ShardId) -> bool {
+        let is_late = self.joining == Joining::Latest
+            && self.span.last_before_joining(shard, self.floors) >= Time { is_after: false, ..self.now };
         self.is_certain &= !is_late;
         !is_late
     }
@@ -329,7 +317,7 @@ impl<'a, 'b> Walk<'a, 'b> {
     fn aim_anew(&mut self) {
         self.debt.was_aimed_anew = true;
         while self.name_rows() {}
-        let anchors = self.anchors();
+        let anchors = BTreeSet::from_iter(self.lens.anchors(&self.aim));
         self.debt.has_dropped_a_name |=
             self.followed.extract_if(.., |id, _| !anchors.contains(id)).count() > 0;
         for zone in self.aim.area.zones(&self.span.history().setting.grid) {
@@ -344,13 +332,11 @@ impl<'a, 'b> Walk<'a, 'b> {
     /// Aims the select by the rows that it knows, and looks for those that it comes to name. Returns whether it now
     /// knows more of them.
     fn name_rows(&mut self) -> bool {
-        self.aim = self.lens.scope(|id| self.row(Role::Aiming, id));
+        self.aim = self.lens.scope(|id| self.row(id));
+        let is_unknown = |id: &RowId| self.followed.get(id).is_none_or(|it| !it.is_known);
         let mut knows_more = false;
-        self.is_waiting = false;
-        for (role, id) in
-            Vec::from_iter(self.anchors().into_iter().filter(|it| !self.followed.contains_key(it)))
-        {
-            let stage = self.span.locate(id, self.now);
+        for id in Vec::from_iter(self.lens.anchors(&self.aim).filter(is_unknown)) {
+            let stage = self.followed.get(&id).map_or_else(|| self.span.locate(id, self.now), |it| it.stage);
             let mut shards = Vec::from(self.span.shards_of(id, stage));
             if let Stage::Absent(deletion) = stage {
                 // A gateway finds out that a row was absent by tracing it back from where it is later.
@@ -358,17 +344,9 @@ impl<'a, 'b> Walk<'a, 'b> {
                     self.span.history().life(id).into_iter().filter(|it| it.stamp() >= self.now.stamp);
                 shards.extend(later.map(|it| it.timeline.shard).chain(deletion.map(|at| at.shard)));
             }
-            let waits = shards.into_iter().map(|shard| self.span.last_before_joining(shard, self.floors));
-            let after = self.named_after.entry(id).or_default();
-            *after = waits.fold(*after, Time::max);
-            if self.is_past(self.named_after[&id]) {
-                self.follow(role, id, stage);
-                knows_more = true;
-            } else {
-                // Its next edit may be the first after the wait.
-                self.span.next(id, stage).into_iter().for_each(|next| self.plan_visit(next));
-                self.is_waiting = true;
-            }
+            let is_known = shards.into_iter().all(|shard| self.may_count(shard));
+            self.follow(id, stage, is_known);
+            knows_more |= is_known;
         }
         knows_more
     }
@@ -376,7 +354,7 @@ impl<'a, 'b> Walk<'a, 'b> {
     /// Reaches the owner's shards, lets those shards count whose time has come, and takes in the owner's rows there.
     fn take_owner(&mut self) {
         let named = if let Shape::OwnedBy(owner) = self.lens.shape(&self.aim) { Some(*owner) } else { None };
-        let owner = named.filter(|owner| self.followed.contains_key(&(Role::Aiming, *owner)));
+        let owner = named.filter(|owner| self.followed[owner].is_known);
         let mut has_more = owner != self.owner;
         if has_more {
             self.debt.has_dropped_a_name |= std::mem::replace(&mut self.owner, owner).is_some();
@@ -385,7 +363,7 @@ impl<'a, 'b> Walk<'a, 'b> {
             shards.into_iter().for_each(|shard| self.plan_visits(shard));
         }
         if let Some(owner) = owner {
-            let stage = self.followed[&(Role::Aiming, owner)];
+            let stage = self.followed[&owner].stage;
             let doubtful = self.shard_left_by(stage).filter(|it| has_more && !self.counts(*it));
             self.is_certain &= doubtful.is_none();
             for shard in doubtful
@@ -397,7 +375,7 @@ impl<'a, 'b> Walk<'a, 'b> {
             }
         }
         for shard in Vec::from_iter(self.reached.iter().filter(|(_, counts)| !**counts).map(|it| *it.0)) {
-            if self.is_past(self.span.last_before_joining(shard, self.floors)) {
+            if self.may_count(shard) {
                 self.reached.insert(shard, true);
                 self.debt.unread.extend((!self.span.end.contains(shard)).then_some((None, shard)));
                 has_more = true;
@@ -434,11 +412,11 @@ impl<'a, 'b> Walk<'a, 'b> {
     /// Finds the last row of a nearest K or of a limit again.
     fn bound(&mut self) {
         self.debt.was_aimed_anew = true;
-        let scope = self.lens.scope(|id| self.row(Role::Aiming, id));
+        let scope = self.lens.scope(|id| self.row(id));
         self.aim = match self.lens.shape(&scope) {
             Shape::OwnedBy(_) => self.lens.bounded_among(scope, self.owned.values().copied()),
             Shape::Rows(ids) if !self.lens.is_shared => {
-                let rows = Vec::from_iter(ids.iter().filter_map(|id| self.row(Role::Key, *id)));
+                let rows = Vec::from_iter(ids.iter().filter_map(|id| self.row(*id)));
                 self.lens.bounded_among(scope, rows)
             }
             _ => self.lens.bounded(scope, &self.cut()),

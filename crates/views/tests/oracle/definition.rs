@@ -33,20 +33,9 @@ pub fn transactions(truth: &Truth, received: &Received) -> Vec<(Time, Position)>
 /// The changes that a select is owed in a frame, if the shards that join count at once, or if they count as late as they may.
 pub fn changes(truth: &Truth, select: &Select, received: &Received, are_late: bool) -> Changes {
     let (start, end) = (&received.before.token.frontier, received.end());
-    let (cut, reached, known, awaited, owner, owned) = Default::default();
-    let mut view = View {
-        truth,
-        select,
-        received,
-        are_late,
-        now: Time::default(),
-        cut,
-        reached,
-        known,
-        awaited,
-        owner,
-        owned,
-    };
+    let (cut, reached, known, owner, owned) = Default::default();
+    let mut view =
+        View { truth, select, received, are_late, now: Time::default(), cut, reached, known, owner, owned };
     view.cut = start.clone();
     view.known = view.anchors(&truth.state(start)).into_iter().collect();
     view.look();
@@ -84,12 +73,6 @@ pub fn changes(truth: &Truth, select: &Select, received: &Received, are_late: bo
     changes
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Role {
-    Aiming,
-    Key,
-}
-
 /// One select on its way through a frame.
 struct View<'v> {
     truth: &'v Truth<'v>,
@@ -101,9 +84,7 @@ struct View<'v> {
     cut: Frontier,
     reached: BTreeSet<ShardId>,
     /// The rows that it follows.
-    known: BTreeSet<(Role, RowId)>,
-    /// For each row that a column has come to name, the shards that must be ready before it is followed.
-    awaited: BTreeMap<RowId, BTreeSet<ShardId>>,
+    known: BTreeSet<RowId>,
     owner: Option<RowId>,
     owned: BTreeSet<RowId>,
 }
@@ -142,54 +123,44 @@ impl View<'_> {
         ids.into_iter().filter_map(|id| Some((*id, self.last_step(*id)?.cells.clone()?))).collect()
     }
 
-    fn followed(&self, role: Role) -> Rows {
-        self.values(self.known.iter().filter(|it| it.0 == role).map(|(_, id)| id))
-    }
-
-    /// The rows that the select is centred on, reads a column of, or names.
-    fn anchors(&self, state: &Rows) -> Vec<(Role, RowId)> {
-        let (role, tables, keys) = match &self.select.scope {
-            Scope::Around(Centre::Row(table, key), _) => {
-                return vec![(Role::Aiming, self.truth.row(table, *key))];
-            }
-            Scope::Keys(keys) if self.select.tables != ["ware"] => (Role::Key, &self.select.tables[..], keys),
-            Scope::OwnedBy(table, keys) => (Role::Aiming, std::slice::from_ref(table), keys),
+    /// The rows that the select is centred on, reads a column of, or names. An owner comes last.
+    fn anchors(&self, state: &Rows) -> Vec<RowId> {
+        let (tables, keys) = match &self.select.scope {
+            Scope::Around(Centre::Row(table, key), _) => return vec![self.truth.row(table, *key)],
+            Scope::Keys(keys) if self.select.tables != ["ware"] => (&self.select.tables[..], keys),
+            Scope::OwnedBy(table, keys) => (std::slice::from_ref(table), keys),
             _ => return Vec::new(),
         };
-        let (keys, read) = self.truth.named(keys, state);
-        let named =
-            keys.iter().flat_map(|key| tables.iter().map(|table| (role, self.truth.row(table, *key))));
-        read.into_iter().map(|id| (Role::Aiming, id)).chain(named).collect()
+        let (keys, mut rows) = self.truth.named(keys, state);
+        rows.extend(keys.iter().flat_map(|key| tables.iter().map(|table| self.truth.row(table, *key))));
+        rows
     }
 
-    /// A newly named row is followed once the shards are ready in which it has been since. If it is absent, so must be
-    /// all those of its later life.
-    fn may_follow(&mut self, id: RowId) -> bool {
-        let (is_absent, life) = (self.values([&id]).is_empty(), self.truth.life(id));
-        let since = life
-            .iter()
-            .rposition(|it| it.cells.is_some() && self.truth.time(it.shard, it.position) < self.now);
-        let later = life[since.unwrap_or(0)..].iter().filter(|_| is_absent).map(|step| step.shard);
-        let shards = later.chain(self.whereabouts(id));
-        self.awaited.entry(id).or_default().extend(shards);
-        self.awaited[&id].iter().all(|shard| self.is_ready(*shard))
-    }
-
+    /// A newly named row is followed once its shards are ready. If it is absent, so must be all those of its later life.
     fn follow(&mut self) {
-        let named = |view: &Self| view.anchors(&view.followed(Role::Aiming));
-        while let Some(new) =
-            named(self).into_iter().find(|it| !self.known.contains(it) && self.may_follow(it.1))
+        let may_follow = |view: &Self, id: RowId| {
+            let is_absent = view.values([&id]).is_empty();
+            let life = view.truth.life(id);
+            let since = life
+                .iter()
+                .rposition(|it| it.cells.is_some() && view.truth.time(it.shard, it.position) < view.now);
+            let later = life[since.unwrap_or(0)..].iter().filter(|_| is_absent).map(|step| step.shard);
+            later.chain(view.whereabouts(id)).all(|shard| view.is_ready(shard))
+        };
+        let named = |view: &Self| view.anchors(&view.values(&view.known));
+        while let Some(id) =
+            named(self).into_iter().find(|id| !self.known.contains(id) && may_follow(self, *id))
         {
-            self.known.insert(new);
+            self.known.insert(id);
         }
         let named = named(self);
-        self.known.retain(|it| named.contains(it));
+        self.known.retain(|id| named.contains(id));
     }
 
     /// The rows that the select could show now, and its result.
     fn look(&mut self) -> (Rows, Rows) {
         self.follow();
-        let aiming = self.followed(Role::Aiming);
+        let aiming = self.values(&self.known);
         match &self.select.scope {
             Scope::Around(centre, radius_mm) => {
                 let is_near = |zone: &ShardId| {
@@ -202,7 +173,7 @@ impl View<'_> {
             }
             Scope::OwnedBy(table, keys) => {
                 let named = self.truth.named(keys, &aiming).0.first().map(|key| self.truth.row(table, *key));
-                let owner = named.filter(|id| self.known.contains(&(Role::Aiming, *id)));
+                let owner = named.filter(|id| self.known.contains(id));
                 if std::mem::replace(&mut self.owner, owner) != owner {
                     self.owned.clear();
                     // A gateway may or may not have to read the shard that deleted the owner.
@@ -225,7 +196,7 @@ impl View<'_> {
                 self.owned.extend(state.keys());
                 state = self.values(&self.owned);
             }
-            Scope::Keys(_) if self.select.tables != ["ware"] => state = self.followed(Role::Key),
+            Scope::Keys(_) if self.select.tables != ["ware"] => state = aiming.clone(),
             _ => {}
         }
         let result = self.truth.result(self.select, &aiming, &state);
@@ -258,8 +229,7 @@ impl View<'_> {
         for id in ids {
             if is_step(self, id)
                 && is_owned(self, id)
-                && self.whereabouts(id)[1] == shard
-                && self.shows_owned_rows(shard)
+                && self.whereabouts(id).iter().all(|it| self.shows_owned_rows(*it))
             {
                 self.owned.insert(id);
             }
@@ -271,6 +241,6 @@ impl View<'_> {
             Scope::OwnedBy(..) => self.owner.is_some() && self.shows_owned_rows(shard),
             _ => self.counts(shard),
         };
-        is_read && self.truth.matches(self.select, &self.followed(Role::Aiming), event.id, &event.cells)
+        is_read && self.truth.matches(self.select, &self.values(&self.known), event.id, &event.cells)
     }
 }
