@@ -55,7 +55,7 @@ pub fn judge(play: &Play, counts: &mut Counts, is_verbose: bool) -> Result<(), S
         counts.joining_shards += end.shards().filter(|shard| !before.token.frontier.contains(*shard)).count();
     }
     let held = &play.held.token;
-    require(held.subscriptions.iter().map(|it| &it.id).eq(&play.wanted), || "a snapshot never came".into())?;
+    require(play.has_caught_up(), || format!("the client is left at {:?}", held.frontier))?;
     let results =
         |frontier| Vec::from_iter(play.wanted.iter().map(|id| result(&truth, play.selects(*id), frontier)));
     require(results(&held.frontier) == results(&play.world.heads()), || "the client never caught up".into())

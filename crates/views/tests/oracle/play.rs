@@ -94,11 +94,8 @@ impl Play {
         play.world.settle();
         play.is_lagging = [false; SHARDS];
         // On the smallest budgets it takes many seconds to catch up.
-        let mut quiet = 0;
-        while quiet < 8 && play.rig.now < Moment(0) + Duration::from_secs(50) {
-            let frames = play.frames.len();
+        while !play.has_caught_up() && play.rig.now < Moment(0) + Duration::from_secs(50) {
             play.settle();
-            quiet = if play.frames.len() == frames { quiet + 1 } else { 0 };
         }
         play
     }
@@ -137,6 +134,13 @@ impl Play {
         play.connect();
         (0..play.random.random_range(1..7)).for_each(|_| play.subscribe());
         play
+    }
+
+    /// Whether the client has all its snapshots, and is at the heads of its shards.
+    pub fn has_caught_up(&self) -> bool {
+        let (token, heads) = (&self.held.token, self.world.heads());
+        token.subscriptions.iter().map(|it| &it.id).eq(&self.wanted)
+            && token.frontier.iter().all(|(shard, position)| heads.get(shard) == Some(position))
     }
 
     pub fn selects(&self, id: SubscriptionId) -> &[Select] {
