@@ -18,7 +18,7 @@ A judge has the logs, and of each frame its start, its end and the client's floo
 
 One tolerance is left. A gateway's feed has blanks for the transactions that it filters out, so it knows only a lower bound for the timestamp of a floor.
 The judges therefore walk such a select twice: with every shard counting at once, and with each counting as late as it may. A change is required if both walks give it, and is optional if only one does and it is above the floor.
-The second walk is made only if the first had to wait. In 300 of the oracle's seeds, which lag feeds and forge floors on purpose, 153 of 85,453 changes were optional.
+The second walk is made only if the first had to wait. In 297 of the oracle's seeds, which lag feeds and forge floors on purpose, 153 of 85,453 changes were optional.
 We also considered searching over each shard's possible times, and three-valued results. The two walks needed the least code, since they are one function with a flag.
 
 That a frame ends at one timestamp cannot be seen from outside, because a feed may lag. The oracle checks it, since it knows what it has fed. The checker reports only a frame that runs on past a column's change by more than the run's patience.

@@ -593,9 +593,8 @@ fn pictures_that_are_larger_than_a_links_queue_arrive() {
     all_pass_with(Some(Focus::Huge), &[1_030_615]);
 }
 
-/// edges-2620, which is open. Any change to what the cores send can make this seed pass, which would not fix it.
+/// This seed showed edges-2620 at 23e19fe7. It takes another course now, so its passing does not show that bug to be fixed.
 #[test]
-#[should_panic(expected = "waiting for a snapshot or a resume")]
 fn clients_catch_up_through_an_edge_with_tiny_windows() {
     all_pass_with(Some(Focus::Sessions), &[4_334_947]);
 }
