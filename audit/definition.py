@@ -99,9 +99,11 @@ class Frame:
         late = Walk(self, select, is_late=True)
         changes = late.finish()
         if late.has_waited:
-            early = Walk(self, select, is_late=False).finish()
+            walk = Walk(self, select, is_late=False)
+            early = walk.finish()
             for key in early.keys() | changes.keys():
-                if early.get(key) != changes.get(key) and (key in changes or key[1] > self.floors.get(key[0], 0)):
+                is_new = key[1] > self.floors.get(key[0], 0) or key[0] in walk.entered
+                if early.get(key) != changes.get(key) and (key in changes or is_new):
                     changes[key] = (changes.get(key) or early[key])._replace(required=False)
         return changes, sorted(late.visited - self.end.keys())
 
@@ -147,6 +149,7 @@ class Walk:
         self.is_after = self.has_waited = False
         self.counted, self.reached = set(frame.start), set(frame.start)
         self.visited: set[int] = set()
+        self.entered: set[int] = set()  # Where it has followed a key, an owner or its rows to. No floor counts there.
         self.followed: dict[Row, Step | None] = {}  # The last step of each, which may be its deletion.
         self.unknown: set[Row] = set()  # Those of them that a column has come to name, until their shards count.
         self.owner: Row | None = None
@@ -245,6 +248,9 @@ class Walk:
 
     def advance(self, step: Step) -> bool:
         """Moves a followed or owned row on. Returns whether the select must be aimed anew."""
+        is_key = self.aim.kind == "keys" and step.row in self.followed
+        if step.op == "arrive" and (is_key or step.row == self.owner or step.row in self.owned):
+            self.entered.add(step.shard)
         is_reaching, following = False, self.shards_of(step.row, step)[1]
         if step.before and self.owned.get(step.row) is step.before:
             del self.owned[step.row]

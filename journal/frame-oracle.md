@@ -17,7 +17,7 @@ A judge has the logs, and of each frame its start, its end and the client's floo
 | A followed row that goes to such a shard | Wait like an area, or follow it | Follow it. With 30 ms of lag in one feed, a player would otherwise miss its own first changes after a crossing, which 23e19fe7 sent |
 
 One tolerance is left. A gateway's feed has blanks for the transactions that it filters out, so it knows only a lower bound for the timestamp of a floor.
-The judges therefore walk such a select twice: with every shard counting at once, and with each counting as late as it may. A change is required if both walks give it, and is optional if only one does and it is above the floor.
+The judges therefore walk such a select twice: with every shard counting at once, and with each counting as late as it may. A change is required if both walks give it, and is optional if only one does and it is above the floor, or in a shard into which the select has followed a row.
 The second walk is made only if the first had to wait. In 297 of the oracle's seeds, which lag feeds and forge floors on purpose, 153 of 85,453 changes were optional.
 We also considered searching over each shard's possible times, and three-valued results. The two walks needed the least code, since they are one function with a flag.
 
@@ -52,4 +52,5 @@ In the new engine's first 400 seeds they found five faults:
 
 - We took the first three for faults of the judges, and loosened all three judges to fit. Meanwhile the engine had been changed to the stricter rules, so the loosening was reverted.
 - The oracle first gave a client 4 s to catch up, and then 2 s without a frame. With a budget of 200 ns a turn, one frame can take longer than that. It now waits until the client is at every head, for up to 50 simulated seconds.
+- The oracle took a gateway to have heard its feeds before it began any frame that came after a pause. A frame on a tiny budget can outlast the pause, so it now goes by what had been heard at the frame before.
 - The oracle's first game crossed borders more often than it updated rows, and a run had about 100 ops. Fewer crossings and more updates tripled that.

@@ -64,6 +64,8 @@ pub struct Debt<'a> {
     pub was_aimed_anew: bool,
     /// Whether a column stopped naming some row.
     pub has_dropped_a_name: bool,
+    /// The shards into which a select followed a key, its owner or one of that owner's rows.
+    pub(super) entered: Vec<ShardId>,
 }
 
 impl<'a> Debt<'a> {
@@ -82,7 +84,11 @@ impl<'a> Debt<'a> {
                 let other = others.remove(&(due.at(), due.edit));
                 due.verb = due.verb.filter(|verb| other.is_some_and(|other| other.verb == Some(*verb)));
             }
-            let is_unseen = |due: &Due| floors.get(due.at().shard) < Some(due.at().position);
+            // No floor keeps back the changes of a row that is already followed.
+            let is_unseen = |due: &Due| {
+                floors.get(due.at().shard) < Some(due.at().position)
+                    || early.entered.contains(&due.at().shard)
+            };
             late.dues.extend(others.into_values().filter(is_unseen).map(|due| Due { verb: None, ..due }));
             late.was_aimed_anew = true;
             late.has_dropped_a_name |= early.has_dropped_a_name;

@@ -228,6 +228,11 @@ impl<'a, 'b> Walk<'a, 'b> {
     /// Moves a followed or owned row on over an edit. Returns whether the select must be aimed anew.
     fn advance(&mut self, at @ (timeline, index): EditAt<'a>) -> bool {
         let (id, stage) = (timeline.edit(index).id, Stage::after(at));
+        let is_shown = match self.lens.shape(&self.aim) {
+            Shape::Rows(ids) => ids.contains(&id),
+            _ => self.owner == Some(id) || self.owned.contains_key(&id),
+        };
+        self.debt.entered.extend((timeline.edit(index).is_arrival() && is_shown).then_some(timeline.shard));
         let mut moves_aim = false;
         if self.owned.get(&id).is_some_and(|held| self.leads_to(Stage::Held(*held), at)) {
             self.owned.remove(&id);

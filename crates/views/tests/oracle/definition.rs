@@ -31,7 +31,13 @@ pub fn transactions(truth: &Truth, received: &Received) -> Vec<(Time, Position)>
 }
 
 /// The changes that a select is owed in a frame, if the shards that join count at once, or if they count as late as they may.
-pub fn changes(truth: &Truth, select: &Select, received: &Received, are_late: bool) -> Changes {
+/// It also returns the shards into which it followed a key or an owner's rows, where no floor keeps changes back.
+pub fn changes(
+    truth: &Truth,
+    select: &Select,
+    received: &Received,
+    are_late: bool,
+) -> (Changes, Vec<ShardId>) {
     let (start, end) = (&received.before.token.frontier, received.end());
     let (cut, reached, known, owner, owned) = Default::default();
     let mut view =
@@ -39,7 +45,7 @@ pub fn changes(truth: &Truth, select: &Select, received: &Received, are_late: bo
     view.cut = start.clone();
     view.known = view.anchors(&truth.state(start)).into_iter().collect();
     view.look();
-    let mut changes = Changes::new();
+    let (mut changes, mut entered) = (Changes::new(), Vec::new());
     for (time @ (_, shard), position) in transactions(truth, received) {
         let joined = end.iter().filter(|(shard, _)| !start.contains(*shard));
         joined.for_each(|(other, last)| view.cut.set(other, truth.position_at(other, time).min(last)));
@@ -51,6 +57,9 @@ pub fn changes(truth: &Truth, select: &Select, received: &Received, are_late: bo
         let (_, after) = view.look();
         for change in &truth.entry(shard, position).changes {
             let (id, is_keyed) = (change.row(), matches!(select.scope, Scope::Keys(_)));
+            let is_followed = !matches!(select.scope, Scope::Around(..) | Scope::Rect(..))
+                && (state_before.contains_key(&id) || view.owner == Some(id));
+            entered.extend((is_followed && matches!(change, Change::Arrive(_))).then_some(shard));
             let [old, new] = [&before, &after].map(|result| result.get(&id).cloned());
             let owed = match change {
                 Change::Emit(event) if view.hears(shard, event) => Owed::Event(truth.shown(id, &event.cells)),
@@ -70,7 +79,7 @@ pub fn changes(truth: &Truth, select: &Select, received: &Received, are_late: bo
             changes.insert((shard, position, id), owed);
         }
     }
-    changes
+    (changes, entered)
 }
 
 /// One select on its way through a frame.

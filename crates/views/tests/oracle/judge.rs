@@ -90,9 +90,13 @@ fn section(
 ) -> Result<(), String> {
     let section = received.frame.sections.iter().find(|it| it.subscription == id);
     let live = if section.is_some_and(|it| it.fresh) { &[] } else { selects };
-    let [early, late] = [false, true].map(|are_late| -> Changes {
-        live.iter().flat_map(|select| definition::changes(truth, select, received, are_late)).collect()
-    });
+    let (mut early, mut late, mut entered) = (Changes::new(), Changes::new(), Vec::new());
+    for select in live {
+        let (changes, shards) = definition::changes(truth, select, received, false);
+        early.extend(changes);
+        entered.extend(shards);
+        late.extend(definition::changes(truth, select, received, true).0);
+    }
     let mut rows = result(truth, live, &received.before.token.frontier);
     let (mut sent, mut last, mut has_entered) = (Changes::new(), None, false);
     for op in section.iter().flat_map(|it| it.ops.iter()).map(Result::unwrap) {
@@ -126,8 +130,8 @@ fn section(
     }
     for key @ (shard, position, _) in early.keys().chain(late.keys()).chain(sent.keys()) {
         let [early, late, sent] = [&early, &late, &sent].map(|changes| changes.get(key));
-        let is_optional =
-            early != late && (late.is_some() || received.before.seen.get(*shard) < Some(*position));
+        let is_new = received.before.seen.get(*shard) < Some(*position) || entered.contains(shard);
+        let is_optional = early != late && (late.is_some() || is_new);
         require(is_optional || sent == late, || format!("{key:?} came as {sent:?}, and should be {late:?}"))?;
     }
     counts.changes += sent.len();

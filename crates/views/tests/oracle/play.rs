@@ -18,7 +18,7 @@ use zonedb_script::Sources;
 const QUERIES: usize = 10;
 const ROUNDS: usize = 250;
 const CALLER: u64 = 1;
-/// In this many milliseconds a gateway finishes whatever it has begun, even on the smallest budget.
+/// In this many milliseconds a gateway takes in all that its feeds have queued.
 const SETTLES_WITHIN: u64 = 250;
 
 /// What a client has between frames.
@@ -57,6 +57,8 @@ pub struct Play {
     feeds: Feeds,
     is_lagging: [bool; SHARDS],
     heard: Frontier,
+    /// What it had heard by its last frame. On a small budget the next one may take longer than any settling.
+    heard_by_last_frame: Frontier,
 }
 
 fn no_token() -> Token {
@@ -126,6 +128,7 @@ impl Play {
             held: Held { token: no_token(), seen: Frontier::default() },
             feeds: Feeds::default(),
             heard: Frontier::default(),
+            heard_by_last_frame: Frontier::default(),
             world,
             queries,
             random,
@@ -173,7 +176,7 @@ impl Play {
         }
     }
 
-    /// Lets the gateway hear all that the feeds which do not lag have to say, and finish the frames that it has begun.
+    /// Lets the gateway hear all that the feeds which do not lag have to say.
     fn settle(&mut self) {
         let heads = self.world.heads();
         self.pass(SETTLES_WITHIN);
@@ -201,7 +204,8 @@ impl Play {
             .iter()
             .chain(frame.left.iter())
             .for_each(|(shard, position)| seen.raise(shard, position));
-        self.frames.push(Received { before, frame, heard: self.heard.clone() });
+        let heard = std::mem::replace(&mut self.heard_by_last_frame, self.heard.clone());
+        self.frames.push(Received { before, frame, heard });
     }
 
     fn send(&mut self, message: ClientMessage) {
@@ -257,6 +261,7 @@ impl Play {
         floors.retain(|shard| !token.frontier.contains(shard));
         let had = Vec::from_iter(token.subscriptions.iter().map(|it| it.id));
         let token = (!had.is_empty()).then_some(token);
+        self.heard_by_last_frame = self.heard.clone();
         (self.rig.token, self.rig.floors) = (token.clone(), floors.clone());
         (self.connection.0, self.rig.connection) = (self.connection.0 + 1, self.connection.0 + 1);
         self.rig.connect_as(self.connection, CALLER, CALLER, Some(1));
