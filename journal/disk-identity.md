@@ -41,14 +41,20 @@ Its old acknowledgement cannot count once the leader has answered, so by the sec
 |---|--:|---|
 | Three losses that may be restores, waivers, a call | 595,100 | Without the rule, a committed entry is lost |
 | Two losses, a restart, slow syncs, a call | 1,595,336 | Without the second round, a committed entry is lost |
+| The first with three terms and two campaigns | 34,037,161 | |
+| The first with two losses, one of whose processes may run on | 1,677,676 | |
+| The second with waivers | 1,602,545 | |
+| Two losses during a move, as far as its second membership, with forgotten commits | 12,897,755 | |
 
-The model's earlier bounds have as many states as before. It takes every loss to be noticed, and has three voters, so `trust.rs` and five replicas have only direct tests and the simulator.
+All of those pass, and the first two are ordinary tests. **The other four wide bounds with two losses during a move have not been run to their end.** We stopped two of them after some minutes on a busy machine, with nothing found.
+The model's earlier short bounds have as many states as before. It takes every loss to be noticed, and has three voters, so `trust.rs` and five replicas have only direct tests and the simulator.
 
 The simulator's fault `Disaster` empties, copies or rolls back the disks of two machines at once, while the operator keeps waiving them. In the end one machine's true disks are put back and adopted.
-`--plant start-on-doubted-majority` takes the rule out.
+`--plant start-on-doubted-majority` takes the rule out, and the simulator then finds a lost entry. With the rule, seeds 1 to 300 passed, and so did 1,000 to 1,299 with `--churn`.
 
 ## What it costs
 
+- The node's source grew by about 180 lines. The guesses that went were fewer than the lines that notice a rollback.
 - Two lost disks of three need a restore, even if the third replica happens to have everything. Seven tests relied on such a refill, and now check the survivor's folder by restoring from it.
 - Moving most of a shard's nodes at once takes `zonedb adopt`.
 - A packet's header is 33 bytes longer, and an idle node writes one record a second. That has about 20 bytes for each peer that it has ever heard.
