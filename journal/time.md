@@ -38,6 +38,7 @@ Writers flee only after half a second of doubt. Every discard leaves healthy nod
 - `time/tests.rs` runs the real rules on three to nine machines, in 1,500 random runs of steps, pauses, suspensions, restarts and lost packets. Its first failure, in run 1,132, was the test's own: it did not poll a machine between a suspension and a step back, which together are a pause.
 - `crates/node/tests/node/clocks.rs` has each old bug's scene on whole nodes.
 - `zonedb-sim --focus clocks` keeps to the fault model, and holds every transaction's time against the true one. It finds two planted bugs: stepped clocks that confirm each other, and a node that overlooks times which are far ahead.
+  It found the second in 0 of 40 seeds at first, because the directory had moved a paused machine's replicas before it woke. With longer pauses and a later repair, 11 of 60 seeds fail.
   The other runs with wrong clocks keep to no model. Their operator accepts whatever most clocks show, or they would only test a stopped world.
 - The audit steps real processes' clocks, and now allows nothing for a node's clock that is over 7 s wrong or for any gateway's.
 

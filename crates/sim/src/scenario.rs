@@ -369,7 +369,7 @@ impl Scenario {
         }
     }
 
-    /// A third of the faults are of clocks. No machine is lost, since the jury that is left could be mostly wrong.
+    /// A third of the faults are of clocks. No machine is lost or given up, since the jury that is left could be mostly wrong.
     fn into_clock_faults(mut self, dice: &mut Dice) -> Self {
         self.machines.truncate(self.founders);
         let count = self.machines.iter().max().map_or(0, |last| last + 1);
@@ -377,7 +377,7 @@ impl Scenario {
         self.faults.retain(|(kind, _)| {
             let is_barred =
                 clock_model == ClockModel::Majority && (kind.may_restart_a_node() || *kind == Kind::Vanish);
-            !is_barred && !matches!(kind, Kind::Destroy | Kind::Twin | Kind::JumpClock)
+            !is_barred && !matches!(kind, Kind::Destroy | Kind::Disaster | Kind::Twin | Kind::JumpClock)
         });
         let others: u32 = self.faults.iter().map(|(_, weight)| weight).sum();
         self.faults.push((Kind::JumpClock, others / 2 + 1));
