@@ -31,7 +31,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-1](bugs/backup-1-loaded-key-blocks-restore.md) | One loaded row with a large key made the whole backup impossible to restore | fixed |
 | [backup-3](bugs/backup-3-moments-after-lost-transactions.md) | After a shard had lost transactions, no later moment could be restored, and the retention deleted the earlier ones | fixed |
 | [backup-6](bugs/backup-6-time-zone-ignored.md) | `--at` ignored the time zone of a time with milliseconds | fixed |
-| [backup-11](bugs/backup-11-copy-takes-the-backup.md) | The agent of a staging world took over the live world's backup | partly fixed |
+| [backup-11](bugs/backup-11-copy-takes-the-backup.md) | The agent of a staging world took over the live world's backup | fixed |
 | [backup-12](bugs/backup-12-lost-game-unnoticed.md) | The store lost the game, and the status went on naming restorable moments | fixed |
 | [backup-13](bugs/backup-13-restore-steps-over-damage.md) | `--before-publish` and `--at` stepped over missing segments | fixed |
 | [backup-31](bugs/backup-31-idle-shard-went-back.md) | The agent missed that an idle shard had gone back and grown to the same position | fixed |
@@ -453,7 +453,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [checks-1180](bugs/checks-1180-test-counts-the-attacker-as-honest.md) | A test of endless scripts failed now and then, because it counted the attacker among the honest players | fixed |
 | [logic-1200](bugs/logic-1200-free-steps-let-guests-hold-a-node.md) | With no steps charged for bytes or the log, a few guests get bystanders' calls refused | fixed |
 | [logic-1201](bugs/logic-1201-tick-changed-tables-before-the-upgrade.md) | A row is ticked twice in one period if its tick went to another table before the upgrade | fixed |
-| [backup-1220](bugs/backup-1220-standby-exits-after-a-loss-of-data.md) | A standby agent exited when its own world accepted a loss of data | partly fixed |
+| [backup-1220](bugs/backup-1220-standby-exits-after-a-loss-of-data.md) | A standby agent exited when its own world accepted a loss of data | fixed |
 | [backup-1221](bugs/backup-1221-loss-before-a-start-over-is-no-gap.md) | No gap was reported for lost objects from before the agent started over | fixed |
 | [backup-1222](bugs/backup-1222-gap-for-a-lost-game-ends-early.md) | The gap for a lost game ended too early | fixed |
 | [calls-1240](bugs/calls-1240-zone-tick-outruns-calls.md) | Calls can miss a row that a zone's tick sends on as soon as it arrives | partly fixed |

@@ -4,7 +4,7 @@
 
 Any writer that had heard no logical clock started one from its wall clock. A node that restarted out of reach thus made a second clock, and R7 orders two zones by their timestamps alone
 ([queries-150](bugs/queries-150-access-ends-by-the-clocks.md)). Gateways passed the latest timestamp between the parts, which only narrowed the window.
-A node cannot tell "all have restarted" from "I am cut off" without hearing from all, so it now waits. Backups need the same event: a timeline begins when the clock does.
+A node cannot tell "all have restarted" from "I am cut off" without hearing from all, so it now waits. Backups need the same event: a [timeline](timelines.md) begins when the clock does.
 
 ## Options
 
@@ -12,7 +12,7 @@ A node cannot tell "all have restarted" from "I am cut off" without hearing from
 |---|---|
 | Store the clock on disk | A stored reading says nothing of the time since, and a copy of the folders would have the same timeline |
 | One round of answers, each under a second old and from a process older than that | The first design. It adds a second to every start of `zonedb dev`, and rests on timing |
-| Two rounds, with the same process answering both | Chosen. No node had a clock at the instant between the rounds, whatever the delays. It costs two round trips |
+| Two rounds, with the same process answering both | Chosen. No node had a clock at the instant between the rounds, whatever the delays. It costs two round trips, and a commit in the directory for the timeline |
 
 Three more rules came from attacking the second option on paper.
 

@@ -405,7 +405,7 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: "The newest moment that can be restored is over 30 s old."
-              description: "See that the backup agent runs, and that it can reach its store."
+              description: "See that the backup agent runs, and that it can reach its store. `zonedb status` and its log say what it waits for, or why it stopped."
               runbook: docs/operations.md#watch
   - interval: 1m
     input_series:
@@ -448,6 +448,24 @@ tests:
       - { series: 'zonedb_backup_gaps_total', values: 7x40 }
     alert_rule_test:
       - { alertname: ZonedbBackupGap, eval_time: 30m }
+
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_backup_forked', values: 1x40 }
+    alert_rule_test:
+      - alertname: ZonedbBackupForked
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The backup's history forks, so a restore needs --timeline."
+              description: "Run `zonedb backup verify`, which lists the timelines, and delete those of any copy of the world."
+              runbook: docs/operations.md#watch
+  - interval: 1m
+    input_series:
+      - { series: 'zonedb_backup_forked', values: 0x40 }
+    alert_rule_test:
+      - { alertname: ZonedbBackupForked, eval_time: 30m }
 
   - interval: 1m
     input_series:

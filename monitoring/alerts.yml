@@ -206,7 +206,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The newest moment that can be restored is over 30 s old."
-          description: "See that the backup agent runs, and that it can reach its store."
+          description: "See that the backup agent runs, and that it can reach its store. `zonedb status` and its log say what it waits for, or why it stopped."
           runbook: docs/operations.md#watch
 
       - alert: ZonedbBackupMissing
@@ -224,6 +224,15 @@ groups:
         annotations:
           summary: "The backup has a gap, to which the world cannot be restored."
           description: "Run `zonedb backup verify`, and find out why the agent fell behind."
+          runbook: docs/operations.md#watch
+
+      - alert: ZonedbBackupForked
+        expr: max(zonedb_backup_forked) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The backup's history forks, so a restore needs --timeline."
+          description: "Run `zonedb backup verify`, which lists the timelines, and delete those of any copy of the world."
           runbook: docs/operations.md#watch
 
       - alert: ZonedbBackupStoreFailing

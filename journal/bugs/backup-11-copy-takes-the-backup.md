@@ -1,6 +1,6 @@
 # backup-11: The agent of a staging world took over the live world's backup
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -83,3 +83,9 @@ It found [backup-2460](backup-2460-marks-stall-a-slow-directory.md), which the m
 
 The newest moments then become the copy's, and the live world's earlier ones can be restored with `--at` until they expire. The live world's agent stops with an error, unless its own logs pass.
 `a_copy_with_the_same_addresses_and_another_token_cannot_claim_a_backup_that_an_earlier_release_wrote` is expected to fail.
+
+## The last fix
+
+Everything above is deleted, with its tests: the origin, the comparison and the marks. No copy is refused any more. Each has a [timeline](../timelines.md) of its own, and readers refuse to choose where the history forks.
+That ends the open cases, but for a copy that lacks nothing while its original never stores again, which [the guarantees](../../docs/guarantees.md#backups) state as the fault model.
+The tests are in `crates/backup/tests/moments/timelines.rs`, and `the_agent_of_a_copy_neither_hides_nor_expires_the_moments_of_the_original` runs on real processes.

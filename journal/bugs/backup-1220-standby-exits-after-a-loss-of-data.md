@@ -1,6 +1,6 @@
 # backup-1220: A standby agent exited when its own world accepted a loss of data
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -37,3 +37,8 @@ A standby sends each node one order a second. One whose backup a copy has taken 
 ## Review
 
 An independent tester reran the first case and its own runs of backups under faults, and found nothing more.
+
+## The last fix
+
+The standby's comparison is deleted, with its tests. A world that starts from older folders has a new [timeline](../timelines.md), so any agent takes it up without having to judge the loss.
+`a_standby_agent_takes_over_after_a_loss_of_data_in_its_own_world` kills the active agent with the data, before the standby has seen anything.

@@ -39,3 +39,5 @@ Each time that a majority of the directory's disks gets stuck, the marks pause f
 An independent tester attacked the fix on real processes, with directory nodes that were hung, frozen or dead. `zonedb status --check` reported every stall, no live player went offline, and the backup verified.
 The failure without an agent is [hooks-2570](hooks-2570-slow-directory-stops-disconnect-hooks.md) or [replication-2572](replication-2572-slow-disks-elect-no-writer.md), which are open and do not come from this fix.
 The documents said that only disks that keep getting stuck pause the marks. Once is enough, and they now say so.
+
+Marks have since been deleted, with their pause and their tests. See [timelines](../timelines.md).

@@ -1,7 +1,8 @@
 //! What can go wrong with a backup, in sentences that say what to do.
 
+use crate::format::DIVERGED;
 use std::time::{Duration, UNIX_EPOCH};
-use zonedb_model::Timestamp;
+use zonedb_model::{TimelineId, Timestamp};
 
 /// The result of an operation on a backup.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -18,6 +19,12 @@ pub enum Error {
     /// The backup as a whole cannot be used for this purpose.
     #[error("{0}")]
     Unusable(String),
+    /// No timeline follows all the others. This lists them.
+    #[error(
+        "the backup's history forks, as when a copy of the world has been backed up there too. Choose a timeline with \
+         --timeline, or delete the folders of those that are not wanted. It has:{0}"
+    )]
+    Forked(String),
     /// What was asked for cannot be restored.
     #[error("{why}. {}", advice(*newest, *earlier))]
     Refused {
@@ -28,6 +35,17 @@ pub enum Error {
         /// The newest one that is before the moment which was asked for.
         earlier: Option<Timestamp>,
     },
+}
+
+impl Error {
+    /// The error of an agent whose world has lost transactions within this timeline.
+    pub(crate) fn diverged(timeline: TimelineId, why: &str) -> Self {
+        Self::Unusable(format!(
+            "the world differs from its backup, because {why}. The backup is kept as it is. Restore the world from it, or \
+             back the world up to an empty folder or prefix. If only a clone of the world's machines differed, delete the \
+             backup's `{timeline}/{DIVERGED}`"
+        ))
+    }
 }
 
 fn advice(newest: Option<Timestamp>, earlier: Option<Timestamp>) -> String {

@@ -1,18 +1,23 @@
 //! What a backup stores.
 //!
 //! ```text
-//! cluster                 which cluster this is a backup of
-//! log/GROUP/NUMBER        segments, numbered from 0 without holes, a thousand to a group
-//! bases/SEGMENT-ID/SHARD  a snapshot of each shard, which the segments from SEGMENT on continue
-//! games/VERSION-CHECKSUM  each game that a restore point may need
-//! commands/TIME-TIME      the publishes and other commands of that period, which may overlap with other periods
-//! newest                  the number of a segment that was stored, so that the loss of the last ones is noticed
-//! oldest                  the first segment that the retention has kept, so that the loss of later ones is noticed
-//! origin                  how the agent reaches the world, by which a copy of that world is told from it
-//! restores/NUMBER         one for each restore, which reserves a range of keys for it
+//! cluster                    which cluster this is a backup of
+//! restores/NUMBER            one for each restore, which reserves a range of keys for it
+//! ID/cluster                 the same as `cluster`, for the timeline with this id
+//! ID/lineage                 the timelines from which it descends, and its nodes' addresses
+//! ID/log/GROUP/NUMBER        segments, numbered from 0 without holes, a thousand to a group
+//! ID/bases/SEGMENT-ID/SHARD  a snapshot of each shard, which the segments from SEGMENT on continue
+//! ID/games/VERSION-CHECKSUM  each game that a restore point may need
+//! ID/commands/TIME-TIME      the publishes and other commands of that period, which may overlap with other periods
+//! ID/newest                  the number of a segment that was stored, so that the loss of the last ones is noticed
+//! ID/oldest                  the first segment that the retention has kept, so that the loss of later ones is noticed
+//! ID/diverged                why an agent stopped, if the world has lost transactions that the timeline has
 //! ```
 //!
-//! Only `newest`, `oldest` and `origin` ever change, and a restore can do without them. A segment is stored only once
+//! Formats 1 and 2 have one timeline, with the id 0. It has no `lineage`, and its objects are at the top, beside `cluster`.
+//! An object's name does not include its timeline.
+//!
+//! Only `newest` and `oldest` ever change, and a restore can do without them. A segment is stored only once
 //! everything that it names has been, so a backup is whole wherever its agent is killed.
 //!
 //! Every object has the same frame. The numbers are little-endian.
@@ -31,14 +36,14 @@
 
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use zonedb_model::backup::{Gap, Mark, Tip};
+use zonedb_model::backup::{Gap, TimelineStart, Tip};
 use zonedb_model::map::World;
 use zonedb_model::{HistoryId, Position, ShardId, Stamp, Timestamp, codec};
 
 /// The version of the format that this release writes. It reads the earlier ones too.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 const MAGIC: &[u8] = b"ZDBK";
 const FRAME_BYTES: usize = 28;
 /// LZ4 cannot compress by more than this factor.
@@ -47,7 +52,8 @@ const COMPRESSION_MAX: u64 = 255;
 pub const CLUSTER: &str = "cluster";
 pub const NEWEST: &str = "newest";
 pub const OLDEST: &str = "oldest";
-pub const ORIGIN: &str = "origin";
+pub const LINEAGE: &str = "lineage";
+pub const DIVERGED: &str = "diverged";
 pub const LOG: &str = "log";
 pub const BASES: &str = "bases";
 pub const COMMANDS: &str = "commands";
@@ -81,19 +87,17 @@ pub struct Segment {
     pub logs: Vec<(ShardId, Bytes)>,
     /// By shard: how far the cut of `point` may go. Format 1 has none.
     pub limits: Vec<Limit>,
-    /// A mark that the world's directory had committed. A segment that has none may end before this field.
-    #[serde(deserialize_with = "unless_ended")]
-    pub mark: Option<Mark>,
-    /// That of the world's map. A segment of an earlier release ends before this field.
-    #[serde(deserialize_with = "unless_ended")]
+    /// That of the world's map. Formats 1 and 2 have none.
     pub ticks_from: Option<Timestamp>,
 }
 
-/// The frame's checksum has shown that the body is whole, so it can only fail for the lack of this field.
-fn unless_ended<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
-    deserializer: D,
-) -> Result<Option<T>, D::Error> {
-    Ok(Option::deserialize(deserializer).unwrap_or(None))
+/// Where a timeline comes from.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Its own start and those before it, oldest first.
+    pub starts: Vec<TimelineStart>,
+    /// Where the world's nodes were when its first agent started. They help an operator to tell a world from a copy.
+    pub addresses: Vec<String>,
 }
 
 /// A shard's last committed transaction at a point's second survey, which begins when the first has ended.
@@ -232,11 +236,6 @@ pub fn decode<T: DeserializeOwned>(name: &str, object: &[u8]) -> Result<(History
     Ok((cluster, codec::decode(&body).map_err(|_| Defect::Damaged)?))
 }
 
-/// The version of the format that an object was written in, if it is intact.
-pub fn version_of(name: &str, object: &[u8]) -> Option<u32> {
-    unframe(name, object).ok().map(|_| (&object[8..]).get_u32_le())
-}
-
 /// The cluster that an object is of, and its body.
 pub fn unframe(name: &str, object: &[u8]) -> Result<(HistoryId, Vec<u8>), Defect> {
     let mut rest =
@@ -254,6 +253,12 @@ pub fn unframe(name: &str, object: &[u8]) -> Result<(HistoryId, Vec<u8>), Defect
     let mut body = lz4_flex::decompress(rest, length as usize).map_err(|_| Defect::Damaged)?;
     if version == 1 && name.starts_with(LOG) {
         codec::append(&Vec::<Limit>::new(), &mut body);
+    }
+    if version < 3 && name.starts_with(LOG) {
+        // A segment of format 2 may have a retired field in the place of `ticks_from`.
+        type Fields = (Catalog, Option<Point>, Vec<(ShardId, Bytes)>, Vec<Limit>);
+        let fields: Fields = codec::take(&mut &body[..]).map_err(|_| Defect::Damaged)?;
+        body = codec::encode(&(fields, None::<Timestamp>));
     }
     Ok((cluster, body))
 }
@@ -280,6 +285,8 @@ mod tests {
     fn segments_are_written_as_in_the_golden_files() {
         let folder =
             std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/golden/format-{VERSION}"));
+        let timelines = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+        let folder = timelines.filter(|path| path.is_dir()).min().unwrap();
         for name in (0..5).map(segment_name) {
             let object = std::fs::read(folder.join(&name)).unwrap();
             let (cluster, segment) = decode::<Segment>(&name, &object).unwrap();

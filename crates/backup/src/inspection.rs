@@ -1,13 +1,13 @@
 //! Reading back what new restore points rest on, so that damage in the store is noticed while an agent can make up for it.
 //! What older points rest on is only listed, one base at a time, so that its loss is reported.
 
-use crate::format::{Base, Catalog, GAMES, segment_name};
+use crate::format::{Base, Catalog, GAMES, LINEAGE, Lineage, segment_name};
 use crate::needs::{self, succeeded};
 use crate::replay::{Culprit, Failure};
 use crate::store::in_parallel;
-use crate::{Backup, Result};
+use crate::{Backup, Result, Store};
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_model::Timestamp;
+use zonedb_model::{TimelineId, Timestamp};
 
 /// What earlier looks at a store have found.
 #[derive(Default)]
@@ -15,8 +15,8 @@ pub struct Inspection {
     /// The version in which each object was intact, if the store has [versions](crate::Store::versions).
     intact: BTreeMap<String, String>,
     pub(crate) damaged: BTreeSet<String>,
-    /// The first segment of the last base whose points [`Backup::find_loss`] has looked at.
-    reached: Option<u64>,
+    /// By timeline: the first segment of the last base whose points [`Backup::find_loss`] has looked at.
+    reached: BTreeMap<TimelineId, u64>,
     /// The newest base when the agent started over only because objects could not be read, until all has been read back.
     given_up: Option<Base>,
 }
@@ -35,7 +35,7 @@ pub struct Loss {
 
 impl Backup<'_> {
     /// Whether all that new restore points rest on is intact. It reads each object that may have changed since the last look.
-    /// If not, give `inspection` to [`Backup::resume_after`], and a new agent puts that right.
+    /// If not, give `inspection` to [`Resumption::find`](crate::Resumption::find), and a new agent puts that right.
     ///
     /// An object that the store cannot read counts as damaged. This fails instead if starting over has not cured that, or if
     /// the agent [`is_behind`](crate::Agent::is_behind) by the end of the look: part of the store may then only be away.
@@ -44,7 +44,7 @@ impl Backup<'_> {
         let (can_be_continued, foundations) = (self.can_be_continued()?, self.foundations()?);
         // No new agent could start from a catalog that it cannot read. The next look finds a later one.
         self.check_all_were_read()?;
-        if !can_be_continued {
+        if !can_be_continued || self.read::<Lineage>(LINEAGE)?.is_err() {
             return Ok(false);
         }
         let Some((base, objects)) = foundations else { return Ok(inspection.damaged.is_empty()) };
@@ -80,11 +80,11 @@ impl Backup<'_> {
     /// call after the oldest starts again. Give a loss to [`Agent::note_loss`](crate::Agent::note_loss).
     pub fn find_loss(&self, inspection: &mut Inspection) -> Result<Option<Loss>> {
         let Some(newest) = self.catalog()?.and_then(|catalog| catalog.newest) else { return Ok(None) };
-        let reached = inspection.reached.take().unwrap_or(newest.first_segment);
+        let reached = inspection.reached.remove(&self.timeline()).unwrap_or(newest.first_segment);
         // A base's last point needs all that its earlier ones do, except for games that were replaced meanwhile.
         let last = self.newest_where(|it| it.first_segment < reached)?;
         let whole = self.newest_passing(last, |it| self.find_needs(it).map(|()| *it))?;
-        inspection.reached = whole.map(|it| it.first_segment);
+        inspection.reached.extend(whole.map(|it| (self.timeline(), it.first_segment)));
         // Where an agent has started over, no later point needs the segments before the new base. They may have held points.
         let next = last.map_or(self.first, |it| it.segment + 1);
         let between = (next..reached).map(|number| (segment_name(number), Culprit::Segment(number)));
@@ -102,7 +102,7 @@ impl Backup<'_> {
     }
 
     /// The time and the catalog of the first point, from segment `low` on, for which the store lists all that it needs.
-    fn first_whole(&self, mut low: u64) -> Result<Option<(Timestamp, Catalog)>> {
+    pub(crate) fn first_whole(&self, mut low: u64) -> Result<Option<(Timestamp, Catalog)>> {
         while let Some((number, catalog)) = self.first_catalog(low..=self.last.unwrap_or_default())? {
             low = number + 1;
             let Some(point) = catalog.newest.filter(|it| it.segment == number) else { continue };

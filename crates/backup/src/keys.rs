@@ -7,7 +7,7 @@
 //! at a random place in its range.
 
 use crate::format::{self, number_in};
-use crate::{Backup, Error, Restored, Result};
+use crate::{Backup, Error, Location, Restored, Result};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use zonedb_model::minting::Source;
@@ -34,7 +34,7 @@ impl Restored {
         Source { cluster: self.world.history, ancestors: ancestors.into_iter().collect() }
     }
 
-    /// Does for a world from data folders what [`Backup::skip_used_keys`] does for the first restore from a backup.
+    /// Does for a world from data folders what [`Location::skip_used_keys`] does for the first restore from a backup.
     ///
     /// Nothing says how far a shard that was given up as `empty` had counted. It is taken to have been as far as any other
     /// shard, and beyond every key of its own that a row still has.
@@ -89,7 +89,7 @@ impl Restored {
         }));
     }
 
-    /// Moves each shard's counter to a random place in the first quarter of the range that [`Backup::skip_used_keys`] gave it.
+    /// Moves each shard's counter to a random place in the first quarter of the range that [`Location::skip_used_keys`] gave it.
     /// It takes nothing from the last `KEYS_SKIPPED` keys of a range, so the warning of a small one stays true.
     pub fn scatter_keys(&mut self, random: u64) {
         for shard in &mut self.shards {
@@ -102,22 +102,43 @@ impl Restored {
     }
 }
 
-impl Backup<'_> {
+impl Location<'_> {
     /// Moves every shard's counter of minted keys beyond all that the old world and other restores may have used.
-    /// Returns the number of this restore, for [`Backup::reserve_keys`]. It fails only if the store does.
+    /// Returns the number of this restore, for [`Location::reserve_keys`]. It fails only if the store does.
     ///
     /// It adds the shared shard if the world has none, because one that was added later would count from 0.
     pub fn skip_used_keys(&self, restored: &mut Restored) -> Result<u64> {
         let earlier = self.store.list(format::RESTORES)?;
         let number = earlier.iter().filter_map(|name| number_in(name)).max().map_or(0, |last| last + 1);
         restored.add_shared_shard();
-        let used = self.used_keys(restored)?;
+        let mut used = vec![0; restored.shards.len()];
+        for backup in self.backups() {
+            used = backup
+                .used_keys(restored)?
+                .into_iter()
+                .zip(used)
+                .map(|(one, other)| one.max(other))
+                .collect();
+            backup.mention_unreadable(&mut restored.warnings);
+        }
         restored.give_keys(used, number);
-        self.mention_unreadable(&mut restored.warnings);
         Ok(number)
     }
 
-    /// By shard: a count that it had not passed by the end of the backup.
+    /// Records in the backup that a world is about to begin with the keys that [`Location::skip_used_keys`] gave it.
+    pub fn reserve_keys(&self, number: u64, restored_to: Timestamp) -> Result<()> {
+        let name = format!("{}/{number:06}", format::RESTORES);
+        match self.store.create(&name, format::encode(&name, self.cluster(), &restored_to))? {
+            true => Ok(()),
+            false => {
+                Err(Error::Unusable("another restore from this backup has just begun: run this again".into()))
+            }
+        }
+    }
+}
+
+impl Backup<'_> {
+    /// By shard: a count that it had not passed by the end of this timeline.
     fn used_keys(&self, restored: &Restored) -> Result<Vec<u64>> {
         let counts = |shards: &[Shard]| Vec::from_iter(shards.iter().map(Shard::minted));
         let (number, catalog) =
@@ -146,16 +167,5 @@ impl Backup<'_> {
             most.min(count.max(later.get(index).unwrap_or(count)) + KEYS_SKIPPED)
         };
         Ok(then.iter().enumerate().map(used).collect())
-    }
-
-    /// Records in the backup that a world is about to begin with the keys that [`Backup::skip_used_keys`] gave it.
-    pub fn reserve_keys(&self, number: u64, restored_to: Timestamp) -> Result<()> {
-        let name = format!("{}/{number:06}", format::RESTORES);
-        match self.store.create(&name, format::encode(&name, self.cluster(), &restored_to))? {
-            true => Ok(()),
-            false => {
-                Err(Error::Unusable("another restore from this backup has just begun: run this again".into()))
-            }
-        }
     }
 }

@@ -6,7 +6,7 @@
 use crate::format::{self, Base, Defect, Landmark, Point, segment_name};
 use crate::replay::{Attempt, Culprit, Failure, flaw};
 use crate::store::in_parallel;
-use crate::{Backup, Result};
+use crate::{Backup, Result, Store};
 use std::collections::BTreeSet;
 use zonedb_model::ShardId;
 

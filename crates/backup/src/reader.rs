@@ -1,23 +1,21 @@
-//! Finding things in a stored backup, continuing it, and deleting what has expired.
+//! Finding things in one timeline of a stored backup, and deleting what has expired.
 
 use crate::format::{self, Catalog, Defect, Landmark, Segment, number_in, segment_name};
 use crate::needs::{self, succeeded};
-use crate::replay::{Culprit, Failure};
-use crate::{Error, Inspection, LogEnds, Result, Settings, Store};
+use crate::store::Folder;
+use crate::{Error, Result, Store};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Duration;
-use zonedb_model::backup::BackupStatus;
 use zonedb_model::command::Command;
-use zonedb_model::map::World;
-use zonedb_model::{HistoryId, Timestamp};
+use zonedb_model::{HistoryId, TimelineId, Timestamp};
 
-/// A stored backup, as it was when it was opened. An agent may go on adding to it.
+/// One timeline of a stored backup, as it was when it was opened. An agent may go on adding to it.
 pub struct Backup<'a> {
-    pub(crate) store: &'a dyn Store,
+    pub(crate) store: Folder<'a>,
     cluster: HistoryId,
     /// The first segment that has not expired.
     pub(crate) first: u64,
@@ -26,37 +24,6 @@ pub struct Backup<'a> {
     /// The objects that an inspection has found damaged.
     pub(crate) damaged: BTreeSet<String>,
     pub(crate) unreadable: Mutex<BTreeMap<String, Error>>,
-}
-
-/// Where an [`Agent`](crate::Agent) takes up a backup.
-pub struct Resumption {
-    pub(crate) next_segment: u64,
-    pub(crate) catalog: Catalog,
-    /// The newest moment that can be restored. The catalog names a later one if the store has lost objects.
-    pub(crate) restorable: Option<Timestamp>,
-    /// What the world must have for an agent to be started with this.
-    pub ends: LogEnds,
-}
-
-impl Resumption {
-    /// How the backup stands while `trouble` has kept an agent from starting for `waited`.
-    pub fn status(
-        &self,
-        settings: &Settings,
-        wall: Timestamp,
-        waited: Duration,
-        trouble: String,
-    ) -> BackupStatus {
-        BackupStatus {
-            location: settings.location.clone().unwrap_or_default(),
-            newest: self.restorable,
-            age: self.restorable.map_or(waited, |time| wall - time),
-            age_limit: settings.gap_min(),
-            gaps: self.catalog.gaps.clone(),
-            gap_count: self.catalog.gap_count,
-            trouble: Some(trouble),
-        }
-    }
 }
 
 /// An object's value, or what is wrong with the object.
@@ -90,12 +57,14 @@ fn last_listed(store: &dyn Store) -> Result<Option<u64>> {
 }
 
 impl<'a> Backup<'a> {
-    /// Fails if the store holds no backup.
-    pub fn open(store: &'a dyn Store) -> Result<Self> {
-        Self::find(store)?.ok_or_else(|| Error::Unusable("there is no zonedb backup in that place".into()))
+    /// Fails if the store does not hold this timeline.
+    pub fn open(root: &'a dyn Store, timeline: TimelineId) -> Result<Self> {
+        Self::find(root, timeline)?
+            .ok_or_else(|| Error::Unusable(format!("the backup has no timeline {timeline}")))
     }
 
-    fn find(store: &'a dyn Store) -> Result<Option<Self>> {
+    pub(crate) fn find(root: &'a dyn Store, timeline: TimelineId) -> Result<Option<Self>> {
+        let store = &Folder { root, timeline };
         // It is read before the listing, since it is written after the segment that it names.
         let newest = fetch::<u64>(store, format::NEWEST)?.ok();
         let listed = last_listed(store)?;
@@ -110,59 +79,10 @@ impl<'a> Backup<'a> {
         let Some(cluster) = cluster else { return Ok(None) };
         let newest = newest.filter(|(its, _)| *its == cluster).map(|(_, number)| number);
         let (damaged, unreadable) = Default::default();
-        let mut backup = Self { store, cluster, first: 0, last: listed.max(newest), damaged, unreadable };
+        let mut backup =
+            Self { store: *store, cluster, first: 0, last: listed.max(newest), damaged, unreadable };
         backup.first = backup.first_unexpired()?;
         Ok(Some(backup))
-    }
-
-    /// Fails if the store holds no backup, and does hold other things. A mistyped location may be public, and
-    /// [`Backup::prune`] may delete whatever is named like a part of a backup.
-    pub fn check_location(store: &dyn Store) -> Result<()> {
-        use format::{BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, ORIGIN, RESTORES};
-        let expected = [BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, ORIGIN, RESTORES, "lost+found"];
-        let is_foreign = |name: &String| !name.starts_with('.') && !expected.contains(&name.as_str());
-        match store.list("")?.into_iter().find(is_foreign) {
-            Some(name) if Backup::find(store)?.is_none() => Err(Error::Unusable(format!(
-                "that place holds no backup, and it holds `{name}`: give an empty folder or prefix"
-            ))),
-            _ => Ok(()),
-        }
-    }
-
-    /// Begins a backup of `world` in an empty store, or finds where to continue the one that is there.
-    pub fn resume(store: &dyn Store, world: &World) -> Result<Resumption> {
-        Self::resume_after(store, world, &mut Inspection::default())
-    }
-
-    /// The same, but it builds on nothing that `inspection` has found damaged.
-    pub fn resume_after(store: &dyn Store, world: &World, inspection: &mut Inspection) -> Result<Resumption> {
-        let cluster = world.history;
-        if Backup::find(store)?.is_none() {
-            store.create(format::CLUSTER, format::encode(format::CLUSTER, cluster, &()))?;
-        }
-        let backup = Backup { damaged: inspection.damaged.clone(), ..Backup::open(store)? };
-        if backup.cluster != cluster {
-            return Err(Error::Unusable(format!(
-                "that place holds a backup of another cluster ({}), and this one is {cluster}. A restored world is \
-                 a new cluster: give it an empty folder or prefix",
-                backup.cluster
-            )));
-        }
-        let mut catalog = backup.catalog()?.unwrap_or_else(|| Catalog::empty(world.clone()));
-        let ends = backup.ends_in(&catalog)?;
-        if !backup.is_log_whole()? {
-            catalog.break_log();
-        }
-        // Only the last catalog says which transactions the world must have.
-        backup.check_all_were_read()?;
-        let restorable = backup.newest_passing(catalog.newest, |it| match backup.find_needs(it) {
-            // The agent is about to store the present game again.
-            Err(Failure::Flaw(_, Culprit::Game(_))) => Ok(it.time),
-            found => found.map(|()| it.time),
-        })?;
-        inspection.damaged.clear();
-        let next_segment = backup.last.map_or(0, |last| last + 1).max(backup.first);
-        Ok(Resumption { next_segment, catalog, restorable, ends })
     }
 
     /// Whether the store still lists all that new restore points rest on. If not, a new agent puts that right.
@@ -173,7 +93,7 @@ impl<'a> Backup<'a> {
     }
 
     /// Whether the last segment is intact, and the objects of its base and the segments since are all present.
-    fn is_log_whole(&self) -> Result<bool> {
+    pub(crate) fn is_log_whole(&self) -> Result<bool> {
         let Some(last) = self.last else { return Ok(true) };
         let Ok(segment) = self.read::<Segment>(&segment_name(last))? else { return Ok(false) };
         succeeded(
@@ -184,6 +104,20 @@ impl<'a> Backup<'a> {
     /// The cluster that this is a backup of.
     pub fn cluster(&self) -> HistoryId {
         self.cluster
+    }
+
+    pub(crate) fn timeline(&self) -> TimelineId {
+        self.store.timeline
+    }
+
+    /// Whether later timelines have taken its place within the retention.
+    pub(crate) fn has_expired(&self) -> bool {
+        self.first > self.last.unwrap_or_default()
+    }
+
+    /// The time of the newest point for which the store lists all that it needs, given the last catalog.
+    pub(crate) fn newest_listed(&self, catalog: &Catalog) -> Result<Option<Timestamp>> {
+        self.newest_passing(catalog.newest, |it| self.find_needs(it).map(|()| it.time))
     }
 
     /// The number of the last segment. It rises for as long as an agent is writing.
@@ -200,7 +134,7 @@ impl<'a> Backup<'a> {
 
     /// The first segment that has not expired by now.
     pub(crate) fn first_unexpired(&self) -> Result<u64> {
-        first_unexpired(self.store, self.cluster)
+        first_unexpired(&self.store, self.cluster)
     }
 
     /// The catalog of the last intact segment from `low` to `high`, with that segment's number.
@@ -289,16 +223,14 @@ impl<'a> Backup<'a> {
         Ok(best.filter(|landmark| landmark.first_segment >= self.first))
     }
 
-    /// Every publish and other command that an agent has seen, oldest first. They never expire.
-    pub fn commands(&self) -> Result<Vec<Command>> {
+    /// The commands that its agents have seen, in no order and with repeats.
+    pub(crate) fn commands(&self) -> Result<Vec<Command>> {
         let mut commands = Vec::new();
         for name in self.store.list(format::COMMANDS)?.into_iter().filter(|name| number_in(name).is_some()) {
             let found = self.read::<Vec<Command>>(&name)?;
             commands
                 .extend(found.map_err(|defect| Error::Unusable(format!("the backup's `{name}` {defect}")))?);
         }
-        commands.sort_by_key(|command| (command.time, command.map_version, command.id));
-        commands.dedup();
         Ok(commands)
     }
 
@@ -307,10 +239,15 @@ impl<'a> Backup<'a> {
     pub fn prune(&mut self, keep: Duration) -> Result<usize> {
         let Some(newest) = self.catalog()?.and_then(|catalog| catalog.newest) else { return Ok(0) };
         let oldest = self.newest_where(|it| it.covered.saturating_add(keep) <= newest.covered)?;
-        if let Some(oldest @ Landmark { first_segment: first, .. }) = oldest
-            && first > self.first
-            && succeeded(self.read_needs(&oldest))?
-        {
+        match oldest.filter(|it| it.first_segment > self.first) {
+            Some(oldest) if succeeded(self.read_needs(&oldest))? => self.expire_before(oldest.first_segment),
+            _ => self.expire_before(self.first),
+        }
+    }
+
+    /// Deletes the segments before `first`, and the bases that need them.
+    pub(crate) fn expire_before(&mut self, first: u64) -> Result<usize> {
+        if first > self.first {
             self.store.put(format::OLDEST, format::encode(format::OLDEST, self.cluster, &first))?;
             self.first = first;
         }
@@ -333,11 +270,6 @@ impl<'a> Backup<'a> {
 }
 
 impl Catalog {
-    fn empty(world: World) -> Self {
-        let (tips, bases, gaps) = (Vec::new(), Vec::new(), Vec::new());
-        Self { world, tips, bases, log_bytes: 0, newest: None, gaps, gap_count: 0, minted: 0 }
-    }
-
     /// Whether no gap lies between this catalog and a later one, and the clock was not set back. All the time that has
     /// passed has then been covered, and no more.
     fn leads_steadily_to(&self, later: &Self) -> bool {

@@ -2,7 +2,7 @@
 
 use crate::format::{Base, Defect, GameRef, Landmark, Limit, Point, Segment, segment_name};
 use crate::store::in_parallel;
-use crate::{Backup, Error};
+use crate::{Backup, Error, Store};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 use zonedb_model::log::Batch;

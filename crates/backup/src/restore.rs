@@ -58,7 +58,7 @@ impl Restored {
     }
 }
 
-fn in_gap(time: Timestamp) -> String {
+pub(crate) fn in_gap(time: Timestamp) -> String {
     format!("{} is in a gap of the backup", show_time(time))
 }
 

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
+use zonedb_model::TimelineId;
 
 /// An object store. Names are paths with `/` between their parts. Every method blocks, and every write is durable when
 /// it returns.
@@ -33,6 +34,58 @@ pub trait Store: Send + Sync {
     /// How many threads may usefully read at once.
     fn parallelism(&self) -> usize {
         1
+    }
+}
+
+/// The part of a store that one timeline has.
+#[derive(Clone, Copy)]
+pub struct Folder<'a> {
+    pub root: &'a dyn Store,
+    pub timeline: TimelineId,
+}
+
+impl Folder<'_> {
+    fn path(&self, name: &str) -> String {
+        if self.timeline == TimelineId::NONE { name.into() } else { format!("{}/{name}", self.timeline) }
+    }
+
+    fn name(&self, mut path: String) -> String {
+        path.split_off(self.path("").len())
+    }
+}
+
+impl Store for Folder<'_> {
+    fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        self.root.get(&self.path(name))
+    }
+
+    fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.root.put(&self.path(name), bytes)
+    }
+
+    fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        self.root.create(&self.path(name), bytes)
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<String>> {
+        Ok(self.root.list(&self.path(folder))?.into_iter().map(|path| self.name(path)).collect())
+    }
+
+    fn versions(&self, folder: &str) -> Result<BTreeMap<String, String>> {
+        Ok(self
+            .root
+            .versions(&self.path(folder))?
+            .into_iter()
+            .map(|(path, it)| (self.name(path), it))
+            .collect())
+    }
+
+    fn delete(&self, names: Vec<String>) -> Result<()> {
+        self.root.delete(names.iter().map(|name| self.path(name)).collect())
+    }
+
+    fn parallelism(&self) -> usize {
+        self.root.parallelism()
     }
 }
 

@@ -5,7 +5,7 @@
 
 use crate::format::{self, Defect};
 use crate::reader::Found;
-use crate::{Backup, Error, Result};
+use crate::{Backup, Error, Result, Store};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::MutexGuard;

@@ -1,8 +1,8 @@
 //! Proving that every point in a backup can be restored, by restoring them all in one pass for each base.
 
-use crate::format::{self, Defect, Landmark};
+use crate::format::Landmark;
 use crate::replay::{Attempt, Culprit, Failure};
-use crate::{Backup, Error, Origin, Result, show_time};
+use crate::{Backup, Error, Result, show_time};
 use zonedb_model::Timestamp;
 use zonedb_model::backup::Gap;
 use zonedb_shard::Shard;
@@ -18,17 +18,18 @@ pub struct Verified {
     pub rows: usize,
     /// What was wrong with the world itself at some moments. A restore of one of those mends it.
     pub warnings: Vec<String>,
+    /// That of the last moment.
+    reach: std::time::Duration,
 }
 
 /// The points of one base, each with its `Landmark::reach`.
 type Moments = Vec<(Timestamp, std::time::Duration)>;
 
 impl Backup<'_> {
-    /// Reads every object that a restore may need, and replays the whole backup. At each point it finds the consistent
-    /// cut, and at the last point of each base it also checks that no row is in two places.
-    pub fn verify(&self) -> Result<Verified> {
+    /// Reads every object that a restore may need, replays the timeline and adds it to `verified`. At each point it finds
+    /// the consistent cut, and at the last point of each base it also checks that no row is in two places.
+    pub(crate) fn verify(&self, verified: &mut Verified) -> Result<()> {
         let (mut flaws, mut moments, mut rows) = (Vec::new(), Moments::new(), None);
-        let mut warnings = Vec::new();
         let mut note = |attempt: Attempt<()>| match attempt {
             Err(Failure::Error(error)) => Err(error),
             Err(Failure::Flaw(why, _)) => {
@@ -40,7 +41,7 @@ impl Backup<'_> {
         self.last.into_iter().try_for_each(|last| note(self.segment(last).map(drop)))?;
         let mut next = self.catalog()?.and_then(|catalog| catalog.newest);
         while let Some(last) = next {
-            let attempt = self.verify_base(&last, &mut warnings);
+            let attempt = self.verify_base(&last, &mut verified.warnings);
             // An agent deletes what expires meanwhile. That is older than all which has been verified so far.
             if attempt.is_err() && last.first_segment < self.first_unexpired()? {
                 break;
@@ -55,17 +56,10 @@ impl Backup<'_> {
             Err(Error::Unusable(why)) => flaws.push(why),
             other => _ = other?,
         }
-        // No restore needs it, but no agent starts while it is damaged. Earlier releases wrote none.
-        match self.read::<Origin>(format::ORIGIN)? {
-            Ok(_) | Err(Defect::Missing) => {}
-            Err(defect) => flaws.push(format!(
-                "the backup's `{}` {defect}, so no agent can start until a running one replaces it or you delete it",
-                format::ORIGIN
-            )),
-        }
         flaws.dedup();
         self.mention_unreadable(&mut flaws);
-        if moments.is_empty() && flaws.is_empty() {
+        if moments.is_empty() && flaws.is_empty() && self.first_unexpired()? <= self.last.unwrap_or_default()
+        {
             flaws.push("the backup has no restore point yet".into());
         }
         if !flaws.is_empty() {
@@ -75,15 +69,14 @@ impl Backup<'_> {
                 earlier: None,
             });
         }
-        moments.reverse();
-        let apart = moments.windows(2).filter(|pair| pair[1].0 - pair[0].0 > pair[0].1);
-        let gaps = apart.map(|pair| Gap { from: pair[0].0, to: pair[1].0 }).collect();
-        Ok(Verified {
-            moments: moments.iter().map(|(time, _)| *time).collect(),
-            gaps,
-            rows: rows.unwrap_or(0),
-            warnings,
-        })
+        for (time, reach) in moments.into_iter().rev() {
+            let from = verified.moments.last().filter(|last| time - **last > verified.reach);
+            verified.gaps.extend(from.map(|&from| Gap { from, to: time }));
+            verified.moments.push(time);
+            verified.reach = reach;
+        }
+        verified.rows = rows.unwrap_or(0);
+        Ok(())
     }
 
     /// Restores every point whose newest base is that of `last`. Returns them, and the number of rows at `last`.

@@ -2,15 +2,14 @@
 //!
 //! `golden/make.sh` made the files. They are never made again: a change of the format gets a new folder.
 //! The segments of `format-2` have no mark, and those of `format-2-marked` have one as soon as the directory has committed it.
+//! The world of `format-3` restarted halfway, and that of `format-2-continued` was upgraded there.
 
 use bytes::Bytes;
 use std::path::Path;
 use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use std::time::Duration;
-use zonedb_backup::{Backup, Error, MemoryStore, Origin, Restored, Store, Target};
-use zonedb_model::backup::{Comparison, Mark, ReplicaSurvey, Survey};
-use zonedb_model::fencing::Branch;
-use zonedb_model::{NodeId, Position, Timestamp};
+use zonedb_backup::{Backup, Error, Location, MemoryStore, Restored, Store, Target};
+use zonedb_model::{Position, TimelineId, Timestamp};
 use zonedb_shard::Shard;
 
 fn load(folder: &Path, prefix: &str, store: &MemoryStore) {
@@ -34,7 +33,7 @@ fn golden() -> MemoryStore {
 }
 
 fn restore(store: &MemoryStore, target: Target) -> Result<Restored, Error> {
-    Backup::open(store)?.restore(target)
+    Location::open(store, None)?.restore(target)
 }
 
 fn outline(restored: &Restored) -> (Timestamp, u64, Vec<Position>) {
@@ -59,66 +58,37 @@ fn format_1_is_restored() {
 }
 
 #[test]
-fn a_copy_of_the_world_cannot_claim_a_backup_that_an_earlier_release_wrote() {
-    let (store, first) = (of_format(1), Branch::default());
-    let origin = |branch| Origin { tokens: [1].into(), nodes: ["node".to_owned()].into(), branch };
-    let claim = |branch| Backup::open(&store).unwrap().claim(&origin(branch), &mut None).is_ok();
-    // An earlier release did not record that a copy had changed its secret.
-    assert!(!claim(first.next(1).of_copy()) && !claim(first.next(1)), "the copy has taken the backup");
-    assert!(claim(first));
-}
-
-/// Bug backup-11. Such a backup has no origin, which must not be taken for an operator's consent.
-#[test]
-fn a_backup_that_an_earlier_release_wrote_is_continued_only_by_a_world_that_has_its_last_transactions() {
-    let store = of_format(1);
-    let ends = Backup::open(&store).unwrap().log_ends().unwrap();
-    let judge = |lacking: u64| {
-        let shards = restore(&store, Target::Latest).unwrap().shards;
-        let replica = |it: &Shard| ReplicaSurvey {
-            shard: it.id(),
-            term: 1,
-            committed: Position(it.position().0.saturating_sub(lacking)),
-            stamp: it.stamp(),
-            quorums: vec![vec![NodeId(1)]],
-            takeover: None,
-        };
-        let survey = Survey { replicas: shards.iter().map(replica).collect(), ..Survey::default() };
-        ends.judge([(NodeId(1), Comparison { survey, differing: Vec::new(), matching: Vec::new() })].into())
-    };
-    assert_eq!(judge(0), Ok(None));
-    assert!(!judge(1).expect_err("the copy has taken the backup").to_string().contains("origin"));
-}
-
-/// backup-11 is open in this part. The backup names no admin token, and a copy at the world's own addresses has not moved.
-/// If it was made after the backup's last transactions, its logs continue them too.
-#[test]
-#[should_panic(expected = "the copy has taken the backup")]
-fn a_copy_with_the_same_addresses_and_another_token_cannot_claim_a_backup_that_an_earlier_release_wrote() {
-    let origin = Origin { tokens: [2].into(), nodes: ["node".to_owned()].into(), branch: Branch::default() };
-    let claimed = Backup::open(&of_format(1)).unwrap().claim(&origin, &mut None);
-    assert!(claimed.is_err(), "the copy has taken the backup");
-}
-
-#[test]
 fn format_2_is_restored() {
     check_contents(of_format(2));
 }
 
 #[test]
-fn format_2_with_marks_is_restored_and_only_it_has_a_mark() {
+fn format_2_with_marks_is_restored() {
     check_contents(of_format("2-marked"));
-    let mark = |version| Backup::open(&of_format(version)).unwrap().log_ends().unwrap().mark;
-    assert_eq!((mark("1"), mark("2")), (None, None));
-    assert_eq!(mark("2-marked"), Some(Mark { series: 1_531_032_372, number: 10 }));
+    assert_eq!(restore(&of_format("2-marked"), Target::Latest).unwrap().ticks_from, None);
+}
+
+#[test]
+fn format_3_is_restored_across_its_timelines() {
+    let store = of_format(3);
+    assert_eq!(store.list("").unwrap().len(), 3, "it has `cluster` and two timelines");
+    check_contents(store);
+}
+
+#[test]
+fn a_backup_of_format_2_is_timeline_0_of_the_world_that_was_upgraded() {
+    let store = of_format("2-continued");
+    let old = Location::open(&store, Some(TimelineId::NONE)).unwrap().restore(Target::Latest).unwrap();
+    assert_eq!((old.game_version, purses(&old)), (1, vec![(1, 990), (2, 1010)]));
+    check_contents(store);
 }
 
 fn check_contents(store: MemoryStore) {
-    let verified = Backup::open(&store).unwrap().verify().unwrap();
+    let verified = Location::open(&store, None).unwrap().verify().unwrap();
     assert_eq!((verified.rows, verified.gaps.len()), (4, 0));
     let latest = restore(&store, Target::Latest).unwrap();
     assert_eq!((latest.game_version, purses(&latest)), (2, vec![(1, 970), (2, 1030)]));
-    let commands = Backup::open(&store).unwrap().commands().unwrap();
+    let commands = Location::open(&store, None).unwrap().commands().unwrap();
     assert_eq!(Vec::from_iter(commands.iter().map(|it| it.name.as_str())), ["found", "publish", "publish"]);
     let before = restore(&store, Target::BeforeGame(2)).unwrap();
     assert_eq!((before.game_version, purses(&before)), (1, vec![(1, 990), (2, 1010)]));
@@ -127,7 +97,7 @@ fn check_contents(store: MemoryStore) {
 #[test]
 fn a_moment_outside_the_backup_is_refused() {
     let store = golden();
-    let moments = Backup::open(&store).unwrap().verify().unwrap().moments;
+    let moments = Location::open(&store, None).unwrap().verify().unwrap().moments;
     let (first, last) = (moments[0], moments[moments.len() - 1]);
     for target in
         [Target::At(Timestamp(first.0 - 1)), Target::At(Timestamp(last.0 + 1)), Target::BeforeGame(3)]
@@ -141,6 +111,8 @@ fn a_moment_outside_the_backup_is_refused() {
 
 /// The object as another cluster would have written it.
 fn of_another_cluster(name: &str, object: &[u8]) -> Bytes {
+    let name =
+        name.split_once('/').filter(|(id, _)| id.parse::<u64>().is_ok()).map_or(name, |(_, rest)| rest);
     let mut object = object.to_vec();
     object[12] ^= 1;
     let checksum = crc32fast::hash(&[name.as_bytes(), &object[8..]].concat());
@@ -150,12 +122,17 @@ fn of_another_cluster(name: &str, object: &[u8]) -> Bytes {
 
 #[test]
 fn one_spoiled_object_never_gives_a_wrong_world_and_a_refusal_names_the_newest_moment_that_works() {
-    let sound = golden();
-    let moments = Backup::open(&sound).unwrap().verify().unwrap().moments;
+    check_spoiled_objects(golden());
+    check_spoiled_objects(of_format(3));
+}
+
+fn check_spoiled_objects(sound: MemoryStore) {
+    let moments = Location::open(&sound, None).unwrap().verify().unwrap().moments;
     let truth = |time| outline(&restore(&sound, Target::At(time)).unwrap());
     let (objects, mut refusals) = (sound.objects().clone(), 0);
-    for (name, object) in &objects {
-        let foreign = Some(of_another_cluster(name, object)).filter(|_| name != "cluster");
+    // Without its lineage a timeline follows no other, which the tests of timelines cover.
+    for (name, object) in objects.iter().filter(|(name, _)| !name.ends_with("lineage")) {
+        let foreign = Some(of_another_cluster(name, object)).filter(|_| !name.ends_with("cluster"));
         for spoiled in [None, Some(object.slice(..object.len() - 1)), foreign] {
             let store = MemoryStore::default();
             store.objects().clone_from(&objects);
@@ -177,7 +154,7 @@ fn one_spoiled_object_never_gives_a_wrong_world_and_a_refusal_names_the_newest_m
                 }
                 Err(other) => panic!("{name}: {other}"),
             }
-            let is_sound = Backup::open(&store).unwrap().verify().is_ok();
+            let is_sound = Location::open(&store, None).unwrap().verify().is_ok();
             assert!(!is_sound || working == moments, "verify passed without {name}");
         }
     }
@@ -187,7 +164,7 @@ fn one_spoiled_object_never_gives_a_wrong_world_and_a_refusal_names_the_newest_m
 #[test]
 fn each_restore_mints_keys_that_no_earlier_one_can_have() {
     let store = golden();
-    let backup = Backup::open(&store).unwrap();
+    let backup = Location::open(&store, None).unwrap();
     let mut last = restore(&store, Target::Latest).unwrap().shards.iter().map(Shard::minted).max().unwrap();
     for _ in 0..3 {
         let mut restored = backup.restore(Target::BeforeGame(2)).unwrap();
@@ -208,7 +185,7 @@ struct Expiring {
 impl Store for Expiring {
     fn get(&self, name: &str) -> Result<Option<Bytes>, Error> {
         if self.reads_left.fetch_sub(1, Relaxed) == 0 {
-            assert!(Backup::open(&self.store)?.prune(Duration::from_millis(1))? > 0);
+            assert!(Backup::open(&self.store, TimelineId::NONE)?.prune(Duration::from_millis(1))? > 0);
         }
         self.store.get(name)
     }
@@ -234,7 +211,10 @@ impl Store for Expiring {
 fn what_expires_during_a_verification_is_not_taken_for_damage() {
     for reads in 0.. {
         let store = Expiring { store: golden(), reads_left: reads.into() };
-        Backup::open(&store).unwrap().verify().unwrap_or_else(|why| panic!("after {reads} reads: {why}"));
+        Location::open(&store, None)
+            .unwrap()
+            .verify()
+            .unwrap_or_else(|why| panic!("after {reads} reads: {why}"));
         if store.reads_left.into_inner() >= 0 {
             return assert!(reads > 20);
         }
@@ -247,5 +227,5 @@ fn stray_files_are_not_taken_for_damage() {
     for folder in ["bases", "commands", "games", "log", "log/000000000", "restores"] {
         store.put(&format!("{folder}/.DS_Store"), Bytes::new()).unwrap();
     }
-    Backup::open(&store).unwrap().verify().unwrap();
+    Location::open(&store, None).unwrap().verify().unwrap();
 }

@@ -1,40 +1,42 @@
 //! The replicated state machine.
 
-use zonedb_model::backup::Mark;
+use zonedb_model::backup::TimelineStart;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::command::Command;
 use zonedb_model::map::{Delta, Edit, Map};
+use zonedb_model::{Stamp, TimelineId};
 
 /// Older commands are forgotten. A backup keeps them all.
 const COMMANDS_KEPT: usize = 4096;
-/// The marks of so many backups are kept. The one that has gone longest without being raised is forgotten first.
-const MARKS_KEPT: usize = 256;
+/// Older starts of the logical clock are forgotten.
+const STARTS_KEPT: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct Directory {
     map: Map,
     /// Oldest first.
     commands: Vec<Command>,
-    /// One for each series, in the order in which they were raised. They are no part of the map, and do not change its version.
-    marks: Vec<Mark>,
+    /// Oldest first. They are no part of the map, and do not change its version.
+    starts: Vec<TimelineStart>,
 }
 
-/// In a snapshot, this ends the commands if marks follow. A recorded command has a map version.
-fn separator() -> Command {
-    Command::new(0, "", "")
-}
+/// In a snapshot, a command of this name ends the commands, and the starts follow. A recorded command has a map version.
+const STARTS: &str = "starts";
 
 impl Directory {
     pub fn new(founding: Map) -> Self {
-        Self { map: founding, commands: Vec::new(), marks: Vec::new() }
+        Self { map: founding, commands: Vec::new(), starts: Vec::new() }
     }
 
     pub fn restore(mut snapshot: &[u8]) -> Result<Self, Malformed> {
         let mut directory = Self::new(codec::take(&mut snapshot)?);
         while !snapshot.is_empty() {
-            let command = codec::take(&mut snapshot)?;
-            if command == separator() {
-                directory.marks = codec::decode(snapshot)?;
+            let command: Command = codec::take(&mut snapshot)?;
+            if command.map_version == 0 {
+                // Format 4 has the retired marks of backups here, after a command without a name.
+                if command.name == STARTS {
+                    directory.starts = codec::decode(snapshot)?;
+                }
                 break;
             }
             directory.commands.push(command);
@@ -45,23 +47,20 @@ impl Directory {
     pub fn snapshot(&self) -> Vec<u8> {
         let mut snapshot = codec::encode(&self.map);
         self.commands.iter().for_each(|command| codec::append(command, &mut snapshot));
-        if !self.marks.is_empty() {
-            codec::append(&(separator(), &self.marks), &mut snapshot);
-        }
+        codec::append(&(Command::new(0, STARTS, ""), &self.starts), &mut snapshot);
         snapshot
     }
 
-    /// The highest mark of each recent backup.
-    pub fn marks(&self) -> &[Mark] {
-        &self.marks
+    /// The recent starts of the logical clock, oldest first. Each is the parent of the next.
+    pub fn starts(&self) -> &[TimelineStart] {
+        &self.starts
     }
 
-    /// Applies a committed mark. It never lowers one, since orders may come late or from two agents.
-    pub fn raise(&mut self, mark: Mark) {
-        let earlier = self.marks.extract_if(.., |it| it.series == mark.series);
-        let number = earlier.map(|it| it.number).fold(mark.number, u64::max);
-        self.marks.push(Mark { number, ..mark });
-        self.marks.drain(..self.marks.len().saturating_sub(MARKS_KEPT));
+    /// Applies a committed start of the logical clock.
+    pub fn begin_timeline(&mut self, id: TimelineId, floor: Stamp) {
+        let parent = self.starts.last().map_or(TimelineId::NONE, |last| last.id);
+        self.starts.push(TimelineStart { id, parent, floor });
+        self.starts.drain(..self.starts.len().saturating_sub(STARTS_KEPT));
     }
 
     /// The recent publishes and other commands, oldest first.

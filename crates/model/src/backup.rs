@@ -2,23 +2,25 @@
 //!
 //! The agent pulls. A node keeps no queue for it and never waits for it, so a slow store cannot delay a call.
 
-use crate::{HistoryId, NodeId, Position, ReplicaId, ShardId, Stamp, Timestamp};
+use crate::{HistoryId, NodeId, Position, ReplicaId, ShardId, Stamp, TimelineId, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// One request. Each may be sent again safely.
+/// One request. Each may be sent again safely. A node has nothing to give to a read of another timeline than its own.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum BackupOrder {
     /// Asks how far each replica has committed, and may tell the node how the backup stands. Answered with `Survey`.
     Survey(Option<BackupStatus>),
     /// Asks a replica of the directory for the commands that were recorded after this version of the map. Answered with
     /// `Response::Commands`.
-    ReadCommands(u64),
+    ReadCommands(TimelineId, u64),
     /// Asks for the committed batches that follow each tip. Answered with `Logs`, which may leave out the last shards.
-    ReadLogs(Vec<(ShardId, Tip)>),
+    ReadLogs(TimelineId, Vec<(ShardId, Tip)>),
     /// Asks for one piece of a shard's whole state. Answered with `Snapshot`.
     ReadSnapshot {
+        /// The timeline that is being backed up.
+        timeline: TimelineId,
         /// The shard to copy.
         shard: ShardId,
         /// The state must be at this position or a later one.
@@ -36,10 +38,6 @@ pub enum BackupOrder {
     Claim(HistoryId),
     /// The same as `Order::Found`, but it fails unless this restore still has the node, and has staged its replicas.
     Found(Box<crate::map::Map>),
-    /// Asks whether the logs pass through these tips. Answered with `Compared`.
-    Compare(Vec<(ShardId, Tip)>),
-    /// Asks the directory's writer to record a mark, which a later survey shows if it has. Answered with `Response::Pending`.
-    Mark(Mark),
 }
 
 /// The answer to a [`BackupOrder`].
@@ -55,40 +53,17 @@ pub enum BackupResponse {
     Staged(u64),
     /// The node has all the bytes of the replica, and is storing them. Ask again soon.
     Storing,
-    /// How the node's logs stand to the tips.
-    Compared(Box<Comparison>),
 }
 
-/// How one node's logs stand to the tips of a backup.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Comparison {
-    /// How far its replicas have committed.
-    pub survey: Survey,
-    /// The shards that have committed another transaction at their tip's position, and have not yet trimmed it.
-    pub differing: Vec<ShardId>,
-    /// The shards whose logs are known to pass through their tips.
-    pub matching: Vec<ShardId>,
-}
-
-/// A count that a backup's agent raises in the directory, and then stores in the backup. A copy of the world that was made
-/// before then has a lower one, however far its logs have been trimmed.
+/// One start of the logical clock. The directory records it before the clock runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
-    /// Random, so that the backups of one world do not share a count.
-    pub series: u32,
-    /// It rises by one with each moment.
-    pub number: u64,
-}
-
-/// A replica of the directory in a [`Survey`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct DirectorySurvey {
-    /// Its Raft term.
-    pub term: u64,
-    /// As in [`ReplicaSurvey::quorums`].
-    pub quorums: Vec<Vec<NodeId>>,
-    /// The highest mark of each series that it knows to be committed.
-    pub marks: Vec<Mark>,
+pub struct TimelineStart {
+    /// The timeline that began.
+    pub id: TimelineId,
+    /// The one before it, or [`TimelineId::NONE`].
+    pub parent: TimelineId,
+    /// Every transaction in the world's logs at that time had a lower logical timestamp.
+    pub floor: Stamp,
 }
 
 /// Where a copy of a shard's log ends.
@@ -123,8 +98,10 @@ pub struct Survey {
     pub last_command: u64,
     /// Its replicas of shards, except those that have restarted and do not yet know their group's term.
     pub replicas: Vec<ReplicaSurvey>,
-    /// Its replica of the directory, with the same exception.
-    pub directory: Option<Box<DirectorySurvey>>,
+    /// The timeline of its logical clock, if that runs.
+    pub timeline: Option<TimelineId>,
+    /// The start of that timeline and of those before it, oldest first, if its replica of the directory has them.
+    pub starts: Vec<TimelineStart>,
 }
 
 /// One replica in a [`Survey`].
@@ -156,8 +133,10 @@ pub enum LogPage {
     },
     /// The node has no replica of the shard, or that replica has committed nothing beyond the tip.
     Nothing,
-    /// The replica has trimmed what follows the tip, or its log does not pass through the tip.
+    /// The replica has trimmed what follows the tip.
     Lost,
+    /// The replica has committed another transaction at the tip's position.
+    Differs,
 }
 
 /// The answer to a request for a piece of a snapshot.

@@ -4,10 +4,9 @@
 
 use crate::members::Members;
 use bytes::Bytes;
-use zonedb_model::backup::Mark;
 use zonedb_model::codec::{self, Malformed, put_varint, take_bytes, take_varint};
 use zonedb_model::log::Batch;
-use zonedb_model::{Position, Stamp};
+use zonedb_model::{Position, Stamp, TimelineId};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Payload<'a> {
@@ -19,8 +18,10 @@ pub enum Payload<'a> {
     Founding(&'a [u8]),
     /// A command for the directory.
     Command(&'a [u8]),
-    /// A backup's mark, for the directory.
-    Mark(Mark),
+    /// For the directory: the logical clock is about to start, above this stamp.
+    Timeline(TimelineId, Stamp),
+    /// A backup's mark, which only logs of format 4 have. It does nothing.
+    Retired,
 }
 
 /// A [`Batch`], read where it lies.
@@ -55,7 +56,8 @@ const MEMBERS: u64 = 1;
 const BATCH: u64 = 2;
 const FOUNDING: u64 = 3;
 const COMMAND: u64 = 4;
-const MARK: u64 = 5;
+const RETIRED: u64 = 5;
+const TIMELINE: u64 = 6;
 
 pub fn encode(term: u64, payload: &Payload) -> Bytes {
     match payload {
@@ -67,7 +69,8 @@ pub fn encode(term: u64, payload: &Payload) -> Bytes {
         ),
         Payload::Founding(state) => pack(&[term, FOUNDING], &[state]),
         Payload::Command(command) => pack(&[term, COMMAND], &[command]),
-        Payload::Mark(mark) => pack(&[term, MARK], &[&codec::encode(mark)]),
+        Payload::Timeline(id, floor) => pack(&[term, TIMELINE, id.0, floor.0], &[]),
+        Payload::Retired => pack(&[term, RETIRED], &[]),
     }
 }
 
@@ -89,7 +92,8 @@ pub fn decode(mut rest: &[u8]) -> Result<(u64, Payload<'_>), Malformed> {
         BATCH => Payload::Batch(decode_batch(rest)?),
         FOUNDING => Payload::Founding(rest),
         COMMAND => Payload::Command(rest),
-        MARK => Payload::Mark(codec::decode(rest)?),
+        TIMELINE => codec::decode(rest).map(|(id, floor)| Payload::Timeline(id, floor))?,
+        RETIRED => Payload::Retired,
         _ => return Err(Malformed),
     };
     if term == 0 { Err(Malformed) } else { Ok((term, payload)) }

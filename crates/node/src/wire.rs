@@ -232,11 +232,11 @@ pub enum ClockNote {
         nonce: u64,
         reading: Reading,
     },
-    /// The sender has lacked the clock throughout this `life`. Every stamp in its logs is below `floor`.
+    /// The sender has lacked the clock throughout this `life`. No stamp in its logs is above `logged`.
     Lacking {
         nonce: u64,
         life: u64,
-        floor: Stamp,
+        logged: Stamp,
     },
 }
 

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use zonedb_model::backup::{BackupOrder, BackupResponse, BackupStatus, Comparison, Tip};
+use zonedb_model::backup::{BackupOrder, BackupResponse, BackupStatus, Survey};
 use zonedb_model::command::Command;
 use zonedb_model::fencing::Branch;
 use zonedb_model::map::{Group, Holds, Map, Member};
 use zonedb_model::operator::{DirectoryOrder, Order, Response};
 use zonedb_model::schema::Game;
-use zonedb_model::{FastSet, NodeId, Peer, ShardId};
+use zonedb_model::{FastSet, NodeId, Peer};
 
 /// An order that gets no answer for this long is sent again, perhaps to another node.
 pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
@@ -57,26 +57,15 @@ impl Operator {
         Err(Error::Unreachable(self.config.seeds.join(", ")))
     }
 
-    /// How the logs of each node that answers within `limit` stand to the tips of a backup.
-    pub async fn compare_logs(
-        &self,
-        tips: &[(ShardId, Tip)],
-        limit: Duration,
-    ) -> Result<BTreeMap<NodeId, Comparison>> {
-        let (map, order) = (self.map().await?, Order::Backup(BackupOrder::Compare(tips.to_vec())));
+    /// The survey of each node that answers within `limit`. It may also tell them how a backup stands, for `zonedb status`.
+    pub async fn survey(&self, status: Option<BackupStatus>, limit: Duration) -> Result<Vec<Survey>> {
+        let (map, order) = (self.map().await?, Order::Backup(BackupOrder::Survey(status)));
         let answers = self.order_each(map.nodes.keys().map(|node| (*node, order.clone())), limit).await;
-        let compared = |(node, answer)| match answer {
-            Some(Response::Backup(BackupResponse::Compared(it))) => Some((node, *it)),
+        let survey = |(_, answer)| match answer {
+            Some(Response::Backup(BackupResponse::Survey(survey))) => Some(survey),
             _ => None,
         };
-        Ok(answers.into_iter().filter_map(compared).collect())
-    }
-
-    /// Tells the nodes that answer within `limit` how a backup stands, for `zonedb status` and their metrics.
-    pub async fn report_backup(&self, status: BackupStatus, limit: Duration) -> Result<()> {
-        let (map, order) = (self.map().await?, Order::Backup(BackupOrder::Survey(Some(status))));
-        self.order_each(map.nodes.keys().map(|node| (*node, order.clone())), limit).await;
-        Ok(())
+        Ok(answers.into_iter().filter_map(survey).collect())
     }
 
     /// Gives the first seed the cluster's first map. It fails if that seed is of another cluster already.

@@ -4,16 +4,16 @@
 
 use crate::agenda::{Event, Host};
 use crate::dice::millis;
-use crate::network::{node_id, node_index};
+use crate::network::node_index;
 use crate::sim::{EPOCH, NEVER, Sim, trace};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_backup::{
-    Agent, Backup, Effect, Error, Inspection, LogEnds, MemoryStore, Origin, Settings, Upload,
+    Agent, Backup, Effect, Ending, Error, Inspection, Location, MemoryStore, Resumption, Settings, Upload,
 };
 use zonedb_model::backup::BackupOrder;
 use zonedb_model::operator::Order;
-use zonedb_model::{Message, Moment, Peer, Timestamp};
+use zonedb_model::{Message, Moment, Peer, TimelineId, Timestamp};
 
 pub const AGENT: Peer = Peer::Operator(3);
 /// The chance of each of the agent's own faults in each round of a storm.
@@ -41,6 +41,16 @@ pub struct SimBackup {
 }
 
 impl SimBackup {
+    /// No fault here loses an object or copies a world, so no loss may be found, and the history must not fork.
+    fn tidy(&mut self, timeline: TimelineId) -> Result<(), Error> {
+        let mut own = Backup::open(&self.store, timeline)?;
+        own.prune(self.keep)?;
+        assert_eq!(own.find_loss(&mut self.inspection)?, None);
+        let mut location = Location::open(&self.store, None)?;
+        assert_eq!(location.find_earlier_losses(&mut self.inspection)?, []);
+        location.expire_earlier(self.keep)
+    }
+
     /// When the first of the two surveys of this moment began. A moment's time is rounded up to the millisecond.
     pub fn beginning_of(&self, time: Timestamp) -> Timestamp {
         self.surveys[self.surveys.partition_point(|began| *began + millis(1) <= time).saturating_sub(2)]
@@ -65,10 +75,10 @@ impl Sim {
             self.start_agent();
         }
         if self.dice.chance(0.05)
-            && let Ok(mut stored) = Backup::open(&self.backup.store)
+            && let Some(timeline) = self.backup.agent.as_ref().map(|agent| agent.timeline())
+            && let Err(why) = self.backup.tidy(timeline)
         {
-            stored.prune(self.backup.keep).expect("the store in memory does not fail");
-            assert_eq!(stored.find_loss(&mut self.backup.inspection), Ok(None), "the store loses nothing");
+            self.fail(format!("{why} (B1)"));
         }
     }
 
@@ -92,9 +102,9 @@ impl Sim {
 
     fn start_agent(&mut self) {
         let Some(map) = self.newest_map().cloned() else { return };
-        let resumption =
-            Backup::resume(&self.backup.store, &map.world).expect("the backup is of this cluster");
-        self.check_logs_continue(&resumption.ends);
+        let surveys = Vec::from_iter(self.nodes.iter().filter_map(|node| Some(node.core.as_ref()?.survey())));
+        let found = Resumption::find(&self.backup.store, &map, &surveys, &mut self.backup.inspection);
+        let Some(resumption) = found.expect("the backup is of this world") else { return };
         let (usual, dice) = (Settings::default(), &mut self.dice);
         let settings = Settings {
             location: Some("the store".into()),
@@ -108,20 +118,6 @@ impl Sim {
         self.backup.agent =
             Some(Box::new(Agent::new(settings, map, resumption, self.now, dice.bits() as u32)));
         self.poll_agent();
-    }
-
-    /// No fault here loses a committed transaction, so an agent must never be refused for that.
-    fn check_logs_continue(&self, ends: &LogEnds) {
-        let origin = Origin { tokens: [0].into(), nodes: [String::new()].into(), branch: Default::default() };
-        Backup::open(&self.backup.store)
-            .and_then(|it| it.claim(&origin, &mut None))
-            .expect("it is the same origin");
-        let running =
-            self.nodes.iter().enumerate().filter_map(|(index, it)| Some((index, it.core.as_ref()?)));
-        let answers = running.map(|(index, core)| (node_id(index), core.compare_logs(&ends.tips)));
-        let answers = answers.collect();
-        ends.judge_mark(&answers).expect("the directory has the backup's mark");
-        ends.judge(answers).expect("the world has all that was backed up");
     }
 
     fn is_cut_off_from(&self, node: Peer) -> bool {
@@ -178,6 +174,12 @@ impl Sim {
         let wall = Timestamp(EPOCH.0 + self.now.0);
         let next = agent.poll(self.now, wall);
         let effects = Vec::from_iter(agent.effects());
+        match agent.ending().cloned() {
+            Some(Ending::NewTimeline) => return self.backup.agent = None,
+            // No fault here loses a committed transaction.
+            Some(Ending::Diverged(why)) => return self.fail(format!("{why} (B1)")),
+            None => {}
+        }
         self.backup.surveys.extend(effects.iter().any(is_survey).then_some(wall));
         for effect in effects {
             match effect {

@@ -16,7 +16,7 @@ use crate::sim::{EPOCH, Sim, trace};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_backup::{Backup, Restored, Target, Verified};
+use zonedb_backup::{Location, Restored, Target, Verified};
 use zonedb_checker::ShardLog;
 use zonedb_model::backup::{BackupOrder, BackupResponse, Piece, StagedPiece};
 use zonedb_model::log::{Cause, Receipt};
@@ -44,7 +44,7 @@ impl Sim {
     /// Verifies the backup, checks the cuts of some moments, and returns a run that continues from some of those.
     pub fn restore_backup(&mut self, logs: &[ShardLog]) -> Result<Vec<Sim>, String> {
         let store = std::mem::take(&mut self.backup.store);
-        let backup = Backup::open(&store).map_err(|why| why.to_string())?;
+        let backup = Location::open(&store, None).map_err(|why| why.to_string())?;
         let Verified { moments, warnings, .. } =
             backup.verify().map_err(|why| format!("the backup is unsound (B1): {why}"))?;
         let mut runs = Vec::new();

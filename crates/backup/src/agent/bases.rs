@@ -146,7 +146,13 @@ impl Agent {
             let resume = transfer.id.map(|id| (id, transfer.image.len() as u64));
             transfer.ticket = Some(self.order(
                 transfer.node,
-                BackupOrder::ReadSnapshot { shard, at_least, resume, limit: self.piece_bytes },
+                BackupOrder::ReadSnapshot {
+                    timeline: self.timeline,
+                    shard,
+                    at_least,
+                    resume,
+                    limit: self.piece_bytes,
+                },
             ));
             (transfer.asked, transfer.due) = (now, now + ANSWER_WITHIN);
         }

@@ -71,7 +71,7 @@ impl Agent {
         }
         for (node, tips) in wanted {
             let shards = tips.iter().map(|(shard, _)| *shard).collect();
-            let ticket = self.order(node, BackupOrder::ReadLogs(tips));
+            let ticket = self.order(node, BackupOrder::ReadLogs(self.timeline, tips));
             self.log_reads.insert(node, LogRead { ticket, deadline: now + ANSWER_WITHIN, shards });
         }
         is_behind
@@ -89,8 +89,7 @@ impl Agent {
                 LogPage::Batches { batches, tip } => {
                     let reached = source.snapshot.take_if(|it| it.position <= tip.position);
                     if reached.is_some_and(|it| it != tip && !passes_through(&batches, it)) {
-                        return self
-                            .start_over(format!("shard {shard} has lost transactions of its snapshot"));
+                        return self.diverge(format!("shard {shard} has lost transactions of its snapshot"));
                     }
                     source.lost_at.clear();
                     if tip.position >= source.committed.position {
@@ -102,6 +101,10 @@ impl Agent {
                     self.logs.push((shard, batches));
                 }
                 LogPage::Nothing => source.miss(self.now),
+                LogPage::Differs => {
+                    return self
+                        .diverge(format!("shard {shard} has another transaction where its stored log ends"));
+                }
                 LogPage::Lost => {
                     source.miss(self.now);
                     if !source.lost_at.contains(&node) {

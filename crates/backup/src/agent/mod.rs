@@ -5,8 +5,7 @@
 
 mod bases;
 mod logs;
-mod marks;
-pub(crate) mod survey;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -14,11 +13,10 @@ mod upload;
 pub use upload::Upload;
 
 use crate::format::{Base, Catalog, GameRef, Landmark, Limit, Point, Segment};
-use crate::{Loss, Resumption};
+use crate::{Error, Loss, Resumption};
 use bases::NewBase;
 use bytes::Bytes;
 use logs::{LogRead, Source};
-use marks::Marks;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -29,7 +27,7 @@ use zonedb_model::backup::{BackupOrder, BackupResponse, BackupStatus, Gap, Tip};
 use zonedb_model::command::Command;
 use zonedb_model::map::{Map, MapUpdate};
 use zonedb_model::operator::{Order, Response};
-use zonedb_model::{Message, Moment, NodeId, Peer, ShardId, Timestamp, codec, rare};
+use zonedb_model::{Message, Moment, NodeId, Peer, ShardId, TimelineId, Timestamp, codec, rare};
 
 /// A request that has had no answer for this long is made again, to another node if there is one.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
@@ -63,7 +61,8 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub(crate) fn gap_min(&self) -> Duration {
+    /// Two restore points that are further apart than this have a gap between them.
+    pub fn gap_min(&self) -> Duration {
         GAP_MIN.max(3 * self.interval)
     }
 }
@@ -89,6 +88,15 @@ pub enum Effect {
     Upload(Upload),
 }
 
+/// Why an agent has finished.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Ending {
+    /// All the nodes have restarted, or others have taken their place. A new agent should take up their timeline.
+    NewTimeline,
+    /// The world has lost transactions that the agent had found. No agent starts on this timeline again.
+    Diverged(Error),
+}
+
 /// What a moment's surveys have found. It becomes a restore point once it has no doubts, and the next one's logs are copied.
 pub struct Confirmed {
     time: Timestamp,
@@ -106,16 +114,17 @@ pub struct Confirmed {
 /// What an agent passes on to the next one in its process.
 #[derive(Clone, Copy, Default)]
 pub struct Legacy {
+    timeline: TimelineId,
     oldest: Option<Timestamp>,
     gap_count: u64,
 }
 
-/// Copies one cluster to one store, continuously.
+/// Copies one timeline of a cluster to one store, continuously.
 pub struct Agent {
     settings: Settings,
     map: Map,
-    /// The cluster may have gone back to an earlier map, so the next whole one replaces this one.
-    doubts_map: bool,
+    timeline: TimelineId,
+    ending: Option<Ending>,
     now: Moment,
     wall: Timestamp,
     started: Moment,
@@ -141,7 +150,6 @@ pub struct Agent {
     games: BTreeMap<u64, (GameRef, bool)>,
     /// The version of the map that recorded the last command which has been read.
     last_command: u64,
-    marks: Marks,
 
     /// The number, the logs and the catalog of the segment that is being filled.
     next_segment: u64,
@@ -156,6 +164,8 @@ pub struct Agent {
     stored: Catalog,
     /// The newest moment in the store that can be restored.
     restorable: Option<Timestamp>,
+    /// The last point of an earlier timeline.
+    predecessor: Option<Landmark>,
     /// The points after this time have gone from the store, so the next point ends a gap that began then.
     lost_since: Option<Timestamp>,
     store_trouble: Option<String>,
@@ -170,13 +180,14 @@ pub struct Agent {
 impl Agent {
     /// `resumption` must be for the world of `map`. `random` must differ from start to start.
     pub fn new(settings: Settings, map: Map, resumption: Resumption, now: Moment, random: u32) -> Self {
-        let Resumption { next_segment, catalog, restorable, ends } = resumption;
+        let Resumption { timeline, next_segment, catalog, restorable, predecessor } = resumption;
         let lost = catalog.newest.filter(|newest| restorable != Some(newest.time));
         let lost_since = lost.and_then(|_| restorable.or(oldest_kept(&catalog, settings.keep)));
         let mut agent = Self {
             settings,
             map,
-            doubts_map: false,
+            timeline,
+            ending: None,
             now,
             wall: Timestamp::default(),
             started: now,
@@ -194,12 +205,12 @@ impl Agent {
             answered: BTreeMap::new(),
             games: BTreeMap::new(),
             last_command: 0,
-            marks: Marks::new(ends.mark, random),
             next_segment,
             logs: Vec::new(),
             log_bytes: 0,
             stored: catalog.clone(),
             restorable,
+            predecessor,
             lost_since,
             catalog,
             segments: VecDeque::new(),
@@ -223,12 +234,14 @@ impl Agent {
 
     /// How the backup stood when this agent last stored a segment, for [`Agent::succeed`].
     pub fn legacy(&self) -> Legacy {
-        Legacy { oldest: oldest_kept(&self.stored, self.settings.keep), gap_count: self.stored.gap_count }
+        let oldest = oldest_kept(&self.stored, self.settings.keep);
+        Legacy { timeline: self.timeline, oldest, gap_count: self.stored.gap_count }
     }
 
     /// Tells a new agent what the one before it had stored. A store that has been emptied no longer says what it has lost.
     pub fn succeed(&mut self, earlier: Legacy) {
-        if let (None, Some(oldest)) = (self.catalog.newest, earlier.oldest) {
+        let is_missed = earlier.timeline == self.timeline || self.predecessor.is_none();
+        if let (None, Some(oldest), true) = (self.catalog.newest, earlier.oldest, is_missed) {
             self.lost_since = Some(oldest);
             (self.catalog.gap_count, self.stored.gap_count) = (earlier.gap_count, earlier.gap_count);
         }
@@ -266,10 +279,20 @@ impl Agent {
         &self.map
     }
 
+    /// The timeline that it copies.
+    pub fn timeline(&self) -> TimelineId {
+        self.timeline
+    }
+
+    /// Says why it has finished, once all that it had for the store is there.
+    pub fn ending(&self) -> Option<&Ending> {
+        self.ending.as_ref().filter(|_| self.unstored_bytes == 0 && self.effects.is_empty())
+    }
+
     /// Takes a message from a node.
     pub fn on_message(&mut self, now: Moment, from: Peer, message: Message) {
         self.now = now;
-        let Peer::Node(node) = from else { return };
+        let (Peer::Node(node), None) = (from, &self.ending) else { return };
         if let Message::Response { ticket, .. } = message {
             self.answered.insert(node, ticket);
         }
@@ -278,16 +301,13 @@ impl Agent {
             Message::Response { response: Response::Commands(commands), .. } => self.on_commands(commands),
             Message::Response { ticket, response: Response::Backup(response) } => match response {
                 BackupResponse::Survey(answer) => {
-                    // A survey may have ended before the directory's writer answers.
-                    self.marks.on_survey(node, &answer);
                     if let Some(survey) = self.survey.as_mut().filter(|survey| survey.ticket == ticket) {
-                        survey.answers.insert(node, answer);
-                        survey.has_news = true;
+                        survey.take(node, answer, self.timeline);
                     }
                 }
                 BackupResponse::Logs(pages) => self.on_logs(node, ticket, pages),
                 BackupResponse::Snapshot(page) => self.on_snapshot(ticket, page),
-                BackupResponse::Staged(_) | BackupResponse::Storing | BackupResponse::Compared(_) => {}
+                BackupResponse::Staged(_) | BackupResponse::Storing => {}
             },
             _ => {}
         }
@@ -307,7 +327,7 @@ impl Agent {
         self.unstored_bytes -= upload.object.bytes();
         self.store_trouble = None;
         match upload.object {
-            Object::Commands(_) => {}
+            Object::Commands(_) | Object::Diverged(_) => {}
             Object::Snapshot(base, ..) => self.on_snapshot_stored(base.id),
             Object::Game(name, _) => _ = self.games.entry(name.version).and_modify(|it| it.1 |= it.0 == name),
             Object::Segment(_, segment) => {
@@ -342,14 +362,9 @@ impl Agent {
     pub fn poll(&mut self, now: Moment, wall: Timestamp) -> Moment {
         (self.now, self.wall) = (now, wall);
         self.complete_base();
-        let was_surveying = self.survey.is_some();
         self.conclude_survey();
-        // A world that has this mark has all that the moment's surveys have found.
-        if was_surveying
-            && self.survey.is_none()
-            && let Some((node, mark)) = self.marks.next()
-        {
-            self.order(node, BackupOrder::Mark(mark));
+        if self.ending.is_some() {
+            return now + ANSWER_WITHIN;
         }
         self.seal_points();
         let is_survey_due = self.survey.is_none() && now >= self.next_survey;
@@ -430,7 +445,8 @@ impl Agent {
     }
 
     fn hand_to_driver(&mut self, object: Object) {
-        self.effects.push(Effect::Upload(Upload { cluster: self.catalog.world.history, object }));
+        let (cluster, timeline) = (self.catalog.world.history, self.timeline);
+        self.effects.push(Effect::Upload(Upload { cluster, timeline, object }));
     }
 
     /// A shard that is added to the world begins empty, so it needs no snapshot before the next base.
@@ -443,11 +459,11 @@ impl Agent {
     fn on_map(&mut self, update: MapUpdate) {
         match update {
             MapUpdate::Whole(map) if map.world.history == self.map.world.history => {
-                if std::mem::take(&mut self.doubts_map) || map.version > self.map.version {
+                if map.version > self.map.version {
                     self.map = *map;
                 }
             }
-            MapUpdate::Deltas(deltas) if !self.doubts_map => {
+            MapUpdate::Deltas(deltas) => {
                 for delta in deltas {
                     self.map.apply(&delta);
                     self.store_game();
@@ -492,6 +508,7 @@ impl Agent {
             known: self.catalog.tips.iter().zip(&self.sources).map(known).collect(),
             answers: BTreeMap::new(),
             has_news: false,
+            has_met_other_timeline: false,
             first,
         });
     }
@@ -509,20 +526,19 @@ impl Agent {
             return;
         }
         let survey = self.survey.take().expect("it was there just now");
+        if survey.has_met_other_timeline && survey.answers.values().all(|it| it.timeline.is_none()) {
+            rare!("backup: the agent met a new timeline");
+            return self.ending = Some(Ending::NewTimeline);
+        }
         self.unconfirmed = unconfirmed.map(|index| ShardId(index as u16));
         self.catalog.minted = self.catalog.minted.max(survey.greatest(|it| it.minted));
         self.ask_for_map(&survey);
         self.ask_for_commands(&survey);
         self.grow_to(findings.len());
-        if unconfirmed.is_some_and(|shard| survey::has_lost_shard(&survey.answers, shard, &findings)) {
-            self.catalog.tips.pop();
-            self.sources.pop();
-            return self.start_over("the cluster has gone back to before its shared shard".into());
-        }
         let mut shards = findings.iter().zip(&survey.known);
         if let Some(index) = shards.position(|(it, known)| it.is_confirmed && is_undone(&it.committed, known))
         {
-            return self.start_over(format!("shard {index} has lost transactions that it had committed"));
+            return self.diverge(format!("shard {index} has lost transactions that it had committed"));
         }
         let ends: Vec<_> = findings.iter().map(|finding| finding.committed).collect();
         let limits: Vec<_> = findings.iter().map(|finding| finding.limit).collect();
@@ -590,7 +606,7 @@ impl Agent {
             self.doubtful.push_back(Confirmed { time, ended, limits, ..first });
         } else if self.has_room() && !survey.bases.is_empty() {
             // If no node has answered, the moment is kept only if the game turns out to be the one that the agent knows.
-            let heard = survey.answers.values().map(|it| it.game_version).max();
+            let heard = survey.answers.values().filter_map(|it| it.timeline.and(Some(it.game_version))).max();
             let (segment, game_version) = (survey.segment, heard.unwrap_or(self.map.game_version));
             let bases = survey.bases;
             self.begin_survey(Some(Confirmed {
@@ -607,7 +623,7 @@ impl Agent {
     }
 
     fn ask_for_map(&mut self, survey: &OpenSurvey) {
-        let have = if self.doubts_map { 0 } else { self.map.version };
+        let have = self.map.version;
         let newest = survey.answers.iter().max_by_key(|(_, answer)| answer.map_version);
         if let Some((node, _)) = newest.filter(|(_, answer)| answer.map_version > have) {
             self.effects.push(Effect::Send(*node, Message::MapWanted { have }));
@@ -616,7 +632,7 @@ impl Agent {
 
     fn ask_for_commands(&mut self, survey: &OpenSurvey) {
         if let Some((node, _)) = survey.answers.iter().find(|(_, it)| it.last_command > self.last_command) {
-            self.order(*node, BackupOrder::ReadCommands(self.last_command));
+            self.order(*node, BackupOrder::ReadCommands(self.timeline, self.last_command));
         }
     }
 
@@ -658,14 +674,8 @@ impl Agent {
             self.note_point(point);
         }
         let (logs, limits) = (std::mem::take(&mut self.logs), limits.unwrap_or_default());
-        let segment = Segment {
-            catalog: self.catalog.clone(),
-            point,
-            logs,
-            limits,
-            mark: self.marks.committed,
-            ticks_from: self.map.ticks_from,
-        };
+        let segment =
+            Segment { catalog: self.catalog.clone(), point, logs, limits, ticks_from: self.map.ticks_from };
         self.upload(Object::Segment(self.next_segment, Arc::new(segment)));
         (self.next_segment, self.log_bytes) = (self.next_segment + 1, 0);
     }
@@ -675,7 +685,11 @@ impl Agent {
         let (catalog, time) = (&mut self.catalog, point.time);
         let mut covered = catalog.newest.map_or(Duration::ZERO, |last| last.covered);
         let lost_since = self.lost_since.take();
-        let after_gap = catalog.newest.filter(|last| time - last.time > last.reach).map(|last| last.time);
+        let after_gap = catalog
+            .newest
+            .or(self.predecessor)
+            .filter(|last| time - last.time > last.reach)
+            .map(|last| last.time);
         if let Some(from) = lost_since.or(after_gap) {
             rare!("backup: a gap was recorded");
             catalog.gaps.push(Gap { from, to: time });
@@ -705,10 +719,15 @@ impl Agent {
         self.confirmed.clear();
         self.doubtful.clear();
         self.log_reads.clear();
-        self.games.clear();
-        self.last_command = 0;
         self.sources.fill_with(Source::default);
-        (self.log_bytes, self.new_base, self.survey, self.doubts_map) = (0, None, None, true);
+        (self.log_bytes, self.new_base, self.survey) = (0, None, None);
+    }
+
+    /// Later moments would hide the lost transactions, and then make them expire. The note in the store outlasts the
+    /// evidence in the nodes' logs.
+    fn diverge(&mut self, why: String) {
+        (self.ending, self.survey) = (Some(Ending::Diverged(Error::diverged(self.timeline, &why))), None);
+        self.upload(Object::Diverged(why));
     }
 }
 

@@ -12,7 +12,7 @@ use crate::format::{Base, Limit};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::backup::{ReplicaSurvey, Survey, Tip};
-use zonedb_model::{Moment, NodeId, ShardId};
+use zonedb_model::{Moment, NodeId, ShardId, TimelineId};
 
 /// A survey that is waiting for answers.
 pub struct OpenSurvey {
@@ -28,6 +28,7 @@ pub struct OpenSurvey {
     pub answers: BTreeMap<NodeId, Survey>,
     /// An answer has come since the answers were last looked at.
     pub has_news: bool,
+    pub has_met_other_timeline: bool,
     /// What the first survey found, if this is the second.
     pub first: Option<Confirmed>,
 }
@@ -48,6 +49,13 @@ pub struct Finding {
 }
 
 impl OpenSurvey {
+    /// A node that is not in this timeline counts as knowing nothing. It may be of a copy of the world.
+    pub fn take(&mut self, node: NodeId, answer: Survey, timeline: TimelineId) {
+        self.has_met_other_timeline |= answer.timeline.is_some_and(|it| it != timeline);
+        self.answers.insert(node, if answer.timeline == Some(timeline) { answer } else { Survey::default() });
+        self.has_news = true;
+    }
+
     /// The greatest value that any answer has.
     pub fn greatest(&self, field: impl Fn(&Survey) -> u64) -> u64 {
         self.answers.values().map(field).max().unwrap_or(0)
@@ -69,14 +77,8 @@ pub fn findings(answers: &BTreeMap<NodeId, Survey>, shard_count: usize) -> Vec<F
     replicas.into_iter().enumerate().map(|(shard, replicas)| judge(shard, replicas)).collect()
 }
 
-/// Whether `shard`, which is the first that is not confirmed, is the last one and is known to no node.
-pub fn has_lost_shard(answers: &BTreeMap<NodeId, Survey>, shard: usize, findings: &[Finding]) -> bool {
-    let on_maps = answers.values().map(|answer| answer.shard_count).max();
-    shard > 0 && on_maps == Some(shard) && findings.len() == shard + 1 && findings[shard].holders.is_empty()
-}
-
 /// Whether a replica with these quorums is a writer, and a majority of each follows it.
-pub fn has_majorities(quorums: &[Vec<NodeId>], follows: impl Fn(&&NodeId) -> bool) -> bool {
+fn has_majorities(quorums: &[Vec<NodeId>], follows: impl Fn(&&NodeId) -> bool) -> bool {
     let has_majority = |voters: &Vec<NodeId>| voters.iter().filter(&follows).count() * 2 > voters.len();
     !quorums.is_empty() && quorums.iter().all(has_majority)
 }

@@ -1,12 +1,13 @@
 //! The agent against three scripted nodes that hold one shard.
 
 use super::*;
-use crate::{Backup, MemoryStore};
-use zonedb_model::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey};
+use crate::{Inspection, MemoryStore};
+use zonedb_model::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, TimelineStart};
 use zonedb_model::map::{Holds, Member, Placement, World};
 use zonedb_model::{Grid, HistoryId, Position, ReplicaId, Stamp};
 
 const WRITER: NodeId = NodeId(1);
+const TIMELINE: TimelineId = TimelineId(1);
 const PAGE_BYTES: usize = 1000;
 
 struct Rig {
@@ -35,7 +36,6 @@ impl Rig {
         let placement =
             Placement { replicas: Vec::new(), leaving: Vec::new(), newest: ReplicaId(3), writer: WRITER };
         let store = MemoryStore::default();
-        let resumption = Backup::resume(&store, &world).unwrap();
         let map = Map {
             version: 1,
             ticks_from: None,
@@ -48,6 +48,11 @@ impl Rig {
             game_version: 0,
             game: Arc::default(),
         };
+        let (id, parent) = (TIMELINE, TimelineId::NONE);
+        let starts = vec![TimelineStart { id, parent, floor: Stamp(0) }];
+        let surveys = [Survey { timeline: Some(TIMELINE), starts, ..Survey::default() }];
+        let resumption =
+            Resumption::find(&store, &map, &surveys, &mut Inspection::default()).unwrap().unwrap();
         let agent = Agent::new(settings, map, resumption, Moment(0), 0);
         let mut rig = Self {
             agent,
@@ -81,11 +86,12 @@ impl Rig {
                 };
                 BackupResponse::Survey(Survey {
                     map_version: 1,
+                    timeline: Some(TIMELINE),
                     replicas: vec![replica],
                     ..Survey::default()
                 })
             }
-            BackupOrder::ReadLogs(tips) => {
+            BackupOrder::ReadLogs(_, tips) => {
                 let page = match tips[0].1.position.0 {
                     at if at < self.trimmed => LogPage::Lost,
                     at => LogPage::Batches { batches: vec![0; self.page_bytes].into(), tip: tip(at + 1) },

@@ -2,17 +2,19 @@
 
 use crate::format::{self, Base, GameRef, Segment};
 use crate::reader::first_unexpired;
+use crate::store::Folder;
 use crate::{Error, Result, Store};
 use bytes::Bytes;
 use std::sync::Arc;
 use zonedb_model::command::Command;
 use zonedb_model::schema::Game;
-use zonedb_model::{HistoryId, ShardId};
+use zonedb_model::{HistoryId, ShardId, TimelineId};
 
 /// Something to store. Call [`Upload::store`] until it succeeds, and then give this to `Agent::on_uploaded`.
 #[derive(Clone)]
 pub struct Upload {
     pub(super) cluster: HistoryId,
+    pub(super) timeline: TimelineId,
     pub(super) object: Object,
 }
 
@@ -23,6 +25,7 @@ pub enum Object {
     Game(GameRef, Arc<Game>),
     /// Never empty.
     Commands(Arc<[Command]>),
+    Diverged(String),
 }
 
 impl Object {
@@ -36,6 +39,7 @@ impl Object {
             Self::Snapshot(.., image) => image.len(),
             Self::Game(_, game) => game.program.len(),
             Self::Commands(commands) => size_of_val(&commands[..]),
+            Self::Diverged(why) => why.len(),
         }
     }
 }
@@ -48,7 +52,8 @@ impl Upload {
 
     /// Stores the object, and returns its size. It is safe to repeat. After [`Error::Superseded`] the agent must be
     /// dropped.
-    pub fn store(&self, store: &dyn Store) -> Result<usize> {
+    pub fn store(&self, root: &dyn Store) -> Result<usize> {
+        let store = &Folder { root, timeline: self.timeline };
         let put = |name: &str, bytes: Bytes| store.put(name, bytes.clone()).map(|()| bytes.len());
         match &self.object {
             Object::Snapshot(base, shard, image) => {
@@ -56,6 +61,9 @@ impl Upload {
                 put(&name, format::encode(&name, self.cluster, image))
             }
             Object::Game(name, game) => put(&name.name(), format::encode(&name.name(), self.cluster, game)),
+            Object::Diverged(why) => {
+                put(format::DIVERGED, format::encode(format::DIVERGED, self.cluster, why))
+            }
             Object::Commands(commands) => {
                 let [first, last] = [0, commands.len() - 1].map(|index| &commands[index]);
                 let name = format!("{}/{:020}-{:020}", format::COMMANDS, first.time.0, last.time.0);

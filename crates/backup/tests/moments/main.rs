@@ -1,24 +1,23 @@
 //! The agent's status, a verification and a restore agree on which moments can be restored, whatever has happened.
 
-mod marks;
 mod open_bugs;
 mod rig;
+mod timelines;
 mod unreadable;
 
 use bytes::Bytes;
 use rig::{GRID, Rig, SECOND, key_at, keys};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use zonedb_backup::{
-    Backup, Error, Inspection, MemoryStore, Origin, Restored, Standby, Store, Target, Verdict,
+    Backup, Ending, Error, Inspection, Location, MemoryStore, Restored, Store, Target, show_time,
 };
-use zonedb_model::backup::{Comparison, Gap, Tip};
-use zonedb_model::fencing::Branch;
-use zonedb_model::{Key, NodeId, Position, ShardId, Stamp, Timestamp};
+use zonedb_model::backup::Gap;
+use zonedb_model::{Key, ShardId, TimelineId, Timestamp};
 use zonedb_shard::Shard;
 
 /// Restores every moment that a verification lists. The newest is recent, and is the one that the status names.
 fn check(rig: &Rig) -> Restored {
-    let moments = rig.backup().verify().unwrap().moments;
+    let moments = rig.verify().unwrap().moments;
     for time in &moments {
         assert_eq!(rig.restore(Target::At(*time)).unwrap().time, *time);
     }
@@ -114,7 +113,7 @@ fn no_moment_lacks_a_message_that_was_sent_and_acknowledged_under_a_used_number(
     rig.plant(later, 0);
     rig.run(4);
     assert!(keys(&check(&rig)).contains(&later));
-    for time in rig.backup().verify().unwrap().moments {
+    for time in rig.verify().unwrap().moments {
         let keys = keys(&rig.restore(Target::At(time)).unwrap());
         assert!(!keys.contains(&later) || keys.len() == 5, "the second message is lost: {keys:?}");
     }
@@ -168,7 +167,7 @@ fn moments_whose_segments_the_store_has_lost_become_a_gap() {
 fn the_loss_of_every_moment_becomes_a_gap() {
     for lost in ["bases", ""] {
         let mut rig = Rig::new();
-        let (oldest, legacy) = (rig.backup().verify().unwrap().moments[0], rig.agent.legacy());
+        let (oldest, legacy) = (rig.verify().unwrap().moments[0], rig.agent.legacy());
         rig.lose(lost);
         rig.restart(0);
         rig.agent.succeed(legacy);
@@ -189,7 +188,7 @@ fn the_gap_of_a_total_loss_begins_at_the_oldest_moment_although_there_were_earli
         rig.take_over(1);
         rig.run(4);
         assert_eq!(rig.agent.status().gap_count, 1);
-        let (oldest, legacy) = (rig.backup().verify().unwrap().moments[0], rig.agent.legacy());
+        let (oldest, legacy) = (rig.verify().unwrap().moments[0], rig.agent.legacy());
         rig.lose(lost);
         rig.restart(0);
         rig.agent.succeed(legacy);
@@ -220,7 +219,7 @@ fn gaps_after_looking(rig: &mut Rig) -> Vec<Gap> {
 #[test]
 fn a_loss_is_noticed_although_new_snapshots_have_been_stored_since() {
     let mut rig = Rig::new();
-    let oldest = rig.backup().verify().unwrap().moments[0];
+    let oldest = rig.verify().unwrap().moments[0];
     rig.lose("bases");
     rig.run(12);
     assert_eq!(Vec::from_iter(gaps_after_looking(&mut rig).iter().map(|gap| gap.from)), [oldest]);
@@ -238,7 +237,7 @@ fn the_gaps_for_lost_objects_hold_just_the_moments_that_cannot_be_restored_and_a
     let losses = segments[..20].chunks(1).chain(bases[..4].chunks(1)).chain(bases[..4].windows(2));
     for lost in losses.chain([&segments[..12], &segments[6..18], &[]]) {
         let mut rig = aged();
-        let moments = rig.backup().verify().unwrap().moments;
+        let moments = rig.verify().unwrap().moments;
         lost.iter().for_each(|name| rig.lose(name));
         let gaps = gaps_after_looking(&mut rig);
         assert!(gaps.len() <= 1, "{lost:?}: {gaps:?}");
@@ -254,7 +253,7 @@ fn the_gaps_for_lost_objects_hold_just_the_moments_that_cannot_be_restored_and_a
 
 /// Loses these objects. Then one gap must be counted, which holds just those of `moments` that can no longer be restored.
 fn check_loss_is_reported(rig: &mut Rig, lost: &[String]) {
-    let (moments, count) = (rig.backup().verify().unwrap().moments, rig.agent.status().gap_count);
+    let (moments, count) = (rig.verify().unwrap().moments, rig.agent.status().gap_count);
     lost.iter().for_each(|name| rig.lose(name));
     look_for_losses(rig);
     let status = rig.agent.status();
@@ -275,7 +274,8 @@ fn the_loss_of_what_was_stored_before_the_agent_started_over_widens_the_gap_of_t
         rig.plant(key_at(0, 0), 0);
         rig.run(10);
         let earlier = rig.names("log/000000000");
-        rig.go_back(0, 0);
+        rig.plant(key_at(0, 1), 0);
+        rig.trimmed = rig.shards[0].0.position();
         rig.restart(20);
         for n in 0..12 {
             if !is_idle {
@@ -306,17 +306,17 @@ fn every_time_in_a_gap_is_refused_and_its_ends_are_not() {
     let mut rig = Rig::new();
     rig.restart(16);
     rig.run(4);
-    let Gap { from, to } = rig.backup().verify().unwrap().gaps[0];
+    let Gap { from, to } = rig.verify().unwrap().gaps[0];
     for time in [from + SECOND / 1000, from + 9 * SECOND, from + 12 * SECOND, before(to, SECOND / 1000)] {
         let why = refusal(&rig, Target::At(time));
-        assert!(why.contains("in a gap") && why.contains(&zonedb_backup::show_time(from)), "{why}");
+        assert!(why.contains("in a gap") && why.contains(&show_time(from)), "{why}");
     }
     check(&rig);
 }
 
 /// Bug backup-1842.
 #[test]
-fn an_agent_that_finds_no_origin_does_not_ask_for_each_missing_segment() {
+fn an_agent_that_starts_does_not_ask_for_each_missing_segment() {
     let mut rig = Rig::new();
     rig.settings.snapshot_every = 1000 * SECOND;
     rig.restart(0);
@@ -324,9 +324,8 @@ fn an_agent_that_finds_no_origin_does_not_ask_for_each_missing_segment() {
     rig.store
         .objects()
         .retain(|name, _| !name.starts_with("log") || name.as_str() < "log/000000000/000000000100");
-    assert!(!rig.store.objects().contains_key("origin"));
     let store = Counting(&rig.store, AtomicUsize::new(0));
-    Backup::resume(&store, &rig.map.world).unwrap();
+    rig.resumption(&store, &mut Inspection::default()).unwrap();
     assert!(store.1.load(Relaxed) < 100, "{:?}", store.1);
 }
 
@@ -367,7 +366,13 @@ fn a_look_for_losses_does_not_ask_for_each_of_a_long_run_of_missing_segments() {
     let lost = "log/000000000/000000000500".to_owned().."log/000000002/000000002500".to_owned();
     rig.store.objects().retain(|name, _| !lost.contains(name));
     let store = Counting(&rig.store, AtomicUsize::new(0));
-    assert!(Backup::open(&store).unwrap().find_loss(&mut Inspection::default()).unwrap().is_some());
+    assert!(
+        Backup::open(&store, TimelineId::NONE)
+            .unwrap()
+            .find_loss(&mut Inspection::default())
+            .unwrap()
+            .is_some()
+    );
     assert!(store.1.load(Relaxed) < 300, "{:?}", store.1);
 }
 
@@ -435,7 +440,7 @@ fn a_restore_does_not_step_over_missing_segments() {
     for target in [Target::BeforeGame(2), Target::At(reached + 5 * SECOND)] {
         let why = refusal(&rig, target);
         assert!(why.contains(&format!("`{}` is missing", lost[0])), "{why}");
-        assert!(why.contains(&zonedb_backup::show_time(reached)), "{why}");
+        assert!(why.contains(&show_time(reached)), "{why}");
     }
     assert_eq!(rig.restore(Target::At(reached)).unwrap().time, reached);
 }
@@ -459,7 +464,7 @@ fn an_idle_shard_that_has_gone_back_and_grown_to_the_same_position_is_noticed() 
     rig.run(12);
     assert_eq!(keys(&check(&rig)), [key_at(0, 1)]);
     let since = before(rig.wall, 11 * SECOND);
-    for time in rig.backup().verify().unwrap().moments.into_iter().filter(|time| *time > since) {
+    for time in rig.verify().unwrap().moments.into_iter().filter(|time| *time > since) {
         assert_eq!(keys(&rig.restore(Target::At(time)).unwrap()), [key_at(0, 1)]);
     }
 }
@@ -473,7 +478,7 @@ fn the_moment_before_a_publish_is_the_last_one_with_the_earlier_game() {
         rig.publish();
         rig.plant(key_at(0, 0), 0);
         rig.run(4);
-        let moments = rig.backup().verify().unwrap().moments;
+        let moments = rig.verify().unwrap().moments;
         let is_earlier = |time: &Timestamp| rig.restore(Target::At(*time)).unwrap().game_version == 1;
         let restored = rig.restore(Target::BeforeGame(2)).unwrap();
         assert_eq!((Some(restored.time), keys(&restored)), (moments.into_iter().rfind(is_earlier), vec![]));
@@ -519,20 +524,11 @@ fn no_moment_has_a_game_that_was_published_after_it() {
     }
     rig.run(4);
     check(&rig);
-    for time in rig.backup().verify().unwrap().moments {
+    for time in rig.verify().unwrap().moments {
         let restored = rig.restore(Target::At(time)).unwrap();
         // Each version was followed by one row.
         assert_eq!(restored.game_version, 1 + keys(&restored).len() as u64);
     }
-}
-
-#[test]
-fn the_backup_goes_on_when_the_cluster_has_gone_back_to_before_its_shared_shard() {
-    let mut rig = Rig::of((0..3).map(|id| Shard::new(ShardId(id), GRID)).collect());
-    rig.shards.pop();
-    rig.map.placements.pop();
-    rig.run(15);
-    assert_eq!(check(&rig).shards.len(), 2);
 }
 
 #[test]
@@ -556,159 +552,9 @@ fn a_gap_is_listed_although_the_interval_has_changed() {
     (rig.settings.interval, rig.settings.snapshot_every) = (8 * SECOND, 3600 * SECOND);
     rig.restart(14);
     rig.run(30);
-    let gaps = rig.backup().verify().unwrap().gaps;
+    let gaps = rig.verify().unwrap().gaps;
     assert_eq!((gaps.len(), &gaps), (1, &rig.agent.status().gaps));
     assert!(refusal(&rig, Target::At(before(gaps[0].to, SECOND))).contains("in a gap"));
-}
-
-#[test]
-fn a_copy_of_the_world_cannot_claim_its_backup_and_the_world_itself_can_through_changes_that_an_agent_follows()
- {
-    let origin = |tokens: &[u32], nodes: &[&str]| Origin {
-        tokens: tokens.iter().copied().collect(),
-        nodes: nodes.iter().map(|node| node.to_string()).collect(),
-        branch: Branch::default(),
-    };
-    let (rig, mut running) = (Rig::new(), None);
-    let claim = |tokens, nodes| rig.backup().claim(&origin(tokens, nodes), &mut None).is_ok();
-    assert!(claim(&[1], &["live"]));
-    assert!(!claim(&[2], &["staging"]));
-    assert!(!claim(&[2], &["live"]), "the copy has the same addresses in a network of its own");
-    assert!(!claim(&[1], &["staging"]), "the copy has kept the admin token");
-    assert!(claim(&[3, 1], &["live"]) && claim(&[3], &["live", "added"]) && claim(&[3], &["added"]));
-    for changed in [origin(&[3], &["added"]), origin(&[4], &["added"]), origin(&[4], &["moved"])] {
-        rig.backup().claim(&changed, &mut running).unwrap();
-    }
-    rig.lose("origin");
-    assert!(claim(&[5], &["elsewhere"]));
-    assert!(rig.backup().claim(&origin(&[4], &["moved"]), &mut running).is_err());
-}
-
-#[test]
-fn a_copy_with_a_secret_of_its_own_cannot_claim_the_backup_whatever_its_token_and_addresses() {
-    let (rig, first) = (Rig::new(), Branch::default());
-    let origin = |branch| Origin { tokens: [1].into(), nodes: ["node".to_owned()].into(), branch };
-    let claim = |branch| rig.backup().claim(&origin(branch), &mut None).is_ok();
-    assert!(claim(first) && claim(first.next(1)));
-    assert!(!claim(first.next(2).of_copy()));
-    rig.lose("origin");
-    assert!(claim(first.next(2).of_copy()) && claim(first.next(2).of_copy()));
-    assert!(!claim(first.next(3).of_copy()), "a staging world has been refreshed");
-}
-
-/// Bug backup-11. The copy is behind the backup, at its end, or beyond it.
-#[test]
-fn a_copy_with_the_same_addresses_and_admin_token_cannot_claim_the_backup() {
-    for (rows, has_trimmed) in [(0, false), (0, true), (1, false), (3, false)] {
-        assert!(
-            open_bugs::backup_withstands_copy(rows, has_trimmed, true),
-            "a copy with {rows} rows has taken the backup"
-        );
-    }
-}
-
-#[test]
-fn a_world_that_has_gone_back_unseen_changes_nothing_in_its_backup_until_the_origin_is_deleted() {
-    let mut rig = Rig::new();
-    rig.start_process().unwrap();
-    rig.plant(key_at(0, 0), 0);
-    rig.run(4);
-    rig.go_back(0, 0);
-    let objects = rig.store.objects().clone();
-    let refusal = rig.start_process().unwrap_err().to_string();
-    assert!(refusal.contains("of shard 0") && refusal.contains("delete the backup's `origin`"), "{refusal}");
-    assert!(*rig.store.objects() == objects);
-    rig.lose("origin");
-    assert_eq!(rig.start_process(), Ok(None));
-    rig.run(4);
-    assert_eq!((keys(&check(&rig)), rig.start_process()), (vec![], Ok(None)));
-}
-
-/// A standby asks after its world's logs, and then compares them with the backup's.
-fn look(rig: &Rig, standby: &mut Standby) -> Verdict {
-    standby.follow(rig.compare(standby.seen()));
-    let ends = rig.backup().log_ends().unwrap();
-    standby.judge(&ends, rig.compare(&ends.tips))
-}
-
-/// Bug backup-1220. The active agent has gone with the data.
-#[test]
-fn a_standby_that_has_seen_its_world_lose_data_may_take_over_and_is_then_wary_again() {
-    let (mut rig, mut standby) = (Rig::new(), Standby::after_running());
-    rig.start_process().unwrap();
-    rig.plant(key_at(0, 0), 0);
-    rig.run(4);
-    assert_eq!(look(&rig, &mut standby), Verdict::Passed);
-    rig.go_back(0, 0);
-    rig.without_writer = Some(ShardId(0));
-    assert_eq!(look(&rig, &mut standby), Verdict::Unknown(ShardId(0)));
-    rig.without_writer = None;
-    assert!(matches!(look(&rig, &mut Standby::default()), Verdict::Refused(_)));
-    assert_eq!([(); 2].map(|()| look(&rig, &mut standby)), [Verdict::Passed, Verdict::Passed]);
-    rig.restart(0);
-    rig.run(4);
-    assert_eq!(look(&rig, &mut standby), Verdict::Passed);
-    rig.plant(key_at(0, 1), 0);
-    rig.run(4);
-    rig.go_back(0, 0);
-    assert!(matches!(look(&rig, &mut standby), Verdict::Refused(_)));
-}
-
-/// What remains of bug backup-1220. The world loses only what it committed after the standby's last look, and the active
-/// agent goes with it. That looks just like a copy whose original has written to the backup.
-#[test]
-#[should_panic(expected = "no agent takes over")]
-fn a_standby_takes_over_after_a_loss_of_data_that_it_has_not_seen() {
-    let (mut rig, mut standby) = (Rig::new(), Standby::after_running());
-    rig.start_process().unwrap();
-    assert_eq!(look(&rig, &mut standby), Verdict::Passed);
-    rig.plant(key_at(0, 0), 0);
-    rig.run(4);
-    rig.go_back(0, 0);
-    assert!((0..10).any(|_| look(&rig, &mut standby) == Verdict::Passed), "no agent takes over");
-}
-
-/// Bug backup-11. The standby's own world never had the stored transaction.
-#[test]
-fn a_standby_stays_refused_although_its_world_overtakes_the_backup_and_trims_its_logs() {
-    let (mut rig, mut standby) = (Rig::new(), Standby::after_running());
-    rig.start_process().unwrap();
-    assert_eq!(look(&rig, &mut standby), Verdict::Passed);
-    rig.plant(key_at(0, 0), 0);
-    rig.run(4);
-    rig.go_back(0, 0);
-    assert!(matches!(look(&rig, &mut standby), Verdict::Refused(_)));
-    (1..4).for_each(|n| rig.plant(key_at(0, n), 0));
-    rig.has_trimmed = true;
-    assert!(matches!(look(&rig, &mut standby), Verdict::Refused(_)));
-    rig.lose("origin");
-    assert_eq!(look(&rig, &mut standby), Verdict::Passed);
-}
-
-#[test]
-fn an_agent_needs_no_writer_to_start_and_waits_if_it_hears_only_from_a_replica_that_is_behind() {
-    let mut rig = Rig::new();
-    rig.start_process().unwrap();
-    rig.plant(key_at(1, 0), 1);
-    rig.run(4);
-    rig.without_writer = Some(ShardId(1));
-    assert_eq!(rig.start_process(), Ok(None));
-    rig.go_back(1, 0);
-    assert_eq!(rig.start_process(), Ok(Some(ShardId(1))));
-}
-
-#[test]
-fn a_world_that_lacks_the_shared_shard_is_refused_only_if_the_backup_has_transactions_of_that() {
-    let mut rig = Rig::of((0..3).map(|id| Shard::new(ShardId(id), GRID)).collect());
-    rig.start_process().unwrap();
-    let mut ends = rig.backup().log_ends().unwrap();
-    rig.shards.pop();
-    let answers = || {
-        [(NodeId(1), Comparison { survey: rig.survey(), differing: Vec::new(), matching: Vec::new() })].into()
-    };
-    assert_eq!(ends.judge(answers()), Ok(None));
-    ends.tips.push((ShardId(2), Tip::new(Position(1), Stamp(1))));
-    assert!(ends.judge(answers()).is_err());
 }
 
 /// Bug backup-2341.
@@ -724,37 +570,11 @@ fn restores_from_two_backups_of_one_world_begin_far_apart_and_within_their_range
     assert!(starts.windows(2).all(|pair| pair[1] - pair[0] > 1_000_000), "two worlds mint the same keys");
 }
 
-/// Bug backup-1140.
-#[test]
-fn a_verification_reports_a_damaged_origin() {
-    let mut rig = Rig::new();
-    rig.start_process().unwrap();
-    rig.backup().verify().unwrap();
-    rig.store.objects().get_mut("origin").unwrap().truncate(30);
-    let why = rig.backup().verify().expect_err("the damage goes unnoticed").to_string();
-    assert!(why.contains("`origin` is truncated or damaged") && why.contains("The newest moment"), "{why}");
-    rig.restore(Target::Latest).unwrap();
-}
-
-/// The bug backup-890.
-#[test]
-fn a_damaged_origin_lets_no_agent_start_and_is_replaced_by_the_one_that_is_running() {
-    let origin =
-        |token| Origin { tokens: [token].into(), nodes: ["node".into()].into(), branch: Branch::default() };
-    let (rig, mut running) = (Rig::new(), None);
-    rig.backup().claim(&origin(1), &mut running).unwrap();
-    rig.store.objects().insert("origin".into(), b"damaged"[..].into());
-    let refusal = rig.backup().claim(&origin(2), &mut None).expect_err("the copy has taken the backup");
-    assert!(refusal.to_string().contains("`origin` is truncated or damaged"), "{refusal}");
-    rig.backup().claim(&origin(1), &mut running).unwrap();
-    rig.backup().claim(&origin(1), &mut None).unwrap();
-}
-
 /// What `zonedb restore` does.
 fn restore_with_keys(rig: &Rig, target: Target) -> Restored {
     let mut restored = rig.restore(target).unwrap();
-    let number = rig.backup().skip_used_keys(&mut restored).unwrap();
-    rig.backup().reserve_keys(number, restored.time).unwrap();
+    let number = rig.location().unwrap().skip_used_keys(&mut restored).unwrap();
+    rig.location().unwrap().reserve_keys(number, restored.time).unwrap();
     // They go to the new nodes as checkpoints.
     let reloaded = |it: &Shard| Shard::restore(it.id(), GRID, &it.image().encode()).unwrap();
     Restored { shards: restored.shards.iter().map(reloaded).collect(), ..restored }
@@ -884,7 +704,7 @@ fn each_moment_of_a_busy_world_has_all_from_before_the_last_and_nothing_from_aft
         rig.step();
     }
     rig.run(3);
-    let verified = rig.backup().verify().unwrap();
+    let verified = rig.verify().unwrap();
     assert_eq!(verified.warnings, [""; 0]);
     for pair in verified.moments.windows(2) {
         let [least, most] = [pair[0], pair[1]].map(|time| planted.partition_point(|it| *it <= time));
@@ -903,7 +723,7 @@ fn a_moment_that_directly_follows_another_has_all_from_before_that_ones_time() {
         planted.push(rig.wall);
         rig.step();
     }
-    let moments = rig.backup().verify().unwrap().moments;
+    let moments = rig.verify().unwrap().moments;
     assert!(moments.len() > 10);
     for pair in moments.windows(2) {
         let [least, most] = [pair[0], pair[1]].map(|time| planted.partition_point(|it| *it <= time));
@@ -990,7 +810,7 @@ fn no_moment_has_a_later_row_or_both_a_lost_row_and_one_that_replaced_it() {
         }
         (rig.withholds_logs, rig.without_writer) = (false, None);
         rig.run(1);
-        for time in rig.backup().verify().unwrap().moments {
+        for time in rig.verify().unwrap().moments {
             let found =
                 Vec::from_iter(keys(&rig.restore(Target::At(time)).unwrap()).iter().map(|key| rows[key]));
             for (zone, _, made, _) in &found {

@@ -50,30 +50,6 @@ fn a_store_that_was_emptied_while_no_agent_ran_has_a_gap() {
     assert!(rig.agent.status().gap_count > 0, "the loss goes unnoticed");
 }
 
-/// The agent of a copy with the original's addresses and admin token is started, after the original has made one row and the
-/// copy so many. Returns whether the newest moment is still the original's. If the copy `has_marks`, only its logs can give it
-/// away.
-pub fn backup_withstands_copy(rows: usize, has_trimmed: bool, has_marks: bool) -> bool {
-    let (mut rig, live) = (Rig::new(), key_at(1, 0));
-    rig.start_process().unwrap();
-    let (copied, marks) = (rig.shards[1].1.len(), rig.marks.clone());
-    rig.plant(live, 1);
-    rig.run(4);
-    assert_eq!(keys(&rig.restore(Target::Latest).unwrap()), [live]);
-
-    // From here on the nodes are the copy's.
-    if !has_marks {
-        rig.marks = marks;
-    }
-    rig.go_back(1, copied);
-    (1..=rows).for_each(|n| rig.plant(key_at(1, n), 1));
-    rig.has_trimmed = has_trimmed;
-    if rig.start_process().is_ok() {
-        rig.run(20);
-    }
-    keys(&rig.restore(Target::Latest).unwrap()) == [live]
-}
-
 /// The keys of shard 0 in a world that is the first to be restored from a backup of its own of one and the same world.
 pub fn keys_of_a_first_restore(random: u64) -> std::ops::Range<u64> {
     let mut restored = restore_with_keys(&Rig::new(), Target::Latest);

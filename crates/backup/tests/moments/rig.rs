@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_backup::{
-    Agent, Backup, Effect, Error, Inspection, MemoryStore, Origin, Restored, Settings, Store, Target, Upload,
+    Agent, Backup, Effect, Ending, Error, Inspection, Location, MemoryStore, Restored, Resumption, Settings,
+    Store, Target, Upload, Verified,
 };
 use zonedb_model::backup::{
-    BackupOrder, BackupResponse, Comparison, DirectorySurvey, LogPage, Mark, Piece, ReplicaSurvey,
-    SnapshotPage, Survey, Tip,
+    BackupOrder, BackupResponse, LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, TimelineStart, Tip,
 };
 use zonedb_model::log::Batch;
 use zonedb_model::logic::{Entry, Host, Logic};
@@ -17,7 +17,7 @@ use zonedb_model::request::{Ask, Call, Load, NewRow, Request};
 use zonedb_model::schema::{CallDef, Field, Game, Schema, Table, Type};
 use zonedb_model::{
     CallId, Cells, ColumnId, Grid, HistoryId, Key, Message, Moment, NodeId, Peer, Point, Position, ReplicaId,
-    RowId, Seq, SessionId, ShardId, Stamp, TableId, Timestamp, Value, codec,
+    RowId, Seq, SessionId, ShardId, Stamp, TableId, TimelineId, Timestamp, Value, codec,
 };
 use zonedb_shard::{Context, Limits, Shard};
 
@@ -79,12 +79,10 @@ pub struct Rig {
     pub takeovers: BTreeMap<ShardId, (Position, Stamp, Moment)>,
     /// The node answers surveys, but gives out no log.
     pub withholds_logs: bool,
-    /// The node cannot compare its logs with the backup's, because it has trimmed them.
-    pub has_trimmed: bool,
-    /// What the directory has committed, by series.
-    pub marks: BTreeMap<u32, u64>,
-    /// The directory has no writer.
-    pub is_directory_stopped: bool,
+    /// Zone 0 has only the log after this.
+    pub trimmed: Position,
+    /// What the directory has recorded. The first timeline has the id 0, so that its objects have short names.
+    pub starts: Vec<TimelineStart>,
     /// What the next survey says of one shard, as if its node had answered before the others.
     pub early_answer: Option<ReplicaSurvey>,
 }
@@ -113,7 +111,12 @@ impl Rig {
         };
         let (store, now) = (MemoryStore::default(), Moment(0));
         let settings = Settings { snapshot_every: 5 * SECOND, ..Settings::default() };
-        let resumption = Backup::resume(&store, &map.world).unwrap();
+        let starts =
+            vec![TimelineStart { id: TimelineId::NONE, parent: TimelineId(u64::MAX), floor: Stamp(0) }];
+        let surveys =
+            [Survey { timeline: Some(TimelineId::NONE), starts: starts.clone(), ..Survey::default() }];
+        let resumption =
+            Resumption::find(&store, &map, &surveys, &mut Inspection::default()).unwrap().unwrap();
         let agent = Agent::new(settings.clone(), map.clone(), resumption, now, 0);
         let shards = shards.into_iter().map(|shard| (shard, Vec::new())).collect();
         let mut rig = Self {
@@ -129,9 +132,8 @@ impl Rig {
             is_silent: false,
             takeovers: BTreeMap::new(),
             withholds_logs: false,
-            has_trimmed: false,
-            marks: BTreeMap::new(),
-            is_directory_stopped: false,
+            trimmed: Position(0),
+            starts,
             early_answer: None,
         };
         rig.shards.iter_mut().for_each(|(shard, _)| shard.lead(Limits::default(), 0));
@@ -145,48 +147,49 @@ impl Rig {
         self.resume(&mut Inspection::default());
     }
 
-    /// What `zonedb backup run` does, always with the same token and addresses. It starts no agent, and returns a shard, if it
-    /// would wait for that one.
-    pub fn start_process(&mut self) -> Result<Option<ShardId>, Error> {
-        let ends = Backup::resume(&self.store, &self.map.world)?.ends;
-        let unknown = ends.judge(self.compare(&ends.tips))?;
-        if unknown.is_none() {
-            assert!(ends.judge_mark(&self.compare(&ends.tips))?, "it would wait for the directory");
-            let (tokens, nodes) = ([1].into(), ["node".to_owned()].into());
-            self.backup().claim(&Origin { tokens, nodes, branch: Default::default() }, &mut None)?;
-            self.restart(0);
-        }
-        Ok(unknown)
+    fn timeline(&self) -> TimelineId {
+        self.starts.last().unwrap().id
     }
 
-    /// What the node says when it is asked whether its logs pass through these tips.
-    pub fn compare(&self, tips: &[(ShardId, Tip)]) -> BTreeMap<NodeId, Comparison> {
-        let differs = |(shard, tip): &&(ShardId, Tip)| {
-            let log = self.shards.get(usize::from(shard.0)).map_or(&[][..], |it| &it.1);
-            let there = log.iter().find(|batch| batch.last() >= tip.position);
-            !self.has_trimmed && there.is_some_and(|it| Tip::new(it.last(), it.stamp) != *tip)
-        };
-        let differing = tips.iter().filter(differs).map(|it| it.0).collect();
-        let matches = |it: &&(ShardId, Tip)| {
-            let end = self.shards.get(usize::from(it.0.0)).map(|(shard, _)| shard.position());
-            !self.has_trimmed && !differs(it) && end >= Some(it.1.position)
-        };
-        let matching = tips.iter().filter(matches).map(|it| it.0).collect();
-        [(NODE, Comparison { survey: self.survey(), differing, matching })].into()
+    /// The logical clock starts anew.
+    pub fn begin_timeline(&mut self) {
+        let floor = Stamp(self.shards.iter().map(|(shard, _)| shard.stamp().0).max().unwrap() + 1);
+        self.wall = self.wall + Duration::from_micros(10);
+        self.starts.push(TimelineStart { id: TimelineId(self.wall.0), parent: self.timeline(), floor });
+    }
+
+    /// All the nodes and the agent are away for so many seconds.
+    pub fn start_world(&mut self, seconds: u32) -> TimelineId {
+        self.begin_timeline();
+        self.restart(seconds);
+        self.timeline()
+    }
+
+    pub fn resumption(&self, store: &dyn Store, inspection: &mut Inspection) -> Result<Resumption, Error> {
+        Resumption::find(store, &self.map, &[self.survey()], inspection).map(Option::unwrap)
     }
 
     pub fn resume(&mut self, inspection: &mut Inspection) {
-        let resumption = Backup::resume_after(&self.store, &self.map.world, inspection).unwrap();
+        let resumption = self.resumption(&self.store, inspection).unwrap();
         self.agent =
             Agent::new(self.settings.clone(), self.map.clone(), resumption, self.now, self.now.0 as u32);
     }
 
+    /// The timeline that the agent writes.
     pub fn backup(&self) -> Backup<'_> {
-        Backup::open(&self.store).unwrap()
+        Backup::open(&self.store, self.agent.timeline()).unwrap()
+    }
+
+    pub fn location(&self) -> Result<Location<'_>, Error> {
+        Location::open(&self.store, None)
+    }
+
+    pub fn verify(&self) -> Result<Verified, Error> {
+        self.location()?.verify()
     }
 
     pub fn restore(&self, target: Target) -> Result<Restored, Error> {
-        self.backup().restore(target)
+        self.location()?.restore(target)
     }
 
     /// Deletes the objects whose names begin so.
@@ -290,9 +293,16 @@ impl Rig {
         if let Some(segment) = self.step_withholding_segment() {
             self.store_now(segment);
         }
+        // The agent stops at a loss of transactions. The world then restarts with a timeline that claims to lack nothing, so
+        // that the tests judge the moments on both sides of the loss.
+        if let Some(Ending::Diverged(_)) = self.agent.ending() {
+            self.begin_timeline();
+            self.starts.last_mut().unwrap().floor = Stamp(u64::MAX);
+            self.restart(0);
+        }
     }
 
-    fn store_now(&mut self, upload: Upload) {
+    pub fn store_now(&mut self, upload: Upload) {
         upload.store(&self.store).unwrap();
         self.agent.on_uploaded(upload);
     }
@@ -329,7 +339,12 @@ impl Rig {
                 }
                 BackupResponse::Survey(survey)
             }
-            BackupOrder::ReadLogs(tips) => {
+            BackupOrder::ReadLogs(timeline, _) | BackupOrder::ReadSnapshot { timeline, .. }
+                if timeline != self.timeline() =>
+            {
+                return Message::Response { ticket, response: Response::Waiting(String::new()) };
+            }
+            BackupOrder::ReadLogs(_, tips) => {
                 BackupResponse::Logs(tips.into_iter().map(|(id, tip)| (id, self.read_log(id, tip))).collect())
             }
             BackupOrder::ReadSnapshot { shard, .. } => {
@@ -340,12 +355,6 @@ impl Rig {
                     tip,
                     piece: Piece::of(&bytes, 0, 1 << 30),
                 })
-            }
-            BackupOrder::Mark(Mark { series, number }) => {
-                if !self.is_directory_stopped {
-                    self.marks.entry(series).and_modify(|it| *it = number.max(*it)).or_insert(number);
-                }
-                return Message::Response { ticket, response: Response::Pending };
             }
             other => panic!("the agent has sent {other:?}"),
         };
@@ -374,11 +383,8 @@ impl Rig {
             minted: shards().map(Shard::minted).max().unwrap(),
             last_command: 0,
             replicas: shards().map(replica).collect(),
-            directory: Some(Box::new(DirectorySurvey {
-                term: 1,
-                quorums: Vec::from_iter((!self.is_directory_stopped).then(|| vec![NODE])),
-                marks: self.marks.iter().map(|(&series, &number)| Mark { series, number }).collect(),
-            })),
+            timeline: Some(self.timeline()),
+            starts: self.starts.clone(),
         }
     }
 
@@ -386,8 +392,11 @@ impl Rig {
         let (log, end) = (&self.shards[usize::from(shard.0)].1, |it: &Batch| Tip::new(it.last(), it.stamp));
         let (before, after) = log.split_at(log.partition_point(|batch| batch.last() <= tip.position));
         let Some(last) = after.last().filter(|_| !self.withholds_logs) else { return LogPage::Nothing };
-        if before.last().is_some_and(|batch| end(batch) != tip) {
+        if shard == ShardId(0) && tip.position < self.trimmed {
             return LogPage::Lost;
+        }
+        if before.last().is_some_and(|batch| end(batch) != tip) {
+            return LogPage::Differs;
         }
         LogPage::Batches { batches: after.iter().flat_map(codec::encode).collect(), tip: end(last) }
     }

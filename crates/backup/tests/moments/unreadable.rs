@@ -1,7 +1,6 @@
 //! Bug backup-1840: a store that has an object and cannot read it.
 
 use super::*;
-use zonedb_backup::show_time;
 
 /// A store in which a read fails if the function says so, given the object's name.
 struct Failing<'a, F>(&'a MemoryStore, F);
@@ -29,8 +28,8 @@ impl<F: Fn(&str) -> bool + Send + Sync> Store for Failing<'_, F> {
 }
 
 /// Does something with the backup while the reads fail for which `fails` holds.
-fn with<T>(rig: &Rig, fails: impl Fn(&str) -> bool + Send + Sync, work: impl FnOnce(&mut Backup) -> T) -> T {
-    work(&mut Backup::open(&Failing(&rig.store, fails)).unwrap())
+fn with<T>(rig: &Rig, fails: impl Fn(&str) -> bool + Send + Sync, work: impl FnOnce(&Location) -> T) -> T {
+    work(&Location::open(&Failing(&rig.store, fails), None).unwrap())
 }
 
 /// A look at the store, and a new agent if it calls for one.
@@ -40,9 +39,9 @@ fn look(
     fails: impl Fn(&str) -> bool + Send + Sync,
 ) -> Result<bool, Error> {
     let store = Failing(&rig.store, fails);
-    let is_intact = Backup::open(&store)?.inspect(inspection, || rig.agent.is_behind())?;
+    let is_intact = Backup::open(&store, TimelineId::NONE)?.inspect(inspection, || rig.agent.is_behind())?;
     if !is_intact {
-        let from = Backup::resume_after(&store, &rig.map.world, inspection).unwrap();
+        let from = rig.resumption(&store, inspection).unwrap();
         rig.agent = zonedb_backup::Agent::new(rig.settings.clone(), rig.map.clone(), from, rig.now, 7);
     }
     Ok(is_intact)
@@ -109,7 +108,7 @@ fn no_failed_read_makes_a_restore_take_another_moment_or_the_retention_delete_mo
                 }
                 reads.store(0, Relaxed);
             }
-            with(&rig, fails, |it| it.prune(8 * SECOND)).unwrap();
+            Backup::open(&Failing(&rig.store, fails), TimelineId::NONE).unwrap().prune(8 * SECOND).unwrap();
             let left = std::mem::replace(&mut *rig.store.objects(), objects.clone());
             assert!(kept.keys().all(|name| !name.contains('/') || left.contains_key(name)), "{bad}");
         }
@@ -150,8 +149,10 @@ fn no_agent_starts_or_stops_while_the_end_of_the_log_cannot_be_read() {
     let (mut rig, _) = long_log();
     let last = rig.names("log/000000000").pop().unwrap();
     let fails = |name: &str| name == last;
-    assert!(matches!(Backup::resume(&Failing(&rig.store, fails), &rig.map.world), Err(Error::Store(_))));
-    assert!(with(&rig, fails, |it| it.log_ends()).is_err());
+    assert!(matches!(
+        rig.resumption(&Failing(&rig.store, fails), &mut Inspection::default()),
+        Err(Error::Store(_))
+    ));
     assert!(look(&mut rig, &mut Inspection::default(), fails).is_err());
 }
 

@@ -151,19 +151,22 @@ fn the_shared_shard_is_not_placed_on_the_first_nodes_to_report() {
 
 /// Bug backup-11.
 #[test]
-fn a_snapshot_keeps_the_commands_and_the_marks_that_were_raised_last() {
-    use zonedb_model::backup::Mark;
+fn a_snapshot_keeps_the_commands_and_the_latest_starts_and_may_end_in_retired_marks() {
+    use zonedb_directory::Directory;
+    use zonedb_model::command::Command;
+    use zonedb_model::{Stamp, TimelineId, codec};
     let mut stage = Stage::new(1, 1, 3);
     stage.run(5);
     stage.order(publish("first", 0));
     let mut directory = stage.directory;
-    let earlier = directory.snapshot();
-    for series in 1..1000 {
-        directory.raise(Mark { series, number: 1 });
-        directory.raise(Mark { series: 0, number: 1000 - u64::from(series) });
-    }
-    let restored = zonedb_directory::Directory::restore(&directory.snapshot()).unwrap();
-    assert_eq!((restored.marks(), restored.commands()), (directory.marks(), directory.commands()));
-    assert_eq!((restored.marks().len(), restored.marks()[255]), (256, Mark { series: 0, number: 999 }));
-    assert!(!restored.commands().is_empty() && restored.snapshot().starts_with(&earlier));
+    (1..1000).for_each(|id| directory.begin_timeline(TimelineId(id), Stamp(id)));
+    let restored = Directory::restore(&directory.snapshot()).unwrap();
+    assert_eq!((restored.starts(), restored.commands()), (directory.starts(), directory.commands()));
+    assert_eq!((restored.starts().len(), restored.starts()[255].parent), (256, TimelineId(998)));
+
+    let mut format_4 = codec::encode(directory.map());
+    directory.commands().iter().for_each(|command| codec::append(command, &mut format_4));
+    codec::append(&(Command::new(0, "", ""), vec![(7u32, 9u64)]), &mut format_4);
+    let old = Directory::restore(&format_4).unwrap();
+    assert!(old.starts().is_empty() && !old.commands().is_empty() && old.commands() == directory.commands());
 }

@@ -3,12 +3,12 @@
 use super::Node;
 use crate::disk::GroupId;
 use crate::replica::Replica;
+use zonedb_model::Moment;
 use zonedb_model::backup::{
-    BackupOrder, BackupReport, BackupResponse, BackupStatus, Comparison, LogPage, SnapshotPage, Survey, Tip,
+    BackupOrder, BackupReport, BackupResponse, BackupStatus, LogPage, SnapshotPage, Survey,
 };
 use zonedb_model::command::Command;
 use zonedb_model::operator::Response;
-use zonedb_model::{Moment, ShardId};
 
 /// An answer holds at most this many times `Limits::piece_bytes`, or one batch if that is more.
 const PIECES_AN_ANSWER: usize = 4;
@@ -38,11 +38,18 @@ impl Node {
                 }
                 BackupResponse::Survey(self.survey())
             }
-            BackupOrder::ReadCommands(after) => {
+            BackupOrder::ReadCommands(timeline, _)
+            | BackupOrder::ReadLogs(timeline, _)
+            | BackupOrder::ReadSnapshot { timeline, .. }
+                if self.timeline() != Some(timeline) =>
+            {
+                return Response::Waiting("this node is not in that timeline".into());
+            }
+            BackupOrder::ReadCommands(_, after) => {
                 let later = self.commands().iter().filter(|command| command.map_version > after);
                 return Response::Commands(later.cloned().collect());
             }
-            BackupOrder::ReadLogs(tips) => {
+            BackupOrder::ReadLogs(_, tips) => {
                 let pages = tips.into_iter().map_while(|(shard, tip)| {
                     let replica = Self::group_of(shard).and_then(|group| self.replicas.get(group));
                     (budget > 0).then(|| {
@@ -51,7 +58,7 @@ impl Node {
                 });
                 BackupResponse::Logs(pages.collect())
             }
-            BackupOrder::ReadSnapshot { shard, at_least, resume, limit } => {
+            BackupOrder::ReadSnapshot { shard, at_least, resume, limit, .. } => {
                 let budget = budget.min(limit);
                 let replica = Self::group_of(shard).and_then(|group| self.replicas.get_mut(group));
                 let page = replica.map(|it| it.read_snapshot(&mut self.commons, at_least, resume, budget));
@@ -60,40 +67,23 @@ impl Node {
             BackupOrder::Stage(piece) => return self.stage(piece),
             BackupOrder::Claim(history) => return self.on_claim(history),
             BackupOrder::Found(map) => return self.found_restored(*map),
-            BackupOrder::Compare(tips) => BackupResponse::Compared(self.compare_logs(&tips).into()),
-            BackupOrder::Mark(mark) => {
-                if let Some(directory) = self.replicas.touch(GroupId::DIRECTORY) {
-                    directory.propose_mark(&mut self.commons, mark);
-                }
-                return Response::Pending;
-            }
         })
-    }
-
-    /// How this node's logs stand to the tips of a backup.
-    pub fn compare_logs(&self, tips: &[(ShardId, Tip)]) -> Comparison {
-        let passes =
-            |(shard, tip): &(ShardId, Tip)| self.replicas.get(Self::group_of(*shard)?)?.passes_through(*tip);
-        let those = |answer| tips.iter().filter(|it| passes(it) == Some(answer)).map(|it| it.0).collect();
-        Comparison { survey: self.survey(), differing: those(false), matching: those(true) }
     }
 
     fn commands(&self) -> &[Command] {
         self.replicas.get(GroupId::DIRECTORY).map_or(&[], Replica::commands)
     }
 
-    fn survey(&self) -> Survey {
+    /// What it would answer a backup agent now.
+    pub fn survey(&self) -> Survey {
         let Some(map) = self.map() else { return Survey::default() };
         let mut survey = Survey {
             map_version: map.version,
             shard_count: map.placements.len(),
             game_version: map.game_version,
             last_command: self.commands().last().map_or(0, |command| command.map_version),
-            directory: self
-                .replicas
-                .get(GroupId::DIRECTORY)
-                .and_then(Replica::survey_directory)
-                .map(Box::new),
+            timeline: self.timeline(),
+            starts: self.timeline().map_or(&[][..], |it| self.starts_through(it)).to_vec(),
             ..Survey::default()
         };
         for (replica, game_version, minted) in

@@ -8,7 +8,8 @@
 //! - A node takes the clock only from an answer to a question that it has asked since it last answered a roll call. So no
 //!   late packet brings back a clock from before that instant, and of two roll calls at most one is completed.
 //!
-//! Whoever starts the clock draws the id of its timeline, under which backups are stored.
+//! Whoever starts the clock draws the id of its timeline, under which backups are stored. The directory records that
+//! first, with the highest stamp in all the logs, so that a backup can tell which earlier timelines this one continues.
 
 use super::Node;
 use crate::disk::GroupId;
@@ -17,6 +18,7 @@ use crate::stamp_clock::{Reading, StampClock};
 use crate::wire::{ClockNote, Item};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
+use zonedb_model::backup::TimelineStart;
 use zonedb_model::{NodeId, Stamp, TimelineId, rare};
 
 /// What a node keeps while it lacks the clock.
@@ -28,10 +30,12 @@ pub struct RollCall {
     nonce: u64,
     /// The life of each node that has answered in this round, and in the round before.
     answers: BTreeMap<NodeId, u64>,
-    earlier_answers: Option<BTreeMap<NodeId, u64>>,
+    earlier_answers: BTreeMap<NodeId, u64>,
     /// The operator has said that these nodes are not running. That is not stored, since it says nothing of a later outage.
     waived: BTreeSet<NodeId>,
     last_asked: NodeId,
+    /// The roll call is complete, and the writer of this term has proposed to begin this timeline.
+    proposed: Option<(u64, TimelineId)>,
 }
 
 impl RollCall {
@@ -44,9 +48,9 @@ impl RollCall {
         self.waived.extend(nodes);
     }
 
-    fn begin_round(&mut self, earlier_answers: Option<BTreeMap<NodeId, u64>>) {
+    fn begin_round(&mut self, earlier_answers: BTreeMap<NodeId, u64>) {
         self.nonce = self.nonce.wrapping_add(1);
-        (self.answers, self.earlier_answers) = (BTreeMap::new(), earlier_answers);
+        (self.answers, self.earlier_answers, self.proposed) = (BTreeMap::new(), earlier_answers, None);
     }
 }
 
@@ -61,8 +65,18 @@ impl Node {
         self.timeline().is_none() && self.replicas.iter().next().is_some()
     }
 
+    fn planning_term(&self) -> Option<u64> {
+        self.replicas.get(GroupId::DIRECTORY)?.planning_term()
+    }
+
     fn writes_directory(&self) -> bool {
-        self.replicas.get(GroupId::DIRECTORY).is_some_and(Replica::is_planning)
+        self.planning_term().is_some()
+    }
+
+    /// The recorded starts of the clock up to that of this timeline. There are none unless this node has that one.
+    pub(super) fn starts_through(&self, timeline: TimelineId) -> &[TimelineStart] {
+        let starts = self.replicas.get(GroupId::DIRECTORY).map_or(&[][..], Replica::starts);
+        &starts[..starts.iter().rposition(|it| it.id == timeline).map_or(0, |index| index + 1)]
     }
 
     /// The other nodes that have replicas.
@@ -91,7 +105,15 @@ impl Node {
             return;
         }
         let (holders, roll_call) = (self.other_holders(), &self.roll_call);
-        if self.writes_directory() {
+        if let Some((term, timeline)) = roll_call.proposed {
+            if !self.starts_through(timeline).is_empty() {
+                rare!("node: the logical clock was started");
+                tracing::info!(%timeline, "starting the logical clock");
+                self.run_clock(Reading { timeline, stamp: Stamp(self.commons.wall.0) });
+            } else if self.planning_term() != Some(term) {
+                self.roll_call.begin_round(BTreeMap::new());
+            }
+        } else if self.writes_directory() {
             let unanswered = holders.into_iter().filter(|node| !roll_call.answers.contains_key(node));
             Vec::from_iter(unanswered).into_iter().for_each(|node| self.ask_for_clock(node));
             self.end_round();
@@ -127,9 +149,9 @@ impl Node {
                 let answer = match self.commons.peers.clock.read(self.commons.now) {
                     Some(reading) => ClockNote::Running { nonce, reading },
                     None if is_roll_call => {
-                        self.roll_call.begin_round(None);
-                        let floor = self.commons.peers.clock.floor();
-                        ClockNote::Lacking { nonce, life: self.roll_call.life, floor }
+                        self.roll_call.begin_round(BTreeMap::new());
+                        let logged = Stamp(self.commons.peers.clock.floor().0.saturating_sub(1));
+                        ClockNote::Lacking { nonce, life: self.roll_call.life, logged }
                     }
                     None => return,
                 };
@@ -140,8 +162,8 @@ impl Node {
                     || !self.lacks_clock()
                     || self.commons.map().groups().all(|(_, it)| it.nodes().all(|node| node != from)) => {}
             ClockNote::Running { reading, .. } => self.run_clock(reading),
-            ClockNote::Lacking { life, floor, .. } => {
-                self.commons.peers.clock.recall(floor);
+            ClockNote::Lacking { life, logged, .. } => {
+                self.commons.peers.clock.recall(logged);
                 self.roll_call.waived.remove(&from);
                 self.roll_call.answers.insert(from, life);
                 self.end_round();
@@ -149,23 +171,22 @@ impl Node {
         }
     }
 
-    /// Once all have answered, starts the clock if they all answered the round before too, and otherwise asks again.
+    /// Once all have answered, proposes a timeline if they all answered the round before too, and otherwise asks again.
     fn end_round(&mut self) {
-        if !self.writes_directory() || !self.commons.is_time_confirmed() {
+        let is_open = self.roll_call.proposed.is_none() && self.commons.is_time_confirmed();
+        let Some(term) = self.planning_term().filter(|_| is_open && self.awaited_by_roll_call().is_empty())
+        else {
             return;
-        }
-        if !self.awaited_by_roll_call().is_empty() {
-            return;
-        }
-        let answers = std::mem::take(&mut self.roll_call.answers);
-        let earlier = self.roll_call.earlier_answers.take().unwrap_or_default();
-        if answers.iter().all(|(node, life)| earlier.get(node) == Some(life)) {
-            let timeline = TimelineId::draw(self.commons.random.random());
-            rare!("node: the logical clock was started");
-            tracing::info!(%timeline, "starting the logical clock");
-            self.run_clock(Reading { timeline, stamp: Stamp(self.commons.wall.0) });
+        };
+        let RollCall { answers, earlier_answers, .. } = &mut self.roll_call;
+        if answers.iter().all(|(node, life)| earlier_answers.get(node) == Some(life)) {
+            let (node, directory) = (&mut self.commons, self.replicas.touch(GroupId::DIRECTORY));
+            let (timeline, floor) = (TimelineId::draw(node.random.random()), node.peers.clock.floor());
+            let is_proposed = directory.is_some_and(|it| it.propose_timeline(node, timeline, floor));
+            self.roll_call.proposed = is_proposed.then_some((term, timeline));
         } else {
-            self.roll_call.begin_round(Some(answers));
+            let answers = std::mem::take(answers);
+            self.roll_call.begin_round(answers);
             self.other_holders().into_iter().for_each(|node| self.ask_for_clock(node));
         }
     }

@@ -113,9 +113,8 @@ impl Replica {
                     node.learn(MapUpdate::Deltas(vec![delta]));
                 }
             }
-            (Payload::Mark(mark), Machine::Directory(Some(directory))) => {
-                directory.raise(mark);
-                self.progress.has_marked = true;
+            (Payload::Timeline(id, floor), Machine::Directory(Some(directory))) => {
+                directory.begin_timeline(id, floor)
             }
             _ => {}
         }

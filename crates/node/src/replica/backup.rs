@@ -14,7 +14,7 @@ use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use zonedb_model::backup::{DirectorySurvey, LogPage, Mark, Piece, ReplicaSurvey, SnapshotPage, Tip};
+use zonedb_model::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Tip};
 use zonedb_model::codec::{self, Malformed, put_varint};
 use zonedb_model::{HistoryId, Moment, NodeId, Position, ReplicaId};
 
@@ -22,11 +22,6 @@ use zonedb_model::{HistoryId, Moment, NodeId, Position, ReplicaId};
 /// because the agent's link may be busy.
 const KEPT_FOR: Duration = Duration::from_secs(3);
 const KEPT_UNREAD_FOR: Duration = Duration::from_secs(30);
-/// The directory takes no mark while it has this many entries that are not committed.
-const UNCOMMITTED_MAX: u64 = 8;
-/// If its disks have been stuck since its last mark, the directory takes the next only this long after it. Marks can keep slow
-/// disks so busy that they count as stuck, and nodes give up on a dead gateway only after 8 s without that.
-const MARK_PAUSE: Duration = Duration::from_secs(30);
 
 /// The snapshot that a replica is making or holding for the backup agent.
 #[derive(Default)]
@@ -64,51 +59,13 @@ impl Replica {
     /// This replica's line in a survey, with the game that it has used and the keys that it has minted.
     pub fn survey(&self, now: Moment) -> Option<(ReplicaSurvey, u64, u64)> {
         let (Machine::Shard(shard), true) = (&self.machine, self.standing.is_trusted()) else { return None };
-        let quorums = self.quorums_if(self.writer.is_some());
+        let memberships = std::iter::once(self.log().settled_members()).chain(self.log().proposed_members());
+        let quorums = memberships.filter(|_| self.writer.is_some()).flat_map(quorums).collect();
         let Base { position: committed, stamp, .. } = self.committed_base();
         let takeover = self.writer.as_ref().map(|it| (it.began.0, it.began.1, now - it.began.2));
         let survey =
             ReplicaSurvey { shard: shard.id(), term: self.raft.term, committed, stamp, quorums, takeover };
         Some((survey, shard.game_version(), shard.minted()))
-    }
-
-    fn quorums_if(&self, is_writer: bool) -> Vec<Vec<NodeId>> {
-        let memberships = std::iter::once(self.log().settled_members()).chain(self.log().proposed_members());
-        memberships.filter(|_| is_writer).flat_map(quorums).collect()
-    }
-
-    /// This replica's line in a survey, if it is of the directory.
-    pub fn survey_directory(&self) -> Option<DirectorySurvey> {
-        let (Machine::Directory(Some(directory)), true) = (&self.machine, self.standing.is_trusted()) else {
-            return None;
-        };
-        let (quorums, marks) = (self.quorums_if(self.planner.is_some()), directory.marks().to_vec());
-        Some(DirectorySurvey { term: self.raft.term, quorums, marks })
-    }
-
-    /// Proposes a backup's mark, if this replica writes the directory and that is committing.
-    pub fn propose_mark(&mut self, node: &mut Commons, mark: Mark) {
-        let uncommitted = self.raft.raft_log.last_index() - self.raft.raft_log.committed;
-        let is_paused = matches!(self.progress.last_mark, Some((at, true)) if node.now - at < MARK_PAUSE);
-        if self.planner().is_some()
-            && !node.writes.has_failed()
-            && uncommitted < UNCOMMITTED_MAX
-            && !is_paused
-        {
-            self.progress.last_mark = Some((node.now, false));
-            self.propose(node, &Payload::Mark(mark));
-        }
-    }
-
-    /// Whether the transaction that this replica has committed at the position of `tip` is that one. It cannot tell before it
-    /// has got that far, or once it has trimmed that.
-    pub fn passes_through(&self, tip: Tip) -> Option<bool> {
-        let (log, committed) = (self.log(), self.raft.raft_log.committed);
-        let before = log.base_at(committed.min(log.first_not(|slot| slot.position <= tip.position) - 1));
-        let can_tell = self.standing.is_trusted() && self.committed_base().position >= tip.position;
-        before
-            .filter(|it| can_tell && it.position <= tip.position)
-            .map(|it| Tip::new(it.position, it.stamp) == tip)
     }
 
     /// The committed batches after `tip`. It takes their size from `budget`, and stops when that is used up.
@@ -118,8 +75,10 @@ impl Replica {
             return LogPage::Nothing;
         }
         let first = log.first_not(|slot| slot.position <= tip.position);
-        if log.base_at(first - 1).is_none_or(|before| Tip::new(before.position, before.stamp) != tip) {
-            return LogPage::Lost;
+        match log.base_at(first - 1).filter(|before| before.position <= tip.position) {
+            None => return LogPage::Lost,
+            Some(before) if Tip::new(before.position, before.stamp) != tip => return LogPage::Differs,
+            Some(_) => {}
         }
         let mut batches = Vec::new();
         for slot in (first..=self.raft.raft_log.committed).filter_map(|index| log.slot(index)) {

@@ -244,9 +244,6 @@ impl Replica {
         let stores = |seat: Seat| node.peers.is_up(seat.node) && !node.peers.is_blocked(seat.node);
         let lacks_disks = !self.log().members().has_majority(stores);
         self.leading.iter_mut().for_each(|leading| leading.lacks_disks = lacks_disks);
-        if let Some((_, were_stuck)) = &mut self.progress.last_mark {
-            *were_stuck |= lacks_disks;
-        }
         self.absorb(node);
     }
 

@@ -5,9 +5,10 @@ use crate::commons::Commons;
 use crate::machine::Machine;
 use crate::record::Payload;
 use zonedb_directory::{Directory, Effect, Planner};
+use zonedb_model::backup::TimelineStart;
 use zonedb_model::command::Command;
 use zonedb_model::operator::{DirectoryOrder, Response};
-use zonedb_model::{Message, Moment};
+use zonedb_model::{Message, Moment, Stamp, TimelineId};
 
 impl Replica {
     pub(super) fn start_planning(&mut self, node: &mut Commons) {
@@ -33,9 +34,23 @@ impl Replica {
         if self.is_handing_over() { None } else { self.planner.as_deref_mut() }
     }
 
-    /// Whether this replica writes the directory.
-    pub fn is_planning(&self) -> bool {
-        self.planner.is_some()
+    /// Its term, if this replica writes the directory.
+    pub fn planning_term(&self) -> Option<u64> {
+        self.planner.is_some().then_some(self.raft.term)
+    }
+
+    /// Proposes a start of the logical clock. Returns false if this replica takes no new entry just now.
+    pub fn propose_timeline(&mut self, node: &mut Commons, id: TimelineId, floor: Stamp) -> bool {
+        let may_propose = self.planner().is_some() && !node.writes.has_failed();
+        if may_propose {
+            self.propose(node, &Payload::Timeline(id, floor));
+        }
+        may_propose
+    }
+
+    /// The starts of the logical clock that this replica knows to be recorded. A shard has none.
+    pub fn starts(&self) -> &[TimelineStart] {
+        if let Machine::Directory(Some(directory)) = &self.machine { directory.starts() } else { &[] }
     }
 
     /// The commands that this replica knows to be recorded. A shard has none.

@@ -30,10 +30,6 @@ pub struct Progress {
     pub was_asked: bool,
     /// It has answered one since the last sample.
     pub has_answered: bool,
-    /// It has committed a backup's mark since the last sample, which does not move the position.
-    pub has_marked: bool,
-    /// When it last proposed a mark, and whether it has lacked a majority's disks since then.
-    pub last_mark: Option<(Moment, bool)>,
     position: Position,
     /// The last term that it saw, and since when.
     term: (u64, Moment),
@@ -58,11 +54,7 @@ impl Replica {
             _ => since.filter(|_| is_blind),
         };
         let has_committed = std::mem::replace(&mut progress.position, position) != position;
-        // A committed mark shows that entries reach the disks, and says nothing of any other obstacle.
-        let is_replicating = std::mem::take(&mut progress.has_marked)
-            && matches!(obstacle, Some(StallCause::Unreplicated { .. }));
-        progress.waiting_since =
-            follow(progress.waiting_since, obstacle.is_some(), has_committed || is_replicating);
+        progress.waiting_since = follow(progress.waiting_since, obstacle.is_some(), has_committed);
         let (was_asked, has_answered) = (progress.was_asked, progress.has_answered);
         progress.unanswered_since = follow(progress.unanswered_since, was_asked, has_answered);
         (progress.was_asked, progress.has_answered) = (false, false);

@@ -81,11 +81,9 @@ impl Replica {
         }
     }
 
-    /// A backup's marks do not count. Nothing waits for them, and a directory with slow disks always has one to commit.
     pub fn is_stalled(&self, now: Moment) -> bool {
-        let uncommitted = (self.raft.raft_log.committed + 1..).map_while(|index| self.log().slot(index));
-        let mut overdue = uncommitted.take_while(|slot| now - slot.at > STALLED_AFTER);
-        overdue.any(|slot| !matches!(slot.payload(), Payload::Mark(_))) || self.lacks_disks()
+        let oldest = self.log().slot(self.raft.raft_log.committed + 1);
+        oldest.is_some_and(|slot| now - slot.at > STALLED_AFTER) || self.lacks_disks()
     }
 
     pub(super) fn lacks_disks(&self) -> bool {

@@ -3,8 +3,7 @@
 use crate::rig::{GATEWAY, Rig, Shape, TEST, ZONE, ms};
 use crate::slow_scripts::World;
 use std::time::Duration;
-use zonedb_model::backup::{BackupOrder, Mark};
-use zonedb_model::map::{GatewayReport, Group, WELCOME_WAIT_MAX};
+use zonedb_model::map::{GatewayReport, WELCOME_WAIT_MAX};
 use zonedb_model::operator::{DirectoryOrder, Order};
 use zonedb_model::request::{Ask, Decline, Presence, PresenceAck, PresenceReport, Relay, Relayed, Request};
 use zonedb_model::{GatewayId, Key, Message, NodeId, Peer, RowId, SessionId, ShardId, TableId, Timestamp};
@@ -408,18 +407,6 @@ impl Apart {
         !self.rig.auditor.has_seen_off(row_of(self.player))
     }
 
-    /// Sends a backup's marks, two a second. Returns whether the directory's writer reported a stall meanwhile.
-    fn stalls_under_marks(&mut self, numbers: std::ops::Range<u64>) -> bool {
-        let mut has_stalled = false;
-        for number in numbers {
-            self.rig.order(self.keepers[0], Order::Backup(BackupOrder::Mark(Mark { series: 1, number })));
-            self.rig.run(ms(500));
-            let replicas = self.rig.replicas(self.keepers[0]);
-            has_stalled |= replicas.iter().any(|it| it.group == Group::Directory && it.stall.is_some());
-        }
-        has_stalled
-    }
-
     fn with_directory_syncs_of(time: Duration) -> Self {
         let mut apart = Self::new();
         apart.keepers[1..].iter().for_each(|keeper| apart.rig.hosts[*keeper].sync_time = time);
@@ -463,43 +450,6 @@ fn but_not_because_the_directory_s_answers_are_late() {
     assert!(!apart.stays_for(ms(0)));
 }
 
-/// Bug backup-2460.
-#[test]
-fn a_slow_directory_that_always_has_a_mark_to_commit_lets_players_be_seen_off() {
-    // No disk is so slow that it counts as stuck, but a commit takes 1.4 s.
-    let mut apart = Apart::with_directory_syncs_of(ms(1100));
-    apart.rig.delay = ms(150);
-    apart.arrive();
-    apart.stalls_under_marks(1..50);
-    assert!(!apart.stays_for(ms(0)));
-}
-
-/// Bug backup-2460.
-#[test]
-fn a_slow_directory_that_commits_its_marks_is_not_reported_as_stalled() {
-    assert!(!Apart::with_directory_syncs_of(ms(1800)).stalls_under_marks(1..30));
-}
-
-/// Bug backup-2460. A real disk that is still syncing one mark takes twice as long over the next, and then counts as stuck.
-#[test]
-fn a_directory_whose_disks_were_stuck_takes_one_mark_in_thirty_seconds() {
-    let mut apart = Apart::new();
-    let mark = |apart: &Apart| {
-        let survey = apart.rig.hosts[apart.keepers[0]].node.as_ref().unwrap().compare_logs(&[]).survey;
-        survey.directory.unwrap().marks[0].number
-    };
-    apart.stalls_under_marks(1..5);
-    assert_eq!(mark(&apart), 4);
-    for (sync_time, span) in [(ms(2500), ms(3000)), (ms(1), ms(3000))] {
-        apart.keepers[1..].iter().for_each(|keeper| apart.rig.hosts[*keeper].sync_time = sync_time);
-        apart.rig.run(span);
-    }
-    apart.stalls_under_marks(5..50);
-    assert_eq!(mark(&apart), 4);
-    apart.stalls_under_marks(50..60);
-    assert_eq!(mark(&apart), 59);
-}
-
 /// hooks-2570, which is open.
 #[test]
 #[should_panic(expected = "hooks-2570")]
@@ -508,16 +458,6 @@ fn a_directory_whose_syncs_take_three_seconds_lets_players_be_seen_off() {
     apart.rig.run(ms(5000));
     apart.arrive();
     assert!(!apart.stays_for(ms(120_000)), "hooks-2570: the player is still online");
-}
-
-#[test]
-fn marks_do_not_hide_that_the_directory_cannot_commit() {
-    let mut apart = Apart::with_directory_syncs_of(ms(60_000));
-    assert!(apart.stalls_under_marks(1..10));
-    apart.rig.ask(apart.keepers[0], gateway_report());
-    apart.arrive();
-    apart.stalls_under_marks(10..60);
-    assert!(apart.stays_for(ms(0)));
 }
 
 /// Bug checks-11. A node cannot tell a dead gateway from one that is cut off, which serves a player for 3 s more, and its

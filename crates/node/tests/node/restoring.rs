@@ -2,7 +2,7 @@
 
 use crate::rig::{Rig, Shape, ZONE, ms};
 use bytes::Bytes;
-use zonedb_model::backup::{BackupOrder, BackupResponse, Mark, Piece, StagedPiece, Tip};
+use zonedb_model::backup::{BackupOrder, BackupResponse, LogPage, Piece, StagedPiece, Tip};
 use zonedb_model::map::Map;
 use zonedb_model::operator::{Order, Response, Role};
 use zonedb_model::{HistoryId, Position, ShardId, Stamp, Timestamp, codec};
@@ -200,16 +200,18 @@ fn a_wiped_replica_of_a_restored_shared_shard_gets_the_restored_state() {
 fn a_node_says_that_its_log_differs_only_where_it_has_another_transaction() {
     let mut rig = Rig::new(Shape { columns: 1, retention: ms(1000), ..Shape::default() });
     let committed = |rig: &Rig| {
-        let survey = rig.hosts[0].node.as_ref().unwrap().compare_logs(&[]).survey;
+        let survey = rig.hosts[0].node.as_ref().unwrap().survey();
         survey.replicas.iter().find(|it| it.shard == ZONE).map(|it| (it.committed, it.stamp)).unwrap()
     };
     let differs = |rig: &mut Rig, position, stamp| {
-        let order = Order::Backup(BackupOrder::Compare(vec![(ZONE, Tip::new(position, stamp))]));
-        let Response::Backup(BackupResponse::Compared(found)) = rig.order(0, order) else { panic!() };
-        found.differing == [ZONE]
+        let timeline = rig.hosts[0].node.as_ref().unwrap().timeline().unwrap();
+        let read = |id| Order::Backup(BackupOrder::ReadLogs(id, vec![(ZONE, Tip::new(position, stamp))]));
+        assert!(matches!(rig.order(0, read(zonedb_model::TimelineId(timeline.0 + 1))), Response::Waiting(_)));
+        rig.order(0, read(timeline)) == Response::Backup(BackupResponse::Logs(vec![(ZONE, LogPage::Differs)]))
     };
     rig.run(ms(200));
     let (position, stamp) = committed(&rig);
+    rig.run(ms(200));
     let other = Stamp(stamp.0 + 1);
     for _ in 0..2 {
         assert!(!differs(&mut rig, position, stamp) && differs(&mut rig, position, other));
@@ -226,23 +228,25 @@ fn a_node_says_that_its_log_differs_only_where_it_has_another_transaction() {
 
 /// Bug backup-11.
 #[test]
-fn a_mark_never_falls_and_outlasts_a_restart() {
+fn each_restart_of_all_nodes_is_recorded_with_its_parent_and_a_floor_just_above_the_logs() {
     let mut rig = Rig::new(Shape { columns: 1, retention: ms(1000), ..Shape::default() });
-    let survey = |rig: &Rig, node: usize| rig.hosts[node].node.as_ref().unwrap().compare_logs(&[]).survey;
-    let raise = |rig: &mut Rig, series, number| {
-        (0..3)
-            .for_each(|node| _ = rig.order(node, Order::Backup(BackupOrder::Mark(Mark { series, number }))));
-        rig.run(ms(50));
-    };
-    raise(&mut rig, 1, 7);
-    raise(&mut rig, 1, 6);
-    (1..=40).for_each(|number| raise(&mut rig, 2, number));
-    let marks = [Mark { series: 1, number: 7 }, Mark { series: 2, number: 40 }];
-    for node in 0..3 {
-        rig.restart(node);
-        rig.until("the marks are back", ms(20_000), |rig| {
-            survey(rig, node).directory.is_some_and(|it| it.marks == marks)
-        });
+    let starts = |rig: &Rig, node: usize| rig.hosts[node].node.as_ref().unwrap().survey().starts;
+    for count in 2..5 {
+        rig.players.active = false;
+        rig.run(ms(3000));
+        let (before, last) = (starts(&rig, 0), rig.auditor.last_stamp(ZONE));
+        (0..3).for_each(|node| rig.restart(node));
+        rig.until("all are back", ms(5000), Rig::is_ready);
+        let after = starts(&rig, 0);
+        assert!(after.len() == count && after.starts_with(&before), "{after:?}");
+        assert_eq!(
+            (after[count - 1].parent, after[count - 1].floor),
+            (before[count - 2].id, Stamp(last.0 + 1))
+        );
+        rig.restart(1);
+        rig.until("the timeline goes on", ms(5000), |rig| starts(rig, 1) == after);
+        rig.players.active = true;
+        rig.run(ms(500));
     }
 }
 

@@ -13,6 +13,10 @@ use zonedb_model::Peer;
 use zonedb_model::map::Map;
 use zonedb_net::{Event, Net};
 
+/// How long the nodes have to say which timeline they are in, and what it means if none does.
+pub const SURVEY_WITHIN: Duration = Duration::from_secs(1);
+pub const NO_TIMELINE: &str = "waiting for the nodes' logical clock, which names the timeline to back up";
+
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// How many snapshots and games are encoded and stored at once. A segment does not wait for them.
 const UPLOADS_MAX: usize = 8;

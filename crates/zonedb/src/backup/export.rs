@@ -2,7 +2,7 @@
 //!
 //! The present is exported by taking a backup into memory, so it too is a consistent cut and pauses nothing.
 
-use super::driver::Driver;
+use super::driver::{Driver, NO_TIMELINE, SURVEY_WITHIN};
 use super::{When, blocking, store};
 use crate::access::Access;
 use crate::project::SHARED_TABLES;
@@ -14,7 +14,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use zonedb_backup::{Backup, MemoryStore, Restored, Settings, Store, show_time};
+use zonedb_backup::{Inspection, MemoryStore, Restored, Resumption, Settings, Store, show_time};
 use zonedb_model::minting::Source;
 use zonedb_model::schema::{Schema, Table};
 use zonedb_model::{ColumnSet, Row};
@@ -55,8 +55,7 @@ pub async fn run(args: Args) -> Result<()> {
         None => copy_present(&args.access).await?,
     };
     blocking(move || {
-        let backup = Backup::open(&*store)?;
-        args.when.check_cluster(&backup)?;
+        let backup = args.when.open(&*store)?;
         let restored = backup.restore(args.when.target())?;
         restored.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         let count = write_tables(&restored, &args.tables, &args.folder)?;
@@ -68,14 +67,26 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// A backup with one restore point, which has everything that was committed before this was called.
 async fn copy_present(access: &Access) -> Result<Arc<dyn Store>> {
-    let map = Arc::unwrap_or_clone(crate::operate::reach(access).await?.map().await?);
+    let operator = crate::operate::reach(access).await?;
+    let (map, began) = (Arc::unwrap_or_clone(operator.map().await?), Instant::now());
     let store: Arc<dyn Store> = Arc::new(MemoryStore::default());
     let settings = Settings { interval: Duration::from_millis(100), ..Settings::default() };
-    let resumption = Backup::resume(&*store, &map.world)?;
+    let resumption = loop {
+        let surveys = operator.survey(None, SURVEY_WITHIN).await?;
+        match Resumption::find(&*store, &map, &surveys, &mut Inspection::default())? {
+            Some(resumption) => break resumption,
+            None => ensure!(began.elapsed() < PATIENCE, "nothing was exported: {NO_TIMELINE}"),
+        }
+        tokio::time::sleep(settings.interval).await;
+    };
     let mut driver = Driver::new(access, store.clone(), settings, map, resumption);
     let (mut trouble, mut since) = (None, Instant::now());
     loop {
         driver.turn().await?;
+        ensure!(
+            driver.agent.ending().is_none(),
+            "nothing was exported, because the world has restarted meanwhile"
+        );
         match driver.agent.status() {
             status if status.newest.is_some() => return Ok(store),
             status if status.trouble != trouble => (trouble, since) = (status.trouble, Instant::now()),

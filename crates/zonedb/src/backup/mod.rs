@@ -12,9 +12,9 @@ pub use run::publish_status;
 
 use anyhow::{Context, Result, ensure};
 use std::time::UNIX_EPOCH;
-use zonedb_backup::{Backup, Target};
+use zonedb_backup::{Location, Store, Target};
 use zonedb_model::command::Command;
-use zonedb_model::{HistoryId, Timestamp};
+use zonedb_model::{HistoryId, TimelineId, Timestamp};
 
 const LOCATIONS: &str = "\
 A LOCATION is a folder, or s3://BUCKET/PREFIX. S3 is set up by the usual variables: AWS_ACCESS_KEY_ID,
@@ -53,6 +53,23 @@ struct When {
     /// Refuse a backup of any cluster but the one with this id, which `zonedb status` shows.
     #[arg(long, value_name = "ID", requires = "from")]
     cluster: Option<u64>,
+    #[command(flatten)]
+    timeline: Timeline,
+}
+
+/// The flag that chooses among the histories in a backup.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Timeline {
+    /// Read this timeline, and the earlier ones that it continues. It is needed only if the backup's history forks, and
+    /// the error then lists them.
+    #[arg(long, value_name = "ID", requires = "from")]
+    timeline: Option<u64>,
+}
+
+impl Timeline {
+    fn open(self, store: &dyn Store) -> zonedb_backup::Result<Location<'_>> {
+        Location::open(store, self.timeline.map(TimelineId))
+    }
 }
 
 impl When {
@@ -60,13 +77,14 @@ impl When {
         self.at.map(Target::At).or(self.before_publish.map(Target::BeforeGame)).unwrap_or(Target::Latest)
     }
 
-    fn check_cluster(&self, backup: &Backup) -> Result<()> {
+    fn open<'a>(&self, store: &'a dyn Store) -> Result<Location<'a>> {
+        let backup = self.timeline.open(store)?;
         let found = backup.cluster();
         ensure!(
             self.cluster.is_none_or(|id| HistoryId(id) == found),
             "that backup is of another cluster ({found})"
         );
-        Ok(())
+        Ok(backup)
     }
 }
 
@@ -91,9 +109,9 @@ fn time(text: &str) -> Result<Timestamp> {
 }
 
 /// The publishes and other commands that the backup at `location` has.
-pub async fn stored_commands(location: &str) -> Result<Vec<Command>> {
+pub async fn stored_commands(location: &str, timeline: Timeline) -> Result<Vec<Command>> {
     let store = store::open(location, false)?;
-    Ok(blocking(move || Backup::open(&*store)?.commands()).await?)
+    Ok(blocking(move || timeline.open(&*store)?.commands()).await?)
 }
 
 /// Runs work that blocks, away from the thread that serves sockets.

@@ -9,7 +9,7 @@ use serde_json::json;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_backup::{Backup, Restored, Store, show_time};
+use zonedb_backup::{Restored, Store, show_time};
 use zonedb_model::map::World;
 use zonedb_model::{HistoryId, Key, Position, ShardId};
 use zonedb_operator::ShardImage;
@@ -76,8 +76,7 @@ impl Source {
         let positions = |it: &Restored| Vec::from_iter(it.shards.iter().map(|shard| shard.position()));
         let (mut restored, positions, number) = match self {
             Self::Backup(store, when) => {
-                let backup = Backup::open(&**store)?;
-                when.check_cluster(&backup)?;
+                let backup = when.open(&**store)?;
                 let mut restored = backup.restore(when.target())?;
                 let (positions, number) = (positions(&restored), backup.skip_used_keys(&mut restored)?);
                 (restored, positions, number)
@@ -113,8 +112,8 @@ pub async fn run(args: Args) -> Result<()> {
     eprintln!("Rebuilt the world {moment}. Sending it to {} nodes...", map.nodes.len());
     let images = blocking(move || images(restored)).await;
     operator.stage(&map, images.clone()).await.context("nothing was restored yet: run this again")?;
-    if let (Source::Backup(store, _), false) = (source, args.copy) {
-        let reserve = move || Backup::open(&*store)?.reserve_keys(number, time);
+    if let (Source::Backup(store, when), false) = (source, args.copy) {
+        let reserve = move || anyhow::Ok(when.open(&*store)?.reserve_keys(number, time)?);
         blocking(reserve)
             .await
             .context("nothing was restored, because the restore cannot be noted in the backup")?;

@@ -1,30 +1,27 @@
 //! `zonedb backup run`: keeps an agent going, deletes what has expired, and serves metrics.
 
-use super::driver::Driver;
+use super::driver::{Driver, NO_TIMELINE, SURVEY_WITHIN};
 use super::{LOCATIONS, blocking, store};
-use crate::access::{Access, fingerprint};
+use crate::access::Access;
 use crate::clock::Clock;
 use crate::monitor::Monitor;
 use crate::secrets::Uses;
 use crate::signals::Stop;
 use anyhow::{Context, Result, ensure};
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, interval, sleep, sleep_until};
-use zonedb_backup::{
-    Backup, Error, Inspection, Legacy, LogEnds, Loss, Origin, Resumption, Settings, Standby, Store, Verdict,
-};
-use zonedb_model::backup::{BackupStatus, Comparison, Tip};
-use zonedb_model::fencing::Branch;
-use zonedb_model::map::{Map, World};
-use zonedb_model::{NodeId, ShardId};
+use tokio::time::{Instant, interval, sleep};
+use zonedb_backup::{Backup, Ending, Error, Inspection, Legacy, Location, Loss, Resumption, Settings, Store};
+use zonedb_model::TimelineId;
+use zonedb_model::backup::BackupStatus;
+use zonedb_model::map::Map;
 use zonedb_operator::Operator;
 
 const AGE: &str = "backup_age_seconds";
+const FORKED: &str = "backup_forked";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const METRICS_EVERY: Duration = Duration::from_millis(250);
 /// The longest time between two looks at what the store holds.
@@ -33,18 +30,13 @@ const UPKEEP_EVERY: Duration = Duration::from_secs(60);
 const RECHECK_AFTER: Duration = Duration::from_secs(10);
 /// An agent that has lost a race takes over once the other has stored nothing for this many intervals.
 const STANDBY_INTERVALS: u32 = 4;
-/// How often an agent that stands by compares its world's logs with what the other stores.
-const COMPARE_EVERY: Duration = Duration::from_secs(10);
 
-/// What outlasts each agent of this process: the origin that it last recorded, and what it has found in the store.
-type Memory = Arc<Mutex<(Option<Origin>, Inspection)>>;
+/// What this process has found in the store. It outlasts each agent of one timeline.
+type Memory = Arc<Mutex<Inspection>>;
 
-/// Fails if what the newest moment rests on could not be checked. Otherwise it has the outcome of the rest of the upkeep.
-type Look = Result<Result<Option<Loss>, Error>, Error>;
-
-/// What the nodes are asked about when their logs are compared, and what they answer.
-type Tips = Vec<(ShardId, Tip)>;
-type Answers = BTreeMap<NodeId, Comparison>;
+/// Fails if what the newest moment rests on could not be checked. Otherwise it has the losses that were found, and the outcome
+/// of the rest of the upkeep.
+type Look = Result<(Vec<Loss>, Result<(), Error>), Error>;
 
 #[derive(clap::Args)]
 #[command(after_help = LOCATIONS)]
@@ -104,20 +96,11 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
         buffer_bytes: (args.buffer as usize) << 20,
         ..Settings::default()
     };
-    let (memory, mut follower) = (Memory::default(), JoinSet::new());
-    let (mut legacy, mut standby) = (Legacy::default(), Standby::default());
+    let (mut memory, mut follower, mut legacy) = (Memory::default(), JoinSet::new(), Legacy::default());
     follower.spawn(follow_nodes(operator.clone()));
-    let ask = |tips: Tips| {
-        let operator = &operator;
-        async move { operator.compare_logs(&tips, RETRY_AFTER).await.unwrap_or_default() }
-    };
     loop {
-        let look = async {
-            let map = operator.map().await?;
-            Ok((operator.branch(&map).await?, Arc::unwrap_or_clone(map)))
-        };
-        let (branch, map) = match while_waiting(monitor, "looking for the cluster", look).await {
-            Ok(found) => found,
+        let map = match while_waiting(monitor, "looking for the cluster", operator.map()).await {
+            Ok(map) => map,
             Err(error @ zonedb_operator::Error::Refused(_)) => return Err(error.into()),
             Err(error) => {
                 tracing::warn!("{error}");
@@ -131,150 +114,84 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
             "--interval must be from 10 ms to {:?}, which is half of the time for which nodes keep their logs",
             retention / 2
         );
-        let (world, origin) = (map.world.clone(), origin(&args.access, &map, branch));
-        let taken_up = async {
-            let from = resume(&store, &memory, world, monitor).await?;
-            let comparing = compare(&ask, &store, &mut standby, &from.ends, |waited, trouble| {
-                let status = from.status(&settings, Clock::start().wall(), waited, trouble);
-                publish_status(monitor, &status);
-                let operator = &operator;
-                async move { _ = operator.report_backup(status, RETRY_AFTER).await }
-            });
-            while_waiting(monitor, "comparing the cluster's logs with the backup", comparing).await?;
-            claim(&store, &memory, origin, monitor).await.map(|()| from)
-        };
-        let ended = match taken_up.await {
-            Ok(from) => {
-                tracing::info!(cluster = %map.world.history, "backing up to {}", args.to);
+        let resuming = resume(&operator, &store, &memory, map, &settings, monitor);
+        let failure = match while_waiting(monitor, "opening the store", resuming).await {
+            Ok((map, from)) => {
+                store::make_private(&args.to);
                 let mut driver = Driver::new(&args.access, store.clone(), settings.clone(), map, from);
+                let timeline = driver.agent.timeline();
+                tracing::info!(cluster = %driver.agent.map().world.history, %timeline, "backing up to {}", args.to);
                 driver.agent.succeed(legacy);
-                let ended = drive(&mut driver, branch, store.clone(), memory.clone(), args, monitor).await;
-                (legacy, standby) = (driver.agent.legacy(), Standby::after_running());
-                ended
+                let ended = drive(&mut driver, store.clone(), memory.clone(), args.keep, monitor).await;
+                legacy = driver.agent.legacy();
+                drop(driver);
+                match ended {
+                    Ok(Some(Ending::NewTimeline)) => {
+                        tracing::warn!("all the nodes have restarted, so a new timeline begins");
+                        memory = Memory::default();
+                        continue;
+                    }
+                    Err(error @ Error::Superseded) => {
+                        tracing::warn!("{error}: standing by until it stops");
+                        let waiting =
+                            stand_by(&store, timeline, STANDBY_INTERVALS * args.interval.max(RETRY_AFTER));
+                        while_waiting(monitor, "standing by for another agent", waiting).await;
+                        continue;
+                    }
+                    Ok(Some(Ending::Diverged(error))) | Err(error) => Some(error),
+                    Ok(None) => None,
+                }
             }
-            Err(error) => Err(error),
+            Err(error) => Some(error),
         };
-        match ended {
-            Ok(()) => {
+        match failure {
+            None => {
                 tracing::error!("part of the backup is damaged or has gone from the store: starting over")
             }
-            Err(error @ Error::Superseded) => {
-                tracing::warn!("{error}: standing by until it stops");
-                let span = STANDBY_INTERVALS * args.interval.max(RETRY_AFTER);
-                let waiting = async {
-                    tokio::select! {
-                        () = stand_by(&store, span) => Ok(()),
-                        error = watch_history(&ask, &store, &mut standby) => Err(error),
-                    }
-                };
-                let waited = while_waiting(monitor, "standing by for another agent", waiting).await;
-                waited.with_context(|| format!("cannot back up to {}", args.to))?;
-                continue;
-            }
-            Err(error @ Error::Store(_)) => tracing::warn!("{error}"),
-            Err(error) => return Err(error).with_context(|| format!("cannot back up to {}", args.to)),
+            Some(error @ Error::Store(_)) => tracing::warn!("{error}"),
+            Some(error) => return Err(error).with_context(|| format!("cannot back up to {}", args.to)),
         }
         sleep(RETRY_AFTER).await;
     }
 }
 
-/// Finds where to continue the backup. It changes nothing in one that is of another world.
+/// Asks the nodes for their timeline until they have one, and finds where to continue it. Meanwhile it reports how the
+/// backup stands. It changes nothing in a backup of another cluster.
 async fn resume(
+    operator: &Operator,
     store: &Arc<dyn Store>,
     memory: &Memory,
-    world: World,
+    mut map: Arc<Map>,
+    settings: &Settings,
     monitor: &Monitor,
-) -> Result<Resumption, Error> {
-    let (store, memory) = (store.clone(), memory.clone());
-    let resume = move || {
-        let (_, inspection) = &mut *memory.lock().expect("no holder of this lock panics");
-        Backup::check_location(&*store)?;
-        Backup::resume_after(&*store, &world, inspection)
-    };
-    while_waiting(monitor, "opening the store", blocking(resume)).await
-}
-
-async fn claim(
-    store: &Arc<dyn Store>,
-    memory: &Memory,
-    origin: Origin,
-    monitor: &Monitor,
-) -> Result<(), Error> {
-    let (store, memory) = (store.clone(), memory.clone());
-    let claim = move || {
-        let (claimed, _) = &mut *memory.lock().expect("no holder of this lock panics");
-        Backup::open(&*store)?.claim(&origin, claimed)
-    };
-    while_waiting(monitor, "opening the store", blocking(claim)).await
-}
-
-async fn log_ends(store: &Arc<dyn Store>) -> Option<LogEnds> {
-    let store = store.clone();
-    blocking(move || Backup::open(&*store)?.log_ends()).await.ok()
-}
-
-/// Asks the nodes until the world may continue the backup, or another agent does. Meanwhile it reports for how long it has
-/// waited, and why.
-///
-/// A refusal ends it only if the backup has never been this world's. Otherwise the world may have lost data, and another
-/// agent that has seen that may be storing new snapshots.
-async fn compare<A: Future<Output = Answers>, R: Future<Output = ()>>(
-    ask: &impl Fn(Tips) -> A,
-    store: &Arc<dyn Store>,
-    standby: &mut Standby,
-    first: &LogEnds,
-    report: impl Fn(Duration, String) -> R,
-) -> Result<(), Error> {
-    let (began, mut ends, mut logged) = (Instant::now(), first.clone(), String::new());
+) -> Result<(Map, Resumption), Error> {
+    let (began, mut status) = (Instant::now(), None);
     loop {
-        let needs_nothing = ends.tips.is_empty() && ends.mark.is_none();
-        let answers = if needs_nothing { Answers::new() } else { ask(ends.tips.clone()).await };
-        let trouble = match standby.judge(&ends, answers) {
-            Verdict::Passed => return Ok(()),
-            Verdict::Refused(error) if !standby.has_passed() => return Err(error),
-            Verdict::Refused(error) => error.to_string(),
-            Verdict::Unknown(shard) => {
-                format!("waiting for a replica of shard {shard} that has reached the end of the backup")
-            }
-            Verdict::AwaitsDirectory => {
-                "waiting for the directory, which alone can show that this world is not a copy".to_owned()
-            }
+        let surveys = operator.survey(status.clone(), SURVEY_WITHIN).await.unwrap_or_default();
+        map = operator.map().await.unwrap_or(map);
+        let (store, memory, its_map) = (store.clone(), memory.clone(), map.clone());
+        let find = move || {
+            let inspection = &mut *memory.lock().expect("no holder of this lock panics");
+            let found = Resumption::find(&*store, &its_map, &surveys, inspection)?;
+            Ok(found.ok_or_else(|| Location::open(&*store, None).ok()?.newest()))
         };
-        if std::mem::replace(&mut logged, trouble.clone()) != trouble {
-            tracing::warn!("{trouble}");
+        let newest = match blocking(find).await? {
+            Ok(from) => return Ok((Arc::unwrap_or_clone(map), from)),
+            Err(newest) => newest,
+        };
+        if status.is_none() {
+            tracing::warn!("{NO_TIMELINE}");
         }
-        report(began.elapsed(), trouble).await;
+        let waiting = BackupStatus {
+            location: settings.location.clone().unwrap_or_default(),
+            newest,
+            age: newest.map_or(began.elapsed(), |time| Clock::start().wall() - time),
+            age_limit: settings.gap_min(),
+            trouble: Some(NO_TIMELINE.into()),
+            ..BackupStatus::default()
+        };
+        publish_status(monitor, status.insert(waiting));
         sleep(RETRY_AFTER / 2).await;
-        standby.follow(ask(standby.seen().to_vec()).await);
-        ends = log_ends(store).await.unwrap_or(ends);
-        if ends.segment != first.segment {
-            return Err(Error::Superseded);
-        }
-    }
-}
-
-/// Returns if the agent that is writing turns out to have another world, for which this one must not stand by in silence.
-/// One refusal does not show that, because an agent of this world takes a while to follow a loss of data.
-async fn watch_history<A: Future<Output = Answers>>(
-    ask: &impl Fn(Tips) -> A,
-    store: &Arc<dyn Store>,
-    standby: &mut Standby,
-) -> Error {
-    let mut refused_at = None;
-    loop {
-        // A process that began to stand by before it had an answer learns soon whether the backup is its world's.
-        let due = Instant::now() + if standby.has_passed() { COMPARE_EVERY } else { RETRY_AFTER / 4 };
-        while Instant::now() < due {
-            standby.follow(ask(standby.seen().to_vec()).await);
-            sleep_until(due.min(Instant::now() + RETRY_AFTER)).await;
-        }
-        let Some(ends) = log_ends(store).await else { continue };
-        match standby.judge(&ends, ask(ends.tips.clone()).await) {
-            Verdict::Refused(error) if refused_at.is_some_and(|it| it != ends.segment) => return error,
-            Verdict::Refused(_) => refused_at = Some(ends.segment),
-            Verdict::Passed => refused_at = None,
-            Verdict::Unknown(_) | Verdict::AwaitsDirectory => {}
-        }
     }
 }
 
@@ -292,20 +209,10 @@ async fn follow_nodes(operator: Operator) {
     }
 }
 
-fn origin(access: &Access, map: &Map, branch: Branch) -> Origin {
-    // A cluster without a token takes the empty one.
-    let tokens = Some(access.admin_tokens()).filter(|it| !it.is_empty()).unwrap_or(vec![String::new()]);
-    let purpose = format!("zonedb backup of {}", map.world.history);
-    Origin {
-        tokens: tokens.iter().map(|token| fingerprint(token, &purpose)).collect(),
-        nodes: map.nodes.values().map(|member| member.address.clone()).collect(),
-        branch,
-    }
-}
-
 /// Keeps the process healthy, and not ready, until `work` is done. It serves no age meanwhile, unless `work` does.
 async fn while_waiting<T>(monitor: &Monitor, why: &'static str, work: impl Future<Output = T>) -> T {
     monitor.forget_gauge(AGE);
+    monitor.forget_gauge(FORKED);
     let (mut work, mut ticks) = (std::pin::pin!(work), interval(METRICS_EVERY));
     loop {
         tokio::select! {
@@ -315,12 +222,12 @@ async fn while_waiting<T>(monitor: &Monitor, why: &'static str, work: impl Futur
     }
 }
 
-/// Returns once the backup has not grown for `span`.
-async fn stand_by(store: &Arc<dyn Store>, span: Duration) {
+/// Returns once the timeline has not grown for `span`.
+async fn stand_by(store: &Arc<dyn Store>, timeline: TimelineId, span: Duration) {
     let (mut before, mut since) = (None, Instant::now());
     loop {
         let store = store.clone();
-        let last = blocking(move || Backup::open(&*store).ok()?.last_segment()).await;
+        let last = blocking(move || Backup::open(&*store, timeline).ok()?.last_segment()).await;
         if before.replace(last) != Some(last) {
             since = Instant::now();
         } else if since.elapsed() >= span {
@@ -330,46 +237,48 @@ async fn stand_by(store: &Arc<dyn Store>, span: Duration) {
     }
 }
 
-/// Returns `Ok` if the store has lost something on which new restore points rest.
+/// Returns `None` if the store has lost something on which new restore points rest.
 async fn drive(
     driver: &mut Driver,
-    branch: Branch,
-    store: Arc<dyn Store>,
-    memory: Memory,
-    args: &Args,
-    monitor: &Monitor,
-) -> Result<(), Error> {
-    let (origins, latest) = watch::channel(origin(&args.access, driver.agent.map(), branch));
-    let (found, mut looks) = mpsc::unbounded_channel();
-    let (backlog, is_behind) = watch::channel(false);
-    let mut upkeep = std::pin::pin!(keep_tidy(store, memory, args.keep, latest, is_behind, found));
-    let mut ticks = interval(METRICS_EVERY);
-    loop {
-        tokio::select! {
-            result = driver.turn() => result?,
-            () = &mut upkeep => return Ok(()),
-            Some(look) = looks.recv() => {
-                driver.agent.on_looked(look.as_ref().err().map(Error::to_string));
-                if let Ok(tidied) = look {
-                    driver.agent.on_tidied(tidied.as_ref().err().map(Error::to_string));
-                    tidied.into_iter().flatten().for_each(|loss| driver.agent.note_loss(loss));
-                }
-            }
-            _ = ticks.tick() => {
-                origins.send_replace(origin(&args.access, driver.agent.map(), branch));
-                backlog.send_replace(driver.agent.is_behind());
-                publish_own(monitor, driver);
-            }
-        }
-    }
-}
-
-/// Deletes what expires, keeps the backup's origin up to date and looks for losses, for as long as the newest base and its log are intact.
-async fn keep_tidy(
     store: Arc<dyn Store>,
     memory: Memory,
     keep: Duration,
-    origins: watch::Receiver<Origin>,
+    monitor: &Monitor,
+) -> Result<Option<Ending>, Error> {
+    let (found, mut looks) = mpsc::unbounded_channel();
+    let (backlog, is_behind) = watch::channel(false);
+    let mut upkeep =
+        std::pin::pin!(keep_tidy(store, driver.agent.timeline(), memory, keep, is_behind, found));
+    let (mut ticks, mut is_forked) = (interval(METRICS_EVERY), false);
+    while driver.agent.ending().is_none() {
+        tokio::select! {
+            result = driver.turn() => result?,
+            () = &mut upkeep => return Ok(None),
+            Some(look) = looks.recv() => {
+                driver.agent.on_looked(look.as_ref().err().map(Error::to_string));
+                if let Ok((losses, tidied)) = look {
+                    is_forked = matches!(tidied, Err(Error::Forked(_)));
+                    driver.agent.on_tidied(tidied.err().map(|error| error.to_string()));
+                    losses.into_iter().for_each(|loss| driver.agent.note_loss(loss));
+                }
+            }
+            _ = ticks.tick() => {
+                backlog.send_replace(driver.agent.is_behind());
+                publish_own(monitor, driver);
+                let help = "1 if the backup has a timeline that this world does not continue";
+                monitor.gauge(FORKED, help, f64::from(u8::from(is_forked)));
+            }
+        }
+    }
+    Ok(driver.agent.ending().cloned())
+}
+
+/// Deletes what expires and looks for losses, for as long as the newest base and its log are intact.
+async fn keep_tidy(
+    store: Arc<dyn Store>,
+    timeline: TimelineId,
+    memory: Memory,
+    keep: Duration,
     is_behind: watch::Receiver<bool>,
     looks: mpsc::UnboundedSender<Look>,
 ) {
@@ -377,24 +286,30 @@ async fn keep_tidy(
     loop {
         let longest = if failures > 1 { RECHECK_AFTER } else { UPKEEP_EVERY };
         sleep((keep / 4).clamp(RETRY_AFTER, longest)).await;
-        let (store, memory, origin) = (store.clone(), memory.clone(), origins.borrow().clone());
-        let is_behind = is_behind.clone();
+        let (store, memory, is_behind) = (store.clone(), memory.clone(), is_behind.clone());
         let tidy = move || {
-            let (claimed, inspection) = &mut *memory.lock().expect("no holder of this lock panics");
-            let mut backup = Backup::open(&*store)?;
-            backup.claim(&origin, claimed)?;
+            let inspection = &mut *memory.lock().expect("no holder of this lock panics");
+            let mut backup = Backup::open(&*store, timeline)?;
             // A store that refuses deletions may still restore everything.
-            let pruned = backup.prune(keep);
-            let is_intact = backup.inspect(inspection, || *is_behind.borrow())?;
-            Ok(is_intact.then(|| pruned.and_then(|_| backup.find_loss(inspection))))
+            let (pruned, mut losses) = (backup.prune(keep), Vec::new());
+            if !backup.inspect(inspection, || *is_behind.borrow())? {
+                return Ok(None);
+            }
+            let tidied = pruned.and_then(|_| {
+                losses.extend(backup.find_loss(inspection)?);
+                let mut location = Location::open(&*store, Some(timeline))?;
+                losses.extend(location.find_earlier_losses(inspection)?);
+                location.expire_earlier(keep)
+            });
+            Ok(Some((losses, tidied)))
         };
         let Some(look): Option<Look> = blocking(tidy).await.transpose() else { return };
         match &look {
-            Ok(Ok(_)) => {}
-            Err(error @ Error::Store(_)) | Ok(Err(error @ Error::Store(_))) => {
+            Ok((_, Ok(()))) => {}
+            Err(error @ Error::Store(_)) | Ok((_, Err(error))) => {
                 tracing::warn!("cannot check the backup, or delete what has expired: {error}")
             }
-            Err(_) | Ok(Err(_)) => return,
+            Err(_) => return,
         }
         failures = if look.is_ok() { 0 } else { failures + 1 };
         _ = looks.send(look);
@@ -429,100 +344,28 @@ pub fn publish_status(monitor: &Monitor, status: &BackupStatus) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tokio::time::timeout;
     use zonedb_backup::MemoryStore;
-    use zonedb_model::{Grid, HistoryId};
 
     #[tokio::test(start_paused = true)]
     async fn an_agent_stands_by_for_about_five_seconds_whenever_the_other_stops() {
         for segments in 1..10 {
             let store: Arc<dyn Store> = Arc::new(MemoryStore::default());
-            let grid = Grid { columns: 1, rows: 1, zone_mm: 1000 };
-            let world = World { history: HistoryId(1), grid, replicas: 1, retention: Duration::ZERO };
-            Backup::resume(&*store, &world).unwrap();
+            let cluster = concat!(env!("CARGO_MANIFEST_DIR"), "/../backup/tests/golden/format-2/cluster");
+            store.put("1/cluster", std::fs::read(cluster).unwrap().into()).unwrap();
             let other = async {
                 sleep(RETRY_AFTER / 10).await;
                 for number in 0..segments {
                     sleep(RETRY_AFTER).await;
-                    store.put(&format!("log/000000000/{number:012}"), Default::default()).unwrap();
+                    store.put(&format!("1/log/000000000/{number:012}"), Default::default()).unwrap();
                 }
                 Instant::now()
             };
-            let (stopped, ()) = tokio::join!(other, stand_by(&store, 4 * RETRY_AFTER));
+            let (stopped, ()) = tokio::join!(other, stand_by(&store, TimelineId(1), 4 * RETRY_AFTER));
             assert!(
                 (4 * RETRY_AFTER..=5 * RETRY_AFTER).contains(&stopped.elapsed()),
                 "{:?}",
                 stopped.elapsed()
             );
         }
-    }
-
-    /// A backup that has transactions.
-    fn golden() -> Arc<dyn Store> {
-        let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../backup/tests/golden/format-2");
-        let segments = std::fs::read_dir(folder.join("log/000000000")).unwrap();
-        let segments = segments.map(|it| format!("log/000000000/{}", it.unwrap().file_name().display()));
-        let copy = MemoryStore::default();
-        for name in segments.chain(["cluster", "origin"].map(String::from)) {
-            copy.put(&name, std::fs::read(folder.join(&name)).unwrap().into()).unwrap();
-        }
-        Arc::new(copy)
-    }
-
-    /// A world that has other transactions than the backup, and of which nothing else is known.
-    async fn ask_other_world(tips: Tips) -> Answers {
-        let differing = tips.iter().map(|it| it.0).collect();
-        [(NodeId(1), Comparison { survey: Default::default(), differing, matching: Vec::new() })].into()
-    }
-
-    fn add_segment(store: &Arc<dyn Store>) {
-        let next = Backup::open(&**store).unwrap().last_segment().unwrap() + 1;
-        store.put(&format!("log/000000000/{next:012}"), Default::default()).unwrap();
-    }
-
-    /// Bugs backup-11 and backup-1220.
-    #[tokio::test(start_paused = true)]
-    async fn a_standby_stops_only_if_another_agent_goes_on_storing_what_its_world_lacks() {
-        let (store, mut standby) = (golden(), Standby::after_running());
-        let mut watching = std::pin::pin!(watch_history(&ask_other_world, &store, &mut standby));
-        assert!(timeout(5 * COMPARE_EVERY, &mut watching).await.is_err());
-        add_segment(&store);
-        let error = timeout(2 * COMPARE_EVERY, watching).await.expect("it stands by in silence");
-        assert!(error.to_string().contains("this world lacks"), "{error}");
-    }
-
-    /// Bug backup-1220.
-    #[tokio::test(start_paused = true)]
-    async fn a_standby_that_is_refused_says_so_and_waits_for_the_other_agent_and_a_new_process_stops() {
-        let (store, said) = (golden(), Mutex::new(String::new()));
-        let ends = log_ends(&store).await.unwrap();
-        let report = |_, trouble| {
-            *said.lock().unwrap() = trouble;
-            std::future::ready(())
-        };
-        let (mut new, mut standby) = (Standby::default(), Standby::after_running());
-        let refused = compare(&ask_other_world, &store, &mut new, &ends, report).await;
-        assert!(matches!(refused, Err(Error::Unusable(_))), "{refused:?}");
-
-        let mut comparing = std::pin::pin!(compare(&ask_other_world, &store, &mut standby, &ends, report));
-        assert!(timeout(5 * COMPARE_EVERY, &mut comparing).await.is_err());
-        assert!(said.lock().unwrap().contains("this world lacks"));
-        add_segment(&store);
-        assert_eq!(comparing.await, Err(Error::Superseded));
-    }
-
-    /// What remains of bug backup-1220. The world has just lost data, and its active agent has yet to store anything since.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the new process has exited")]
-    async fn a_process_that_starts_during_a_loss_of_data_stands_by_for_the_agent_that_follows_the_loss() {
-        let (store, mut new) = (golden(), Standby::default());
-        let ends = log_ends(&store).await.unwrap();
-        let comparing = compare(&ask_other_world, &store, &mut new, &ends, |_, _| std::future::ready(()));
-        let active = async {
-            sleep(2 * RETRY_AFTER).await;
-            add_segment(&store);
-        };
-        let (outcome, ()) = tokio::join!(comparing, active);
-        assert_eq!(outcome, Err(Error::Superseded), "the new process has exited");
     }
 }

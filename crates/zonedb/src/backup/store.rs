@@ -9,6 +9,8 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use std::collections::BTreeMap;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::{Arc, LazyLock};
 use tokio::runtime::{Builder, Runtime};
 use zonedb_backup::{Error, Result, Store};
@@ -41,6 +43,8 @@ pub fn open(location: &str, may_create: bool) -> anyhow::Result<Arc<dyn Store>> 
         }
         Some((scheme, _)) => bail!("{scheme}:// is not supported: give a folder, or s3://BUCKET/PREFIX"),
         None => {
+            // The library gives its files and folders the modes that this allows.
+            nix::sys::stat::umask(nix::sys::stat::Mode::S_IRWXG | nix::sys::stat::Mode::S_IRWXO);
             if may_create {
                 std::fs::create_dir_all(location)
                     .with_context(|| format!("cannot make the folder {location}"))?;
@@ -54,8 +58,24 @@ pub fn open(location: &str, may_create: bool) -> anyhow::Result<Arc<dyn Store>> 
     Ok(Arc::new(Objects { store: objects, is_folder: !location.contains("://") }))
 }
 
+/// Closes a backup's folder to other users. It may have been made by hand, or by an earlier release.
+pub fn make_private(location: &str) {
+    if !location.contains("://")
+        && let Err(error) = std::fs::set_permissions(location, Permissions::from_mode(0o700))
+    {
+        tracing::warn!(
+            "other users can list {location}, and read what earlier releases have stored there: {error}"
+        );
+    }
+}
+
 fn wait<T>(request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
-    RUNTIME.block_on(request).map_err(|error| Error::Store(error.to_string()))
+    RUNTIME.block_on(request).map_err(|error| match error {
+        object_store::Error::NotImplemented { .. } => {
+            Error::Unusable(format!("the store cannot hold a backup: {error}"))
+        }
+        _ => Error::Store(error.to_string()),
+    })
 }
 
 impl Store for Objects {

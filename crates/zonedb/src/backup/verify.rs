@@ -1,9 +1,9 @@
 //! `zonedb backup verify`: restores every moment of a backup in memory, and says what the backup covers.
 
-use super::{LOCATIONS, blocking, store};
+use super::{LOCATIONS, Timeline, blocking, store};
 use anyhow::Result;
 use serde_json::json;
-use zonedb_backup::{Backup, Verified, show_time};
+use zonedb_backup::{Verified, show_time};
 use zonedb_model::HistoryId;
 
 #[derive(clap::Args)]
@@ -15,18 +15,21 @@ pub struct Args {
     /// Print one JSON object, with every moment that can be restored.
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    timeline: Timeline,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let store = store::open(&args.from, false)?;
-    let verify = move || Backup::open(&*store).and_then(|backup| Ok((backup.cluster(), backup.verify()?)));
+    let verify =
+        move || args.timeline.open(&*store).and_then(|backup| Ok((backup.cluster(), backup.verify()?)));
     let (cluster, verified) = blocking(verify).await?;
     verified.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     println!("{}", if args.json { as_json(cluster, &verified) } else { as_text(cluster, &verified) });
     Ok(())
 }
 
-fn as_json(cluster: HistoryId, Verified { moments, gaps, rows, warnings }: &Verified) -> String {
+fn as_json(cluster: HistoryId, Verified { moments, gaps, rows, warnings, .. }: &Verified) -> String {
     let moments: Vec<_> = moments.iter().copied().map(show_time).collect();
     let gaps: Vec<_> =
         gaps.iter().map(|gap| json!({ "from": show_time(gap.from), "to": show_time(gap.to) })).collect();

@@ -20,12 +20,14 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    timeline: crate::backup::Timeline,
+    #[command(flatten)]
     access: Access,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let commands = match &args.from {
-        Some(location) => crate::backup::stored_commands(location).await?,
+        Some(location) => crate::backup::stored_commands(location, args.timeline).await?,
         None => super::reach(&args.access).await?.commands().await?,
     };
     for command in commands {

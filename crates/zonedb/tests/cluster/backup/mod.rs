@@ -73,6 +73,12 @@ impl Store {
         store
     }
 
+    /// The folders of the timelines, in a store that is a folder.
+    fn timelines(&self) -> Vec<PathBuf> {
+        let entries = std::fs::read_dir(&self.location).unwrap().map(|entry| entry.unwrap().path());
+        entries.filter(|path| path.join("lineage").exists()).collect()
+    }
+
     /// An agent that backs the cluster up to this store, five times a second. It is not started.
     pub fn agent(&self, cluster: &Cluster) -> Process {
         let name = format!("agent-{}", zonedb_net::random());

@@ -3,6 +3,8 @@
 use super::{Store, backed_up_past, now, parse_time, stderr_of_failure, stdout};
 use crate::harness::{Cluster, Crowd, GOLD, Process, Shape, Tally, eventually, send_signal, take_turn};
 use nix::sys::signal::Signal;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 use zonedb_backup::show_time;
@@ -95,7 +97,7 @@ async fn agents_that_race_and_are_killed_leave_a_sound_backup_within_its_retenti
         agents[turn % 2].kill();
         agents[turn % 2].start();
     }
-    let oldest = Path::new(&store.location).join("log/000000000/000000000000");
+    let oldest = store.timelines()[0].join("log/000000000/000000000000");
     eventually("the first segment to expire", async || (!oldest.exists()).then_some(())).await;
     backed_up_past(&cluster, now() + Duration::from_secs(3)).await;
     agents.iter_mut().for_each(|agent| agent.kill());
@@ -132,7 +134,7 @@ async fn a_restore_is_refused_before_it_changes_anything() {
     let mut new = Cluster::unfounded(Shape { nodes: 4, ..Shape::default() });
     let refusal = stderr_of_failure(store.cli(Some(&new), &["restore", "--cluster", "5"]).await);
     assert!(refusal.contains("of another cluster"), "{refusal}");
-    let last = files_in(&Path::new(&store.location).join("log")).pop().unwrap();
+    let last = files_in(&store.timelines()[0].join("log")).pop().unwrap();
     let bytes = std::fs::read(&last).unwrap();
     std::fs::write(&last, &bytes[..bytes.len() / 2]).unwrap();
     let unsound = stderr_of_failure(store.cli(None, &["backup", "verify"]).await);
@@ -185,6 +187,21 @@ async fn a_backup_is_not_begun_among_other_files() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn only_its_owner_can_read_a_backup_in_a_folder() {
+    let (cluster, store) = (Cluster::start(one_node()).await, Store::in_folder());
+    let (folder, mut agent) = (Path::new(&store.location), store.agent(&cluster));
+    std::fs::create_dir(folder).unwrap();
+    std::fs::set_permissions(folder, Permissions::from_mode(0o755)).unwrap();
+    agent.start();
+    backed_up_past(&cluster, now()).await;
+    agent.kill();
+    for path in files_in(folder).iter().flat_map(|file| file.ancestors()).filter(|it| it.starts_with(folder))
+    {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_agent_that_stands_by_serves_no_age() {
     let (cluster, store) =
         (Cluster::start(Shape { gateways: 0, ..Shape::default() }).await, Store::in_folder());
@@ -203,56 +220,83 @@ async fn an_agent_that_stands_by_serves_no_age() {
         .await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_agent_of_a_copy_of_the_world_is_refused_the_backup_of_the_original() {
-    const TOKEN: &str = "the admin token of the copy";
-    let _turn = take_turn().await;
-    let shape = || Shape { gateways: 0, ..Shape::default() };
-    let (mut live, store) = (Cluster::start_out_of_turn(shape()).await, Store::in_folder());
-    let mut agent = store.agent(&live);
-    agent.start();
-    backed_up_past(&live, now()).await;
-    agent.kill();
-
-    let mut copy = Cluster::unfounded(shape());
-    live.nodes.iter_mut().chain(&mut copy.nodes).for_each(Process::kill);
-    for (original, node) in live.nodes.iter().zip(&mut copy.nodes) {
-        node.data.clone_from(&original.data);
-        node.set("--data", original.data.display());
-        node.set("--admin-token", TOKEN);
-        crate::adopting::adopt(node);
-        node.start();
-    }
-    let mut stranger = store.agent(&copy);
-    stranger.set("--admin-token", TOKEN);
-    stranger.start();
-    stranger.wait_for_log("seems to be a copy").await;
-    assert!(!stranger.wait().await.success());
+fn one_node() -> Shape {
+    Shape { nodes: 1, replicas: 1, gateways: 0, ..Shape::default() }
 }
 
-/// Bug backup-11. The copy takes the original's place, as it could in a network of its own.
+/// How many rows `zonedb export` finds in the backup's newest moment.
+async fn exported_rows(store: &Store, flags: &[&str]) -> usize {
+    let folder = store.folder.path().join("export").display().to_string();
+    let said = stdout(store.cli(None, &[&["export", &folder], flags].concat()).await);
+    said.split(' ').nth(1).unwrap().parse().unwrap()
+}
+
+/// Kills the node, and starts it from a copy of its folder, which may be old.
+fn start_from(cluster: &mut Cluster, copy: &Path) {
+    let node = &mut cluster.nodes[0];
+    node.kill();
+    node.set("--data", copy.display());
+    node.data = copy.into();
+    crate::adopting::adopt(node);
+    node.start();
+}
+
+/// Bug backup-11. The copy takes the original's place while that is down, with the same addresses and token.
 #[tokio::test(flavor = "multi_thread")]
-async fn the_agent_of_a_copy_with_the_same_addresses_and_token_is_refused_the_backup_of_the_original() {
-    let mut cluster = Cluster::start(Shape { nodes: 1, replicas: 1, gateways: 0, ..Shape::default() }).await;
-    let store = Store::in_folder();
+async fn the_agent_of_a_copy_neither_hides_nor_expires_the_moments_of_the_original() {
+    let (mut cluster, store) = (Cluster::start(one_node()).await, Store::in_folder());
     let (copy, mut agent) = (store.folder.path().join("copy"), store.agent(&cluster));
     cluster.nodes[0].kill();
     crate::disks::copy_folder(&cluster.nodes[0].data, &copy);
     cluster.nodes[0].start();
     cluster.wait_ready().await;
     cluster.load_players([(Key(1), cluster.centre(ShardId(0)))]).await;
+    agent.set("--keep", "1s");
     agent.start();
     backed_up_past(&cluster, now() + Duration::from_secs(1)).await;
-    agent.kill();
+    let original = store.timelines()[0].file_name().unwrap().display().to_string();
 
-    cluster.nodes[0].kill();
-    cluster.nodes[0].set("--data", copy.display());
-    cluster.nodes[0].data = copy;
-    crate::adopting::adopt(&cluster.nodes[0]);
-    cluster.nodes[0].start();
+    start_from(&mut cluster, &copy);
+    backed_up_past(&cluster, now() + Duration::from_secs(3)).await;
+    eventually("the status", async || status_text(&cluster).await.contains("history forks").then_some(()))
+        .await;
+    eventually("the metric", async || agent.metric("backup_forked").await.filter(|it| *it == 1.0)).await;
+    agent.kill();
+    for verb in [&["backup", "verify"][..], &["commands"], &["export", "unused"]] {
+        let refusal = stderr_of_failure(store.cli(None, verb).await);
+        let address = cluster.nodes[0].address.to_string();
+        assert!(
+            refusal.contains(&format!("timeline {original}, from")) && refusal.contains(&address),
+            "{refusal}"
+        );
+    }
+    assert_eq!(exported_rows(&store, &["--timeline", &original]).await, 1);
+    let twin = store.timelines().into_iter().find(|it| !it.ends_with(&original)).unwrap();
+    std::fs::remove_dir_all(twin).unwrap();
+    assert_eq!(exported_rows(&store, &[]).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_goes_on_through_a_power_cut_of_all_nodes_and_reads_as_one() {
+    let (mut cluster, store) =
+        (Cluster::start(Shape { gateways: 0, ..Shape::default() }).await, Store::in_s3().await);
+    let mut agent = store.agent(&cluster);
     agent.start();
-    agent.wait_for_log("a transaction that this world lacks").await;
-    assert!(!agent.wait().await.success());
+    cluster.load_players([(Key(1), cluster.centre(ShardId(0)))]).await;
+    let before = backed_up_past(&cluster, now() + Duration::from_secs(1)).await;
+    for node in &mut cluster.nodes {
+        node.power_loss().await;
+    }
+    cluster.nodes.iter_mut().for_each(Process::kill);
+    cluster.nodes.iter_mut().for_each(Process::start);
+    cluster.wait_ready().await;
+    cluster.load_players([(Key(2), cluster.centre(ShardId(1)))]).await;
+    let after = backed_up_past(&cluster, now() + Duration::from_secs(1)).await;
+    assert!(agent.log().contains("a new timeline begins"), "{}", agent.log());
+    let moments = Vec::from_iter(store.verify().await["moments"].as_array().unwrap().iter().map(parse_time));
+    assert!(moments.contains(&before) && moments.contains(&after) && moments.is_sorted());
+    assert_eq!(exported_rows(&store, &["--at", &show_time(before)]).await, 1);
+    assert_eq!(exported_rows(&store, &[]).await, 2);
 }
 
 /// Two agents of a world of one node. The first is active, and the second stands by.
@@ -269,9 +313,9 @@ async fn active_and_standby(cluster: &Cluster, store: &Store) -> [Process; 2] {
     agents
 }
 
-/// Bug backup-1220. The active agent is paused, so that the standby meets the loss first.
+/// Bug backup-1220. The active agent goes with the data, and the standby has seen nothing of the loss.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_standby_agent_outlasts_a_loss_of_data_in_its_own_world() {
+async fn a_standby_agent_takes_over_after_a_loss_of_data_in_its_own_world() {
     let mut cluster = Cluster::start(Shape { nodes: 1, replicas: 1, gateways: 0, ..Shape::default() }).await;
     let store = Store::in_folder();
     let copy = store.folder.path().join("copy");
@@ -284,22 +328,16 @@ async fn a_standby_agent_outlasts_a_loss_of_data_in_its_own_world() {
     backed_up_past(&cluster, now() + Duration::from_secs(1)).await;
 
     active.pause();
-    cluster.nodes[0].kill();
-    cluster.nodes[0].set("--data", copy.display());
-    cluster.nodes[0].data = copy;
-    crate::adopting::adopt(&cluster.nodes[0]);
-    cluster.nodes[0].start();
-    let has_noticed = || ["starting over", "this world lacks"].iter().any(|it| standby.log().contains(it));
-    eventually("the standby to notice", async || has_noticed().then_some(())).await;
-    active.resume();
-    backed_up_past(&cluster, now()).await;
+    cluster.load_players([(Key(2), cluster.centre(ShardId(0)))]).await;
+    start_from(&mut cluster, &copy);
     active.kill();
     backed_up_past(&cluster, now()).await;
+    assert!(standby.is_running() && store.timelines().len() == 2);
 }
 
 /// Bug backup-1280.
 #[tokio::test(flavor = "multi_thread")]
-async fn an_agent_that_waits_for_a_replica_serves_the_age_and_tells_the_status_why() {
+async fn an_agent_that_waits_for_the_world_serves_the_age_and_tells_the_status_why() {
     let mut cluster = Cluster::start(Shape { gateways: 0, ..Shape::default() }).await;
     let store = Store::in_folder();
     let mut agent = store.agent(&cluster);
@@ -320,7 +358,7 @@ async fn an_agent_that_waits_for_a_replica_serves_the_age_and_tells_the_status_w
     agent.start();
     eventually("the agent's metric", async || agent.metric("backup_age_seconds").await).await;
     let says_why =
-        async || status_text(&cluster).await.contains("waiting for a replica of shard").then_some(());
+        async || status_text(&cluster).await.contains("waiting for the nodes' logical clock").then_some(());
     eventually("the status", says_why).await;
 }
 
@@ -339,7 +377,7 @@ async fn an_agent_starts_over_after_every_node_that_it_first_met_has_been_replac
     backed_up_past(&cluster, now()).await;
     cluster.nodes[0].kill();
 
-    std::fs::rename(Path::new(&store.location).join("bases"), store.folder.path().join("lost")).unwrap();
+    std::fs::rename(store.timelines()[0].join("bases"), store.folder.path().join("lost")).unwrap();
     agent.wait_for_log("starting over").await;
     backed_up_past(&cluster, now()).await;
 }

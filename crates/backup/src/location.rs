@@ -1,0 +1,244 @@
+//! All the timelines in one store, and how they read as one backup.
+//!
+//! A copy of a world's folders has the world's cluster id, but never its timeline. An agent writes only under its own, so it
+//! cannot displace another's moments. A timeline *follows* an earlier one if it descends from it, and began with every
+//! transaction that is stored of it. Times would not show that, because a copy may run while its original is down.
+
+use crate::format::{self, Catalog, Landmark, Lineage};
+use crate::needs::succeeded;
+use crate::restore::in_gap;
+use crate::{Backup, Error, Inspection, Loss, Restored, Result, Store, Target, Verified, show_time};
+use std::time::Duration;
+use zonedb_model::command::Command;
+use zonedb_model::{HistoryId, Stamp, TimelineId, Timestamp};
+
+/// A store's timelines as they were when it was opened, of which one has been chosen.
+pub struct Location<'a> {
+    pub(crate) store: &'a dyn Store,
+    /// The chosen timeline and those that it follows, newest first.
+    chain: Vec<Timeline<'a>>,
+    /// Those of other worlds with the same past, and those that came after the chosen one.
+    others: Vec<Timeline<'a>>,
+}
+
+struct Timeline<'a> {
+    backup: Backup<'a>,
+    lineage: Lineage,
+    catalog: Option<Catalog>,
+    /// No moment of it has a later transaction.
+    last_stamp: Stamp,
+}
+
+impl<'a> Timeline<'a> {
+    fn all(store: &'a dyn Store) -> Result<Vec<Self>> {
+        let named = store.list("")?.into_iter().filter_map(|name| name.parse().ok().filter(|id| *id != 0));
+        let mut all = Vec::new();
+        for id in named.map(TimelineId).chain([TimelineId::NONE]) {
+            let Some(backup) = Backup::find(store, id)? else { continue };
+            let (lineage, catalog) = (backup.read(format::LINEAGE)?.ok(), backup.catalog()?);
+            let newest = catalog.as_ref().and_then(|it| it.newest);
+            let limits = backup.newest_passing(newest, |it| Ok(backup.segment(it.segment)?.limits))?;
+            // Format 1 has no limits, so nothing is known to follow it.
+            let last_stamp =
+                limits.map_or(Stamp(0), |all| all.iter().map(|it| it.stamp).max().unwrap_or(Stamp(u64::MAX)));
+            if lineage.is_some() || backup.last.is_some() {
+                all.push(Self { backup, lineage: lineage.unwrap_or_default(), catalog, last_stamp });
+            }
+        }
+        Ok(all)
+    }
+
+    /// How many starts of the world lie between an earlier timeline and this one, if this one follows it.
+    fn distance_from(&self, earlier: &Self) -> Option<usize> {
+        let mut starts = self.lineage.starts.iter().rev();
+        starts.position(|it| it.parent == earlier.backup.timeline() && it.floor > earlier.last_stamp)
+    }
+
+    fn follows_all(&self, all: &[Self]) -> bool {
+        let is_other =
+            |it: &&Self| it.backup.timeline() != self.backup.timeline() && !it.backup.has_expired();
+        all.iter().filter(is_other).all(|other| self.distance_from(other).is_some())
+    }
+
+    fn newest(&self) -> Option<Landmark> {
+        self.catalog.as_ref()?.newest
+    }
+
+    fn oldest(&self) -> Result<Option<Timestamp>> {
+        Ok(self.backup.first_whole(self.backup.first)?.map(|(time, _)| time))
+    }
+
+    /// One whose last segment is damaged may have had moments, so no reader passes over it.
+    fn may_have_moments(&self) -> bool {
+        let is_damaged = |last| self.backup.segment(last).is_err();
+        !self.backup.has_expired() && (self.newest().is_some() || self.backup.last.is_some_and(is_damaged))
+    }
+
+    fn describe(&self) -> Result<String> {
+        let period = match self.oldest()?.zip(self.newest()) {
+            Some((oldest, newest)) => format!("from {} to {}", show_time(oldest), show_time(newest.time)),
+            None => "with no moment".into(),
+        };
+        let addresses = self.lineage.addresses.join(", ");
+        let source = if addresses.is_empty() { "unknown nodes" } else { &addresses };
+        Ok(format!("\n  timeline {}, {period}, taken from {source}", self.backup.timeline()))
+    }
+}
+
+/// The error for timelines of which none follows all the others.
+fn fork<'a, 'b: 'a>(timelines: impl Iterator<Item = &'a Timeline<'b>>) -> Result<Error> {
+    let mut kept = Vec::from_iter(timelines.filter(|it| !it.backup.has_expired()));
+    kept.sort_by_key(|it| it.newest().map(|newest| newest.time));
+    kept.into_iter().map(Timeline::describe).collect::<Result<_>>().map(Error::Forked)
+}
+
+impl<'a> Location<'a> {
+    /// Opens the `wanted` timeline with those that it follows. Without one, it fails unless one follows all the others.
+    pub fn open(store: &'a dyn Store, wanted: Option<TimelineId>) -> Result<Self> {
+        let mut all = Timeline::all(store)?;
+        let is_chosen =
+            |it: &Timeline| wanted.map_or_else(|| it.follows_all(&all), |id| it.backup.timeline() == id);
+        let Some(index) = all.iter().position(|it| !it.backup.has_expired() && is_chosen(it)) else {
+            return Err(match wanted {
+                _ if all.is_empty() => Error::Unusable("there is no zonedb backup in that place".into()),
+                Some(id) => Error::Unusable(format!("the backup has no timeline {id}, or that has expired")),
+                None => fork(all.iter())?,
+            });
+        };
+        let chosen = all.swap_remove(index);
+        let (mut chain, others): (Vec<_>, _) =
+            all.into_iter().partition(|it| chosen.distance_from(it).is_some());
+        chain.sort_by_key(|it| chosen.distance_from(it));
+        chain.insert(0, chosen);
+        Ok(Self { store, chain, others })
+    }
+
+    /// The cluster that this is a backup of.
+    pub fn cluster(&self) -> HistoryId {
+        self.chain[0].backup.cluster()
+    }
+
+    /// The time of the newest moment that has been stored.
+    pub fn newest(&self) -> Option<Timestamp> {
+        self.chain.iter().find_map(Timeline::newest).map(|it| it.time)
+    }
+
+    /// Every timeline, whether or not the chosen one follows it.
+    pub(crate) fn backups(&self) -> impl Iterator<Item = &Backup<'a>> {
+        self.chain.iter().chain(&self.others).map(|it| &it.backup)
+    }
+
+    /// The timelines that readers look in, newest first. There is at least one.
+    fn readable(&self) -> Vec<&Timeline<'a>> {
+        let some = Vec::from_iter(self.chain.iter().filter(|it| it.may_have_moments()));
+        if some.is_empty() { vec![&self.chain[0]] } else { some }
+    }
+
+    /// Rebuilds the world in memory. If that cannot be done, the error names the newest moment for which it can.
+    pub fn restore(&self, target: Target) -> Result<Restored> {
+        let (chain, mut found) = (self.readable(), Vec::new());
+        for (index, Timeline { backup, .. }) in chain.iter().enumerate() {
+            found.extend(match target {
+                Target::At(time) => backup.newest_at(time)?.map(|it| (time - it.time, index)),
+                Target::BeforeGame(version) => {
+                    backup.newest_where(|it| it.game_versions[1] < version)?.map(|_| (Duration::ZERO, index))
+                }
+                Target::Latest => Some((Duration::ZERO, index)),
+            });
+        }
+        let index = found.into_iter().min().map_or(chain.len() - 1, |(_, index)| index);
+        let next = index.checked_sub(1).map(|next| chain[next]);
+        restore_from(chain[index], next, target).or_else(|error| advise(error, &chain, index))
+    }
+
+    /// Reads every object that a restore may need, and replays the whole backup.
+    pub fn verify(&self) -> Result<Verified> {
+        let (chain, mut verified) = (self.readable(), Verified::default());
+        for (index, timeline) in chain.iter().enumerate().rev() {
+            timeline.backup.verify(&mut verified).or_else(|error| advise(error, &chain, index))?;
+        }
+        Ok(verified)
+    }
+
+    /// Every publish and other command that an agent has seen, oldest first. They never expire.
+    pub fn commands(&self) -> Result<Vec<Command>> {
+        let mut commands =
+            self.chain.iter().map(|it| it.backup.commands()).collect::<Result<Vec<_>>>()?.concat();
+        commands.sort_by_key(|command| (command.time, command.map_version, command.id));
+        commands.dedup();
+        Ok(commands)
+    }
+
+    /// Deletes what the earlier timelines have beyond the last `keep` of the time that the whole chain covers. It fails,
+    /// and deletes nothing, if the history forks, because the other world may need them.
+    pub fn expire_earlier(&mut self, keep: Duration) -> Result<()> {
+        if !self.chain[0].follows_all(&self.others) {
+            return Err(fork(self.chain.iter().chain(&self.others))?);
+        }
+        let (chosen, earlier) = self.chain.split_first_mut().expect("one has been chosen");
+        let Some(newest) = chosen.newest() else { return Ok(()) };
+        let mut covered = newest.covered;
+        for timeline in earlier {
+            if covered < keep {
+                timeline.backup.prune(keep - covered)?;
+            } else if timeline.backup.has_expired() || succeeded(chosen.backup.read_needs(&newest))? {
+                timeline.backup.expire_before(timeline.backup.last.unwrap_or_default() + 1)?;
+            }
+            covered += timeline.newest().map_or(Duration::ZERO, |it| it.covered);
+        }
+        Ok(())
+    }
+
+    /// Does [`Backup::find_loss`] for each earlier timeline. It also looks at their last points, which no agent reads back.
+    pub fn find_earlier_losses(&self, inspection: &mut Inspection) -> Result<Vec<Loss>> {
+        let mut losses = Vec::new();
+        for pair in self.readable().windows(2) {
+            let Timeline { backup, catalog: Some(catalog), .. } = pair[1] else { continue };
+            losses.extend(backup.find_loss(inspection)?);
+            let before = backup.newest_listed(catalog)?;
+            if before != catalog.newest.map(|it| it.time) {
+                losses.extend(pair[0].oldest()?.map(|after| Loss {
+                    before,
+                    after,
+                    catalog: catalog.clone(),
+                }));
+            }
+        }
+        Ok(losses)
+    }
+}
+
+/// A target that lies between a timeline's last moment and the `next` one's first means that last moment.
+fn restore_from(timeline: &Timeline, next: Option<&Timeline>, target: Target) -> Result<Restored> {
+    let is_before_target = |end: &Landmark| match target {
+        Target::At(time) => end.time < time,
+        Target::BeforeGame(version) => end.game_versions[1] < version,
+        Target::Latest => false,
+    };
+    let Some((end, next)) = timeline.newest().filter(is_before_target).zip(next) else {
+        return timeline.backup.restore(target);
+    };
+    let is_gap = next.oldest()?.is_none_or(|first| first < end.time || first - end.time > end.reach);
+    if is_gap && let Target::At(time) = target {
+        return Err(Error::Refused {
+            why: in_gap(time),
+            newest: None,
+            earlier: timeline.backup.newest_moment()?,
+        });
+    }
+    let mut restored = timeline.backup.restore(Target::Latest)?;
+    let from = show_time(end.time);
+    restored.warnings.extend(is_gap.then(|| format!("the publish came in or just after a gap, from {from}")));
+    Ok(restored)
+}
+
+/// Makes the advice in a refusal by one timeline true of the whole chain.
+fn advise<T>(error: Error, chain: &[&Timeline], index: usize) -> Result<T> {
+    let Error::Refused { why, newest, earlier } = error else { return Err(error) };
+    let newest_in =
+        |part: &[&Timeline]| part.iter().find_map(|it| it.backup.newest_moment().transpose()).transpose();
+    let earlier = if earlier.is_some() { earlier } else { newest_in(&chain[index + 1..])? };
+    let why =
+        if chain.len() > 1 { format!("in timeline {}, {why}", chain[index].backup.timeline()) } else { why };
+    Err(Error::Refused { why, newest: newest_in(&chain[..index])?.or(newest).or(earlier), earlier })
+}

@@ -1,0 +1,116 @@
+//! Beginning a timeline in a store, or finding where to continue it.
+
+use crate::format::{self, Catalog, Landmark, Lineage};
+use crate::replay::{Culprit, Failure};
+use crate::store::Folder;
+use crate::{Backup, Error, Inspection, Result, Store};
+use zonedb_model::backup::Survey;
+use zonedb_model::map::Map;
+use zonedb_model::{HistoryId, TimelineId, Timestamp};
+
+/// Where an [`Agent`](crate::Agent) takes up a backup.
+pub struct Resumption {
+    pub(crate) timeline: TimelineId,
+    pub(crate) next_segment: u64,
+    pub(crate) catalog: Catalog,
+    /// The newest moment that can be restored. The catalog names a later one if the store has lost objects.
+    pub(crate) restorable: Option<Timestamp>,
+    /// The last point of an earlier timeline, while this one has none.
+    pub(crate) predecessor: Option<Landmark>,
+}
+
+impl Resumption {
+    /// Takes up the timeline that the nodes' surveys name. It builds on nothing that `inspection` has found damaged.
+    /// It is `None` while the logical clock does not run, or while a new timeline's start is in no survey.
+    pub fn find(
+        root: &dyn Store,
+        map: &Map,
+        surveys: &[Survey],
+        inspection: &mut Inspection,
+    ) -> Result<Option<Self>> {
+        let cluster = map.world.history;
+        check_store(root, cluster)?;
+        let best = surveys.iter().max_by_key(|it| (it.timeline, it.starts.len()));
+        let Some(&Survey { timeline: Some(timeline), ref starts, .. }) = best else { return Ok(None) };
+        let store = Folder { root, timeline };
+        if Backup::find(root, timeline)?.is_none() {
+            store.create(format::CLUSTER, format::encode(format::CLUSTER, cluster, &()))?;
+        }
+        let mut backup = Backup::open(root, timeline)?;
+        backup.damaged.clone_from(&inspection.damaged);
+        if let Ok(why) = backup.read::<String>(format::DIVERGED)? {
+            return Err(Error::diverged(timeline, &why));
+        }
+        if backup.read::<Lineage>(format::LINEAGE)?.is_err() {
+            if starts.is_empty() {
+                return Ok(None);
+            }
+            let addresses = map.nodes.values().map(|member| member.address.clone()).collect();
+            let lineage = Lineage { starts: starts.clone(), addresses };
+            store.put(format::LINEAGE, format::encode(format::LINEAGE, cluster, &lineage))?;
+        }
+        let (tips, bases, gaps, world) = (Vec::new(), Vec::new(), Vec::new(), map.world.clone());
+        let empty = Catalog { world, tips, bases, log_bytes: 0, newest: None, gaps, gap_count: 0, minted: 0 };
+        let mut catalog = backup.catalog()?.unwrap_or(empty);
+        if !backup.is_log_whole()? {
+            catalog.break_log();
+        }
+        // Only the last catalog says where the stored logs end.
+        backup.check_all_were_read()?;
+        let mut restorable = backup.newest_passing(catalog.newest, |it| match backup.find_needs(it) {
+            // The agent is about to store the present game again.
+            Err(Failure::Flaw(_, Culprit::Game(_))) => Ok(it.time),
+            found => found.map(|()| it.time),
+        })?;
+        let mut predecessor = None;
+        for start in starts.iter().rev().filter(|_| catalog.newest.is_none()) {
+            let Some(earlier) = Backup::find(root, start.parent)? else { continue };
+            if let Some(last) = earlier.catalog()?.filter(|it| it.newest.is_some()) {
+                (predecessor, restorable) = (last.newest, earlier.newest_listed(&last)?);
+                (catalog.gaps, catalog.gap_count) = (last.gaps, last.gap_count);
+                break;
+            }
+        }
+        inspection.damaged.clear();
+        let next_segment = backup.last.map_or(0, |last| last + 1).max(backup.first);
+        Ok(Some(Self { timeline, next_segment, catalog, restorable, predecessor }))
+    }
+}
+
+/// Fails unless the store is empty or holds a backup of this cluster, and keeps an object from being created twice.
+fn check_store(root: &dyn Store, cluster: HistoryId) -> Result<()> {
+    use format::{BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, RESTORES};
+    let (refuse, object) = (|why: String| Err(Error::Unusable(why)), format::encode(CLUSTER, cluster, &()));
+    if Backup::find(root, TimelineId::NONE)?.is_none() {
+        // A mistyped location may be public, and the retention may delete whatever is named like a part of a backup.
+        let expected = [BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, RESTORES, "lost+found"];
+        for name in
+            root.list("")?.iter().filter(|it| !it.starts_with('.') && !expected.contains(&it.as_str()))
+        {
+            let timeline = name.parse().map_or(Ok(None), |id| Backup::find(root, TimelineId(id)))?;
+            if timeline.is_none_or(|it| it.cluster() != cluster) {
+                return refuse(format!(
+                    "that place holds `{name}`, and no backup of this cluster: give an empty folder or prefix"
+                ));
+            }
+        }
+        root.create(CLUSTER, object.clone())?;
+    }
+    let stored = Backup::open(root, TimelineId::NONE)?.cluster();
+    if stored != cluster {
+        return refuse(format!(
+            "that place holds a backup of another cluster ({stored}), and this one is {cluster}. A restored world is a new \
+             cluster: give it an empty folder or prefix"
+        ));
+    }
+    // The first write may only replace a lost object. A store that ignores the condition writes the same bytes again.
+    let object = root.get(CLUSTER)?.unwrap_or(object);
+    if root.create(CLUSTER, object.clone())? && root.create(CLUSTER, object)? {
+        return refuse(
+            "the store does not honour conditional writes (If-None-Match), so two agents could overwrite each other's \
+             objects: use a store that does"
+                .into(),
+        );
+    }
+    Ok(())
+}

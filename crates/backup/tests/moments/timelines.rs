@@ -1,0 +1,272 @@
+//! Bugs backup-11 and backup-1220: each start of a world has a timeline, and so has each copy of the world.
+
+use super::*;
+use zonedb_model::backup::TimelineStart;
+
+/// What a copy of the world's folders has: how long each log is, and the directory's starts.
+#[derive(Clone)]
+struct Folders(Vec<Vec<zonedb_model::log::Batch>>, Vec<TimelineStart>);
+
+fn copy(rig: &Rig) -> Folders {
+    Folders(rig.shards.iter().map(|(_, log)| log.clone()).collect(), rig.starts.clone())
+}
+
+/// After so many seconds, nodes start from these folders at the same addresses, with the same secrets.
+fn start(rig: &mut Rig, folders: &Folders, seconds: u32) -> TimelineId {
+    for (zone, log) in (0..).zip(&folders.0) {
+        rig.shards[usize::from(zone)].1.clone_from(log);
+        rig.go_back(zone, log.len());
+    }
+    rig.starts.clone_from(&folders.1);
+    rig.start_world(seconds)
+}
+
+/// Makes a row in zone 0, and lets the backup catch up.
+fn add_row(rig: &mut Rig, n: usize) -> Key {
+    rig.plant(key_at(0, n), 0);
+    rig.run(5);
+    key_at(0, n)
+}
+
+fn newest_rows(rig: &Rig, timeline: TimelineId) -> Vec<Key> {
+    keys(&Location::open(&rig.store, Some(timeline)).unwrap().restore(Target::Latest).unwrap())
+}
+
+fn assert_forks(rig: &Rig, timelines: &[TimelineId]) {
+    let why = refusal(rig, Target::Latest);
+    assert!(why.contains("--timeline"), "{why}");
+    assert!(timelines.iter().all(|id| why.contains(&format!("timeline {id}, from "))), "{why}");
+}
+
+/// What the running agent's process does once a minute.
+fn expire(rig: &Rig, seconds: u32) -> Result<(), Error> {
+    rig.backup().prune(seconds * SECOND)?;
+    Location::open(&rig.store, Some(rig.agent.timeline()))?.expire_earlier(seconds * SECOND)
+}
+
+/// A world that has a row, and a timeline with an id.
+fn live() -> (Rig, TimelineId, Key) {
+    let mut rig = Rig::new();
+    let timeline = rig.start_world(0);
+    let row = add_row(&mut rig, 0);
+    (rig, timeline, row)
+}
+
+#[test]
+fn the_timelines_of_a_world_that_restarts_read_as_one_backup_with_gaps() {
+    let (mut rig, _, first) = live();
+    let (stopped, end) = (rig.wall, rig.agent.status().newest.unwrap());
+    rig.start_world(30);
+    assert_eq!((rig.agent.status().newest, rig.restore(Target::Latest).unwrap().time), (Some(end), end));
+    let second = add_row(&mut rig, 1);
+    let short_stop = rig.wall;
+    rig.start_world(3);
+    rig.run(5);
+    assert_eq!(keys(&check(&rig)), [first, second]);
+    let gaps = rig.verify().unwrap().gaps;
+    assert_eq!((gaps.len(), gaps[0].from, &gaps), (1, end, &rig.agent.status().gaps));
+    assert_eq!(keys(&rig.restore(Target::At(end)).unwrap()), [first]);
+    assert!(rig.restore(Target::At(short_stop + SECOND)).unwrap().time < short_stop);
+    let why = refusal(&rig, Target::At(stopped + SECOND));
+    let newest = rig.agent.status().newest.unwrap();
+    assert!(
+        why.contains("in a gap") && [end, newest].iter().all(|it| why.contains(&show_time(*it))),
+        "{why}"
+    );
+}
+
+#[test]
+fn the_moment_before_a_publish_is_found_in_an_earlier_timeline() {
+    let (mut rig, _, first) = live();
+    rig.publish();
+    let second = add_row(&mut rig, 1);
+    rig.publish();
+    rig.start_world(30);
+    add_row(&mut rig, 2);
+    let [early, late] = [2, 3].map(|version| rig.restore(Target::BeforeGame(version)).unwrap());
+    assert_eq!((keys(&early), early.game_version, early.warnings.len()), (vec![first], 1, 0));
+    assert_eq!((keys(&late), late.game_version), (vec![first, second], 2));
+    assert!(late.warnings[0].contains("gap"));
+}
+
+#[test]
+fn a_running_agent_stores_nothing_of_a_copy_that_has_taken_its_worlds_place() {
+    let (mut rig, original, row) = live();
+    rig.begin_timeline();
+    rig.plant(key_at(0, 1), 0);
+    while rig.agent.ending().is_none() {
+        rig.step_withholding_segment().into_iter().for_each(|segment| rig.store_now(segment));
+    }
+    assert_eq!(rig.agent.ending(), Some(&Ending::NewTimeline));
+    assert_eq!(newest_rows(&rig, original), [row]);
+}
+
+/// The copy is behind the backup, at its end, or beyond it. Its period does not overlap with the original's.
+#[test]
+fn an_old_copy_that_runs_while_the_world_is_down_neither_hides_nor_expires_its_moments() {
+    for (rows, restarts) in [(0, 0), (1, 0), (3, 0), (3, 2)] {
+        let (mut rig, original, first) = live();
+        let folders = copy(&rig);
+        let second = add_row(&mut rig, 1);
+        let moments = rig.verify().unwrap().moments;
+        let mut twin = start(&mut rig, &folders, 600);
+        (0..rows).for_each(|n| rig.plant(key_at(0, 2 + n), 0));
+        // The copy's logs are now later than all that is stored, and no agent has seen it begin.
+        (0..restarts).for_each(|_| twin = rig.start_world(60));
+        rig.run(30);
+        assert_forks(&rig, &[original, twin]);
+        assert!(expire(&rig, 5).unwrap_err().to_string().contains("forks"));
+        assert_eq!(newest_rows(&rig, original), [first, second]);
+        assert_eq!(Location::open(&rig.store, Some(original)).unwrap().verify().unwrap().moments, moments);
+    }
+}
+
+/// The copy was made from stopped folders, so it lacks nothing. Only the original's return tells it from a restart.
+#[test]
+fn a_whole_copy_that_has_run_while_the_world_was_down_is_no_part_of_the_worlds_backup() {
+    let (mut rig, _, first) = live();
+    let folders = copy(&rig);
+    let twin = start(&mut rig, &folders, 60);
+    let theirs = add_row(&mut rig, 1);
+    let meanwhile = rig.agent.status().newest.unwrap();
+    let original = start(&mut rig, &folders, 60);
+    let ours = add_row(&mut rig, 2);
+    assert_forks(&rig, &[original, twin]);
+    assert_eq!(
+        (newest_rows(&rig, original), newest_rows(&rig, twin)),
+        (vec![first, ours], vec![first, theirs])
+    );
+    let chosen = Location::open(&rig.store, Some(original)).unwrap();
+    assert!(chosen.restore(Target::At(meanwhile)).is_err_and(|why| why.to_string().contains("in a gap")));
+    assert!(expire(&rig, 1).is_err());
+
+    rig.lose(&format!("{twin}/"));
+    assert_eq!(keys(&check(&rig)), [first, ours]);
+    expire(&rig, 1).unwrap();
+}
+
+#[test]
+fn earlier_timelines_expire_with_the_retention_and_not_before() {
+    let (mut rig, ..) = live();
+    rig.run(30);
+    rig.start_world(3600);
+    let mut moments = rig.verify().unwrap().moments;
+    for _ in 0..12 {
+        rig.run(5);
+        expire(&rig, 25).unwrap();
+        check(&rig);
+        let left = rig.verify().unwrap().moments;
+        moments.extend(left.iter().filter(|it| !moments.contains(it)).collect::<Vec<_>>());
+        assert!(moments.ends_with(&left) && (25..45).contains(&left.len()), "{} are left", left.len());
+    }
+    let own = format!("{}/", rig.agent.timeline());
+    let is_large = |name: &&String| name.contains("log/") || name.contains("bases/");
+    assert!(rig.store.objects().keys().filter(is_large).all(|name| name.starts_with(&own)));
+}
+
+#[test]
+fn an_earlier_timeline_is_kept_while_the_newest_cannot_be_restored() {
+    let (mut rig, earlier, row) = live();
+    let later = rig.start_world(0);
+    rig.run(20);
+    rig.lose(&format!("{later}/bases"));
+    expire(&rig, 5).unwrap();
+    assert_eq!(newest_rows(&rig, earlier), [row]);
+    let Err(Error::Refused { newest: Some(newest), .. }) = rig.restore(Target::Latest) else { panic!() };
+    assert_eq!(keys(&rig.restore(Target::At(newest)).unwrap()), [row]);
+}
+
+#[test]
+fn no_reader_passes_over_a_newest_timeline_that_has_lost_its_log_or_its_lineage() {
+    for lost in ["log", "lineage"] {
+        let (mut rig, ..) = live();
+        let later = rig.start_world(0);
+        add_row(&mut rig, 1);
+        rig.lose(&format!("{later}/{lost}"));
+        assert!(rig.restore(Target::Latest).is_err() && rig.verify().is_err(), "{lost}");
+        assert!(!rig.backup().inspect(&mut Inspection::default(), || false).unwrap());
+    }
+}
+
+#[test]
+fn the_loss_of_an_earlier_timelines_last_moments_becomes_a_gap() {
+    let (mut rig, earlier, _) = live();
+    rig.run(12);
+    rig.start_world(0);
+    rig.run(5);
+    let moments = rig.verify().unwrap().moments;
+    let segments = rig.names(&format!("{earlier}/log/000000000"));
+    rig.lose(&segments[segments.len() - 3]);
+    let losses = rig.location().unwrap().find_earlier_losses(&mut Inspection::default()).unwrap();
+    losses.into_iter().for_each(|loss| rig.agent.note_loss(loss));
+    rig.run(2);
+    let [Gap { from, to }] = rig.agent.status().gaps[..] else { panic!("{:?}", rig.agent.status()) };
+    for time in moments {
+        assert_ne!(rig.restore(Target::At(time)).is_ok_and(|it| it.time == time), from < time && time < to);
+    }
+}
+
+#[test]
+fn a_restore_skips_the_keys_of_later_timelines() {
+    let (mut rig, ..) = live();
+    let earlier = rig.agent.status().newest.unwrap();
+    rig.start_world(0);
+    rig.plant(Key::minted(ShardId(0), 1 << 34), 0);
+    rig.run(5);
+    assert!(restore_with_keys(&rig, Target::At(earlier)).shards[0].minted() > 1 << 34);
+}
+
+/// The world is behind the backup, at its end, or beyond it.
+#[test]
+fn an_agent_stops_for_good_if_its_world_loses_transactions_within_a_timeline() {
+    for rows in 0..3 {
+        let (mut rig, timeline, row) = live();
+        rig.go_back(0, 0);
+        (0..rows).for_each(|n| rig.plant(key_at(0, 1 + n), 0));
+        while rig.agent.ending().is_none() {
+            rig.step_withholding_segment().into_iter().for_each(|segment| rig.store_now(segment));
+        }
+        assert!(matches!(rig.agent.ending(), Some(Ending::Diverged(_))));
+        assert_eq!(keys(&rig.restore(Target::Latest).unwrap()), [row]);
+        let refusal = rig.resumption(&rig.store, &mut Inspection::default()).err().unwrap().to_string();
+        assert!(
+            refusal.contains("shard 0") && refusal.contains(&format!("`{timeline}/diverged`")),
+            "{refusal}"
+        );
+    }
+}
+
+/// A store that takes no notice of the condition on a write.
+struct Careless(MemoryStore);
+
+impl Store for Careless {
+    fn get(&self, name: &str) -> Result<Option<Bytes>, Error> {
+        self.0.get(name)
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<String>, Error> {
+        self.0.list(folder)
+    }
+
+    fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        self.0.put(name, bytes)
+    }
+
+    fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Error> {
+        self.0.put(name, bytes).map(|()| true)
+    }
+
+    fn delete(&self, names: Vec<String>) -> Result<(), Error> {
+        self.0.delete(names)
+    }
+}
+
+#[test]
+fn no_agent_starts_on_a_store_that_ignores_conditional_writes() {
+    let (rig, store) = (Rig::new(), Careless(MemoryStore::default()));
+    let refusal = || rig.resumption(&store, &mut Inspection::default()).err().unwrap().to_string();
+    assert!(refusal().contains("conditional writes"));
+    store.0.objects().clone_from(&rig.store.objects());
+    assert!(refusal().contains("conditional writes"));
+    assert!(*store.0.objects() == *rig.store.objects());
+}
