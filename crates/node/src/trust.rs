@@ -148,11 +148,12 @@ impl Trust {
         let first = DiskVersion { moves: me.moves, start: me.start, count: 0 };
         let is_counting = self.version() >= first;
         let is_due = now >= self.store_at && !writes.is_cramped;
-        if !writes.is_synced(self.stored.0) || is_counting && !is_due {
+        if !writes.is_synced(self.stored.0) || is_counting && !is_due && self.versions.len() == 1 {
             return;
         }
         let (any, all) = started.fold((false, true), |(any, all), it| (any || it, all && it));
-        if !any && !is_due {
+        // Earlier versions are dropped as soon as they may be. Until then a peer's old news would make the disk doubted.
+        if !is_due && !(any && (all || !is_counting)) {
             return;
         }
         let durable = self.synced_version(writes);
