@@ -50,7 +50,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-14](bugs/replication-14-folder-sync-aborts-the-node.md) | An error from the sync of a folder ended the process | fixed |
 | [logic-2](bugs/logic-2-slow-start-hook-stops-world.md) | A start hook that ran out of time stopped the whole world | fixed |
 | [backup-16](bugs/backup-16-old-game-does-not-load.md) | Some games of release 0.1 never ran after the upgrade | fixed |
-| [backup-241](bugs/backup-241-running-world-after-lost-transactions.md) | After a zone has lost transactions, its queues in the running world stall or drop what is sent | partly fixed |
+| [backup-241](bugs/backup-241-running-world-after-lost-transactions.md) | After a zone has lost transactions, its queues in the running world stall or drop what is sent | fixed |
 | [storage-311](bugs/storage-311-stale-page-of-a-replaced-log.md) | A torn write that shows a page of a replaced log sets the whole log aside | fixed |
 
 ## Wrong answers
@@ -567,8 +567,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-2344](bugs/backup-2344-publish-running-already-too-early.md) | `zonedb publish` said that the game was running, and an interrupted publish then replaced it | fixed |
 | [queries-2346](bugs/queries-2346-gateway-joins-two-histories.md) | After an accepted loss of data, a running gateway serves a mix of two histories | fixed |
 | [queries-2345](bugs/queries-2345-gateway-aborts-after-a-loss.md) | A gateway aborts after an accepted loss of data | fixed |
-| [queries-2420](bugs/queries-2420-token-of-lost-transactions-is-believed.md) | A token of lost transactions is believed if another of its zones has gone on | open |
-| [backup-2421](bugs/backup-2421-node-keeps-lost-shared-tables.md) | Zones read a version of the shared tables that the shared shard has lost | open |
+| [queries-2420](bugs/queries-2420-token-of-lost-transactions-is-believed.md) | A token of lost transactions is believed if another of its zones has gone on | fixed |
+| [backup-2421](bugs/backup-2421-node-keeps-lost-shared-tables.md) | Zones read a version of the shared tables that the shared shard has lost | fixed |
 | [queries-2470](bugs/queries-2470-forged-floor-stalls-a-gateway.md) | One hello with a forged floor stalled a gateway for seconds | fixed |
 | [queries-2471](bugs/queries-2471-forced-frame-skips-a-key-named-in-passing.md) | A forced frame skipped the changes of a key that a list named in passing | partly fixed |
 | [calls-2550](bugs/calls-2550-http-call-with-a-slow-first-step.md) | A call over HTTP with a slow first step was closed before its 504 | fixed |

@@ -29,3 +29,13 @@ An emptied shard no longer knows how many keys it had minted. It is taken to hav
 ## What cannot be known
 
 A folder that is an old copy looks like a current one, unless another shard has seen what it lacks. The command warns when it has too few whole replicas to include every majority, and when it had to mend the shards.
+
+## No repairs in a running world
+
+With the override gone, only a fault beyond the fault model makes a running world lose transactions. The checks that notice it stay, and the repairs went: merging doubled rows, queues whose numbers could jump or fall, void tokens, and `Branch`, which told copies of one cluster apart.
+
+- **A zone stops by a transaction.** A deposed writer meets the same signs in a sound world, such as a row whose departure it lacks. It used to make an empty transaction and wait for the commit before it believed a loss. Now the stop is that transaction. It commits only if the loss is real, and then outlasts failovers and restarts with no further code.
+- **The zone that notices stops,** although the sender may be the one that has lost something. The sender keeps the envelope, so a restore delivers it.
+- **A reader's word stops no zone.** A gateway whose mirror differs from the log cannot tell which of them is the fork. Had the zone stopped, one gateway of a twin world could end a live zone for good. So the gateway exits and says why.
+
+The simulator salvages every world from its durable disks every three simulated seconds, in the midst of its faults. The result must have every committed transaction and need no mending. That check draws no random number, so stored seeds keep their meaning.

@@ -1,6 +1,6 @@
 # backup-241: After a zone has lost transactions, its queues in the running world stall or drop what is sent
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -52,3 +52,9 @@ Each message of envelopes between nodes has one more timestamp. `backup verify` 
 
 An independent review sent envelopes and acknowledgements again at random later times, under clocks that jumped both ways (`a_sound_world_takes_each_envelope_once_and_in_order_whatever_its_clocks_read`). Each was taken once and in order.
 Release 0.1 also made every taking later than its envelope, so its queues fit the new rule. Worlds of release 0.1 and of commit 501c02f, with one replica and with three, were killed while gold and players crossed a border, and went on with all their gold.
+
+## How it ended
+
+The sections above describe release 23e19fe7. The override is gone, so no command makes a running world lose transactions, and a world that has lost disks goes on only by a restore, under a new id ([salvage](../salvage.md)).
+The repairs were deleted. A zone that meets a doubled row or a broken queue all the same now stops as `HISTORY LOST`, and a restore mends it.
+The tests are those that call `assert_stops` in `crates/shard/tests/shard/mending.rs`, and `a_zone_that_meets_a_loss_stops_until_the_world_is_restored_from_its_folders` on real processes.

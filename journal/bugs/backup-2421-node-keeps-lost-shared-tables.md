@@ -1,6 +1,6 @@
 # backup-2421: Zones read a version of the shared tables that the shared shard has lost
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -21,3 +21,9 @@ A zone that has used the lost version then waits for the shared shard to regain 
 ## Test
 
 `known-bugs/backup/node_keeps_lost_shared_tables.py` is expected to fail. With `--control` it follows the runbook, and holds.
+
+## How it ended
+
+The sections above describe release 23e19fe7. The override is gone, so no command makes a running world lose transactions, and a world that has lost disks goes on only by a restore, under a new id ([salvage](../salvage.md)).
+New nodes have no copy of the lost version, and the restore takes each zone back to the version that the shared shard has.
+The test is `a_world_that_has_lost_a_version_of_its_shared_tables_is_restored_without_it`, in `crates/zonedb/tests/cluster/backup/from_folders.rs`.

@@ -1,6 +1,6 @@
 # queries-2420: A token of lost transactions is believed if another of its zones has gone on
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -20,3 +20,9 @@ The runbook says to stop gateways that cannot reach the nodes, and to restore th
 ## Test
 
 `a_token_of_lost_transactions_gets_a_reset_although_another_of_its_zones_has_gone_on`, in `crates/gateway/tests/gateway/losses.rs`, is expected to fail.
+
+## How it ended
+
+The sections above describe release 23e19fe7. The override is gone, so no command makes a running world lose transactions, and a world that has lost disks goes on only by a restore, under a new id ([salvage](../salvage.md)).
+Every token of the old id then gets a reset. The test is `a_client_that_has_seen_lost_transactions_is_reset_by_the_restored_world`, in `crates/zonedb/tests/cluster/backup/from_folders.rs`.
+Beyond the fault model of disks, a token can still be believed as described above.

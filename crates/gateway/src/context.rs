@@ -13,7 +13,6 @@ use crate::metrics::Metrics;
 use crate::presences::{LeaseHolders, Warnings};
 use crate::router::Router;
 use std::sync::Arc;
-use zonedb_model::fencing::Branch;
 use zonedb_model::map::{GATEWAY_HOLD, Map};
 use zonedb_model::request::NodeClock;
 use zonedb_model::schema::Schema;
@@ -29,7 +28,6 @@ pub struct Context {
     /// They seal tokens. The others only open them, while the signing secret is being changed.
     pub token_keys: TokenKeys,
     pub other_token_keys: Vec<TokenKeys>,
-    pub branch: Branch,
     pub cluster: Cluster,
     /// Until then this gateway may serve any player without that player's shard, since every node waits for it.
     pub may_serve_until: Moment,
@@ -57,7 +55,6 @@ impl Context {
             now,
             token_keys: TokenKeys::new(&config.seal_key, &config.seal_key),
             other_token_keys: Vec::new(),
-            branch: Branch::default(),
             config,
             cluster,
             may_serve_until: Moment(0),
@@ -110,7 +107,7 @@ impl Context {
 
     /// The history that clients know this world by.
     pub fn history(&self) -> zonedb_model::HistoryId {
-        self.branch.history_for_clients(self.map().world.history)
+        self.map().world.history
     }
 }
 

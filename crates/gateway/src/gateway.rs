@@ -239,9 +239,10 @@ impl Gateway {
         self.cx.cluster.time.at(now)
     }
 
-    /// Resume tokens name the branch, since copies of a cluster's folders have one history's id but other logs.
-    pub fn set_branch(&mut self, branch: zonedb_model::fencing::Branch) {
-        self.cx.branch = branch;
+    /// A shard that has lost transactions which this gateway has mirrored. It must then stop, since it cannot tell what it
+    /// has shown to whom.
+    pub fn diverged_shard(&self) -> Option<zonedb_model::ShardId> {
+        self.services.as_ref()?.feeds.diverged_shard()
     }
 
     /// From now on the first of these seals resume tokens, and any of them opens one.
@@ -585,22 +586,7 @@ impl Gateway {
         &mut self.services.as_mut().expect("it has a map").fairness
     }
 
-    /// After a loss of data, drops the mirrors of what was lost, and ends the connections that have read them.
-    fn forget_lost_transactions(&mut self) {
-        let services = self.services.as_mut().expect("it has a map");
-        let shards = services.feeds.drop_diverged(&mut self.cx);
-        if shards.is_empty() {
-            return;
-        }
-        rare!("gateway: a mirror has transactions that its shard has lost");
-        services.workbench = Workbench::default();
-        for client in self.clients.iter().map(|connection| connection.client).collect::<Vec<_>>() {
-            self.with(client, |connection, cx, services| connection.on_loss(cx, services, &shards));
-        }
-    }
-
     fn upkeep(&mut self) {
-        self.forget_lost_transactions();
         if !self.kicks.is_empty() {
             self.carry_out_kicks();
         }

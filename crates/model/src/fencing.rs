@@ -1,7 +1,7 @@
 //! What nodes say to each other so that only one process at a time acts under each node id.
 
+use crate::NodeId;
 use crate::map::Member;
-use crate::{HistoryId, Key, NodeId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -26,48 +26,6 @@ impl Incarnation {
     /// The short form of an address. It is stored, so it must never change.
     pub fn hash(address: &str) -> u32 {
         crc32fast::hash(address.as_bytes())
-    }
-}
-
-/// Tells apart the worlds that have grown from copies of one cluster's folders, which all have that cluster's id.
-///
-/// A cluster begins a new branch whenever all its nodes start at new addresses. Several nodes may each draw one, and all
-/// then adopt the greatest. The default is that of a cluster that has never moved, and of a node that does not know.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Branch {
-    /// How often the cluster has moved as a whole, and the bit [`Self::COPY`].
-    generation: u32,
-    nonce: u32,
-}
-
-impl Branch {
-    const COPY: u32 = 1 << 31;
-
-    /// This branch, for a cluster whose secret has changed with its addresses, as that of a staging world does.
-    pub fn of_copy(self) -> Self {
-        Self { generation: self.generation | Self::COPY, ..self }
-    }
-
-    /// Whether it is the branch of such a copy, or has grown from one.
-    pub fn is_of_copy(self) -> bool {
-        self.generation & Self::COPY != 0
-    }
-
-    /// The history that clients are told of. A copy's is its own, since its logs, its games and their ids part from those of
-    /// the original and of every other copy.
-    pub fn history_for_clients(self, cluster: HistoryId) -> HistoryId {
-        let mask = (u64::from(self.generation) << 32 | u64::from(self.nonce)) % Key::LIMIT;
-        if self.is_of_copy() { HistoryId(cluster.0 ^ mask) } else { cluster }
-    }
-
-    /// A branch that is greater than this one. `nonce` must be drawn at random.
-    pub fn next(self, nonce: u32) -> Self {
-        Self { generation: self.generation.saturating_add(1), nonce }
-    }
-
-    /// Whether `other` is certainly neither this branch nor one that it has grown from.
-    pub fn has_parted_from(self, other: Self) -> bool {
-        self != Self::default() && self != other && other.generation >= self.generation
     }
 }
 
@@ -101,8 +59,6 @@ pub enum Fencing {
     Moved(Incarnation, String),
     /// Answers `Moved` with the other nodes that have lately said the same, and their addresses.
     OthersMoved(Vec<(NodeId, String)>),
-    /// The greatest branch that the sender knows of. It goes with `Answer` and `Moved`, and to each new incarnation.
-    Branch(Branch),
     /// To the directory's writer: the sender takes these nodes to have left these addresses.
     Vacated(Vec<(NodeId, String)>),
     /// Answers `Vacated` with those that report to the directory from there. They were away when the rest moved.

@@ -73,7 +73,6 @@ pub enum Response {
         node: NodeId,
         member: Member,
         map_version: u64,
-        branch: crate::fencing::Branch,
     },
     Report(Box<NodeReport>),
     /// The groups that were waiting for those nodes.
@@ -175,6 +174,8 @@ pub struct Stall {
 pub enum StallCause {
     /// Every replica has lost its copy.
     DataLost,
+    /// The zone has stopped for good, because this has shown it that some shard has lost committed transactions.
+    HistoryLost(String),
     /// The writer's disk is full or failing.
     DiskFull,
     /// The oldest uncommitted entry has not been synced by a majority.
@@ -235,6 +236,7 @@ impl StallCause {
     pub fn name(&self) -> &'static str {
         match self {
             Self::DataLost => "data_lost",
+            Self::HistoryLost(_) => "history_lost",
             Self::DiskFull => "disk_full",
             Self::Unreplicated { .. } => "unreplicated",
             Self::NoGame => "no_game",
@@ -275,6 +277,12 @@ impl fmt::Display for Stall {
             }
             StallCause::MapLost => {
                 "it has lost changes to the map, so make a new cluster with `zonedb restore`, from a backup or --from-folders"
+            }
+            StallCause::HistoryLost(sign) => {
+                return write!(
+                    f,
+                    "HISTORY LOST: {sign}. Restore the world from its backup, or with `zonedb restore --from-folders`"
+                );
             }
             StallCause::DataLost => {
                 "every replica has lost its files, so stop all its nodes, and put back the files of every one before starting any. \

@@ -27,7 +27,6 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use zonedb_model::fencing::Branch;
 use zonedb_model::{HistoryId, NodeId, Peer, codec};
 
 /// Rises whenever servers of two releases could no longer understand each other.
@@ -61,11 +60,6 @@ pub enum Refusal {
     )]
     WrongPort,
     #[error(
-        "every node has been started again from copies at new addresses, as when a staging world is refreshed, so what \
-         this process has read from them may no longer be true: start it again"
-    )]
-    OtherBranch,
-    #[error(
         "other machines can reach this edge, and anybody could forge that gateway's credentials: give the gateway a \
          --secret or a --signing-secret of 16 characters or more, and no shorter --jwt-secret"
     )]
@@ -87,8 +81,6 @@ pub(crate) struct Greeted {
     pub stream: Stream,
     pub peer: Peer,
     pub history: Option<HistoryId>,
-    /// What the end that was dialled named as its branch.
-    pub branch: Branch,
     pub proved: Proved,
 }
 
@@ -112,8 +104,6 @@ pub(crate) struct Identity {
     pub config: Arc<Config>,
     /// Known once there is a map.
     pub history: Option<HistoryId>,
-    /// A node's own branch. For a gateway it is the first that any node has named.
-    pub branch: Branch,
     /// Drawn at random at each start.
     pub process: u64,
     /// `config.me`, unless this is a node that does not hold its id yet.
@@ -197,13 +187,7 @@ pub async fn has_namesake_at(config: Config, address: &str) -> bool {
 
 impl Identity {
     pub fn new(config: Config) -> Self {
-        Self {
-            dials_as: config.me,
-            config: config.into(),
-            history: None,
-            branch: Branch::default(),
-            process: random(),
-        }
+        Self { dials_as: config.me, config: config.into(), history: None, process: random() }
     }
 
     /// `wanted` is the node that should answer, or a seed if any may.
@@ -236,13 +220,13 @@ impl Identity {
         }
         let transcript = Transcript { dialler: &dialler, node: &node, binding, config: &self.config };
         write_note(&mut stream, &transcript.prove(Side::Dialler, &transcript.secret().0.current())).await?;
-        let answer: Result<(Vec<u8>, Branch, bool), Refusal> = read_note(&mut stream).await?;
-        let (proof, branch, has_weak_keys) = answer?;
+        let answer: Result<(Vec<u8>, bool), Refusal> = read_note(&mut stream).await?;
+        let (proof, has_weak_keys) = answer?;
         let proved = transcript.judge(Side::Node, &proof)?;
         if has_weak_keys && self.config.edge_links.is_public {
             return Err(Refusal::WeakKeys.into());
         }
-        Ok(Greeted { stream, peer: node.peer, history: node.history, branch, proved })
+        Ok(Greeted { stream, peer: node.peer, history: node.history, proved })
     }
 
     async fn admit(&self, socket: TcpStream) -> Result<Greeted, Failure> {
@@ -267,16 +251,10 @@ impl Identity {
             false => Err(Refusal::WrongPort),
         };
         let answer = verdict.as_ref().map(|proved| {
-            (transcript.prove(Side::Node, &proved.secrets), self.branch, self.config.edge_links.has_weak_keys)
+            (transcript.prove(Side::Node, &proved.secrets), self.config.edge_links.has_weak_keys)
         });
         write_note(&mut stream, &answer).await?;
-        Ok(Greeted {
-            stream,
-            peer: dialler.peer,
-            history: dialler.history,
-            branch: self.branch,
-            proved: verdict?,
-        })
+        Ok(Greeted { stream, peer: dialler.peer, history: dialler.history, proved: verdict? })
     }
 
     fn hello(&self) -> Hello {

@@ -19,7 +19,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior};
-use zonedb_model::fencing::{Branch, Fencing};
+use zonedb_model::fencing::Fencing;
 use zonedb_model::map::Map;
 use zonedb_model::{FastMap, FastSet, GatewayId, HistoryId, Message, NodeId, Peer, codec};
 
@@ -128,21 +128,6 @@ impl Net {
                 self.links.iter().filter(|(_, link)| link.history.is_some_and(|its| its != history));
             for id in foreign.map(|(&id, _)| id).collect::<Vec<_>>() {
                 self.close(id, &Refusal::OtherCluster.into());
-            }
-        }
-    }
-
-    /// For a gateway: the branch that the nodes have named, or the default one.
-    pub fn branch(&self) -> Branch {
-        self.identity.branch
-    }
-
-    /// For a node: the branch that it names in handshakes. Gateways that were told another must dial again.
-    pub fn set_branch(&mut self, branch: Branch) {
-        if std::mem::replace(&mut self.identity.branch, branch) != branch {
-            let gateways = self.links.iter().filter(|(_, link)| matches!(link.peer, Peer::Gateway(_)));
-            for id in gateways.map(|(&id, _)| id).collect::<Vec<_>>() {
-                self.close(id, &io::Error::other("this node's branch has changed").into());
             }
         }
     }
@@ -356,10 +341,7 @@ impl Net {
 
     fn on_dialled(&mut self, id: LinkId, result: Result<Greeted, Failure>) {
         let wanted = self.links[&id].peer;
-        match result
-            .and_then(|greeted| self.check_history(greeted))
-            .and_then(|greeted| self.check_branch(greeted))
-        {
+        match result.and_then(|greeted| self.check_history(greeted)) {
             Ok(greeted) => {
                 self.pauses.remove(&wanted);
                 self.routes.entry(greeted.peer).or_insert(id);
@@ -387,9 +369,6 @@ impl Net {
 
     fn on_accepted(&mut self, address: SocketAddr, result: Result<Greeted, Failure>) {
         match result.and_then(|greeted| self.check_history(greeted)) {
-            Ok(Greeted { peer: Peer::Gateway(_), branch, .. }) if branch != self.identity.branch => {
-                tracing::debug!(%address, "this node's branch changed during a handshake")
-            }
             Ok(greeted) => {
                 let id = self.add_link(greeted.peer);
                 // What waits for our own dial need wait no longer.
@@ -412,17 +391,6 @@ impl Net {
             Some((theirs, ours)) if theirs != ours => Err(Refusal::OtherCluster.into()),
             _ => Ok(greeted),
         }
-    }
-
-    /// A gateway keeps to the first branch that it is told of, because its mirrors would not fit another's logs.
-    fn check_branch(&mut self, greeted: Greeted) -> Result<Greeted, Failure> {
-        if matches!(self.identity.config.me, Peer::Gateway(_)) && greeted.branch != Branch::default() {
-            if ![Branch::default(), greeted.branch].contains(&self.identity.branch) {
-                return Err(Refusal::OtherBranch.into());
-            }
-            self.identity.branch = greeted.branch;
-        }
-        Ok(greeted)
     }
 
     fn add_link(&mut self, peer: Peer) -> LinkId {

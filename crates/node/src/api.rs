@@ -12,8 +12,6 @@ pub struct Config {
     pub id: NodeId,
     /// An operator chose `id`, so a process with an empty disk is meant to replace a node that has it.
     pub id_is_given: bool,
-    /// The disk last ran with another secret. If the whole cluster has also moved, it is a copy.
-    pub has_new_secret: bool,
     /// Where other servers reach this node.
     pub address: String,
     pub machine: String,

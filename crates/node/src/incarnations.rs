@@ -8,7 +8,7 @@
 use crate::disk::{DiskOp, WriteId};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
-use zonedb_model::fencing::{Branch, CrashVector, Incarnation};
+use zonedb_model::fencing::{CrashVector, Incarnation};
 use zonedb_model::{FastMap, Moment, NodeId, codec};
 
 /// A disk of format 2 has fewer moves than this, and a process that has taken an id over has more. So it outranks the
@@ -27,7 +27,8 @@ struct Known {
 struct Stored {
     vector: CrashVector,
     vacated: Vec<(NodeId, String)>,
-    branch: Branch,
+    /// Retired. Earlier releases told copies of a cluster apart by it.
+    branch: (u32, u32),
 }
 
 #[derive(Default)]
@@ -38,7 +39,6 @@ pub struct Incarnations {
     vacated: Vec<(NodeId, String)>,
     /// Those of them that other nodes of this cluster have moved to. They are stored after the rest.
     reused: Vec<String>,
-    branch: Branch,
     is_unsaved: bool,
 }
 
@@ -46,7 +46,7 @@ impl Incarnations {
     /// A table that is missing or unreadable is an empty one. Other nodes supply what it held.
     pub fn restore(bytes: Option<&[u8]>) -> Self {
         let mut bytes = bytes.unwrap_or_default();
-        let Ok(Stored { mut vector, vacated, branch }) = codec::take(&mut bytes) else {
+        let Ok(Stored { mut vector, vacated, .. }) = codec::take(&mut bytes) else {
             return Self::default();
         };
         if bytes.is_empty() && vector.len() > 1 {
@@ -57,7 +57,7 @@ impl Incarnations {
         let reused = codec::decode(bytes).unwrap_or_default();
         let known =
             |(node, incarnation)| (node, Known { incarnation, write: WriteId::default(), heard: None });
-        Self { known: vector.into_iter().map(known).collect(), vacated, reused, branch, is_unsaved: false }
+        Self { known: vector.into_iter().map(known).collect(), vacated, reused, is_unsaved: false }
     }
 
     pub fn of(&self, node: NodeId) -> Option<Incarnation> {
@@ -111,23 +111,13 @@ impl Incarnations {
         self.reused = reused;
     }
 
-    pub fn branch(&self) -> Branch {
-        self.branch
-    }
-
-    /// Keeps `branch` if it is the greatest yet.
-    pub fn learn_branch(&mut self, branch: Branch) {
-        self.is_unsaved |= branch > self.branch;
-        self.branch = self.branch.max(branch);
-    }
-
     /// What stores the table, if it has changed since this was last asked.
     pub fn take_unsaved(&mut self) -> Option<DiskOp> {
         std::mem::take(&mut self.is_unsaved).then(|| self.transcribe())
     }
 
     pub fn transcribe(&self) -> DiskOp {
-        let stored = Stored { vector: self.vector(), vacated: self.vacated.clone(), branch: self.branch };
+        let stored = Stored { vector: self.vector(), vacated: self.vacated.clone(), branch: (0, 0) };
         let mut bytes = codec::encode(&stored);
         codec::append(&self.reused, &mut bytes);
         DiskOp::Incarnations(bytes.into())

@@ -4,11 +4,9 @@ use crate::{Error, Operator, PATIENCE, RETRY_AFTER, Result, Status};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use zonedb_model::backup::{BackupOrder, BackupResponse, BackupStatus, Survey};
 use zonedb_model::command::Command;
-use zonedb_model::fencing::Branch;
 use zonedb_model::map::{Group, Holds, Map, Member};
 use zonedb_model::operator::{DirectoryOrder, Order, Response};
 use zonedb_model::schema::Game;
@@ -40,21 +38,6 @@ impl Operator {
         }
         zonedb_model::map::name_machines(&mut founders);
         Ok(founders)
-    }
-
-    /// The cluster's branch, by the word of the first node to answer that has a map.
-    pub async fn branch(&self, map: &Map) -> Result<Branch> {
-        let mut answers = JoinSet::new();
-        for node in map.nodes.keys() {
-            let (hub, node) = (self.hub.clone(), Peer::Node(*node));
-            answers.spawn(async move { hub.order(node, Order::Introduce, ANSWER_WITHIN).await });
-        }
-        while let Some(answer) = answers.join_next().await {
-            if let Ok(Some(Response::Introduced { map_version: 1.., branch, .. })) = answer {
-                return Ok(branch);
-            }
-        }
-        Err(Error::Unreachable(self.config.seeds.join(", ")))
     }
 
     /// The survey of each node that answers within `limit`. It may also tell them how a backup stands, for `zonedb status`.

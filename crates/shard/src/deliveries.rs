@@ -25,10 +25,7 @@ impl Transaction<'_> {
         self.take(envelope);
         self.catch_up_with(context.shared);
         let cause = match &*envelope.content {
-            Content::Bundle { rows, origin } => {
-                let merged = self.merge_doubles(rows);
-                self.arrive(envelope.from, merged.as_ref().unwrap_or(rows), *origin)
-            }
+            Content::Bundle { rows, origin } => self.arrive(envelope.from, rows, *origin),
             Content::Letter(letter) => {
                 self.need(envelope.from, envelope.position);
                 self.need(letter.id.shard, letter.id.position);
@@ -91,11 +88,8 @@ impl Transaction<'_> {
         let mut notices = BTreeMap::<_, Vec<_>>::new();
         for (cells, papers) in rows {
             let id = papers.id;
-            let change = match self.put_row(id, Some(cells.clone())) {
-                None => Change::Arrive(Row { id, cells: cells.clone() }),
-                Some(double) => crate::doubles::replacement(id, &double, cells),
-            };
-            self.txn.changes.push(change);
+            self.put_row(id, Some(cells.clone()));
+            self.txn.changes.push(Change::Arrive(Row { id, cells: cells.clone() }));
             self.take_over(papers);
             let full =
                 owner_of(cells).filter(|owner| self.writer.has_been_given_too_much(self.state, *owner));

@@ -54,12 +54,6 @@ impl State {
         owner.is_some_and(|owner| self.books.errands.after(Seq(0)).any(|errand| purges(errand, owner)))
     }
 
-    /// Whether this row is stored, and has yet to be sent after its large owner.
-    pub fn is_to_follow(&self, row: RowId) -> bool {
-        let lists = |errand: &Errand| matches!(errand, Errand::Follow { rows, .. } if rows.contains(&row));
-        self.rows.contains_key(&row) && self.books.errands.after(Seq(0)).any(|errand| lists(errand))
-    }
-
     /// Whether a deletion is under way that an earlier release began, without withholding its rows.
     pub fn is_deleting(&self) -> bool {
         self.deleted_owner().is_some_and(|owner| !self.books.withheld.contains_key(&owner))

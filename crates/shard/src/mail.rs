@@ -4,8 +4,8 @@
 //! only the next number from each sender. So each envelope takes effect once and in order, however often
 //! it is sent, and by whichever writer.
 //!
-//! A shard that has lost transactions forgets numbers, or uses them again. So the next envelope is not found by counting:
-//! it is the first that has not been taken, and one counts as taken only if it is older than the taking.
+//! A shard that has lost transactions uses numbers again. So an envelope counts as taken only if it is also older than the
+//! taking. One that is not stops its receiver (see `lost_history`), and its sender keeps it for a restore.
 
 use crate::papers::Papers;
 use crate::ticks::OldTick;

@@ -20,7 +20,7 @@ const STRAYS_A_STEP: usize = 16;
 /// Where a key's papers are. Of two copies the greater is kept.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Whereabouts {
-    /// The papers are with a row that has not been deleted. The running world keeps such a copy when the other is deleted.
+    /// The papers are with a row that has not been deleted.
     is_living: bool,
     /// The last call on the row or its owner. The world may have gone on with either copy for weeks.
     called: Timestamp,
@@ -51,13 +51,17 @@ impl Shard {
                 doubled.len()
             )
         });
-        lost.chain(doubled).chain(astray(shards)).collect()
+        let stopped = shards.iter().filter_map(|shard| {
+            Some(format!("shard {} had stopped, because {}", shard.id(), shard.lost_history()?))
+        });
+        lost.chain(doubled).chain(astray(shards)).chain(stopped).collect()
     }
 
     /// Removes the [`Shard::disagreements`], and returns them. A consistent cut is left as it is.
     pub fn mend(shards: &mut [Self]) -> Vec<String> {
         let found = Self::disagreements(shards);
         if !found.is_empty() {
+            shards.iter_mut().for_each(|shard| shard.state_to_restore().books.lost_history = None);
             for (from, to, first) in renumbered(shards) {
                 set_received(shards[usize::from(to.0)].state_to_restore(), from, Seq(first.0 - 1));
             }

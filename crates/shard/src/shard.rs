@@ -8,6 +8,7 @@ use crate::delays::{Lines, Turn};
 use crate::image::Rows;
 use crate::index::Indexes;
 use crate::leases::{Gateways, LeaseWatch};
+use crate::lost_history;
 use crate::parked::Detours;
 use crate::payers::{Bill, Burden, Payers};
 use crate::shared::{SharedTables, TableChanges};
@@ -121,8 +122,6 @@ pub struct Writer {
     pub lines: Vec<String>,
     /// A second of the wall clock, and how many failed calls have had details to log in it.
     pub details_logged: (u64, usize),
-    /// The transaction by which it finds out whether it has been deposed, or its shard has lost transactions.
-    pub proof_of_term: Option<Position>,
 }
 
 impl Shard {
@@ -336,7 +335,6 @@ impl Shard {
             random: SmallRng::seed_from_u64(seed),
             lines: Vec::new(),
             details_logged: (0, 0),
-            proof_of_term: None,
         }));
     }
 
@@ -384,6 +382,9 @@ impl Shard {
     }
 
     pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {
+        if self.is_stopped() {
+            return Held::new(Position(0), Err(Decline::Early));
+        }
         if needs_game(&request.ask) && (!self.enter_game(context) || context.is_out_of_step(&request.ask)) {
             rare!("shard: a request waits for a game or a start hook");
             return Held::new(Position(0), Err(Decline::Early));
@@ -400,7 +401,8 @@ impl Shard {
         envelope: &Envelope,
         game_version: u64,
     ) -> Reception {
-        if envelope.stamp.max(self.writing().1.senders_shared_version.stamp) > STAMP_MAX {
+        if self.is_stopped() || envelope.stamp.max(self.writing().1.senders_shared_version.stamp) > STAMP_MAX
+        {
             return Reception::Gap;
         }
         if context.is_behind(game_version.max(self.game_version())) {
@@ -409,13 +411,6 @@ impl Shard {
         }
         let has_started = self.enter_game(context);
         let (state, writer) = self.writing();
-        if envelope.last_left(state.id) > writer.tail.committed()
-            && !crate::doubles::is_known_to_have_gone_back(state, writer, context.wall)
-        {
-            // Its rows may have left this shard under a later writer. This one has then been deposed, and may still hold them.
-            rare!("shard: envelope from a deposed writer's future");
-            return Reception::Gap;
-        }
         let is_taken = |seq, stamp| state.inbox.get(&envelope.from).is_some_and(|it| it.covers(seq, stamp));
         let is_early = previous.is_some_and(|stamp| !is_taken(Seq(envelope.seq.0.saturating_sub(1)), stamp));
         if envelope.to != state.id || is_early {
@@ -426,13 +421,11 @@ impl Shard {
             rare!("shard: envelope repeated");
             return Reception::Repeat;
         }
-        if envelope.row_ids().any(|id| state.may_be_condemned(id) || state.is_to_follow(id)) {
-            // Only lost transactions double a row. This copy is about to be purged, or sent after its owner.
-            return Reception::Later;
-        }
-        if crate::doubles::has_key_of_another_row(state, envelope) {
-            // The queue waits until the row that is here has left, or a restore has dropped one of the two.
-            return Reception::Later;
+        if let Some(sign) = lost_history::sign_in(state, writer, envelope) {
+            // In a sound world, only a deposed writer comes here.
+            rare!("shard: envelope from a deposed writer's future");
+            lost_history::stop(state, writer, context.wall, sign);
+            return Reception::Gap;
         }
         let turn = match envelope.letter() {
             Some(_) if !has_started => Turn::Later,
@@ -449,6 +442,12 @@ impl Shard {
         Reception::Taken
     }
 
+    /// See `lost_history`.
+    #[inline]
+    fn is_stopped(&self) -> bool {
+        self.state.books.lost_history.is_some()
+    }
+
     /// Releases what the acknowledgement covers. Old and repeated ones do nothing.
     pub fn acknowledge(&mut self, wall: Timestamp, ack: Ack) {
         let (state, writer) = self.writing();
@@ -458,8 +457,11 @@ impl Shard {
     }
 
     /// Runs a bounded number of due timers, ticks, local messages and lease expiries. Returns false if they must
-    /// wait for a later game.
+    /// wait for a later game, or the zone has stopped.
     pub fn tick(&mut self, context: &mut Context, gateways: &dyn Gateways) -> bool {
+        if self.is_stopped() {
+            return false;
+        }
         if context.is_behind(self.game_version()) {
             rare!("shard: chores wait for a later game");
             return false;

@@ -8,6 +8,7 @@ use crate::calls::{Called, Calls};
 use crate::delays::Delayed;
 use crate::exchanges::Exchange;
 use crate::leases::Leases;
+use crate::lost_history::LostHistory;
 use crate::mail::{Ack, Envelope, Errand, Queue};
 use crate::ordering::{self, Order, Slot};
 use crate::papers::{Pointer, Trail};
@@ -113,6 +114,9 @@ pub struct Books {
     /// The jobs that are never dropped from `loads`, because they may be run again. Each is with the digest of its rows.
     #[serde(skip)]
     pub jobs: FastMap<u64, u64>,
+    /// Set once the zone has stopped. Only a restore clears it.
+    #[serde(skip)]
+    pub lost_history: Option<LostHistory>,
     /// Which of the counts below `minted` have been used, and by which cluster.
     #[serde(skip)]
     pub key_history: KeyHistory,
@@ -220,6 +224,7 @@ pub enum Note {
     Job(u64, Option<u64>),
     KeyHistory(KeyHistory),
     Registered(Key, Option<Fingerprint>),
+    LostHistory(Option<LostHistory>),
 }
 
 /// How to take back one step. They are applied last first.
@@ -452,6 +457,7 @@ impl Books {
         notes.extend(self.expected.keys().map(|it| Note::Expected(*it, Some(()))));
         notes.extend(self.gifts.iter().map(|(at, gift)| Note::Gift(*at, Some(*gift))));
         notes.extend(self.landings.iter().map(|(at, needs)| Note::Landings(*at, Some(needs.clone()))));
+        notes.extend(self.lost_history.clone().map(|it| Note::LostHistory(Some(it))));
         notes.extend(self.jobs.iter().map(|(job, digest)| Note::Job(*job, Some(*digest))));
         notes.extend(
             Some(self.key_history.clone()).filter(|it| *it != KeyHistory::default()).map(Note::KeyHistory),
@@ -495,6 +501,7 @@ impl Books {
             Note::OldTicks(_) => Undo::Note(Note::OldTicks(None)),
             Note::TickPeriodOver(index, interval) => self.end_tick_period(index, interval)?,
             Note::HeldJob(..) => Undo::Note(note),
+            Note::LostHistory(new) => Undo::Note(Note::LostHistory(replace(&mut self.lost_history, new))),
             Note::Job(job, new) => Undo::Note(Note::Job(job, put(&mut self.jobs, job, new))),
             Note::KeyHistory(new) => Undo::Note(Note::KeyHistory(replace(&mut self.key_history, new))),
             Note::VisitedByDeleted(shard, new) => {

@@ -17,7 +17,7 @@ use zonedb_node::trust::Trust;
 pub struct Disaster {
     nodes: Vec<usize>,
     /// The disks that will be put back, at `until`.
-    kept: Vec<(usize, Contents)>,
+    pub kept: Vec<(usize, Contents)>,
     until: Moment,
 }
 

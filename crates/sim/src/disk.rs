@@ -16,6 +16,19 @@ pub struct Contents {
     corrupt_checkpoints: BTreeSet<GroupId>,
 }
 
+impl Contents {
+    pub fn read(&self) -> Recovered {
+        let mut files = self.files.clone();
+        for group in &self.corrupt_checkpoints {
+            files.groups.entry(*group).or_default().corrupt = true;
+        }
+        files.groups.retain(|_, group| {
+            group.corrupt || group.state.is_some() || group.checkpoint.is_some() || !group.records.is_empty()
+        });
+        files
+    }
+}
+
 pub enum Job {
     Write(CheckpointJob),
     Drop(GroupId),
@@ -37,14 +50,7 @@ pub struct Disk {
 
 impl Disk {
     pub fn read(&self) -> Recovered {
-        let mut files = self.durable.files.clone();
-        for group in &self.durable.corrupt_checkpoints {
-            files.groups.entry(*group).or_default().corrupt = true;
-        }
-        files.groups.retain(|_, group| {
-            group.corrupt || group.state.is_some() || group.checkpoint.is_some() || !group.records.is_empty()
-        });
-        files
+        self.durable.read()
     }
 
     pub fn is_idle(&self) -> bool {

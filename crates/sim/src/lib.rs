@@ -45,6 +45,7 @@ mod report;
 mod rest;
 mod restore;
 mod revisions;
+mod salvage;
 mod scenario;
 mod servers;
 mod sharing;

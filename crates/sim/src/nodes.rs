@@ -55,7 +55,6 @@ impl Sim {
         let config = Config {
             id: node_id(index),
             id_is_given: true,
-            has_new_secret: false,
             address,
             machine,
             kernel: None,

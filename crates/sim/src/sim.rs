@@ -34,6 +34,7 @@ const ROUND_EVERY: Duration = millis(100);
 const TURN: Duration = Duration::from_micros(200);
 /// A run that takes more events than this is going round in circles.
 const EVENT_LIMIT: u64 = 20_000_000;
+const SALVAGE_EVERY: Duration = Duration::from_secs(3);
 
 /// Prints a line of the trace, if that is on.
 macro_rules! trace {
@@ -206,9 +207,17 @@ impl Sim {
         }
         self.agenda.add(self.now + ROUND_EVERY, Event::Round);
         self.agenda.add(self.now + self.dice.up_to(3 * ROUND_EVERY), Event::DrawFault);
+        let (mut salvage_at, mut salvaged) = (self.now, Ok(()));
         while self.phase != Phase::Over {
             self.step();
+            if self.now >= salvage_at && salvaged.is_ok() {
+                salvage_at = self.now + SALVAGE_EVERY;
+                salvaged =
+                    self.check_salvage().map_err(|why| format!("salvaged at {:?}, {why} (B1)", self.now));
+            }
         }
+        // Any other failure is nearer to the cause.
+        self.failure = self.failure.take().or(salvaged.err());
     }
 
     /// Handles the next event.

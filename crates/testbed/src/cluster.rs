@@ -194,7 +194,6 @@ fn start_node(
     let config = zonedb_node::Config {
         id: NODE,
         id_is_given: true,
-        has_new_secret: false,
         address: "node".into(),
         machine: "machine".into(),
         kernel: None,

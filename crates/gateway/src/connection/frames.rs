@@ -264,12 +264,7 @@ impl Connection {
             if !is_possible || reset_waits {
                 continue;
             }
-            let sealer = Sealer {
-                keys: &cx.token_keys,
-                history: cx.history(),
-                branch: cx.branch,
-                caller: self.caller,
-            };
+            let sealer = Sealer { keys: &cx.token_keys, history: cx.history(), caller: self.caller };
             let request = Request {
                 feeds: &services.feeds,
                 limits: cx.config.limits_of(self.is_guest).of_views(),
@@ -532,38 +527,12 @@ impl Connection {
         Ok(())
     }
 
-    /// These shards have lost transactions, and their mirrors are gone. A client that has read one must connect again,
-    /// since an edge lets no stream go back within a connection. It is first given a token that no gateway will believe.
-    pub fn on_loss(
-        &mut self,
-        cx: &mut Context,
-        services: &mut Services,
-        shards: &[ShardId],
-    ) -> Result<(), Farewell> {
-        self.stream.discard_work();
-        let Some(shard) = shards.iter().find(|shard| self.stream.frontier().contains(**shard)) else {
-            return Ok(());
-        };
-        let sealer =
-            Sealer { keys: &cx.token_keys, history: cx.history(), branch: cx.branch, caller: self.caller };
-        if self.is_welcomed() {
-            let frame = self.stream.void_token(&sealer, &mut services.workbench);
-            cx.effects.tell(self.id, ServerMessage::Frame(frame));
-        }
-        Err(Error::new(ErrorCode::Unavailable, format!("shard {shard} has lost transactions")).into())
-    }
-
     fn leave_stopped_zones(&mut self, cx: &mut Context, services: &mut Services, stopped: &[ShardId]) {
         let Services { feeds, workbench, .. } = services;
         let request = Request {
             feeds,
             limits: cx.config.limits_of(self.is_guest).of_views(),
-            sealer: Sealer {
-                keys: &cx.token_keys,
-                history: cx.history(),
-                branch: cx.branch,
-                caller: self.caller,
-            },
+            sealer: Sealer { keys: &cx.token_keys, history: cx.history(), caller: self.caller },
             slice: cx.config.slice,
             longest_slice: cx.config.slice,
             with_snapshots: false,

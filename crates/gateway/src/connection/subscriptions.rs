@@ -159,7 +159,7 @@ impl Connection {
 
     /// The one that can open this seal, if any can.
     fn sealer<'a>(&self, cx: &'a Context, frontier: &Frontier, seal: &[u8]) -> Sealer<'a> {
-        let sealer = |keys| Sealer { keys, history: cx.history(), branch: cx.branch, caller: self.caller };
+        let sealer = |keys| Sealer { keys, history: cx.history(), caller: self.caller };
         let other = cx.other_token_keys.iter().map(sealer).find(|it| it.is_authentic(frontier, seal));
         other.unwrap_or_else(|| sealer(&cx.token_keys))
     }

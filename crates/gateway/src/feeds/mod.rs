@@ -205,17 +205,12 @@ impl Feeds {
         self.developing.iter().copied().min_by_key(left)
     }
 
-    /// Drops the mirrors of transactions that their shards have lost, and returns those shards.
-    pub fn drop_diverged(&mut self, cx: &mut Context) -> Vec<ShardId> {
+    /// A shard that has lost transactions which its mirror has. That mirror takes no more.
+    pub fn diverged_shard(&self) -> Option<ShardId> {
         let has_diverged = |shard: &ShardId| {
             self.supplies[usize::from(shard.0)].as_ref().is_some_and(|it| it.has_diverged())
         };
-        let shards: Vec<_> = self.supplied.extract_if(.., has_diverged).collect();
-        for shard in &shards {
-            self.supplies[usize::from(shard.0)].take().expect("it was supplied").close(cx);
-            self.version += 1;
-        }
-        shards
+        self.supplied.iter().copied().find(has_diverged)
     }
 
     /// Call every few tens of milliseconds. Streams say what they want about once a `round` of the sweep.

@@ -141,15 +141,15 @@ fn a_mirror_moves_on_while_it_is_widened_and_never_steps_back() {
 /// Bug queries-2346. The old feed has not been heard from since the loss.
 #[test]
 fn a_wider_mirror_of_another_history_does_not_take_over() {
-    for (stamp, lost) in [(10, vec![]), (50, vec![ZONE])] {
+    for (stamp, lost) in [(10, None), (50, Some(ZONE))] {
         let (mut rig, _) = Rig::new();
         rig.1.want(&mut rig.0, Want { shard: ZONE, since: None, sieve: Sieve::ALL });
         let feed = rig.picture_asked();
         rig.send_picture(feed, 9);
         let batch = Batch { first: Position(10), ..batch_of(stamp, None) };
         rig.send(FeedEvent::Batch { feed, batch, game_version: 0 });
-        assert_eq!(rig.1.drop_diverged(&mut rig.0), lost);
-        assert_eq!(rig.1.mirror(ZONE).is_some(), lost.is_empty());
+        assert_eq!(rig.1.diverged_shard(), lost);
+        assert_eq!(rig.1.has(&Want { shard: ZONE, since: None, sieve: Sieve::ALL }), lost.is_none());
     }
 }
 

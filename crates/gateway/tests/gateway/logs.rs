@@ -50,7 +50,6 @@ pub struct World {
     /// Those of the gateway on which it next resumes, if there are any.
     pub seal_keys: Vec<[u8; 16]>,
     /// That of the gateway on which the client next resumes.
-    pub branch: fencing::Branch,
     pub schema: Schema,
     /// The time from one transaction to the next.
     pub pace: Duration,
@@ -85,7 +84,6 @@ impl World {
             stopped,
             answer,
             roles,
-            branch: Default::default(),
             seal_keys: Vec::new(),
             told,
             schema,
@@ -290,7 +288,6 @@ impl World {
             (Some(token), floors, Vec::new(), Vec::new());
         self.rig.claims = access::Claims { roles: self.roles.clone(), values: Vec::new() }.into();
         self.rig.gateway.set_seal_keys(&self.seal_keys);
-        self.rig.gateway.set_branch(self.branch);
         self.client = self.rig.connect(1, Some(1));
     }
 

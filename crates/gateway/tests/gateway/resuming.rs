@@ -2,7 +2,6 @@
 
 use crate::logs::{World, ZONES, at, text};
 use std::time::Duration;
-use zonedb_model::fencing::Branch;
 use zonedb_model::request::RowsSent;
 use zonedb_model::{Cells, Frontier, Key, Position, ShardId, Timestamp, Value};
 use zonedb_protocol::{Call, ClientMessage, Reset, ServerMessage, SubscriptionId};
@@ -214,120 +213,6 @@ fn a_token_of_transactions_that_the_logs_have_lost_gets_a_reset() {
         world.resume(token, Frontier::default());
         world.pass(1);
         assert_eq!(world.frames().next().unwrap().reset, Some(Reset::BadToken));
-    }
-}
-
-/// A staging world is refreshed from the live one, which filled the token's positions before the old copy did.
-#[test]
-fn a_token_of_an_earlier_copy_of_the_world_gets_a_reset() {
-    let mut world = watching(WEST, None, &[]);
-    let sign = |words| [("at", at(middle(WEST))), ("text", text(words))];
-    let copy = world.logs.clone();
-    world.insert(WEST, world.row("sign", 7, &sign("live")));
-    let live = std::mem::replace(&mut world.logs, copy);
-    world.rig.gateway.set_branch(Branch::default().next(1));
-    world.insert(WEST, world.row("sign", 8, &sign("staging")));
-    world.subscribe("near", [at(middle(WEST))]);
-    world.pass(1);
-    let token = world.token();
-    (world.logs, world.branch) = (live, Branch::default().next(2));
-    world.resume(token, Frontier::default());
-    world.pass(1);
-    assert_eq!(world.frames().next().unwrap().reset, Some(Reset::BadToken));
-    assert_eq!(world.heard(), ["live"]);
-}
-
-/// The earlier copy of the world had two publishes that this one lacks, or another game under the same number.
-#[test]
-fn a_client_of_an_earlier_copy_of_the_world_is_welcomed_to_another_history_whatever_game_it_knows() {
-    let history = |world: &World| {
-        let mut told = world.told.iter();
-        told.find_map(|it| {
-            if let zonedb_protocol::ServerMessage::Welcome(it) = it { Some(it.history) } else { None }
-        })
-    };
-    for version in [1, 3] {
-        let mut world = watching(WEST, None, &[]);
-        world.branch = Branch::default().next(1).of_copy();
-        world.subscribe("near", [at(middle(WEST))]);
-        world.pass(1);
-        world.resume(world.token(), Frontier::default());
-        world.pass(1);
-        let (earlier, token) = (history(&world).unwrap(), world.token());
-        world.rig.gateway.set_branch(Branch::default().next(2).of_copy());
-        (world.rig.known_history, world.rig.token) = (earlier, Some(token));
-        world.told.clear();
-        world.rig.connect_session(1, 2, Some(version));
-        world.pass(1);
-        assert_eq!(crate::rig::goodbye(&world.told), None, "it is turned away");
-        assert_ne!(history(&world).unwrap(), earlier);
-    }
-}
-
-#[test]
-fn a_token_of_an_earlier_copy_gets_a_reset_although_the_live_world_has_since_moved_as_a_whole() {
-    let mut world = watching(WEST, None, &[]);
-    world.insert(WEST, world.row("sign", 7, &[("at", at(middle(WEST))), ("text", text("here"))]));
-    world.rig.gateway.set_branch(Branch::default().next(1).of_copy());
-    world.subscribe("near", [at(middle(WEST))]);
-    world.pass(1);
-    world.branch = Branch::default().next(2).next(3).of_copy();
-    for reset in [Some(Reset::BadToken), None] {
-        world.resume(world.token(), Frontier::default());
-        world.pass(1);
-        assert_eq!(world.frames().next().unwrap().reset, reset);
-    }
-}
-
-/// The earlier copy has also moved as a whole, and its logs do not differ in what any of these queries shows.
-#[test]
-fn a_token_of_another_copy_gets_one_reset_whatever_it_subscribes_to() {
-    for query in ["around", "inbox", "hall", "first", "track"] {
-        let mut world = watching(WEST, None, &[]);
-        // An empty log is the same in every copy, and needs no reset.
-        let home = World::grid().home(Key(7));
-        world.insert(home, world.row("sign", 7, &[("at", at(middle(home))), ("text", text("here"))]));
-        world.rig.gateway.set_branch(Branch::default().next(1).next(2));
-        world.subscribe(query, []);
-        world.pass(1);
-        world.branch = Branch::default().next(3);
-        for reset in [Some(Reset::BadToken), None] {
-            world.resume(world.token(), Frontier::default());
-            world.pass(1);
-            assert_eq!(world.frames().next().unwrap().reset, reset, "{query}");
-        }
-    }
-}
-
-/// An edge closes a client rather than move it to a gateway of another history than that of its `Welcome`.
-#[test]
-fn edges_are_told_the_history_that_a_staging_copy_welcomes_clients_to() {
-    let mut world = watching(WEST, None, &[]);
-    world.rig.gateway.set_branch(Branch::default().next(1).of_copy());
-    world.rig.connect_session(2, 2, None);
-    let welcomed = world.rig.gateway.effects().find_map(|effect| match effect {
-        zonedb_gateway::Effect::Tell(_, ServerMessage::Welcome(it)) if it.caller == Key(2) => {
-            Some(it.history)
-        }
-        _ => None,
-    });
-    let mut edges =
-        zonedb_edge::EdgeLinks::new(zonedb_model::GatewayId(1), String::new().into(), Default::default());
-    world.rig.gateway.carry_out(&mut edges, |_, _| {});
-    assert_eq!(edges.history().unwrap(), welcomed.unwrap());
-    assert_ne!(welcomed, world.rig.gateway.map().map(|map| map.world.history));
-}
-
-#[test]
-fn a_token_outlasts_the_moves_of_its_whole_cluster() {
-    let (unmoved, moved) = (Branch::default(), Branch::default().next(9));
-    for (before, after) in [(unmoved, moved), (moved, moved), (moved, moved.next(1)), (moved, unmoved)] {
-        let mut world = watching(WEST, None, &[]);
-        world.rig.gateway.set_branch(before);
-        world.subscribe("around", []);
-        world.pass(1);
-        world.branch = after;
-        assert_eq!(missed(world, |world| shout(world, 256, "meanwhile")), ["meanwhile"]);
     }
 }
 

@@ -12,7 +12,7 @@ use super::identity::witnesses;
 use crate::commons::Commons;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::fencing::{Branch, Fencing, Incarnation};
+use zonedb_model::fencing::{Fencing, Incarnation};
 use zonedb_model::{Message, Moment, NodeId, Peer};
 
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(300);
@@ -29,14 +29,6 @@ pub struct Addresses {
 }
 
 impl Commons {
-    /// Tells another node which branch this one is on, if the cluster has ever moved as a whole.
-    pub fn tell_branch(&mut self, to: Peer) {
-        let branch = self.incarnations.branch();
-        if branch != Branch::default() {
-            self.send(to, Message::Fencing(Fencing::Branch(branch)));
-        }
-    }
-
     /// Whether the map lists this node at another address than its own.
     pub fn is_listed_elsewhere(&self) -> bool {
         let listed = self.atlas.map().and_then(|map| map.nodes.get(&self.me()));
@@ -70,7 +62,6 @@ impl Node {
             for peer in witnesses(node).into_iter().filter(|peer| *peer != me) {
                 let moved = Fencing::Moved(node.peers.badge.incarnation, node.config.address.clone());
                 node.send(peer, Message::Fencing(moved));
-                node.tell_branch(peer);
             }
         }
     }

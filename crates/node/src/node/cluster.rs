@@ -557,7 +557,6 @@ impl Node {
                 node: self.commons.me(),
                 member: self.member(),
                 map_version: self.commons.atlas.version(),
-                branch: self.commons.incarnations.branch(),
             },
             Order::Directory(DirectoryOrder::Publish { ref game, .. })
                 if self.commons.game.as_ref().is_none_or(|running| running.game != *game)

@@ -18,7 +18,7 @@ use crate::wire::{Note, Versions};
 use rand::Rng;
 use std::cmp::Ordering;
 use std::time::Duration;
-use zonedb_model::fencing::{Branch, Fencing, Incarnation};
+use zonedb_model::fencing::{Fencing, Incarnation};
 use zonedb_model::operator::{DirectoryOrder, Doubt, Order};
 use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, FastSet, Message, Moment, NodeId, Peer, ReplicaId, rare};
@@ -138,12 +138,6 @@ impl Node {
         vacated.filter(|address| !known.reused().contains(address)).map(String::as_str)
     }
 
-    /// The branch to name to gateways. It is the default one until the nodes have had time to agree on theirs.
-    pub fn branch(&self) -> Branch {
-        let is_settled = self.identity.is_held() && !self.commons.lists_vacated_replicas();
-        if is_settled { self.commons.incarnations.branch() } else { Branch::default() }
-    }
-
     /// Whether it may act on a request.
     pub(super) fn may_serve(&self) -> bool {
         matches!(self.identity.state, State::Holding | State::Undecided)
@@ -157,7 +151,7 @@ impl Node {
             (State::Holding, Message::MapWanted { .. }) => {
                 is_server || !self.commons.lists_vacated_replicas()
             }
-            // A gateway that has a map already has it from another branch, or from before the cluster moved.
+            // A gateway that has a map already has it from before the cluster moved.
             (State::Holding, _) if matches!(from, Peer::Gateway(_)) => !self.commons.lists_vacated_replicas(),
             (State::Holding | State::Undecided, _) => true,
             (State::Probing(_), Message::Fencing(_) | Message::Map(_)) => true,
@@ -263,12 +257,6 @@ impl Node {
                 let listed = node.map().nodes.iter().map(|(id, member)| (*id, member.address.clone()));
                 probing.vacated = listed.filter(|listed| !stays(listed)).collect();
                 probing.reused = probing.vacated.iter().map(|(_, it)| it.clone()).filter(is_reused).collect();
-                let branch = node.incarnations.branch().next(node.random.random());
-                node.incarnations.learn_branch(if node.config.has_new_secret {
-                    branch.of_copy()
-                } else {
-                    branch
-                });
                 return self.take_over();
             }
             _ => {}
@@ -398,9 +386,7 @@ impl Node {
                     reused: known.reused().to_vec(),
                 };
                 self.commons.send(from, Message::Fencing(answer));
-                self.commons.tell_branch(from);
             }
-            (Fencing::Branch(branch), Peer::Node(_), _) => self.commons.incarnations.learn_branch(branch),
             (Fencing::Probe { node, address, .. }, _, State::Probing(probing))
                 if self.commons.map().nodes.contains_key(&node) =>
             {
@@ -468,7 +454,6 @@ impl Node {
         if order.is_gt() {
             // What an earlier process told a starting replica does not cover what the later one may have done.
             self.replicas.iter_mut().for_each(|replica| replica.forget_answer_of(node));
-            self.commons.tell_branch(Peer::Node(node));
             // A node that was away when the rest of the cluster moved has come back where it was.
             let is_back = |(other, address): &(NodeId, String)| {
                 *other == node && Incarnation::hash(address) == incarnation.address

@@ -31,10 +31,6 @@ impl Node {
             }
             (Message::MapWanted { have }, _) => {
                 if let Some(update) = self.commons.atlas.since(have) {
-                    // With this map a node may begin to name its branch to gateways.
-                    if let Peer::Node(_) = from {
-                        self.commons.tell_branch(from);
-                    }
                     self.commons.send(from, Message::Map(update));
                 }
             }

@@ -83,6 +83,10 @@ impl Replica {
             |since: Option<Moment>| since.map(|it| node.now - it).filter(|span| *span >= STALLED_AFTER);
         let waiting = long(waiting_since).filter(|_| position == self.position());
         let unanswered = long(unanswered_since).filter(|_| self.leading.is_some() && !has_answered);
+        if let Some(sign) = self.shard().and_then(|shard| shard.lost_history()) {
+            let span = waiting.max(unanswered).unwrap_or_default();
+            return Some(Stall { span, cause: StallCause::HistoryLost(sign.into()) });
+        }
         let span = waiting.max(unanswered)?;
         let cause = self.obstacle(node).or(unanswered.map(|_| StallCause::Unanswered))?;
         Some(Stall { span, cause })

@@ -6,7 +6,7 @@ use crate::promotions::{NEW, carries, drain, promotes};
 use crate::rig::{Rig, Shape, ZONE, ms};
 use std::cell::Cell;
 use std::rc::Rc;
-use zonedb_model::fencing::{Branch, Fencing, Incarnation};
+use zonedb_model::fencing::{Fencing, Incarnation};
 use zonedb_model::operator::Role;
 use zonedb_model::{Message, NodeId, Peer};
 use zonedb_node::wire::Note;
@@ -325,7 +325,7 @@ fn nor_does_it_oust_a_replacement_that_the_last_release_made() {
     let stored = |node: usize| {
         (NodeId(node as u32), Incarnation { moves: (node == 0).into(), ..core(&rig, node).incarnation() })
     };
-    let table = (Vec::from_iter((0..4).map(stored)), Vec::<(NodeId, String)>::new(), Branch::default());
+    let table = (Vec::from_iter((0..4).map(stored)), Vec::<(NodeId, String)>::new(), (0u32, 0u32));
     (0..4).for_each(|node| rig.hosts[node].crash());
     rig.run(ms(100));
     for node in 0..4 {
@@ -344,7 +344,7 @@ fn nor_does_it_oust_a_replacement_that_the_last_release_made() {
 fn a_machine_that_ran_the_last_release_only_by_itself_does_not_oust_its_replacement() {
     let mut rig = one_zone();
     let own = (NodeId(0), Incarnation { moves: 5, ..core(&rig, 0).incarnation() });
-    let table = (vec![own], Vec::<(NodeId, String)>::new(), Branch::default());
+    let table = (vec![own], Vec::<(NodeId, String)>::new(), (0u32, 0u32));
     let incarnations = Some(zonedb_model::codec::encode(&table).into());
     let old = Recovered { incarnations, ..rig.hosts[0].disk.clone() };
     let former = std::mem::replace(&mut rig.hosts[0].config.address, "elsewhere:7400".into());

@@ -3,7 +3,6 @@
 use crate::doubts::start_adopted;
 use crate::rig::{Rig, Shape, ms};
 use zonedb_model::NodeId;
-use zonedb_model::fencing::Branch;
 use zonedb_node::Node;
 
 fn cores(rig: &Rig) -> impl Iterator<Item = &Node> {
@@ -38,7 +37,7 @@ fn every_node_learns_that_one_which_missed_the_move_is_back_where_it_was() {
     rig.restart(8);
     rig.until("it has a share", ms(30_000), |rig| rig.is_ready() && rig.metrics(8).replicas > 0);
     rig.run(ms(10_000));
-    assert!(cores(&rig).all(|core| core.vacated().count() == 0 && core.branch() != Branch::default()));
+    assert!(cores(&rig).all(|core| core.vacated().count() == 0));
 }
 
 #[test]
@@ -53,15 +52,12 @@ fn a_cluster_whose_move_was_cut_short_dials_its_old_addresses_when_it_is_back_th
 }
 
 #[test]
-fn nodes_that_take_each_others_addresses_name_only_the_branch_that_they_agree_on() {
+fn nodes_that_take_each_others_addresses_take_none_for_vacated() {
     let mut rig = Rig::new(Shape::default());
     relocate(&mut rig, 3, |node| format!("node{}:7400", (node + 1) % 3));
-    let mut named = std::collections::BTreeSet::new();
     for _ in 0..10_000 {
         rig.run(ms(1));
-        named.extend(cores(&rig).map(Node::branch).filter(|branch| *branch != Branch::default()));
         assert!(cores(&rig).all(|core| core.vacated().count() == 0));
     }
-    assert_eq!(named.len(), 1);
     rig.finish();
 }

@@ -272,12 +272,3 @@ fn a_restore_leaves_nothing_waiting_for_a_gift_that_was_lost() {
     assert!(!world.restore().is_empty());
     assert_eq!(gifts(&mut world, A), []);
 }
-
-/// Part of backup-241, which is open.
-#[test]
-#[should_panic(expected = "snapshots wait for a gift that was lost")]
-fn a_running_world_leaves_nothing_waiting_for_a_gift_that_was_lost() {
-    let mut world = lose_a_gift();
-    world.wait(60);
-    assert!(gifts(&mut world, A).is_empty(), "snapshots wait for a gift that was lost");
-}

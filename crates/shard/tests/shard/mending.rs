@@ -1,4 +1,4 @@
-//! Worlds in which a zone has lost transactions that others had seen, and what a restore makes of them.
+//! Worlds in which a zone has lost transactions that others had seen: how their zones stop, and what a restore makes of them.
 
 use crate::game::{GOLD, ITEM, MARKS, STARTING_GOLD, int, player};
 use crate::world::{SHARDS, World, key_at, middle, reloaded};
@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use zonedb_model::leg::CallSite;
 use zonedb_model::request::{Answer, Ask, Decline};
 use zonedb_model::shared::Version;
-use zonedb_model::{ColumnId, Place, Position, Seq, ShardId, Stamp, Timestamp, Value};
+use zonedb_model::{ColumnId, Position, Seq, ShardId, Stamp, Timestamp, Value};
 use zonedb_shard::{Ack, Limits, Reception, Shard};
 
 const A: ShardId = SHARDS[0];
@@ -35,6 +35,34 @@ fn forget(world: &mut World, zone: ShardId, events: impl FnOnce(&mut World)) {
     let batches = world.zone(zone).log.len();
     events(world);
     world.go_back(zone, batches);
+}
+
+/// Carries the queue from one zone to another, which must stop for this reason and take nothing, also after a failover.
+fn assert_stops(world: &mut World, (from, to): (ShardId, ShardId), sign: &str) {
+    SHARDS.into_iter().for_each(|zone| world.commit(zone));
+    let rows = world.rows();
+    world.carry(from, to);
+    assert_eq!(world.zone(to).writer.lost_history(), None, "a deposed writer would report it too");
+    world.commit(to);
+    for _ in 0..2 {
+        let writer = &world.zone(to).writer;
+        assert!(writer.lost_history().is_some_and(|it| it.contains(sign)), "{:?}", writer.lost_history());
+        let position = writer.position();
+        world.wall = world.wall + std::time::Duration::from_secs(5);
+        world.carry(from, to);
+        world.tick(to);
+        assert_eq!(begin(world, to, key_at(to, 50), "join", &[middle(to)]), Err(Decline::Early));
+        assert_eq!(world.zone(to).writer.position(), position);
+        world.fail_over(to);
+    }
+    assert_eq!(world.rows().len(), rows.len());
+}
+
+/// Restores a world in which a zone has stopped, and lets it come to rest.
+fn restore_stopped(world: &mut World) {
+    assert!(world.restore().iter().any(|warning| warning.contains("had stopped")));
+    world.settle();
+    assert_eq!(world.restore(), Vec::<String>::new());
 }
 
 /// Two players, each at its home.
@@ -140,8 +168,13 @@ fn a_row_that_was_lost_is_reported_and_its_key_is_freed_although_the_queues_agre
         world.carry_ack(B, A);
         world.commit(A);
     });
-    // These bring the zone back to the position and the number that the other has seen.
-    (0..2).for_each(|_| _ = world.call(other, "give", &to(taker, 1)));
+    // Earlier releases let the zone run on to the position and the number that the other has seen. A stand-in for the
+    // lost envelope does the same.
+    begin(&mut world, A, other, "give", &to(taker, 1)).unwrap();
+    let mut stand_in = world.zone(A).writer.envelopes(B, Seq(0)).next().unwrap().clone();
+    stand_in.seq.0 -= 1;
+    world.lend(B, |writer, context| _ = writer.receive(context, None, &stand_in, 1));
+    world.call(other, "give", &to(taker, 1)).unwrap();
     assert_eq!(world.holder(player(giver)), None);
     assert!(!world.restore().is_empty());
     world.call(giver, "join", &[middle(C)]).unwrap();
@@ -218,25 +251,23 @@ fn a_call_whose_request_was_lost_has_an_unknown_outcome() {
 }
 
 #[test]
-fn a_running_world_delivers_messages_to_a_zone_that_has_gone_back() {
+fn a_zone_that_has_lost_a_taking_stops_and_gets_the_later_messages_after_a_restore() {
     let (mut world, giver, taker, _) = with_lost_message("give");
-    world.call(giver, "give", &to(taker, 10)).unwrap();
+    begin(&mut world, A, giver, "give", &to(taker, 10)).unwrap();
+    assert_stops(&mut world, (A, B), "in which it took rows or messages from shard 0");
+    restore_stopped(&mut world);
     assert_eq!(read(&world, taker, GOLD), STARTING_GOLD + 10);
 }
 
 #[test]
-fn a_running_world_takes_what_is_sent_under_used_numbers_once_and_in_order() {
+fn what_is_sent_under_used_numbers_stops_its_zone_and_is_taken_once_and_in_order_after_a_restore() {
     let (mut world, speaker, listener) = pair();
     forget(&mut world, A, |world| (0..3).for_each(|_| _ = world.call(speaker, "give", &to(listener, 0))));
     (1..=5).for_each(|digit| _ = begin(&mut world, A, speaker, "say", &to(listener, digit)).unwrap());
-    // The old acknowledgement comes first, and then the envelopes, all backwards, again and again.
+    // The old acknowledgement must release none of them.
     world.carry_ack(B, A);
-    let sender = &world.zone(A).writer;
-    let sent = Vec::from_iter(sender.envelopes(B, Seq(0)).map(|it| (sender.stamp_before(it), it.clone())));
-    for (previous, envelope) in sent.iter().rev().cycle().take(40) {
-        world.lend(B, |writer, context| _ = writer.receive(context, *previous, envelope, 1));
-    }
-    world.settle();
+    assert_stops(&mut world, (A, B), "shard 0 has lost transactions");
+    restore_stopped(&mut world);
     assert_eq!(read(&world, listener, MARKS), 12345);
 }
 
@@ -267,20 +298,9 @@ fn a_sound_world_takes_each_envelope_once_and_in_order_whatever_its_clocks_read(
     }
 }
 
+/// Bug backup-241. The copies meet in the key's home, in the zone that went back, and in a third.
 #[test]
-fn a_running_world_delivers_what_is_behind_a_doubled_row() {
-    let (mut world, key, taker) = pair();
-    let giver = world.join(A, A);
-    forget(&mut world, A, |world| _ = world.call(key, "move", &[middle(B)]));
-    begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
-    begin(&mut world, A, giver, "give", &to(taker, 10)).unwrap();
-    world.settle();
-    assert_eq!(read(&world, taker, GOLD), STARTING_GOLD + 10);
-}
-
-/// The copies meet in the key's home, in the zone that went back, and in a third.
-#[test]
-fn a_running_world_keeps_the_copy_of_a_doubled_player_that_was_played_with_the_rows_of_both() {
+fn a_doubled_player_stops_the_zone_where_it_meets_itself_and_a_restore_keeps_the_copy_that_was_played() {
     for (home, (from, into), played) in SHARDS
         .into_iter()
         .flat_map(|home| [(A, B), (B, A)].map(|way| [A, B].map(|it| (home, way, it))))
@@ -299,7 +319,8 @@ fn a_running_world_keeps_the_copy_of_a_doubled_player_that_was_played_with_the_r
         if played == into {
             begin(&mut world, into, key, "mark", &[Value::Int(7)]).unwrap();
         }
-        world.settle();
+        assert_stops(&mut world, (from, into), "");
+        restore_stopped(&mut world);
         assert_eq!((world.holder(player(key)), read(&world, key, MARKS)), (Some(into), 7));
         world.fail_over(into);
         world.call(key, "move", &[middle(D)]).unwrap();
@@ -312,7 +333,7 @@ fn a_running_world_keeps_the_copy_of_a_doubled_player_that_was_played_with_the_r
 
 /// Bug backup-2400. A dropped item comes to the zone from which its other copy has yet to follow a large owner.
 #[test]
-fn a_doubled_row_is_not_sent_after_the_owner_of_its_other_copy() {
+fn a_doubled_row_stops_a_zone_in_which_its_other_copy_has_yet_to_follow_its_owner() {
     let mut world = World::running_within(
         Limits { carried_bytes: 0, ..Limits::default() },
         r#"import { call, t, table } from "zonedb";
@@ -329,12 +350,9 @@ fn a_doubled_row_is_not_sent_after_the_owner_of_its_other_copy() {
     forget(&mut world, A, |world| _ = world.call(giver, "pass", &[Value::Int(taker as i64)]).unwrap());
     begin(&mut world, B, taker, "move", &[middle(C)]).unwrap();
     begin(&mut world, A, giver, "drop", &[middle(B)]).unwrap();
-    world.carry(A, B);
-    world.settle();
-    let on_the_ground = world.rows().into_iter().filter(|(_, id, cells)| {
-        id.table() != player(giver).table() && matches!(cells.place(), Place::At(_))
-    });
-    assert_eq!(Vec::from_iter(on_the_ground.map(|(shard, ..)| shard)), [B]);
+    assert_stops(&mut world, (A, B), "");
+    restore_stopped(&mut world);
+    assert_eq!(world.rows().iter().filter(|(_, id, _)| id.table() != player(giver).table()).count(), 1);
 }
 
 /// Bug replication-2401. The sender repeats its envelope, and the receiver its acknowledgement.
@@ -364,8 +382,9 @@ fn an_envelope_or_an_acknowledgement_with_an_impossible_timestamp_is_dropped() {
     }
 }
 
-/// Zone A mints one key twice, for an item of each player. The first player then walks back in.
-fn meeting_of_two_rows_with_one_minted_key() -> (World, [u64; 2]) {
+/// Bugs backup-891 and backup-241. Zone A mints one key twice, and the two items meet in a zone whose queues are sound.
+#[test]
+fn a_row_whose_key_was_minted_again_stops_the_zone_that_has_the_other() {
     let mut world = World::default();
     let (walker, bystander) = (world.join(B, B), world.join(A, A));
     forget(&mut world, A, |world| {
@@ -374,67 +393,35 @@ fn meeting_of_two_rows_with_one_minted_key() -> (World, [u64; 2]) {
         world.call(walker, "move", &[middle(B)]).unwrap();
     });
     begin(&mut world, A, bystander, "make", &[Value::Row(player(bystander))]).unwrap();
-    (0..20).for_each(|_| _ = begin(&mut world, A, bystander, "mark", &[Value::Int(0)]).unwrap());
-    begin(&mut world, B, walker, "move", &[middle(A)]).unwrap();
-    for _ in 0..4 {
-        [A, B].into_iter().for_each(|zone| world.commit(zone));
-        world.carry(B, A);
-    }
-    (world, [walker, bystander])
-}
-
-/// The bug backup-891.
-#[test]
-fn a_row_is_not_taken_for_a_copy_of_another_whose_key_was_minted_again() {
-    let (mut world, players) = meeting_of_two_rows_with_one_minted_key();
-    begin(&mut world, A, players[1], "move", &[middle(C)]).unwrap();
-    world.settle();
-    let items = world.rows().into_iter().filter(|(_, id, _)| id.table() == ITEM);
-    let mut zones = Vec::from_iter(items.map(|(shard, ..)| shard));
-    zones.sort();
-    assert_eq!(zones, [A, C], "each player must still have an item");
-}
-
-/// backup-241 is open in this part: a row waits at a zone that has another row with its minted key, and so does all behind it.
-#[test]
-#[should_panic(expected = "the world does not come to rest")]
-fn a_running_world_delivers_a_row_whose_key_was_minted_again() {
-    meeting_of_two_rows_with_one_minted_key().0.settle();
+    begin(&mut world, A, bystander, "move", &[middle(C)]).unwrap();
+    world.carry(A, C);
+    begin(&mut world, B, walker, "move", &[middle(C)]).unwrap();
+    assert_stops(&mut world, (B, C), "a second row with the key");
+    restore_stopped(&mut world);
+    assert_eq!([walker, bystander].map(|key| world.holder(player(key))), [Some(C); 2]);
 }
 
 #[test]
-fn a_running_world_takes_back_a_row_whose_departure_it_has_lost() {
+fn a_zone_that_has_lost_a_departure_stops_when_the_row_comes_back_and_takes_it_after_a_restore() {
     let (mut world, key) = (World::default(), key_at(C, 0));
     forget(&mut world, A, |world| {
         world.call(key, "join", &[middle(A)]).unwrap();
         (0..200).for_each(|_| _ = world.call(key, "mark", &[Value::Int(0)]));
         world.call(key, "move", &[middle(B)]).unwrap();
     });
-    world.call(key, "move", &[middle(A)]).unwrap();
+    world.call(key, "move", &[middle(D)]).unwrap();
+    begin(&mut world, D, key, "move", &[middle(A)]).unwrap();
+    assert_stops(&mut world, (D, A), "it has lost the departure");
+    restore_stopped(&mut world);
     assert_eq!(world.holder(player(key)), Some(A));
 }
 
 #[test]
-fn a_running_world_keeps_a_row_that_leaves_a_zone_which_has_gone_back() {
+fn a_row_that_leaves_a_zone_which_has_gone_back_is_kept_for_a_restore() {
     let (mut world, giver, taker) = pair();
     forget(&mut world, A, |world| _ = world.call(giver, "give", &to(taker, 1)));
-    world.call(giver, "move", &[middle(B)]).unwrap();
-    read(&world, giver, GOLD);
-}
-
-#[test]
-fn a_running_world_survives_the_meeting_of_two_copies_of_a_row() {
-    for have_met in [false, true] {
-        let (mut world, key, other) = pair();
-        forget(&mut world, A, |world| _ = world.call(key, "move", &[middle(B)]));
-        world.call(key, "give", &to(other, 1)).unwrap();
-        begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
-        if have_met {
-            world.carry(A, B);
-            world.commit(B);
-        }
-        assert_eq!(world.restore().is_empty(), have_met);
-        world.settle();
-        assert_eq!(read(&world, key, GOLD), STARTING_GOLD - 1);
-    }
+    begin(&mut world, A, giver, "move", &[middle(B)]).unwrap();
+    assert_stops(&mut world, (A, B), "shard 0 has lost transactions");
+    restore_stopped(&mut world);
+    assert_eq!(world.holder(player(giver)), Some(B));
 }

@@ -344,12 +344,6 @@ impl Stream {
         self.suspended.as_ref().map(|suspended| suspended.draft.bytes())
     }
 
-    /// Gives up all that it has worked out for its next frame.
-    pub fn discard_work(&mut self) {
-        self.discard_draft();
-        (self.surveying, self.goal) = (None, None);
-    }
-
     /// Its next frame is a snapshot of everything, no older than its last.
     pub fn reset(&mut self, why: Reset) {
         self.discard_draft();

@@ -20,10 +20,9 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::{SipHasher13, SipHasher24};
 use smallvec::SmallVec;
 use std::hash::Hasher;
-use zonedb_model::fencing::Branch;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, HistoryId, Key, Point, RowId, Seq, ShardId, Stamp, codec, rare};
-use zonedb_protocol::{Frame, Reset, Subscription, SubscriptionId};
+use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 /// The keys that protect tokens. They are the same on every gateway of a cluster.
 pub struct TokenKeys {
@@ -168,7 +167,6 @@ impl From<SealedAnchor> for Anchor {
 pub struct Sealer<'a> {
     pub keys: &'a TokenKeys,
     pub history: HistoryId,
-    pub branch: Branch,
     pub caller: Key,
 }
 
@@ -196,9 +194,6 @@ impl Sealer<'_> {
         }
         scratch.extend_from_slice(&stream.horizon.to_le_bytes());
         stream.append_entangled(scratch);
-        if self.branch != Branch::default() {
-            codec::append(&self.branch, scratch);
-        }
         if stream.live.len() > 1 {
             self.append_index(&stream.live, &lengths, scratch);
         }
@@ -335,14 +330,6 @@ impl Stream {
         workbench.shelf.put(request.sealer.seal(self, &mut workbench.bytes))
     }
 
-    /// A last frame, which changes nothing but the token. No transaction is under that token's horizon, so it fails
-    /// when it is verified.
-    pub fn void_token(&mut self, sealer: &Sealer, workbench: &mut Workbench) -> Frame {
-        self.horizon = 0;
-        let seal = workbench.shelf.put(sealer.seal(self, &mut workbench.bytes));
-        Frame { frontier: self.frontier.clone(), seal, ..Frame::default() }
-    }
-
     /// Takes up a token. If it is not good for these queries, the stream is reset instead, and says why. It
     /// then begins only those that `admits` allows. `ids` are all the token's subscriptions, in order, and `queries`
     /// are those of them that can still be planned.
@@ -375,11 +362,7 @@ impl Stream {
                 && queries.iter_mut().all(|(_, plan)| take_aim_of(plan, &mut rest).is_ok());
             // The seals of earlier releases have no horizon.
             horizon = rest.first_chunk().map_or(u32::MAX, |bytes| u32::from_le_bytes(*bytes));
-            let mut rest = self.read_entangled(rest.get(size_of::<u32>()..).unwrap_or_default());
-            if codec::take(&mut rest).is_ok_and(|branch| sealer.branch.has_parted_from(branch)) {
-                // None of these logs' transactions is under it, so the token fails when it is verified.
-                horizon = 0;
-            }
+            self.read_entangled(rest.get(size_of::<u32>()..).unwrap_or_default());
             is_for_these && aim.has_anchors_of(&queries)
         });
         let Some((Aim { anchors, reaches, .. }, ..)) = aim else {
@@ -435,7 +418,6 @@ mod tests {
             let sealer = Sealer {
                 keys: &TokenKeys::new(&[key; 16], &[key; 16]),
                 history: HistoryId(1),
-                branch: Branch::default(),
                 caller: Key(1),
             };
             sealer.digest(&sealer.keys.authentication, [(SubscriptionId(id), 7)].into_iter())

@@ -210,7 +210,7 @@ impl Folder {
         match self.identity.held_with {
             Some((last, _)) if !fingerprints.contains(&last) && previous != Some(last) => bail!(
                 "{} last ran with another --secret. If it is a staging world's folder, it would damage the live \
-                 world: start it with the staging configuration. If you are making a staging world from it, or \
+                 world: start it with the staging configuration. If you are \
                  changing the secret of its whole cluster, add --previous-secret-id {last:08x}",
                 self.path.display()
             ),

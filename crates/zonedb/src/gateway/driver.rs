@@ -165,7 +165,6 @@ impl Driver {
                 self.dismiss(id, Error::new(ErrorCode::Limit, "this identity has too many connections"))
             }
             Down::HttpCall(request) => self.http_calls.start(now, &mut self.core, *request),
-            Down::Branch(branch) => self.core.set_branch(branch),
             Down::Drops => self.core.on_drops(),
             Down::Stop => {
                 self.exit.request(now);
@@ -201,6 +200,9 @@ impl Driver {
 
     fn check(&mut self, now: Moment) -> Result<()> {
         self.next_check = now + CHECK_EVERY;
+        if let Some(shard) = self.core.diverged_shard() {
+            self.hub.send(Up::Diverged(shard));
+        }
         while let Some(id) = self.sign_in.next_expired(now, self.jwt_time(now)) {
             self.dismiss(id, Error::new(ErrorCode::Expired, "the JWT has expired: resume with a new one"));
         }

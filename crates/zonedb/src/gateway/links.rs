@@ -14,9 +14,8 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use zonedb_gateway::ConnectionId;
 use zonedb_gateway::hub::{BACKLOG_BYTES, Hub, News, Output};
-use zonedb_model::fencing::Branch;
-use zonedb_model::{Message, Moment, NodeId, Peer};
-use zonedb_net::{Event, Net, Refusal};
+use zonedb_model::{Message, Moment, NodeId, Peer, ShardId};
+use zonedb_net::{Event, Net};
 
 /// Workers send their figures every 100 ms, each at its own time.
 const PUBLISH_EVERY: Duration = Duration::from_millis(90);
@@ -32,6 +31,8 @@ pub enum Up {
         connection: ConnectionId,
     },
     Figures(Box<Figures>),
+    /// This shard has lost transactions that the worker has mirrored.
+    Diverged(ShardId),
 }
 
 /// What the hub tells a worker.
@@ -42,8 +43,6 @@ pub enum Down {
     Evict(ConnectionId),
     /// A backend service's call.
     HttpCall(Box<http_calls::Request>),
-    /// The nodes have named their branch.
-    Branch(Branch),
     /// The machine has lately dropped packets of its own.
     Drops,
     /// The process has been asked to stop.
@@ -61,7 +60,6 @@ pub struct Links {
     http_calls: mpsc::Receiver<Box<http_calls::Request>>,
     events: Vec<Event>,
     map_version: u64,
-    branch: Branch,
     stop: Stop,
     is_stopping: bool,
     switches: Switches,
@@ -69,7 +67,7 @@ pub struct Links {
     next_publication: Moment,
     drops: Drops,
     clock: Clock,
-    expulsion: Arc<OnceLock<Refusal>>,
+    diverged: Arc<OnceLock<ShardId>>,
 }
 
 impl Links {
@@ -89,7 +87,6 @@ impl Links {
             http_calls,
             events: Vec::new(),
             map_version: 0,
-            branch: Branch::default(),
             stop,
             is_stopping: false,
             switches,
@@ -97,13 +94,13 @@ impl Links {
             next_publication: Moment(0),
             drops: Drops::default(),
             clock,
-            expulsion: Arc::default(),
+            diverged: Arc::default(),
         }
     }
 
-    /// It is set if the process stops because it can no longer serve its cluster.
-    pub fn expulsion(&self) -> Arc<OnceLock<Refusal>> {
-        self.expulsion.clone()
+    /// It is set if the process stops because this shard has lost transactions that a worker has mirrored.
+    pub fn diverged(&self) -> Arc<OnceLock<ShardId>> {
+        self.diverged.clone()
     }
 
     fn on_events(&mut self, workers: &mut Outboxes<Down>) {
@@ -111,20 +108,11 @@ impl Links {
         for worker in (0..workers.len()).filter(|worker| workers.is_caught_up(*worker)) {
             self.hub.on_caught_up(worker);
         }
-        if std::mem::replace(&mut self.branch, self.net.branch()) != self.branch {
-            workers.broadcast(|| Down::Branch(self.branch));
-        }
         for event in self.events.drain(..) {
             match event {
                 Event::Message(from, message) => self.hub.on_message(now, from, message),
                 Event::Broken(Peer::Node(node)) => self.hub.on_link_down(node),
                 Event::Broken(_) => {}
-                Event::Refused(_, why @ Refusal::OtherBranch) => {
-                    if self.expulsion.set(why).is_ok() {
-                        self.is_stopping = true;
-                        workers.broadcast(|| Down::Stop);
-                    }
-                }
                 Event::Refused(peer, refusal) => tracing::warn!(?peer, "cannot join a node: {refusal}"),
             }
         }
@@ -189,6 +177,12 @@ impl workers::Hub for Links {
                 self.edges.on_request(request, |to, news| workers.send(to, Down::Edge(news)))
             }
             Up::Evict { worker, connection } => workers.send(worker, Down::Evict(connection)),
+            Up::Diverged(shard) => {
+                if self.diverged.set(shard).is_ok() {
+                    self.is_stopping = true;
+                    workers.broadcast(|| Down::Stop);
+                }
+            }
             Up::Figures(figures) => self.on_figures(worker, *figures, workers),
         }
         self.carry_out(workers);

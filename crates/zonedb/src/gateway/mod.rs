@@ -157,9 +157,15 @@ pub async fn run(args: Args) -> Result<()> {
     // Only now, because with --testing the process ends as soon as its standard input does.
     let links =
         Links::new(threads, (net, edges), http_calls, stop, Switches::new(args.testing), metrics, clock);
-    let expulsion = links.expulsion();
+    let diverged = links.diverged();
     workers::run("gateway", links, workers, Worker::run).await?;
-    expulsion.get().map_or(Ok(()), |why| Err((*why).into()))
+    match diverged.get() {
+        None => Ok(()),
+        Some(shard) => anyhow::bail!(
+            "HISTORY LOST: shard {shard} lacks transactions that this gateway has read from it. Its nodes have been started \
+             from old copies of their folders. Restore the world from its backup, or with `zonedb restore --from-folders`"
+        ),
+    }
 }
 
 fn check_for_public(args: &Args, address: &str) -> Result<()> {

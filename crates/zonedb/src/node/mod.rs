@@ -120,8 +120,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let mut net = Net::new(net_config);
     net.listen(listener);
-    let has_new_secret = folder.check_secret(&args.access.secret_fingerprints(), None).is_err();
-    let config = config(&args, folder.node(), address, has_new_secret);
+    let config = config(&args, folder.node(), address);
     tracing::info!(id = %config.id, address = config.address, machine = config.machine, "starting");
     let scrubber = Scrubber::start(folder.path(), &folder.medium(), args.scrub_every)?;
     let driver = Driver::new(config, net, folder, args.access, scrubber, monitor, args.shortest_round)?;
@@ -129,13 +128,12 @@ pub async fn run(args: Args) -> Result<()> {
     driver.run(stop, switches).await?.map_or(Ok(()), |why| Err(fence.stop(why)))
 }
 
-fn config(args: &Args, id: NodeId, address: String, has_new_secret: bool) -> Config {
+fn config(args: &Args, id: NodeId, address: String) -> Config {
     let mut limits = Limits::default();
     limits.shard.failures_logged_a_second = args.exceptions_logged;
     Config {
         id,
         id_is_given: args.id.is_some(),
-        has_new_secret,
         address,
         machine: args.machine.clone().unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into()),
         kernel: args.machine.is_none().then(boot_id).flatten(),

@@ -231,37 +231,6 @@ async fn copies_that_start_while_the_whole_live_world_is_frozen_never_meet_it() 
 }
 
 #[tokio::test]
-async fn a_staging_world_is_made_from_a_live_one_and_both_go_their_own_ways() {
-    const STAGING_TOKEN: &str = "the admin token of the staging world";
-    let (live, live_client) = one_zone().await;
-    let shared = walk(&live_client, 1..=5).await;
-    let mut copies = copy_all(&live);
-    let live_only = walk(&live_client, 6..=10).await;
-
-    let mut staging = Cluster::unfounded(Shape { nodes: 0, ..live.shape.clone() });
-    for copy in &mut copies {
-        copy.set("--admin-token", STAGING_TOKEN);
-        start_for_staging(copy).await;
-    }
-    staging.operator = Operator::new(addresses(&copies), STAGING_TOKEN);
-    (staging.shape.nodes, staging.nodes) = (copies.len(), copies);
-    staging.wait_ready().await;
-    let gateway = staging.add_gateway();
-    gateway.set("--secret", STAGING_SECRET);
-    gateway.set("--admin-token", STAGING_TOKEN);
-    gateway.start();
-    staging.wait_ready().await;
-    let staging_only = walk(&staging.client(Key(1)).await, 11..=15).await;
-    let live_only = [live_only, walk(&live_client, 16..=20).await].concat();
-
-    for (world, own, foreign) in [(&live, &live_only, &staging_only), (&staging, &staging_only, &live_only)] {
-        assert_eq!(logged(world, &shared).await, shared);
-        assert_eq!(&logged(world, own).await, own);
-        assert!(logged(world, foreign).await.iter().all(|found| !foreign.contains(found)));
-    }
-}
-
-#[tokio::test]
 async fn a_new_node_at_a_moved_nodes_old_address_does_not_take_its_id() {
     let mut cluster = Cluster::start(Shape { gateways: 0, ..Shape::default() }).await;
     let first = cluster.add_node();
@@ -476,39 +445,4 @@ async fn a_staging_folder_that_was_filled_from_empty_is_refused_the_live_secret(
 
     committed.extend(walk(&client, 6..=10).await);
     assert_eq!(logged(&live, &committed).await, committed);
-}
-
-/// Its mirrors are of the old staging world, whose positions the new one has given to other transactions.
-#[tokio::test]
-async fn a_gateway_that_is_left_running_through_a_refresh_of_a_staging_world_stops_and_says_why() {
-    let (live, live_client) = one_zone().await;
-    let mut staging = staging_world(&live).await;
-    walk(&staging.client(Key(1)).await, 1..=5).await;
-    walk(&live_client, 6..=20).await;
-    for (world, is_copy) in [(&live, false), (&staging, true)] {
-        let map = world.operator.map().await.unwrap();
-        assert_eq!(world.operator.branch(&map).await.unwrap().is_of_copy(), is_copy);
-    }
-
-    // Neither a restart of every node nor a lost disk makes another world.
-    staging.nodes[0].wipe();
-    staging.nodes[1..].iter_mut().for_each(Process::kill);
-    staging.nodes.iter_mut().for_each(Process::start);
-    staging.wait_ready().await;
-    let client = staging.client(Key(1)).await;
-    walk(&client, 21..=22).await;
-
-    live.nodes.iter().for_each(Process::pause);
-    for (node, copy) in live.nodes.iter().zip(&mut staging.nodes) {
-        copy.wipe();
-        copy_folder(&node.data, &copy.data);
-        adopt(copy);
-    }
-    live.nodes.iter().for_each(Process::resume);
-    staging.nodes.iter_mut().for_each(Process::start);
-    assert_stops(&mut staging.gateways[0], "started again from copies").await;
-
-    staging.gateways[0].start();
-    staging.wait_ready().await;
-    walk(&staging.client(Key(1)).await, 23..=24).await;
 }

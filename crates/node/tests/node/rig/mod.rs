@@ -154,7 +154,6 @@ impl Rig {
         let mut host = Host::new(Config {
             id: NodeId(id as u32),
             id_is_given: true,
-            has_new_secret: false,
             address: format!("node{id}:7400"),
             machine: format!("machine{neighbour}"),
             kernel: None,

@@ -1,16 +1,20 @@
 //! `zonedb restore --from-folders`. These tests also run the procedure in docs/operations.md for a staging world.
 
+use super::games::{quotes, share_price};
 use super::{stderr_of_failure, stdout};
 use crate::disks::copy_folder;
-use crate::harness::{Cluster, GOLD, Process, Shape, eventually, take_turn};
+use crate::harness::{Cluster, GOLD, Process, Shape, eventually, node_index, take_turn};
 use crate::old_folders::{assert_holds_the_world, unpack};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Output;
 use std::time::SystemTime;
-use zonedb_client::{Client, json};
-use zonedb_model::{ColumnId, Grid, Key, Row, ShardId};
+use zonedb_client::{Client, Event, json};
+use zonedb_model::{ColumnId, Grid, Key, Position, Row, ShardId};
+use zonedb_operator::{ShardImage, TailFrom, Tailed};
+use zonedb_protocol::Reset;
+use zonedb_shard::Shard;
 
 const TWO_ZONES: Grid = Grid { columns: 2, rows: 1, zone_mm: 100_000 };
 
@@ -219,6 +223,141 @@ async fn folders_of_different_moments_give_each_row_once() {
     players(&new, 4).await;
     let rows = rows(&new).await;
     assert_eq!(rows.iter().filter_map(|row| row.cells.view().get(gold)?.as_int()).sum::<i64>(), 4 * GOLD);
+}
+
+/// A zone's state at this position.
+async fn replayed(cluster: &Cluster, id: ShardId, position: Position) -> ShardImage {
+    let (mut tail, mut shard) =
+        (cluster.operator.tail([(id, TailFrom::After(Position(0)))]), Shard::new(id, TWO_ZONES));
+    while shard.position() < position {
+        let Tailed::Batch { batch, .. } = tail.next().await.unwrap() else { unreachable!() };
+        shard.apply(&batch).unwrap();
+    }
+    ShardImage { position: shard.position(), stamp: shard.stamp(), bytes: shard.into_image().encode().into() }
+}
+
+/// Bug backup-241. The test founds a world in which zone 0 has lost a departure, as an earlier release's override could.
+#[tokio::test]
+async fn a_zone_that_meets_a_loss_stops_until_the_world_is_restored_from_its_folders() {
+    let _turn = take_turn().await;
+    let (old, client) = world(shape()).await;
+    let step =
+        async |client: &Client, x: i32| client.call("teleport", json!({ "to": { "x": x, "y": 1 } })).await;
+    players(&old, 4).await;
+    let early = step(&client, 10).await.unwrap().position;
+    go_to(&client, 150).await;
+    let late = step(&client, 160).await.unwrap().position;
+    let images = vec![replayed(&old, ShardId(0), early).await, replayed(&old, ShardId(1), late).await];
+    let (mut forked, known) = (Cluster::unfounded(shape()), old.operator.latest_map().await.unwrap());
+    let founders = eventually("the nodes", async || forked.operator.founders().await.ok()).await;
+    let mut map = zonedb_directory::found(known.world.clone(), founders).unwrap();
+    (map.version, map.game_version, map.game) = (2, known.game_version, known.game.clone());
+    drop((client, old));
+    forked.operator.stage(&map, images.clone()).await.unwrap();
+    forked.operator.found_restored(map, images).await.unwrap();
+    forked.add_gateway().start();
+    forked.wait_ready().await;
+
+    // This player has never left zone 0, and is sent under the number that the lost departure had.
+    go_to(&forked.client(Key(2)).await, 170).await;
+    for _ in 0..2 {
+        let is_reported = async || {
+            let output = forked.cli(&["status", "--check"]).await;
+            let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            (!output.status.success() && said.contains("HISTORY LOST: shard 0 has lost transactions"))
+                .then_some(())
+        };
+        eventually("the zone to stop", is_reported).await;
+        stop(&mut forked);
+        forked.nodes.iter_mut().for_each(Process::start);
+    }
+    let (new, warnings) = restored(shape(), &stop(&mut forked), &[]).await;
+    assert!(warnings.contains("shard 1 had stopped"), "{warnings}");
+    assert_eq!(Vec::from_iter(players(&new, 4).await.into_values()), [160, 170, 50, 50]);
+    go_to(&new.client(Key(1)).await, 20).await;
+}
+
+/// Bug queries-2346. The operator's word that the old copy is the latest folder is false.
+#[tokio::test]
+async fn a_gateway_that_has_read_transactions_which_its_world_has_lost_stops_and_says_why() {
+    let _turn = take_turn().await;
+    let (mut cluster, client) = world(Shape { nodes: 1, replicas: 1, ..shape() }).await;
+    let own = client.subscribe("inventory", json!({})).await.unwrap();
+    let early = copy_all(&cluster, &cluster.folder().join("copies")).remove(0);
+    go_to(&client, 20).await;
+    eventually("the move to be seen", async || {
+        own.rows().into_iter().find(|it| it.to_json()["at"]["x"] == 20.0)
+    })
+    .await;
+    let node = &mut cluster.nodes[0];
+    node.wipe();
+    copy_folder(&early, &node.data);
+    let (folder, address) = (node.data.display().to_string(), node.address.to_string());
+    stdout(cluster.cli(&["adopt", &folder, "--address", &address]).await);
+    cluster.nodes[0].start();
+    assert_eq!(cluster.gateways[0].wait().await.code(), Some(1));
+    assert!(cluster.gateways[0].log().contains("HISTORY LOST: shard 0 lacks transactions"));
+}
+
+/// Bug queries-2420. The new world soon has other transactions at the positions of the client's token.
+#[tokio::test]
+async fn a_client_that_has_seen_lost_transactions_is_reset_by_the_restored_world() {
+    let _turn = take_turn().await;
+    let (mut old, _) = world(shape()).await;
+    let (heard, mut resets) = tokio::sync::mpsc::unbounded_channel();
+    let note =
+        move |event: &Event| _ = matches!(event, Event::Reset(Reset::BadToken)).then(|| heard.send(()));
+    let client = old.client_builder(Key(1)).on_event(note).connect().await.unwrap();
+    let own = client.subscribe("inventory", json!({})).await.unwrap();
+    let sees = async |x: f64| own.rows().into_iter().find(|it| it.to_json()["at"]["x"] == x);
+    let early = copy_all(&old, &old.folder().join("copies"));
+    go_to(&client, 20).await;
+    eventually("the move to be seen", async || sees(20.0).await).await;
+    old.gateways[0].kill();
+    stop(&mut old);
+
+    let (new, _) = restored(shape(), &early, &[]).await;
+    let other = new.client(Key(2)).await;
+    for x in [30, 31, 32, 130] {
+        go_to(&other, x).await;
+    }
+    old.gateways[0].set("--join", new.join());
+    old.gateways[0].start();
+    eventually("a reset", async || resets.try_recv().ok()).await;
+    eventually("the move to be undone", async || sees(50.0).await).await;
+}
+
+/// Bug backup-2421. The zone has used a version that the shared shard's folder lacks.
+#[tokio::test]
+async fn a_world_that_has_lost_a_version_of_its_shared_tables_is_restored_without_it() {
+    const GAME: &str = r#"
+import { call, shared, t, table } from "zonedb";
+export const price = shared({ id: t.key(), gold: t.u32() });
+export const player = table({ id: t.key() });
+export const quote = call(player, {}, (ctx) => ctx.get(price, 1).gold);
+"#;
+    let _turn = take_turn().await;
+    let game = Some(zonedb_script::compile(&zonedb_script::Sources::single(GAME), None).unwrap());
+    let grid = Grid { columns: 1, ..TWO_ZONES };
+    let single = Shape { game, grid, nodes: 2, replicas: 1, ..Shape::default() };
+    let mut old = Cluster::start_out_of_turn(single.clone()).await;
+    share_price(&old, 5).await;
+    let apart = async || {
+        let status = old.operator.status().await.ok()?;
+        status.writer(ShardId(0)).zip(status.writer(ShardId(1))).filter(|(zone, shared)| zone != shared)
+    };
+    let (zone, shared) = eventually("the shared shard to be on the other node", apart).await;
+    old.wait_ready().await;
+    let early = copy_all(&old, &old.folder().join("copies"));
+    share_price(&old, 900).await;
+    quotes(&old, 1, 900.0).await;
+    let mixed = [stop(&mut old).remove(node_index(zone)), early[node_index(shared)].clone()];
+
+    let (new, warnings) = restored(single, &mixed, &[]).await;
+    assert!(warnings.contains("shard 1 had lost transactions"), "{warnings}");
+    assert_eq!(new.client(Key(1)).await.call("quote", json!({})).await.unwrap().value.as_number(), Some(5.0));
+    share_price(&new, 7).await;
+    quotes(&new, 1, 7.0).await;
 }
 
 #[tokio::test]

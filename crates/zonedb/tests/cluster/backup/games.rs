@@ -93,13 +93,13 @@ export const add = call(price, { id: t.key(), gold: t.u32() }, (ctx, { gold }) =
     assert_eq!((&prices[..2], &prices[2]["gold"]), (&exported[..], &json!(30)));
 }
 
-async fn share_price(cluster: &Cluster, gold: u32) {
+pub async fn share_price(cluster: &Cluster, gold: u32) {
     let prices = json!({ "price": [{ "id": 1, "gold": gold }] });
     std::fs::write(cluster.folder().join("shared-tables.json"), prices.to_string()).unwrap();
     stdout(cluster.cli(&["share"]).await);
 }
 
-async fn quotes(cluster: &Cluster, key: u64, gold: f64) {
+pub async fn quotes(cluster: &Cluster, key: u64, gold: f64) {
     let player = cluster.client(Key(key)).await;
     let quote = async || player.call("quote", json!({})).await.ok()?.value.as_number();
     eventually("the price", async || quote().await.filter(|quoted| *quoted == gold)).await;

@@ -1,0 +1,58 @@
+//! Stops a zone that has met proof that some shard has lost committed transactions.
+//!
+//! Only faults beyond the fault model lead to that, such as a false `zonedb adopt`. No zone can tell which copy of a row
+//! counts or what else is gone, so none tries. A restore sees all shards, mends them (see `mend`) and starts the zone again.
+//!
+//! A deposed writer meets the same signs in a sound world, because it lacks what its successor has committed. So the stop
+//! is a transaction, which such a writer cannot commit.
+
+use crate::Shard;
+use crate::mail::Envelope;
+use crate::shard::Writer;
+use crate::state::{Note, State};
+use crate::transaction::Transaction;
+use serde::{Deserialize, Serialize};
+use zonedb_model::log::Cause;
+use zonedb_model::{Position, Timestamp};
+
+/// Why a zone has stopped.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LostHistory {
+    /// The transaction that stopped it.
+    position: Position,
+    /// A clause for an operator.
+    sign: String,
+}
+
+impl Shard {
+    /// What has shown this zone that transactions were lost, once its stop has committed.
+    pub fn lost_history(&self) -> Option<&str> {
+        let lost = self.state().books.lost_history.as_ref();
+        lost.filter(|it| it.position <= self.committed()).map(|it| &*it.sign)
+    }
+}
+
+/// Why this envelope cannot be the next of its queue, unless a shard has lost transactions or this writer has been deposed.
+/// It must not have been taken, and its sender must hold no earlier one that has not.
+pub fn sign_in(state: &State, writer: &Writer, envelope: &Envelope) -> Option<String> {
+    let (from, next) = (envelope.from, state.received(envelope.from).0 + 1);
+    if envelope.seq.0 < next {
+        return Some(format!("shard {from} has lost transactions in which it sent rows or messages here"));
+    }
+    if envelope.seq.0 > next {
+        return Some(format!("it has lost transactions in which it took rows or messages from shard {from}"));
+    }
+    if envelope.last_left(state.id) > writer.tail.committed() {
+        return Some(format!("it has lost the departure of a row that comes back from shard {from}"));
+    }
+    let doubled = envelope.row_ids().find(|id| state.rows.contains_key(id))?;
+    Some(format!("shard {from} has sent it a second row with the key {}", doubled.key()))
+}
+
+/// From this transaction on, the zone takes no request or envelope, and runs no timer.
+pub fn stop(state: &mut State, writer: &mut Writer, wall: Timestamp, sign: String) {
+    let mut transaction = Transaction::new(state, writer, wall);
+    let lost = LostHistory { position: transaction.position(), sign };
+    transaction.note(Note::LostHistory(Some(lost)));
+    transaction.finish(Cause::Upkeep);
+}
