@@ -365,7 +365,7 @@ impl Stream {
     }
 
     /// Gives up all that it has worked out for its next frame.
-    pub fn discard_work(&mut self) {
+    fn discard_work(&mut self) {
         (self.underway, self.awaited) = (None, None);
     }
 

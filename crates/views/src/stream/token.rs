@@ -21,10 +21,9 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::{SipHasher13, SipHasher24};
 use smallvec::SmallVec;
 use std::hash::Hasher;
-use zonedb_model::fencing::Branch;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, Grid, HistoryId, Key, Point, RowId, Seq, ShardId, Stamp, codec, rare};
-use zonedb_protocol::{Frame, Reset, Subscription, SubscriptionId};
+use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 /// The keys that protect tokens. They are the same on every gateway of a cluster.
 pub struct TokenKeys {
@@ -131,7 +130,6 @@ impl From<SealedAnchor> for Anchor {
 pub struct Sealer<'a> {
     pub keys: &'a TokenKeys,
     pub history: HistoryId,
-    pub branch: Branch,
     pub caller: Key,
 }
 
@@ -148,9 +146,6 @@ impl Sealer<'_> {
         scratch.clear();
         codec::append(&state, scratch);
         stream.append_entangled(scratch);
-        if self.branch != Branch::default() {
-            codec::append(&self.branch, scratch);
-        }
         let tag = self.tag(&stream.frontier, scratch);
         self.apply_keystream(tag, scratch);
         scratch.extend_from_slice(&tag.to_le_bytes());
@@ -244,14 +239,6 @@ impl Stream {
         workbench.shelf.put(request.sealer.seal(self, &mut workbench.scratch))
     }
 
-    /// A last frame, which changes nothing but the token. No transaction is under that token's horizon, so it fails
-    /// when it is verified.
-    pub fn void_token(&mut self, sealer: &Sealer, workbench: &mut Workbench) -> Frame {
-        self.horizon = 0;
-        let seal = workbench.shelf.put(sealer.seal(self, &mut workbench.scratch));
-        Frame { frontier: self.frontier.clone(), seal, ..Frame::default() }
-    }
-
     /// Takes up a token. If it is not good for these queries, the stream is reset instead, and says why. It
     /// then begins only those that `admits` allows. `ids` are all the token's subscriptions, in order, and `queries`
     /// are those of them that can still be planned.
@@ -293,11 +280,7 @@ impl Stream {
             self.reset(Reset::BadToken);
             return if is_authentic { Resumed::ForOtherQueries } else { Resumed::Forged };
         };
-        let (mut horizon, mut rest) = (u32::from_le_bytes(horizon), self.read_entangled(&rest));
-        if codec::take(&mut rest).is_ok_and(|branch| sealer.branch.has_parted_from(branch)) {
-            // None of these logs' transactions is under it, so the token fails when it is verified.
-            horizon = 0;
-        }
+        self.read_entangled(&rest);
         for ((subscription, plan), bindings) in queries.into_iter().zip(bindings) {
             self.live.push(Query { subscription, plan, bindings, answered: None });
         }
@@ -309,7 +292,7 @@ impl Stream {
             self.drop_unused_anchors();
         }
         (self.may_shrink, self.owes_frame) = (true, true);
-        (self.horizon, self.is_unverified) = (horizon, true);
+        (self.horizon, self.is_unverified) = (u32::from_le_bytes(horizon), true);
         Resumed::Yes
     }
 }
