@@ -1,0 +1,65 @@
+# The definition of a frame
+
+## The problem
+
+A frame used to match all its changes as its queries were bound at its start. To keep that right, it ended at each *pivot*: a step of the centre, a change of a column, or the loss of a row from a full nearest K.
+That failed in three ways, and each patch made one of the others worse.
+
+| Failure | How we knew |
+|---|---|
+| A client needed a frame for each pivot, however late its gateway was | [queries-481](bugs/queries-481-pivots-need-too-many-frames.md) and [edges-21](bugs/edges-21-three-armies-on-the-march-put-gateways-so.md) |
+| So crowds were excused from pivots for 1 s, and changes were skipped | [queries-261](bugs/queries-261-resume-skips-rows-that-made-the-cut.md) |
+| A floor or a dependency could force a frame past a pivot. It then skipped changes, or became a reset | [queries-2471](bugs/queries-2471-forced-frame-skips-a-key-named-in-passing.md) and [promises-980](bugs/promises-980-reset-within-the-retention.md) |
+
+The code had two frame-makers, and three ways to suspend a frame.
+
+## The decision
+
+A change is sent exactly if its row is in the result just before its transaction or just after it, and a frame ends at any one timestamp. [The guarantees](../docs/guarantees.md#what-a-frame-holds) have the details.
+What a client is sent no longer depends on where its frames end, so no end is wrong. These choices were left to make.
+
+**Which rows does the client hold?** A stream stores no results, and a copy of one for each frame would cost as much as a snapshot. So the binding of the frame's start stays the rule, and a map has the exceptions.
+It is empty until the binding changes. The scans at a frame's end are then those that we had before, plus a look at that map.
+
+**When does a row leave?** At the frame's end, or just before it returns. A `Leave` at its next change would tell an expelled member that the row had changed. A select does not follow what its column no longer names, so it has nothing to leak.
+The price is a `Leave` and an `Enter` for a row that is dropped and named again within one frame.
+
+**One cut for the stream, or one for each select?** One cut is less code. But a select would then see the shards that other queries had brought in, and whether a crossing is an insert at the departure or at the arrival would depend on those.
+No checker could tell from outside. So each select walks by itself, over the frame's first shards and those that it has reached.
+
+**When does a joining shard count?** We first meant to read it at once, at the client's floor. That cut is not consistent: the floor may depend on a departure that the walk has not reached, so a row would be in two places.
+It counts from the timestamp of its floor instead, or of what the frame's start needs of it. That alone would lose a player's own changes behind 30 ms of lag. So a row that is already followed is followed whatever that timestamp is.
+
+**How is the last row kept exact?** A band has the ranks around it, and a count of those before. A search loads it when a change first disturbs the result, and again after each step of the centre.
+Keeping it between frames would save those searches, and is left for the tuning of the engine.
+
+**What if a shard is missing?** The walk notes it, and goes on only to find what else is missing. The draft then begins again. Ending the frame there would be simpler, but a client that follows a thousand travelling rows would need a frame for each hop.
+
+**How long is a frame?** The old code counted each query's changes ahead, by the binding of the start, which now says little. A frame spans a number of the shard's changes instead, and each that is cut short corrects that number for the next.
+
+**A held shard holds all.** If a heard transaction needs one that is not heard, every shard stops before its timestamp. Otherwise a guild's zone could run on past an expulsion that the gateway had heard and could not yet show.
+
+## What went wrong
+
+The gateway's tests ran first. The naive evaluator of `crates/views/tests/oracle` then found the rest, most of it within 300 seeds. The simulator found one of these, in 1 of 500 seeds.
+
+| Mistake | Found by |
+|---|---|
+| The search for a limit's band used the long budget within the sweep. Bystanders of a crowd of miners waited 1.26 s, where 0.3 s is allowed | `a_crowd_with_costly_queries_leaves_bystanders_a_quick_sweep` |
+| Sixteen queries of a crossing owner did their work in one poll, which took 84 ms | `long_work.rs` |
+| A newly named row waited for the shard in which it was found, even after it had moved to one that counted | The evaluator |
+| So did a row that the select was already following in another role | The evaluator and the simulator |
+| A row that the new owner gained in the very transaction that named it left and entered again | The evaluator's run of the checker |
+| A transaction at a floor was sent if it named a row itself | The evaluator |
+| A finished draft counted its changes from a position that a new mirror lacked, and panicked | The evaluator |
+
+## What it gains and costs
+
+The tests of all four bugs pass. So does `a_gateway_that_can_afford_one_frame_a_turn_carries_a_crowd`, in which the gateway used to refuse 340 calls in 8 s. `stream/` went from 6,286 lines to about 5,800.
+
+## What is left
+
+- Nothing is tuned. A walk is state of its own that refers to no mirror, and `Walk::read_before` is the only place that reads changes. That is where a lane's shared window of changes belongs.
+  A band that outlasts its frame would be a field of the binding, and keyframes would go behind `Mirror::search_at` and `Cursor::read`.
+- One transaction is never sliced, so an owner who carries very many rows over a border still makes a long turn ([queries-5](bugs/queries-5-one-guest-stops-a-gateway-for-everybody-by.md)).
+- A filtered feed has only a lower bound for the timestamp of a blank. A joining shard may therefore count a little earlier than its log would say. No change of its own lies in between.
