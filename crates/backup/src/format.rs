@@ -286,7 +286,7 @@ mod tests {
         let folder =
             std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/golden/format-{VERSION}"));
         let timelines = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-        let folder = timelines.filter(|path| path.is_dir()).min().unwrap();
+        let folder = timelines.filter(|path| path.is_dir()).max().unwrap();
         for name in (0..5).map(segment_name) {
             let object = std::fs::read(folder.join(&name)).unwrap();
             let (cluster, segment) = decode::<Segment>(&name, &object).unwrap();
