@@ -309,7 +309,11 @@ impl SignIn {
                     claims: claims.for_game(&self.shared.args.jwt_roles_claim)?.into(),
                     edge: EdgeId::default(),
                 };
+                // The verifier has gone by this machine's clock, which may be behind `wall`.
                 let lasts = claims.lasts(wall);
+                if lasts.is_zero() {
+                    return Err(Error::new(ErrorCode::Unauthorized, "the JWT has expired"));
+                }
                 Ok(Pass {
                     admitted,
                     expires: Some((now + lasts, wall + lasts)),
