@@ -77,4 +77,5 @@ Such a game was spared the sandbox's later checks, by a flag that went through f
 Each of those only turns a result into an error, at the load or in a run, and the error of a load says to publish again.
 
 That release stored no list of its handlers' parameters, so the next publish has to run the old game to learn how pending timers are packed. It does so without sealing the game, or a game that keeps state would have had its timers' arguments
-swapped by the very publish that corrects it. A game that calls `Function` as it loads cannot be run even so, and the changelog says what to do.
+swapped by the very publish that corrects it. For the same reason that run leaves it `Function`. A refusal alone would have left such a world with no game that loads and none that may be published.
+If the old game cannot be run even so, `zonedb publish` refuses each handler that has parameters, until `--break-handlers` names it.

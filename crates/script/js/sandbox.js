@@ -3,7 +3,7 @@
 // Once sealed, nothing that outlives a call can change, time and chance come from the host, and
 // built-ins that loop without yielding pay for their work in advance. `dates.js` has run before this.
 
-(function sandbox({ random, log, charge, glance, thrown, classOf }) {
+(function sandbox({ random, log, charge, glance, thrown, classOf, mayMakeFunctions }) {
   const { apply, construct, ownKeys, getPrototypeOf, getOwnPropertyDescriptor, defineProperty } = Reflect;
   const { freeze, isFrozen } = Object;
   const TypedArray = getPrototypeOf(Uint8Array);
@@ -187,7 +187,7 @@
   }
 
   removeWhatOutlivesACall();
-  removeWhatEscapesTheChecks();
+  if (!mayMakeFunctions) removeWhatEscapesTheChecks();
   askTheHost();
   meterBuiltIns();
   const inherited = Object.getOwnPropertyNames(Object.prototype).filter((name) => name !== "__proto__");

@@ -175,6 +175,7 @@ impl Engine {
 
     fn load(&self, prelude: Option<&str>) -> JsResult<(JsObject, String, Option<Function<'static>>)> {
         let natives = context::for_sandbox(&self.cx, self.budget.clone())?;
+        natives.set("mayMakeFunctions", self.program.may_make_functions)?;
         let set_up = |code: &str| {
             let mut options = EvalOptions::default();
             options.filename = Some("sandbox".into());

@@ -113,8 +113,20 @@ fn lineage_of(game: &Game) -> Lineage {
 
 /// The handlers of `old` that `new` would fail or misread the messages and timers of, each with why.
 pub fn broken_handlers(old: &Game, new: &Game) -> Vec<(String, String)> {
-    // There is nothing to compare with before the first game, or if another version of zonedb compiled it.
-    let (Ok(old), Ok(new)) = (examine(old), examine(new)) else { return Vec::new() };
+    let Ok(new) = examine(new) else { return Vec::new() };
+    let old = match (examine(old), program::unpack(&old.program)) {
+        (Ok(old), _) => old,
+        (Err(why), Ok((_, None))) => {
+            let why = format!(
+                "its arguments are misread unless its parameters are the running game's, in the same order, and that game \
+                 cannot be run to compare them: {why}"
+            );
+            let at_risk = new.handlers.into_iter().filter(|handler| !handler.params.is_empty());
+            return at_risk.map(|handler| (handler.name, why.clone())).collect();
+        }
+        // There is nothing to compare with before the first game, or if another version of zonedb compiled it.
+        (Err(_), _) => return Vec::new(),
+    };
     let check = |old: declare::Handler| {
         let why =
             migrate::handler_may_follow(&old, new.handlers.iter().find(|new| new.name == old.name)).err()?;
@@ -150,7 +162,7 @@ fn start(game: &Game) -> Result<(Engine, declare::Declared), String> {
     start_within(game, budget::LOAD_STEPS)
 }
 
-/// What a game declares. It is not sealed, so this also reads a stored game that keeps state and may no longer run.
+/// What a game declares. It is not sealed, so this also reads a stored game that may no longer run.
 fn examine(game: &Game) -> Result<declare::Declared, String> {
     start_with(game, Some(""), budget::LOAD_STEPS).map(|(_, declared)| declared)
 }
@@ -160,7 +172,8 @@ fn start_within(game: &Game, steps: i64) -> Result<(Engine, declare::Declared), 
 }
 
 fn start_with(game: &Game, prelude: Option<&str>, steps: i64) -> Result<(Engine, declare::Declared), String> {
-    let (program, lineage) = program::unpack(&game.program)?;
+    let (mut program, lineage) = program::unpack(&game.program)?;
+    program.may_make_functions = prelude.is_some() && lineage.is_none();
     let engine = Engine::start_with(program, prelude, steps).map_err(|why| match lineage {
         Some(_) => why,
         None => format!("{why} (release 0.1 compiled this game: correct it, and publish it again)"),

@@ -26,8 +26,13 @@ pub(crate) fn check_queries(sources: &Sources) -> Result<(), String> {
     let instrument =
         |(name, text): (&String, &String)| Ok((name.clone(), instrument(strip::strip(name, text)?)));
     let modules = sources.files.iter().map(instrument).collect::<Result<_, String>>()?;
-    let program =
-        Program { entry: sources.entry.clone(), modules, links: sources.links.clone(), is_strict: true };
+    let program = Program {
+        entry: sources.entry.clone(),
+        modules,
+        links: sources.links.clone(),
+        is_strict: true,
+        may_make_functions: false,
+    };
     Engine::start_with(program, Some(include_str!("../js/probe.js")), STEPS).map(drop)
 }
 

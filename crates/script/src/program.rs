@@ -20,6 +20,9 @@ pub(crate) struct Program {
     /// the links, was accepted without that rule and must go on running.
     #[serde(skip)]
     pub is_strict: bool,
+    /// It is loaded only to read what it declares, and release 0.1 let it make functions from text meanwhile.
+    #[serde(skip)]
+    pub may_make_functions: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,7 +76,13 @@ impl Program {
             duplicates::check(name, &module)?;
             modules.insert(name.clone(), stateless::enforce(name, module)?);
         }
-        Ok(Self { entry: sources.entry.clone(), modules, links: sources.links.clone(), is_strict: true })
+        Ok(Self {
+            entry: sources.entry.clone(),
+            modules,
+            links: sources.links.clone(),
+            is_strict: true,
+            may_make_functions: false,
+        })
     }
 
     pub fn resolve(&self, from: &str, import: &str) -> Option<String> {
@@ -115,6 +124,7 @@ impl Bundle {
             modules,
             links: sources.links.clone(),
             is_strict: true,
+            may_make_functions: false,
         }))
     }
 

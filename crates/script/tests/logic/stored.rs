@@ -75,16 +75,35 @@ fn of_release_0_1(line: &str, source: &str) -> Game {
     game
 }
 
+const PAID: &str = "export const paid = handler({ gold: t.u8(), gems: t.u8() }, (ctx, { gold, gems }) => console.log(gold, gems));";
+
 #[test]
 fn one_that_no_longer_loads_says_what_to_do_and_its_timers_keep_their_arguments_in_the_next() {
-    let paid = "export const paid = handler({ gold: t.u8(), gems: t.u8() }, (ctx, { gold, gems }) => console.log(gold, gems));";
-    let old = of_release_0_1("globalThis.SEASON = new Date(5)", paid);
-    crate::assert_says(zonedb_script::load(&old), &["holds a Date", "release 0.1", "publish it again"]);
-    let reordered = paid.replace("gold: t.u8(), gems: t.u8()", "gems: t.u8(), gold: t.u8()");
-    let mut world = World::of(&crate::compile(&reordered, Some(&old)).unwrap());
-    world.run(RowId::default(), Entry::Handler("paid"), &Cells::numbered([7, 1].map(Value::Int))).unwrap();
-    assert_eq!(world.zone.log, ["7 1"]);
-    assert_eq!(zonedb_script::broken_handlers(&old, &crate::compile("", Some(&old)).unwrap()).len(), 1);
+    for (line, why) in [
+        ("globalThis.SEASON = new Date(5)", "holds a Date"),
+        ("globalThis.FIVE = new Function('return 5')()", "cannot be made from text"),
+    ] {
+        let old = of_release_0_1(line, PAID);
+        crate::assert_says(zonedb_script::load(&old), &[why, "release 0.1", "publish it again"]);
+        let reordered = PAID.replace("gold: t.u8(), gems: t.u8()", "gems: t.u8(), gold: t.u8()");
+        let new = crate::compile(&reordered, Some(&old)).unwrap();
+        assert_eq!(zonedb_script::broken_handlers(&old, &new), []);
+        let mut world = World::of(&new);
+        world
+            .run(RowId::default(), Entry::Handler("paid"), &Cells::numbered([7, 1].map(Value::Int)))
+            .unwrap();
+        assert_eq!(world.zone.log, ["7 1"], "{line}");
+        assert_eq!(zonedb_script::broken_handlers(&old, &crate::compile("", Some(&old)).unwrap()).len(), 1);
+    }
+}
+
+#[test]
+fn one_that_cannot_be_run_at_all_is_followed_by_no_handler_that_could_misread_its_arguments() {
+    let old = of_release_0_1("globalThis.FIVE = missing()", PAID);
+    let source = format!("{PAID} export const woken = handler({{}}, () => {{}});");
+    let broken = zonedb_script::broken_handlers(&old, &crate::compile(&source, Some(&old)).unwrap());
+    let [(name, why)] = &broken[..] else { panic!("{broken:?}") };
+    assert!(name == "paid" && why.contains("same order") && why.contains("missing"), "{broken:?}");
 }
 
 /// Release 0.1 accepted each of these. Each must now fail, and none may give another result.
