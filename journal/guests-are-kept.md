@@ -19,7 +19,8 @@ A tab that is open during the upgrade has its guest in `sessionStorage`.
 | **The tab goes on as its guest, who is also added to the end of `localStorage`** | Of several tabs' guests, only the first to reload is the browser's. The others last as long as their tabs, as before |
 
 Two tabs that open together for the first time both find no guest, and so do the two effects that React's strict mode runs. The later guest would displace the one that the player may be using. So a new guest looks at the storage once more
-before it is stored, and gives way to a credential that has appeared. That leaves an unused guest, and a window as long as the browser takes to show one tab's write to another. Web Locks would close it, but a page on plain HTTP has none.
+before it is stored, and gives way to a credential that has appeared. That leaves an unused guest. It also left a window as long as the browser takes to show one tab's write to another, and four tabs of Chromium hit that within ten tries.
+So tabs now take a Web Lock in turn, from asking for a guest until it is stored. The write then has a whole sign-in to arrive. A page on plain HTTP has no locks, and keeps the window.
 
 A storage that is full makes `connect` reject. Playing on would lose the character later, in silence.
 
@@ -28,7 +29,8 @@ A storage that is full makes `connect` reject. Playing on would lose the charact
 Under Unity the default is `PlayerPrefs`, with the key that the sample used, so games that copied the sample keep their guests. A path from `Environment.GetFolderPath` would need no reference to the engine, but WebGL has no lasting files.
 That branch is only compiled here, against three declarations. Elsewhere the default is a file for each user and program, in a folder that only the user can read. One file for all programs would offer one game's credentials to another's servers.
 
-Two processes that start together for the first time can still make two guests, and the later one is used from then on.
+Clients that start together for the first time each made a guest, three of three in the test, and all but the last lost their characters at the next start. A new guest now gives way as in the browser, before the application has heard of it.
+The file is read and written under a lock file. Mono's `FileShare.None` holds only within a process, so on Unix the client also calls `flock`.
 
 ## Rust, and Node
 

@@ -292,9 +292,16 @@ namespace ZoneDb
         void OnConnected()
         {
             if (wasWelcomed) return;
-            wasWelcomed = true;
-            KeepGuest();
-            welcomed.Emit(this, OnError);
+            if (KeepGuest())
+            {
+                wasWelcomed = true;
+                welcomed.Emit(this, OnError);
+                return;
+            }
+            // The application has not heard of this player, so the client starts again as the other.
+            core.GoOffline();
+            core.World = null;
+            TryNextGuest();
         }
 
         void OnCredential()
@@ -303,20 +310,24 @@ namespace ZoneDb
             credentialChanged.Emit(Credential, OnError);
         }
 
-        void KeepGuest()
+        /// <summary>Returns false if the guest must give way to another.</summary>
+        bool KeepGuest()
         {
-            try { guests?.Keep(Credential); }
+            try { return guests?.Keep(Credential) ?? true; }
             catch (Exception error) { OnError(error); }
+            return true;
+        }
+
+        void TryNextGuest()
+        {
+            core.Credential = guests.Next();
+            if (!isDisposed) Connect();
         }
 
         void OnStopped(Refusal error)
         {
             bool isOtherWorldsGuest = guests != null && !IsWelcomed && Credential != "" && error.Code == ErrorCode.Unauthorized;
-            if (isOtherWorldsGuest)
-            {
-                core.Credential = guests.Next();
-                if (!isDisposed) Connect();
-            }
+            if (isOtherWorldsGuest) TryNextGuest();
             else stopped.Emit(error, OnError);
         }
 

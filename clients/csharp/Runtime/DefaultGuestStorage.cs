@@ -24,14 +24,20 @@ using System.IO;
 using System.Reflection;
 using System.Runtime.InteropServices;
 using System.Text;
+using System.Threading;
 
 namespace ZoneDb
 {
     /// <summary>Keeps guests in the file zonedb/PROGRAM/guests of the user's local application data.</summary>
-    internal sealed class DefaultGuestStorage : IGuestStorage
+    internal sealed class DefaultGuestStorage : IGuestStorage, ILockable
     {
         /// <summary>The mode 0700.</summary>
         const int OnlyOwner = 0x1c0;
+        /// <summary>LOCK_EX and LOCK_NB.</summary>
+        const int ExclusiveOrFail = 6;
+        const int LockWithinMs = 5000;
+
+        static bool IsUnix => Environment.OSVersion.Platform == PlatformID.Unix;
 
         static string Folder => Path.Combine(
             Environment.GetFolderPath(Environment.SpecialFolder.LocalApplicationData, Environment.SpecialFolderOption.DoNotVerify),
@@ -48,12 +54,28 @@ namespace ZoneDb
             catch (IOException error) when (error is FileNotFoundException || error is DirectoryNotFoundException) { return null; }
         }
 
-        /// <summary>Replaces the file in one step, so that a crash leaves the old text or the new.</summary>
-        public void Save(string text)
+        /// <summary>Makes the folder, and takes its file "lock". The system releases that if the process dies.</summary>
+        public IDisposable Lock()
         {
             Directory.CreateDirectory(Folder);
-            if (Environment.OSVersion.Platform == PlatformID.Unix && chmod(Folder, OnlyOwner) != 0)
-                throw new IOException($"cannot keep other users out of {Folder}");
+            if (IsUnix && chmod(Folder, OnlyOwner) != 0) throw new IOException($"cannot keep other users out of {Folder}");
+            for (var waited = Stopwatch.StartNew(); ; Thread.Sleep(1))
+            {
+                try
+                {
+                    var file = File.Open(Path.Combine(Folder, "lock"), FileMode.OpenOrCreate, FileAccess.Write, FileShare.None);
+                    // Mono enforces FileShare only within a process.
+                    if (!IsUnix || flock((int)file.SafeFileHandle.DangerousGetHandle(), ExclusiveOrFail) == 0) return file;
+                    file.Dispose();
+                    throw new IOException($"another process has locked {Folder}");
+                }
+                catch (IOException) when (waited.ElapsedMilliseconds < LockWithinMs) { }
+            }
+        }
+
+        /// <summary>Replaces the file in one step, under the lock, so that a crash leaves the old text or the new.</summary>
+        public void Save(string text)
+        {
             string draft = Path.Combine(Folder, Path.GetRandomFileName());
             try
             {
@@ -71,6 +93,9 @@ namespace ZoneDb
 
         [DllImport("libc")]
         static extern int chmod(string path, int mode);
+
+        [DllImport("libc")]
+        static extern int flock(int descriptor, int operation);
     }
 }
 #endif

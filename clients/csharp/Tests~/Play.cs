@@ -38,6 +38,7 @@ namespace ZoneDb.Tests
                 play.Test("events are heard in order, and are not rows", play.Events);
                 play.Test("a guest is the same player again, and another world's credential is kept", play.Guests);
                 play.Test("a guest is kept by default, where only its user can read it, and two clients can play it", play.DefaultGuest);
+                play.Test("clients and processes that start together for the first time are one guest", play.FirstStarts);
                 play.Test("a token function is asked for each connection, and a bad token stops the client", play.Tokens);
                 play.Test("callbacks run in Update, one that throws disturbs no other, and Dispose ends what waits", play.Callbacks);
                 play.Test("a client plays over TLS, and does not trust a stranger's certificate", play.Encryption);
@@ -164,7 +165,7 @@ namespace ZoneDb.Tests
             long me = first.Me;
             first.Dispose();
             string folder = Path.Combine(Environment.GetEnvironmentVariable("XDG_DATA_HOME"), "zonedb", "ZoneDb.Tests");
-            Check.Equal(new[] { Path.Combine(folder, "guests") }, Directory.GetFiles(folder));
+            Check.Equal(new[] { "guests", "lock" }, Directory.GetFiles(folder).Select(Path.GetFileName).OrderBy(name => name).ToArray());
             Check.Equal(first.Credential, File.ReadAllText(Path.Combine(folder, "guests")));
             var stat = new System.Diagnostics.ProcessStartInfo("stat", $"-c %a \"{folder}\"") { RedirectStandardOutput = true, UseShellExecute = false };
             using (var process = System.Diagnostics.Process.Start(stat)) Check.Equal("700", process.StandardOutput.ReadLine());
@@ -177,6 +178,44 @@ namespace ZoneDb.Tests
                 Check.That(Finish(new Game(client).Calls.Prod(Grade.Poor)).Outcome == Outcome.Committed, "each client's call commits");
             }
             Check.That(Connect(new Options { GuestStorage = null }).Me != me, "a client without a storage is a new guest");
+        }
+
+        void FirstStarts()
+        {
+            storedGuests = "guest.3.foreign";
+            var players = new List<long>();
+            for (int i = 0; i < 3; i++)
+            {
+                var client = Add(new Options { GuestStorage = this });
+                client.Welcomed += _ => players.Add(client.Me);
+                client.CallerChanged += players.Add;
+                client.Stopped += errors.Add;
+            }
+            Until("all are welcomed", () => players.Count >= 3);
+            Check.Equal(Enumerable.Repeat(Connect(new Options { GuestStorage = this }).Me, 3).ToArray(), players);
+
+            var start = new ProcessStartInfo("mono", $"\"{typeof(Play).Assembly.Location}\" {cluster.Edges.First()}")
+            {
+                RedirectStandardInput = true, RedirectStandardOutput = true, UseShellExecute = false,
+            };
+            start.EnvironmentVariables["XDG_DATA_HOME"] += "-of-processes";
+            var processes = Enumerable.Range(0, 4).Select(_ => Process.Start(start)).ToList();
+            foreach (var process in processes) process.StandardOutput.ReadLine();
+            foreach (var process in processes) process.StandardInput.Close();
+            Check.Equal(1, processes.Select(process => long.Parse(process.StandardOutput.ReadLine())).ToList().Distinct().Count());
+        }
+
+        /// <summary>The whole of a process of <see cref="FirstStarts"/>. It connects once its input has ended.</summary>
+        public static int PrintGuest(string server)
+        {
+            Console.WriteLine("ready");
+            Console.In.ReadToEnd();
+            using (var client = new Client(new Options { Servers = new[] { server } }))
+            {
+                for (; !client.IsWelcomed && client.State != ClientState.Offline; Thread.Sleep(1)) client.Update();
+                Console.WriteLine(client.Me);
+            }
+            return 0;
         }
 
         void Tokens()

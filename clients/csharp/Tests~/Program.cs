@@ -15,6 +15,7 @@ namespace ZoneDb.Tests
 
         static int Main(string[] args)
         {
+            if (args.Length == 1) return Play.PrintGuest(args[0]);
             Scenes.Run(args[0]);
             Messages.Run(args[0]);
             Allocations.Run();

@@ -24,20 +24,29 @@ export async function connect<G extends Game = Game>(options: Options = {}): Pro
     return undefined;
   };
 
-  let client = await asStoredGuest();
-  try {
-    if (!client) {
-      client = await asGuest();
-      // Two tabs that open together both find no guest. The later one takes the other's, or it would displace that.
-      const theirs = guests.hasUntried() && (await asStoredGuest());
-      if (theirs) client.close();
-      client = theirs || client;
+  const kept = (client: Client<G>) => {
+    try {
+      guests.keep(client.credential);
+    } catch (error) {
+      client.close();
+      throw error;
     }
-    guests.keep(client.credential);
-  } catch (error) {
-    client?.close();
-    throw error;
-  }
+    return client;
+  };
+  const asNewGuest = async () => {
+    const client = await asGuest();
+    // Two tabs that open together both find no guest. The later one takes the other's, or it would displace that.
+    if (!guests.hasUntried()) return kept(client);
+    const theirs = await asStoredGuest().catch((error) => {
+      client.close();
+      throw error;
+    });
+    if (theirs) client.close();
+    return kept(theirs ?? client);
+  };
+
+  const stored = await asStoredGuest();
+  const client = stored ? kept(stored) : await guests.inTurn(asNewGuest);
   client.on("credential", (renewed) => guests.keep(renewed));
   return client;
 }

@@ -23,6 +23,12 @@ export class Guests {
     this.ofTab = storage === undefined ? globalThis.window?.sessionStorage : undefined;
   }
 
+  /** Runs `task` while no other tab that shares the storage runs its own. A page on plain HTTP has no locks. */
+  inTurn<T>(task: () => Promise<T>): Promise<T> {
+    const locks = this.lasting && globalThis.window?.navigator.locks;
+    return locks ? (locks.request(GUESTS, task) as Promise<T>) : task();
+  }
+
   hasUntried(): boolean {
     return this.untried() !== undefined;
   }

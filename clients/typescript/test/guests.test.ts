@@ -66,6 +66,17 @@ test("in a browser", async (t) => {
     assert.deepEqual(keys, Array(3).fill(await play(tab)));
   });
 
+  await inNewBrowser("tabs that connect together for the first time are one guest", async (first) => {
+    const tabs = [first, await open(), await open(), await open()];
+    for (let round = 0; round < 5; round++) {
+      await first.evaluate(() => localStorage.clear());
+      for (const tab of tabs) await tab.waitForFunction(() => localStorage.length === 0);
+      const keys = await Promise.all(tabs.map(play));
+      assert.deepEqual(keys, Array(tabs.length).fill(keys[0]));
+      for (const tab of tabs) await tab.evaluate(() => db.close());
+    }
+  });
+
   await inNewBrowser(
     "each tab keeps the guest that an earlier client stored, and the first outlasts its tab",
     async (first) => {
