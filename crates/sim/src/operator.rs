@@ -38,9 +38,14 @@ pub struct Operator {
 impl Operator {
     pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
         let Scenario { grid, retention, replicas, .. } = *scenario;
-        let world = World { history: HistoryId(dice.bits() >> 11), grid, replicas, retention };
+        let bits = dice.bits();
+        let world = World { history: HistoryId(bits >> 11), grid, replicas, retention };
         let founders = (0..scenario.founders).map(|index| (node_id(index), member(scenario, index)));
-        let map = zonedb_directory::found(world, founders.collect()).expect("there are machines enough");
+        let mut map = zonedb_directory::found(world, founders.collect()).expect("there are machines enough");
+        if bits.is_multiple_of(4) {
+            // An upgraded world starts from such a map.
+            map.ticks_from = None;
+        }
         let publish = DirectoryOrder::Publish { game: scenario.edition.game(1).clone(), replacing: 0 };
         let steps = vec![first_rows(scenario, dice), vec![Task::Order(Order::Directory(publish))]];
         Self { tasks: BTreeMap::new(), tickets: 0, first_map: Box::new(map), steps, parts: VecDeque::new() }
