@@ -58,6 +58,13 @@ pub fn adopt(disk: &Recovered, address: &str) -> DiskOp {
     Trust { has_moved: false, adopted_at, ..Trust::restore(disk) }.transcribe()
 }
 
+/// The same for each of a world's disks, if they all start together and may have been copied one by one while it ran. No
+/// disk then testifies against another, and each group goes on from the latest of its logs.
+pub fn adopt_with_all(disk: &Recovered, address: &str) -> DiskOp {
+    let adopted_at = Some(Incarnation::hash(address));
+    Trust { has_moved: false, adopted_at, heard: BTreeMap::new(), ..Trust::restore(disk) }.transcribe()
+}
+
 impl Trust {
     /// A disk of format 4 or earlier has no record.
     pub fn restore(disk: &Recovered) -> Self {

@@ -60,7 +60,7 @@ impl Servers {
         for ((address, monitor), id) in settings.join.iter().zip(&settings.monitors).zip(1..) {
             let name = node_name(id);
             // Nobody else runs these nodes, so their folders are the latest wherever they have been moved or copied.
-            if let Err(error) = disk::adopt(&data.join(&name), address) {
+            if let Err(error) = disk::adopt(&data.join(&name), address, zonedb_node::trust::adopt_with_all) {
                 tracing::debug!("{name} starts without being adopted: {error:#}");
             }
             let mut command = command("node", address, settings)?;

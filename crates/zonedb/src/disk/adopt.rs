@@ -8,10 +8,11 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use zonedb_model::NodeId;
+use zonedb_node::{DiskOp, Recovered};
 
-/// The word holds for the folder's next start, if that is at `address` and the log has not been copied again. Returns
-/// whose folder it is.
-pub fn adopt(path: &Path, address: &str) -> Result<NodeId> {
+/// The word holds for the folder's next start, if that is at `address` and the log has not been copied again. `word`
+/// makes its record. Returns whose folder it is.
+pub fn adopt(path: &Path, address: &str, word: fn(&Recovered, &str) -> DiskOp) -> Result<NodeId> {
     let name = path.display();
     let cannot_read = || format!("cannot read {name}");
     let Some(part) = [IDENTITY, log::FOLDER].map(|it| path.join(it)).into_iter().find(|it| it.exists())
@@ -33,7 +34,7 @@ pub fn adopt(path: &Path, address: &str) -> Result<NodeId> {
         other => other.with_context(cannot_read)?,
     };
     ensure!(recovered.map.is_some(), "{name} cannot be adopted, because it has no cluster's log");
-    let adopted = log.stage(zonedb_node::trust::adopt(&recovered, address)).and_then(|()| log.sync());
+    let adopted = log.stage(word(&recovered, address)).and_then(|()| log.sync());
     adopted.with_context(|| format!("cannot write in {name}"))?;
     Ok(folder.node())
 }

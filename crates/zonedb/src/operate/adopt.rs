@@ -27,7 +27,7 @@ pub struct Args {
 pub fn run(Args { folder, address }: &Args) -> Result<()> {
     disk::keep_new_files_private();
     Fence::refuse_copy(folder)?;
-    let node = disk::adopt(folder, address)?;
+    let node = disk::adopt(folder, address, zonedb_node::trust::adopt)?;
     println!("{} is adopted as the latest folder of node {node}. Start it at {address}.", folder.display());
     Ok(())
 }

@@ -157,6 +157,33 @@ async fn it_runs_the_same_world_from_a_copy_of_its_folder_and_at_other_ports() {
     }
 }
 
+/// A copy of a running world has each node's folder from another moment, so the last knows the others to be old.
+#[tokio::test]
+async fn it_runs_a_copy_that_was_made_while_it_ran() {
+    let (_turn, place, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
+    let (folder, flags) = (place.path(), ["--port", &port.address.port().to_string()]);
+    fs::write(folder.join("index.ts"), GAME).unwrap();
+    let count = |dev: &Dev, expected: u32| {
+        let output = dev.run(&["call", "count", "--as", "5"]);
+        assert!(output.contains(&format!("\"value\":{expected}")), "{output}");
+    };
+    let dev = Dev::start(folder, &flags).await;
+    count(&dev, 1);
+    let (data, early) = (folder.join("zonedb-data"), ["node-2", "node-3"]);
+    early.iter().for_each(|node| crate::disks::copy_folder(&data.join(node), &folder.join(node)));
+    count(&dev, 2);
+    // Each node counts the seconds on its disk, and tells the others.
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    dev.interrupt().await;
+    for node in early {
+        fs::remove_dir_all(data.join(node)).unwrap();
+        fs::rename(folder.join(node), data.join(node)).unwrap();
+    }
+    let dev = Dev::start(folder, &flags).await;
+    count(&dev, 3);
+    dev.interrupt().await;
+}
+
 #[tokio::test]
 async fn it_publishes_on_every_save_and_shows_the_games_log() {
     let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
