@@ -58,6 +58,13 @@ pub fn adopt(disk: &Recovered, address: &str) -> DiskOp {
     Trust { has_moved: false, adopted_at, ..Trust::restore(disk) }.transcribe()
 }
 
+/// The same for each of a world's disks, if they all start together and may have been copied one by one while it ran. No
+/// disk then testifies against another, and each group goes on from the latest of its logs.
+pub fn adopt_with_all(disk: &Recovered, address: &str) -> DiskOp {
+    let adopted_at = Some(Incarnation::hash(address));
+    Trust { has_moved: false, adopted_at, heard: BTreeMap::new(), ..Trust::restore(disk) }.transcribe()
+}
+
 impl Trust {
     /// A disk of format 4 or earlier has no record.
     pub fn restore(disk: &Recovered) -> Self {
@@ -148,11 +155,12 @@ impl Trust {
         let first = DiskVersion { moves: me.moves, start: me.start, count: 0 };
         let is_counting = self.version() >= first;
         let is_due = now >= self.store_at && !writes.is_cramped;
-        if !writes.is_synced(self.stored.0) || is_counting && !is_due {
+        if !writes.is_synced(self.stored.0) || is_counting && !is_due && self.versions.len() == 1 {
             return;
         }
         let (any, all) = started.fold((false, true), |(any, all), it| (any || it, all && it));
-        if !any && !is_due {
+        // Earlier versions are dropped as soon as they may be. Until then a peer's old news would make the disk doubted.
+        if !is_due && !(any && (all || !is_counting)) {
             return;
         }
         let durable = self.synced_version(writes);
