@@ -41,3 +41,17 @@ The floor is a maximum over shards, so it also misses one shard that has gone ba
 
 Each start of the cluster stores new snapshots, and a stop of over 10 s is a gap even in an idle world. A reader makes about ten more requests for each timeline, including expired ones, whose commands are kept.
 We expected the backup crate to shrink, and it did not. The origin, the standby and the marks took 326 lines, and reading several timelines as one takes more than that. The driver, the node and the model did shrink.
+
+## Review
+
+These ran on real processes.
+
+| Attack | Result |
+|---|---|
+| A copy of an idle world's running folders, backed up to the same location while the world and its agent went on | **It failed.** The floor passed, since the world had committed nothing since the copy. Readers gave the copy's rows without asking, and the copy's `--keep 25s` deleted the whole live timeline |
+| An old copy at the same addresses while the world was down, in S3, with `--keep 4s` | Readers asked, and each `--timeline` gave its own rows |
+| A backup of 23e19fe7, then two agents and ten kills of all nodes, idle and under calls | One backup, with every confirmed call |
+| A store that ignores `If-None-Match` | The agent refused it |
+
+The floor had replaced the first design's test of overlap, and both are needed. A timeline's beginning is taken as its end less the time that it covers, which needs no new object and outlives the retention.
+Two agents' clocks may differ, so an overlap counts only beyond the length of a gap. A copy that restarts does not escape, because each start between two timelines is tested.

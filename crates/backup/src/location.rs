@@ -2,7 +2,8 @@
 //!
 //! A copy of a world's folders has the world's cluster id, but never its timeline. An agent writes only under its own, so it
 //! cannot displace another's moments. A timeline *follows* an earlier one if it descends from it, and began with every
-//! transaction that is stored of it. Times would not show that, because a copy may run while its original is down.
+//! transaction that is stored of it. Times would not show that, because a copy may run while its original is down. The earlier
+//! one must also have ended by then, because a copy of a running world lacks no transaction for as long as that is idle.
 
 use crate::format::{self, Catalog, Landmark, Lineage};
 use crate::needs::succeeded;
@@ -27,6 +28,8 @@ struct Timeline<'a> {
     catalog: Option<Catalog>,
     /// No moment of it has a later transaction.
     last_stamp: Stamp,
+    /// The timelines that had begun well before its last moment, so that they cannot have come after it.
+    outlasted: Vec<TimelineId>,
 }
 
 impl<'a> Timeline<'a> {
@@ -42,15 +45,24 @@ impl<'a> Timeline<'a> {
             let last_stamp =
                 limits.map_or(Stamp(0), |all| all.iter().map(|it| it.stamp).max().unwrap_or(Stamp(u64::MAX)));
             if lineage.is_some() || backup.last.is_some() {
-                all.push(Self { backup, lineage: lineage.unwrap_or_default(), catalog, last_stamp });
+                let lineage = lineage.unwrap_or_default();
+                all.push(Self { backup, lineage, catalog, last_stamp, outlasted: Vec::new() });
             }
+        }
+        let ends = Vec::from_iter(all.iter().filter_map(|it| Some((it.backup.timeline(), it.newest()?))));
+        for timeline in &mut all {
+            let Some(own) = timeline.newest() else { continue };
+            // A timeline began no later than its end less the time that it covers. The reach allows for two agents' clocks.
+            let outlasted = ends.iter().filter(|(_, end)| own.time + end.covered > end.time + end.reach);
+            timeline.outlasted = outlasted.map(|(id, _)| *id).collect();
         }
         Ok(all)
     }
 
     /// How many starts of the world lie between an earlier timeline and this one, if this one follows it.
     fn distance_from(&self, earlier: &Self) -> Option<usize> {
-        let mut starts = self.lineage.starts.iter().rev();
+        let mut starts =
+            self.lineage.starts.iter().rev().take_while(|it| !earlier.outlasted.contains(&it.id));
         starts.position(|it| it.parent == earlier.backup.timeline() && it.floor > earlier.last_stamp)
     }
 

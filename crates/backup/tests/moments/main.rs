@@ -108,13 +108,17 @@ fn no_moment_lacks_a_message_that_was_sent_and_acknowledged_under_a_used_number(
     rig.early_answer = rig.survey().replicas.pop();
     rig.sow(sender, receiver);
     rig.carry(0, 1);
-    // The sender forgets the envelope with its next transaction.
+    // The receiver has stopped, so the sender must keep the envelope through its next transaction.
+    assert!(rig.shards[1].0.lost_history().is_some());
     let later = key_at(0, 1);
     rig.plant(later, 0);
     rig.run(4);
     assert!(keys(&check(&rig)).contains(&later));
     for time in rig.verify().unwrap().moments {
-        let keys = keys(&rig.restore(Target::At(time)).unwrap());
+        let mut restored = Rig::of(rig.restore(Target::At(time)).unwrap().shards);
+        restored.carry(0, 1);
+        restored.run(3);
+        let keys = keys(&check(&restored));
         assert!(!keys.contains(&later) || keys.len() == 5, "the second message is lost: {keys:?}");
     }
 }

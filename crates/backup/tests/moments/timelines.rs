@@ -145,6 +145,37 @@ fn a_whole_copy_that_has_run_while_the_world_was_down_is_no_part_of_the_worlds_b
     expire(&rig, 1).unwrap();
 }
 
+/// The world commits nothing after the copy is made, so only the times show that both have run at once.
+#[test]
+fn a_copy_that_runs_beside_an_idle_world_neither_hides_nor_expires_its_moments() {
+    for restarts in [0, 1] {
+        let (mut rig, original, first) = live();
+        let (folders, copied) = (copy(&rig), rig.wall);
+        rig.run(30);
+        let moments = rig.verify().unwrap().moments;
+        rig.wall = copied;
+        let mut twin = start(&mut rig, &folders, 1);
+        add_row(&mut rig, 1);
+        rig.run(20);
+        (0..restarts).for_each(|_| twin = rig.start_world(60));
+        rig.run(10);
+        assert_forks(&rig, &[original, twin]);
+        assert!(expire(&rig, 5).unwrap_err().to_string().contains("forks"));
+        assert_eq!(newest_rows(&rig, original), [first]);
+        assert_eq!(Location::open(&rig.store, Some(original)).unwrap().verify().unwrap().moments, moments);
+    }
+}
+
+#[test]
+fn a_restart_is_no_fork_if_the_next_agents_clock_is_a_few_seconds_behind() {
+    let (mut rig, _, first) = live();
+    rig.run(10);
+    rig.wall = zonedb_model::Timestamp(rig.wall.0 - 8_000_000);
+    rig.start_world(0);
+    let second = add_row(&mut rig, 1);
+    assert_eq!(keys(&rig.restore(Target::Latest).unwrap()), [first, second]);
+}
+
 #[test]
 fn earlier_timelines_expire_with_the_retention_and_not_before() {
     let (mut rig, ..) = live();
