@@ -38,3 +38,17 @@ A file of 21 rows with one key twice made some rows and left out good ones, beca
 
 The parts are kept in an unnamed temporary file, so the JSON is parsed once, a pipe is checked like a file, and a file that changes meanwhile changes nothing.
 What remains is a key that is taken between the trial and the load. The load then stops, says so, and can be finished once that row has gone.
+
+## Review
+
+These ran on real processes, and each row was made once: three runs of one job at once, a killed job that was finished after a publish had added a column, loads between a world and two of its restores, and the record check's `loads` through 134 faults.
+A file whose last row had a taken key made none. Runs that overlap each print the rows that were missing at their own check, so their counts can add up to more than the file has.
+
+Sending the rows twice cost little on loopback. These are three alternating loads of a million rows into 16 zones on three nodes, on a busy machine whose wall times of 15 to 38 s say nothing.
+
+| Release | Processor time of the nodes | Of the command | The command's memory |
+|---|---|---|---|
+| 23e19fe7 | 12.5 to 15.1 s | 5.5 to 6.2 s | 60 to 85 MiB |
+| With the check | 13.2 to 14.9 s | 4.0 to 4.3 s | 94 to 95 MiB |
+
+A slow link was not measured, and carries twice the bytes.

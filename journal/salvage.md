@@ -39,3 +39,6 @@ With the override gone, only a fault beyond the fault model makes a running worl
 - **A reader's word stops no zone.** A gateway whose mirror differs from the log cannot tell which of them is the fork. Had the zone stopped, one gateway of a twin world could end a live zone for good. So the gateway exits and says why.
 
 The simulator salvages every world from its durable disks every three simulated seconds, in the midst of its faults. The result must have every committed transaction and need no mending. That check draws no random number, so stored seeds keep their meaning.
+
+A review on real processes met no false stop. Players crossed, quit and rejoined while exported rows were loaded back and nodes were killed or frozen, one at a time or all at once.
+The worlds were upgraded from 23e19fe7 and 501c02f in mid-play, restored from backups and folders, and mended from three folders of different ages.
