@@ -57,6 +57,9 @@ The gateway's tests ran first. The naive evaluator of `crates/views/tests/oracle
 
 The tests of all four bugs pass. So does `a_gateway_that_can_afford_one_frame_a_turn_carries_a_crowd`, in which the gateway used to refuse 340 calls in 8 s. `stream/` went from 6,286 lines to about 5,800.
 
+The cost has been compared only once, and roughly. Debug builds of the old and the new code ran `smoke.toml` side by side, on a machine with a load of 150 on 32 cores.
+Their gateways took 0.36 and 0.38 cores for the same 755 commits a second, and made 4,440 and 3,860 frames a second. Latencies meant nothing under that load.
+
 ## What is left
 
 - Nothing is tuned. A walk is state of its own that refers to no mirror, and `Walk::read_before` is the only place that reads changes. That is where a lane's shared window of changes belongs.
