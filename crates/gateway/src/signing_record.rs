@@ -42,7 +42,8 @@ pub struct SigningRecord {
 
 impl SigningRecord {
     pub fn set_secrets(&mut self, secrets: &[u32]) {
-        if self.secrets.first() != secrets.first() {
+        // A gateway that was a step behind may have put the record back, so it is checked at every step of a rotation.
+        if self.secrets != secrets {
             self.next = Some(RegistryAction::Read);
         }
         self.secrets = secrets.into();

@@ -3,7 +3,7 @@
 use crate::rig::{Rig, goodbye};
 use std::time::Duration;
 use zonedb_edge::Input;
-use zonedb_model::registry::{Claimant, Fingerprint};
+use zonedb_model::registry::{Claimant, Fingerprint, RegistryAction, RegistryRequest};
 use zonedb_model::request::{Answer, Ask, Decline, Outcome};
 use zonedb_model::schema::Schema;
 use zonedb_model::{Key, Position, ShardId, Value};
@@ -72,5 +72,24 @@ fn a_move_between_gateways_needs_no_shard_and_proves_only_its_own_subjects_key()
         let told = next.pass(LONG_ENOUGH, stopped);
         assert_eq!(welcomed(&told), key);
         assert_eq!(goodbye(&told), key.is_none().then_some(ErrorCode::Unavailable));
+    }
+}
+
+#[test]
+fn the_last_step_of_a_rotation_corrects_a_record_that_a_straggler_has_put_back() {
+    let (old, new) = (1, 2);
+    let of_id = |id: u32| Fingerprint(u128::from(id).to_le_bytes());
+    let mut rig = rig(OURS);
+    for secrets in [&[new, old][..], &[new]] {
+        let mut record = of_id(old);
+        rig.gateway.set_signing_secrets(secrets);
+        rig.pass(LONG_ENOUGH, |ask| {
+            if let Ask::Registry(RegistryRequest { action: RegistryAction::Set(id), .. }) = ask {
+                record = *id;
+            }
+            let outcome = Outcome::Committed(Value::Bytes(record.0.into()));
+            Ok(Answer::Done { shard: ShardId(0), position: Position(1), outcome })
+        });
+        assert_eq!(record, of_id(new), "with {secrets:?}");
     }
 }
