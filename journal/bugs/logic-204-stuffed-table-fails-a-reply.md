@@ -50,3 +50,6 @@ An independent tester attacked the fix on real processes, and found access-850 a
 
 After the wait of `onConnect` had been undone, 60 players with a waiting `onDisconnect` were each seen off exactly once through two failovers.
 The tester counted 51 to 55 tries in 12 s after a failover, where the documents had said at most one a second. They were corrected.
+
+The refusal of `onConnect` held on real processes through edges, with `onAdmit`, and through failovers, moves and publishes. That review found two faults, both fixed.
+A step that others' rows took beyond the stack, by a recursion or by a spread of over 65,534 rows, did not count as swamped. And `tables.map(ctx.all)` failed, because the index was taken for a page.

@@ -18,6 +18,8 @@ pub enum HandlerName {
 
 /// How the rejection of a run ends that has used up its processor time.
 pub const OUT_OF_TIME: &str = "this takes too long for one transaction: is there an endless loop?";
+/// What the rejection of a run says that has used up its stack.
+pub const STACK_OVERFLOW: &str = "Maximum call stack size exceeded";
 
 /// A loaded game. One serves all the shards of a node, so it keeps nothing between runs.
 pub trait Logic {

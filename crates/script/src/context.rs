@@ -9,9 +9,7 @@ pub(crate) mod paging;
 use crate::budget::Budget;
 use crate::convert::{Converter, Values};
 use crate::copies::excerpt;
-use crate::engine::{
-    Cx, Js, JsObject, JsResult, MESSAGE_LIMIT_BYTES, STACK_OVERFLOW, message_of, shortened, stack_of,
-};
+use crate::engine::{Cx, Js, JsObject, JsResult, MESSAGE_LIMIT_BYTES, message_of, shortened, stack_of};
 use crate::failure::Failure;
 use crate::glances::TURNS_PER_GLANCE;
 use crate::guard;
@@ -22,7 +20,7 @@ use smallvec::SmallVec;
 use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
-use zonedb_model::logic::{Entry, Host, without_numbers};
+use zonedb_model::logic::{Entry, Host, Paging, STACK_OVERFLOW, without_numbers};
 use zonedb_model::{Cells, Key, Point, Rect, Row, RowId, Value};
 
 /// What reading or writing a row is worth, besides a step for every few of its bytes.
@@ -55,6 +53,12 @@ impl Args<'_> {
     fn at(&self, index: usize) -> Js {
         self.0.arg(index).unwrap_or_else(|| Js::new_undefined(self.0.ctx().clone()))
     }
+
+    /// Whether all but the first are what an array's method gives a callback. `roles.some(ctx.hasRole)` also passes an
+    /// index and the array, and `Array.from({ length }, ctx.random)` an index.
+    fn are_of_a_callback(&self) -> bool {
+        self.at(1).is_number() && (self.at(2).is_array() || self.at(0).is_undefined())
+    }
 }
 
 /// A function of the current run.
@@ -84,12 +88,10 @@ struct Method {
 }
 
 impl Method {
-    fn has_too_many(&self, params: &Params<'_, 'static>) -> bool {
-        // `roles.some(ctx.hasRole)` also passes an index and the array, and `Array.from({ length }, ctx.random)` an index.
-        let is = |index, test: fn(&Js) -> bool| params.arg(index).as_ref().is_some_and(test);
-        let is_callback =
-            || self.most <= 1 && is(1, Js::is_number) && (is(2, Js::is_array) || is(0, Js::is_undefined));
-        (self.most..params.len()).any(|index| !is(index, Js::is_undefined)) && !is_callback()
+    fn has_too_many(&self, args: &Args) -> bool {
+        let can_be_a_callback = self.most <= 1 || self.name == "all";
+        (self.most..args.0.len()).any(|index| !args.at(index).is_undefined())
+            && !(can_be_a_callback && args.are_of_a_callback())
     }
 }
 
@@ -99,7 +101,8 @@ impl IntoJsFunc<'static, ()> for Method {
     }
 
     fn call<'a>(&self, params: Params<'a, 'static>) -> JsResult {
-        if self.has_too_many(&params) {
+        let args = Args(params);
+        if self.has_too_many(&args) {
             let Self { name, most, .. } = self;
             let why = match *name {
                 "kick" => access::KICK_USAGE.into(),
@@ -107,7 +110,7 @@ impl IntoJsFunc<'static, ()> for Method {
             };
             with_run(|run| run.map_or(Ok(()), |run| run.convert.fail(&why)))?;
         }
-        self.native.call(params)
+        self.native.call(args.0)
     }
 }
 
@@ -460,7 +463,7 @@ fn delete(run: &Run, args: &Args) -> JsResult {
 
 fn all(run: &Run, args: &Args) -> JsResult {
     let table = run.table_to_read(args)?;
-    let paging = run.paging(table, &args.at(1))?;
+    let paging = if args.are_of_a_callback() { Paging::ALL } else { run.paging(table, &args.at(1))? };
     let rows = run.host().all(table.table.id, paging);
     run.rows(table, rows)
 }

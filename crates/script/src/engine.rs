@@ -21,6 +21,7 @@ use rquickjs::{Context, Ctx, Error, Exception, Function, Module, Object, qjs};
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::LazyLock;
+use zonedb_model::logic::STACK_OVERFLOW;
 
 pub(crate) type Cx = Ctx<'static>;
 pub(crate) type Js = rquickjs::Value<'static>;
@@ -36,7 +37,8 @@ static LIBRARY_CODE: LazyLock<String> = LazyLock::new(|| {
     let module = program::Module { code: crate::LIBRARY.into(), marks: Vec::new() };
     stateless::enforce(LIBRARY, module).expect("the library keeps no state").code
 });
-pub(crate) const STACK_OVERFLOW: &str = "Maximum call stack size exceeded";
+/// How QuickJS begins to refuse a spread of over 65,534 arguments. That is a limit of the stack too.
+const TOO_MANY_ARGUMENTS: &str = "too many arguments in function call";
 /// A rejection is logged and sent to the caller.
 pub(crate) const MESSAGE_LIMIT_BYTES: usize = 1000;
 /// Enough for the ten frames that QuickJS lists, unless a game has given a function an enormous name.
@@ -226,6 +228,8 @@ impl Engine {
             vetted
         } else if is_games || message == STACK_OVERFLOW {
             Failure::public(message)
+        } else if message.starts_with(TOO_MANY_ARGUMENTS) {
+            Failure { public: STACK_OVERFLOW.into(), details: format!("{STACK_OVERFLOW}: {message}") }
         } else if message == "not a function" {
             let callees = stack.as_ref().and_then(|stack| self.program.callees(stack));
             Failure::public(callees.map_or(message, |callees| format!("{callees} is not a function")))

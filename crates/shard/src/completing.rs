@@ -20,7 +20,7 @@ use crate::transaction::Transaction;
 use zonedb_model::Value;
 use zonedb_model::leg::Leg;
 use zonedb_model::log::Letter;
-use zonedb_model::logic::Entry;
+use zonedb_model::logic::{Entry, STACK_OVERFLOW};
 use zonedb_model::planted::Bug;
 
 impl Scene {
@@ -39,7 +39,7 @@ impl Scene {
 
 /// Whether a completing step that has failed may have done so only because of what others have added to its zone.
 pub fn is_swamped(entry: Entry, reason: &str, largest_search_bytes: usize) -> bool {
-    let limits = ["for one transaction", "a transaction may "];
+    let limits = ["for one transaction", "a transaction may ", STACK_OVERFLOW];
     (entry == Entry::Connect || largest_search_bytes >= LARGE_SEARCH_BYTES)
         && limits.iter().any(|words| reason.contains(words))
 }

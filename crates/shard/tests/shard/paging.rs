@@ -37,6 +37,7 @@ export const compare = call(player, { limit: t.u8() }, (ctx, { limit }) => {
     same(ctx, [search({ limit: 0 }), search({ after: null })], [[], whole]);
     found += whole.length;
   }
+  same(ctx, [rock, item].map(ctx.all), [ctx.all(rock), ctx.all(item)]);
   const near = (page) => ctx.nearby(rock, ctx.zone.centre, 0.3, page);
   same(ctx, near({ limit }), near().slice(0, limit));
   return found;

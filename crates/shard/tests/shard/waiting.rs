@@ -276,6 +276,25 @@ fn a_swamped_connect_hook_rests_and_then_runs_with_the_claims_of_a_later_visit()
     assert_eq!(count(&world, key), 12);
 }
 
+/// The stack is a limit that others' rows can reach too, by a recursion or by a spread.
+#[test]
+fn a_connect_hook_and_a_timer_that_others_rows_take_beyond_the_stack_do_not_count_as_run() {
+    for body in [
+        "const sum = (n) => (n > 0 ? 1 + sum(n - 1) : 0); sum(ctx.ownedBy(item, ctx.key).length);",
+        "Math.max(0, ...new Uint8Array(ctx.ownedBy(item, ctx.key).length * 14));",
+    ] {
+        let more = format!("{TIDY} export const hello = onConnect(player, complete);");
+        let mut world = world(Limits::default(), &format!("{body} add(ctx, 1);"), &more);
+        let (key, _) = stuff(&mut world, 5);
+        assert_eq!(arrive(&mut world, key, 1, "1"), TURNED_AWAY, "{body}");
+        world.call(key, "arm", &[]).unwrap();
+        world.wait(2);
+        world.call(key, "tidy", &[]).unwrap();
+        world.wait(35);
+        assert_eq!((count(&world, key), dead_letters(&world)), (1, 0), "{body}");
+    }
+}
+
 /// Others can swamp a hook by many small searches too.
 #[test]
 fn a_connect_hook_is_swamped_without_a_large_search_and_a_new_game_ends_its_rest() {
