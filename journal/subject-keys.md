@@ -50,3 +50,15 @@ A waiting client is not yet a connection, so that nothing in the gateway (rates,
 ## What is left
 
 Only the key was ever stored, so after an upgrade or a load nobody can tell which of two colliding subjects came first. The first to sign in gets the key.
+
+## Review
+
+A tester ran the colliding pair and 3,000 other subjects through an upgrade from 23e19fe7, four kills of a node with a gateway, frozen nodes, calls over HTTP and `restore --from-folders`.
+In 4,700 sign-ins no key changed or was shared, and none of 14 players at an edge lost its connection.
+Waves of 12,000 new guests, 200 at a time, ran at 1,550 a second against 1,760 before, and new subjects at 1,100 against 1,260. That was a debug build against a release build, on a busy machine, with clients in Python.
+
+The simulator's `--subjects` now makes every second player collide with another, and the checker holds every welcome to A5. Two faults were found and fixed:
+
+- **Calls that waited for a claim were not refused within two seconds (C8).** An edge held the first gateway's refusals back while it tried a second, which waited 1.5 s for the same zone. It now tries the second only briefly, as for `onAdmit`.
+- **The record of the signing secret could stay behind.** A gateway that started with the previous step's secrets put it back, and the others read it only when their first secret changed.
+  After the rotation no gateway would start without `--abandon-guests`. They now read it at every change of the list.

@@ -18,7 +18,7 @@ pub enum Promise {
     R1, R2, R3, R4, R5, R6, R7,
     L1, L2, L3,
     T1, T2, T3,
-    A1, A2, A3,
+    A1, A2, A3, A5,
     D1, D2, D3,
 }
 

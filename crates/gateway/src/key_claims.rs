@@ -10,8 +10,9 @@ use crate::router::{Finished, Router};
 use crate::service_calls::ServiceCall;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use zonedb_edge::Input;
+use zonedb_edge::{Input, key_unconfirmed};
 use zonedb_model::map::WELCOME_WAIT_MAX;
+use zonedb_model::planted::Bug;
 use zonedb_model::registry::{Claimant, Fingerprint, RegistryAction, RegistryRequest};
 use zonedb_model::request::{Answer, Ask, Outcome};
 use zonedb_model::{FastMap, Grid, Key, Moment, RowId, ShardId};
@@ -185,8 +186,7 @@ impl KeyClaims {
             }
         }
         for ticket in late {
-            let why = "this gateway cannot reach the zone that says whose this key is";
-            self.settle(cx, ticket, Err(Error::new(ErrorCode::Unavailable, why)));
+            self.settle(cx, ticket, Err(key_unconfirmed()));
         }
     }
 
@@ -208,7 +208,7 @@ impl KeyClaims {
             }
             (RegistryAction::Read | RegistryAction::Set(_), _) => {}
             (_, None) => waiting.is_claiming = false,
-            (_, Some(owner)) if owner == Some(own) => {
+            (_, Some(owner)) if owner == Some(own) || Bug::TakeAnothersClaim.is_planted() => {
                 if !waiting.is_guest {
                     ask_copies(cx, router, ticket, request.key, RegistryAction::Set(copy));
                 }

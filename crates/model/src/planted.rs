@@ -58,6 +58,8 @@ pub enum Bug {
     TakeOrderedMessagesAsTheyCome,
     /// An edge tells a client that its call was refused, although an earlier gateway may have run it.
     EdgePassesOnRefusal,
+    /// A gateway lets a subject in under a key that another has claimed.
+    TakeAnothersClaim,
     /// An edge resumes a client on another gateway without the positions of shards that have left its frontier.
     EdgeForgetsFloors,
     /// An edge resumes a client on another gateway without the positions of the answers that it has passed on.
@@ -136,7 +138,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 65] = [
+    pub const ALL: [Self; 66] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -167,6 +169,7 @@ impl Bug {
         Self::ReportFailedExchangeAsCommitted,
         Self::TakeOrderedMessagesAsTheyCome,
         Self::EdgePassesOnRefusal,
+        Self::TakeAnothersClaim,
         Self::EdgeForgetsFloors,
         Self::EdgeForgetsAnswers,
         Self::EdgePassesOnOldFrames,

@@ -38,6 +38,8 @@ pub struct Client {
     pub forges: bool,
     /// A call that it made after the faults has been acknowledged.
     pub has_probed: bool,
+    /// A shard has answered one of its calls, so its player has claimed its key.
+    pub is_known: bool,
     /// Some call of its session has ended as unknown, which alone can keep its births ahead of the clock.
     has_unknown_call: bool,
     /// Its probe was refused for such a birth.
@@ -82,6 +84,7 @@ impl Client {
             is_rewound: false,
             forges: false,
             has_probed: false,
+            is_known: false,
             has_unknown_call: false,
             is_ahead: false,
         }
@@ -196,6 +199,7 @@ impl Sim {
         match event {
             client::Event::Answer { number, answer } => {
                 let is_acknowledged = answer.position().is_some();
+                client.is_known |= is_acknowledged;
                 let is_excused = answer == Answer::Unknown && self.scenario.confounds_births();
                 if client.bot.probe == Some(number) {
                     client.has_probed |= is_acknowledged || is_excused;

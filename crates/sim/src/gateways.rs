@@ -191,9 +191,7 @@ impl turn::Driver for Driver<'_> {
                         values: crate::revisions::claims(),
                     }
                     .into();
-                    let fingerprint = Fingerprint(u128::from(caller.0).to_be_bytes());
-                    let claimant =
-                        self.sim.scenario.has_subjects.then_some(Claimant { fingerprint, second_key: None });
+                    let (caller, claimant) = self.sim.keys_of_subject(caller);
                     let admitted =
                         Admitted { caller, claimant, is_guest: false, credential: None, claims, edge };
                     self.core().on_connect(now, id, admitted, *hello);
@@ -220,5 +218,24 @@ impl turn::Driver for Driver<'_> {
             }
             self.sim.with_hub(host, |hub, now| hub.on_thread(now, thread, to, message));
         }
+    }
+}
+
+impl Sim {
+    /// The key that a player's subject hashes to, and its claim.
+    ///
+    /// A player with an even key collides with the one before it, and has its own key as its second. That begins once
+    /// the other has surely made its claim, so that each player has one right key whoever comes first.
+    fn keys_of_subject(&self, own: Key) -> (Key, Option<Claimant>) {
+        if !self.scenario.has_subjects {
+            return (own, None);
+        }
+        let (fingerprint, other) = (Fingerprint(u128::from(own.0).to_be_bytes()), Key(own.0 - 1));
+        let collides =
+            own.0.is_multiple_of(2) && self.clients.iter().any(|it| it.caller == other && it.is_known);
+        (
+            if collides { other } else { own },
+            Some(Claimant { fingerprint, second_key: collides.then_some(own) }),
+        )
     }
 }

@@ -36,7 +36,7 @@ struct Args {
     /// Make every seed of one kind that is otherwise drawn now and then.
     #[arg(long, value_name = "KIND", conflicts_with = "churn")]
     focus: Option<Focus>,
-    /// Make every player claim its key in the registry, as one whose subject is no number does.
+    /// Make every player claim its key in the registry, as one whose subject is no number does. Some collide.
     #[arg(long)]
     subjects: bool,
     /// Plant a bug, to see that it is found.

@@ -76,6 +76,13 @@ fn players_who_must_claim_their_keys_pass() {
 }
 
 #[test]
+fn it_finds_a_subject_that_is_let_in_as_another() {
+    let options = Options { planted: Some(Bug::TakeAnothersClaim), subjects: true, ..Options::default() };
+    let summary = run_seeds(&Vec::from_iter(1..=50), threads(), options, |_| ControlFlow::Continue(()));
+    assert!(summary.failures.values().any(|why| why.contains("A5")), "{:#?}", summary.failures);
+}
+
+#[test]
 fn clients_that_are_always_moved_between_gateways_pass() {
     let summary = all_pass_with(Some(Focus::Moves), &Vec::from_iter(1..=100));
     for path in [

@@ -59,6 +59,18 @@ pub fn a1_roles(history: &History, client: &Transcript, calls: &[CallStory], ver
     }
 }
 
+/// A5. Every welcome names the key of the session's own account, which whoever made the transcript knows.
+pub fn a5_one_account_one_key(client: &Transcript, verdict: &mut Verdict) {
+    for (_, event) in client.events() {
+        if let Event::Received(message) = event
+            && let ServerMessage::Welcome(welcome) = &*message
+            && welcome.caller != client.caller
+        {
+            verdict.add(Promise::A5.broken(format!("it was let in under the key {}", welcome.caller)));
+        }
+    }
+}
+
 /// A call that kicks a player if it commits.
 struct Kick {
     player: Key,

@@ -16,7 +16,7 @@
 //! | `streams` | the changes in a frame | S1 to S7, C2, C4 |
 //! | `results` | the results after a frame | R1 to R5 |
 //! | `aims` | the results of queries with a limit, or aimed by a column | R6, R7 |
-//! | `access` | what clients could do with their roles, and after a kick | A1 to A3 |
+//! | `access` | what clients could do with their roles, and after a kick | A1 to A3, A5 |
 //! | `progress` | what was late or never came | L1 to L3 |
 
 mod access;
@@ -111,6 +111,7 @@ impl History {
         let mut turns = std::collections::BTreeMap::new();
         let calls = calls::read(self, client);
         access::a1_roles(self, client, &calls, &mut verdict);
+        access::a5_one_account_one_key(client, &mut verdict);
         for call in calls {
             answers::c1_answers(&call, &mut verdict);
             answers::c2_one_history(self, &call, &mut verdict);

@@ -7,7 +7,7 @@ use super::Edge;
 use super::table::Slot;
 use crate::limits::{ASK_AGAIN_AFTER, CHECK_EVERY, LAST_CHANCE, REFUSALS_WAIT_MAX, RETURNS_MAX};
 use crate::link::Up;
-use crate::session::another_world;
+use crate::session::{another_world, key_unconfirmed};
 use zonedb_model::map::WELCOME_WAIT_MAX;
 use zonedb_model::planted::Bug;
 use zonedb_model::{GatewayId, rare};
@@ -28,14 +28,14 @@ impl Edge {
     }
 
     /// A gateway that may delay the `Welcome` is the last resort, and is not picked for a client whose answers are
-    /// already waiting for one (C8). In a game with `onAdmit`, every gateway would delay one that another has turned away.
+    /// already waiting for one (C8). For `onAdmit` or a claim, every gateway would delay one that another has turned away.
     fn pick_gateway(&mut self, slot: Slot) -> Option<GatewayId> {
         let session = self.sessions.get(slot)?;
         let home = self.config.home.as_ref().map(|(id, _)| *id);
-        let was_refused = session.has_early_replies() && !session.declined_by.is_empty();
+        let was_declined = !session.declined_by.is_empty();
         let pick = |accepts_delay: bool| {
             self.gateways.pick(session.affinity(), home, |id, gateway| {
-                let awaits_admission = was_refused && gateway.schema.access().has_admit_hook;
+                let awaits_admission = was_declined && session.replies_await_shard(&gateway.schema);
                 !session.declined_by.contains(&id)
                     && (accepts_delay || !gateway.may_delay)
                     && !awaits_admission
@@ -52,9 +52,10 @@ impl Edge {
     fn pick_again(&mut self, slot: Slot) -> Option<GatewayId> {
         let session = self.sessions.get(slot).filter(|session| session.returns < RETURNS_MAX)?;
         let delays = |id| {
-            self.gateways.iter().filter(|(other, _)| *other == id).any(|(_, gateway)| {
-                gateway.may_delay || session.has_early_replies() && gateway.schema.access().has_admit_hook
-            })
+            self.gateways
+                .iter()
+                .filter(|(other, _)| *other == id)
+                .any(|(_, gateway)| gateway.may_delay || session.replies_await_shard(&gateway.schema))
         };
         let candidates = self.gateways.usable().filter(|id| session.is_welcomed() || !delays(*id));
         let asked = candidates.filter_map(|id| Some((session.asked_at(id)?, id)));
@@ -155,11 +156,11 @@ impl Edge {
         [(false, false), (false, true), (true, false)].into_iter().find_map(pick)
     }
 
-    /// Picks a gateway for a client whose refusals wait for a `Welcome`, in a game with `onAdmit`. The edge cannot tell
+    /// Picks a gateway for a client whose refusals wait for a `Welcome`, for `onAdmit` or a claim. The edge cannot tell
     /// whether the player's zone has stopped (C8) or only the `slow` gateway cannot reach it (L4), so it tries briefly.
     fn pick_last_try(&mut self, slot: Slot, slow: GatewayId, error: &Error) -> Option<GatewayId> {
-        let has_admit_hook = self.gateways.get(slow)?.schema.access().has_admit_hook;
-        let session = self.sessions.get(slot).filter(|it| has_admit_hook && it.has_early_replies())?;
+        let schema = &self.gateways.get(slow)?.schema;
+        let session = self.sessions.get(slot).filter(|it| it.replies_await_shard(schema))?;
         let first_end = session.attached_at + REFUSALS_WAIT_MAX;
         let (end, _) = **session.last_try.get_or_insert_with(|| Box::new((first_end, error.clone())));
         self.last_tries.push(slot);
@@ -238,6 +239,7 @@ impl Edge {
             },
             Err(error) => {
                 session.note_declined(from);
+                session.lacks_key |= error == key_unconfirmed();
                 let forwards = !self.config.redirects && !Bug::EdgeDropsDeclinedClient.is_planted();
                 let other = self.pick_gateway(slot).or_else(|| self.pick_again(slot)).filter(|_| forwards);
                 match other.or_else(|| self.pick_last_try(slot, from, &error).filter(|_| forwards)) {

@@ -505,6 +505,19 @@ fn refusals_do_not_wait_while_a_second_gateway_tries_to_run_on_admit() {
 }
 
 #[test]
+fn refusals_do_not_wait_while_a_second_gateway_tries_to_claim_the_key() {
+    let (mut rig, error) = (Rig::new(2), crate::key_unconfirmed());
+    rig.call(1, Cells::default());
+    rig.run(zonedb_model::map::WELCOME_WAIT_MAX);
+    let ((gateway, id, _), answer) = (rig.hellos[0], Answer::Refused(error.clone()));
+    rig.links[gateway].tell(id, ServerMessage::Answer { number: 1, answer: answer.clone() });
+    rig.hand_over(Err(error));
+    assert_eq!(rig.hellos.len(), 2, "no other gateway was tried");
+    rig.run(Duration::from_millis(300));
+    assert_eq!(rig.answers, [answer]);
+}
+
+#[test]
 fn a_client_whose_calls_were_refused_keeps_its_connection_if_a_second_gateway_admits_it() {
     let (mut rig, answer) = turned_away_unadmitted();
     assert!(rig.closed.is_none(), "it was closed, though another gateway is usable");

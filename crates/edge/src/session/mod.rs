@@ -46,6 +46,11 @@ pub fn another_world() -> Error {
     Error::new(ErrorCode::Unavailable, "this edge now serves another world")
 }
 
+/// Why a gateway hands a client over whose key it could not claim in time. Any other would make it wait for the same zone.
+pub fn key_unconfirmed() -> Error {
+    Error::new(ErrorCode::Unavailable, "this gateway cannot reach the zone that says whose this key is")
+}
+
 /// The address under which a client is limited. One subscriber has a whole /64 of IPv6.
 pub fn household(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
@@ -86,6 +91,8 @@ pub struct Session {
     /// A gateway has refused its calls and turned it away. It is closed at this time and with this error, unless another has
     /// welcomed it. Its further calls stay here meanwhile, so that they can be refused too.
     pub last_try: Option<Box<(Moment, Error)>>,
+    /// A gateway has turned it away with [`key_unconfirmed`].
+    pub lacks_key: bool,
     /// What the last gateway that welcomed it has said of its admission.
     pub admission: Option<Admission>,
     client: Client,
@@ -184,6 +191,7 @@ impl Session {
             is_credential_stale: false,
             may_be_served_until: None,
             last_try: None,
+            lacks_key: false,
             admission: None,
             client,
             packed_for: packed_for.filter(|_| client.always_needs_schema),
@@ -250,6 +258,11 @@ impl Session {
     /// Whether replies are waiting for its first `Welcome`. Another gateway might keep them waiting again.
     pub fn has_early_replies(&self) -> bool {
         !self.early_replies.is_empty()
+    }
+
+    /// Whether replies are waiting for a `Welcome` for which every gateway of this game needs one of the player's shards.
+    pub fn replies_await_shard(&self, schema: &Schema) -> bool {
+        self.has_early_replies() && (self.lacks_key || schema.access().has_admit_hook)
     }
 
     /// A client that came by a redirect may have come back because it cannot reach the gateway that it belongs to.
