@@ -60,5 +60,6 @@ Waves of 12,000 new guests, 200 at a time, ran at 1,550 a second against 1,760 b
 The simulator's `--subjects` now makes every second player collide with another, and the checker holds every welcome to A5. Two faults were found and fixed:
 
 - **Calls that waited for a claim were not refused within two seconds (C8).** An edge held the first gateway's refusals back while it tried a second, which waited 1.5 s for the same zone. It now tries the second only briefly, as for `onAdmit`.
+  The simulator's check of L4 has the same exception for both: a client that has not been welcomed may be sent away while no gateway can reach the shard that it needs.
 - **The record of the signing secret could stay behind.** A gateway that started with the previous step's secrets put it back, and the others read it only when their first secret changed.
   After the rotation no gateway would start without `--abandon-guests`. They now read it at every change of the list.

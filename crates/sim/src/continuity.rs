@@ -153,7 +153,7 @@ impl Sim {
     /// A gateway that is healthy and ready, has the newest game, is on the map, and has a good link to this edge.
     /// One that some node may not know, must also be able to reach the player's own shard. With `onAdmit`, so must
     /// one for a client that `is_new`, one that remembers a kick if the connection `was_kicked`, and one that has been known
-    /// for less than `TRUSTS_RECORDS_AFTER`.
+    /// for less than `TRUSTS_RECORDS_AFTER`. One for a client that `is_new` must also reach the homes of the keys that it claims.
     /// A gateway whose clock is far off takes a record of an admission for an expired one, and could not keep the client anyway.
     fn usable_gateway(
         &self,
@@ -179,6 +179,7 @@ impl Sim {
             self.is_over(gateway.fitness.unsettled_at)
                 && gateway.fitness.game_version == self.newest_game
                 && informants().all(is_listed)
+                && (!is_new || self.keys_to_claim(player).all(|key| self.reaches_shard_of(at, key)))
                 && (self.is_over(gateway.fitness.unknown_at) && !needs_verdict
                     || self.reaches_shard_of(at, player))
         };

@@ -222,20 +222,18 @@ impl turn::Driver for Driver<'_> {
 }
 
 impl Sim {
-    /// The key that a player's subject hashes to, and its claim.
-    ///
-    /// A player with an even key collides with the one before it, and has its own key as its second. That begins once
-    /// the other has surely made its claim, so that each player has one right key whoever comes first.
+    /// The keys that a player's subject may hash to, with its own last. One with an even key collides with the one before it.
+    pub fn keys_to_claim(&self, own: Key) -> impl Iterator<Item = Key> {
+        let other = own.0.is_multiple_of(2).then(|| Key(own.0 - 1));
+        other.into_iter().chain([own]).filter(|_| self.scenario.has_subjects)
+    }
+
+    /// The key that a player's subject hashes to, and its claim. A collision begins once the other player has surely made
+    /// its claim, so that each has one right key whoever comes first.
     fn keys_of_subject(&self, own: Key) -> (Key, Option<Claimant>) {
-        if !self.scenario.has_subjects {
-            return (own, None);
-        }
-        let (fingerprint, other) = (Fingerprint(u128::from(own.0).to_be_bytes()), Key(own.0 - 1));
-        let collides =
-            own.0.is_multiple_of(2) && self.clients.iter().any(|it| it.caller == other && it.is_known);
-        (
-            if collides { other } else { own },
-            Some(Claimant { fingerprint, second_key: collides.then_some(own) }),
-        )
+        let is_taken = |key| self.clients.iter().any(|client| client.caller == key && client.is_known);
+        let mut keys = self.keys_to_claim(own).filter(|key| *key == own || is_taken(*key));
+        let fingerprint = Fingerprint(u128::from(own.0).to_be_bytes());
+        keys.next().map_or((own, None), |key| (key, Some(Claimant { fingerprint, second_key: keys.next() })))
     }
 }
