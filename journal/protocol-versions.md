@@ -79,3 +79,18 @@ Each of those only turns a result into an error, at the load or in a run, and th
 That release stored no list of its handlers' parameters, so the next publish has to run the old game to learn how pending timers are packed. It does so without sealing the game, or a game that keeps state would have had its timers' arguments
 swapped by the very publish that corrects it. For the same reason that run leaves it `Function`. A refusal alone would have left such a world with no game that loads and none that may be published.
 If the old game cannot be run even so, `zonedb publish` refuses each handler that has parameters, until `--break-handlers` names it.
+
+## Review
+
+The review ran real processes, on a machine that was loaded to several times its cores.
+
+| Tried | Found |
+|---|---|
+| Five nodes of each of 1f32755, 501c02f and 23e19fe7, with twelve players who cross borders, set timers and send messages. All were killed or stopped under load, and upgraded | No commit lost, and each timer and message took effect once. 501c02f had itself ticked two rows twice, and the upgrade added none |
+| Verifying, exporting, continuing and restoring those worlds' backups, and restoring their folders | The same. The backup of 501c02f needs `--timeline`, as the changelog says |
+| An upgrade with a node that is dead, wiped or being drained, with one replica, and with adopted folders at new addresses | All whole. A dead node needs `zonedb stop-waiting`, which the changelog's steps now say |
+| `zonedb dev` on each release's folder: after a week, a suspension, a move, a copy, and a clock that was set back | A copy that was made while it ran could wait for good, since one node's folder showed the other two to be rolled back. Its folders now forget what they have heard of each other. Five such copies in a row, made under load, then opened whole |
+| Another world's JSON token, while the edge's gateways were frozen in turn | In all eight runs only the subscription with arguments failed, and every call committed |
+| A 0.1 game that calls `Function` as it loads, corrected by a publish that reorders a handler's parameters | With the change above, its pending timers kept their arguments |
+| Tabs and C# clients that first start together | They made several guests. [The entry on guests](guests-are-kept.md) has the fix |
+| 200 seeds, of which a quarter now begin with a map that lacks `ticks_from` | None failed, and 41 reached the directory's choice of that time |
