@@ -29,7 +29,7 @@ pub enum Order {
     /// Any node answers with its own `Report`, made afresh.
     Status,
     /// Waives the nodes `without`, until they are heard again. Replicas that are not doubted then start without hearing
-    /// from them. Answered with `Overridden`.
+    /// from them. Answered with `Done`.
     Override { without: Vec<NodeId> },
     /// Clears the node's step, if enough other clocks agree with its own. Answered with `Clock`.
     AcceptTime,
@@ -75,8 +75,6 @@ pub enum Response {
         map_version: u64,
     },
     Report(Box<NodeReport>),
-    /// The groups that were waiting for those nodes.
-    Overridden(Vec<Group>),
     Clock {
         /// What its clock reads, if this order has cleared a step.
         accepted: Option<Timestamp>,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use zonedb_model::backup::{BackupOrder, BackupResponse, BackupStatus, Survey};
 use zonedb_model::command::Command;
-use zonedb_model::map::{Group, Holds, Map, Member};
+use zonedb_model::map::{Holds, Map, Member};
 use zonedb_model::operator::{DirectoryOrder, Order, Response};
 use zonedb_model::schema::Game;
 use zonedb_model::{FastSet, NodeId, Peer};
@@ -163,9 +163,8 @@ impl Operator {
         }
     }
 
-    /// Tells every node not to wait for the `lost` ones, and returns the groups that have stopped waiting. A doubted
-    /// replica goes on waiting, so nothing is lost.
-    pub async fn stop_waiting_for(&self, lost: Vec<NodeId>) -> Result<Vec<Group>> {
+    /// Tells every node not to wait for the `lost` ones. A doubted replica goes on waiting, so nothing is lost.
+    pub async fn stop_waiting_for(&self, lost: Vec<NodeId>) -> Result<()> {
         let status = self.status().await?;
         if let Some(stranger) = lost.iter().find(|node| !status.map.nodes.contains_key(node)) {
             return Err(Error::Failed(format!("there is no node {stranger}: `zonedb status` lists them")));
@@ -176,17 +175,14 @@ impl Operator {
             )));
         }
         let orders = status.reports.keys().map(|node| (*node, Order::Override { without: lost.clone() }));
-        let mut groups = Vec::new();
         for (node, response) in self.order_each(orders, PATIENCE).await {
             match response {
-                Some(Response::Overridden(waiting)) => groups.extend(waiting),
+                Some(Response::Done { .. }) => {}
                 Some(other) => return Err(failure(other)),
                 None => return Err(Error::TimedOut(format!("node {node} did not answer: run this again"))),
             }
         }
-        groups.sort_unstable();
-        groups.dedup();
-        Ok(groups)
+        Ok(())
     }
 
     /// It waits for a seed that is still starting.

@@ -574,13 +574,8 @@ impl Node {
                 self.commons.trust.waive(&without);
                 self.commons.trust.store(&mut self.commons.writes);
                 self.roll_call.stop_waiting_for(&without);
-                let mut groups = self.replicas.groups();
-                groups.sort_unstable();
-                groups.retain(|group| {
-                    let replica = self.replicas.touch(*group).expect("it is hosted");
-                    replica.stop_waiting_for(&mut self.commons, &without)
-                });
-                Response::Overridden(groups.into_iter().map(Into::into).collect())
+                self.replicas.rouse_all(self.commons.now);
+                Response::Done { map_version: self.commons.atlas.version() }
             }
             Order::Directory(order)
                 if let Some(directory) = self.replicas.get(GroupId::DIRECTORY)

@@ -393,16 +393,6 @@ impl Replica {
         (!doubted.is_empty() && (doubted.len() + absent.len()) * 2 > voters.len())
             .then_some(StallCause::Doubted { doubted, absent })
     }
-
-    /// An operator has waived `nodes`. Returns whether this replica was waiting for any of them, and no longer is.
-    pub fn stop_waiting_for(&mut self, node: &mut Commons, nodes: &[NodeId]) -> bool {
-        let mapped = self.mapped_voters(node);
-        let was_waiting = self.standing.inquiry.as_ref().is_some_and(|Inquiry { hearing, .. }| {
-            hearing.voters().chain(mapped).any(|seat| nodes.contains(&seat.node) && !hearing.has_heard(seat))
-        });
-        self.try_to_conclude(node);
-        was_waiting && self.standing.doubt.is_none()
-    }
 }
 
 #[cfg(test)]

@@ -355,6 +355,36 @@ fn evidence_of_a_rollback_outlasts_a_restart_and_may_come_from_another_group() {
     rig.finish();
 }
 
+/// The restored node's other groups start and go on, so its disk's version overtakes the evidence in their peers.
+#[test]
+fn a_rollback_is_noticed_when_its_only_witness_returns_after_several_restarts() {
+    let mut rig = Rig::new(Shape { nodes: 5, columns: 10, ..Shape::default() });
+    let [empty, restored, witness] = rig.cast();
+    let others = Vec::from_iter((0..5).filter(|node| ![empty, restored, witness].contains(node)));
+    others.iter().for_each(|node| rig.hosts[*node].crash());
+    let copy = rig.hosts[restored].disk.clone();
+    rig.run(ms(4000));
+    rig.hosts[witness].crash();
+    rig.run(ms(2000));
+    rig.hosts[empty].crash();
+    let folder = rig.hosts[empty].disk.clone();
+    start_in_place(&mut rig, restored, copy);
+    others.iter().for_each(|node| rig.restart(*node));
+    rig.hosts[empty].disk = Recovered::default();
+    for _ in 0..3 {
+        [empty, restored].into_iter().for_each(|node| rig.restart(node));
+        rig.run(ms(4000));
+    }
+    rig.restart(witness);
+    rig.run(ms(10_000));
+    assert_eq!(rig.nodes_that_are(Role::Writer), [0; 0]);
+    let stall = rig.replicas(witness).into_iter().find(|it| it.group == ZONE.into()).unwrap().stall;
+    let Some(StallCause::Doubted { doubted, .. }) = stall.map(|it| it.cause) else { panic!("no doubt") };
+    assert!(doubted.contains(&(NodeId(restored as u32), Doubt::RolledBack)), "{doubted:?}");
+    start_adopted(&mut rig, empty, folder);
+    rig.finish();
+}
+
 #[test]
 fn two_nodes_that_move_with_their_folders_wait_until_one_is_adopted() {
     let (mut rig, [(one, folder), (other, other_folder)]) = with_two_away_and_the_third_behind();

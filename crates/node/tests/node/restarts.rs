@@ -16,10 +16,11 @@ fn short_retention() -> Rig {
 }
 
 /// Only the writer and one follower have the latest calls. That follower forgets them, and the writer dies.
-fn with_the_only_copy_away() -> (Rig, [usize; 3]) {
+/// Unless its disk `is_copy`, it has gone back in place, and nobody who is left can tell.
+fn with_the_only_copy_away(is_copy: bool) -> (Rig, [usize; 3]) {
     let mut rig = Rig::new(Shape::default());
     let [writer, behind, restored] = rig.cast();
-    let copy = Recovered { is_copy: true, ..rig.hosts[restored].disk.clone() };
+    let copy = Recovered { is_copy, ..rig.hosts[restored].disk.clone() };
     rig.hosts[behind].deaf = true;
     rig.run(ms(2000));
     rig.hosts[writer].crash();
@@ -33,14 +34,16 @@ fn with_the_only_copy_away() -> (Rig, [usize; 3]) {
 
 #[test]
 fn a_shard_waits_for_the_only_copy_of_a_committed_call() {
-    let (mut rig, [writer, ..]) = with_the_only_copy_away();
-    rig.restart(writer);
-    rig.finish();
+    for is_copy in [false, true] {
+        let (mut rig, [writer, ..]) = with_the_only_copy_away(is_copy);
+        rig.restart(writer);
+        rig.finish();
+    }
 }
 
 #[test]
 fn no_operator_can_end_the_wait() {
-    let (mut rig, [writer, behind, restored]) = with_the_only_copy_away();
+    let (mut rig, [writer, behind, restored]) = with_the_only_copy_away(true);
     for node in [behind, restored] {
         rig.order(node, Order::Override { without: vec![NodeId(writer as u32)] });
     }

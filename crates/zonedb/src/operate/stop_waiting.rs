@@ -2,12 +2,17 @@
 
 use crate::access::Access;
 use anyhow::{Result, bail};
+use std::time::Duration;
 use zonedb_model::operator::StallCause;
+use zonedb_operator::Status;
+
+/// A group that has no writer this long after the order waits for something else.
+const WRITERS_WITHIN: Duration = Duration::from_secs(30);
 
 const HELP: &str = "\
 A replica that restarts asks every other voter before it takes part. This lets it go on without the nodes that you
 name, until they are heard again. It loses no calls: a replica whose own folder is empty, moved, copied or old goes on
-waiting, and the command then fails and says what can be done.";
+waiting. The command succeeds once every shard has a writer. Otherwise it fails, and says what can be done.";
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
@@ -24,21 +29,39 @@ pub async fn run(args: Args) -> Result<()> {
     let map = operator.map().await?;
     let lost =
         args.lost.iter().map(|name| super::nodes_named(&map, name)).collect::<Result<Vec<_>>>()?.concat();
-    let groups = operator.stop_waiting_for(lost.clone()).await?;
-    let status = operator.status().await?;
-    let doubted = Vec::from_iter(status.map.groups().filter_map(|(group, placement)| {
-        let stall = status.stall(group).filter(|stall| matches!(stall.cause, StallCause::Doubted { .. }))?;
-        placement.nodes().any(|node| lost.contains(&node)).then_some((group, stall))
-    }));
-    if doubted.iter().all(|(group, _)| *group != zonedb_model::map::Group::Directory) {
-        super::commands::record(&operator, "stop-waiting", &format!("for {}", args.lost.join(", "))).await;
+    operator.stop_waiting_for(lost).await?;
+    let unsettled = |status: &Status| lacks_writer(status).filter(|_| cannot_start(status).is_none());
+    let outcome = operator.wait_until(WRITERS_WITHIN, unsettled).await;
+    super::commands::record(&operator, "stop-waiting", &format!("for {}", args.lost.join(", "))).await;
+    if let Some(why) = outcome.map_or_else(|error| Some(error.to_string()), |status| cannot_start(&status)) {
+        bail!("the nodes have taken the order, but {why}");
     }
-    if let Some((group, stall)) = doubted.first() {
-        bail!(
-            "{} groups go on waiting, because they could lose calls. The first, {group}, {stall}",
-            doubted.len()
-        );
-    }
-    println!("{} groups have stopped waiting.", groups.len());
+    println!("The directory and every shard have a writer.");
     Ok(())
+}
+
+/// Names a group that has no writer yet.
+fn lacks_writer(status: &Status) -> Option<String> {
+    let (group, _) = status.map.groups().find(|(group, _)| status.writer(*group).is_none())?;
+    let why = || format!("{group} still has no writer: `zonedb status` says whom it waits for");
+    Some(status.wait_for_clock().unwrap_or_else(why))
+}
+
+/// Names a group that no order can start, and says why.
+fn cannot_start(status: &Status) -> Option<String> {
+    status.map.groups().find_map(|(group, placement)| {
+        let answering = placement.nodes().filter(|node| status.reports.contains_key(node)).count();
+        let replicas = usize::from(status.map.world.replicas);
+        match status.stall(group) {
+            Some(stall) if matches!(stall.cause, StallCause::Doubted { .. } | StallCause::DataLost) => {
+                Some(format!("{group} goes on waiting, because it could lose calls. It {stall}"))
+            }
+            _ => (answering * 2 <= replicas).then(|| {
+                format!(
+                    "{group} goes on waiting, because only {answering} of its {replicas} replicas answer. Bring back \
+                     their nodes, or use `zonedb restore`"
+                )
+            }),
+        }
+    })
 }

@@ -103,6 +103,30 @@ async fn an_empty_folder_and_an_old_copy_wait_at_their_old_addresses() {
     two_replacements_wait_for_a_former_folder([false, true], true).await;
 }
 
+/// A group says why it waits only after some seconds, and the command must not take that silence for success.
+#[tokio::test]
+async fn stop_waiting_fails_at_the_very_start_of_a_wait_that_it_cannot_end() {
+    let (mut cluster, client) = one_zone().await;
+    walk(&client, 1..=3).await;
+    cluster.nodes.iter_mut().for_each(Process::kill);
+    cluster.nodes[1].wipe();
+    cluster.nodes[..2].iter_mut().for_each(Process::start);
+    let both_answer = async || (cluster.operator.status().await.ok()?.reports.len() == 2).then_some(());
+    eventually("two nodes to answer", both_answer).await;
+    let refusal = async |cluster: &Cluster, lost: &[&str]| {
+        let output = cluster.cli(&[&["stop-waiting"], lost].concat()).await;
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let said = refusal(&cluster, &["3"]).await;
+    assert!(said.contains("node 2's folder was empty"), "{said}");
+
+    cluster.nodes[..2].iter_mut().for_each(Process::kill);
+    cluster.nodes[0].start();
+    let said = refusal(&cluster, &["2", "3"]).await;
+    assert!(said.contains("only 1 of its 3 replicas answer"), "{said}");
+}
+
 /// Gives a log's folder other files, as going back to a snapshot of the file system would. The folder stays the same.
 fn overwrite(from: &Path, data: &Path) {
     for part in ["log", "checkpoints"] {
