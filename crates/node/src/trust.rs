@@ -26,8 +26,10 @@ pub struct Trust {
     versions: Vec<DiskVersion>,
     /// The disk is a copy or has moved, and its replicas have yet to store that.
     pub has_moved: bool,
-    /// The hash of the address for which an operator has adopted the disk, until every replica has started.
+    /// The hash of the address for which an operator has adopted the disk, until a replica has taken part.
     adopted_at: Option<u32>,
+    /// The first version after the last adoption. Those of other disks before it are no evidence, and later ones are.
+    adopted_as: DiskVersion,
     /// The greatest version that each peer has said it has synced.
     heard: BTreeMap<NodeId, DiskVersion>,
     waived: BTreeSet<NodeId>,
@@ -135,7 +137,10 @@ impl Trust {
         match self.versions.iter().find(|own| (own.moves, own.start) == (heard.moves, heard.start)) {
             Some(own) => (heard.count > own.count).then_some(Doubt::RolledBack),
             None if self.is_adopted() => None,
-            None => (heard > self.versions.first().copied().unwrap_or_default()).then_some(Doubt::Moved),
+            None => {
+                let checked = self.versions.first().copied().unwrap_or_default();
+                (heard > checked.max(self.adopted_as)).then_some(Doubt::Moved)
+            }
         }
     }
 
@@ -168,11 +173,13 @@ impl Trust {
             // The default version stands for a disk that has never taken part.
             self.versions.extend(self.versions.is_empty().then(DiskVersion::default));
             self.versions.push(first);
+            if self.adopted_at.take().is_some() {
+                self.adopted_as = first;
+            }
         }
         self.versions.last_mut().into_iter().for_each(|version| version.count += u32::from(any));
         if any && all {
             self.versions.drain(..self.versions.len() - 1);
-            self.adopted_at = None;
         }
         (self.store_at, self.stored) = (now + STORE_EVERY, (writes.next_id(), durable));
         self.store(writes);

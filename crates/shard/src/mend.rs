@@ -109,15 +109,19 @@ fn renumbered(shards: &[Shard]) -> Vec<(ShardId, ShardId, Seq)> {
 
 /// A home has a pointer exactly while a key's papers are away. That shows a loss after the queues have come to agree again.
 fn astray(shards: &[Shard]) -> Option<String> {
-    let pointers = |state: &State| state.books.pointers.keys().filter(|id| state.is_home_of(**id)).count();
-    let (mut leading_nowhere, mut unknown) = (shards.iter().map(|it| pointers(it.state())).sum::<usize>(), 0);
+    let pointers = shards.iter().map(Shard::state).flat_map(|state| {
+        state.books.pointers.keys().copied().filter(|id| state.is_home_of(*id))
+    });
+    // A doubled row has several copies, and counts once.
+    let (mut leading_nowhere, mut unknown) = (FastSet::from_iter(pointers), FastSet::default());
     for (id, at) in copies(shards) {
         let home = home_of(shards, id, at.shard);
-        match home.books.pointers.contains_key(&id) {
-            true => leading_nowhere = leading_nowhere.saturating_sub(1),
-            false => unknown += usize::from(at.shard != home.id || at.envelope.is_some()),
+        leading_nowhere.remove(&id);
+        if !home.books.pointers.contains_key(&id) && (at.shard != home.id || at.envelope.is_some()) {
+            unknown.insert(id);
         }
     }
+    let (leading_nowhere, unknown) = (leading_nowhere.len(), unknown.len());
     (leading_nowhere + unknown > 0).then(|| {
         format!("{leading_nowhere} keys led to rows that had been lost, and {unknown} rows could not be found by key")
     })

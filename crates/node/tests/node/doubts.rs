@@ -435,6 +435,35 @@ fn an_adoption_holds_for_one_address_and_for_no_copy() {
     assert_waits_for_folders(&mut rig, &[one, other]);
 }
 
+/// Some of the adopted node's replicas wait for an absent node throughout, and the zone's does not.
+#[test]
+fn an_adoption_does_not_hide_a_later_rollback() {
+    let mut rig = Rig::new(Shape { nodes: 5, columns: 10, ..Shape::default() });
+    let cast @ [empty, restored, behind] = rig.cast();
+    let absent = (0..5).find(|node| !cast.contains(node)).unwrap();
+    [absent, restored].into_iter().for_each(|node| rig.hosts[node].crash());
+    let folder = rig.hosts[restored].disk.clone();
+    start_adopted(&mut rig, restored, folder);
+    rig.run(ms(3000));
+    assert!(rig.replicas(restored).iter().any(|it| it.role == Role::Starting));
+    rig.hosts[restored].crash();
+    let snapshot = rig.hosts[restored].disk.clone();
+    rig.restart(restored);
+    rig.run(ms(3000));
+    rig.hosts[behind].deaf = true;
+    rig.run(ms(2000));
+    rig.hosts[empty].crash();
+    let folder = rig.hosts[empty].disk.clone();
+    start_in_place(&mut rig, empty, Recovered::default());
+    start_in_place(&mut rig, restored, snapshot);
+    rig.hosts[behind].deaf = false;
+    rig.run(ms(10_000));
+    assert_eq!(rig.nodes_that_are(Role::Writer), [0; 0]);
+    rig.restart(absent);
+    start_adopted(&mut rig, empty, folder);
+    rig.finish();
+}
+
 #[test]
 fn a_replacement_that_was_never_filled_cannot_be_adopted() {
     let (mut rig, writer, follower) = with_a_replacement_that_has_only_the_start_of_the_log();

@@ -105,6 +105,17 @@ fn of_a_doubled_player_the_copy_that_was_played_is_restored_with_its_rows() {
     }
 }
 
+#[test]
+fn a_doubled_row_does_not_hide_a_lost_one_from_the_warnings() {
+    let mut world = World::default();
+    let (doubled, lost) = (world.join(C, A), world.join(C, C));
+    forget(&mut world, A, |world| _ = world.call(doubled, "move", &[middle(B)]));
+    forget(&mut world, D, |world| _ = world.call(lost, "move", &[middle(D)]));
+    let warnings = world.restore().join("\n");
+    assert!(warnings.contains("1 keys led to rows that had been lost"), "{warnings}");
+    assert_eq!(world.holder(player(lost)), None);
+}
+
 /// A player in zone A has given its item to a large owner in zone B, and A has forgotten that.
 fn with_doubled_item() -> (World, u64, u64) {
     let mut world = World::new(Limits { carried_bytes: 1000, ..Limits::default() });
