@@ -4,6 +4,7 @@ use crate::{Error, Operator, PATIENCE, RETRY_AFTER, Result, Status};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use zonedb_model::backup::{BackupOrder, BackupResponse, BackupStatus, Survey};
 use zonedb_model::command::Command;
@@ -174,7 +175,14 @@ impl Operator {
                 "node {alive} answers, so it is not lost: mend its network, or stop it first"
             )));
         }
-        let orders = status.reports.keys().map(|node| (*node, Order::Override { without: lost.clone() }));
+        // While the directory waits, only the seeds can name a node's new address.
+        let (order, mut seeds) = (Order::Override { without: lost }, JoinSet::new());
+        for seed in (0..).take(self.config.seeds.len()).map(Peer::Seed) {
+            let (hub, order) = (self.hub.clone(), order.clone());
+            seeds.spawn(async move { hub.order(seed, order, ANSWER_WITHIN).await });
+        }
+        seeds.join_all().await;
+        let orders = status.reports.keys().map(|node| (*node, order.clone()));
         for (node, response) in self.order_each(orders, PATIENCE).await {
             match response {
                 Some(Response::Done { .. }) => {}

@@ -195,8 +195,10 @@ impl Status {
         };
         let stall = |(group, _)| Some(format!("{group} {}", self.stall(group)?));
         let unconfirmed = self.clock_doubt_among(|replica| replica.role == Role::Writer);
-        let stalled =
-            unconfirmed.or_else(|| self.wait_for_clock()).or_else(|| self.map.groups().find_map(stall));
+        // The logical clock cannot start while the directory waits for a folder.
+        let is_doubted = |it: &Stall| matches!(it.cause, StallCause::Doubted { .. });
+        let wait = || self.wait_for_clock().filter(|_| !self.stall(Group::Directory).is_some_and(is_doubted));
+        let stalled = unconfirmed.or_else(wait).or_else(|| self.map.groups().find_map(stall));
         stalled.or_else(|| self.reports.values().find_map(node_trouble)).or_else(|| self.group_trouble())
     }
 

@@ -109,9 +109,10 @@ fn renumbered(shards: &[Shard]) -> Vec<(ShardId, ShardId, Seq)> {
 
 /// A home has a pointer exactly while a key's papers are away. That shows a loss after the queues have come to agree again.
 fn astray(shards: &[Shard]) -> Option<String> {
-    let pointers = shards.iter().map(Shard::state).flat_map(|state| {
-        state.books.pointers.keys().copied().filter(|id| state.is_home_of(*id))
-    });
+    let pointers = shards
+        .iter()
+        .map(Shard::state)
+        .flat_map(|state| state.books.pointers.keys().copied().filter(|id| state.is_home_of(*id)));
     // A doubled row has several copies, and counts once.
     let (mut leading_nowhere, mut unknown) = (FastSet::from_iter(pointers), FastSet::default());
     for (id, at) in copies(shards) {

@@ -570,7 +570,8 @@ impl Node {
             }
             Order::Backup(order) => self.on_backup_order(order),
             Order::Found(map) => self.on_found(*map),
-            Order::Override { without } => {
+            Order::Override { mut without } => {
+                without.retain(|node| *node != self.commons.me());
                 self.commons.trust.waive(&without);
                 self.commons.trust.store(&mut self.commons.writes);
                 self.roll_call.stop_waiting_for(&without);

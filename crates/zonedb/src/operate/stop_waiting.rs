@@ -3,6 +3,7 @@
 use crate::access::Access;
 use anyhow::{Result, bail};
 use std::time::Duration;
+use zonedb_model::NodeId;
 use zonedb_model::operator::StallCause;
 use zonedb_operator::Status;
 
@@ -29,11 +30,13 @@ pub async fn run(args: Args) -> Result<()> {
     let map = operator.map().await?;
     let lost =
         args.lost.iter().map(|name| super::nodes_named(&map, name)).collect::<Result<Vec<_>>>()?.concat();
-    operator.stop_waiting_for(lost).await?;
-    let unsettled = |status: &Status| lacks_writer(status).filter(|_| cannot_start(status).is_none());
+    operator.stop_waiting_for(lost.clone()).await?;
+    let unsettled = |status: &Status| lacks_writer(status).filter(|_| cannot_start(status, &lost).is_none());
     let outcome = operator.wait_until(WRITERS_WITHIN, unsettled).await;
     super::commands::record(&operator, "stop-waiting", &format!("for {}", args.lost.join(", "))).await;
-    if let Some(why) = outcome.map_or_else(|error| Some(error.to_string()), |status| cannot_start(&status)) {
+    if let Some(why) =
+        outcome.map_or_else(|error| Some(error.to_string()), |status| cannot_start(&status, &lost))
+    {
         bail!("the nodes have taken the order, but {why}");
     }
     println!("The directory and every shard have a writer.");
@@ -48,17 +51,17 @@ fn lacks_writer(status: &Status) -> Option<String> {
 }
 
 /// Names a group that no order can start, and says why.
-fn cannot_start(status: &Status) -> Option<String> {
+fn cannot_start(status: &Status, lost: &[NodeId]) -> Option<String> {
     status.map.groups().find_map(|(group, placement)| {
-        let answering = placement.nodes().filter(|node| status.reports.contains_key(node)).count();
+        let left = placement.nodes().filter(|node| !lost.contains(node)).count();
         let replicas = usize::from(status.map.world.replicas);
         match status.stall(group) {
             Some(stall) if matches!(stall.cause, StallCause::Doubted { .. } | StallCause::DataLost) => {
                 Some(format!("{group} goes on waiting, because it could lose calls. It {stall}"))
             }
-            _ => (answering * 2 <= replicas).then(|| {
+            _ => (left * 2 <= replicas).then(|| {
                 format!(
-                    "{group} goes on waiting, because only {answering} of its {replicas} replicas answer. Bring back \
+                    "{group} goes on waiting, because only {left} of its {replicas} replicas are left. Bring back \
                      their nodes, or use `zonedb restore`"
                 )
             }),

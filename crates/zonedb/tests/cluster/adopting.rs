@@ -120,11 +120,33 @@ async fn stop_waiting_fails_at_the_very_start_of_a_wait_that_it_cannot_end() {
     };
     let said = refusal(&cluster, &["3"]).await;
     assert!(said.contains("node 2's folder was empty"), "{said}");
+    // The logical clock waits too, but the check's last word must be the cause that an operator can end.
+    let check = String::from_utf8(cluster.cli(&["status", "--check"]).await.stderr).unwrap();
+    assert!(check.contains("node 2's folder was empty"), "{check}");
 
     cluster.nodes[..2].iter_mut().for_each(Process::kill);
     cluster.nodes[0].start();
     let said = refusal(&cluster, &["2", "3"]).await;
-    assert!(said.contains("only 1 of its 3 replicas answer"), "{said}");
+    assert!(said.contains("only 1 of its 3 replicas are left"), "{said}");
+}
+
+/// The directory waits too, so the map has the adopted node at its old address.
+#[tokio::test]
+async fn stop_waiting_reaches_an_adopted_folder_at_a_new_address() {
+    let (mut cluster, client) = one_zone().await;
+    let mut committed = walk(&client, 1..=5).await;
+    cluster.nodes[1..].iter_mut().for_each(Process::kill);
+    let moved = elsewhere(&cluster, &cluster.nodes[1]);
+    copy_folder(&cluster.nodes[1].data, &moved.data);
+    adopt(&moved);
+    cluster.nodes[1] = moved;
+    cluster.nodes[1].start();
+    cluster.nodes[1].wait_for_log("taking over its id").await;
+
+    let output = cluster.cli(&["stop-waiting", "3"]).await;
+    assert!(output.status.success(), "{output:?}");
+    committed.extend(walk(&client, 6..=7).await);
+    assert_eq!(logged(&cluster, &committed).await, committed);
 }
 
 /// Gives a log's folder other files, as going back to a snapshot of the file system would. The folder stays the same.
