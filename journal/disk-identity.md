@@ -63,3 +63,21 @@ The simulator's fault `Disaster` empties, copies or rolls back the disks of two 
 
 A false `adopt`, and a rollback in place of which no reachable peer has heard, leave no evidence. [The guarantees](../docs/guarantees.md#disks) state both. We considered refusing `adopt` whenever a peer has heard any later version.
 In a cluster of more than three nodes a replacement works for the shards that can start, so that would refuse the very folder that the others wait for.
+
+## Review
+
+A second tester ran random rounds on real processes, with three to six nodes and three or five replicas, under calls that crossed borders. In each round one node lagged while up to three others came back
+empty, copied, rolled back, moved or not at all, sometimes with a power cut, and the operator followed the runbook. No confirmed call was lost, and a minority of bad disks never needed an operator. These faults were found and fixed:
+
+- **An adoption hid later rollbacks.** It lasted until every replica of the node had started, which one absent peer can put off for good. A snapshot of that time came back undoubted, though peers had heard later versions.
+  It now ends when the first replica takes part, and covers only the versions before that.
+- **`stop-waiting` guessed its outcome** from the absence of a stall, which is reported only after 3 s. It now waits for the writers.
+- **`stop-waiting` missed an adopted folder at a new address** while the directory waited, since it went by the map. It now also goes to the seeds.
+- One test had begun to mark its rolled-back disk as a copy, so none showed that an unnoticed rollback waits for an absent voter. It now runs both ways.
+
+A former folder is not its node's latest for the shards in which its replacement has taken part, and no peer stores which those are. The runbook and the fault model now say so.
+
+`every_founder_can_be_replaced_under_a_running_gateway` got refusals for overload twice, at loads of 125 and 145 on 32 cores. The new rules decline nothing in that way, and the nodes' disks had room.
+A node's slices for requests are measured by the clock, so a starved node refuses a burst of calls. With one node stopped for 8 ms at a time and no change of members, 23e19fe7 refused 815 of 1,350 calls and this release 738.
+
+Of the model's wide bounds, the first three and the one with two losses and forgotten commits during a move were run to their end again, on four threads, and hold. The last one was stopped after four minutes with nothing found. The others have not been run since the rule changed, apart from those in the table above.

@@ -42,3 +42,7 @@ The simulator salvages every world from its durable disks every three simulated 
 
 A review on real processes met no false stop. Players crossed, quit and rejoined while exported rows were loaded back and nodes were killed or frozen, one at a time or all at once.
 The worlds were upgraded from 23e19fe7 and 501c02f in mid-play, restored from backups and folders, and mended from three folders of different ages.
+
+A second tester restored worlds that had been killed under load, with rows and messages in transit and a shared table: from all folders, from folders of mixed ages, from copies of running nodes, from damaged logs, from folders of 23e19fe7,
+and without each node in turn of a world with one replica. Whenever the latest disks were given, every confirmed call was there and every message ran once. Every restored world went on under load without a stop.
+One warning was wrong: each second copy of a doubled row was counted against the lost rows, so it said that no key led to a lost row when one did.

@@ -359,7 +359,7 @@ fn evidence_of_a_rollback_outlasts_a_restart_and_may_come_from_another_group() {
 #[test]
 fn a_rollback_is_noticed_when_its_only_witness_returns_after_several_restarts() {
     let mut rig = Rig::new(Shape { nodes: 5, columns: 10, ..Shape::default() });
-    let [empty, restored, witness] = rig.cast();
+    let [restored, empty, witness] = rig.cast();
     let others = Vec::from_iter((0..5).filter(|node| ![empty, restored, witness].contains(node)));
     others.iter().for_each(|node| rig.hosts[*node].crash());
     let copy = rig.hosts[restored].disk.clone();
@@ -370,12 +370,14 @@ fn a_rollback_is_noticed_when_its_only_witness_returns_after_several_restarts() 
     let folder = rig.hosts[empty].disk.clone();
     start_in_place(&mut rig, restored, copy);
     others.iter().for_each(|node| rig.restart(*node));
-    rig.hosts[empty].disk = Recovered::default();
     for _ in 0..3 {
-        [empty, restored].into_iter().for_each(|node| rig.restart(node));
+        rig.restart(restored);
         rig.run(ms(4000));
+        assert!(rig.replicas(restored).iter().any(|it| it.role != Role::Starting));
     }
     rig.restart(witness);
+    rig.run(ms(1000));
+    start_in_place(&mut rig, empty, Recovered::default());
     rig.run(ms(10_000));
     assert_eq!(rig.nodes_that_are(Role::Writer), [0; 0]);
     let stall = rig.replicas(witness).into_iter().find(|it| it.group == ZONE.into()).unwrap().stall;

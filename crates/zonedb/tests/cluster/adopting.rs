@@ -108,8 +108,8 @@ async fn an_empty_folder_and_an_old_copy_wait_at_their_old_addresses() {
 async fn stop_waiting_fails_at_the_very_start_of_a_wait_that_it_cannot_end() {
     let (mut cluster, client) = one_zone().await;
     walk(&client, 1..=3).await;
-    cluster.nodes.iter_mut().for_each(Process::kill);
     cluster.nodes[1].wipe();
+    [0, 2].into_iter().for_each(|node| cluster.nodes[node].kill());
     cluster.nodes[..2].iter_mut().for_each(Process::start);
     let both_answer = async || (cluster.operator.status().await.ok()?.reports.len() == 2).then_some(());
     eventually("two nodes to answer", both_answer).await;
