@@ -451,6 +451,35 @@ fn a_forced_frame_does_not_skip_the_changes_of_a_row_that_a_list_has_gained() {
     assert_eq!(world.heard(), ["first", "second", "third"]);
 }
 
+/// The list first names another sign of that zone, so the zone joins through a feed filter that makes the floor a blank.
+#[test]
+fn a_forged_floor_at_a_blank_shows_no_row_as_it_was_after_its_list_dropped_it() {
+    let game = GAME
+        .replace("guild: t.key().optional() }", "guild: t.key().optional(), marks: t.list(t.key()) }")
+        + "export const marked = query({}, (q) => q.from(sign).keys(q.row(player, q.caller).marks));";
+    let marks = |keys: &[i64]| ("marks", Value::List(keys.iter().copied().map(Value::Int).collect()));
+    let mut world = World::new(&game, |config| config.limits.changes_a_frame = 1);
+    world.log(MIDDLE).is_sifted = true;
+    world.insert(WEST, world.row("player", 1, &[("at", at(middle(WEST))), marks(&[])]));
+    for (key, words) in [(7, "other"), (8, "first")] {
+        world.insert(MIDDLE, world.row("sign", key, &[("at", at(middle(MIDDLE))), ("text", text(words))]));
+    }
+    world.subscribe("marked", []);
+    world.pass(1);
+    let token = world.token();
+    for keys in [&[7][..], &[7, 8], &[7]] {
+        world.update(world.row("player", 1, &[marks(keys)]));
+        (200..240).for_each(|metres| step(&mut world, metres));
+    }
+    world.update(world.row("sign", 8, &[("text", text("secret"))]));
+    let floor = world.head(MIDDLE);
+    world.update(world.row("sign", 8, &[("text", text("last"))]));
+    world.resume(token, [floor].into_iter().collect());
+    world.pass(5);
+    assert_eq!(world.frames().last().unwrap().frontier.get(MIDDLE), Some(world.head(MIDDLE).1));
+    assert_eq!(world.heard(), ["other"]);
+}
+
 /// Bug queries-2470: each change of the list went through all the keys that it had at the frame's start.
 #[test]
 fn a_frame_that_is_forced_past_many_changes_of_a_list_goes_through_its_keys_once() {

@@ -448,18 +448,38 @@ impl History {
 
     /// The last position up to this one whose stamp is certain. A blank's is only the lowest that it could have had.
     pub fn before_blanks(&self, position: Position) -> Position {
-        let last = self.boundary(position);
-        let is_in_run = |other: u64| {
-            let other_boundary = self.boundary(Position(other));
-            other_boundary.events == last.events
-                && last.stamp.0 - other_boundary.stamp.0 == position.0 - other
-        };
         let (mut low, mut high) = (self.oldest.0, position.0);
         while low < high {
             let middle = low.midpoint(high);
-            (low, high) = if is_in_run(middle) { (low, middle) } else { (middle + 1, high) };
+            let is_in_run = self.may_be_blanks(Position(middle), position);
+            (low, high) = if is_in_run { (low, middle) } else { (middle + 1, high) };
         }
         Position(low)
+    }
+
+    /// The highest stamp that a position can have. A blank is earlier than the transaction that ends its run.
+    pub fn highest_stamp_at(&self, position: Position) -> Stamp {
+        if self.before_blanks(position) == position {
+            return self.stamp_at(position);
+        }
+        let (mut low, mut high) = (position.0, self.head().next().0);
+        while low < high {
+            let middle = low.midpoint(high);
+            let is_in_run = self.may_be_blanks(position, Position(middle));
+            (low, high) = if is_in_run { (middle + 1, high) } else { (low, middle) };
+        }
+        // A feed ends each batch with a stamp, so the head is no blank.
+        if low > self.head().0 {
+            self.stamp_at(self.head())
+        } else {
+            Stamp(self.stamp_at(Position(low)).0 - 1)
+        }
+    }
+
+    /// Whether all the transactions after `after`, up to and including `upto`, look like blanks.
+    fn may_be_blanks(&self, after: Position, upto: Position) -> bool {
+        let (first, last) = (self.boundary(after), self.boundary(upto));
+        first.events == last.events && last.stamp.0 - first.stamp.0 == upto.0 - after.0
     }
 
     /// The last position that was mirrored before `moment`, or the oldest.

@@ -46,23 +46,28 @@ impl<'a> Cut<'a> {
         let (shards, work) = (lowest, all.work());
         let mirrors: SmallVec<[_; 4]> =
             lowest.shards().map(|shard| all.mirror(shard).expect("it is mirrored")).collect();
-        let mut lowest: SmallVec<[_; 4]> = mirrors
+        let mut lowest: SmallVec<[Position; 4]> = mirrors
             .iter()
             .zip(lowest.iter())
             .map(|(mirror, (_, low))| low.max(mirror.history.oldest()))
             .collect();
+        let given = lowest.clone();
         if cap.is_some() {
             raise_to_dependencies(&mirrors, known, &mut lowest, work);
         }
         if let Some((late, _)) = mirrors.iter().zip(&lowest).find(|(mirror, low)| mirror.head() < **low) {
             return Err(Wait::Progress(late.shard));
         }
+        // A position that was given may be a blank, and so later than it seems. One that is needed is no later than what needs it.
         let least_stamp = |lowest: &[Position]| {
-            let raised = mirrors
-                .iter()
-                .zip(lowest)
-                .filter(|(it, low)| guards_access && known.get(it.shard) != Some(**low));
-            raised.map(|(mirror, low)| mirror.history.stamp_at(*low)).max().unwrap_or_default()
+            let raised = (0..mirrors.len())
+                .filter(|x| guards_access && known.get(mirrors[*x].shard) != Some(lowest[*x]));
+            let stamp = |x: usize| {
+                let (mirror, needed) = (mirrors[x], mirrors[x].history.stamp_at(lowest[x]));
+                let is_doubtful = mirror.sieve != Sieve::ALL && known.get(mirror.shard) != Some(given[x]);
+                if is_doubtful { needed.max(mirror.history.highest_stamp_at(given[x])) } else { needed }
+            };
+            raised.map(stamp).max().unwrap_or_default()
         };
         let cap = cap.map(|cap| cap.max(least_stamp(&lowest)));
         let end_by = |mirror: &Mirror, low, stamp: Option<Stamp>| {
