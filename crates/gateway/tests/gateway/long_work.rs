@@ -291,6 +291,21 @@ fn catching_up_costs_the_same_for_each_change_however_far_behind() {
     assert!(far < near * 10, "{near:?} and {far:?}");
 }
 
+/// No sheep changes during the walk, so only its last step needs the last row of the limit.
+#[test]
+fn a_quiet_walk_takes_one_search_for_a_limit_however_many_steps_it_has() {
+    let work = |steps: i32| {
+        let mut scene = Scene::with_sheep(20_000);
+        scene.subscribe(1, "first");
+        let at = |step: i32| Cells::numbered([Value::Point(Point { x: MIDDLE.x + 10 * step, ..MIDDLE })]);
+        let id = scene.player;
+        scene.commit(ZONE, (0..steps).map(|it| txn([Change::Update { id, old: at(it), new: at(it + 1) }])));
+        scene.catch_up(ZONE)
+    };
+    let (short, long) = (work(1), work(500));
+    assert!(long < short * 2, "{short:?} and {long:?}");
+}
+
 /// Each of the other sheep changes once, so no part of the history can be passed over for having no old value.
 #[test]
 fn a_limit_is_filled_at_an_old_position_without_a_look_at_the_changes_elsewhere() {

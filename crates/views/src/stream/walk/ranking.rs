@@ -2,13 +2,14 @@
 
 use super::super::band::{Band, Ranking, margin};
 use super::super::binding::{Candidate, Target};
-use super::super::cut::Cut;
+use super::super::cut::{Cut, counted_marks};
 use super::super::follow::find_all;
 use super::super::nearest::Nearest;
 use super::super::ordered::Cursor;
 use super::super::reader::{Stop, Time};
+use super::rebind::Aiming;
 use super::{Context, Walk};
-use crate::mirror::Spot;
+use crate::mirror::{Clue, Spot};
 use crate::work::Step;
 use std::ops::ControlFlow;
 use zonedb_model::{Cells, RowId, rare};
@@ -20,10 +21,14 @@ pub enum Loader {
 }
 
 impl Walk {
-    /// Finds the result's last row just after `time`, if the selection keeps only its first rows.
+    /// Finds the result's last row just after `time`, if the selection keeps only its first rows and that row is needed.
     pub(super) fn rank(&mut self, loader: &mut Option<Loader>, time: Time, cx: &Context) -> Result<(), Stop> {
         let (selection, reader, grid) = (cx.selection, &*cx.reader, cx.reader.request.mirrors.grid());
         let Some(count) = selection.count() else { return Ok(()) };
+        if loader.is_none() && self.is_quiet_until_next_step(time, cx) {
+            rare!("gateway: a centre steps on before its result's last row is needed");
+            return Ok(());
+        }
         let counting = self.joined.iter().filter(|(_, from)| *from <= time).map(|(shard, _)| *shard);
         let cut = reader.cut_at(time, reader.start.shards().chain(counting));
         // A search of an index can stop anywhere at no loss, and one of an area reads some buckets twice if it does.
@@ -44,6 +49,24 @@ impl Walk {
         self.watch(self.binding.target.region().reaching(selection, reach, grid).bounds);
         (self.band, self.loads) = (Some(band.into()), self.loads + 1);
         Ok(())
+    }
+
+    /// Whether the centre moves again within the frame, and nothing changes in its whole area from `time` up to and including
+    /// that step. No change is then judged by the last row, so a late client needs no search for each step of a quiet walk.
+    fn is_quiet_until_next_step(&self, time: Time, cx: &Context) -> bool {
+        let (selection, reader) = (cx.selection, &*cx.reader);
+        let next = self.aiming.iter().map(Aiming::next_time).fold(Time::END, Time::min);
+        if next == Time::END {
+            return false;
+        }
+        let whole = self.binding.whole_region(selection, reader.request.mirrors.grid());
+        let Some(area) = whole.map(|it| it.bounds).filter(|area| area.size() > 0) else { return false };
+        reader.start.shards().chain(self.joined()).all(|shard| {
+            let [after, upto] = [time.just_before(), next].map(|time| reader.position(shard, time));
+            let (history, clue) = (&reader.end.at(shard).0.history, Clue::Area(&selection.tables, area));
+            !counted_marks(history, after, upto, clue, reader.end.work)
+                .any(|(mark, _)| selection.reads(mark.id) && (mark.from.is_in(area) || mark.to.is_in(area)))
+        })
     }
 
     /// Looks at about `rows` more rows for the first `count`, and returns the band if the search is over.
