@@ -66,3 +66,16 @@ Their gateways took 0.36 and 0.38 cores for the same 755 commits a second, and m
   A band that outlasts its frame would be a field of the binding, and keyframes would go behind `Mirror::search_at` and `Cursor::read`.
 - One transaction is never sliced, so an owner who carries very many rows over a border still makes a long turn ([queries-5](bugs/queries-5-one-guest-stops-a-gateway-for-everybody-by.md)).
 - A filtered feed has only a lower bound for the timestamp of a blank. A joining shard may therefore count a little earlier than its log would say. No change of its own lies in between.
+
+## Review
+
+The review read the engine, the three judges and every test that was changed or deleted. It also ran the fuzzer on new seeds, with large owners and paused nodes among them, and scenes on real processes.
+
+| Found | How | Fix |
+|---|---|---|
+| A forged floor could show a row as it was after a column had dropped it (R7). The floor had to be a blank, whose timestamp is only a lower bound, so it took the other shards too short a way along. 23e19fe7 used the same bound | Reading, and then `a_forged_floor_at_a_blank_shows_no_row_as_it_was_after_its_list_dropped_it` | Such a position now counts with the highest timestamp that it can have |
+| An area with a limit was searched after each step of its centre, though nothing in it changed. A resume over 600 steps, among 20,000 rows and with a limit of 50, took 6 s of a debug gateway's time. It took 0.02 s in a release build of 23e19fe7 | A scene on real processes | A step has no search if the centre steps again before anything changes in its area, which brought that to 0.02 s. In an area that changes between steps, each step still costs one |
+| The fuzzer excused a needless `Leave` if any column of an aiming row had changed | Reading | It does so only if a column that can aim a query has changed |
+| R7 did not say that a frame which has been begun is finished, whatever is heard meanwhile | Reading | The guarantees say so |
+
+The checker excuses a needless `Leave` and `Enter` of any row of a subscription whose column has dropped a name within the frame. That is wider than the guarantees, which excuse only the dropped rows.

@@ -34,7 +34,7 @@ pub enum Op<'a> {
         at: At,
         id: RowId,
     },
-    /// The query was aimed anew, and the row is now in it. These two come after all changes.
+    /// The row has come into the result without a change of its own. These two may come between changes.
     Enter {
         id: RowId,
         cells: CellsRef<'a>,
