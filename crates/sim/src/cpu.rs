@@ -78,7 +78,7 @@ impl Sim {
             has_sent: false,
         };
         driver.requests_charged = driver.parts().1.requests_run();
-        let (began, wall) = (driver.now(), driver.wall());
+        let (began, wall) = driver.clocks();
         driver.sim.spend(host, SERVER_MESSAGE_MICROS * inbox.len() as u64);
         let (node, load) = driver.parts();
         node.read_clocks(began, wall);
@@ -168,8 +168,8 @@ impl load::Driver for NodeDriver<'_> {
         self.sim.nodes[self.index].process.steady(self.sim.now)
     }
 
-    fn wall(&mut self) -> Timestamp {
-        self.sim.nodes[self.index].process.wall(self.sim.now)
+    fn clocks(&mut self) -> (Moment, Timestamp) {
+        (self.now(), self.sim.nodes[self.index].process.wall(self.sim.now))
     }
 
     fn carry_out_effects(&mut self) {

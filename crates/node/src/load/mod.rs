@@ -26,8 +26,8 @@ pub trait Driver {
     fn parts(&mut self) -> (&mut Node, &mut LoadControl);
     /// Reads the monotonic clock, which advances while the turn works.
     fn now(&mut self) -> Moment;
-    /// Reads the wall clock.
-    fn wall(&mut self) -> Timestamp;
+    /// Reads that and the wall clock at one instant. A delay between the two would look like a step.
+    fn clocks(&mut self) -> (Moment, Timestamp);
     /// Carries out the node's effects. Messages for gateways and operators go to [`LoadControl::hold`].
     fn carry_out_effects(&mut self);
     /// Calls [`Node::set_congested`] with the peers that are not keeping up.
@@ -98,7 +98,7 @@ pub fn turn(driver: &mut impl Driver) -> Moment {
     driver.carry_out_effects();
     run_requests(driver);
     driver.report_congestion();
-    let (now, wall) = (driver.now(), driver.wall());
+    let (now, wall) = driver.clocks();
     let (node, load) = driver.parts();
     let round = load.pace.round();
     node.set_round(round);

@@ -244,8 +244,7 @@ impl Driver {
             self.on_report(report);
         }
         self.restart_if_reopened();
-        // The wall clock is read first, so that a pause between the two readings cannot put the node's time ahead.
-        let (wall, now) = (self.clock.wall(), self.clock.now());
+        let (now, wall) = self.clock.read_both();
         self.node.read_clocks(now, wall);
         self.net.lock().take_receiving().into_iter().for_each(|peer| self.node.on_progress(now, peer));
         for event in events.drain(..) {
@@ -544,8 +543,8 @@ impl load::Driver for Driver {
         self.clock.now()
     }
 
-    fn wall(&mut self) -> Timestamp {
-        self.clock.wall()
+    fn clocks(&mut self) -> (Moment, Timestamp) {
+        self.clock.read_both()
     }
 
     fn carry_out_effects(&mut self) {
@@ -567,7 +566,8 @@ fn new_core(config: &Config, recovered: Recovered, clock: Clock) -> Node {
     let config = Config { random_seed: zonedb_net::random(), ..config.clone() };
     let load =
         |game: &_| Ok(Box::new(Stopwatch::new(zonedb_script::load_within(game, Some(RUN_LIMIT))?)) as _);
-    let mut node = Node::new(config, recovered, Box::new(load), clock.now(), clock.wall());
+    let (now, wall) = clock.read_both();
+    let mut node = Node::new(config, recovered, Box::new(load), now, wall);
     node.load_later_games_with(Box::new(|game| {
         let mut loading = zonedb_script::begin_loading(game, Some(RUN_LIMIT));
         Box::new(move || loading().map_ok(|logic| Box::new(Stopwatch::new(logic)) as _))

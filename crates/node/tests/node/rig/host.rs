@@ -91,8 +91,9 @@ impl load::Driver for Turn<'_> {
         (self.clock)()
     }
 
-    fn wall(&mut self) -> Timestamp {
-        wall(self.now())
+    fn clocks(&mut self) -> (Moment, Timestamp) {
+        let now = self.now();
+        (now, wall(now))
     }
 
     fn carry_out_effects(&mut self) {}
