@@ -10,7 +10,7 @@ use crate::faults::What;
 use crate::network::node_index;
 use crate::operator::OPERATOR;
 use crate::scenario::Scenario;
-use crate::sim::{EPOCH, Sim};
+use crate::sim::{EPOCH, Phase, Sim, trace};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_checker::Event as Recorded;
@@ -22,8 +22,8 @@ use zonedb_protocol::ClientMessage;
 
 /// Within the fault model, no transaction's time is further than this from the true one.
 pub const TIME_ERROR_MAX: Duration = CLOCKS_AGREE_WITHIN.saturating_mul(2);
-/// Clocks that are off by no more than this still agree with each other, so they may stay so after the faults.
-const LASTING_SKEW_MICROS: i64 = 2_400_000;
+/// So long after the faults, the operator corrects a clock that still keeps its node from writing.
+const CORRECT_AFTER: Duration = Duration::from_secs(3);
 const DAY_MICROS: i64 = 86_400_000_000;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -126,12 +126,26 @@ impl Sim {
         has_struck
     }
 
-    /// When the faults end, clocks that could disagree are set right. A pause that ends then leaves none behind.
+    /// When the faults end, clocks that can be far off are set right, and the rest stay wrong. A pause that ends then leaves
+    /// none behind.
     pub fn correct_clocks(&mut self) {
-        let bound = if self.scenario.clock_error < TIME_ERROR_MAX { LASTING_SKEW_MICROS } else { 0 };
         for process in self.nodes.iter_mut().map(|node| &mut node.process) {
-            process.skew_micros = process.skew_micros.clamp(-bound, bound);
+            if self.scenario.clock_error >= TIME_ERROR_MAX {
+                process.skew_micros = 0;
+            }
             process.still.iter_mut().for_each(|(_, stillness)| *stillness = Stillness::Suspended(0));
+        }
+    }
+
+    /// Follows the runbook for a node that is not confirmed, if its clock does disagree with another. Clocks that disagree
+    /// without stopping a node are left so, and a false doubt gets no help.
+    fn correct_disputed_clock(&mut self, index: usize) {
+        let skew = self.nodes[index].process.skew_micros;
+        let gaps =
+            self.nodes.iter().map(|node| Duration::from_micros(node.process.skew_micros.abs_diff(skew)));
+        if gaps.max() > Some(CLOCKS_AGREE_WITHIN) {
+            trace!(self, "the operator corrects the clock of node {index}");
+            self.set_clocks(&self.scenario.nodes_on(self.scenario.machines[index]), 0);
         }
     }
 
@@ -149,8 +163,11 @@ impl Sim {
             if node.process.pause.is_none()
                 && node.core.as_ref().is_some_and(|core| !core.is_time_confirmed())
             {
+                if matches!(self.phase, Phase::Healed { since } if self.now - since >= CORRECT_AFTER) {
+                    self.correct_disputed_clock(index);
+                }
                 // It is given at once, so that it cannot arrive after the next step.
-                let wall = node.process.wall(self.now);
+                let wall = self.nodes[index].process.wall(self.now);
                 self.with_node(index, |core, now| {
                     core.read_clocks(now, wall);
                     core.on_message(now, OPERATOR, Message::Order { ticket: 0, order: Order::AcceptTime });
