@@ -529,6 +529,29 @@ fn a_node_that_wakes_with_a_right_clock_does_not_take_the_time_of_one_stale_cloc
     assert_eq!(write_on_time(&mut rig, 3000), [1, 2]);
 }
 
+/// Bug hooks-2020, at the limit of the fault model. One machine of three is down, and the paused one's only peer has stepped.
+#[test]
+fn a_paused_machine_whose_only_peer_has_stepped_stops_at_the_first_other_witness() {
+    for (replicas, is_gateway) in [(1, true), (1, false), (3, true), (3, false)] {
+        let mut rig = ticking_on(3, replicas);
+        rig.hosts[2].crash();
+        pause(&mut rig, &[0, 1], 40);
+        rig.hosts[1].clock_error = ms(40_000);
+        rig.run(ms(8000));
+        let dispute = doubt(&mut rig, 1);
+        assert!(matches!(dispute, Some(ClockDoubt::Disputed { .. })), "the status hides it: {dispute:?}");
+        if is_gateway {
+            let told = Some(true_time(&rig));
+            rig.ask_as(GATEWAY, 0, Message::Ping(told));
+        } else {
+            rig.restart(2);
+            rig.run(ms(1000));
+        }
+        assert!(!write_on_time(&mut rig, 6000).contains(&0));
+        assert!(matches!(doubt(&mut rig, 0), Some(ClockDoubt::Disputed { .. })));
+    }
+}
+
 /// A gateway's ping comes before each of its requests.
 #[test]
 fn a_paused_machine_that_hears_no_node_learns_of_its_pause_from_a_gateway() {
