@@ -49,3 +49,14 @@ Writers flee only after half a second of doubt. Every discard leaves healthy nod
 - One node that restarts with a wrong clock while another of three is down stops the third too, which cannot tell that from its own pause.
 - An edge dates a JSON call that has no `born` by its own clock.
 - The simulator pauses and suspends only nodes' machines. Gateways' leases rest on monotonic clocks that do not stand still.
+
+## Review
+
+A tester who did not write these rules ran them on real processes under calls, with a preloaded library that shifts both clocks, and held each call's `ctx.now` against the true time.
+These held: pauses of a node with and without its gateway, a suspension of all, a wrong start while another node is down, clocks that hover 5 s apart, a gateway that starts while no node is confirmed, `stop-waiting` and `accept-time` in either order, restarts during cuts, and `SIGSTOP` of a lone survivor.
+
+- **A false step.** The driver read the two clocks one after the other. A stall of 6 s between them discarded all readings, and a node whose jurors were down then stopped until they came back. `Clock::read_both` now reads again after such a stall. The first attempt to show this found nothing, because it stalled before the first reading.
+- **The fault model claimed too much.** It said that a call made after a pause comes from a gateway that reveals the pause. With a node and the gateway paused for 25 s, a second node suspended and the third down, all four zones wrote by a time 25 s behind, and the status blamed the right clock.
+  That is what is left of hooks-2020, and the guarantee now says so. Discarding readings when a stepped juror moves ahead would end it, but would stop the world whenever one machine is down and another steps, which reopens hooks-2571. A header that told a suspension from a step might end both, and has not been tried.
+- **The simulator's lasting skew** had been lowered from 3 s to 2.4 s. Something had to change, since clocks 6 s apart now disagree: with machines forced to 2.9 s ahead and behind in turn, 8 of 20 seeds never came to rest.
+  But the clamp also removed every run that ends with clocks in dispute. The skew is 3 s again, and the operator corrects a clock only if its node may not write and it is over 5 s from another. All 20 seeds then pass.
