@@ -439,6 +439,25 @@ fn r7_is_broken_by_a_change_from_a_time_when_its_key_was_not_named() {
     }
 }
 
+#[test]
+fn r4_lets_a_row_leave_and_enter_again_only_if_its_own_key_was_dropped() {
+    for drops_it in [true, false] {
+        let mut scene = Scene::new(&GAME.replace("t.key().optional()", "t.list(t.key()).optional()"));
+        let friend = player(key_at_home_in(ZONES[0]), ZONES[0]);
+        let (key, other) = (friend.id.key().0 as i64, key_at_home_in(ZONES[1]).0 as i64);
+        let list = |keys: &[i64]| Value::List(keys.iter().copied().map(Value::Int).collect());
+        let (id, kept) = (friend.id, if drops_it { other } else { key });
+        let enter = Op::Enter { id, cells: friend.cells.view() };
+        scene.commit(ms(2), ZONES[0], Change::Insert(friend.clone()));
+        scene.update(ms(3), 1, [Value::Null, list(&[key, other])]);
+        scene.watch("friend", &[enter]);
+        scene.update(ms(100), 1, [list(&[key, other]), list(&[kept])]);
+        scene.update(ms(200), 1, [list(&[kept]), list(&[key, other])]);
+        scene.frame(ms(600), false, &[Op::Leave { id }, enter]);
+        assert_eq!(scene.breaks(Promise::R4), !drops_it);
+    }
+}
+
 fn moved_to(x: i32) -> Cells {
     Cells::numbered([Value::Point(Point { x, y: 500 })])
 }

@@ -229,7 +229,8 @@ impl<'h> Reading<'_, '_, 'h> {
     /// result. `stamp` is that of the version which has entered.
     fn judge_renewal(&mut self, id: RowId, stamp: Stamp) {
         let Some((_, had)) = self.renewed.extract_if(.., |(other, _)| *other == id).last() else { return };
-        if self.debt.is_some_and(|debt| !(debt.has_dropped_a_name || debt.was_aimed_anew && had != stamp)) {
+        let may_be_dropped = |debt: &Debt| debt.has_dropped_a_name && !debt.always_named.contains(&id);
+        if self.debt.is_some_and(|debt| !(may_be_dropped(debt) || debt.was_aimed_anew && had != stamp)) {
             self.flaw(Some(id), None, Fault::Renewed);
         }
     }

@@ -2,6 +2,7 @@
 
 use super::walk::{Joining, Walk};
 use super::{Aim, Cut, Held, Lens, Timeline, Version};
+use std::collections::BTreeSet;
 use zonedb_model::{ColumnSet, FastMap, Frontier, RowId, ShardId};
 use zonedb_protocol::At;
 
@@ -64,6 +65,8 @@ pub struct Debt<'a> {
     pub was_aimed_anew: bool,
     /// Whether a column stopped naming some row.
     pub has_dropped_a_name: bool,
+    /// The rows that a select has named by key throughout the frame.
+    pub always_named: BTreeSet<RowId>,
     /// The shards into which a select followed a key, its owner or one of that owner's rows.
     pub(super) entered: Vec<ShardId>,
 }
@@ -92,10 +95,12 @@ impl<'a> Debt<'a> {
             late.dues.extend(others.into_values().filter(is_unseen).map(|due| Due { verb: None, ..due }));
             late.was_aimed_anew = true;
             late.has_dropped_a_name |= early.has_dropped_a_name;
+            late.always_named.retain(|id| early.always_named.contains(id));
         }
         self.dues.append(&mut late.dues);
         self.followed.append(&mut late.followed);
         self.unread.append(&mut late.unread);
+        self.always_named.append(&mut late.always_named);
         self.was_aimed_anew |= late.was_aimed_anew;
         self.has_dropped_a_name |= late.has_dropped_a_name;
     }

@@ -82,6 +82,9 @@ impl<'a, 'b> Walk<'a, 'b> {
         for id in Vec::from_iter(self.lens.anchors(&self.aim)) {
             self.follow(id, self.span.from.row(id).map_or(Stage::Absent(None), Stage::Held), true);
         }
+        if let Shape::Rows(ids) = self.lens.shape(&self.aim) {
+            self.debt.always_named.extend(ids.iter().copied());
+        }
         self.sweep = self.sweep();
         self.span.from.frontier.shards().for_each(|shard| self.plan_visits(shard));
         self.take_owner();
@@ -338,6 +341,8 @@ impl<'a, 'b> Walk<'a, 'b> {
     /// knows more of them.
     fn name_rows(&mut self) -> bool {
         self.aim = self.lens.scope(|id| self.row(id));
+        let named = if let Shape::Rows(ids) = self.lens.shape(&self.aim) { &ids[..] } else { &[] };
+        self.debt.always_named = &self.debt.always_named & &BTreeSet::from_iter(named.iter().copied());
         let is_unknown = |id: &RowId| self.followed.get(id).is_none_or(|it| !it.is_known);
         let mut knows_more = false;
         for id in Vec::from_iter(self.lens.anchors(&self.aim).filter(is_unknown)) {
