@@ -74,7 +74,7 @@ The review read the engine, the three judges and every test that was changed or 
 | Found | How | Fix |
 |---|---|---|
 | A forged floor could show a row as it was after a column had dropped it (R7). The floor had to be a blank, whose timestamp is only a lower bound, so it took the other shards too short a way along. 23e19fe7 used the same bound | Reading, and then `a_forged_floor_at_a_blank_shows_no_row_as_it_was_after_its_list_dropped_it` | Such a position now counts with the highest timestamp that it can have |
-| An area with a limit was searched after each step of its centre, though nothing in it changed. A resume over 600 steps, among 20,000 rows and with a limit of 50, took 6 s of a debug gateway's time. It took 0.02 s in a release build of 23e19fe7 | A scene on real processes | A step has no search if the centre steps again before anything changes in its area, which brought that to 0.02 s. In an area that changes between steps, each step still costs one |
+| An area with a limit was searched after each step of its centre, though nothing in it changed. A resume over 600 steps, among 20,000 rows and with a limit of 50, took 6 s of a debug gateway's time. It took 0.02 s in a release build of 23e19fe7 | A scene on real processes | A step has no search if the centre steps again before anything changes in its area, which brought that to 0.02 s. In an area that changes between steps, each step still costs one. With the centre's own row in the query, that resume takes 4.2 s against 0.25 s, by the same two builds. That is left to [edges-911](bugs/edges-911-limit-costs-more-further-behind.md) |
 | The fuzzer excused a needless `Leave` if any column of an aiming row had changed | Reading | It does so only if a column that can aim a query has changed |
 | The checker excused a needless `Leave` and `Enter` of every row of a subscription whose column had dropped any name | Reading | It no longer excuses a key that was named throughout. It still excuses the rows of that subscription's other kinds of select |
 | R7 did not say that a frame which has been begun is finished, whatever is heard meanwhile | Reading | The guarantees say so |
