@@ -52,6 +52,17 @@ The model's earlier short bounds have as many states as before. It takes every l
 The simulator's fault `Disaster` empties, copies or rolls back the disks of two machines at once, while the operator keeps waiving them. In the end one machine's true disks are put back and adopted.
 `--plant start-on-doubted-majority` takes the rule out, and the simulator then finds a lost entry. With the rule, seeds 1 to 300 passed, and so did 1,000 to 1,299 with `--churn`.
 
+## Two losses that more seeds found
+
+Three hundred seeds were too few. About one in 150 lost a committed entry, for one of two reasons.
+
+- **A swap was judged as a whole.** A doubted replica waited only if those that were not sound made a majority of the old voters *and* of the new, which is what a commit under the swap needs.
+  But the end of a swap is in force once it is appended. The writer and the newcomer had committed it, and calls after it, by themselves, and then lost their disks. The other two knew only of the swap, and elected one of themselves (seed 880045).
+  A majority of *either* side now makes it wait. Every other change of members needs a majority of the voters before it. The model's bound with the end of a move and a call was among those that had not been run.
+- **A snapshot of an adopted disk that was running, and had yet to take part,** came back adopted, though a peer had heard later versions of the very process that wrote it.
+  The disk now stores from when its adoption counts in the write in which it takes its id, and a later version ends the adoption.
+  A snapshot from before that write is the same as a folder that was just adopted, so the simulator marks it as a copy.
+
 ## What it costs
 
 - The node's source grew by about 180 lines. The guesses that went were fewer than the lines that notice a rollback.

@@ -112,7 +112,10 @@ impl Hearing {
             is_doubted && !Bug::StartOnDoubtedMajority.is_planted() && !Bug::TrustRestartedDisk.is_planted();
         let may_be_last = |members: &&Members| !members.voters.iter().copied().any(is_retired);
         if is_doubted
-            && self.memberships().filter(may_be_last).any(|it| it.has_majority(|seat| !self.is_sound(seat)))
+            && self
+                .memberships()
+                .filter(may_be_last)
+                .any(|it| it.could_go_on_with(|seat| !self.is_sound(seat)))
         {
             return false;
         }
@@ -142,7 +145,7 @@ impl Hearing {
         }
     }
 
-    fn memberships(&self) -> impl Iterator<Item = &Members> {
+    pub fn memberships(&self) -> impl Iterator<Item = &Members> {
         std::iter::once(&self.sum.settled).chain(&self.sum.proposed).filter(|members| members.index > 0)
     }
 }
@@ -189,6 +192,27 @@ mod tests {
         assert!(!hearing.is_enough(&outlook));
         hearing.add(seat(5), knowing(4, [1, 3, 5], &[4]));
         assert!(hearing.is_enough(&outlook) && hearing.sum().end.index == 4);
+    }
+
+    /// Replica 1 and either of a swap's two could have ended it, and committed calls, without a word to the others.
+    #[test]
+    fn a_doubted_majority_of_either_side_of_a_swap_waits() {
+        let seat = |id| Seat { replica: ReplicaId(id), node: NodeId(id as u32) };
+        let swap = Some(crate::members::Swap { old: seat(3), new: seat(4) });
+        let settled = Members { index: 4, voters: [1, 2, 3, 4].map(seat).into(), swap, ..Members::default() };
+        let end = EntryId { term: 1, index: 4 };
+        let sound = Testimony { term: 1, end, settled, is_sound: true, ..Testimony::default() };
+        let outlook = Outlook { is_doubted: true, ..Outlook::unmapped(seat(1)) };
+        for other in [2, 3, 4] {
+            let mut hearing = Hearing::default();
+            for id in 1..=4 {
+                let is_doubted = id == 1 || id == other;
+                hearing.add(seat(id), if is_doubted { Testimony::default() } else { sound.clone() });
+            }
+            assert!(!hearing.is_enough(&outlook), "it went on beside the doubted replica {other}");
+            hearing.add(seat(other), sound.clone());
+            assert!(hearing.is_enough(&outlook));
+        }
     }
 
     /// Replica 1 was swapped for 4 while 2 was down, and was then taken back as a learner. Replica 3 has been wiped

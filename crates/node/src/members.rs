@@ -80,13 +80,24 @@ impl Members {
     }
 
     pub fn has_majority(&self, counts: impl Fn(Seat) -> bool) -> bool {
+        self.majorities(counts) == [true; 2]
+    }
+
+    /// Whether those that count could commit this membership or the next without anyone else. The end of a swap is in
+    /// force once it is appended, so it needs a majority of only the voters that it keeps.
+    pub fn could_go_on_with(&self, counts: impl Fn(Seat) -> bool) -> bool {
+        self.majorities(counts).contains(&true)
+    }
+
+    /// Whether those that count are a majority of the new voters, and of the old. Only in a swap do the two differ.
+    fn majorities(&self, counts: impl Fn(Seat) -> bool) -> [bool; 2] {
         let without = |absent: Option<Seat>| {
             let voters = self.voters.iter().copied().filter(|seat| Some(*seat) != absent);
             voters.clone().filter(|seat| counts(*seat)).count() * 2 > voters.count()
         };
         match self.swap {
-            Some(Swap { old, new }) => without(Some(old)) && without(Some(new)),
-            None => without(None),
+            Some(Swap { old, new }) => [without(Some(old)), without(Some(new))],
+            None => [without(None); 2],
         }
     }
 

@@ -4,7 +4,8 @@
 //! the last. Once a replica has taken part, the disk's version rises once a second. Peers store the greatest that they
 //! hear, and say it back in every header. A version that this disk never had belongs to a later state of the node.
 //!
-//! `zonedb adopt` is the operator's word against all of that, except a later count of a process that ran on this disk.
+//! `zonedb adopt` is the operator's word against all of that, except a later count of a process that ran on this disk,
+//! or any version since the adopted disk began to run.
 
 use crate::disk::{DiskOp, Recovered, WriteId};
 use crate::wire::{DiskVersion, Versions};
@@ -29,6 +30,7 @@ pub struct Trust {
     /// The hash of the address for which an operator has adopted the disk, until a replica has taken part.
     adopted_at: Option<u32>,
     /// The first version after the last adoption. Those of other disks before it are no evidence, and later ones are.
+    /// It is the default until a process holds the node's id on the adopted disk.
     adopted_as: DiskVersion,
     /// The greatest version that each peer has said it has synced.
     heard: BTreeMap<NodeId, DiskVersion>,
@@ -56,15 +58,13 @@ pub struct Check {
 
 /// The record with which a stopped node's disk is taken for its latest, at its next start at `address`.
 pub fn adopt(disk: &Recovered, address: &str) -> DiskOp {
-    let adopted_at = Some(Incarnation::hash(address));
-    Trust { has_moved: false, adopted_at, ..Trust::restore(disk) }.transcribe()
+    Trust::adopted(disk, address).transcribe()
 }
 
 /// The same for each of a world's disks, if they all start together and may have been copied one by one while it ran. No
 /// disk then testifies against another, and each group goes on from the latest of its logs.
 pub fn adopt_with_all(disk: &Recovered, address: &str) -> DiskOp {
-    let adopted_at = Some(Incarnation::hash(address));
-    Trust { has_moved: false, adopted_at, heard: BTreeMap::new(), ..Trust::restore(disk) }.transcribe()
+    Trust { heard: BTreeMap::new(), ..Trust::adopted(disk, address) }.transcribe()
 }
 
 impl Trust {
@@ -75,10 +75,30 @@ impl Trust {
         Self { has_moved: trust.has_moved || disk.is_copy, adopted_at, ..trust }
     }
 
+    fn adopted(disk: &Recovered, address: &str) -> Self {
+        let (adopted_at, adopted_as) = (Some(Incarnation::hash(address)), DiskVersion::default());
+        Self { has_moved: false, adopted_at, adopted_as, ..Self::restore(disk) }
+    }
+
     /// The process starts at the address with the hash `here`, and its disk last ran at `last`.
     pub fn start_at(&mut self, here: u32, last: Option<u32>) {
         self.has_moved |= self.adopted_at.or(last).is_some_and(|expected| expected != here);
         self.adopted_at.take_if(|_| self.has_moved);
+    }
+
+    /// The process now holds the node's id as `me`. An adopted disk may wait long before it takes part, so it stores
+    /// at once from when its adoption counts. A snapshot of that wait could not otherwise tell that it has gone back.
+    pub(crate) fn hold(&mut self, me: Incarnation, writes: &mut Writes) {
+        self.check = Check::default();
+        if self.has_unused_adoption() || self.is_adopted() && self.adopted_as.moves != me.moves {
+            self.adopted_as = DiskVersion { moves: me.moves, start: me.start, count: 0 };
+            self.store(writes);
+        }
+    }
+
+    /// Whether it is adopted, and no process has held the node's id on it since.
+    pub fn has_unused_adoption(&self) -> bool {
+        self.is_adopted() && self.adopted_as == DiskVersion::default()
     }
 
     /// The version that it last stored.
@@ -124,6 +144,8 @@ impl Trust {
         let doubt = self.judge(heard_of_mine).filter(|doubt| Some(*doubt) > self.check.found);
         if doubt.is_some() {
             (self.check.found, self.check.write) = (doubt, writes.next_id());
+            // The adoption would lift that doubt at the next start.
+            self.adopted_at.take_if(|_| doubt == Some(Doubt::Moved));
             self.store(writes);
         }
         // A new version replaces the peer's evidence, so it is held back until a crash cannot undo the doubt.
@@ -136,7 +158,9 @@ impl Trust {
     fn judge(&self, heard: DiskVersion) -> Option<Doubt> {
         match self.versions.iter().find(|own| (own.moves, own.start) == (heard.moves, heard.start)) {
             Some(own) => (heard.count > own.count).then_some(Doubt::RolledBack),
-            None if self.is_adopted() => None,
+            None if self.has_unused_adoption() => None,
+            // It has yet to take the id back from a replacement that has made more moves.
+            None if self.is_adopted() && heard.moves != self.adopted_as.moves => None,
             None => {
                 let checked = self.versions.first().copied().unwrap_or_default();
                 (heard > checked.max(self.adopted_as)).then_some(Doubt::Moved)

@@ -61,8 +61,11 @@ impl Sim {
                 Harm::RollBackToLastCopy,
             ]);
             self.nodes[index].disk.harm(harm, &mut self.dice);
-            // A disk that has gone back in place, and has left no evidence, is outside the fault model.
-            let is_in_place = self.dice.chance(0.6) && self.all_peers_know_better(index, &nodes);
+            // A disk that has gone back in place, and has left no evidence, is outside the fault model. So is a snapshot
+            // from between an adoption and its start, which is the same in every byte as a folder that was just adopted.
+            let is_adopted = Trust::restore(&self.nodes[index].disk.read()).has_unused_adoption();
+            let is_in_place =
+                self.dice.chance(0.6) && !is_adopted && self.all_peers_know_better(index, &nodes);
             let node = &mut self.nodes[index];
             if !is_in_place {
                 node.disk.mark_as_copy(&mut self.dice);

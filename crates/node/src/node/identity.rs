@@ -207,7 +207,7 @@ impl Node {
         node.incarnations.learn(node.config.id, incarnation, node.writes.next_id());
         node.peers.badge.incarnation = incarnation;
         node.map_reshaped = true;
-        node.trust.check = Default::default();
+        node.trust.hold(incarnation, &mut node.writes);
         for peer in witnesses(node) {
             if let Peer::Node(other) = peer
                 && other != node.me()

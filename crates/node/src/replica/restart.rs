@@ -22,7 +22,8 @@
 //! A replica is *doubted* if it starts empty, or on a disk that may not be its node's latest (`trust.rs`). It stays so,
 //! through restarts, until its log reaches its floor. A replica that is not doubted, and has ended its own
 //! inquiry, is *sound*. A doubted replica waits for as long as the voters that are not sound make a majority, since they
-//! could have committed something by themselves. No operator can end that wait, and only a founder is spared it.
+//! could have committed something by themselves. In a swap that goes for the old voters and for the new, each alone, since
+//! either could have ended it. No operator can end that wait, and only a founder is spared it.
 //!
 //! Whether it has heard enough is decided in `hearing.rs`.
 
@@ -380,8 +381,17 @@ impl Replica {
         {
             return Some(StallCause::DataLost);
         }
-        let (voters, mut doubted, mut absent) = (self.mapped_voters(node), Vec::new(), Vec::new());
-        for seat in &voters {
+        let heard = self.standing.inquiry.iter().flat_map(|it| it.hearing.memberships());
+        let swaps = heard.chain([self.log().members()]).filter_map(|it| Some((it, it.swap?)));
+        let sides = swaps.flat_map(|(it, swap)| [swap.old, swap.new].map(|gone| it.without(gone).voters));
+        let may_be_last = |it: &Vec<Seat>| !it.iter().any(|seat| node.is_retired(self.group, seat.replica));
+        let mut electorates = std::iter::once(self.mapped_voters(node)).chain(sides.filter(may_be_last));
+        electorates.find_map(|voters| self.doubted_majority(node, &voters))
+    }
+
+    fn doubted_majority(&self, node: &Commons, voters: &[Seat]) -> Option<StallCause> {
+        let (mut doubted, mut absent) = (Vec::new(), Vec::new());
+        for seat in voters {
             let asked = self.standing.askers.get(seat).filter(|(_, at)| node.now - *at < 3 * INQUIRE_AGAIN);
             let own = self.standing.doubt.filter(|_| seat.replica == self.id);
             match asked.and_then(|(doubt, _)| *doubt).or(own) {

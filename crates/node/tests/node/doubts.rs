@@ -319,6 +319,32 @@ fn a_disk_that_has_gone_back_in_place_waits_beside_an_empty_one_and_cannot_be_ad
 }
 
 #[test]
+fn a_disk_that_has_gone_back_to_when_it_ran_adopted_and_had_yet_to_take_part_waits_beside_an_empty_one() {
+    for restarts in [false, true] {
+        let mut rig = one_zone();
+        let [empty, restored, _] = rig.cast();
+        rig.hosts[restored].crash();
+        rig.hosts[restored].deaf = true;
+        let folder = rig.hosts[restored].disk.clone();
+        start_adopted(&mut rig, restored, folder);
+        rig.until("it holds its id", ms(10_000), |rig| matches!(core(rig, restored).peer(), Peer::Node(_)));
+        rig.run(ms(100));
+        let copy = rig.hosts[restored].disk.clone();
+        assert!(trust::Trust::restore(&copy).is_adopted());
+        rig.hosts[restored].deaf = false;
+        if restarts {
+            rig.restart(restored);
+        }
+        rig.run(ms(3000));
+        start_in_place(&mut rig, empty, Recovered::default());
+        start_in_place(&mut rig, restored, copy);
+        assert_waits_for_folders(&mut rig, &[empty, restored]);
+        (0..3).for_each(|node| rig.restart(node));
+        assert_waits_for_folders(&mut rig, &[empty, restored]);
+    }
+}
+
+#[test]
 fn a_disk_that_has_gone_back_to_before_a_restart_waits_beside_an_empty_one() {
     let mut rig = one_zone();
     let [empty, restored, _] = rig.cast();

@@ -4,7 +4,7 @@ use crate::rig::{Rig, Shape, ZONE, ms};
 use std::cell::Cell;
 use std::rc::Rc;
 use zonedb_model::NodeId;
-use zonedb_model::operator::{DirectoryOrder, Order, Role};
+use zonedb_model::operator::{DirectoryOrder, Order, Role, StallCause};
 use zonedb_node::Recovered;
 use zonedb_node::members::Members;
 use zonedb_node::record::{self, Payload};
@@ -68,6 +68,44 @@ fn a_machine_may_be_lost_at_any_step_of_a_move_between_its_own_nodes() {
             rig.finish();
         }
     }
+}
+
+/// The two that are left know only of the swap, in which they are a majority of the old voters.
+#[test]
+fn a_swap_waits_for_the_disks_of_two_that_may_have_ended_it() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    let [writer, other, leaver] = rig.cast();
+    rig.add_node();
+    drain(&mut rig, leaver);
+    // The map must not learn of the end, since it would retire the leaver.
+    let ended = Rc::new(Cell::new(false));
+    let seen = ended.clone();
+    rig.lose(move |_, to, note| {
+        seen.set(seen.get() || carries(note, ends_the_swap));
+        seen.get() && (to == other || to == leaver)
+    });
+    rig.until("the end is proposed", ms(20_000), |_| ended.get());
+    let before = rig.players.acknowledged.len();
+    rig.until("calls commit", ms(5000), |rig| rig.players.acknowledged.len() > before + 10);
+    [writer, NEW].into_iter().for_each(|node| rig.hosts[node].crash());
+    let folder = rig.hosts[writer].disk.clone();
+    rig.run(ms(100));
+    rig.lose_nothing();
+    for node in [writer, NEW] {
+        rig.hosts[node].disk.groups.remove(&ZONE.into());
+        rig.restart(node);
+    }
+    for _ in 0..100 {
+        rig.run(ms(100));
+        assert_eq!(rig.nodes_that_are(Role::Writer), [0; 0], "the zone has gone on without committed calls");
+    }
+    let cause = rig.replica(writer, ZONE).unwrap().stall.map(|it| it.cause);
+    assert!(matches!(cause, Some(StallCause::Doubted { doubted, .. }) if doubted.len() == 2));
+    rig.hosts[writer].crash();
+    let zone = folder.groups[&ZONE.into()].clone();
+    rig.hosts[writer].disk.groups.insert(ZONE.into(), zone);
+    rig.restart(writer);
+    rig.finish();
 }
 
 #[test]
