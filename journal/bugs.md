@@ -582,3 +582,4 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-2572](bugs/replication-2572-slow-disks-elect-no-writer.md) | If all disks of the directory or of an idle shard turn slow, it can be left without a writer | open |
 | [edges-2620](bugs/edges-2620-client-does-not-catch-up-in-one-seed.md) | In one simulated run, a client had not caught up 28 s after the last fault | open |
 | [checks-2621](bugs/checks-2621-old-connection-is-closed-before-its-kick.md) | The test of a kick failed if the higher connection closed the lower first | fixed |
+| [replication-2630](bugs/replication-2630-absent-founder-counts-as-a-lost-disk.md) | A shard waits after one bad disk, if one of its founders has yet to start | open |

@@ -86,6 +86,9 @@ empty, copied, rolled back, moved or not at all, sometimes with a power cut, and
 - **`stop-waiting` missed an adopted folder at a new address** while the directory waited, since it went by the map. It now also goes to the seeds.
 - One test had begun to mark its rolled-back disk as a copy, so none showed that an unnoticed rollback waits for an absent voter. It now runs both ways.
 
+In seed 7100018 the simulator's operator put a former disk back just after a drain had made its replacement a voter of another shard, whose replica on the second bad disk had yet to start.
+That made two doubted replicas of three, and the shard rightly waited. The runbook allowed it only while the others are up, and now adds that they must have caught up. The simulator's operator waits for that too.
+
 A former folder is not its node's latest for the shards in which its replacement has taken part, and no peer stores which those are. The runbook and the fault model now say so.
 
 `every_founder_can_be_replaced_under_a_running_gateway` got refusals for overload twice, at loads of 125 and 145 on 32 cores. The new rules decline nothing in that way, and the nodes' disks had room.

@@ -10,6 +10,10 @@ pub struct LogView<'a> {
     pub replica: ReplicaId,
     pub term: u64,
     pub is_leader: bool,
+    /// It may lack what its node has acknowledged.
+    pub is_doubted: bool,
+    /// It has ended its first inquiry.
+    pub has_started: bool,
     /// The last index that this replica knows to have committed.
     pub committed: u64,
     pub(crate) log: &'a Log,

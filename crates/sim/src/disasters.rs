@@ -12,6 +12,7 @@ use crate::sim::{Sim, trace};
 use std::time::Duration;
 use zonedb_model::Moment;
 use zonedb_model::operator::Order;
+use zonedb_node::GroupId;
 use zonedb_node::trust::Trust;
 
 pub struct Disaster {
@@ -90,13 +91,36 @@ impl Sim {
         })
     }
 
+    /// The runbook's condition for putting a former disk back. That discards what its replacement holds, which loses a second
+    /// disk of any group in which the other machine's replica has yet to catch up.
+    fn can_spare_replacements(&self, disaster: &Disaster) -> bool {
+        let Some(map) = self.newest_map() else { return false };
+        let is_kept = |node: usize| disaster.kept.iter().any(|(kept, _)| *kept == node);
+        let is_sound = |node: usize, group: GroupId| {
+            let mut logs = self.nodes[node].core.iter().flat_map(|core| core.logs());
+            logs.any(|log| log.group == group && log.has_started && !log.is_doubted)
+        };
+        let can_spare = |group: GroupId| {
+            let placed = map.groups().filter(|(it, _)| GroupId::from(*it) == group);
+            placed
+                .flat_map(|(_, placement)| placement.nodes().map(node_index))
+                .all(|node| !disaster.nodes.contains(&node) || is_kept(node) || is_sound(node, group))
+        };
+        disaster.kept.iter().all(|(node, _)| {
+            let core = self.nodes[*node].core.as_deref();
+            core.is_some_and(|core| core.logs().all(|log| log.is_doubted || can_spare(log.group)))
+        })
+    }
+
     /// At every round. `is_whole` says whether every node has caught up.
     pub fn look_after_disaster(&mut self, is_whole: bool) {
+        let may_put_back =
+            self.disaster.as_ref().is_some_and(|it| self.now >= it.until && self.can_spare_replacements(it));
         let Some(disaster) = &mut self.disaster else { return };
         if is_whole && disaster.kept.is_empty() {
             trace!(self, "the disaster has been made good");
             self.disaster = None;
-        } else if self.now < disaster.until {
+        } else if !may_put_back {
             let without = disaster.nodes.iter().copied().map(node_id).collect();
             let node = self.dice.roll(0..self.nodes.len());
             self.order_once(node, Order::Override { without });

@@ -605,3 +605,9 @@ fn pictures_that_are_larger_than_a_links_queue_arrive() {
 fn clients_catch_up_through_an_edge_with_tiny_windows() {
     all_pass_with(Some(Focus::Sessions), &[4_334_947]);
 }
+
+/// In this seed one machine's replacement disk joins a shard in which the other machine's replica is still doubted.
+#[test]
+fn the_operator_keeps_a_replacement_until_its_shards_can_spare_it() {
+    all_pass_with(None, &[7_100_018]);
+}

@@ -310,7 +310,16 @@ impl Replica {
     pub fn log_view(&self) -> LogView<'_> {
         let (term, committed, is_leader) =
             (self.raft.term, self.raft.raft_log.committed, self.leading.is_some());
-        LogView { group: self.group, replica: self.id, term, is_leader, committed, log: self.log() }
+        LogView {
+            is_doubted: self.standing.doubt.is_some(),
+            has_started: self.has_started(),
+            group: self.group,
+            replica: self.id,
+            term,
+            is_leader,
+            committed,
+            log: self.log(),
+        }
     }
 
     pub fn feed_count(&self) -> usize {

@@ -86,6 +86,22 @@ fn two_empty_replacements_wait_until_a_former_folder_is_back() {
     }
 }
 
+/// Bug replication-2630. The third founder answers the other two, and hears no answer until a disk has been lost.
+#[test]
+#[should_panic(expected = "all are ready")]
+fn a_shard_outlives_one_disk_although_a_founder_has_yet_to_start() {
+    let mut rig = Rig::unfounded(Shape { columns: 1, ..Shape::default() }, Default::default());
+    rig.lose(|_, to, note| to == 2 && matches!(note, Note::Testimony { .. }));
+    rig.found(zonedb_script::driftmere().into());
+    rig.players.active = true;
+    rig.until("calls commit", ms(10_000), |rig| rig.players.acknowledged.len() > 10);
+    rig.hosts[0].crash();
+    rig.run(ms(100));
+    start_in_place(&mut rig, 0, Recovered::default());
+    rig.lose_nothing();
+    rig.finish();
+}
+
 #[test]
 fn an_empty_replacement_and_a_lost_disk_wait_for_the_former_folder() {
     let (mut rig, [(replaced, folder), (wiped, _)]) = with_two_away_and_the_third_behind();

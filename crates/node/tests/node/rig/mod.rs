@@ -103,6 +103,17 @@ impl Rig {
     }
 
     pub fn within(shape: Shape, game: Arc<Game>, limits: Limits) -> Self {
+        let mut rig = Self::unfounded(shape, limits);
+        rig.found(game);
+        rig.until("the cluster forms", ms(2000), Self::is_ready);
+        rig.players.active = true;
+        rig.run(ms(1500));
+        rig.players.longest_wait = Duration::ZERO;
+        rig
+    }
+
+    /// Nodes that wait for their first map.
+    pub fn unfounded(shape: Shape, limits: Limits) -> Self {
         let grid = Grid { columns: shape.columns, rows: 1, zone_mm: 64_000 };
         let mut rig = Self {
             now: Moment(0),
@@ -130,18 +141,19 @@ impl Rig {
         for node in 0..shape.nodes as usize {
             rig.add_node_beside(if node < shape.together { 0 } else { node });
         }
+        rig
+    }
+
+    pub fn found(&mut self, game: Arc<Game>) {
+        let (shape, grid) = (self.shape, self.grid);
         let member =
             |config: &Config| (config.id, Member::new(&config.address, &config.machine, config.holds));
         let world =
             World { history: HistoryId(7), grid, replicas: shape.replicas, retention: shape.retention };
-        let map = zonedb_directory::found(world, rig.hosts.iter().map(|host| member(&host.config)).collect());
+        let map =
+            zonedb_directory::found(world, self.hosts.iter().map(|host| member(&host.config)).collect());
         let map = Map { game_version: 1, game, ..map.unwrap() };
-        assert_eq!(rig.order(0, Order::Found(Box::new(map))), Response::Done { map_version: 1 });
-        rig.until("the cluster forms", ms(2000), Self::is_ready);
-        rig.players.active = true;
-        rig.run(ms(1500));
-        rig.players.longest_wait = Duration::ZERO;
-        rig
+        assert_eq!(self.order(0, Order::Found(Box::new(map))), Response::Done { map_version: 1 });
     }
 
     /// On a machine of its own.
