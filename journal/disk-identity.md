@@ -94,4 +94,4 @@ A former folder is not its node's latest for the shards in which its replacement
 `every_founder_can_be_replaced_under_a_running_gateway` got refusals for overload twice, at loads of 125 and 145 on 32 cores. The new rules decline nothing in that way, and the nodes' disks had room.
 A node's slices for requests are measured by the clock, so a starved node refuses a burst of calls. With one node stopped for 8 ms at a time and no change of members, 23e19fe7 refused 815 of 1,350 calls and this release 738.
 
-Of the model's wide bounds, the first three and the one with two losses and forgotten commits during a move were run to their end again, on four threads, and hold. The last one was stopped after four minutes with nothing found. The others have not been run since the rule changed, apart from those in the table above.
+Of the model's wide bounds, the first four and the one with two losses and forgotten commits during a move were run to their end again, on four threads, and hold. The last in the list was stopped after about four minutes with nothing found. The others have not been run since the rule changed, apart from those in the table above.
