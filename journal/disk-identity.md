@@ -84,6 +84,7 @@ empty, copied, rolled back, moved or not at all, sometimes with a power cut, and
   It now ends when the first replica takes part, and covers only the versions before that.
 - **`stop-waiting` guessed its outcome** from the absence of a stall, which is reported only after 3 s. It now waits for the writers.
 - **`stop-waiting` missed an adopted folder at a new address** while the directory waited, since it went by the map. It now also goes to the seeds.
+- **`status` hid the doubt** if two followers came back doubted so soon that the writer never missed them. It took any writer for proof that the group ran, and now wants one with a majority.
 - One test had begun to mark its rolled-back disk as a copy, so none showed that an unnoticed rollback waits for an absent voter. It now runs both ways.
 
 In seed 7100018 the simulator's operator put a former disk back just after a drain had made its replacement a voter of another shard, whose replica on the second bad disk had yet to start.

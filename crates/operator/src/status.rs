@@ -44,10 +44,15 @@ impl Status {
         self.replicas.get(&group.into()).map_or(&[], Vec::as_slice)
     }
 
-    /// A writer that is cut off may not know that it is deposed, so the latest term counts.
+    /// A writer that is cut off may not know that it is deposed, so the latest term counts. Nor does it notice if most of
+    /// its followers come back doubted at once, though it can then commit nothing.
     fn writing(&self, group: Group) -> Option<&(NodeId, ReplicaReport)> {
-        let writers = self.replicas(group).iter().filter(|(_, replica)| replica.role == Role::Writer);
-        writers.max_by_key(|(_, replica)| replica.term)
+        let replicas = self.replicas(group).iter();
+        let has_majority = || (self.followers(group).len() + 1) * 2 > self.map.world.replicas.into();
+        if replicas.clone().flat_map(|(_, replica)| &replica.stall).any(is_doubted) && !has_majority() {
+            return None;
+        }
+        replicas.filter(|(_, replica)| replica.role == Role::Writer).max_by_key(|(_, replica)| replica.term)
     }
 
     pub fn writer(&self, group: impl Into<Group>) -> Option<NodeId> {
@@ -96,12 +101,15 @@ impl Status {
 
     /// Why a group is not committing its work, if it is not.
     pub fn stall(&self, group: impl Into<Group>) -> Option<&Stall> {
+        let group = group.into();
         let replicas = self.replicas(group).iter().map(|(_, replica)| replica);
         let latest = replicas.clone().map(|replica| replica.term).max()?;
+        let (doubts, others): (Vec<_>, Vec<_>) = replicas
+            .filter_map(|replica| Some((replica.term, replica.stall.as_ref()?)))
+            .partition(|(_, stall)| is_doubted(stall));
         // A doubted replica that is cut off cannot know that the others have a writer.
-        let has_writer = replicas.clone().any(|replica| replica.role == Role::Writer);
-        let mut stalls = replicas.filter(|replica| replica.term == latest).flat_map(|replica| &replica.stall);
-        stalls.find(|stall| !(has_writer && matches!(stall.cause, StallCause::Doubted { .. })))
+        let doubt = doubts.into_iter().max_by_key(|(term, _)| *term).filter(|_| self.writer(group).is_none());
+        doubt.or(others.into_iter().find(|(term, _)| *term == latest)).map(|(_, stall)| stall)
     }
 
     /// Says how a group's replicas break the rules of placement, as the rest of a sentence whose subject is the group.
@@ -196,7 +204,6 @@ impl Status {
         let stall = |(group, _)| Some(format!("{group} {}", self.stall(group)?));
         let unconfirmed = self.clock_doubt_among(|replica| replica.role == Role::Writer);
         // The logical clock cannot start while the directory waits for a folder.
-        let is_doubted = |it: &Stall| matches!(it.cause, StallCause::Doubted { .. });
         let wait = || self.wait_for_clock().filter(|_| !self.stall(Group::Directory).is_some_and(is_doubted));
         let stalled = unconfirmed.or_else(wait).or_else(|| self.map.groups().find_map(stall));
         stalled.or_else(|| self.reports.values().find_map(node_trouble)).or_else(|| self.group_trouble())
@@ -217,6 +224,10 @@ impl Status {
             }
         })
     }
+}
+
+fn is_doubted(stall: &Stall) -> bool {
+    matches!(stall.cause, StallCause::Doubted { .. })
 }
 
 impl Operator {
@@ -367,5 +378,21 @@ mod tests {
 
         status.reports.insert(id, empty);
         assert_eq!(status.trouble(), None);
+    }
+
+    #[test]
+    fn a_doubt_is_reported_unless_a_writer_has_a_majority() {
+        let mut status = one_node(|_| {});
+        Arc::make_mut(&mut status.map).world.replicas = 3;
+        let writer = status.replicas(Group::Directory)[0].1.clone();
+        let cause = StallCause::Doubted { doubted: Vec::new(), absent: Vec::new() };
+        let stall = Some(Stall { span: Duration::ZERO, cause });
+        let doubted = ReplicaReport { role: Role::Starting, term: 0, stall, ..writer.clone() };
+        let follower = ReplicaReport { role: Role::Follower, ..writer };
+        for (node, replica, is_reported) in [(2, doubted, true), (3, follower, false)] {
+            status.replicas.get_mut(&Group::Directory).unwrap().push((NodeId(node), replica));
+            assert_eq!(status.stall(Group::Directory).is_some(), is_reported);
+            assert_eq!(status.writer(Group::Directory).is_none(), is_reported);
+        }
     }
 }
