@@ -578,7 +578,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [logic-2580](bugs/logic-2580-idle-zone-takes-a-new-tick-for-old.md) | After an upgrade, an idle zone took a newly published tick for an old one | fixed |
 | [queries-2590](bugs/queries-2590-long-list-is-decoded-at-every-step.md) | An honest resume stalled a gateway, if a long list aimed its query | fixed |
 | [hooks-2570](bugs/hooks-2570-slow-directory-stops-disconnect-hooks.md) | While the directory's syncs take seconds, a dead gateway stops `onDisconnect` | open |
-| [hooks-2571](bugs/hooks-2571-overruled-node-waits-after-a-suspension.md) | After a suspension, a node whose wrong clock was overruled can stop its zones until that clock is corrected | fixed within the fault model |
+| [hooks-2571](bugs/hooks-2571-overruled-node-waits-after-a-suspension.md) | After a suspension, a node whose wrong clock was overruled can stop its zones until that clock is corrected | part of the fault model |
 | [replication-2572](bugs/replication-2572-slow-disks-elect-no-writer.md) | If all disks of the directory or of an idle shard turn slow, it can be left without a writer | open |
 | [edges-2620](bugs/edges-2620-client-does-not-catch-up-in-one-seed.md) | In one simulated run, a client had not caught up 28 s after the last fault | open |
 | [checks-2621](bugs/checks-2621-old-connection-is-closed-before-its-kick.md) | The test of a kick failed if the higher connection closed the lower first | fixed |

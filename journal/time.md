@@ -45,8 +45,7 @@ Writers flee only after half a second of doubt. Every discard leaves healthy nod
 ## Not covered
 
 - A restart forgets a step of under a day ahead, since the node cannot tell it from having been off. So restarting most nodes accepts their time. Storing the step would close that, but then a corrected clock would need `accept-time` after every restart, and it would do nothing for a clock that steps while its node is down.
-- A paused machine whose only peer has stepped goes on by its old time, unless a gateway tells it. It has the same input as a right clock beside a wrong one while the third machine is down, and hooks-2571 asks that to go on.
-- One node that restarts with a wrong clock while another of three is down stops the third too, which cannot tell that from its own pause.
+- One node that restarts with a wrong clock, or whose clock steps ahead, while another of three is down stops the third too, which cannot tell that from its own pause.
 - An edge dates a JSON call that has no `born` by its own clock.
 - The simulator pauses and suspends only nodes' machines. Gateways' leases rest on monotonic clocks that do not stand still.
 
@@ -57,6 +56,7 @@ These held: pauses of a node with and without its gateway, a suspension of all, 
 
 - **A false step.** The driver read the two clocks one after the other. A stall of 6 s between them discarded all readings, and a node whose jurors were down then stopped until they came back. `Clock::read_both` now reads again after such a stall. The first attempt to show this found nothing, because it stalled before the first reading.
 - **The fault model claimed too much.** It said that a call made after a pause comes from a gateway that reveals the pause. With a node and the gateway paused for 25 s, a second node suspended and the third down, all four zones wrote by a time 25 s behind, and the status blamed the right clock.
-  That is what is left of hooks-2020, and the guarantee now says so. Discarding readings when a stepped juror moves ahead would end it, but would stop the world whenever one machine is down and another steps, which reopens hooks-2571. A header that told a suspension from a step might end both, and has not been tried.
+  That was what remained of hooks-2020. The paused node has the same input as a right one whose peer steps ahead while the third is down, so now both wait: a stepped juror that moves ahead discards the readings that agree.
+  A step back discards nothing, since a pause never leaves a node ahead. The price is that hooks-2571's first case is a wait again, from the step on. A header that told a suspension from a step has not been tried.
 - **The simulator's lasting skew** had been lowered from 3 s to 2.4 s. Something had to change, since clocks 6 s apart now disagree: with machines forced to 2.9 s ahead and behind in turn, 8 of 20 seeds never came to rest.
   But the clamp also removed every run that ends with clocks in dispute. The skew is 3 s again, and the operator corrects a clock only if its node may not write and it is over 5 s from another. All 20 seeds then pass.

@@ -1,9 +1,10 @@
 # hooks-2571: After a suspension, a node whose wrong clock was overruled can stop its zones until that clock is corrected
 
-**Status:** fixed within the fault model
+**Status:** part of the fault model
 
 [A node now goes only by its own clock](../time.md). A node that is not confirmed hands its zones to a follower that is.
-In `crates/node/tests/node/clocks.rs`, see `zones_go_on_after_the_suspension_of_a_node_while_another_is_down`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
+But if one machine of three is down and another's clock steps ahead, as in the first two cases below, all zones wait until it returns or the clock is corrected. The right node cannot tell that from its own pause, which is hooks-2020, so the fault model states this wait.
+In `crates/node/tests/node/clocks.rs`, see `zones_go_on_after_the_suspension_of_a_node_while_another_is_down` and `they_wait_if_its_clock_is_ahead_until_that_is_corrected_or_the_third_machine_returns`. The rest of this file is about the earlier design, whose code and tests are in commit `23e19fe7`.
 
 ## How it showed
 

@@ -146,6 +146,8 @@ impl Status {
         }
         let silent =
             self.map.groups().flat_map(|(_, it)| it.nodes()).filter(|it| !self.reports.contains_key(it));
+        // The directory's writer knows whom it waits for, which leaves out those that `zonedb stop-waiting` has named.
+        let silent = silent.filter(|_| self.writer(Group::Directory).is_none());
         let uncalled = self.reports.values().flat_map(|report| report.roll_call.iter().copied());
         let awaited = BTreeSet::from_iter(silent.chain(uncalled));
         let nodes = Vec::from_iter(awaited.iter().map(NodeId::to_string)).join(" ");
@@ -350,6 +352,23 @@ mod tests {
         let mut report = NodeReport { id, game_version: 2, replicas, ..NodeReport::default() };
         change(&mut report);
         Status::new(map, [(id, report)].into(), None)
+    }
+
+    #[test]
+    fn a_silent_node_that_the_roll_call_has_given_up_is_not_waited_for() {
+        for (role, roll_call, is_advised) in [
+            (Role::Writer, vec![NodeId(2)], true),
+            (Role::Writer, vec![], false),
+            (Role::Follower, vec![], true),
+        ] {
+            let status = one_node(|it| {
+                (it.lacks_clock, it.roll_call, it.replicas[0].role) = (true, roll_call.into(), role);
+            });
+            let mut map = Map::clone(&status.map);
+            map.placements[0].replicas = vec![(ReplicaId(1), NodeId(2))];
+            let why = Status::new(Arc::new(map), status.reports, None).wait_for_clock().unwrap();
+            assert_eq!(why.contains("stop-waiting 2"), is_advised, "{why}");
+        }
     }
 
     #[test]

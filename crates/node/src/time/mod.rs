@@ -193,7 +193,10 @@ impl Time {
         self.readings.insert(from, reading);
 
         let agrees = reading.agrees_with(self.own);
-        if unmoved.is_none() && !agrees && !has_stepped && sits(&self.jurors, from) {
+        // A pause leaves this node behind. So a juror's step explains a clock that is behind, but one that is ahead may be
+        // right, on a machine that was suspended during the pause.
+        let may_be_right = !has_stepped || offset > self.own;
+        if unmoved.is_none() && !agrees && may_be_right && sits(&self.jurors, from) {
             rare!("node: a juror's clock began to disagree");
             self.discard_agreeing();
         } else if unmoved.is_none_or(|it| it.is_discarded || it.agrees_with(self.own) != agrees) {

@@ -25,7 +25,7 @@ struct Machine {
     /// How far each of its clocks is ahead.
     wall_error: i64,
     steady_error: i64,
-    /// It has been paused, and has yet to be answered by a right clock that has not stepped.
+    /// It has been paused, and has yet to be answered by a right clock.
     is_blind: bool,
 }
 
@@ -78,7 +78,7 @@ impl Machines {
         let Some(echo) = self.poll(asker).map(|time| time.sent()) else { return };
         let Some(signal) = self.poll(other).map(|time| time.signal()) else { return };
         self.poll(asker).unwrap().hear(NodeId(other as u32), signal, echo);
-        self.all[asker].is_blind &= self.all[other].wall_error != 0 || signal.has_stepped;
+        self.all[asker].is_blind &= self.all[other].wall_error != 0;
     }
 
     fn pairs(&self) -> Vec<(usize, usize)> {
@@ -190,11 +190,35 @@ fn none_is_when_most_step_alike_until_an_operator_accepts_that() {
 #[test]
 fn a_wrong_clock_is_not_accepted_and_so_does_not_unsettle_a_right_one() {
     let mut machines = Machines::new(3);
-    (machines.all[1].wall_error, machines.all[2].time) = (60 * SECOND, None);
+    (machines.all[1].wall_error, machines.all[2].time) = (-60 * SECOND, None);
     machines.talk();
     assert!(!machines.poll(1).unwrap().accept());
     machines.talk();
     assert_eq!(machines.confirmed(), [true, false, false]);
+}
+
+#[test]
+fn neither_clock_is_accepted_when_one_steps_ahead_while_the_third_machine_is_down() {
+    let mut machines = Machines::new(3);
+    (machines.all[1].wall_error, machines.all[2].time) = (60 * SECOND, None);
+    machines.talk();
+    assert!((0..2).all(|index| !machines.poll(index).unwrap().accept()));
+    machines.talk();
+    assert_eq!(machines.confirmed(), [false; 3]);
+}
+
+#[test]
+fn each_step_ahead_costs_the_other_machines_one_round_trip() {
+    let mut machines = Machines::new(3);
+    for error in [25, 3600, 60] {
+        machines.all[1].wall_error = error * SECOND;
+        machines.ask(0, 1);
+        assert!(!machines.is_confirmed(0), "{error}");
+        machines.ask(0, 2);
+        assert!(machines.is_confirmed(0), "{error}");
+        machines.ask(0, 1);
+        assert!(machines.is_confirmed(0), "the same step counts twice");
+    }
 }
 
 #[test]

@@ -529,26 +529,41 @@ fn a_node_that_wakes_with_a_right_clock_does_not_take_the_time_of_one_stale_cloc
     assert_eq!(write_on_time(&mut rig, 3000), [1, 2]);
 }
 
-/// Bug hooks-2020, at the limit of the fault model. One machine of three is down, and the paused one's only peer has stepped.
+/// Bug hooks-2020. One machine of three is down, and the paused one's only peer was suspended, so it has stepped.
 #[test]
-fn a_paused_machine_whose_only_peer_has_stepped_stops_at_the_first_other_witness() {
-    for (replicas, is_gateway) in [(1, true), (1, false), (3, true), (3, false)] {
+fn a_paused_machine_whose_only_peer_has_stepped_does_not_write_by_its_stale_clock() {
+    for (replicas, seconds, third_returns) in [(1, 40, true), (1, 25, false), (3, 25, true), (3, 40, false)] {
         let mut rig = ticking_on(3, replicas);
         rig.hosts[2].crash();
-        pause(&mut rig, &[0, 1], 40);
-        rig.hosts[1].clock_error = ms(40_000);
-        rig.run(ms(8000));
-        let dispute = doubt(&mut rig, 1);
-        assert!(matches!(dispute, Some(ClockDoubt::Disputed { .. })), "the status hides it: {dispute:?}");
-        if is_gateway {
-            let told = Some(true_time(&rig));
-            rig.ask_as(GATEWAY, 0, Message::Ping(told));
-        } else {
+        pause(&mut rig, &[0, 1], seconds);
+        rig.hosts[1].clock_error = ms(1000 * seconds);
+        // It has no sign of its pause until it hears the other.
+        rig.run(ms(300));
+        assert_eq!(write_on_time(&mut rig, 14_000), NOBODY);
+        assert_that_both_wait_for_the_third(&mut rig);
+        if third_returns {
             rig.restart(2);
-            rig.run(ms(1000));
+            let writers = write_on_time(&mut rig, 6000);
+            assert!(writers.contains(&1) && !writers.contains(&0), "{writers:?}");
+            assert!(matches!(doubt(&mut rig, 0), Some(ClockDoubt::Disputed { .. })));
+        } else {
+            // The correction is a step too, so no clock is left that has not stepped.
+            rig.hosts[0].clock_error = ms(1000 * seconds);
+            assert_eq!(write_on_time(&mut rig, 1000), NOBODY);
+            assert!(matches!(doubt(&mut rig, 0), Some(ClockDoubt::Stepped { .. })));
+            rig.accept_time();
+            assert!(!write_on_time(&mut rig, 3000).is_empty(), "nothing is written");
+            assert_eq!([0, 1].map(|host| doubt(&mut rig, host)), [None, None]);
         }
-        assert!(!write_on_time(&mut rig, 6000).contains(&0));
-        assert!(matches!(doubt(&mut rig, 0), Some(ClockDoubt::Disputed { .. })));
+    }
+}
+
+#[track_caller]
+fn assert_that_both_wait_for_the_third(rig: &mut Rig) {
+    for host in [0, 1] {
+        let doubt = doubt(rig, host);
+        let names_it = matches!(&doubt, Some(ClockDoubt::Disputed { unheard, .. }) if unheard.len() == 1);
+        assert!(names_it, "the status of node {host} hides the wait: {doubt:?}");
     }
 }
 
@@ -618,23 +633,49 @@ fn one_with_no_witness_waits_until_an_operator_gives_the_others_up_and_accepts_i
     }
 }
 
-/// Bug hooks-2571. One machine of three is down. Another, whose clock may be wrong, is suspended.
+/// Bug hooks-2571. One machine of three is down. Another, whose clock is right or behind, is suspended.
 #[test]
 fn zones_go_on_after_the_suspension_of_a_node_while_another_is_down() {
-    for error in [60, 0] {
+    for lag in [60, 0] {
         let mut rig = ticking_on(3, 3);
         rig.hosts[2].crash();
         rig.run(ms(3000));
-        rig.hosts[1].clock_error = ms(1000 * error);
+        rig.hosts[1].clock_lag = ms(1000 * lag);
         write_on_time(&mut rig, 6000);
         suspend(&mut rig, &[1], 12);
         write_on_time(&mut rig, 5000);
-        let replicas = [0, 1].map(|host| rig.replicas(host)).concat();
-        let writers = replicas.iter().filter(|it| it.role == Role::Writer && it.group != Group::Directory);
-        let stalls: Vec<_> = writers.map(|it| it.stall.clone()).collect();
-        assert!(stalls.len() >= 8 && stalls.iter().all(Option::is_none), "zones still wait: {stalls:?}");
-        assert_that_all_zones_tick(&mut rig);
+        assert_that_no_zone_waits(&mut rig);
     }
+}
+
+/// Bug hooks-2571, with a clock that is ahead. The right node has the same input as the paused one of hooks-2020.
+#[test]
+fn they_wait_if_its_clock_is_ahead_until_that_is_corrected_or_the_third_machine_returns() {
+    for third_returns in [false, true] {
+        let mut rig = ticking_on(3, 3);
+        rig.hosts[2].crash();
+        rig.run(ms(3000));
+        rig.hosts[1].clock_error = ms(60_000);
+        write_on_time(&mut rig, 6000);
+        suspend(&mut rig, &[1], 12);
+        assert_eq!(write_on_time(&mut rig, 5000), NOBODY);
+        assert_that_both_wait_for_the_third(&mut rig);
+        match third_returns {
+            true => rig.restart(2),
+            false => rig.hosts[1].clock_error -= ms(60_000),
+        }
+        write_on_time(&mut rig, 5000);
+        assert_that_no_zone_waits(&mut rig);
+    }
+}
+
+#[track_caller]
+fn assert_that_no_zone_waits(rig: &mut Rig) {
+    let replicas = Vec::from_iter(rig.running().into_iter().flat_map(|host| rig.replicas(host)));
+    let writers = replicas.iter().filter(|it| it.role == Role::Writer && it.group != Group::Directory);
+    let stalls: Vec<_> = writers.map(|it| it.stall.clone()).collect();
+    assert!(stalls.len() >= 8 && stalls.iter().all(Option::is_none), "zones still wait: {stalls:?}");
+    assert_that_all_zones_tick(rig);
 }
 
 /// Bug hooks-2120. With one replica, the clocks of these machines step an hour ahead, one every `gap` milliseconds.

@@ -42,6 +42,22 @@ async fn one_wrong_clock_stops_nothing_cannot_be_accepted_and_fails_the_check_un
     until_the_check_passes(&cluster).await;
 }
 
+/// Bug hooks-2020. The node with the right clock cannot tell this from a pause of its own machine.
+#[tokio::test]
+async fn a_step_ahead_while_another_machine_is_down_stops_the_world_until_it_is_corrected() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    let crowd = Crowd::start(&cluster).await;
+    cluster.nodes[2].kill();
+    cluster.nodes[1].switch_now("clock_ahead 60000").await;
+    let text = wait_for_complaint(&cluster, "is 60 s ahead").await;
+    assert!(text.contains("bring back the machines that it has not heard"), "{text}");
+    assert_eq!(cluster.nodes[0].metric("clock_confirmed").await, Some(0.0));
+    assert_nothing_is_ahead(&cluster).await;
+
+    cluster.nodes[1].switch_now("clock_ahead 0").await;
+    crowd.carry_on().await;
+}
+
 #[tokio::test]
 async fn a_step_of_all_clocks_stops_the_world_until_it_is_undone_or_accepted() {
     let mut cluster = Cluster::start(Shape::default()).await;
