@@ -63,3 +63,6 @@ The simulator's `--subjects` now makes every second player collide with another,
   The simulator's check of L4 has the same exception for both: a client that has not been welcomed may be sent away while no gateway can reach the shard that it needs.
 - **The record of the signing secret could stay behind.** A gateway that started with the previous step's secrets put it back, and the others read it only when their first secret changed.
   After the rotation no gateway would start without `--abandon-guests`. They now read it at every change of the list.
+
+The simulator's check of L4 is looser than the guarantee here. With `--subjects` it excuses any client that has not been welcomed while its key's home or row is out of reach.
+So it does not check that a returning subject gets in through one of the two zones after its home.

@@ -363,7 +363,9 @@ fn a_doubled_row_stops_a_zone_in_which_its_other_copy_has_yet_to_follow_its_owne
     begin(&mut world, A, giver, "drop", &[middle(B)]).unwrap();
     assert_stops(&mut world, (A, B), "");
     restore_stopped(&mut world);
-    assert_eq!(world.rows().iter().filter(|(_, id, _)| id.table() != player(giver).table()).count(), 1);
+    let items = world.rows().into_iter().filter(|(_, id, _)| id.table() != player(giver).table());
+    let places = items.map(|(shard, _, cells)| (shard, matches!(cells.place(), zonedb_model::Place::At(_))));
+    assert_eq!(Vec::from_iter(places), [(C, false)], "the copy that was passed on is kept, with its owner");
 }
 
 /// Bug replication-2401. The sender repeats its envelope, and the receiver its acknowledgement.
@@ -410,6 +412,7 @@ fn a_row_whose_key_was_minted_again_stops_the_zone_that_has_the_other() {
     assert_stops(&mut world, (B, C), "a second row with the key");
     restore_stopped(&mut world);
     assert_eq!([walker, bystander].map(|key| world.holder(player(key))), [Some(C); 2]);
+    assert_eq!(world.rows().iter().filter(|(_, id, _)| id.table() != player(walker).table()).count(), 1);
 }
 
 #[test]
