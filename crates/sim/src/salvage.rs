@@ -4,7 +4,7 @@
 //! must have them all, and need no mending.
 
 use crate::network::node_id;
-use crate::sim::Sim;
+use crate::sim::{Phase, Sim};
 use zonedb_model::{Position, ShardId};
 use zonedb_node::salvage::{Salvage, Salvaged};
 use zonedb_shard::Shard;
@@ -13,8 +13,9 @@ impl Sim {
     /// It changes nothing, and draws no random number.
     pub fn check_salvage(&self) -> Result<(), String> {
         let has_committed = |shard: &ShardId| self.auditor.tip(*shard) > Position(0);
-        // Until then, a shard may have no copy at all.
-        if !self.scenario.shards().all(|shard| has_committed(&shard)) {
+        // Until then, a shard may have no copy at all. A restored world has its commits before it has been founded.
+        let is_being_restored = self.scenario.is_restored && self.phase == Phase::Founding;
+        if is_being_restored || !self.scenario.shards().all(|shard| has_committed(&shard)) {
             return Ok(());
         }
         let mut salvage = Salvage::default();
