@@ -38,6 +38,30 @@ from the project's requirements, `docs/` and the game's source alone, in Python.
 
 `guarantees.md` was enough: the exact changes of every frame, for areas, keys and owners, agreed with a first reading of it.
 
+## The release after 23e19fe7
+
+[The verdicts](../audit/verdicts.md) have the runs. This section has what they taught.
+
+- **The frozen list had been edited.** Row B1 had taken the weaker words of the new guarantee. It has its old text again, and new and changed promises have tables of their own.
+  Comparing the documents found two new waits that the changelog lacked: a subject's later sign-ins, and a load while a zone is down. It has them now.
+- **The record check never harms a second disk,** so a script did that under the load of ten players. One replica fell behind, a second was emptied, replaced by an older copy or rolled back in place, and the third was away.
+  Nothing committed, and `stop-waiting` failed, until the third came back in place or as an adopted copy. The script also copied all three folders, restarted two nodes of three, and salvaged two folders. No receipt was ever missing.
+- **That script's first seed failed,** because a snapshot did not come in 30 s. We first suspected the recovery, and then the new frames. But it needs no fault, and `23e19fe7` is slow there too. It is [queries-2631](bugs/queries-2631-snapshot-of-a-restless-owner.md). The script was not changed, and that seed was not run again.
+- **One audit was stopped after ten minutes** in the trial of a row that forgets its sessions, at a load of 220 to 300 on 32 cores. That trial makes about 6,000 connections, many of them in turn. We took the load for the cause, and did not prove it.
+
+These changes to tests had a second reader:
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The simulator's L4 under `--subjects` | Yes, for a first sign-in | No. It also excuses a returning subject, whom the guarantees let in through two other zones. Other seeds are judged as before |
+| A message under a used number, in the backup's tests | Yes, since the receiver now stops | Yes. Every restored moment must deliver it |
+| The tests of backup-2400 and backup-891 | Yes, since they demanded a repair | At first neither checked which rows survive, and both do now. A restore keeps one of two rows with one minted key, where the running world could keep both |
+| The checker's rule for a row that leaves and enters again | It was too loose | Stricter |
+| No simulated rollback in place to an unused adoption | Yes, since the fault model excludes that | Yes, within that model |
+| The simulated operator delays putting a former disk back | Yes, since it demanded progress with two doubted disks of three | Yes. The runbook gained the same condition |
+| No simulated salvage before a restore has founded its world | Yes, since no disk has a map then | Yes |
+| The tests of hooks-2020 and hooks-2571 | They demanded opposite answers to one input | Stricter for hooks-2020. For a clock that is ahead, hooks-2571 now expects a wait, which is a weaker promise that the changelog names |
+
 ## Through edges
 
 A third reader extended the audit to edges, TLS and gateways with several threads, again from the documents alone. The source was read only after the first runs had begun. The changes in the table below were made with it at hand.
