@@ -48,6 +48,8 @@ from the project's requirements, `docs/` and the game's source alone, in Python.
   Nothing committed, and `stop-waiting` failed, until the third came back in place or as an adopted copy. The script also copied all three folders, restarted two nodes of three, and salvaged two folders. No receipt was ever missing.
 - **That script's first seed failed,** because a snapshot did not come in 30 s. We first suspected the recovery, and then the new frames. But it needs no fault, and `23e19fe7` is slow there too. It is [queries-2631](bugs/queries-2631-snapshot-of-a-restless-owner.md). The script was not changed, and that seed was not run again.
 - **One audit was stopped after ten minutes** in the trial of a row that forgets its sessions, at a load of 220 to 300 on 32 cores. That trial makes about 6,000 connections, many of them in turn. We took the load for the cause, and did not prove it.
+- **One audit exited with 2** for two planted faults that it seemed to miss. Both spoil the first `Enter`, which its row's update may now follow, so they were caught as wrong changes and not as wrong results.
+  With those two planted only in a row that has no other op, the same record exits with 0.
 
 These changes to tests had a second reader:
 
