@@ -572,6 +572,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-2421](bugs/backup-2421-node-keeps-lost-shared-tables.md) | Zones read a version of the shared tables that the shared shard has lost | fixed |
 | [queries-2470](bugs/queries-2470-forged-floor-stalls-a-gateway.md) | One hello with a forged floor stalled a gateway for seconds | fixed |
 | [queries-2471](bugs/queries-2471-forced-frame-skips-a-key-named-in-passing.md) | A forced frame skipped the changes of a key that a list named in passing | fixed |
+| [queries-2632](bugs/queries-2632-change-at-the-timestamp-of-a-crossing.md) | A change with the timestamp of a centre's crossing is sent as an entry | open |
 | [calls-2550](bugs/calls-2550-http-call-with-a-slow-first-step.md) | A call over HTTP with a slow first step was closed before its 504 | fixed |
 | [checks-2413](bugs/checks-2413-flipped-seals-use-up-a-rate.md) | The test of doctored tokens used up its own player's subscriptions | fixed |
 | [checks-2560](bugs/checks-2560-l3-forgets-a-query-that-was-given-up.md) | The check of L3 blames a stream whose client gave up the query that touched a stopped zone | fixed |
@@ -584,3 +585,4 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [edges-2620](bugs/edges-2620-client-does-not-catch-up-in-one-seed.md) | In one simulated run, a client had not caught up 28 s after the last fault | open |
 | [checks-2621](bugs/checks-2621-old-connection-is-closed-before-its-kick.md) | The test of a kick failed if the higher connection closed the lower first | fixed |
 | [replication-2630](bugs/replication-2630-absent-founder-counts-as-a-lost-disk.md) | A shard waits after one bad disk, if one of its founders has yet to start | open |
+| [replication-2633](bugs/replication-2633-some-simulated-worlds-stay-stopped.md) | Some simulated worlds stay stopped | open |

@@ -78,3 +78,14 @@ The review read the engine, the three judges and every test that was changed or 
 | The fuzzer excused a needless `Leave` if any column of an aiming row had changed | Reading | It does so only if a column that can aim a query has changed |
 | The checker excused a needless `Leave` and `Enter` of every row of a subscription whose column had dropped any name | Reading | It no longer excuses a key that was named throughout. It still excuses the rows of that subscription's other kinds of select |
 | R7 did not say that a frame which has been begun is finished, whatever is heard meanwhile | Reading | The guarantees say so |
+
+## What it costs before any tuning
+
+`world.toml --gateways 9` ran by turns with 23e19fe7 on a quiet 32-core machine, twice. No run broke a promise, and all missed the bounds. In the first comparison every gateway used its whole core.
+
+| Code | View p99 | The town's p99 | 23e19fe7's view p99 | Its town's p99 |
+|---|---|---|---|---|
+| The engine as first merged | 236, 289, 208 | 322, 320, 291 | 188, 135, 138 | 168, 139, 141 |
+| 356c892f | 260, 164, 192 | 398, 173, 207 | 136, 137, 132 | 128, 134, 122 |
+
+The town, whose views are a nearest K, has lost most. Our guess is the search at each step of a centre, but no profile was taken. The comparisons include the release's other changes.

@@ -87,16 +87,21 @@ def a_frame_sent_twice(event):
     return [event, event] if ops_of(event, *CHANGES) else None
 
 
+def lone_entries(event):
+    """The rows that enter and have no other op. A fault in any other would first show as a wrong change."""
+    return [(ops, op) for ops, op in ops_of(event, "enter") if sum(it["key"] == op["key"] for it in ops) == 1]
+
+
 @plant(IN_STREAMS, "true results")
 def a_row_missing_from_a_view(event):
-    for ops, op in ops_of(event, "enter"):
+    for ops, op in lone_entries(event):
         ops.remove(op)
         return [event]
 
 
 @plant(IN_STREAMS, "true results")
 def a_hidden_column_shown(event):
-    for _, op in ops_of(event, "enter"):
+    for _, op in lone_entries(event):
         if op["table"] == "player" and "gold" not in op["row"]:
             op["row"]["gold"] = 1000
             return [event]

@@ -611,3 +611,24 @@ fn clients_catch_up_through_an_edge_with_tiny_windows() {
 fn the_operator_keeps_a_replacement_until_its_shards_can_spare_it() {
     all_pass_with(None, &[7_100_018]);
 }
+
+/// Bug queries-2632, which is open.
+#[test]
+#[should_panic(expected = "a change never came")]
+fn a_change_that_has_the_timestamp_of_a_centres_crossing_is_sent() {
+    all_pass(&[7_402_639]);
+}
+
+/// Bug replication-2633, which is open.
+#[test]
+#[should_panic(expected = "is not ready (L1)")]
+fn a_world_comes_to_rest_once_two_bad_disks_have_been_put_right() {
+    all_pass(&[7_400_965]);
+}
+
+/// The other form of replication-2633.
+#[test]
+#[should_panic(expected = "the world was never loaded")]
+fn a_world_that_is_founded_under_faults_can_be_loaded() {
+    all_pass(&[7_400_204]);
+}

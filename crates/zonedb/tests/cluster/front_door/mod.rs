@@ -159,6 +159,7 @@ impl Bystander {
             if matches!(event, Event::Disconnected(Disconnect::Closed | Disconnect::Goodbye(_)))
                 || matches!(event, Event::Reset(_) | Event::Violation(_))
             {
+                eprintln!("the bystander was harmed: {event:?}");
                 counter.fetch_add(1, Ordering::Relaxed);
             }
         });
