@@ -1,6 +1,6 @@
 # queries-2632: A change with the timestamp of a centre's crossing is sent as an entry
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -11,9 +11,13 @@ Another subscription with the same centre got the `Enter` of the old value and t
 
 ## Cause
 
-It has not been traced. `Time` orders such ties correctly, by reading. The next things to check are the history of a mirror that is widened for the new area, and that the checker's order is right in the second seed.
-The oracle in `crates/views/tests` should draw such ties with filtered feeds.
+The centre's shard was heard late, and the stream had meanwhile passed the update without a frame, judging it by the old centre. A stream then owes an empty frame before it changes a binding at an earlier time.
+That rule compared only timestamps, with `<`, and so missed a tie. The first guesses, the walk's order and a widened mirror, were wrong.
+
+## Fix
+
+A tie now counts as earlier. If it was not, the cost is one empty frame.
 
 ## Test
 
-`a_change_that_has_the_timestamp_of_a_centres_crossing_is_sent` in `crates/sim/tests/seeds.rs` is expected to fail.
+`a_change_that_has_the_timestamp_of_a_centres_crossing_is_sent` in `crates/sim/tests/seeds.rs` runs both seeds.

@@ -612,11 +612,10 @@ fn the_operator_keeps_a_replacement_until_its_shards_can_spare_it() {
     all_pass_with(None, &[7_100_018]);
 }
 
-/// Bug queries-2632, which is open.
+/// Bug queries-2632.
 #[test]
-#[should_panic(expected = "a change never came")]
 fn a_change_that_has_the_timestamp_of_a_centres_crossing_is_sent() {
-    all_pass(&[7_402_639]);
+    all_pass(&[7_402_639, 7_407_804]);
 }
 
 /// Bug replication-2633, which is open.

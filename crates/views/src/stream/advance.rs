@@ -268,8 +268,9 @@ impl Stream {
         let first_step =
             draft.parts.iter().flat_map(|part| &part.walks).filter_map(|walk| walk.first_step).min();
         // A shard may be heard so late that the stream has passed later transactions of others without a frame. Those
-        // were judged by the old bindings, so the client is told of them in a frame of their own.
-        if first_step.is_some_and(|stamp| stamp < self.unsent_until) {
+        // were judged by the old bindings, so the client is told of them in a frame of their own. One with the step's
+        // own timestamp is later too, if its shard has a higher number.
+        if self.unsent_until > Stamp(0) && first_step.is_some_and(|stamp| stamp <= self.unsent_until) {
             rare!("gateway: a binding changes before transactions that were passed in silence");
             draft.suspend(end);
             let (seal, ended) = (self.seal(request, workbench), std::mem::take(&mut self.ended));
