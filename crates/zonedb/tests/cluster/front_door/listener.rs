@@ -140,6 +140,7 @@ async fn unread_requests_for_a_large_file_hold_little_memory_and_keep_nobody_out
     std::fs::create_dir(&page).unwrap();
     std::fs::write(page.join("world.bin"), &file).unwrap();
     let gateway = start_another(&mut cluster, &["--page", page.to_str().unwrap()]).await;
+    gateway.wait_ready().await;
     let player =
         Bystander::arrive_by(zonedb_client::Client::builder([format!("ws://{}", gateway.address)])).await;
     let peak_mib = || {
