@@ -1,8 +1,8 @@
 //! Reading back what new restore points rest on, so that damage in the store is noticed while an agent can make up for it.
 //! What older points rest on is only listed, one base at a time, so that its loss is reported.
 
+use crate::dependencies::{self, succeeded};
 use crate::format::{Base, Catalog, GAMES, LINEAGE, Lineage, segment_name};
-use crate::needs::{self, succeeded};
 use crate::replay::{Culprit, Failure};
 use crate::store::in_parallel;
 use crate::{Backup, Result, Store};
@@ -49,7 +49,7 @@ impl Backup<'_> {
         }
         let Some((base, objects)) = foundations else { return Ok(inspection.damaged.is_empty()) };
         let mut versions = BTreeMap::new();
-        for folder in needs::folders(&objects) {
+        for folder in dependencies::folders(&objects) {
             versions.extend(self.store.versions(folder)?);
         }
         inspection.intact.retain(|name, version| versions.get(name) == Some(version));
@@ -83,7 +83,7 @@ impl Backup<'_> {
         let reached = inspection.reached.remove(&self.timeline()).unwrap_or(newest.first_segment);
         // A base's last point needs all that its earlier ones do, except for games that were replaced meanwhile.
         let last = self.newest_where(|it| it.first_segment < reached)?;
-        let whole = self.newest_passing(last, |it| self.find_needs(it).map(|()| *it))?;
+        let whole = self.newest_passing(last, |it| self.find_dependencies(it).map(|()| *it))?;
         inspection.reached.extend(whole.map(|it| (self.timeline(), it.first_segment)));
         // Where an agent has started over, no later point needs the segments before the new base. They may have held points.
         let next = last.map_or(self.first, |it| it.segment + 1);
@@ -106,7 +106,7 @@ impl Backup<'_> {
         while let Some((number, catalog)) = self.first_catalog(low..=self.last.unwrap_or_default())? {
             low = number + 1;
             let Some(point) = catalog.newest.filter(|it| it.segment == number) else { continue };
-            let last_to_fail = match self.find_needs(&point) {
+            let last_to_fail = match self.find_dependencies(&point) {
                 Ok(()) => return Ok(Some((point.time, catalog))),
                 Err(Failure::Error(error)) => return Err(error),
                 Err(Failure::Flaw(_, Culprit::Game(version))) => {
@@ -120,16 +120,16 @@ impl Backup<'_> {
     }
 
     /// The newest base, the segments since, and the games of the newest point.
-    fn foundations(&self) -> Result<Option<(Base, needs::Objects)>> {
+    fn foundations(&self) -> Result<Option<(Base, dependencies::Objects)>> {
         let Some((Catalog { bases, newest, .. }, last)) = self.catalog()?.zip(self.last) else {
             return Ok(None);
         };
         let Some(base) = bases.first() else { return Ok(None) };
         let games = match newest.map(|landmark| self.point(&landmark)) {
-            Some(Ok(point)) => needs::of_games(&point),
+            Some(Ok(point)) => dependencies::of_games(&point),
             Some(Err(Failure::Error(error))) => return Err(error),
             _ => Vec::new(),
         };
-        Ok(Some((*base, [games, needs::of_log(base, last)].concat())))
+        Ok(Some((*base, [games, dependencies::of_log(base, last)].concat())))
     }
 }

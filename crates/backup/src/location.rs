@@ -5,8 +5,8 @@
 //! transaction that is stored of it. Times would not show that, because a copy may run while its original is down. The earlier
 //! one must also have ended by then, because a copy of a running world lacks no transaction for as long as that is idle.
 
+use crate::dependencies::succeeded;
 use crate::format::{self, Catalog, Landmark, Lineage};
-use crate::needs::succeeded;
 use crate::restore::in_gap;
 use crate::{Backup, Error, Inspection, Loss, Restored, Result, Store, Target, Verified, show_time};
 use std::time::Duration;
@@ -193,7 +193,7 @@ impl<'a> Location<'a> {
         for timeline in earlier {
             if covered < keep {
                 timeline.backup.prune(keep - covered)?;
-            } else if timeline.backup.has_expired() || succeeded(chosen.backup.read_needs(&newest))? {
+            } else if timeline.backup.has_expired() || succeeded(chosen.backup.read_dependencies(&newest))? {
                 timeline.backup.expire_before(timeline.backup.last.unwrap_or_default() + 1)?;
             }
             covered += timeline.newest().map_or(Duration::ZERO, |it| it.covered);

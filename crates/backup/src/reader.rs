@@ -1,7 +1,7 @@
 //! Finding things in one timeline of a stored backup, and deleting what has expired.
 
+use crate::dependencies::{self, succeeded};
 use crate::format::{self, Catalog, Defect, Landmark, Segment, number_in, segment_name};
-use crate::needs::{self, succeeded};
 use crate::store::Folder;
 use crate::{Error, Result, Store};
 use bytes::Bytes;
@@ -87,7 +87,7 @@ impl<'a> Backup<'a> {
 
     /// Whether the store still lists all that new restore points rest on. If not, a new agent puts that right.
     pub fn can_be_continued(&self) -> Result<bool> {
-        let find_games = |it| self.find_all(needs::of_games(&self.point(&it)?));
+        let find_games = |it| self.find_all(dependencies::of_games(&self.point(&it)?));
         let newest = self.catalog()?.filter(|it| !it.bases.is_empty()).and_then(|catalog| catalog.newest);
         Ok(self.is_log_whole()? && succeeded(newest.map_or(Ok(()), find_games))?)
     }
@@ -97,7 +97,11 @@ impl<'a> Backup<'a> {
         let Some(last) = self.last else { return Ok(true) };
         let Ok(segment) = self.read::<Segment>(&segment_name(last))? else { return Ok(false) };
         succeeded(
-            segment.catalog.bases.first().map_or(Ok(()), |base| self.find_all(needs::of_log(base, last))),
+            segment
+                .catalog
+                .bases
+                .first()
+                .map_or(Ok(()), |base| self.find_all(dependencies::of_log(base, last))),
         )
     }
 
@@ -117,7 +121,7 @@ impl<'a> Backup<'a> {
 
     /// The time of the newest point for which the store lists all that it needs, given the last catalog.
     pub(crate) fn newest_listed(&self, catalog: &Catalog) -> Result<Option<Timestamp>> {
-        self.newest_passing(catalog.newest, |it| self.find_needs(it).map(|()| it.time))
+        self.newest_passing(catalog.newest, |it| self.find_dependencies(it).map(|()| it.time))
     }
 
     /// The number of the last segment. It rises for as long as an agent is writing.
@@ -240,7 +244,9 @@ impl<'a> Backup<'a> {
         let Some(newest) = self.catalog()?.and_then(|catalog| catalog.newest) else { return Ok(0) };
         let oldest = self.newest_where(|it| it.covered.saturating_add(keep) <= newest.covered)?;
         match oldest.filter(|it| it.first_segment > self.first) {
-            Some(oldest) if succeeded(self.read_needs(&oldest))? => self.expire_before(oldest.first_segment),
+            Some(oldest) if succeeded(self.read_dependencies(&oldest))? => {
+                self.expire_before(oldest.first_segment)
+            }
             _ => self.expire_before(self.first),
         }
     }

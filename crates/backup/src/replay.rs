@@ -9,7 +9,7 @@ use zonedb_model::log::Batch;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Game;
 use zonedb_model::{Frontier, Grid, ShardId, codec, rare};
-use zonedb_shard::{Dependency, Shard};
+use zonedb_shard::{Prerequisite, Shard};
 
 /// Why a point cannot be restored.
 pub enum Failure {
@@ -97,7 +97,7 @@ impl Backup<'_> {
 }
 
 /// A dependency, after the shard that has it and the shard that must meet it.
-type Wanted = (ShardId, ShardId, Dependency);
+type Wanted = (ShardId, ShardId, Prerequisite);
 
 fn wanted_by(dependent: &Shard) -> impl Iterator<Item = Wanted> {
     dependent.dependencies().into_iter().map(|(shard, dependency)| (dependent.id(), shard, dependency))
@@ -117,7 +117,7 @@ pub struct Replay {
     /// The positions of other shards that transactions have read, and that the cut may still lack.
     reads: Frontier,
     /// By sender and receiver: the last envelope that has been forgotten, if the cut may still lack its taking.
-    forgotten: BTreeMap<(ShardId, ShardId), Dependency>,
+    forgotten: BTreeMap<(ShardId, ShardId), Prerequisite>,
 }
 
 impl Replay {
@@ -226,14 +226,15 @@ impl Replay {
             let dependents = self.shards.iter().zip(&moved).filter(|(_, moved)| **moved).map(|(it, _)| it);
             let mut wanted = Vec::from_iter(dependents.flat_map(wanted_by));
             let reads = std::mem::take(&mut self.reads);
-            wanted
-                .extend(reads.iter().map(|(shard, position)| (shard, shard, Dependency::Reached(position))));
+            wanted.extend(
+                reads.iter().map(|(shard, position)| (shard, shard, Prerequisite::Reached(position))),
+            );
             wanted.extend(
                 std::mem::take(&mut self.forgotten).into_iter().map(|((from, to), it)| (from, to, it)),
             );
             moved.fill(false);
             for (dependent, shard, dependency) in wanted {
-                let is_skipped = matches!(dependency, Dependency::Received(_) | Dependency::Taken(..))
+                let is_skipped = matches!(dependency, Prerequisite::Received(_) | Prerequisite::Taken(..))
                     && Bug::CutIgnoresAcks.is_planted();
                 if lost.contains(&(dependent, shard, dependency))
                     || !self.can_meet(dependent, shard, dependency)
@@ -249,7 +250,7 @@ impl Replay {
         Ok(is_consistent)
     }
 
-    fn can_meet(&mut self, dependent: ShardId, shard: ShardId, dependency: Dependency) -> bool {
+    fn can_meet(&mut self, dependent: ShardId, shard: ShardId, dependency: Prerequisite) -> bool {
         let index = self.index_of(shard);
         let mut timely = self.queues[index].iter().take_while(|(_, batch)| !self.is_late(index, batch));
         self.shards[index].meets(dependent, dependency)
@@ -257,7 +258,12 @@ impl Replay {
     }
 
     /// Applies batches to `shard` until it meets a dependency. Returns whether that took any.
-    fn roll_forward(&mut self, dependent: ShardId, shard: ShardId, dependency: Dependency) -> Attempt<bool> {
+    fn roll_forward(
+        &mut self,
+        dependent: ShardId,
+        shard: ShardId,
+        dependency: Prerequisite,
+    ) -> Attempt<bool> {
         let index = self.index_of(shard);
         let before = self.shards[index].position();
         while !self.shards[index].meets(dependent, dependency) {

@@ -43,7 +43,7 @@ impl Restored {
         let (world, game_version, game) = (map.world.clone(), map.game_version, Game::clone(&map.game));
         let mut restored =
             Self { world, time, ticks_from: map.ticks_from, game_version, game, shards, warnings };
-        restored.warnings.extend(Shard::mend(&mut restored.shards));
+        restored.warnings.extend(Shard::reconcile(&mut restored.shards));
         restored
     }
 
@@ -208,7 +208,7 @@ impl Backup<'_> {
                     if !game.schema.shared_tables().is_empty() && shards.len() == world.grid.zone_count() {
                         shards.push(Shard::new(world.grid.shared_shard(), world.grid));
                     }
-                    warnings.extend(Shard::mend(&mut shards));
+                    warnings.extend(Shard::reconcile(&mut shards));
                     return Ok(Restored {
                         world,
                         time: point.time,

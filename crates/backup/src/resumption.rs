@@ -57,11 +57,12 @@ impl Resumption {
         }
         // Only the last catalog says where the stored logs end.
         backup.check_all_were_read()?;
-        let mut restorable = backup.newest_passing(catalog.newest, |it| match backup.find_needs(it) {
-            // The agent is about to store the present game again.
-            Err(Failure::Flaw(_, Culprit::Game(_))) => Ok(it.time),
-            found => found.map(|()| it.time),
-        })?;
+        let mut restorable =
+            backup.newest_passing(catalog.newest, |it| match backup.find_dependencies(it) {
+                // The agent is about to store the present game again.
+                Err(Failure::Flaw(_, Culprit::Game(_))) => Ok(it.time),
+                found => found.map(|()| it.time),
+            })?;
         let mut predecessor = None;
         for start in starts.iter().rev().filter(|_| catalog.newest.is_none()) {
             let Some(earlier) = Backup::find(root, start.parent)? else { continue };

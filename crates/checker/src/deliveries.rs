@@ -22,7 +22,7 @@ pub struct Deed {
     pub call: CallId,
     /// It made a row change zones.
     pub crossing: bool,
-    /// The shards in which it, its letters and its moves made transactions.
+    /// The shards in which it, its row messages and its moves made transactions.
     pub shards: SmallVec<[ShardId; 4]>,
 }
 
@@ -186,7 +186,7 @@ impl Traces {
                 let is_carried = edits().any(|other| place == Some(Place::With(other.id)));
                 let is_payer = match &story.cause {
                     Cause::Call { row, name, .. } => name == "give" && edit.id == *row,
-                    Cause::Message { letter, .. } => letter.is_returning(),
+                    Cause::Message { row_message, .. } => row_message.is_returning(),
                     _ => false,
                 };
                 traces.shown[index as usize] = !is_carried && !is_payer;
@@ -203,7 +203,7 @@ impl Traces {
 fn origin(cause: &Cause) -> Option<CallId> {
     match cause {
         Cause::Call { id, .. } => Some(*id),
-        Cause::Message { letter, .. } => letter.origin,
+        Cause::Message { row_message, .. } => row_message.origin,
         Cause::Arrival { origin } => *origin,
         _ => None,
     }

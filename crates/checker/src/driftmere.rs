@@ -1,9 +1,9 @@
 //! Driftmere's rules, written a second time, so that the logs can be held against them.
 //!
 //! For a transaction's cause and the rows that stood before it, [`Driftmere::foresee`] says exactly which
-//! values change and which letter is sent. Where rows then travel is the database's business, not the game's.
+//! values change and which row message is sent. Where rows then travel is the database's business, not the game's.
 
-use zonedb_model::log::{Cause, Fate, Letter};
+use zonedb_model::log::{Cause, Fate, RowMessage};
 use zonedb_model::request::Outcome;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, ColumnId, Grid, Key, Point, Row, RowId, TableId, Value};
@@ -76,8 +76,8 @@ impl<'a> Driftmere<'a> {
         (gold.unwrap_or(0), i64::from(id.table() == self.item))
     }
 
-    pub fn gold_in(&self, letter: &Letter) -> i64 {
-        let amount = letter.args.get(ColumnId(0)).filter(|_| letter.handler == "receive");
+    pub fn gold_in(&self, row_message: &RowMessage) -> i64 {
+        let amount = row_message.args.get(ColumnId(0)).filter(|_| row_message.handler == "receive");
         amount.and_then(|amount| amount.as_int()).unwrap_or(0)
     }
 
@@ -98,7 +98,7 @@ impl<'a> Driftmere<'a> {
         match cause {
             Cause::Call { id, name, args, .. } => self.call(id.caller, name, args, before),
             Cause::Message { fate: Fate::Forwarded, .. } => Some(Vec::new()),
-            Cause::Message { letter, .. } => self.letter(letter, before),
+            Cause::Message { row_message, .. } => self.row_message(row_message, before),
             Cause::Timer { row, handler } => (handler == "fade").then(|| vec![Effect::Delete(*row)]),
             _ => Some(Vec::new()),
         }
@@ -128,10 +128,16 @@ impl<'a> Driftmere<'a> {
                 let kinds = [("player", self.player), ("npc", self.npc)];
                 let (_, table) = kinds.into_iter().find(|(kind, _)| arg(0) == Value::Text((*kind).into()))?;
                 let target = row(table, 1).filter(|target| *target != me)?;
-                vec![self.at_once_or_by_letter(caller, target, "hit", [arg(0), here, arg(2)], before)?]
+                vec![self.at_once_or_by_row_message(caller, target, "hit", [arg(0), here, arg(2)], before)?]
             }
             "pick_up" => {
-                vec![self.at_once_or_by_letter(caller, row(self.item, 0)?, "take", [here, arg(1)], before)?]
+                vec![self.at_once_or_by_row_message(
+                    caller,
+                    row(self.item, 0)?,
+                    "take",
+                    [here, arg(1)],
+                    before,
+                )?]
             }
             "drop" => {
                 let item = row(self.item, 0)?;
@@ -144,14 +150,14 @@ impl<'a> Driftmere<'a> {
                     .as_int()?
                     .checked_sub(arg(1).as_int()?)
                     .filter(|left| *left >= 0)?;
-                let gift = self.at_once_or_by_letter(caller, to, "receive", [arg(1)], before)?;
-                vec![Effect::Set(me, GOLD, Value::Int(left)), gift]
+                let row_transfer = self.at_once_or_by_row_message(caller, to, "receive", [arg(1)], before)?;
+                vec![Effect::Set(me, GOLD, Value::Int(left)), row_transfer]
             }
             _ => return None,
         })
     }
 
-    fn at_once_or_by_letter(
+    fn at_once_or_by_row_message(
         &self,
         caller: Key,
         to: RowId,
@@ -166,13 +172,13 @@ impl<'a> Driftmere<'a> {
         }
     }
 
-    fn letter(&self, letter: &Letter, before: Before) -> Option<Vec<Effect>> {
-        let id = letter.addressee();
+    fn row_message(&self, row_message: &RowMessage, before: Before) -> Option<Vec<Effect>> {
+        let id = row_message.addressee();
         let row = Row { id, cells: before(id)? };
-        if letter.is_returning() && letter.handler != "receive" {
+        if row_message.is_returning() && row_message.handler != "receive" {
             return Some(Vec::new());
         }
-        Some(vec![self.handle(letter.origin?.caller, &letter.handler, &letter.args, row)?])
+        Some(vec![self.handle(row_message.origin?.caller, &row_message.handler, &row_message.args, row)?])
     }
 
     fn handle(&self, caller: Key, handler: &str, args: &Cells, row: Row) -> Option<Effect> {

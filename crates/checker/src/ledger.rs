@@ -1,22 +1,22 @@
 //! What passes between shards, and the world's stock of gold and items, as sums that can be merged.
 //!
-//! A shard's audit enters each move and letter that it sent as plus one, and each that it took as minus
+//! A shard's audit enters each move and row message that it sent as plus one, and each that it took as minus
 //! one. When all shards' ledgers have been merged, what is left is under way, lost or doubled.
 
 use crate::promises::TravellingTimers;
 use serde::{Deserialize, Serialize};
 use std::collections::hash_map::Entry;
-use zonedb_model::log::LetterId;
+use zonedb_model::log::RowMessageId;
 use zonedb_model::{FastMap, Key, Position, RowId, Seq, ShardId};
 
 /// How much there is of something that the game conserves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stock {
-    /// In the starting pictures, loaded, or given to players who joined.
+    /// In the starting feed snapshots, loaded, or given to players who joined.
     pub created: i64,
     /// In the shards' rows at the end.
     pub held: i64,
-    /// In moves and letters that were sent and not taken.
+    /// In moves and row messages that were sent and not taken.
     pub under_way: i64,
     pub in_dead_letters: i64,
 }
@@ -34,7 +34,7 @@ impl Stock {
     }
 }
 
-/// One hop of a row or a letter. The digest is of all its content, so one that is altered on the way
+/// One hop of a row or a row message. The digest is of all its content, so one that is altered on the way
 /// does not cancel out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Consignment {
@@ -47,7 +47,7 @@ pub struct Consignment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Content {
     Row(RowId, Seq),
-    Letter(LetterId),
+    RowMessage(RowMessageId),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -56,7 +56,7 @@ pub struct Balance {
     pub count: i32,
     /// One of the transactions that did so.
     pub at: (ShardId, Position),
-    /// It was sent before `Setting::due`. A letter that is passed on goes by when it was first sent.
+    /// It was sent before `Setting::due`. A row message that is passed on goes by when it was first sent.
     pub overdue: bool,
 }
 

@@ -12,7 +12,7 @@
 //! | `driftmere`, `ledger` | the game's rules, and the sums that must come out across shards |
 //!
 //! This crate shares no query or frontier code with the gateway, and must never depend on it. It was
-//! written from `docs/guarantees.md`. It does not believe the needs that the logs state: it works them
+//! written from `docs/guarantees.md`. It does not believe the dependencies that the logs state: it works them
 //! out from the moves. It does no I/O but to save and load records.
 
 mod calls;
@@ -29,7 +29,7 @@ mod verdict;
 pub use deliveries::{Deed, Deeds, Delivery, Owed};
 pub use ledger::Stock;
 pub use promises::TIMER_GRACE;
-pub use record::{Outage, Picture, Record, Rules, Setting, ShardLog};
+pub use record::{FeedSnapshot, Outage, Record, Rules, Setting, ShardLog};
 pub use transcript::{Detail, Event, Transcript};
 pub use truth::History;
 pub use verdict::{Counts, Promise, Verdict, Violation};

@@ -119,12 +119,12 @@ pub struct Outage {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ShardLog {
     pub shard: ShardId,
-    /// The default is the empty shard at position 0. Take it while no letters are under way.
-    pub start: Picture,
+    /// The default is the empty shard at position 0. Take it while no row messages are under way.
+    pub start: FeedSnapshot,
     /// Without gaps. A position may come again, from another replica or after a restart, and must then be the same.
     pub batches: Vec<Batch>,
-    /// Pictures that replicas gave later. Each must be what the batches lead to.
-    pub later: Vec<Picture>,
+    /// Feed snapshots that replicas gave later. Each must be what the batches lead to.
+    pub later: Vec<FeedSnapshot>,
     /// The last position of each batch, and when it was committed by the record's own clock. A run in which servers'
     /// clocks are wrong fills this in, since the times in the log are then no guide to a transaction's age.
     pub commit_times: Vec<(Position, Moment)>,
@@ -154,7 +154,7 @@ impl ShardLog {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Picture {
+pub struct FeedSnapshot {
     pub rows: Vec<Row>,
     pub outline: Outline,
 }

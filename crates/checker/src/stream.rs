@@ -2,7 +2,7 @@
 //!
 //! This only keeps track of what the client had asked for and been given. The promises judge the steps.
 
-use crate::truth::{Aim, Cut, Debt, History, Lens, Need};
+use crate::truth::{Cut, Debt, Dependency, History, Lens, QueryBinding};
 use crate::{Event, Transcript};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -36,8 +36,8 @@ impl Watch {
         (self.subscription.id, &self.query, &self.compound_types)
     }
 
-    pub fn aims(&self, cut: &Cut) -> Vec<Aim> {
-        self.lenses().iter().map(|lens| lens.aim(cut)).collect()
+    pub fn query_bindings(&self, cut: &Cut) -> Vec<QueryBinding> {
+        self.lenses().iter().map(|lens| lens.query_binding(cut)).collect()
     }
 }
 
@@ -61,8 +61,8 @@ pub struct Step<'s, 'h> {
     pub frame: &'s Frame,
     /// The frame's frontier and where it left other shards.
     pub end: Frontier,
-    /// The needs that its end does not meet.
-    pub unmet: Vec<Need>,
+    /// The dependencies that its end does not meet.
+    pub unmet: Vec<Dependency>,
     /// The true state after it, if the record has that.
     pub to: Option<&'s Cut<'h>>,
     /// One for each subscription that goes on after it.
@@ -80,7 +80,7 @@ pub struct Part<'s, 'h> {
     /// snapshot stands in for.
     pub debt: Option<Debt<'h>>,
     /// As aimed anew. Empty where the record does not reach.
-    pub aims: Vec<Aim>,
+    pub query_bindings: Vec<QueryBinding>,
 }
 
 impl Part<'_, '_> {
@@ -130,7 +130,7 @@ pub struct Stream<'h> {
     pub answered_at_hello: Frontier,
     pub presented: Presented,
     /// Each with its aims at `frontier`, if there is a `cut`.
-    pub watches: BTreeMap<SubscriptionId, (Rc<Watch>, Vec<Aim>)>,
+    pub watches: BTreeMap<SubscriptionId, (Rc<Watch>, Vec<QueryBinding>)>,
     pub asked: BTreeMap<SubscriptionId, Asked>,
     pub unsubscribed: Vec<SubscriptionId>,
     /// When it last gave up a result of shared tables.
@@ -239,10 +239,10 @@ impl<'h> Stream<'h> {
     }
 
     fn debt(&self, id: SubscriptionId, end: &Frontier) -> Option<Debt<'h>> {
-        let (cut, (watch, aims)) = (self.cut.as_ref()?, self.watches.get(&id)?);
+        let (cut, (watch, query_bindings)) = (self.cut.as_ref()?, self.watches.get(&id)?);
         let mut debt = Debt::default();
-        for (lens, aim) in watch.lenses().iter().zip(aims) {
-            debt.add(lens, aim, cut, &self.floors, end);
+        for (lens, query_binding) in watch.lenses().iter().zip(query_bindings) {
+            debt.add(lens, query_binding, cut, &self.floors, end);
         }
         Some(debt)
     }
@@ -312,8 +312,9 @@ impl<'h> Stream<'h> {
 
     fn go_back_to(&mut self, frontier: Frontier, watches: &[Rc<Watch>], seen: Frontier) {
         let cut = self.history.cut(&frontier);
-        let aimed =
-            |watch: &Rc<Watch>| (watch.clone(), cut.as_ref().map(|cut| watch.aims(cut)).unwrap_or_default());
+        let aimed = |watch: &Rc<Watch>| {
+            (watch.clone(), cut.as_ref().map(|cut| watch.query_bindings(cut)).unwrap_or_default())
+        };
         self.watches = watches.iter().map(|watch| (watch.subscription.id, aimed(watch))).collect();
         (self.frontier, self.cut, self.seen) = (frontier, cut, seen);
     }
@@ -362,22 +363,22 @@ impl<'h> Stream<'h> {
         let part = |watch: Rc<Watch>| {
             let id = watch.subscription.id;
             let index = frame.sections.iter().position(|section| section.subscription == id);
-            let aims = to.as_ref().map(|cut| watch.aims(cut)).unwrap_or_default();
+            let query_bindings = to.as_ref().map(|cut| watch.query_bindings(cut)).unwrap_or_default();
             Part {
                 section: index.map(|index| &frame.sections[index]),
                 skimmed_changes: skimmed.map(|changes| index.map_or(0, |index| changes[index])),
                 debt: reach.as_ref().and_then(|reach| self.debt(id, reach)),
-                aims,
+                query_bindings,
                 watch,
             }
         };
         let parts = self.watches_after(frame).into_iter().map(part).collect();
-        let unmet = self.history.unmet_needs(&end).copied().collect();
+        let unmet = self.history.unmet_dependencies(&end).copied().collect();
         let step = Step { stream: self, now, frame, end, unmet, to: to.as_ref(), parts, put_off };
         look(Sight::Step(&step));
 
         let Step { end, parts, .. } = step;
-        self.watches = parts.into_iter().map(|part| (part.id(), (part.watch, part.aims))).collect();
+        self.watches = parts.into_iter().map(|part| (part.id(), (part.watch, part.query_bindings))).collect();
         self.asked.retain(|id, _| !self.watches.contains_key(id) && !frame.ended.contains(id));
         for (shard, position) in end.iter() {
             self.seen.raise(shard, position);

@@ -96,7 +96,7 @@ counts! {
     transactions,
     /// Departures of rows.
     moves,
-    letters,
+    row_messages,
     /// Calls whose exchanges concluded.
     exchanges,
     ordered_messages,

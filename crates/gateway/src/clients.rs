@@ -9,7 +9,7 @@
 use crate::config::Config;
 use crate::connection::{ClientId, Connection};
 use crate::effects::ConnectionId;
-use crate::strain::Strain;
+use crate::load_estimate::LoadEstimate;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_model::{FastMap, Key, Moment, SessionId, prefetch};
@@ -50,7 +50,7 @@ pub struct Clients {
     by_session: FastMap<(Key, SessionId), ClientId>,
     serial: u32,
     sweep: Sweep,
-    pub strain: Strain,
+    pub load_estimate: LoadEstimate,
 }
 
 #[derive(Default)]
@@ -79,7 +79,7 @@ impl Clients {
         let slot = self.free.pop_first().unwrap_or(self.slots.len());
         self.slots.resize_with(self.slots.len().max(slot + 1), || None);
         self.serial = self.serial.wrapping_add(1);
-        self.strain.note_newcomer();
+        self.load_estimate.note_newcomer();
         let connection = make(ClientId { slot: slot as u32, serial: self.serial });
         assert!(self.by_id.insert(connection.id, slot).is_none(), "the driver gave two connections one name");
         self.by_session.insert((connection.caller, connection.session), connection.client);
@@ -195,8 +195,8 @@ impl Clients {
     fn begin_round(&mut self, now: Moment, version: u64, config: &Config) {
         let sweep = &mut self.sweep;
         sweep.last_round = (now - sweep.began.0).min(LONGEST_ROUND);
-        self.strain.add_round(now, self.by_id.len(), config);
-        sweep.tick = self.strain.tick.current(self.by_id.len(), config);
+        self.load_estimate.add_round(now, self.by_id.len(), config);
+        sweep.tick = self.load_estimate.tick.current(self.by_id.len(), config);
         sweep.began = (now, version);
         if now >= sweep.next_sort {
             sweep.next_sort = now + SORT_EVERY;

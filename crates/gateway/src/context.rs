@@ -1,13 +1,13 @@
 //! What the parts of a gateway share.
 
 use crate::Config;
+use crate::admission_control::AdmissionControl;
 use crate::allowance::Allowance;
 use crate::cluster::Cluster;
 use crate::edges::Edges;
 use crate::effects::Effects;
 use crate::fairness::Fairness;
 use crate::feeds::Feeds;
-use crate::intake::Intake;
 use crate::kicks::RecentKicks;
 use crate::metrics::Metrics;
 use crate::presences::{LeaseHolders, Warnings};
@@ -117,7 +117,7 @@ pub struct Services {
     pub router: Router,
     pub workbench: Workbench,
     pub hand_overs: Allowance,
-    pub intake: Intake,
+    pub admission_control: AdmissionControl,
     pub fairness: Fairness,
     /// The mirrors that heavy identities have lately asked for, and when.
     pub heavy_openings: Vec<(Moment, Want)>,

@@ -1,5 +1,6 @@
 //! The gateway's inputs, and the order in which it does its work.
 
+use crate::admission_control::{AdmissionControl, Rounds};
 use crate::allowance::Allowance;
 use crate::clients::Clients;
 use crate::connection::{ClientId, Connection, Farewell};
@@ -8,7 +9,6 @@ use crate::effects::{Admitted, ConnectionId, Effect};
 use crate::fairness::Fairness;
 use crate::feeds::Feeds;
 use crate::hub::News;
-use crate::intake::{Intake, Rounds};
 use crate::key_claims::{self, Caller, KeyClaims, Settled};
 use crate::presences::{Departure, Presences};
 use crate::router::Router;
@@ -204,7 +204,7 @@ impl Gateway {
             router: Router::new(map.world.grid),
             workbench: Workbench::default(),
             hand_overs: Allowance::new(HAND_OVERS_A_SECOND, HAND_OVERS_AT_ONCE),
-            intake: Intake::new(self.cx.config.least_calls_a_second),
+            admission_control: AdmissionControl::new(self.cx.config.least_calls_a_second),
             fairness: Fairness::default(),
             heavy_openings: Vec::new(),
         });
@@ -466,18 +466,18 @@ impl Gateway {
 
     /// The driver has been at work for this long, by the clock.
     pub fn on_worked(&mut self, span: Duration) {
-        self.clients.strain.add_work(span);
+        self.clients.load_estimate.add_work(span);
     }
 
     /// The machine has lately dropped packets of its own, before they left.
     pub fn on_drops(&mut self) {
-        self.clients.strain.tick.note_drops();
+        self.clients.load_estimate.tick.note_drops();
     }
 
     /// Takes the busy fraction, from 0 to 1, of the busiest edge that this gateway feeds. The tick follows the greater
     /// of this and the gateway's own load. Call it several times a second, and with 0 once there is no edge.
     pub fn on_edge_load(&mut self, busy: f32) {
-        self.clients.strain.tick.set_edge_load(busy);
+        self.clients.load_estimate.tick.set_edge_load(busy);
     }
 
     /// Does a small slice of the work that is due, and says when to call again: `now`, if there is more.
@@ -554,7 +554,7 @@ impl Gateway {
             let again = again.map(|connection| connection.stream().draft_bytes().is_some());
             if self.fairness().end_turn(now, payer, cost, slice) {
                 self.cx.metrics.heavy_work_nanos += cost.time.as_nanos() as u64;
-                self.clients.strain.add_spare_time_work(cost.total());
+                self.clients.load_estimate.add_spare_time_work(cost.total());
             }
             spent += cost.total().max(Step::Lookup.times(1));
             unfinished.extend(again.map(|goes_on| (payer, client, goes_on)));
@@ -603,11 +603,11 @@ impl Gateway {
         } else {
             Rounds::OnTime
         };
-        services.intake.look(now, rounds, self.clients.len());
+        services.admission_control.look(now, rounds, self.clients.len());
         let is_late = self.clients.is_late(now, &cx.config);
         services.fairness.adjust(now, self.clients.tick(), is_late, self.clients.len(), &cx.config);
-        if services.intake.is_flooded(now) {
-            self.clients.strain.note_flood();
+        if services.admission_control.is_flooded(now) {
+            self.clients.load_estimate.note_flood();
         }
         if lateness > LATE_AFTER {
             // A client that heard nothing would go to another gateway, and make things worse there.
@@ -679,8 +679,8 @@ impl Gateway {
             edge_address: self.cx.config.edge_address.clone(),
             clients: self.clients.len() as u32,
             mirrors: self.services.as_ref().map_or(0, |services| services.feeds.len() as u32),
-            client_cost: self.clients.strain.client_cost(),
-            is_full: self.clients.strain.is_full(&self.cx.config),
+            client_cost: self.clients.load_estimate.client_cost(),
+            is_full: self.clients.load_estimate.is_full(&self.cx.config),
             crowds: crowds.into_iter().collect(),
             heaviest,
         };

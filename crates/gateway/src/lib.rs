@@ -8,6 +8,7 @@
 //! A gateway keeps nothing that it cannot fetch again, and runs none of the game's script. It does no I/O:
 //! its driver owns the sockets, checks credentials, and tells it the time.
 
+mod admission_control;
 mod allowance;
 mod clients;
 mod cluster;
@@ -21,16 +22,15 @@ mod fairness;
 mod feeds;
 mod gateway;
 pub mod hub;
-mod intake;
 mod key_claims;
 mod kicks;
+mod load_estimate;
 mod metrics;
 mod presences;
 mod rates;
 mod router;
 mod service_calls;
 mod signing_record;
-mod strain;
 #[cfg(test)]
 mod testing;
 mod tick;

@@ -31,7 +31,7 @@ pub struct Metrics {
     /// Connections that a kick ended.
     pub kicks: u64,
     pub mirrored_txns: u64,
-    pub pictures: u64,
+    pub feed_snapshots: u64,
     pub feeds_reopened: u64,
     /// The estimated time of all the work that has been charged to identities.
     pub work_nanos: u64,
@@ -52,7 +52,7 @@ impl AddAssign<&Self> for Metrics {
         }
         add! {
             connections, mirrors, unanswered_calls, stalled_connections, calls, refusals, answer_time, answers,
-            frames, frame_bytes, frame_wait, holds, resumes, resets, redirects, mirrored_txns, pictures,
+            frames, frame_bytes, frame_wait, holds, resumes, resets, redirects, mirrored_txns, feed_snapshots,
             feeds_reopened, refused_connections, kicks, work_nanos, heavy_work_nanos
         }
     }

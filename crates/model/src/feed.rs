@@ -3,8 +3,8 @@
 //! Any of these messages may be lost, repeated or late. Batches carry their positions, so the reader
 //! skips what it has and opens the feed again at a gap. `Renew` and `Sent` find a gap at the very end.
 
-use crate::log::{Batch, Expected, Gift, Transit};
-use crate::{Frontier, NodeId, Position, Row, Seq, ShardId, Sieve, Stamp};
+use crate::log::{Batch, Expected, RowTransfer, Transit};
+use crate::{FeedFilter, Frontier, NodeId, Position, Row, Seq, ShardId, Stamp};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -20,14 +20,14 @@ pub const RETENTION_SLACK: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FeedId {
     pub shard: ShardId,
-    /// A reader that wants a new picture asks on another track, and reads on meanwhile.
+    /// A reader that wants a new feed snapshot asks on another track, and reads on meanwhile.
     pub track: u8,
     pub opening: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FeedRequest {
-    Open { feed: FeedId, start: Start, stories: bool, sieve: Sieve },
+    Open { feed: FeedId, start: Start, stories: bool, feed_filter: FeedFilter },
     Close(FeedId),
     Renew(Vec<FeedId>),
 }
@@ -36,8 +36,8 @@ pub enum FeedRequest {
 pub enum Start {
     /// Batches from the one that holds the next position. A replica that is not that far yet waits.
     After(Position),
-    /// A picture of now, with the past back to `Since` or as far as it is retained, and then batches.
-    Picture(Option<Since>),
+    /// A feed snapshot of now, with the past back to `Since` or as far as it is retained, and then batches.
+    FeedSnapshot(Option<Since>),
     /// Like `After`, for a reader that knows the stamp at that position. The feed ends as `Diverged`, and has sent
     /// nothing, if the replica's committed log cannot have that transaction.
     AfterStamped(Position, Stamp),
@@ -52,7 +52,7 @@ pub enum Since {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FeedEvent {
-    /// The parts of a picture are numbered from 0, and `Part::End` is the last.
+    /// The parts of a feed snapshot are numbered from 0, and `Part::End` is the last.
     Part {
         feed: FeedId,
         index: u32,
@@ -60,7 +60,7 @@ pub enum FeedEvent {
         /// No later game has written any of it.
         game_version: u64,
     },
-    /// Without `books`, and without `stories` unless they were asked for. Behind a sieve, its `txns` are
+    /// Without `system_state`, and without `stories` unless they were asked for. Behind a feed filter, its `txns` are
     /// [`steps`](crate::sifting::steps).
     Batch {
         feed: FeedId,
@@ -68,7 +68,7 @@ pub enum FeedEvent {
         /// No later game has written any of it.
         game_version: u64,
     },
-    /// Answers `Renew`: the last position sent on each feed, or `None` while its picture is being sent.
+    /// Answers `Renew`: the last position sent on each feed, or `None` while its feed snapshot is being sent.
     /// A feed that the node does not know is answered with `Ended` instead.
     Sent(Vec<(FeedId, Option<Position>)>),
     Ended {
@@ -81,7 +81,7 @@ pub enum FeedEvent {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Part {
     Rows(Vec<Row>),
-    /// Consecutive batches, oldest first. The last of all ends at the picture's position.
+    /// Consecutive batches, oldest first. The last of all ends at the feed snapshot's position.
     Past(Vec<Batch>),
     End(Outline),
     /// Rows that have been condemned and not yet purged. They are only for a reader that undoes the past.
@@ -96,8 +96,8 @@ pub struct Outline {
     pub transits: Vec<Transit>,
     pub expected: Box<[Expected]>,
     /// Those that have not landed.
-    pub gifts: Box<[Gift]>,
-    pub needs: Frontier,
+    pub row_transfers: Box<[RowTransfer]>,
+    pub dependencies: Frontier,
     /// The last envelope taken from each source.
     pub received: Vec<(ShardId, Seq)>,
     /// The stamp at the position just before the past that was sent, or any later one that is below
@@ -113,7 +113,7 @@ pub enum Ending {
     Leaderless,
     /// The position asked for has been trimmed from the log.
     Trimmed,
-    /// The node has too many pictures to send. Another replica may have fewer. Auditors are never told this.
+    /// The node has too many feed snapshots to send. Another replica may have fewer. Auditors are never told this.
     Busy,
     /// The shard has lost the transaction that `Start::AfterStamped` named, and has committed others since.
     Diverged,

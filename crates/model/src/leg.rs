@@ -4,7 +4,7 @@
 //! any row. Each of its messages carries the requests that still wait for a reply, as a thread carries its call stack,
 //! and exactly one of its messages is under way at a time. So an exchange survives whatever a message survives.
 
-use crate::log::LetterId;
+use crate::log::RowMessageId;
 use crate::request::Outcome;
 use crate::{Cells, Frontier, Position, RowId, ShardId, Value};
 use serde::{Deserialize, Serialize};
@@ -12,28 +12,28 @@ use serde::{Deserialize, Serialize};
 /// Which way a message is going, and why. The first two variants are encoded as the flag that logs once had here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Leg {
-    /// From `ctx.send`, on its way to `Letter::to`.
+    /// From `ctx.send`, on its way to `RowMessage::to`.
     Sent,
     /// As `Returned`, in a log that was written before returned messages had reasons.
     ReturnedWithoutReason,
-    /// It could not take effect, and is on its way back to `Letter::from`.
+    /// It could not take effect, and is on its way back to `RowMessage::from`.
     Returned { reason: String },
-    /// From `ctx.ask`, on its way to `Letter::to`.
+    /// From `ctx.ask`, on its way to `RowMessage::to`.
     Request(Box<Waiting>),
-    /// A request's result, or the reason that it failed, on its way back to `Letter::from`.
+    /// A request's result, or the reason that it failed, on its way back to `RowMessage::from`.
     Reply(Box<Waiting>, Box<Result<Value, String>>),
     /// An exchange's outcome, on its way to the shard in which its call ran. It is addressed to no row.
     Conclusion(CallSite, Box<Outcome>),
-    /// As `Sent`, but it is held until `Letter::to` has taken the message `after`.
-    Ordered { after: Option<LetterId> },
-    /// Tells `Letter::from` that one of its ordered messages has been taken.
+    /// As `Sent`, but it is held until `RowMessage::to` has taken the message `after`.
+    Ordered { after: Option<RowMessageId> },
+    /// Tells `RowMessage::from` that one of its ordered messages has been taken.
     OrderedTaken,
-    /// Tells `Letter::to` that no ordered message will ever name `last` as its predecessor.
-    OrderedClosed { last: LetterId },
+    /// Tells `RowMessage::to` that no ordered message will ever name `last` as its predecessor.
+    OrderedClosed { last: RowMessageId },
 }
 
 impl Leg {
-    /// Whether a message of this kind is addressed to `Letter::from`.
+    /// Whether a message of this kind is addressed to `RowMessage::from`.
     pub fn is_returning(&self) -> bool {
         !matches!(self, Self::Sent | Self::Request(_) | Self::Ordered { .. } | Self::OrderedClosed { .. })
     }

@@ -30,7 +30,7 @@ pub struct Batch {
     /// A `Story` for each transaction, for replicas and auditors.
     pub stories: Bytes,
     /// Whatever else a replica needs, in the shard's own format.
-    pub books: Bytes,
+    pub system_state: Bytes,
 }
 
 impl Batch {
@@ -51,10 +51,10 @@ impl Batch {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Txn {
     pub stamp: Stamp,
-    /// At most one for each row, but for releases and gifts.
+    /// At most one for each row, but for releases and row transfers.
     pub changes: SmallVec<[Change; 1]>,
-    /// The needs that this transaction raised.
-    pub needs: Vec<Need>,
+    /// The dependencies that this transaction raised.
+    pub dependencies: Vec<Dependency>,
     /// The envelope that it took from another shard's queue. Each takes the next in its queue.
     pub received: Option<Receipt>,
 }
@@ -72,7 +72,7 @@ impl<'a> LoneUpdate<'a> {
     #[inline]
     pub fn take(txns: &mut &'a [u8]) -> Option<Self> {
         const ONE_UPDATE: &[u8] = &[1, 1];
-        const NO_NEEDS_OR_RECEIPT: &[u8] = &[0, 0];
+        const NO_DEPENDENCIES_OR_RECEIPT: &[u8] = &[0, 0];
         let cells = |rest: &mut &'a [u8]| {
             let length = take_varint(rest).ok()?;
             let mut bytes = take_bytes(rest, length).ok()?;
@@ -84,7 +84,7 @@ impl<'a> LoneUpdate<'a> {
         rest = rest.strip_prefix(ONE_UPDATE)?;
         let id = RowId::from(take_varint(&mut rest).ok()?);
         let (old, new) = (cells(&mut rest)?, cells(&mut rest)?);
-        *txns = rest.strip_prefix(NO_NEEDS_OR_RECEIPT)?;
+        *txns = rest.strip_prefix(NO_DEPENDENCIES_OR_RECEIPT)?;
         Some(Self { stamp, id, old, new })
     }
 }
@@ -92,7 +92,7 @@ impl<'a> LoneUpdate<'a> {
 /// From this transaction on, a frontier that has both shards must have `shard` at `now` or later.
 /// A transaction at which no frontier may end needs the next one of its own shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Need {
+pub struct Dependency {
     pub shard: ShardId,
     pub was: Position,
     pub now: Position,
@@ -139,11 +139,11 @@ pub enum Change {
     /// They have all arrived.
     Complete(Expected),
     /// The home of this key hears that the shard in `Txn::received` has deleted its row. It changes no row.
-    Obituary(RowId),
+    Tombstone(RowId),
     /// This transaction sends rows to an owner in another shard, for a client's call. It changes no row by itself.
-    Give(Gift),
+    Give(RowTransfer),
     /// Those rows have reached their owner. From here on this shard needs their arrival, and the owner's departures.
-    Land(Gift),
+    Land(RowTransfer),
 }
 
 impl Change {
@@ -155,8 +155,8 @@ impl Change {
             | Self::Emit(row)
             | Self::Purge(row) => row.id,
             Self::Expect(expected) | Self::Complete(expected) => expected.owner,
-            Self::Give(gift) | Self::Land(gift) => gift.owner,
-            Self::Update { id, .. } | Self::Condemn(id) | Self::Obituary(id) => *id,
+            Self::Give(row_transfer) | Self::Land(row_transfer) => row_transfer.owner,
+            Self::Update { id, .. } | Self::Condemn(id) | Self::Tombstone(id) => *id,
             Self::Depart { transit, .. } | Self::Release(transit) => transit.row.id,
         }
     }
@@ -172,7 +172,7 @@ pub struct Expected {
 /// The rows that one transaction has sent to one owner, for a client's call or a step of its exchange. Their way may lead
 /// through further shards, and that client's snapshots of the owner's rows wait for them (S5).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Gift {
+pub struct RowTransfer {
     pub caller: Key,
     pub session: SessionId,
     /// Of that transaction.
@@ -304,7 +304,7 @@ pub enum Cause {
         outcome: Outcome,
     },
     Message {
-        letter: Letter,
+        row_message: RowMessage,
         fate: Fate,
     },
     /// A bundle arrived, or rows of one go on after their owner. `origin` is the call that set it moving, directly or through messages.
@@ -336,8 +336,8 @@ pub enum Cause {
 
 /// A game's message to a row.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Letter {
-    pub id: LetterId,
+pub struct RowMessage {
+    pub id: RowMessageId,
     pub from: RowId,
     pub to: RowId,
     pub handler: String,
@@ -348,7 +348,7 @@ pub struct Letter {
     pub leg: Leg,
 }
 
-impl Letter {
+impl RowMessage {
     /// A message that carries an event has this and the event's name in place of a handler's. No export's name has a colon.
     pub const EVENT_PREFIX: &str = "event:";
 
@@ -373,18 +373,18 @@ impl Letter {
     }
 }
 
-/// A letter that neither its addressee nor its sender would take. It is kept until an operator clears it.
+/// A row message that neither its addressee nor its sender would take. It is kept until an operator clears it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DeadLetter {
-    pub letter: Letter,
+    pub row_message: RowMessage,
     pub reason: String,
     /// Of the transaction that gave up on it, which gave up on no other.
     pub position: Position,
 }
 
-/// The transaction that first sent a letter, and which of its letters it was.
+/// The transaction that first sent a row message, and which of its row messages it was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct LetterId {
+pub struct RowMessageId {
     pub shard: ShardId,
     pub position: Position,
     pub index: u16,
@@ -392,7 +392,7 @@ pub struct LetterId {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sent {
-    pub letter: Letter,
+    pub row_message: RowMessage,
     /// The next shard on its way, which may be this one.
     pub via: ShardId,
 }

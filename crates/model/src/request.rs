@@ -399,7 +399,7 @@ pub enum Limit {
     LargeMoves,
     /// It has lately added more than its share of bytes to the logs of this shard's node.
     LogBytes,
-    /// Too many of the messages or gifts that its calls have led to are still waiting.
+    /// Too many of the messages or row transfers that its calls have led to are still waiting.
     WaitingMessages,
     /// The game's `onConnect` has lately gone beyond the limits of a run for this player, who cannot come online without it.
     ConnectHook,

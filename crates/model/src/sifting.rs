@@ -1,4 +1,4 @@
-//! Transactions on their way through a [`Sieve`], and what a reader gets of them.
+//! Transactions on their way through a [`FeedFilter`], and what a reader gets of them.
 //!
 //! A batch is read once, into a [`Digest`], however many readers sift it. A transaction of which nothing is left
 //! is a *blank*, and a run of them travels as one number. Their stamps are lost, so a reader gives each the lowest
@@ -7,7 +7,7 @@
 
 use crate::codec::{self, Malformed, put_varint, take_varint};
 use crate::log::{Change, LoneUpdate, Txn};
-use crate::{RowId, Sieve, Stamp};
+use crate::{FeedFilter, RowId, Stamp};
 
 /// A run begins with this, where a transaction would have its stamp, which is never 0.
 const RUN: u8 = 0;
@@ -53,7 +53,7 @@ pub struct Digest<'a>(Vec<(&'a [u8], Shape)>);
 enum Shape {
     LoneUpdate(RowId),
     Other(Box<Txn>),
-    /// What an earlier sieve left of this many transactions.
+    /// What an earlier feed filter left of this many transactions.
     Blanks(u32),
 }
 
@@ -75,7 +75,7 @@ impl<'a> Digest<'a> {
     }
 }
 
-/// What one reader's sieve has left of consecutive batches.
+/// What one reader's feed filter has left of consecutive batches.
 #[derive(Default)]
 pub struct Sifted {
     bytes: Vec<u8>,
@@ -91,22 +91,26 @@ impl Sifted {
         self.news = true;
     }
 
-    pub fn add(&mut self, digest: &Digest, sieve: Sieve) {
+    pub fn add(&mut self, digest: &Digest, feed_filter: FeedFilter) {
         for (bytes, shape) in &digest.0 {
             match shape {
-                Shape::LoneUpdate(row) if sieve.carries(*row) => self.add_whole(bytes),
+                Shape::LoneUpdate(row) if feed_filter.carries(*row) => self.add_whole(bytes),
                 Shape::LoneUpdate(_) => self.blanks += 1,
                 Shape::Blanks(count) => self.blanks = self.blanks.saturating_add(*count),
-                Shape::Other(txn) => self.add_part_of(txn, sieve),
+                Shape::Other(txn) => self.add_part_of(txn, feed_filter),
             }
         }
     }
 
-    fn add_part_of(&mut self, txn: &Txn, sieve: Sieve) {
-        let mut kept =
-            Txn { stamp: txn.stamp, needs: txn.needs.clone(), received: txn.received, ..Txn::default() };
+    fn add_part_of(&mut self, txn: &Txn, feed_filter: FeedFilter) {
+        let mut kept = Txn {
+            stamp: txn.stamp,
+            dependencies: txn.dependencies.clone(),
+            received: txn.received,
+            ..Txn::default()
+        };
         for change in &txn.changes {
-            let passes = sieve.carries(change.row());
+            let passes = feed_filter.carries(change.row());
             self.news |= passes;
             match change {
                 Change::Depart { transit, .. } if !passes => {
@@ -121,7 +125,7 @@ impl Sifted {
                 _ => {}
             }
         }
-        if kept.changes.is_empty() && kept.needs.is_empty() && kept.received.is_none() {
+        if kept.changes.is_empty() && kept.dependencies.is_empty() && kept.received.is_none() {
             self.blanks += 1;
         } else {
             codec::append(&kept, self.out());
@@ -159,7 +163,7 @@ impl Sifted {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::log::Need;
+    use crate::log::Dependency;
     use crate::{Cells, Key, Position, ShardId, TableId, Value};
 
     fn update(stamp: u64, table: u16) -> Txn {
@@ -170,8 +174,8 @@ mod tests {
 
     #[test]
     fn runs_of_blanks_span_batches_and_keep_needs_and_the_last_stamp() {
-        let needs = vec![Need { shard: ShardId(1), was: Position(0), now: Position(4) }];
-        let needy = Txn { needs: needs.clone(), ..update(50, 1) };
+        let dependencies = vec![Dependency { shard: ShardId(1), was: Position(0), now: Position(4) }];
+        let needy = Txn { dependencies: dependencies.clone(), ..update(50, 1) };
         let batches = [
             vec![update(10, 1), update(20, 1)],
             vec![update(30, 1), update(40, 2), needy, update(60, 1), update(70, 1)],
@@ -179,24 +183,30 @@ mod tests {
         let mut sifted = Sifted::default();
         for (batch, has_news) in batches.iter().zip([false, true]) {
             let bytes: Vec<u8> = batch.iter().flat_map(codec::encode).collect();
-            sifted.add(&Digest::of(&bytes, batch.len() as u32).unwrap(), Sieve::of([TableId(2)]));
+            sifted.add(&Digest::of(&bytes, batch.len() as u32).unwrap(), FeedFilter::of([TableId(2)]));
             assert_eq!(sifted.has_news(), has_news);
         }
         let got: Result<Vec<_>, _> = steps(&sifted.finish(Stamp(70))).collect();
-        let bare = |stamp, needs| Step::Txn(Txn { stamp: Stamp(stamp), needs, ..Txn::default() });
-        let wanted =
-            [Step::Blanks(3), Step::Txn(update(40, 2)), bare(50, needs), Step::Blanks(1), bare(70, vec![])];
+        let bare =
+            |stamp, dependencies| Step::Txn(Txn { stamp: Stamp(stamp), dependencies, ..Txn::default() });
+        let wanted = [
+            Step::Blanks(3),
+            Step::Txn(update(40, 2)),
+            bare(50, dependencies),
+            Step::Blanks(1),
+            bare(70, vec![]),
+        ];
         assert_eq!(got.unwrap(), wanted);
     }
 
     #[test]
-    fn sifting_twice_leaves_what_the_narrower_sieve_would() {
+    fn sifting_twice_leaves_what_the_narrower_feed_filter_would() {
         let txns =
             [1, 1, 2, 3, 1, 2, 1, 3, 1].into_iter().zip(1..).map(|(table, stamp)| update(stamp, table));
         let whole: Vec<u8> = txns.flat_map(|txn| codec::encode(&txn)).collect();
         let sift = |txns: &[u8], tables: &[u16]| {
             let mut sifted = Sifted::default();
-            sifted.add(&Digest::of(txns, 9).unwrap(), Sieve::of(tables.iter().copied().map(TableId)));
+            sifted.add(&Digest::of(txns, 9).unwrap(), FeedFilter::of(tables.iter().copied().map(TableId)));
             sifted.finish(Stamp(9))
         };
         assert_eq!(sift(&sift(&whole, &[2, 3]), &[3]), sift(&whole, &[3]));

@@ -39,12 +39,12 @@ pub struct Limits {
     pub unsynced_bytes: usize,
     /// A log is not worth a checkpoint until it has grown by this much.
     pub checkpoint_bytes: usize,
-    /// The size of a snapshot's pieces. A picture's parts are no larger.
+    /// The size of a snapshot's pieces. A feed snapshot's parts are no larger.
     pub piece_bytes: usize,
-    /// A node with this many pictures waiting to be begun refuses gateways more.
-    pub pictures_waiting: usize,
+    /// A node with this many feed snapshots waiting to be begun refuses gateways more.
+    pub feed_snapshots_waiting: usize,
     /// What one shard may have on its way to another, unacknowledged.
-    pub courier_bytes: usize,
+    pub outbox_sender_bytes: usize,
 }
 
 impl Default for Limits {
@@ -56,8 +56,8 @@ impl Default for Limits {
             unsynced_bytes: 256 << 20,
             checkpoint_bytes: 16 << 10,
             piece_bytes: 128 << 10,
-            pictures_waiting: 256,
-            courier_bytes: 512 << 10,
+            feed_snapshots_waiting: 256,
+            outbox_sender_bytes: 512 << 10,
         }
     }
 }
@@ -85,7 +85,7 @@ pub struct Metrics {
     /// Replicas that have not yet heard every other voter, or caught up.
     pub recovering: u64,
     pub feeds: u64,
-    /// Feeds that are not level: they wait for a picture, or are being sent one, or are behind.
+    /// Feeds that are not level: they wait for a feed snapshot, or are being sent one, or are behind.
     pub backfills: u64,
     pub dead_letters: u64,
     pub log_bytes: u64,
@@ -98,7 +98,7 @@ pub struct Metrics {
     pub requests: u64,
     pub declined: u64,
     pub overloaded: u64,
-    pub pictures_refused: u64,
+    pub feed_snapshots_refused: u64,
     /// Replies that waited for a commit, and for how long in all since their requests were taken.
     pub answers: u64,
     pub answer_time: Duration,

@@ -1,11 +1,11 @@
 //! The order in which a node serves the feeds that are not level. They share one budget, and this says who has it.
 //!
-//! Work that is shared among all who want it is finished for none of them, and both a picture's past and a feed's
+//! Work that is shared among all who want it is finished for none of them, and both a feed snapshot's past and a feed's
 //! backlog grow while they wait. So work is finished in order:
 //!
 //! 1. Feeds that are behind, one at a time. Clients are looking at their mirrors, and once level they cost no budget.
-//! 2. A few pictures, a part each in turn, so that a large one does not hold up the rest.
-//! 3. Other pictures wait, and hold no copy. Beyond a bound they are refused.
+//! 2. A few feed snapshots, a part each in turn, so that a large one does not hold up the rest.
+//! 3. Other feed snapshots wait, and hold no copy. Beyond a bound they are refused.
 //!
 //! A reader whose link is congested is passed over, and takes up nobody's room.
 
@@ -15,10 +15,10 @@ use std::time::Duration;
 use zonedb_model::{FastSet, Moment, Peer};
 
 const BEGUN_MAX: usize = 4;
-/// One shard may fill this part of the room for waiting pictures.
+/// One shard may fill this part of the room for waiting feed snapshots.
 const SHARD_SHARE: usize = 8;
-/// A picture lines up as if it had come this much later for each of its shard's that is waiting. So a crowd's
-/// pictures of one zone do not all go before a teleport's of another.
+/// A feed snapshot lines up as if it had come this much later for each of its shard's that is waiting. So a crowd's
+/// feed snapshots of one zone do not all go before a teleport's of another.
 const SPACING: Duration = Duration::from_millis(20);
 /// No player waits for an auditor, so it lines up as if it had come this much later.
 const AUDITORS_DELAY: Duration = Duration::from_secs(2);
@@ -35,7 +35,7 @@ pub struct Job {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Owed {
     Backlog,
-    Picture,
+    FeedSnapshot,
     /// Either of those, for an auditor. It is never refused, and never goes first.
     Audit,
 }
@@ -51,9 +51,9 @@ pub struct Backfills {
 }
 
 impl Backfills {
-    /// Returns false, and forgets the job, if it is for a picture and `room` others are waiting.
+    /// Returns false, and forgets the job, if it is for a feed snapshot and `room` others are waiting.
     pub fn enter(&mut self, now: Moment, job: Job, owed: Owed, room: usize) -> bool {
-        // A reader that widens its sieve while it waits keeps its place.
+        // A reader that widens its feed filter while it waits keeps its place.
         if owed != Owed::Backlog && self.waiting.iter().any(|(_, other)| *other == job) {
             return true;
         }
@@ -65,10 +65,10 @@ impl Backfills {
                 self.behind.push_back(job);
                 return true;
             }
-            Owed::Picture if rivals.count() >= room || of_shard >= room.div_ceil(SHARD_SHARE) => {
+            Owed::FeedSnapshot if rivals.count() >= room || of_shard >= room.div_ceil(SHARD_SHARE) => {
                 return false;
             }
-            Owed::Picture => now + SPACING * of_shard as u32,
+            Owed::FeedSnapshot => now + SPACING * of_shard as u32,
             Owed::Audit => now + AUDITORS_DELAY,
         };
         self.waiting.insert(self.waiting.partition_point(|(other, _)| *other <= at), (at, job));
@@ -97,7 +97,7 @@ impl Backfills {
     pub fn put_back(&mut self, job: Job, owed: Owed) {
         match owed {
             Owed::Backlog => self.behind.push_front(job),
-            Owed::Picture | Owed::Audit => self.begun.push_back(job),
+            Owed::FeedSnapshot | Owed::Audit => self.begun.push_back(job),
         }
     }
 

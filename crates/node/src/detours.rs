@@ -1,10 +1,10 @@
 //! The ways round a broken link between the nodes of two writers.
 //!
 //! Both shards go on committing, so neither gets another writer. But a follower that names its writer can reach it. So a
-//! courier that has long asked a writer in vain sends through such a follower, and is answered the same way.
+//! outbox sender that has long asked a writer in vain sends through such a follower, and is answered the same way.
 //! Its questions go by the direct link too, since the detour may break in its turn. An answer there ends the detour.
 
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::wire::{Item, Relayed};
 use std::time::Duration;
 use zonedb_model::{FastMap, Moment, NodeId, codec};
@@ -14,9 +14,9 @@ const DETOUR_LASTS: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Detours {
-    /// For the nodes that couriers do not reach: which node to send through, and until when.
+    /// For the nodes that outbox senders do not reach: which node to send through, and until when.
     out: FastMap<NodeId, (NodeId, Moment)>,
-    /// For the nodes whose couriers were last heard through another node: that node.
+    /// For the nodes whose outbox senders were last heard through another node: that node.
     back: FastMap<NodeId, NodeId>,
 }
 
@@ -30,7 +30,7 @@ impl Detours {
         self.out.remove(&from);
     }
 
-    /// An item of a courier on `origin` has come from `neighbour`.
+    /// An item of a outbox sender on `origin` has come from `neighbour`.
     pub fn note_way(&mut self, origin: NodeId, neighbour: NodeId) {
         if origin == neighbour {
             self.back.remove(&origin);
@@ -40,20 +40,20 @@ impl Detours {
     }
 }
 
-impl Commons {
-    /// The node that a courier's items for `to` are handed to.
+impl NodeContext {
+    /// The node that a outbox sender's items for `to` are handed to.
     pub fn first_hop(&self, to: NodeId) -> NodeId {
         let detour = self.detours.out.get(&to);
         let detour = detour.filter(|(through, until)| self.now < *until && !self.peers.is_silent(*through));
         detour.map_or(to, |(through, _)| *through)
     }
 
-    /// Sends a courier's item.
+    /// Sends a outbox sender's item.
     pub fn post_out(&mut self, to: NodeId, item: Item) {
         self.post_through(self.first_hop(to), to, item);
     }
 
-    /// Sends a courier's question. The detour's copy goes last, since later answers go the way that the last one came.
+    /// Sends a outbox sender's question. The detour's copy goes last, since later answers go the way that the last one came.
     pub fn post_both_ways(&mut self, to: NodeId, item: Item) {
         if self.first_hop(to) != to {
             self.post(to, item.clone());
@@ -61,7 +61,7 @@ impl Commons {
         self.post_out(to, item);
     }
 
-    /// Sends an answer to a courier.
+    /// Sends an answer to a outbox sender.
     pub fn post_back(&mut self, to: NodeId, item: Item) {
         self.post_through(self.detours.back.get(&to).copied().unwrap_or(to), to, item);
     }

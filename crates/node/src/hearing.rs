@@ -2,8 +2,8 @@
 //!
 //! It stands apart from the replica so that `tests/membership` can model-check this very code.
 
-use crate::members::{Members, Seat};
-use crate::wire::Testimony;
+use crate::members::{GroupMember, Members};
+use crate::wire::RecoveryResponse;
 use std::collections::BTreeMap;
 use zonedb_model::NodeId;
 use zonedb_model::planted::Bug;
@@ -11,35 +11,35 @@ use zonedb_model::planted::Bug;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Hearing {
     /// Each witness, and whether it was sound.
-    heard: BTreeMap<Seat, bool>,
+    heard: BTreeMap<GroupMember, bool>,
     /// The highest of all that was heard.
-    sum: Testimony,
+    sum: RecoveryResponse,
     is_second_round: bool,
 }
 
 /// What the listener knows besides, from its map and its operator.
 pub struct Outlook<'a> {
-    pub me: Seat,
+    pub me: GroupMember,
     /// The listener may lack what its node has acknowledged, and the group is not being founded.
     pub is_doubted: bool,
     /// The first membership, if the listener may found it.
     pub founders: Option<&'a Members>,
     /// The voters of the last membership that the map knows to have committed.
-    pub mapped: &'a [Seat],
+    pub mapped: &'a [GroupMember],
     /// It has left the group for good.
-    pub is_retired: &'a dyn Fn(Seat) -> bool,
+    pub is_retired: &'a dyn Fn(GroupMember) -> bool,
     /// An operator has said not to wait for it.
-    pub is_waived: &'a dyn Fn(Seat) -> bool,
+    pub is_waived: &'a dyn Fn(GroupMember) -> bool,
     /// It is on the listener's machine.
-    pub is_beside: &'a dyn Fn(Seat) -> bool,
+    pub is_beside: &'a dyn Fn(GroupMember) -> bool,
 }
 
 impl Hearing {
-    pub fn add(&mut self, witness: Seat, testimony: Testimony) {
-        self.heard.insert(witness, testimony.is_sound);
+    pub fn add(&mut self, witness: GroupMember, recovery_response: RecoveryResponse) {
+        self.heard.insert(witness, recovery_response.is_sound);
         let sum = &mut self.sum;
-        sum.term = sum.term.max(testimony.term);
-        let Testimony { end, settled, mut proposed, .. } = testimony;
+        sum.term = sum.term.max(recovery_response.term);
+        let RecoveryResponse { end, settled, mut proposed, .. } = recovery_response;
         if proposed.last().unwrap_or(&settled).learners.contains(&witness) {
             // Nobody who may stand could reach a floor that only a learner has. And its news of a commit must not be
             // taken without the floor that covers it. But it may once have been a voter, and the only witness that
@@ -62,7 +62,7 @@ impl Hearing {
     }
 
     /// What they said still counts, but all the others must be heard again.
-    pub fn forget_all_but(&mut self, witness: Seat) {
+    pub fn forget_all_but(&mut self, witness: GroupMember) {
         self.heard.retain(|other, _| *other == witness);
     }
 
@@ -70,7 +70,7 @@ impl Hearing {
     ///
     /// Its former disk's acknowledgement counts until the leader has answered. It may help to commit an entry which reaches
     /// another voter after that one has answered, and which the leader loses in a crash before it answers.
-    pub fn begin_second_round(&mut self, me: Seat) -> bool {
+    pub fn begin_second_round(&mut self, me: GroupMember) -> bool {
         let begins = !std::mem::replace(&mut self.is_second_round, true);
         if begins {
             self.forget_all_but(me);
@@ -83,15 +83,15 @@ impl Hearing {
         self.heard.retain(|witness, _| witness.node != node);
     }
 
-    pub fn has_heard(&self, witness: Seat) -> bool {
+    pub fn has_heard(&self, witness: GroupMember) -> bool {
         self.heard.contains_key(&witness)
     }
 
-    pub fn is_sound(&self, witness: Seat) -> bool {
+    pub fn is_sound(&self, witness: GroupMember) -> bool {
         self.heard.get(&witness) == Some(&true)
     }
 
-    pub fn sum(&self) -> &Testimony {
+    pub fn sum(&self) -> &RecoveryResponse {
         &self.sum
     }
 
@@ -101,11 +101,11 @@ impl Hearing {
     }
 
     /// Those of every membership that may be in force. A nominee is one, since nobody else need know of its promotion.
-    pub fn voters(&self) -> impl Iterator<Item = Seat> {
+    pub fn voters(&self) -> impl Iterator<Item = GroupMember> {
         self.memberships().flat_map(|members| members.voters.iter().chain(&members.nominee)).copied()
     }
 
-    /// The listener's own testimony must have been added.
+    /// The listener's own recovery response must have been added.
     pub fn is_enough(&self, outlook: &Outlook) -> bool {
         let Outlook { me, is_doubted, founders, mapped, is_retired, is_waived, is_beside } = *outlook;
         let is_doubted =
@@ -115,15 +115,18 @@ impl Hearing {
             && self
                 .memberships()
                 .filter(may_be_last)
-                .any(|it| it.could_go_on_with(|seat| !self.is_sound(seat)))
+                .any(|it| it.could_go_on_with(|group_member| !self.is_sound(group_member)))
         {
             return false;
         }
         // A waived voter may be running, and count what a doubted one has forgotten that it said.
-        let is_waived = |seat: Seat| is_waived(seat) && !is_doubted;
+        let is_waived = |group_member: GroupMember| is_waived(group_member) && !is_doubted;
         // A replica that has left will never answer. Only a proposal that was lost or superseded can still name it.
-        let excused = |seat: Seat| self.has_heard(seat) || is_waived(seat) || is_retired(seat);
-        if self.has_found_nothing() && !founders.is_some_and(|founders| founders.seats().all(excused)) {
+        let excused = |group_member: GroupMember| {
+            self.has_heard(group_member) || is_waived(group_member) || is_retired(group_member)
+        };
+        if self.has_found_nothing() && !founders.is_some_and(|founders| founders.group_members().all(excused))
+        {
             return false;
         }
         // That is the settled one, if any voter has named one.
@@ -135,12 +138,12 @@ impl Hearing {
             // majority of the mapped voters has that membership on disk, so one of them must name it as a proposal.
             self.memberships().any(|it| may_be_last(&it))
                 && self.voters().chain(mapped.iter().copied()).all(excused)
-        } else if self.voters().any(|seat| seat == me) {
+        } else if self.voters().any(|group_member| group_member == me) {
             self.voters().all(excused)
         } else {
             // Had anyone been free to promote it, one of any majority would know. But a witness on its own machine
             // may have forgotten when it did.
-            let is_reliable = |seat: Seat| excused(seat) && !is_beside(seat);
+            let is_reliable = |group_member: GroupMember| excused(group_member) && !is_beside(group_member);
             self.voters().all(excused) || self.memberships().all(|it| it.has_majority(is_reliable))
         }
     }
@@ -153,7 +156,7 @@ impl Hearing {
 #[cfg(test)]
 impl Outlook<'_> {
     /// That of a listener which knows nothing besides.
-    pub fn unmapped(me: Seat) -> Self {
+    pub fn unmapped(me: GroupMember) -> Self {
         let no = &|_| false;
         Self {
             me,
@@ -177,40 +180,50 @@ mod tests {
     /// If 2 went on now, with a floor at the first entry, it could be sent an old membership and lead under it.
     #[test]
     fn a_learners_news_of_a_commit_does_not_end_the_wait() {
-        let seat = |id| Seat { replica: ReplicaId(id), node: NodeId(id as u32) };
+        let group_member = |id| GroupMember { replica: ReplicaId(id), node: NodeId(id as u32) };
         let knowing = |index, voters: [u64; 3], learners: &[u64]| {
-            let (voters, learners) = (voters.map(seat).into(), learners.iter().copied().map(seat).collect());
+            let (voters, learners) =
+                (voters.map(group_member).into(), learners.iter().copied().map(group_member).collect());
             let settled = Members { index, voters, learners, ..Members::default() };
-            Testimony { term: 1, end: EntryId { term: 1, index }, settled, ..Testimony::default() }
+            RecoveryResponse {
+                term: 1,
+                end: EntryId { term: 1, index },
+                settled,
+                ..RecoveryResponse::default()
+            }
         };
         let mut hearing = Hearing::default();
-        hearing.add(seat(2), Testimony::default());
-        hearing.add(seat(1), knowing(1, [1, 2, 3], &[4, 5]));
-        hearing.add(seat(5), knowing(1, [1, 2, 3], &[4, 5]));
-        hearing.add(seat(4), knowing(4, [1, 3, 5], &[4]));
-        let outlook = Outlook::unmapped(seat(2));
+        hearing.add(group_member(2), RecoveryResponse::default());
+        hearing.add(group_member(1), knowing(1, [1, 2, 3], &[4, 5]));
+        hearing.add(group_member(5), knowing(1, [1, 2, 3], &[4, 5]));
+        hearing.add(group_member(4), knowing(4, [1, 3, 5], &[4]));
+        let outlook = Outlook::unmapped(group_member(2));
         assert!(!hearing.is_enough(&outlook));
-        hearing.add(seat(5), knowing(4, [1, 3, 5], &[4]));
+        hearing.add(group_member(5), knowing(4, [1, 3, 5], &[4]));
         assert!(hearing.is_enough(&outlook) && hearing.sum().end.index == 4);
     }
 
     /// Replica 1 and either of a swap's two could have ended it, and committed calls, without a word to the others.
     #[test]
     fn a_doubted_majority_of_either_side_of_a_swap_waits() {
-        let seat = |id| Seat { replica: ReplicaId(id), node: NodeId(id as u32) };
-        let swap = Some(crate::members::Swap { old: seat(3), new: seat(4) });
-        let settled = Members { index: 4, voters: [1, 2, 3, 4].map(seat).into(), swap, ..Members::default() };
+        let group_member = |id| GroupMember { replica: ReplicaId(id), node: NodeId(id as u32) };
+        let swap = Some(crate::members::Swap { old: group_member(3), new: group_member(4) });
+        let settled =
+            Members { index: 4, voters: [1, 2, 3, 4].map(group_member).into(), swap, ..Members::default() };
         let end = EntryId { term: 1, index: 4 };
-        let sound = Testimony { term: 1, end, settled, is_sound: true, ..Testimony::default() };
-        let outlook = Outlook { is_doubted: true, ..Outlook::unmapped(seat(1)) };
+        let sound = RecoveryResponse { term: 1, end, settled, is_sound: true, ..RecoveryResponse::default() };
+        let outlook = Outlook { is_doubted: true, ..Outlook::unmapped(group_member(1)) };
         for other in [2, 3, 4] {
             let mut hearing = Hearing::default();
             for id in 1..=4 {
                 let is_doubted = id == 1 || id == other;
-                hearing.add(seat(id), if is_doubted { Testimony::default() } else { sound.clone() });
+                hearing.add(
+                    group_member(id),
+                    if is_doubted { RecoveryResponse::default() } else { sound.clone() },
+                );
             }
             assert!(!hearing.is_enough(&outlook), "it went on beside the doubted replica {other}");
-            hearing.add(seat(other), sound.clone());
+            hearing.add(group_member(other), sound.clone());
             assert!(hearing.is_enough(&outlook));
         }
     }
@@ -219,42 +232,44 @@ mod tests {
     /// since. If 2 and 3 went on without hearing 4, they could elect 2 and lose all that was committed without it.
     #[test]
     fn a_voter_that_has_become_a_learner_names_the_voters_that_followed_it() {
-        let seat = |id| Seat { replica: ReplicaId(id), node: NodeId(id as u32) };
+        let group_member = |id| GroupMember { replica: ReplicaId(id), node: NodeId(id as u32) };
         let members = |index, voters: [u64; 3], learners: &[u64]| {
-            let (voters, learners) = (voters.map(seat).into(), learners.iter().copied().map(seat).collect());
+            let (voters, learners) =
+                (voters.map(group_member).into(), learners.iter().copied().map(group_member).collect());
             Members { index, voters, learners, ..Members::default() }
         };
-        let knowing = |index, settled: &Members, proposed: &[&Members]| Testimony {
+        let knowing = |index, settled: &Members, proposed: &[&Members]| RecoveryResponse {
             term: 1,
             end: EntryId { term: 1, index },
             settled: settled.clone(),
             proposed: proposed.iter().copied().cloned().collect(),
-            ..Testimony::default()
+            ..RecoveryResponse::default()
         };
         let (old, swapped) = (members(10, [1, 2, 3], &[4]), members(16, [2, 3, 4], &[]));
         let new = members(17, [2, 3, 4], &[1]);
         // The learner's disk may not say how far the log had committed.
         for learner in [knowing(17, &new, &[]), knowing(17, &old, &[&swapped, &new])] {
             let mut hearing = Hearing::default();
-            hearing.add(seat(3), Testimony::default());
-            hearing.add(seat(2), knowing(10, &old, &[]));
-            hearing.add(seat(1), learner);
-            let outlook = Outlook::unmapped(seat(3));
+            hearing.add(group_member(3), RecoveryResponse::default());
+            hearing.add(group_member(2), knowing(10, &old, &[]));
+            hearing.add(group_member(1), learner);
+            let outlook = Outlook::unmapped(group_member(3));
             assert!(!hearing.is_enough(&outlook));
-            hearing.add(seat(4), knowing(17, &new, &[]));
+            hearing.add(group_member(4), knowing(17, &new, &[]));
             assert!(hearing.is_enough(&outlook) && hearing.sum().end.index == 17);
         }
     }
 
-    fn seat(id: u64) -> Seat {
-        Seat { replica: ReplicaId(id), node: NodeId(id as u32) }
+    fn group_member(id: u64) -> GroupMember {
+        GroupMember { replica: ReplicaId(id), node: NodeId(id as u32) }
     }
 
-    /// The testimony of a replica whose log ends with this membership, which it knows to have committed.
-    fn knowing(index: u64, voters: [u64; 3], learners: &[u64]) -> Testimony {
-        let (voters, learners) = (voters.map(seat).into(), learners.iter().copied().map(seat).collect());
+    /// The recovery response of a replica whose log ends with this membership, which it knows to have committed.
+    fn knowing(index: u64, voters: [u64; 3], learners: &[u64]) -> RecoveryResponse {
+        let (voters, learners) =
+            (voters.map(group_member).into(), learners.iter().copied().map(group_member).collect());
         let settled = Members { index, voters, learners, ..Members::default() };
-        Testimony { term: 1, end: EntryId { term: 1, index }, settled, ..Testimony::default() }
+        RecoveryResponse { term: 1, end: EntryId { term: 1, index }, settled, ..RecoveryResponse::default() }
     }
 
     fn is_enough_for(hearing: &Hearing, me: u64, retired: &[u64]) -> bool {
@@ -264,28 +279,29 @@ mod tests {
     /// The map has the first three replicas that have not retired.
     fn is_enough_without(hearing: &Hearing, me: u64, retired: &[u64], waived: &[u64]) -> bool {
         hearing.is_enough(&Outlook {
-            mapped: &Vec::from_iter((1..).filter(|id| !retired.contains(id)).take(3).map(seat)),
-            is_retired: &|seat| retired.contains(&seat.replica.0),
-            is_waived: &|seat| waived.contains(&seat.replica.0),
-            ..Outlook::unmapped(seat(me))
+            mapped: &Vec::from_iter((1..).filter(|id| !retired.contains(id)).take(3).map(group_member)),
+            is_retired: &|group_member| retired.contains(&group_member.replica.0),
+            is_waived: &|group_member| waived.contains(&group_member.replica.0),
+            ..Outlook::unmapped(group_member(me))
         })
     }
 
-    /// The testimony of a replica that knows the swap of 1 for 4 to have committed, and has these later proposals.
-    fn swapping(proposed: &[[u64; 3]]) -> Testimony {
-        let mut testimony = knowing(10, [1, 2, 3], &[]);
-        testimony.settled.voters.push(seat(4));
-        testimony.settled.swap = Some(crate::members::Swap { old: seat(1), new: seat(4) });
-        testimony.proposed.extend(proposed.iter().map(|voters| knowing(11, *voters, &[]).settled));
-        testimony
+    /// The recovery response of a replica that knows the swap of 1 for 4 to have committed, and has these later proposals.
+    fn swapping(proposed: &[[u64; 3]]) -> RecoveryResponse {
+        let mut recovery_response = knowing(10, [1, 2, 3], &[]);
+        recovery_response.settled.voters.push(group_member(4));
+        recovery_response.settled.swap =
+            Some(crate::members::Swap { old: group_member(1), new: group_member(4) });
+        recovery_response.proposed.extend(proposed.iter().map(|voters| knowing(11, *voters, &[]).settled));
+        recovery_response
     }
 
     #[test]
     fn the_end_of_a_move_that_only_the_map_knows_of_is_taken_from_all_its_voters() {
         let mut hearing = Hearing::default();
-        [2, 3].into_iter().for_each(|id| hearing.add(seat(id), swapping(&[[2, 3, 4]])));
+        [2, 3].into_iter().for_each(|id| hearing.add(group_member(id), swapping(&[[2, 3, 4]])));
         assert!(!is_enough_for(&hearing, 2, &[1]) && is_enough_without(&hearing, 2, &[1], &[4]));
-        hearing.add(seat(4), swapping(&[]));
+        hearing.add(group_member(4), swapping(&[]));
         assert!(is_enough_for(&hearing, 2, &[1]));
         // The map has moved on again, to a voter that no witness names.
         assert!(!is_enough_for(&hearing, 2, &[1, 3]));
@@ -295,9 +311,9 @@ mod tests {
     #[test]
     fn voters_that_all_lack_the_end_of_their_move_wait() {
         let mut hearing = Hearing::default();
-        [2, 3].into_iter().for_each(|id| hearing.add(seat(id), swapping(&[])));
+        [2, 3].into_iter().for_each(|id| hearing.add(group_member(id), swapping(&[])));
         assert!(!is_enough_without(&hearing, 2, &[1], &[4]));
-        hearing.add(seat(4), swapping(&[]));
+        hearing.add(group_member(4), swapping(&[]));
         assert!(!is_enough_for(&hearing, 2, &[1]));
     }
 
@@ -306,11 +322,11 @@ mod tests {
     #[test]
     fn a_disk_from_when_a_voter_was_a_learner_does_not_vouch_for_itself() {
         let mut hearing = Hearing::default();
-        hearing.add(seat(4), knowing(10, [1, 2, 3], &[4]));
+        hearing.add(group_member(4), knowing(10, [1, 2, 3], &[4]));
         assert!(!is_enough_for(&hearing, 4, &[1, 2]));
-        hearing.add(seat(5), knowing(20, [3, 4, 5], &[]));
+        hearing.add(group_member(5), knowing(20, [3, 4, 5], &[]));
         assert!(!is_enough_for(&hearing, 4, &[1, 2]));
-        hearing.add(seat(3), knowing(20, [3, 4, 5], &[]));
+        hearing.add(group_member(3), knowing(20, [3, 4, 5], &[]));
         assert!(is_enough_for(&hearing, 4, &[1, 2]));
     }
 
@@ -320,11 +336,11 @@ mod tests {
         let founded = knowing(1, [1, 2, 3], &[]);
         let mut hearing = Hearing::default();
         hearing.add(
-            seat(3),
-            Testimony { settled: Members::default(), proposed: vec![founded.settled], ..founded },
+            group_member(3),
+            RecoveryResponse { settled: Members::default(), proposed: vec![founded.settled], ..founded },
         );
         assert!(!is_enough_for(&hearing, 3, &[1, 2]));
-        [4, 5].into_iter().for_each(|id| hearing.add(seat(id), knowing(20, [3, 4, 5], &[])));
+        [4, 5].into_iter().for_each(|id| hearing.add(group_member(id), knowing(20, [3, 4, 5], &[])));
         assert!(is_enough_for(&hearing, 3, &[1, 2]));
     }
 
@@ -332,8 +348,8 @@ mod tests {
     #[test]
     fn a_learners_copy_does_not_end_the_wait_of_voters_that_have_all_been_wiped() {
         let mut hearing = Hearing::default();
-        (1..=3).for_each(|id| hearing.add(seat(id), Testimony::default()));
-        hearing.add(seat(4), knowing(10, [1, 2, 3], &[4]));
+        (1..=3).for_each(|id| hearing.add(group_member(id), RecoveryResponse::default()));
+        hearing.add(group_member(4), knowing(10, [1, 2, 3], &[4]));
         assert!(!is_enough_for(&hearing, 1, &[]));
     }
 }

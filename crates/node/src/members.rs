@@ -13,12 +13,12 @@ use zonedb_model::codec::Malformed;
 use zonedb_model::{NodeId, ReplicaId, rare};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Seat {
+pub struct GroupMember {
     pub replica: ReplicaId,
     pub node: NodeId,
 }
 
-impl From<&(ReplicaId, NodeId)> for Seat {
+impl From<&(ReplicaId, NodeId)> for GroupMember {
     fn from(&(replica, node): &(ReplicaId, NodeId)) -> Self {
         Self { replica, node }
     }
@@ -26,8 +26,8 @@ impl From<&(ReplicaId, NodeId)> for Seat {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Swap {
-    pub old: Seat,
-    pub new: Seat,
+    pub old: GroupMember,
+    pub new: GroupMember,
 }
 
 /// The default, at index 0, stands for knowing none.
@@ -36,37 +36,38 @@ pub struct Members {
     /// Where it is in the log.
     pub index: u64,
     /// Both of a swap's are among them.
-    pub voters: Vec<Seat>,
-    pub learners: Vec<Seat>,
+    pub voters: Vec<GroupMember>,
+    pub learners: Vec<GroupMember>,
     /// The learner that the next membership may promote. No other can be, so a majority knows of it beforehand.
-    pub nominee: Option<Seat>,
+    pub nominee: Option<GroupMember>,
     pub swap: Option<Swap>,
 }
 
 /// What a writer believes of its group's replicas.
 pub struct Beliefs<'a> {
     /// Entries are flowing to it, however far behind it is.
-    pub is_following: &'a dyn Fn(Seat) -> bool,
+    pub is_following: &'a dyn Fn(GroupMember) -> bool,
     /// It is nearly level, and has the membership in force.
-    pub is_ready: &'a dyn Fn(Seat) -> bool,
-    pub share_a_machine: &'a dyn Fn(Seat, Seat) -> bool,
+    pub is_ready: &'a dyn Fn(GroupMember) -> bool,
+    pub share_a_machine: &'a dyn Fn(GroupMember, GroupMember) -> bool,
 }
 
 impl Members {
-    pub fn seats(&self) -> impl Iterator<Item = Seat> + Clone {
+    pub fn group_members(&self) -> impl Iterator<Item = GroupMember> + Clone {
         self.voters.iter().chain(&self.learners).copied()
     }
 
     pub fn is_voter(&self, replica: ReplicaId) -> bool {
-        self.voters.iter().any(|seat| seat.replica == replica)
+        self.voters.iter().any(|group_member| group_member.replica == replica)
     }
 
     /// For one that was read from a disk or a peer.
     pub fn checked(self) -> Result<Self, Malformed> {
-        let ids: BTreeSet<ReplicaId> = self.seats().map(|seat| seat.replica).collect();
+        let ids: BTreeSet<ReplicaId> =
+            self.group_members().map(|group_member| group_member.replica).collect();
         let is_swap =
             |Swap { old, new }| old != new && self.voters.contains(&old) && self.voters.contains(&new);
-        let is_sound = ids.len() == self.seats().count()
+        let is_sound = ids.len() == self.group_members().count()
             && !ids.contains(&ReplicaId(raft::INVALID_ID))
             && !self.voters.is_empty()
             && self.nominee.is_none_or(|nominee| self.learners.contains(&nominee))
@@ -79,21 +80,21 @@ impl Members {
         self.learners.is_empty() && self.swap.is_none()
     }
 
-    pub fn has_majority(&self, counts: impl Fn(Seat) -> bool) -> bool {
+    pub fn has_majority(&self, counts: impl Fn(GroupMember) -> bool) -> bool {
         self.majorities(counts) == [true; 2]
     }
 
     /// Whether those that count could commit this membership or the next without anyone else. The end of a swap is in
     /// force once it is appended, so it needs a majority of only the voters that it keeps.
-    pub fn could_go_on_with(&self, counts: impl Fn(Seat) -> bool) -> bool {
+    pub fn could_go_on_with(&self, counts: impl Fn(GroupMember) -> bool) -> bool {
         self.majorities(counts).contains(&true)
     }
 
     /// Whether those that count are a majority of the new voters, and of the old. Only in a swap do the two differ.
-    fn majorities(&self, counts: impl Fn(Seat) -> bool) -> [bool; 2] {
-        let without = |absent: Option<Seat>| {
-            let voters = self.voters.iter().copied().filter(|seat| Some(*seat) != absent);
-            voters.clone().filter(|seat| counts(*seat)).count() * 2 > voters.count()
+    fn majorities(&self, counts: impl Fn(GroupMember) -> bool) -> [bool; 2] {
+        let without = |absent: Option<GroupMember>| {
+            let voters = self.voters.iter().copied().filter(|group_member| Some(*group_member) != absent);
+            voters.clone().filter(|group_member| counts(*group_member)).count() * 2 > voters.count()
         };
         match self.swap {
             Some(Swap { old, new }) => [without(Some(old)), without(Some(new))],
@@ -102,22 +103,22 @@ impl Members {
     }
 
     /// `gone` is a learner, or one of a swap's two.
-    pub fn without(&self, gone: Seat) -> Self {
+    pub fn without(&self, gone: GroupMember) -> Self {
         let mut members = self.clone();
-        members.voters.retain(|seat| *seat != gone);
-        members.learners.retain(|seat| *seat != gone);
-        members.nominee.take_if(|seat| *seat == gone);
+        members.voters.retain(|group_member| *group_member != gone);
+        members.learners.retain(|group_member| *group_member != gone);
+        members.nominee.take_if(|group_member| *group_member == gone);
         members.swap.take_if(|swap| [swap.old, swap.new].contains(&gone));
         members
     }
 
-    pub fn with_learner(&self, seat: Seat) -> Self {
+    pub fn with_learner(&self, group_member: GroupMember) -> Self {
         let mut members = self.clone();
-        members.learners.push(seat);
+        members.learners.push(group_member);
         members
     }
 
-    pub fn with_nominee(&self, nominee: Option<Seat>) -> Self {
+    pub fn with_nominee(&self, nominee: Option<GroupMember>) -> Self {
         Self { nominee, ..self.clone() }
     }
 
@@ -129,21 +130,24 @@ impl Members {
     }
 
     /// The next step towards `wanted`, if there is one to take now. The caller sets its index.
-    pub fn next(&self, wanted: &[Seat], beliefs: &Beliefs) -> Option<Self> {
+    pub fn next(&self, wanted: &[GroupMember], beliefs: &Beliefs) -> Option<Self> {
         let Beliefs { is_following, is_ready, share_a_machine } = *beliefs;
         if let Some(Swap { old, new }) = self.swap {
             // It is called off if the map has thought again, or if the newcomer has failed and the other has not.
-            let worth = |seat: Seat| (is_following(seat), wanted.contains(&seat));
+            let worth =
+                |group_member: GroupMember| (is_following(group_member), wanted.contains(&group_member));
             if worth(new) < worth(old) {
                 rare!("node: a swap was called off");
                 return Some(self.without(new));
             }
             return Some(self.without(old));
         }
-        if let Some(unwanted) = self.learners.iter().find(|seat| !wanted.contains(seat)) {
+        if let Some(unwanted) = self.learners.iter().find(|group_member| !wanted.contains(group_member)) {
             return Some(self.without(*unwanted));
         }
-        if let Some(missing) = wanted.iter().find(|seat| self.seats().all(|member| member != **seat)) {
+        if let Some(missing) =
+            wanted.iter().find(|group_member| self.group_members().all(|member| member != **group_member))
+        {
             return Some(self.with_learner(*missing));
         }
         match self.nominee {
@@ -154,7 +158,8 @@ impl Members {
             }
             Some(new) if is_ready(new) => {
                 // It replaces a voter on its own machine if there is one, so that no majority counts a machine twice.
-                let leaving = self.voters.iter().copied().filter(|seat| !wanted.contains(seat));
+                let leaving =
+                    self.voters.iter().copied().filter(|group_member| !wanted.contains(group_member));
                 let old = leaving.min_by_key(|old| (!share_a_machine(*old, new), is_following(*old)))?;
                 Some(self.with_swap(Swap { old, new }))
             }

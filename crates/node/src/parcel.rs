@@ -6,7 +6,7 @@ use crate::log::Slot;
 use crate::record::{BatchRef, Payload};
 use zonedb_model::log::Batch;
 use zonedb_model::sifting::{Digest, Sifted};
-use zonedb_model::{FastMap, Position, Sieve};
+use zonedb_model::{FastMap, FeedFilter, Position};
 
 const FULL_BYTES: usize = 32 << 10;
 /// Blanks take no room here, but its reader gives each a place.
@@ -18,10 +18,10 @@ pub const OVERHEAD_BYTES: usize = 24;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Detail {
     pub stories: bool,
-    pub sieve: Sieve,
+    pub feed_filter: FeedFilter,
 }
 
-/// The batches of one log that have been read for a sieve, by their first positions, for the next reader that has one.
+/// The batches of one log that have been read for a feed filter, by their first positions, for the next reader that has one.
 pub type Digests<'log> = FastMap<Position, Digest<'log>>;
 
 #[derive(Default)]
@@ -42,11 +42,11 @@ impl Parcel {
         if detail.stories {
             head.stories = slot.record.slice_ref(stories);
         }
-        if detail.sieve == Sieve::ALL {
+        if detail.feed_filter == FeedFilter::ALL {
             self.txns.add_whole(txns);
         } else {
             let read = || Digest::of(txns, count).expect("a committed batch can be read");
-            self.txns.add(digests.entry(first).or_insert_with(read), detail.sieve);
+            self.txns.add(digests.entry(first).or_insert_with(read), detail.feed_filter);
         }
         txns.len() + head.stories.len() + OVERHEAD_BYTES
     }

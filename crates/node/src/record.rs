@@ -32,12 +32,12 @@ pub struct BatchRef<'a> {
     pub stamp: Stamp,
     pub txns: &'a [u8],
     pub stories: &'a [u8],
-    pub books: &'a [u8],
+    pub system_state: &'a [u8],
 }
 
 impl<'a> BatchRef<'a> {
-    pub fn of(Batch { first, count, stamp, txns, stories, books }: &'a Batch) -> Self {
-        Self { first: *first, count: *count, stamp: *stamp, txns, stories, books }
+    pub fn of(Batch { first, count, stamp, txns, stories, system_state }: &'a Batch) -> Self {
+        Self { first: *first, count: *count, stamp: *stamp, txns, stories, system_state }
     }
 
     pub fn last(self) -> Position {
@@ -46,8 +46,9 @@ impl<'a> BatchRef<'a> {
 
     /// Shares the memory of `record`, which it must have been read from.
     pub fn share(self, record: &Bytes) -> Batch {
-        let [txns, stories, books] = [self.txns, self.stories, self.books].map(|it| record.slice_ref(it));
-        Batch { first: self.first, count: self.count, stamp: self.stamp, txns, stories, books }
+        let [txns, stories, system_state] =
+            [self.txns, self.stories, self.system_state].map(|it| record.slice_ref(it));
+        Batch { first: self.first, count: self.count, stamp: self.stamp, txns, stories, system_state }
     }
 }
 
@@ -63,9 +64,9 @@ pub fn encode(term: u64, payload: &Payload) -> Bytes {
     match payload {
         Payload::Empty => pack(&[term, EMPTY], &[]),
         Payload::Members(members) => pack(&[term, MEMBERS], &[&codec::encode(members)]),
-        Payload::Batch(BatchRef { first, count, stamp, txns, stories, books }) => pack(
+        Payload::Batch(BatchRef { first, count, stamp, txns, stories, system_state }) => pack(
             &[term, BATCH, first.0, (*count).into(), stamp.0, txns.len() as u64, stories.len() as u64],
-            &[txns, stories, books],
+            &[txns, stories, system_state],
         ),
         Payload::Founding(state) => pack(&[term, FOUNDING], &[state]),
         Payload::Command(command) => pack(&[term, COMMAND], &[command]),
@@ -116,6 +117,6 @@ fn decode_batch(mut rest: &[u8]) -> Result<BatchRef<'_>, Malformed> {
         stamp: Stamp(stamp),
         txns: take_bytes(&mut rest, txns)?,
         stories: take_bytes(&mut rest, stories)?,
-        books: rest,
+        system_state: rest,
     })
 }

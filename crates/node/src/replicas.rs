@@ -1,6 +1,6 @@
 //! A node's replicas, and which of them have something to do. No poll looks at the others.
 
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::disk::GroupId;
 use crate::replica::Replica;
 use std::collections::BTreeSet;
@@ -105,7 +105,7 @@ impl Replicas {
         }
     }
 
-    pub fn advance(&mut self, node: &mut Commons) {
+    pub fn advance(&mut self, node: &mut NodeContext) {
         for group in self.touched.drain(..) {
             let Some(hosted) = self.hosted.get_mut(&group) else { continue };
             hosted.touched = false;

@@ -27,7 +27,7 @@ pub struct Salvage {
     warnings: Vec<String>,
 }
 
-/// A world as its disks had it. If they lacked committed transactions, its shards need [`Shard::mend`].
+/// A world as its disks had it. If they lacked committed transactions, its shards need [`Shard::reconcile`].
 pub struct Salvaged {
     /// The newest map that any disk had.
     pub map: Map,

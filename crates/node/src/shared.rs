@@ -5,7 +5,7 @@
 //! that it must hold back, or one that it asks at random. So a version that one zone has used reaches the others even if
 //! the shared shard has stopped. The copy is kept only in memory.
 
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::replica::Extraction;
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -88,7 +88,7 @@ impl Shared {
     }
 }
 
-impl Commons {
+impl NodeContext {
     /// Whether this node may have to run zones that read shared tables.
     pub fn needs_shared_tables(&self) -> bool {
         let holds_shards = self.config.holds != Holds::Directory || self.game.is_some();

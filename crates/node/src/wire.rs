@@ -163,11 +163,11 @@ pub fn sift(packet: &[u8], mut keep: impl FnMut(&Item) -> bool) -> Result<Bytes,
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Item {
-    Note {
+    ReplicaMessage {
         group: GroupId,
         from: ReplicaId,
         to: ReplicaId,
-        note: Note,
+        replica_message: ReplicaMessage,
         /// Empty, unless the note must not be acted on without it: see `Replica::needs_crash_vector`.
         vector: CrashVector,
     },
@@ -175,7 +175,7 @@ pub enum Item {
     Envelopes {
         from: ShardId,
         to: ShardId,
-        /// None of their rows, letters or timers was made by a later game.
+        /// None of their rows, row messages or timers was made by a later game.
         game_version: u64,
         /// None of them was made by a transaction that had seen a later version of the shared tables.
         shared_version: Version,
@@ -200,7 +200,7 @@ pub enum Item {
         is_for_silence: bool,
     },
     /// Those that the sender's shards have.
-    Burdens(Vec<zonedb_shard::Burden>),
+    QuotaViolations(Vec<zonedb_shard::QuotaViolation>),
     /// The writer of `from` has envelopes to send again, and asks whether this node writes `to`.
     WriterWanted {
         from: ShardId,
@@ -215,14 +215,14 @@ pub enum Item {
     Preload(Arc<Game>),
     /// The sender is still doing that.
     Preloading,
-    /// A courier's item, or an answer to one, that goes through a third node.
+    /// A outbox sender's item, or an answer to one, that goes through a third node.
     Relayed(Box<Relayed>),
-    Clock(ClockNote),
+    Clock(ClockMessage),
 }
 
 /// A question about the logical clock, or an answer that repeats its `nonce`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ClockNote {
+pub enum ClockMessage {
     /// The sender lacks the clock. A receiver that lacks it too answers only a roll call.
     Wanted {
         nonce: u64,
@@ -251,7 +251,7 @@ pub struct Relayed {
 
 /// From one replica of a group to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Note {
+pub enum ReplicaMessage {
     Append {
         term: u64,
         after: EntryId,
@@ -286,7 +286,7 @@ pub enum Note {
 
     /// A `trial` is Raft's pre-vote. `life` differs with each start of the candidate, which may stand twice in a term
     /// if its disk has gone back.
-    Canvass {
+    VoteRequest {
         term: u64,
         trial: bool,
         end: EntryId,
@@ -309,9 +309,9 @@ pub enum Note {
         nonce: u64,
         doubt: Option<Doubt>,
     },
-    Testimony {
+    RecoveryResponse {
         nonce: u64,
-        testimony: Box<Testimony>,
+        recovery_response: Box<RecoveryResponse>,
     },
 
     /// The entries that the receiver needs were trimmed: the writer's log begins after `base`.
@@ -353,7 +353,7 @@ pub enum Note {
 
 /// What a replica tells one that has restarted. The default is "nothing".
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct RecoveryResponse {
     pub term: u64,
     /// Unsynced entries included.
     pub end: EntryId,

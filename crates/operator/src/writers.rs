@@ -19,16 +19,17 @@ impl Operator {
         clear: bool,
     ) -> Result<Vec<DeadLetter>> {
         let map = self.map().await?;
-        // Until there is a game there are no letters, and writers answer nothing.
+        // Until there is a game there are no row messages, and writers answer nothing.
         if map.game_version == 0 {
             return Ok(Vec::new());
         }
         let mut writer = map.placement(shard).writer;
-        let letters = match self.ask_writer(shard, Ask::DeadLetters { after, clear }, &mut writer).await? {
-            Outcome::Committed(Value::Bytes(page)) => codec::each(&page).map(|it| it.ok()).collect(),
-            _ => None,
-        };
-        letters.ok_or_else(|| Error::Failed(format!("shard {shard}'s dead letters cannot be read")))
+        let row_messages =
+            match self.ask_writer(shard, Ask::DeadLetters { after, clear }, &mut writer).await? {
+                Outcome::Committed(Value::Bytes(page)) => codec::each(&page).map(|it| it.ok()).collect(),
+                _ => None,
+            };
+        row_messages.ok_or_else(|| Error::Failed(format!("shard {shard}'s dead letters cannot be read")))
     }
 
     /// Asks until it is answered. `writer` is where to try first, and is left at where that was.

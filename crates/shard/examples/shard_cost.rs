@@ -84,7 +84,7 @@ fn measure(players: u64) {
         follower.apply(&batch).expect("the batch is the next");
         writing += (middle - start).as_secs_f64();
         following += middle.elapsed().as_secs_f64();
-        bytes += (batch.txns.len() + batch.stories.len() + batch.books.len()) as u64;
+        bytes += (batch.txns.len() + batch.stories.len() + batch.system_state.len()) as u64;
     }
     let start = Instant::now();
     let image = writer.image();

@@ -12,7 +12,7 @@ use crate::draft::Scene;
 use crate::leases::{Gateways, Review};
 use crate::presence::OTHER_SESSIONS;
 use crate::shard::Context;
-use crate::state::Note;
+use crate::state::SystemChange;
 use crate::stopwatch::Stopwatch;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
@@ -91,7 +91,7 @@ impl PendingKick {
 impl Transaction<'_> {
     /// Decides whether a connection may go on, and changes nothing. The outcome is what its gateway is told.
     pub fn admit(&mut self, context: &mut Context, news: &Presence) -> Result<Outcome, Decline> {
-        let pending = self.state.books.leases.get(&news.row).and_then(|leases| leases.kick.as_ref());
+        let pending = self.state.system_state.leases.get(&news.row).and_then(|leases| leases.kick.as_ref());
         if let Some(verdict) = pending.and_then(|pending| pending.verdict_on(news)) {
             return verdict;
         }
@@ -110,11 +110,11 @@ impl Transaction<'_> {
     /// Ends the connections that the player of `row` has now, once this transaction has committed.
     pub fn kick(&mut self, row: RowId, reason: String) {
         rare!("shard: a player is kicked");
-        let mut leases = self.state.books.leases.get(&row).cloned().unwrap_or_default();
+        let mut leases = self.state.system_state.leases.get(&row).cloned().unwrap_or_default();
         let kick = Kick { id: KickId { player: row.key(), stamp: self.txn.stamp }, reason };
         self.writer.tail.announce_kick(kick.clone());
         let sessions = leases.sessions().collect();
         leases.kick = Some(PendingKick { kick, age: Stopwatch::default(), sessions }.into());
-        self.note(Note::Leases(row, Some(leases)));
+        self.note(SystemChange::Leases(row, Some(leases)));
     }
 }

@@ -11,7 +11,7 @@
 use crate::calls::Calls;
 use crate::sessions::Session;
 use crate::shard::Held;
-use crate::state::{Books, Note};
+use crate::state::{SystemChange, SystemState};
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -69,7 +69,7 @@ impl ArchiveRef {
     }
 }
 
-impl Books {
+impl SystemState {
     /// Searches the archives that this shard keeps for `row`.
     pub fn search_archives(&self, row: RowId, id: CallId, born: Timestamp) -> Found {
         // The call may have been in an archive that has expired, and then it must not run.
@@ -93,23 +93,27 @@ impl Transaction<'_> {
             return self.reply(Err(Decline::NotWriter(None)));
         }
         rare!("shard: archives searched for a gateway");
-        let found = self.state.books.search_archives(search.row, search.id, search.born);
+        let found = self.state.system_state.search_archives(search.row, search.id, search.born);
         self.reply(found.map_err(|highest| Decline::NotArchived { highest }))
     }
 
-    /// Takes a leaving row's record of calls out of the books, and returns the part that travels.
+    /// Takes a leaving row's record of calls out of the system state, and returns the part that travels.
     pub fn take_calls(&mut self, row: RowId) -> Option<Arc<Calls>> {
-        let mut calls = self.state.books.calls.get(&row)?.clone();
+        let mut calls = self.state.system_state.calls.get(&row)?.clone();
         let room = self.writer.limits.carried_call_bytes.saturating_sub(self.carried_call_bytes);
         if calls.bytes_within(room).is_some() {
-            self.note(Note::Calls(row, None));
+            self.note(SystemChange::Calls(row, None));
         } else {
             rare!("shard: call record archived");
             let misdated = self.take_misdated(row);
             self.bill_archive(row);
-            let mut rest =
-                self.state.books.calls[&row].after_archiving(self.state.id, self.position(), row.key(), room);
-            self.note(Note::CallsArchived(row));
+            let mut rest = self.state.system_state.calls[&row].after_archiving(
+                self.state.id,
+                self.position(),
+                row.key(),
+                room,
+            );
+            self.note(SystemChange::CallsArchived(row));
             rest.extend(misdated);
             calls = rest.into();
         }
@@ -121,10 +125,10 @@ impl Transaction<'_> {
     fn take_misdated(&mut self, row: RowId) -> Vec<Session> {
         let limit = self.wall + MISDATED_BEYOND;
         let room = self.writer.limits.carried_call_bytes.saturating_add(MISDATED_BYTES);
-        let misdated =
-            self.state.books.calls[&row].born_after(limit, room.saturating_sub(self.carried_call_bytes));
+        let misdated = self.state.system_state.calls[&row]
+            .born_after(limit, room.saturating_sub(self.carried_call_bytes));
         if !misdated.is_empty() {
-            self.note(Note::CallsCarried(row, limit));
+            self.note(SystemChange::CallsCarried(row, limit));
         }
         misdated
     }

@@ -3,7 +3,7 @@
 //! A snapshot reads the zone of the client's answer, and no other zone of the exchange. It would miss a row that is in
 //! transit between two others. So the message that a step sends is parked until that step's rows have arrived. It then
 //! carries the positions of their arrivals, which the answer's transaction comes to need.
-//! A row for an owner elsewhere counts as arrived once it is with that owner (see `gifts`).
+//! A row for an owner elsewhere counts as arrived once it is with that owner (see `row_transfers`).
 //! It waits for a shard that has stopped too, since a snapshot could be made there before the rows have come.
 //! It also carries the positions at which the rows that the steps wrote had left other zones, since needs are not transitive.
 
@@ -12,7 +12,7 @@ use crate::moves::Plan;
 use crate::state::State;
 use crate::transaction::Transaction;
 use std::collections::BTreeSet;
-use zonedb_model::log::{Change, Letter};
+use zonedb_model::log::{Change, RowMessage};
 use zonedb_model::request::RowsSent;
 use zonedb_model::{Frontier, RowId, ShardId, rare};
 
@@ -27,7 +27,7 @@ impl Transaction<'_> {
     fn note_trail(&mut self, row: RowId, owner: Option<RowId>) {
         let owner_now = self.state.rows.get(&row).and_then(owner_of).filter(|it| Some(*it) != owner);
         let rows = [Some(row), owner, owner_now].into_iter().flatten();
-        for trail in rows.filter_map(|row| self.state.books.trails.get(&row)) {
+        for trail in rows.filter_map(|row| self.state.system_state.trails.get(&row)) {
             let others = trail.departures.iter().filter(|(shard, _)| *shard != self.state.id);
             others.for_each(|(shard, position)| self.left.raise(shard, position));
         }
@@ -35,8 +35,8 @@ impl Transaction<'_> {
 
     /// If this message must wait for rows that this transaction sends, returns it as it is to be parked.
     /// It is parked whatever room there is. Its caller pays for it instead (see `UnderWay`).
-    pub fn behind_rows(&self, letter: &Letter) -> Option<Letter> {
-        letter.leg.waiting()?.call?;
+    pub fn behind_rows(&self, row_message: &RowMessage) -> Option<RowMessage> {
+        row_message.leg.waiting()?.call?;
         let destination = |change: &Change| match change {
             Change::Depart { transit, .. } => Some(transit.to),
             _ => None,
@@ -46,9 +46,9 @@ impl Transaction<'_> {
             return None;
         }
         rare!("shard: an exchange waits for its rows");
-        let mut letter = letter.clone();
-        letter.leg.waiting_mut()?.rows_to = shards.into_iter().collect();
-        Some(letter)
+        let mut row_message = row_message.clone();
+        row_message.leg.waiting_mut()?.rows_to = shards.into_iter().collect();
+        Some(row_message)
     }
 
     /// What this transaction has sent so far.
@@ -59,32 +59,32 @@ impl Transaction<'_> {
 }
 
 /// The shards to which the transaction that parked this message has sent rows, if it is to wait for them.
-pub fn rows_to(letter: &Letter) -> &[ShardId] {
-    letter.leg.waiting().map_or(&[], |waiting| &waiting.rows_to)
+pub fn rows_to(row_message: &RowMessage) -> &[ShardId] {
+    row_message.leg.waiting().map_or(&[], |waiting| &waiting.rows_to)
 }
 
 /// Whether some of those are still on their way.
-pub fn is_behind_rows(state: &State, letter: &Letter) -> bool {
-    rows_to(letter).iter().any(|to| {
-        let oldest = state.books.outbox.get(to).and_then(|queue| queue.front());
-        oldest.is_some_and(|envelope| envelope.position <= letter.id.position)
-            || state.has_gift_from(letter.id.position)
+pub fn is_behind_rows(state: &State, row_message: &RowMessage) -> bool {
+    rows_to(row_message).iter().any(|to| {
+        let oldest = state.system_state.outbox.get(to).and_then(|queue| queue.front());
+        oldest.is_some_and(|envelope| envelope.position <= row_message.id.position)
+            || state.has_row_transfer_from(row_message.id.position)
     })
 }
 
-/// What the landings of the gifts need that this message has waited for, if there were any.
-pub fn landings_of<'s>(state: &'s State, letter: &Letter) -> Option<&'s Frontier> {
-    state.books.landings.get(&letter.id.position).filter(|_| !rows_to(letter).is_empty())
+/// What the landings of the row transfers need that this message has waited for, if there were any.
+pub fn landings_of<'s>(state: &'s State, row_message: &RowMessage) -> Option<&'s Frontier> {
+    state.system_state.landings.get(&row_message.id.position).filter(|_| !rows_to(row_message).is_empty())
 }
 
 /// The message as it goes on. A release needs its arrival, so this shard's needs cover the rows that have arrived.
-pub fn after_rows(state: &State, letter: &Letter) -> Letter {
-    let (landings, mut letter) = (landings_of(state, letter), letter.clone());
-    if let Some(waiting) = letter.leg.waiting_mut() {
+pub fn after_rows(state: &State, row_message: &RowMessage) -> RowMessage {
+    let (landings, mut row_message) = (landings_of(state, row_message), row_message.clone());
+    if let Some(waiting) = row_message.leg.waiting_mut() {
         landings.into_iter().flat_map(Frontier::iter).for_each(|(shard, at)| waiting.steps.raise(shard, at));
         for to in std::mem::take(&mut waiting.rows_to) {
-            state.needs.get(to).into_iter().for_each(|position| waiting.steps.raise(to, position));
+            state.dependencies.get(to).into_iter().for_each(|position| waiting.steps.raise(to, position));
         }
     }
-    letter
+    row_message
 }

@@ -19,7 +19,7 @@ use crate::shard::Context;
 use crate::transaction::Transaction;
 use zonedb_model::Value;
 use zonedb_model::leg::Leg;
-use zonedb_model::log::Letter;
+use zonedb_model::log::RowMessage;
 use zonedb_model::logic::{Entry, STACK_OVERFLOW};
 use zonedb_model::planted::Bug;
 
@@ -50,21 +50,21 @@ impl Transaction<'_> {
         &mut self,
         context: &mut Context,
         entry: Entry,
-        letter: &Letter,
+        row_message: &RowMessage,
     ) -> Option<Result<(Value, Plan), String>> {
-        let run = self.run(context, entry, &letter.args, Scene::of(letter));
+        let run = self.run(context, entry, &row_message.args, Scene::of(row_message));
         if !self.is_blocked && !self.is_swamped {
             return Some(run);
         }
-        if !letter.is_returning() {
-            return (!self.may_hold_again(letter)).then_some(run);
+        if !row_message.is_returning() {
+            return (!self.may_hold_again(row_message)).then_some(run);
         }
         let why = "it has to wait, and this zone is full of waiting messages like this one";
-        self.is_crowded_by(letter).then(|| Err(why.into()))
+        self.is_crowded_by(row_message).then(|| Err(why.into()))
     }
 
     /// An ordered message counts as taken once its handler has been tried, unless that lacked the shared tables.
-    fn may_hold_again(&self, letter: &Letter) -> bool {
-        (self.is_unserved || !matches!(letter.leg, Leg::Ordered { .. })) && self.may_hold(letter)
+    fn may_hold_again(&self, row_message: &RowMessage) -> bool {
+        (self.is_unserved || !matches!(row_message.leg, Leg::Ordered { .. })) && self.may_hold(row_message)
     }
 }

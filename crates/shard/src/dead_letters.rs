@@ -10,7 +10,7 @@
 use crate::state::State;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::log::{DeadLetter, Letter};
+use zonedb_model::log::{DeadLetter, RowMessage};
 use zonedb_model::{Cells, Key, Timestamp};
 
 /// A writer's count of its shard's dead letters.
@@ -27,20 +27,20 @@ pub struct DeadLetterCounts {
 impl DeadLetterCounts {
     pub fn of(state: &State) -> Self {
         let mut counts = Self::default();
-        state.books.dead_letters.iter().for_each(|dead| counts.add(dead));
+        state.system_state.dead_letters.iter().for_each(|dead| counts.add(dead));
         counts
     }
 
     pub fn add(&mut self, dead: &DeadLetter) {
         self.bytes += bytes(dead);
-        *self.by_source.entry(source(&dead.letter)).or_default() += 1;
-        *self.by_handler.entry(dead.letter.handler.clone()).or_default() += 1;
+        *self.by_source.entry(source(&dead.row_message)).or_default() += 1;
+        *self.by_handler.entry(dead.row_message.handler.clone()).or_default() += 1;
     }
 
     pub fn remove(&mut self, dead: &DeadLetter) {
         self.bytes -= bytes(dead);
-        count_down(&mut self.by_source, source(&dead.letter));
-        count_down(&mut self.by_handler, dead.letter.handler.clone());
+        count_down(&mut self.by_source, source(&dead.row_message));
+        count_down(&mut self.by_handler, dead.row_message.handler.clone());
     }
 
     pub fn is_full(&self, limit_bytes: usize) -> bool {
@@ -95,11 +95,11 @@ fn count_down<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K) {
 /// The caller whose call led to a message, if any, and its handler.
 pub type Source = (Option<Key>, String);
 
-pub fn source(letter: &Letter) -> Source {
-    (letter.origin.map(|call| call.caller), letter.handler.clone())
+pub fn source(row_message: &RowMessage) -> Source {
+    (row_message.origin.map(|call| call.caller), row_message.handler.clone())
 }
 
 /// About what it takes in memory.
 fn bytes(dead: &DeadLetter) -> usize {
-    size_of::<DeadLetter>() + dead.letter.variable_bytes() + dead.reason.len()
+    size_of::<DeadLetter>() + dead.row_message.variable_bytes() + dead.reason.len()
 }

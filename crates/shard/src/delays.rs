@@ -3,33 +3,33 @@
 //! One is set aside if its payer is beyond its share of the log, if its function is throttled, or if the node is short of
 //! time and its payer is heavy. The payer's later ones then join it, and the payers take turns. Nothing is dropped.
 //!
-//! A message is kept in the books, and the log shows it as one that the shard has sent to itself. A timer stays on its
+//! A message is kept in the system state, and the log shows it as one that the shard has sent to itself. A timer stays on its
 //! row, and only the writer's agenda passes over it.
 
 use crate::limits::CHORES_PER_TICK;
 use crate::parked::weight;
 use crate::payers::Payer;
 use crate::shard::{Context, Writer};
-use crate::state::{Note, State};
+use crate::state::{State, SystemChange};
 use crate::transaction::Transaction;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::log::{Cause, Fate, Letter};
+use zonedb_model::log::{Cause, Fate, RowMessage};
 use zonedb_model::logic::Entry;
 use zonedb_model::{RowId, Timestamp};
 
 /// How soon to look again when no payer could go on.
 const RETRY_AFTER: Duration = Duration::from_millis(5);
 
-type Letters = VecDeque<Arc<Letter>>;
+type RowMessages = VecDeque<Arc<RowMessage>>;
 
 /// The messages that have been set aside.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Delayed {
     /// Each payer's, oldest first, with their bytes. No queue is empty.
-    queues: BTreeMap<Payer, (Letters, usize)>,
+    queues: BTreeMap<Payer, (RowMessages, usize)>,
     bytes: usize,
 }
 
@@ -46,37 +46,38 @@ impl Delayed {
         self.queues.keys().copied()
     }
 
-    pub fn letters(&self) -> impl Iterator<Item = &Arc<Letter>> {
-        self.queues.values().flat_map(|(letters, _)| letters)
+    pub fn row_messages(&self) -> impl Iterator<Item = &Arc<RowMessage>> {
+        self.queues.values().flat_map(|(row_messages, _)| row_messages)
     }
 
     /// Adds a message at one end of its payer's queue.
-    pub fn put(&mut self, letter: Arc<Letter>, push: fn(&mut Letters, Arc<Letter>)) {
-        let (letters, bytes) = self.queues.entry(Payer::of_letter(&letter)).or_default();
-        *bytes += weight(&letter);
-        self.bytes += weight(&letter);
-        push(letters, letter);
+    pub fn put(&mut self, row_message: Arc<RowMessage>, push: fn(&mut RowMessages, Arc<RowMessage>)) {
+        let (row_messages, bytes) = self.queues.entry(Payer::of_row_message(&row_message)).or_default();
+        *bytes += weight(&row_message);
+        self.bytes += weight(&row_message);
+        push(row_messages, row_message);
     }
 
     /// Takes the message from one end of a payer's queue.
     pub fn take(
         &mut self,
         payer: Payer,
-        pop: fn(&mut Letters) -> Option<Arc<Letter>>,
-    ) -> Option<Arc<Letter>> {
-        let (letters, bytes) = self.queues.get_mut(&payer)?;
-        let letter = pop(letters)?;
-        *bytes -= weight(&letter);
-        self.bytes -= weight(&letter);
-        if letters.is_empty() {
+        pop: fn(&mut RowMessages) -> Option<Arc<RowMessage>>,
+    ) -> Option<Arc<RowMessage>> {
+        let (row_messages, bytes) = self.queues.get_mut(&payer)?;
+        let row_message = pop(row_messages)?;
+        *bytes -= weight(&row_message);
+        self.bytes -= weight(&row_message);
+        if row_messages.is_empty() {
             self.queues.remove(&payer);
         }
-        Some(letter)
+        Some(row_message)
     }
 
-    pub fn retain(&mut self, mut keep: impl FnMut(&Letter) -> bool) {
-        let all = std::mem::take(self).queues.into_values().flat_map(|(letters, _)| letters);
-        all.filter(|letter| keep(letter)).for_each(|letter| self.put(letter, VecDeque::push_back));
+    pub fn retain(&mut self, mut keep: impl FnMut(&RowMessage) -> bool) {
+        let all = std::mem::take(self).queues.into_values().flat_map(|(row_messages, _)| row_messages);
+        all.filter(|row_message| keep(row_message))
+            .for_each(|row_message| self.put(row_message, VecDeque::push_back));
     }
 }
 
@@ -100,7 +101,7 @@ struct Line {
 
 impl Lines {
     pub fn of(state: &State) -> Self {
-        let by_payer = state.books.delayed.payers().map(|payer| (payer, Line::default())).collect();
+        let by_payer = state.system_state.delayed.payers().map(|payer| (payer, Line::default())).collect();
         Self { by_payer, ..Self::default() }
     }
 
@@ -145,17 +146,20 @@ impl Writer {
         }
     }
 
-    pub fn turn_of_letter(&self, state: &State, context: &Context, letter: &Letter) -> Turn {
-        if !letter.leg.runs_logic() || letter.event().is_some() || state.route(letter.addressee()).is_some() {
+    pub fn turn_of_row_message(&self, state: &State, context: &Context, row_message: &RowMessage) -> Turn {
+        if !row_message.leg.runs_logic()
+            || row_message.event().is_some()
+            || state.route(row_message.addressee()).is_some()
+        {
             return if context.logic.must_yield() { Turn::Later } else { Turn::Now };
         }
-        let (payer, delayed) = (Payer::of_letter(letter), &state.books.delayed);
+        let (payer, delayed) = (Payer::of_row_message(row_message), &state.system_state.delayed);
         let has_room = delayed.bytes < self.limits.runaway_bytes();
         if !has_room && delayed.bytes_of(payer) > 0 {
             // It must not overtake those.
             return Turn::Later;
         }
-        self.turn(context, has_room.then_some(payer), &letter.handler)
+        self.turn(context, has_room.then_some(payer), &row_message.handler)
     }
 
     /// Whether the first of a row's timers may fire now. It sets nothing aside, so it may be asked of any row.
@@ -185,16 +189,16 @@ impl Writer {
 
 impl Transaction<'_> {
     /// Delivers a message, or sets it aside.
-    pub fn deliver_in(&mut self, turn: Turn, context: &mut Context, letter: &Letter) -> Cause {
+    pub fn deliver_in(&mut self, turn: Turn, context: &mut Context, row_message: &RowMessage) -> Cause {
         if turn != Turn::Aside {
-            return self.deliver(context, letter);
+            return self.deliver(context, row_message);
         }
-        let payer = Payer::of_letter(letter);
+        let payer = Payer::of_row_message(row_message);
         self.charge_to(payer);
         self.writer.lines_aside.join(payer);
-        self.note(Note::Delayed(Arc::new(letter.clone())));
-        self.record_held(letter);
-        Cause::Message { letter: letter.clone(), fate: Fate::Forwarded }
+        self.note(SystemChange::Delayed(Arc::new(row_message.clone())));
+        self.record_held(row_message);
+        Cause::Message { row_message: row_message.clone(), fate: Fate::Forwarded }
     }
 }
 
@@ -221,21 +225,22 @@ fn serve(state: &mut State, writer: &mut Writer, context: &mut Context, payer: P
     line.has_fired_last ^= true;
     let steps = if line.has_fired_last { [fire, deliver] } else { [deliver, fire] };
     let has_served = steps.into_iter().any(|step| step(state, writer, context, payer));
-    if writer.lines_aside.join(payer).timers.is_empty() && state.books.delayed.bytes_of(payer) == 0 {
+    if writer.lines_aside.join(payer).timers.is_empty() && state.system_state.delayed.bytes_of(payer) == 0 {
         writer.lines_aside.by_payer.remove(&payer);
     }
     has_served
 }
 
 fn deliver(state: &mut State, writer: &mut Writer, context: &mut Context, payer: Payer) -> bool {
-    let oldest = state.books.delayed.queues.get(&payer).map(|(letters, _)| &letters[0]);
-    let Some(letter) = oldest.filter(|it| !context.must_wait(state, Entry::Handler(&it.handler))).cloned()
+    let oldest = state.system_state.delayed.queues.get(&payer).map(|(row_messages, _)| &row_messages[0]);
+    let Some(row_message) =
+        oldest.filter(|it| !context.must_wait(state, Entry::Handler(&it.handler))).cloned()
     else {
         return false;
     };
     let mut transaction = Transaction::new(state, writer, context.wall);
-    transaction.note(Note::Resumed(payer));
-    let cause = transaction.deliver(context, &letter);
+    transaction.note(SystemChange::Resumed(payer));
+    let cause = transaction.deliver(context, &row_message);
     transaction.finish(cause);
     true
 }

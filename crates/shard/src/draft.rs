@@ -6,7 +6,7 @@
 use crate::dead_letters;
 use crate::index::{SortKey, owner_of};
 use crate::limits::{
-    BYTES_PER_TRANSACTION, HANDLER_NAME_BYTES, LETTERS_PER_TRANSACTION, LINES_WAITING, TIMERS_PER_ROW,
+    BYTES_PER_TRANSACTION, HANDLER_NAME_BYTES, LINES_WAITING, ROW_MESSAGES_PER_TRANSACTION, TIMERS_PER_ROW,
     WRITES_PER_TRANSACTION, shorten,
 };
 use crate::payers::Payer;
@@ -22,7 +22,7 @@ use std::time::Duration;
 use zonedb_model::access::Claims;
 use zonedb_model::borders::Search;
 use zonedb_model::leg::Leg;
-use zonedb_model::log::{Letter, TimerRequest};
+use zonedb_model::log::{RowMessage, TimerRequest};
 use zonedb_model::logic::{Host, Paging};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Schema, Table};
@@ -46,9 +46,15 @@ pub struct Scene {
 
 impl Scene {
     /// For the run that takes a message.
-    pub fn of(letter: &Letter) -> Self {
-        let (sender, origin) = (if letter.is_returning() { letter.to } else { letter.from }, letter.origin);
-        Self { row: letter.addressee(), caller: origin.map(|call| call.caller), sender: Some(sender), origin }
+    pub fn of(row_message: &RowMessage) -> Self {
+        let (sender, origin) =
+            (if row_message.is_returning() { row_message.to } else { row_message.from }, row_message.origin);
+        Self {
+            row: row_message.addressee(),
+            caller: origin.map(|call| call.caller),
+            sender: Some(sender),
+            origin,
+        }
     }
 }
 
@@ -61,7 +67,7 @@ pub struct Effects {
     pub timers: BTreeMap<RowId, Vec<Timer>>,
     /// What the logic asked of each row's timers, with one request for each handler at most.
     pub timer_requests: BTreeMap<RowId, Vec<TimerRequest>>,
-    pub letters: Vec<Letter>,
+    pub row_messages: Vec<RowMessage>,
     /// The events that this shard logs itself.
     pub events: Vec<Row>,
     pub minted: u64,
@@ -74,7 +80,7 @@ pub struct Effects {
 impl Effects {
     /// Whether the run has sent a request.
     pub fn has_asked(&self) -> bool {
-        self.letters.iter().any(|letter| matches!(letter.leg, Leg::Request(_)))
+        self.row_messages.iter().any(|row_message| matches!(row_message.leg, Leg::Request(_)))
     }
 }
 
@@ -311,20 +317,20 @@ impl<'a> Draft<'a> {
 
     fn post(&mut self, to: RowId, handler: &str, args: Cells, leg: Leg) -> Result<(), String> {
         // An event goes to a zone, whose row only borrows a table's number.
-        if !handler.starts_with(Letter::EVENT_PREFIX) {
+        if !handler.starts_with(RowMessage::EVENT_PREFIX) {
             self.check_addressee(to.table())?;
         }
-        let index = self.effects.letters.len();
-        if index >= LETTERS_PER_TRANSACTION {
-            return Err(format!("a transaction may send at most {LETTERS_PER_TRANSACTION} messages"));
+        let index = self.effects.row_messages.len();
+        if index >= ROW_MESSAGES_PER_TRANSACTION {
+            return Err(format!("a transaction may send at most {ROW_MESSAGES_PER_TRANSACTION} messages"));
         }
         match self.check_room(to, handler, &args, &leg) {
             Err(_) if self.is_completing => self.is_blocked = true,
             result => result?,
         }
         self.spend_on_handler(handler, &args)?;
-        self.effects.letters.push(Letter {
-            id: self.state.letter_id(index as u16),
+        self.effects.row_messages.push(RowMessage {
+            id: self.state.row_message_id(index as u16),
             from: self.scene.row,
             to,
             handler: handler.to_owned(),
@@ -350,7 +356,7 @@ impl<'a> Draft<'a> {
         }
         let caller = self.scene.origin.map(|call| call.caller);
         let payer = caller.map_or(Payer::Row(self.scene.row), Payer::Caller);
-        if self.state.books.delayed.bytes_of(payer) >= runaway / 2 {
+        if self.state.system_state.delayed.bytes_of(payer) >= runaway / 2 {
             return Err("too many earlier messages with the same cause are waiting in this zone".into());
         }
         let (bytes, limit) = (dead_letters::bytes_for(handler, args), self.writer.limits.dead_letter_bytes);
@@ -506,7 +512,7 @@ impl Host for Draft<'_> {
         let declared = self.table(table)?;
         self.check_writable(table)?;
         let Some(key) = key else {
-            let count = self.state.books.minted + self.effects.minted;
+            let count = self.state.system_state.minted + self.effects.minted;
             if count >= Key::MINTED_MAX {
                 return Err("this zone has no keys left for new rows: choose the row's key".into());
             }
@@ -577,7 +583,7 @@ impl Host for Draft<'_> {
         self.check_addressee(event)?;
         self.check_place(cells.place())?;
         if let Some(to) = self.state.addressee_of_event(cells.place()) {
-            return self.send(to, &[Letter::EVENT_PREFIX, &self.table(event)?.name].concat(), cells);
+            return self.send(to, &[RowMessage::EVENT_PREFIX, &self.table(event)?.name].concat(), cells);
         }
         self.spend(&cells, "an event")?;
         crate::events::add(&mut self.effects.events, event, cells)

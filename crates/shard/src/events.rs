@@ -6,7 +6,7 @@
 use crate::limits::EVENTS_PER_TRANSACTION;
 use crate::state::State;
 use crate::transaction::Transaction;
-use zonedb_model::log::{Change, Letter};
+use zonedb_model::log::{Change, RowMessage};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, Key, Place, Row, RowId, TableId, rare};
@@ -34,12 +34,12 @@ pub fn add(events: &mut Vec<Row>, table: TableId, cells: Cells) -> Result<(), St
 
 impl Transaction<'_> {
     /// Logs the event that a message has brought to this shard. Returns false if it is an ordinary message.
-    pub fn take_event(&mut self, schema: &Schema, letter: &Letter) -> bool {
-        let Some(table) = letter.event().and_then(|name| schema.table_named(name)) else { return false };
+    pub fn take_event(&mut self, schema: &Schema, row_message: &RowMessage) -> bool {
+        let Some(table) = row_message.event().and_then(|name| schema.table_named(name)) else { return false };
         rare!("shard: event arrived from another zone");
         self.txn
             .changes
-            .push(Change::Emit(Row { id: RowId::new(table.id, Key(0)), cells: letter.args.clone() }));
+            .push(Change::Emit(Row { id: RowId::new(table.id, Key(0)), cells: row_message.args.clone() }));
         true
     }
 }

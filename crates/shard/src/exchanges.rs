@@ -11,12 +11,12 @@ use crate::limits::{OPEN_REQUESTS_PER_EXCHANGE, rows_per_pruning};
 use crate::moves::Plan;
 use crate::sessions::outcome_bytes;
 use crate::shard::{Context, Held};
-use crate::state::Note;
+use crate::state::SystemChange;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use zonedb_model::leg::{CallSite, Leg, OpenRequest, Waiting};
-use zonedb_model::log::{Fate, Letter};
+use zonedb_model::log::{Fate, RowMessage};
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 use zonedb_model::request::{Answer, Call, Decline, Outcome};
@@ -36,23 +36,33 @@ impl Transaction<'_> {
     pub fn open_exchange(&mut self, plan: &mut Plan) -> bool {
         let Some(waiting) = plan.request() else { return false };
         waiting.call = Some(CallSite { shard: self.state.id, position: self.position() });
-        self.note(Note::Exchange(self.position(), Some(Arc::new(Exchange::Open))));
+        self.note(SystemChange::Exchange(self.position(), Some(Arc::new(Exchange::Open))));
         true
     }
 
     /// Runs a request on its row. Unless that run asks further, its result is the reply.
-    pub fn take_request(&mut self, context: &mut Context, letter: &Letter, waiting: &Waiting) -> Fate {
-        let Letter { from, to, handler, args, .. } = letter.clone();
-        let mut waiting = self.after_step(letter, waiting);
+    pub fn take_request(
+        &mut self,
+        context: &mut Context,
+        row_message: &RowMessage,
+        waiting: &Waiting,
+    ) -> Fate {
+        let RowMessage { from, to, handler, args, .. } = row_message.clone();
+        let mut waiting = self.after_step(row_message, waiting);
         waiting.requests.push(OpenRequest { from, to, handler, args });
-        let run = self.run(context, Entry::Request(&letter.handler), &letter.args, Scene::of(letter));
-        if self.is_unserved && self.may_hold(letter) {
-            return self.hold(letter);
+        let run = self.run(
+            context,
+            Entry::Request(&row_message.handler),
+            &row_message.args,
+            Scene::of(row_message),
+        );
+        if self.is_unserved && self.may_hold(row_message) {
+            return self.hold(row_message);
         }
-        match run.and_then(|run| self.step(context, run, letter, &waiting)) {
-            Ok(Some(value)) => self.resolve(letter, waiting, Ok(value)),
+        match run.and_then(|run| self.step(context, run, row_message, &waiting)) {
+            Ok(Some(value)) => self.resolve(row_message, waiting, Ok(value)),
             Ok(None) => {}
-            Err(reason) => return self.send_back(letter, reason),
+            Err(reason) => return self.send_back(row_message, reason),
         }
         Fate::Handled
     }
@@ -61,32 +71,32 @@ impl Transaction<'_> {
     pub fn take_reply(
         &mut self,
         context: &mut Context,
-        letter: &Letter,
+        row_message: &RowMessage,
         waiting: &Waiting,
         reply: &Result<Value, String>,
     ) -> Fate {
         let entry = match reply {
-            Ok(value) => Entry::Replied(&letter.handler, value),
-            Err(reason) => Entry::Failed(&letter.handler, reason),
+            Ok(value) => Entry::Replied(&row_message.handler, value),
+            Err(reason) => Entry::Failed(&row_message.handler, reason),
         };
-        let Some(run) = self.run_for(context, entry, letter) else { return self.hold(letter) };
-        let waiting = self.after_step(letter, waiting);
+        let Some(run) = self.run_for(context, entry, row_message) else { return self.hold(row_message) };
+        let waiting = self.after_step(row_message, waiting);
         waiting.steps.iter().for_each(|(shard, position)| self.need(shard, position));
-        let (result, fate) = match run.and_then(|run| self.step(context, run, letter, &waiting)) {
+        let (result, fate) = match run.and_then(|run| self.step(context, run, row_message, &waiting)) {
             Ok(None) => return Fate::Handled,
             Ok(Some(value)) => (reply.clone().and(Ok(value)), Fate::Handled),
             // The other side has committed its part, so an operator must be able to see what was not done here.
-            Err(reason) => (reply.clone().and(Err(reason.clone())), self.bury(letter, reason)),
+            Err(reason) => (reply.clone().and(Err(reason.clone())), self.bury(row_message, reason)),
         };
-        self.resolve(letter, waiting, result);
+        self.resolve(row_message, waiting, result);
         fate
     }
 
-    /// Adds the step that sent a letter. The letter that this transaction sends will stand for a step of this shard.
-    fn after_step(&self, letter: &Letter, waiting: &Waiting) -> Waiting {
+    /// Adds the step that sent a row message. The row message that this transaction sends will stand for a step of this shard.
+    fn after_step(&self, row_message: &RowMessage, waiting: &Waiting) -> Waiting {
         let mut waiting = waiting.clone();
-        if waiting.call.is_some() && letter.id.shard != self.state.id {
-            waiting.steps.raise(letter.id.shard, letter.id.position);
+        if waiting.call.is_some() && row_message.id.shard != self.state.id {
+            waiting.steps.raise(row_message.id.shard, row_message.id.position);
         }
         waiting
     }
@@ -96,7 +106,7 @@ impl Transaction<'_> {
         &mut self,
         context: &Context,
         (value, mut plan): (Value, Plan),
-        letter: &Letter,
+        row_message: &RowMessage,
         waiting: &Waiting,
     ) -> Result<Option<Value>, String> {
         let has_asked = plan.request().map(|request| *request = waiting.clone()).is_some();
@@ -104,23 +114,23 @@ impl Transaction<'_> {
             return Err(format!(
                 "`{}` asks while too many other requests wait for it: at most {OPEN_REQUESTS_PER_EXCHANGE} may be \
                  nested. Reply, and ask again from .replied()",
-                letter.handler
+                row_message.handler
             ));
         }
         if waiting.call.is_some() {
             self.note_trails(&plan);
-            self.open_gifts(&mut plan);
+            self.open_row_transfers(&mut plan);
         }
         self.carry_out(plan, context.schema);
         Ok((!has_asked).then_some(value))
     }
 
     /// Sends a result to the innermost request that waits, or else to the call.
-    fn resolve(&mut self, taken: &Letter, mut waiting: Waiting, result: Result<Value, String>) {
+    fn resolve(&mut self, taken: &RowMessage, mut waiting: Waiting, result: Result<Value, String>) {
         if let Some(OpenRequest { from, to, handler, args }) = waiting.requests.pop() {
             let leg = Leg::Reply(Box::new(waiting), Box::new(result));
             let via = self.state.first_hop(from, self.wall);
-            self.send(Letter { from, to, handler, args, ..self.follow_up(taken, leg) }, via);
+            self.send(RowMessage { from, to, handler, args, ..self.follow_up(taken, leg) }, via);
         } else if let Some(site) = waiting.call {
             let outcome = match result {
                 Err(_) if Bug::ReportFailedExchangeAsCommitted.is_planted() => {
@@ -135,16 +145,16 @@ impl Transaction<'_> {
     }
 
     /// The message that the system sends on taking `taken`. A transaction sends at most one of these.
-    pub fn follow_up(&self, taken: &Letter, leg: Leg) -> Letter {
-        Letter { id: self.state.letter_id(u16::MAX), args: Cells::default(), leg, ..taken.clone() }
+    pub fn follow_up(&self, taken: &RowMessage, leg: Leg) -> RowMessage {
+        RowMessage { id: self.state.row_message_id(u16::MAX), args: Cells::default(), leg, ..taken.clone() }
     }
 
     /// Keeps the outcome of a call that ran here. Its answer names the transaction that sent the conclusion.
-    pub fn take_conclusion(&mut self, letter: &Letter, site: CallSite, outcome: &Outcome) -> Fate {
-        if self.state.books.exchanges.contains_key(&site.position) {
-            let (shard, position) = (letter.id.shard, letter.id.position);
+    pub fn take_conclusion(&mut self, row_message: &RowMessage, site: CallSite, outcome: &Outcome) -> Fate {
+        if self.state.system_state.exchanges.contains_key(&site.position) {
+            let (shard, position) = (row_message.id.shard, row_message.id.position);
             let answer = Answer::Done { shard, position, outcome: outcome.clone() };
-            letter.origin.inspect(|call| self.bill_kept(call.caller, 0, outcome_bytes(outcome)));
+            row_message.origin.inspect(|call| self.bill_kept(call.caller, 0, outcome_bytes(outcome)));
             self.end_exchange(site.position, Some(answer));
         }
         Fate::Handled
@@ -156,7 +166,7 @@ impl Transaction<'_> {
         if self.writer.tail.committed() < position {
             return self.reply(Err(Decline::NotWriter(None)));
         }
-        let result = match self.state.books.exchanges.get(&position).map(|exchange| &**exchange) {
+        let result = match self.state.system_state.exchanges.get(&position).map(|exchange| &**exchange) {
             Some(Exchange::Open) => Err(Decline::NotConcluded),
             Some(Exchange::Concluded { answer, .. }) => Ok(answer.clone()),
             None => Ok(Answer::Unknown),
@@ -169,14 +179,14 @@ impl Transaction<'_> {
     pub fn settle_exchanges(&mut self, call: &Call, runs: bool) {
         let here = self.state.id;
         let settled = |calls: &Arc<Calls>| calls.pending_settled_by(call, here);
-        for position in self.state.books.calls.get(&call.row).map(settled).unwrap_or_default() {
-            match self.state.books.exchanges.get(&position).map(|exchange| &**exchange) {
+        for position in self.state.system_state.calls.get(&call.row).map(settled).unwrap_or_default() {
+            match self.state.system_state.exchanges.get(&position).map(|exchange| &**exchange) {
                 Some(Exchange::Open) if runs => self.end_exchange(position, None),
                 Some(Exchange::Concluded { answer, .. }) => {
                     let bytes =
                         if let Answer::Done { outcome, .. } = answer { outcome_bytes(outcome) } else { 0 };
                     self.bill_kept(call.id.caller, bytes, 0);
-                    self.note(Note::Exchange(position, None));
+                    self.note(SystemChange::Exchange(position, None));
                 }
                 _ => {}
             }
@@ -188,14 +198,14 @@ impl Transaction<'_> {
         let long_ago = self.writer.age.long_ago();
         let is_old =
             |exchange: &Exchange| matches!(exchange, Exchange::Concluded { at, .. } if *at < long_ago);
-        let old = self.state.books.exchanges.iter().filter(|(_, exchange)| is_old(exchange));
+        let old = self.state.system_state.exchanges.iter().filter(|(_, exchange)| is_old(exchange));
         for position in old
             .map(|(position, _)| *position)
-            .take(rows_per_pruning(self.state.books.exchanges.len()))
+            .take(rows_per_pruning(self.state.system_state.exchanges.len()))
             .collect::<Vec<_>>()
         {
             rare!("shard: an exchange's outcome expired");
-            self.note(Note::Exchange(position, None));
+            self.note(SystemChange::Exchange(position, None));
         }
     }
 
@@ -204,6 +214,6 @@ impl Transaction<'_> {
         let result = Ok(answer.clone().unwrap_or(Answer::Unknown));
         self.writer.ended_exchanges.push((position, Held::new(self.position(), result)));
         let concluded = answer.map(|answer| Arc::new(Exchange::Concluded { answer, at: self.wall }));
-        self.note(Note::Exchange(position, concluded));
+        self.note(SystemChange::Exchange(position, concluded));
     }
 }

@@ -1,4 +1,4 @@
-//! A shard's state, frozen at a committed position, for checkpoints, snapshots and the pictures of feeds.
+//! A shard's state, frozen at a committed position, for checkpoints, snapshots and the feed snapshots of feeds.
 //!
 //! Taking one copies the maps but not the rows. The slow part, encoding, can then run on another thread.
 
@@ -23,42 +23,43 @@ impl Image {
 
     /// For the shared shard: the version that its rows are, unless they are between two.
     pub fn shared_version(&self) -> Option<Version> {
-        (!self.0.is_applying_upload()).then_some(self.0.books.shared_version)
+        (!self.0.is_applying_upload()).then_some(self.0.system_state.shared_version)
     }
 
     /// A checkpoint, for `Shard::restore`.
     pub fn encode(&self) -> Vec<u8> {
-        let books = &self.0.books;
-        let mut checkpoint = codec::encode(&(&self.0, books.game_version));
+        let system_state = &self.0.system_state;
+        let mut checkpoint = codec::encode(&(&self.0, system_state.game_version));
         // The later additions are left out for as long as they are empty.
-        let notes = books.later_notes();
-        if !books.parked.is_empty() || !books.archives.is_empty() || !notes.is_empty() {
-            codec::append(&books.parked, &mut checkpoint);
+        let system_changes = system_state.later_notes();
+        if !system_state.parked.is_empty() || !system_state.archives.is_empty() || !system_changes.is_empty()
+        {
+            codec::append(&system_state.parked, &mut checkpoint);
         }
-        if !books.archives.is_empty() || !notes.is_empty() {
-            codec::append(&books.archives, &mut checkpoint);
+        if !system_state.archives.is_empty() || !system_changes.is_empty() {
+            codec::append(&system_state.archives, &mut checkpoint);
         }
-        notes.iter().for_each(|note| codec::append(note, &mut checkpoint));
+        system_changes.iter().for_each(|system_change| codec::append(system_change, &mut checkpoint));
         checkpoint
     }
 
     /// With `stamp_before_past` set to `stamp`.
     pub fn outline(&self) -> Outline {
         let state = &self.0;
-        let envelopes = state.books.outbox.values().flat_map(|queue| queue.after(Seq(0)));
+        let envelopes = state.system_state.outbox.values().flat_map(|queue| queue.after(Seq(0)));
         let mut transits: Vec<_> = envelopes.flat_map(|envelope| envelope.transits()).collect();
         transits.sort_by_key(|transit| (transit.to, transit.seq));
         let mut received: Vec<_> = state.inbox.values().map(|ack| (ack.to, ack.seq)).collect();
         received.sort_unstable();
-        let mut expected: Vec<_> = state.books.expected.keys().copied().collect();
+        let mut expected: Vec<_> = state.system_state.expected.keys().copied().collect();
         expected.sort_unstable();
         Outline {
             expected: expected.into(),
-            gifts: state.books.gifts.values().copied().collect(),
+            row_transfers: state.system_state.row_transfers.values().copied().collect(),
             position: state.position,
             stamp: state.stamp,
             transits,
-            needs: state.needs.clone(),
+            dependencies: state.dependencies.clone(),
             received,
             stamp_before_past: state.stamp,
         }
@@ -75,14 +76,14 @@ impl Image {
     }
 
     /// The rows that queries see, and those that are condemned.
-    pub(crate) fn into_pictured_rows(mut self) -> [Rows; 2] {
+    pub(crate) fn into_snapshotted_rows(mut self) -> [Rows; 2] {
         let ids: Vec<_> = self.0.condemned().collect();
         let condemned: FastMap<_, _> = ids.iter().filter_map(|id| self.0.rows.remove_entry(id)).collect();
         [self.into_rows(), Rows(condemned.into_iter())]
     }
 
     pub fn dead_letters(&self) -> impl Iterator<Item = &DeadLetter> {
-        self.0.books.dead_letters.iter().map(|letter| &**letter)
+        self.0.system_state.dead_letters.iter().map(|row_message| &**row_message)
     }
 }
 

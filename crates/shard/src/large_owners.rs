@@ -18,10 +18,10 @@
 use crate::draft::Effects;
 use crate::index::owner_of;
 use crate::limits::FOLLOWING_STEPS;
-use crate::mail::{Content, Errand};
+use crate::mail::{Content, DeferredTask};
 use crate::shard::{Context, Writer};
 use crate::sizes::owned_bytes;
-use crate::state::{Note, State};
+use crate::state::{State, SystemChange};
 use crate::transaction::Transaction;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,30 +33,37 @@ use zonedb_model::{CallId, RowId, Seq, ShardId, TableId, Timestamp, rare};
 impl State {
     /// The deleted owner whose rows are being deleted now, if there is one.
     pub fn deleted_owner(&self) -> Option<RowId> {
-        match **self.books.errands.front()? {
-            Errand::Delete { owner, .. } | Errand::Purge { owner, .. } => Some(owner),
+        match **self.system_state.deferred_tasks.front()? {
+            DeferredTask::Delete { owner, .. } | DeferredTask::Purge { owner, .. } => Some(owner),
             _ => None,
         }
     }
 
     /// The rows that are deleted, but still stored.
     pub fn condemned(&self) -> impl Iterator<Item = RowId> {
-        let errands = self.books.errands.after(Seq(0));
-        errands
-            .flat_map(|errand| if let Errand::Purge { rows, .. } = &**errand { &rows[..] } else { &[] })
+        let deferred_tasks = self.system_state.deferred_tasks.after(Seq(0));
+        deferred_tasks
+            .flat_map(
+                |deferred_task| {
+                    if let DeferredTask::Purge { rows, .. } = &**deferred_task { &rows[..] } else { &[] }
+                },
+            )
             .copied()
     }
 
     /// Whether this row is stored, and may be among those.
     pub fn may_be_condemned(&self, row: RowId) -> bool {
-        let owner = self.rows.get(&row).and_then(owner_of).filter(|it| self.books.withheld.contains_key(it));
-        let purges = |errand: &Errand, it| matches!(errand, Errand::Purge { owner, .. } if *owner == it);
-        owner.is_some_and(|owner| self.books.errands.after(Seq(0)).any(|errand| purges(errand, owner)))
+        let owner =
+            self.rows.get(&row).and_then(owner_of).filter(|it| self.system_state.withheld.contains_key(it));
+        let purges = |deferred_task: &DeferredTask, it| matches!(deferred_task, DeferredTask::Purge { owner, .. } if *owner == it);
+        owner.is_some_and(|owner| {
+            self.system_state.deferred_tasks.after(Seq(0)).any(|deferred_task| purges(deferred_task, owner))
+        })
     }
 
     /// Whether a deletion is under way that an earlier release began, without withholding its rows.
     pub fn is_deleting(&self) -> bool {
-        self.deleted_owner().is_some_and(|owner| !self.books.withheld.contains_key(&owner))
+        self.deleted_owner().is_some_and(|owner| !self.system_state.withheld.contains_key(&owner))
     }
 
     /// Whether no logic may run, because such a deletion or an upload is under way.
@@ -67,7 +74,7 @@ impl State {
     /// Whether this is a large owner that is being moved or deleted, or one of its rows.
     #[inline]
     pub fn is_withheld(&self, row: RowId) -> bool {
-        let withheld = &self.books.withheld;
+        let withheld = &self.system_state.withheld;
         let owner = || self.rows.get(&row).and_then(owner_of);
         !withheld.is_empty()
             && (withheld.contains_key(&row) || owner().is_some_and(|owner| withheld.contains_key(&owner)))
@@ -116,26 +123,30 @@ struct Steps {
 }
 
 impl Transaction<'_> {
-    /// Plans the errands that delete or send on the rows of the large owners that these effects delete or move.
+    /// Plans the deferred tasks that delete or send on the rows of the large owners that these effects delete or move.
     pub fn plan_following(
         &self,
         effects: &Effects,
         moved: &BTreeMap<RowId, ShardId>,
         origin: Option<CallId>,
-    ) -> Vec<Errand> {
-        let mut errands = Vec::new();
+    ) -> Vec<DeferredTask> {
+        let mut deferred_tasks = Vec::new();
         for (owner, Steps { groups, .. }) in self.steps(effects, effects.emptied.iter().chain(moved.keys())) {
             let to = moved.get(&owner).copied();
             if let Some(to) = to {
-                errands.extend(groups.into_iter().map(|rows| Errand::Follow { rows, to, origin }));
-                errands.push(Errand::Followed { owner, to: Some(to) });
+                deferred_tasks.extend(groups.into_iter().map(|rows| DeferredTask::Follow {
+                    rows,
+                    to,
+                    origin,
+                }));
+                deferred_tasks.push(DeferredTask::Followed { owner, to: Some(to) });
             } else {
                 // Each of these is put before the last.
-                errands.push(Errand::Followed { owner, to });
-                errands.extend(groups.into_iter().map(|rows| Errand::Purge { owner, rows }));
+                deferred_tasks.push(DeferredTask::Followed { owner, to });
+                deferred_tasks.extend(groups.into_iter().map(|rows| DeferredTask::Purge { owner, rows }));
             }
         }
-        errands
+        deferred_tasks
     }
 
     /// Divides up the rows of these owners that the effects do not write.
@@ -166,41 +177,42 @@ impl Transaction<'_> {
         steps
     }
 
-    /// Queues an errand of `plan_following`. A deletion goes before all others, which could carry its rows away.
-    pub fn queue_following(&mut self, errand: Errand) {
-        if let Errand::Followed { owner, to } = errand {
+    /// Queues a deferred task of `plan_following`. A deletion goes before all others, which could carry its rows away.
+    pub fn queue_following(&mut self, deferred_task: DeferredTask) {
+        if let DeferredTask::Followed { owner, to } = deferred_task {
             self.withhold(owner);
             to.into_iter().for_each(|to| self.post(to, Content::RowsFollow(owner)));
         }
-        if let Errand::Purge { rows, .. } = &errand {
+        if let DeferredTask::Purge { rows, .. } = &deferred_task {
             self.txn.changes.extend(rows.iter().copied().map(Change::Condemn));
         }
-        if matches!(errand, Errand::Purge { .. } | Errand::Followed { to: None, .. }) {
+        if matches!(deferred_task, DeferredTask::Purge { .. } | DeferredTask::Followed { to: None, .. }) {
             rare!("shard: a large owner's rows are deleted after it");
-            self.note(Note::ErrandAddedFirst(Arc::new(errand)));
+            self.note(SystemChange::DeferredTaskAddedFirst(Arc::new(deferred_task)));
         } else {
             rare!("shard: a large owner's rows move after it");
-            self.note(Note::ErrandAdded(Arc::new(errand)));
+            self.note(SystemChange::DeferredTaskAdded(Arc::new(deferred_task)));
         }
     }
 
     /// Withholds an owner and its rows. They are counted, since a key's next row can come while its last is deleted.
     pub fn withhold(&mut self, owner: RowId) {
-        let count = self.state.books.withheld.get(&owner).map_or(1, |count| count + 1);
-        self.note(Note::Withheld(owner, Some(count)));
+        let count = self.state.system_state.withheld.get(&owner).map_or(1, |count| count + 1);
+        self.note(SystemChange::Withheld(owner, Some(count)));
     }
 
     /// Undoes one `withhold`.
     pub fn stop_withholding(&mut self, owner: RowId) {
-        let count = self.state.books.withheld.get(&owner).map(|count| count - 1).filter(|count| *count > 0);
-        self.note(Note::Withheld(owner, count));
+        let count =
+            self.state.system_state.withheld.get(&owner).map(|count| count - 1).filter(|count| *count > 0);
+        self.note(SystemChange::Withheld(owner, count));
         self.writer.detours.review_soon();
     }
 
     /// Takes the news that a large owner is about to come.
     pub fn expect_rows(&mut self, expected: Expected) -> Cause {
         self.withhold(expected.owner);
-        self.note(Note::Expected(expected, Some(())));
+        self.note(SystemChange::Expected(expected, Some(())));
         self.txn.changes.push(Change::Expect(expected));
         Cause::Upkeep
     }
@@ -208,8 +220,8 @@ impl Transaction<'_> {
     /// Takes the news that all its rows have come.
     pub fn complete_rows(&mut self, expected: Expected) -> Cause {
         self.stop_withholding(expected.owner);
-        if self.state.books.expected.contains_key(&expected) {
-            self.note(Note::Expected(expected, None));
+        if self.state.system_state.expected.contains_key(&expected) {
+            self.note(SystemChange::Expected(expected, None));
             self.txn.changes.push(Change::Complete(expected));
         }
         Cause::Upkeep
@@ -217,13 +229,13 @@ impl Transaction<'_> {
 
     /// Has the shard `to` withhold a row that is about to be sent there, until `release_detained`.
     pub fn detain(&mut self, row: RowId, to: ShardId) {
-        if !self.state.books.detained.contains_key(&(row, to)) {
-            self.note(Note::Detained((row, to), Some(())));
+        if !self.state.system_state.detained.contains_key(&(row, to)) {
+            self.note(SystemChange::Detained((row, to), Some(())));
             self.post(to, Content::Coming(row));
         }
     }
 
-    /// Runs an [`Errand::Delete`].
+    /// Runs an [`DeferredTask::Delete`].
     pub fn delete_owned(&mut self, context: &Context, owner: RowId, rows: &[RowId]) -> Cause {
         let effects = Effects {
             writes: rows.iter().map(|&id| (id, None)).collect(),
@@ -234,7 +246,7 @@ impl Transaction<'_> {
         Cause::Cascade { owner }
     }
 
-    /// Runs an [`Errand::Purge`].
+    /// Runs an [`DeferredTask::Purge`].
     pub fn purge(&mut self, context: &Context, owner: RowId, rows: &[RowId]) -> Cause {
         let cause = self.delete_owned(context, owner, rows);
         let purged = |change| if let Change::Delete(row) = change { Change::Purge(row) } else { change };
@@ -245,11 +257,11 @@ impl Transaction<'_> {
 
 /// Lets the rows go on whose moves are paid for. A new writer knows of no debts, so it releases them all.
 pub fn release_detained(state: &mut State, writer: &mut Writer, wall: Timestamp) {
-    let detained = state.books.detained.keys().copied();
+    let detained = state.system_state.detained.keys().copied();
     let paid: Vec<_> = detained.filter(|(row, _)| !writer.move_budgets.is_used_up(row.key(), wall)).collect();
     for (row, to) in paid {
         let mut release = Transaction::new(state, writer, wall);
-        release.note(Note::Detained((row, to), None));
+        release.note(SystemChange::Detained((row, to), None));
         release.post(to, Content::Came(row));
         release.finish(Cause::Upkeep);
     }

@@ -22,7 +22,7 @@ use crate::limits::CHORES_PER_TICK;
 use crate::moves::Plan;
 use crate::parked::REST_WHEN_SWAMPED;
 use crate::shard::{Context, Writer};
-use crate::state::{Note, State};
+use crate::state::{State, SystemChange};
 use crate::stopwatch::{Reading, Stopwatch};
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
@@ -350,7 +350,7 @@ impl Transaction<'_> {
 
     /// Makes no transaction if nothing has changed, if the row has moved on, or if its hook has to wait.
     fn review_leases(mut self, context: &mut Context, row: RowId, review: Review) {
-        let leases = self.state.books.leases.get(&row);
+        let leases = self.state.system_state.leases.get(&row);
         let Some(leases) = leases.filter(|it| it.needs_review(row, review)) else { return };
         let held = leases.reviewed(row, review).unwrap_or_else(|| leases.held.clone());
         let kick = leases.kick.clone().and_then(|kick| kick.reviewed(review));
@@ -373,7 +373,7 @@ impl Transaction<'_> {
         if disconnects && hook.is_none() {
             return;
         }
-        self.note(Note::Leases(row, is_kept.then_some(Leases { online, held, kick })));
+        self.note(SystemChange::Leases(row, is_kept.then_some(Leases { online, held, kick })));
         if let Some(plan) = hook {
             rare!("shard: last lease expired");
             review.gateways.withdraw_warning(row);
@@ -393,7 +393,7 @@ pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Contex
         watch.next_scan = wall + CHECK_EVERY;
         watch.end_a_rest(wall);
         let changed = state
-            .books
+            .system_state
             .leases
             .iter()
             .filter(|(row, it)| it.needs_review(**row, watch.for_row(**row, review)));

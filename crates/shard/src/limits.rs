@@ -75,7 +75,7 @@ pub const DEAD_LETTER_PAGE_BYTES: usize = 128 << 10;
 /// A transaction that goes beyond one of these is rejected.
 pub const WRITES_PER_TRANSACTION: usize = 50_000;
 pub const BYTES_PER_TRANSACTION: usize = 8 << 20;
-pub const LETTERS_PER_TRANSACTION: usize = 4096;
+pub const ROW_MESSAGES_PER_TRANSACTION: usize = 4096;
 pub const TIMERS_PER_ROW: usize = 64;
 pub const HANDLER_NAME_BYTES: usize = 128;
 pub const RESULT_BYTES: usize = 16 << 10;
@@ -101,9 +101,9 @@ pub const MOVE_BYTES_A_SECOND: usize = 1 << 20;
 pub const MOVE_BURST_BYTES: usize = 64 << 20;
 
 /// Once a row owns this many times `Limits::carried_bytes`, every zone refuses to give it more.
-pub const GIFTS_FACTOR: usize = 4;
-/// What the record of a gift counts as against its caller, until it has landed.
-pub const GIFT_BYTES: usize = 128;
+pub const ROW_TRANSFERS_FACTOR: usize = 4;
+/// What the record of a row transfer counts as against its caller, until it has landed.
+pub const ROW_TRANSFER_BYTES: usize = 128;
 /// A caller may have this much waiting for rows to arrive, however much others have.
 pub const LEAST_UNDER_WAY_BYTES: usize = 16 << 10;
 /// A payer whose messages and timers have lately taken this long gives way to others when the node is short of time.

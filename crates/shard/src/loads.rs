@@ -6,9 +6,9 @@
 use crate::draft::{Draft, Scene};
 use crate::limits::{LOADS_REMEMBERED, shorten};
 use crate::moves::Plan;
-use crate::papers::Trail;
+use crate::row_metadata::Trail;
 use crate::shard::Held;
-use crate::state::{Loaded, Note};
+use crate::state::{Loaded, SystemChange};
 use crate::transaction::Transaction;
 use std::sync::Arc;
 use zonedb_model::log::Cause;
@@ -34,40 +34,44 @@ impl Transaction<'_> {
             }
             Err(reason) => Outcome::Rejected(shorten(reason)),
         };
-        let books = &self.state.books;
-        let is_free = |loaded: &Loaded| !books.jobs.contains_key(&Load::job_of(loaded.id));
-        let is_full = books.loads.len() >= LOADS_REMEMBERED + books.jobs.len();
-        let oldest_free = || books.loads.iter().position(is_free).filter(|_| is_full);
+        let system_state = &self.state.system_state;
+        let is_free = |loaded: &Loaded| !system_state.jobs.contains_key(&Load::job_of(loaded.id));
+        let is_full = system_state.loads.len() >= LOADS_REMEMBERED + system_state.jobs.len();
+        let oldest_free = || system_state.loads.iter().position(is_free).filter(|_| is_full);
         if let Some(index) = self.last_part(load).or_else(oldest_free) {
-            self.note(Note::LoadSuperseded(index));
+            self.note(SystemChange::LoadSuperseded(index));
         }
-        self.note(Note::Loaded(Loaded { id: load.id, position: self.position(), outcome: outcome.clone() }));
+        self.note(SystemChange::Loaded(Loaded {
+            id: load.id,
+            position: self.position(),
+            outcome: outcome.clone(),
+        }));
         self.answer(Cause::Load, outcome)
     }
 
     pub fn around_load(mut self, schema: &Schema, step: &AroundLoad) -> Held {
-        let books = &self.state.books;
+        let system_state = &self.state.system_state;
         let outcome = match *step {
             AroundLoad::Try(ref load) if self.made_by(load).is_some() => Ok(Value::Int(0)),
             AroundLoad::Try(ref load) => {
                 self.plan_load(schema, load).map(|_| Value::Int(load.rows.len() as i64))
             }
             AroundLoad::CheckJob(job) => {
-                Ok(Value::Bool(books.jobs.get(&job.id).is_none_or(|it| *it == job.digest)))
+                Ok(Value::Bool(system_state.jobs.get(&job.id).is_none_or(|it| *it == job.digest)))
             }
             AroundLoad::HoldJob(job) => {
-                let held = books.jobs.get(&job.id).copied();
+                let held = system_state.jobs.get(&job.id).copied();
                 if held.is_none() {
-                    self.note(Note::Job(job.id, Some(job.digest)));
+                    self.note(SystemChange::Job(job.id, Some(job.digest)));
                 }
                 Ok(Value::Bool(held.is_none_or(|digest| digest == job.digest)))
             }
             AroundLoad::SkipKey(key) => {
-                let spans = codec::encode(&books.key_history.spans(books.minted));
-                let skipped = books.minted..key.map_or(0, |key| self.count_after(key));
+                let spans = codec::encode(&system_state.key_history.spans(system_state.minted));
+                let skipped = system_state.minted..key.map_or(0, |key| self.count_after(key));
                 if !skipped.is_empty() {
-                    self.note(Note::KeyHistory(books.key_history.skipping(skipped.clone())));
-                    self.note(Note::Minted(skipped.end));
+                    self.note(SystemChange::KeyHistory(system_state.key_history.skipping(skipped.clone())));
+                    self.note(SystemChange::Minted(skipped.end));
                 }
                 Ok(Value::Bytes(spans))
             }
@@ -85,12 +89,16 @@ impl Transaction<'_> {
 
     /// Where the last part of this load's job is among those that are remembered.
     fn last_part(&self, load: &Load) -> Option<usize> {
-        self.state.books.loads.iter().rposition(|loaded| Load::job_of(loaded.id) == Load::job_of(load.id))
+        self.state
+            .system_state
+            .loads
+            .iter()
+            .rposition(|loaded| Load::job_of(loaded.id) == Load::job_of(load.id))
     }
 
     /// A position by which this part's rows had been made, if they have been.
     fn made_by(&self, load: &Load) -> Option<Position> {
-        let last = &self.state.books.loads[self.last_part(load)?];
+        let last = &self.state.system_state.loads[self.last_part(load)?];
         // A part that was rejected changed nothing, and what stood in its way may be gone by now.
         let is_made =
             last.id > load.id || last.id == load.id && matches!(last.outcome, Outcome::Committed(_));
@@ -100,7 +108,7 @@ impl Transaction<'_> {
     /// A loaded key may have had a row here before, whose trail was dropped. The new row must come after that one
     /// wherever it goes, so it is given a trail that covers those of all deleted rows.
     fn revive_trails(&mut self, load: &Load) {
-        let (id, minted) = (self.state.id, self.state.books.minted);
+        let (id, minted) = (self.state.id, self.state.system_state.minted);
         let departures = self.state.trails_of_deleted();
         if departures.is_empty() {
             return;
@@ -111,14 +119,14 @@ impl Transaction<'_> {
             |key: &Key| key.is_minted() && key.minted_count(id).is_none_or(|count| count < minted);
         for row in load.rows.iter().filter_map(|row| Some(RowId::new(row.table, row.key.filter(may_be_old)?)))
         {
-            self.note(Note::Trail(row, Some(trail.clone())));
+            self.note(SystemChange::Trail(row, Some(trail.clone())));
         }
     }
 
     fn plan_load(&mut self, schema: &Schema, load: &Load) -> Result<Plan, String> {
         // A row without a key must not be given that of a later row.
         let beyond = load.rows.iter().filter_map(|row| row.key).map(|key| self.count_after(key)).max();
-        let skipped = beyond.unwrap_or_default().saturating_sub(self.state.books.minted);
+        let skipped = beyond.unwrap_or_default().saturating_sub(self.state.system_state.minted);
         let mut draft = Draft::new(self.state, self.writer, schema, self.wall, Scene::default());
         draft.effects.minted = skipped;
         for row in &load.rows {
@@ -134,7 +142,7 @@ impl Transaction<'_> {
             }
         }
         let effects = draft.effects;
-        // They may be gifts that took their owner past what it may own, and any number of rows may wait for them.
+        // They may be row transfers that took their owner past what it may own, and any number of rows may wait for them.
         self.plan(effects, None, true)
     }
 }

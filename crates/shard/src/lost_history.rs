@@ -1,7 +1,7 @@
 //! Stops a zone that has met proof that some shard has lost committed transactions.
 //!
 //! Only faults beyond the fault model lead to that, such as a false `zonedb adopt`. No zone can tell which copy of a row
-//! counts or what else is gone, so none tries. A restore sees all shards, mends them (see `mend`) and starts the zone again.
+//! counts or what else is gone, so none tries. A restore sees all shards, mends them (see `reconcile`) and starts the zone again.
 //!
 //! A deposed writer meets the same signs in a sound world, because it lacks what its successor has committed. So the stop
 //! is a transaction, which such a writer cannot commit.
@@ -9,7 +9,7 @@
 use crate::Shard;
 use crate::mail::Envelope;
 use crate::shard::Writer;
-use crate::state::{Note, State};
+use crate::state::{State, SystemChange};
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use zonedb_model::log::Cause;
@@ -27,7 +27,7 @@ pub struct LostHistory {
 impl Shard {
     /// What has shown this zone that transactions were lost, once its stop has committed.
     pub fn lost_history(&self) -> Option<&str> {
-        let lost = self.state().books.lost_history.as_ref();
+        let lost = self.state().system_state.lost_history.as_ref();
         lost.filter(|it| it.position <= self.committed()).map(|it| &*it.sign)
     }
 }
@@ -53,6 +53,6 @@ pub fn sign_in(state: &State, writer: &Writer, envelope: &Envelope) -> Option<St
 pub fn stop(state: &mut State, writer: &mut Writer, wall: Timestamp, sign: String) {
     let mut transaction = Transaction::new(state, writer, wall);
     let lost = LostHistory { position: transaction.position(), sign };
-    transaction.note(Note::LostHistory(Some(lost)));
+    transaction.note(SystemChange::LostHistory(Some(lost)));
     transaction.finish(Cause::Upkeep);
 }

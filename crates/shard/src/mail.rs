@@ -7,13 +7,13 @@
 //! A shard that has lost transactions uses numbers again. So an envelope counts as taken only if it is also older than the
 //! taking. One that is not stops its receiver (see `lost_history`), and its sender keeps it for a restore.
 
-use crate::papers::Papers;
+use crate::row_metadata::RowMetadata;
 use crate::ticks::OldTick;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use zonedb_model::leg::CallSite;
-use zonedb_model::log::{Letter, Transit};
+use zonedb_model::log::{RowMessage, Transit};
 use zonedb_model::{CallId, Cells, Frontier, Position, Row, RowId, Seq, ShardId, Stamp};
 
 /// One item of the numbered queue from one shard to another. Cheap to clone.
@@ -33,14 +33,14 @@ pub struct Envelope {
 pub enum Content {
     /// Rows on the move.
     Bundle {
-        rows: Vec<(Cells, Papers)>,
+        rows: Vec<(Cells, RowMetadata)>,
         origin: Origin,
     },
-    Letter(Letter),
+    RowMessage(RowMessage),
     /// To their home: these rows arrived at the sender, after so many hops.
     Notices(Vec<(RowId, u64)>),
     /// To their home: these rows were deleted at the sender.
-    Obituaries(Vec<Papers>),
+    Tombstones(Vec<RowMetadata>),
     /// This row is about to come, and is detained.
     Coming(RowId),
     /// Its move is paid for.
@@ -52,13 +52,13 @@ pub enum Content {
     /// They have all come.
     RowsFollowed(RowId),
     /// To the shard that first sent it: this message has failed for this reason, in a shard that is full of dead letters.
-    DeadLetter(Letter, String),
-    /// To the giver: the rows that its transaction at `position` gave to these owners have reached them. `needs` has that
+    DeadLetter(RowMessage, String),
+    /// To the giver: the rows that its transaction at `position` gave to these owners have reached them. `dependencies` has that
     /// arrival, and the owners' departures from other shards.
     Landed {
         position: Position,
         owners: Vec<RowId>,
-        needs: Frontier,
+        dependencies: Frontier,
     },
     /// Only earlier releases sent this, and it is ignored.
     OldTicks(Vec<OldTick>),
@@ -70,15 +70,15 @@ pub enum Origin {
     #[default]
     None,
     Call(CallId),
-    /// The call has made gifts in this transaction, whose shard is to hear when they land.
-    Gift(CallId, CallSite),
+    /// The call has made row transfers in this transaction, whose shard is to hear when they land.
+    RowTransfer(CallId, CallSite),
 }
 
 impl Origin {
     pub fn call(self) -> Option<CallId> {
         match self {
             Self::None => None,
-            Self::Call(call) | Self::Gift(call, _) => Some(call),
+            Self::Call(call) | Self::RowTransfer(call, _) => Some(call),
         }
     }
 }
@@ -95,32 +95,35 @@ impl Envelope {
         self.bytes as usize
     }
 
-    pub(crate) fn letter(&self) -> Option<&Letter> {
-        if let Content::Letter(letter) = &*self.content { Some(letter) } else { None }
+    pub(crate) fn row_message(&self) -> Option<&RowMessage> {
+        if let Content::RowMessage(row_message) = &*self.content { Some(row_message) } else { None }
     }
 
     /// The latest position at which any row that it carries left `shard`.
     pub(crate) fn last_left(&self, shard: ShardId) -> Position {
         let Content::Bundle { rows, .. } = &*self.content else { return Position(0) };
-        rows.iter().filter_map(|(_, papers)| papers.trail.departures.get(shard)).max().unwrap_or_default()
+        rows.iter()
+            .filter_map(|(_, row_metadata)| row_metadata.trail.departures.get(shard))
+            .max()
+            .unwrap_or_default()
     }
 
     /// For each of its `transits`: how many journeys that row's key has begun.
     pub(crate) fn hops(&self) -> impl Iterator<Item = u64> {
         let rows = if let Content::Bundle { rows, .. } = &*self.content { &rows[..] } else { &[] };
-        rows.iter().map(|(_, papers)| papers.trail.hops)
+        rows.iter().map(|(_, row_metadata)| row_metadata.trail.hops)
     }
 
     pub(crate) fn row_ids(&self) -> impl Iterator<Item = RowId> {
         let rows = if let Content::Bundle { rows, .. } = &*self.content { &rows[..] } else { &[] };
-        rows.iter().map(|(_, papers)| papers.id)
+        rows.iter().map(|(_, row_metadata)| row_metadata.id)
     }
 
     /// The rows that it carries.
     pub fn transits(&self) -> impl Iterator<Item = Transit> {
         let rows = if let Content::Bundle { rows, .. } = &*self.content { &rows[..] } else { &[] };
-        rows.iter().map(|(cells, papers)| Transit {
-            row: Row { id: papers.id, cells: cells.clone() },
+        rows.iter().map(|(cells, row_metadata)| Transit {
+            row: Row { id: row_metadata.id, cells: cells.clone() },
             to: self.to,
             seq: self.seq,
         })
@@ -167,9 +170,9 @@ pub enum Reception {
 
 /// Work that a transaction leaves for a later one in the same shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Errand {
-    Letter(Letter),
-    /// These rows came for an owner who had gone. It goes before all other work (see `gifts`).
+pub enum DeferredTask {
+    RowMessage(RowMessage),
+    /// These rows came for an owner who had gone. It goes before all other work (see `row_transfers`).
     Chase {
         rows: Vec<RowId>,
         origin: Origin,
@@ -211,18 +214,18 @@ impl Weighed for Envelope {
     }
 }
 
-impl Weighed for Arc<Errand> {
+impl Weighed for Arc<DeferredTask> {
     fn weight(&self) -> usize {
         // The sum of the weights is part of the checkpoint, so it must not depend on the sizes of types.
         const OVERHEAD_BYTES: usize = 112;
         OVERHEAD_BYTES
             + match &**self {
-                Errand::Letter(letter) => letter.variable_bytes(),
-                Errand::Chase { rows, .. }
-                | Errand::Delete { rows, .. }
-                | Errand::Follow { rows, .. }
-                | Errand::Purge { rows, .. } => size_of_val(&rows[..]),
-                Errand::ApplyUpload { .. } | Errand::Followed { .. } => 0,
+                DeferredTask::RowMessage(row_message) => row_message.variable_bytes(),
+                DeferredTask::Chase { rows, .. }
+                | DeferredTask::Delete { rows, .. }
+                | DeferredTask::Follow { rows, .. }
+                | DeferredTask::Purge { rows, .. } => size_of_val(&rows[..]),
+                DeferredTask::ApplyUpload { .. } | DeferredTask::Followed { .. } => 0,
             }
     }
 }

@@ -1,17 +1,17 @@
-//! From what the logic wrote to what the log says: which rows stay, which depart, and whose papers go home.
+//! From what the logic wrote to what the log says: which rows stay, which depart, and whose row metadata goes home.
 //!
 //! A departure is final, and the destination cannot say no. All the rows that one transaction sends to one
 //! shard go in one envelope, so an owner is never seen without what it owns, unless it is too large for that (see
-//! `large_owners`). A shard that a key's papers have left keeps a pointer, and whatever it forwards joins the same
+//! `large_owners`). A shard that a key's row metadata has left keeps a pointer, and whatever it forwards joins the same
 //! queue behind them.
 
 use crate::calls::Calls;
 use crate::draft::Effects;
 use crate::limits::{BATCH_BYTES, CHORES_PER_TICK};
-use crate::mail::{Content, Envelope, Errand, Origin};
-use crate::papers::{Extras, Papers, Pointer, Trail};
+use crate::mail::{Content, DeferredTask, Envelope, Origin};
 use crate::parked::weight;
-use crate::state::{Note, State};
+use crate::row_metadata::{Extras, Pointer, RowMetadata, Trail};
+use crate::state::{State, SystemChange};
 use crate::timers::Agenda;
 use crate::transaction::Transaction;
 use std::collections::BTreeMap;
@@ -31,7 +31,7 @@ pub struct Plan {
     effects: Effects,
     departures: BTreeMap<ShardId, Vec<Row>>,
     /// What becomes of the rows of the large owners that it moves or deletes.
-    following: Vec<Errand>,
+    following: Vec<DeferredTask>,
     /// The departing rows that are beyond their rate of large moves, with their destinations.
     pub detained: Vec<(RowId, ShardId)>,
     pub origin: Origin,
@@ -50,11 +50,11 @@ impl Plan {
     /// Whether carrying it out would leave the shard as it is, and send nothing.
     pub fn changes_nothing(&self, state: &State, agenda: &Agenda) -> bool {
         // No field is left out here, so that a new kind of effect cannot be forgotten and then dropped.
-        let Effects { writes, timers, timer_requests: _, letters, events, minted, emptied: _, kick } =
+        let Effects { writes, timers, timer_requests: _, row_messages, events, minted, emptied: _, kick } =
             &self.effects;
         self.departures.is_empty()
             && self.following.is_empty()
-            && letters.is_empty()
+            && row_messages.is_empty()
             && events.is_empty()
             && *minted == 0
             && kick.is_none()
@@ -66,19 +66,27 @@ impl Plan {
     /// be run or carried later.
     pub fn only_writes_in_place(&self) -> bool {
         // No field is left out here, so that a new kind of effect cannot be forgotten.
-        let Effects { writes, timers, timer_requests: _, letters, events: _, minted: _, emptied: _, kick } =
-            &self.effects;
+        let Effects {
+            writes,
+            timers,
+            timer_requests: _,
+            row_messages,
+            events: _,
+            minted: _,
+            emptied: _,
+            kick,
+        } = &self.effects;
         self.departures.is_empty()
             && self.following.is_empty()
             && self.detained.is_empty()
-            && letters.is_empty()
+            && row_messages.is_empty()
             && timers.is_empty()
             && kick.is_none()
             && writes.values().all(Option::is_some)
     }
 
     pub fn sends(&self) -> bool {
-        !self.effects.letters.is_empty()
+        !self.effects.row_messages.is_empty()
     }
 
     pub fn has_asked(&self) -> bool {
@@ -104,7 +112,7 @@ impl Plan {
 
     /// If the run has asked: who waits for that request. The run leaves this empty.
     pub fn request(&mut self) -> Option<&mut Waiting> {
-        self.effects.letters.iter_mut().find_map(|letter| match &mut letter.leg {
+        self.effects.row_messages.iter_mut().find_map(|row_message| match &mut row_message.leg {
             Leg::Request(waiting) => Some(&mut **waiting),
             _ => None,
         })
@@ -112,16 +120,16 @@ impl Plan {
 }
 
 impl State {
-    /// The envelope in which a key's papers have left this shard, until that has been acknowledged.
+    /// The envelope in which a key's row metadata has left this shard, until that has been acknowledged.
     pub fn envelope_with(&self, row: RowId) -> Option<&Envelope> {
-        let pointer = self.books.pointers.get(&row)?;
-        self.books.outbox.get(&pointer.to)?.get(pointer.seq?)
+        let pointer = self.system_state.pointers.get(&row)?;
+        self.system_state.outbox.get(&pointer.to)?.get(pointer.seq?)
     }
 
     /// Where something for `row` should go from the shard that it starts in. It may be this one.
     pub fn first_hop(&self, row: RowId, wall: Timestamp) -> ShardId {
         let stale = |pointer: &Pointer| wall - pointer.since > POINTER_FRESH_FOR;
-        if !self.is_home_of(row) && self.books.pointers.get(&row).is_some_and(stale) {
+        if !self.is_home_of(row) && self.system_state.pointers.get(&row).is_some_and(stale) {
             return self.grid.home(row.key());
         }
         self.route(row).unwrap_or(self.id)
@@ -208,12 +216,13 @@ impl Transaction<'_> {
         }
     }
 
-    /// Whether the plan would add rows or letters to a queue that is full.
+    /// Whether the plan would add rows or row messages to a queue that is full.
     pub fn overloads(&self, plan: &Plan) -> bool {
-        let letters = plan.effects.letters.iter().filter_map(|letter| {
-            Some(self.state.first_hop(letter.to, self.wall)).filter(|via| !self.would_park(letter, *via))
+        let row_messages = plan.effects.row_messages.iter().filter_map(|row_message| {
+            Some(self.state.first_hop(row_message.to, self.wall))
+                .filter(|via| !self.would_park(row_message, *via))
         });
-        let mut destinations = plan.departures.keys().copied().chain(letters);
+        let mut destinations = plan.departures.keys().copied().chain(row_messages);
         destinations.any(|to| self.is_queue_full(to, plan))
     }
 
@@ -221,8 +230,9 @@ impl Transaction<'_> {
     fn is_queue_full(&self, to: ShardId, plan: &Plan) -> bool {
         let (queued, limit) = (self.state.queued_bytes(to), self.writer.limits.queue_bytes);
         let is_spared = || {
-            let sent: usize = plan.effects.letters.iter().map(weight).sum();
-            let next = self.state.books.outbox.get(&to).into_iter().flat_map(|queue| queue.after(Seq(0)));
+            let sent: usize = plan.effects.row_messages.iter().map(weight).sum();
+            let next =
+                self.state.system_state.outbox.get(&to).into_iter().flat_map(|queue| queue.after(Seq(0)));
             let largest = next.take(CHORES_PER_TICK).map(Envelope::bytes).max().unwrap_or(0);
             plan.moved_bytes + sent < BATCH_BYTES
                 && largest > BATCH_BYTES.max(limit / 2)
@@ -232,41 +242,41 @@ impl Transaction<'_> {
     }
 
     pub fn carry_out(&mut self, plan: Plan, schema: &Schema) {
-        let Effects { writes, timers, timer_requests, mut letters, events, minted, emptied: _, kick } =
+        let Effects { writes, timers, timer_requests, mut row_messages, events, minted, emptied: _, kick } =
             plan.effects;
         // This comes first, so that the kick goes along if its row moves or is deleted.
         kick.into_iter().for_each(|(row, reason)| self.kick(row, reason));
-        letters.iter_mut().for_each(|letter| self.chain(letter));
+        row_messages.iter_mut().for_each(|row_message| self.chain(row_message));
         for (row, requests) in timer_requests {
             self.timer_requests.extend(requests.into_iter().map(|request| (row, request)));
         }
         if minted > 0 {
-            self.note(Note::Minted(self.state.books.minted + minted));
+            self.note(SystemChange::Minted(self.state.system_state.minted + minted));
         }
         for (row, timers) in timers {
             self.set_timers(row, timers);
         }
-        let mut obituaries = BTreeMap::<_, Vec<_>>::new();
+        let mut tombstones = BTreeMap::<_, Vec<_>>::new();
         for (id, cells) in writes {
             match cells {
                 Some(cells) => self.write(id, cells),
-                None => self.delete(id, schema, &mut obituaries),
+                None => self.delete(id, schema, &mut tombstones),
             }
         }
-        for (home, papers) in obituaries {
-            self.post(home, Content::Obituaries(papers));
+        for (home, row_metadata) in tombstones {
+            self.post(home, Content::Tombstones(row_metadata));
         }
         // The destination must hear that a large owner is coming before it comes.
-        plan.following.into_iter().for_each(|errand| self.queue_following(errand));
+        plan.following.into_iter().for_each(|deferred_task| self.queue_following(deferred_task));
         plan.detained.into_iter().for_each(|(row, to)| self.detain(row, to));
         for (to, rows) in plan.departures {
             let rows = rows.into_iter().map(|row| self.depart(row, to, schema)).collect();
             self.post(to, Content::Bundle { rows, origin: plan.origin });
         }
         self.txn.changes.extend(events.into_iter().map(Change::Emit));
-        for letter in letters {
-            let via = self.state.first_hop(letter.to, self.wall);
-            self.send(letter, via);
+        for row_message in row_messages {
+            let via = self.state.first_hop(row_message.to, self.wall);
+            self.send(row_message, via);
         }
     }
 
@@ -284,17 +294,18 @@ impl Transaction<'_> {
         }
     }
 
-    fn delete(&mut self, id: RowId, schema: &Schema, obituaries: &mut BTreeMap<ShardId, Vec<Papers>>) {
+    fn delete(&mut self, id: RowId, schema: &Schema, tombstones: &mut BTreeMap<ShardId, Vec<RowMetadata>>) {
         let Some(cells) = self.put_row(id, None) else { return };
         self.txn.changes.push(Change::Delete(Row { id, cells }));
         let home = self.state.home(id.key());
         if home != self.state.id {
             rare!("shard: row deleted away from home");
-            obituaries.entry(home).or_default().push(self.hand_over(id, home, schema));
-        } else if let Some(trail) = self.state.books.trails.get(&id).filter(|_| id.key().is_minted()).cloned()
+            tombstones.entry(home).or_default().push(self.hand_over(id, home, schema));
+        } else if let Some(trail) =
+            self.state.system_state.trails.get(&id).filter(|_| id.key().is_minted()).cloned()
         {
             // A chosen key is likely to have another row, which takes up the trail.
-            self.note(Note::Trail(id, None));
+            self.note(SystemChange::Trail(id, None));
             self.drop_trail(&trail);
         }
     }
@@ -302,84 +313,86 @@ impl Transaction<'_> {
     /// Only a load can give a minted key another row. For that it is enough to know where such rows have been.
     fn drop_trail(&mut self, trail: &Trail) {
         for shard in trail.departures.shards() {
-            if !self.state.books.visited_by_deleted.contains_key(&shard) {
-                self.note(Note::VisitedByDeleted(shard, Some(())));
+            if !self.state.system_state.visited_by_deleted.contains_key(&shard) {
+                self.note(SystemChange::VisitedByDeleted(shard, Some(())));
             }
         }
     }
 
-    fn depart(&mut self, row: Row, to: ShardId, schema: &Schema) -> (Cells, Papers) {
+    fn depart(&mut self, row: Row, to: ShardId, schema: &Schema) -> (Cells, RowMetadata) {
         let (id, cells) = (row.id, row.cells.clone());
         let old = self.put_row(id, None);
         self.txn.changes.push(Change::Depart { transit: Transit { row, to, seq: self.next_seq(to) }, old });
-        let mut papers = self.hand_over(id, to, schema);
-        self.add_turns(id, &mut papers.extras.order, schema);
-        (cells, papers)
+        let mut row_metadata = self.hand_over(id, to, schema);
+        self.add_turns(id, &mut row_metadata.extras.order, schema);
+        (cells, row_metadata)
     }
 
-    /// Takes a key's papers out of the books for the next envelope to `to`, and leaves a pointer.
-    fn hand_over(&mut self, id: RowId, to: ShardId, schema: &Schema) -> Papers {
+    /// Takes a key's row metadata out of the system state for the next envelope to `to`, and leaves a pointer.
+    fn hand_over(&mut self, id: RowId, to: ShardId, schema: &Schema) -> RowMetadata {
         let (calls, order) = (self.take_calls(id), self.take_order(id));
-        let books = &self.state.books;
-        let leases = books.leases.get(&id).map(|it| it.packed(self.writer.lease_watch.reading(self.wall)));
-        let mut papers = Papers {
+        let system_state = &self.state.system_state;
+        let leases =
+            system_state.leases.get(&id).map(|it| it.packed(self.writer.lease_watch.reading(self.wall)));
+        let mut row_metadata = RowMetadata {
             id,
-            trail: books.trails.get(&id).map(|trail| Trail::clone(trail)).unwrap_or_default(),
+            trail: system_state.trails.get(&id).map(|trail| Trail::clone(trail)).unwrap_or_default(),
             timers: self.writer.agenda.timers(self.state, id).to_vec(),
             calls,
             extras: Extras { leases, order },
         };
-        if papers.trail.hops > 0 {
-            self.note(Note::Trail(id, None));
+        if row_metadata.trail.hops > 0 {
+            self.note(SystemChange::Trail(id, None));
         }
         self.set_timers(id, Vec::new());
-        if papers.extras.leases.is_some() {
-            self.note(Note::Leases(id, None));
+        if row_metadata.extras.leases.is_some() {
+            self.note(SystemChange::Leases(id, None));
         }
-        let forgotten = self.state.books.forgotten;
-        if papers.calls.is_none()
+        let forgotten = self.state.system_state.forgotten;
+        if row_metadata.calls.is_none()
             && forgotten > Timestamp(0)
             && schema.calls.iter().any(|call| call.table == id.table())
         {
             // Its record may be one that this shard pruned while the key had no row.
-            papers.calls = Some(Calls::new(forgotten).into());
+            row_metadata.calls = Some(Calls::new(forgotten).into());
         }
-        papers.trail.departures.set(self.state.id, self.position());
-        papers.trail.hops += 1;
-        let pointer = Pointer { to, seq: Some(self.next_seq(to)), hops: papers.trail.hops, since: self.wall };
-        self.note(Note::Pointer(id, Some(pointer)));
-        papers
+        row_metadata.trail.departures.set(self.state.id, self.position());
+        row_metadata.trail.hops += 1;
+        let pointer =
+            Pointer { to, seq: Some(self.next_seq(to)), hops: row_metadata.trail.hops, since: self.wall };
+        self.note(SystemChange::Pointer(id, Some(pointer)));
+        row_metadata
     }
 
-    /// Puts a key's papers in the books. From here on this shard needs every shard that the key has left.
-    pub fn take_over(&mut self, papers: &Papers) {
-        let id = papers.id;
+    /// Puts a key's row metadata in the system state. From here on this shard needs every shard that the key has left.
+    pub fn take_over(&mut self, row_metadata: &RowMetadata) {
+        let id = row_metadata.id;
         let source = self.txn.received.map(|receipt| receipt.from);
-        for (shard, position) in papers.trail.departures.iter() {
+        for (shard, position) in row_metadata.trail.departures.iter() {
             if Some(shard) == source || !Bug::ArrivalNeedsOnlySource.is_planted() {
                 self.need(shard, position);
             }
         }
-        if self.state.books.pointers.contains_key(&id) {
-            self.note(Note::Pointer(id, None));
+        if self.state.system_state.pointers.contains_key(&id) {
+            self.note(SystemChange::Pointer(id, None));
         }
         if self.state.rows.contains_key(&id) || !id.key().is_minted() {
-            self.note(Note::Trail(id, Some(papers.trail.clone().into())));
+            self.note(SystemChange::Trail(id, Some(row_metadata.trail.clone().into())));
         } else {
-            self.drop_trail(&papers.trail);
+            self.drop_trail(&row_metadata.trail);
         }
         if !Bug::LoseTimersInMove.is_planted() {
-            self.set_timers(id, papers.timers.clone());
+            self.set_timers(id, row_metadata.timers.clone());
         }
-        if let Some(calls) = papers.calls.as_ref().filter(|_| !Bug::ForgetCallsInMove.is_planted()) {
+        if let Some(calls) = row_metadata.calls.as_ref().filter(|_| !Bug::ForgetCallsInMove.is_planted()) {
             self.writer.age.observe_birth(calls.latest_birth());
-            self.note(Note::Calls(id, Some(calls.clone())));
+            self.note(SystemChange::Calls(id, Some(calls.clone())));
         }
-        for (slot, entry) in &papers.extras.order {
-            self.note(Note::Order(id, *slot, Some(entry.clone())));
+        for (slot, entry) in &row_metadata.extras.order {
+            self.note(SystemChange::Order(id, *slot, Some(entry.clone())));
         }
-        if let Some(leases) = &papers.extras.leases {
-            self.note(Note::Leases(id, Some(leases.clone())));
+        if let Some(leases) = &row_metadata.extras.leases {
+            self.note(SystemChange::Leases(id, Some(leases.clone())));
             self.writer.lease_watch.check_soon(id);
         }
     }

@@ -1,10 +1,10 @@
 //! What a shard keeps of a caller's calls, wherever that is: on many rows, in archives, and as the outcomes of exchanges.
 //!
 //! The quota in `calls` sees one row. So a writer also bills each caller for all of this, its node adds up the bills of its
-//! shards, and a caller who owes too much is a `Burden::Outcomes`. Only the calls that would keep more are then declined.
+//! shards, and a caller who owes too much is a `QuotaViolation::Outcomes`. Only the calls that would keep more are then declined.
 
 use crate::moves::Plan;
-use crate::payers::Burden;
+use crate::payers::QuotaViolation;
 use crate::sessions::value_bytes;
 use crate::transaction::Transaction;
 use zonedb_model::request::Call;
@@ -22,7 +22,7 @@ impl Transaction<'_> {
 
     /// What the call's session holds on its row.
     pub fn session_bytes(&self, call: &Call) -> usize {
-        self.state.books.calls.get(&call.row).map_or(0, |calls| calls.session_bytes(call.id))
+        self.state.system_state.calls.get(&call.row).map_or(0, |calls| calls.session_bytes(call.id))
     }
 
     /// Whether a call leaves nothing but its record on a key that is not its caller's own.
@@ -44,19 +44,19 @@ impl Transaction<'_> {
 
     /// Bills for the part of each session that was free until its row's record became an archive.
     pub fn bill_archive(&mut self, row: RowId) {
-        let (small, calls) = (self.writer.limits.small_session_bytes(), &self.state.books.calls[&row]);
+        let (small, calls) = (self.writer.limits.small_session_bytes(), &self.state.system_state.calls[&row]);
         let sessions = calls.sessions().map(|session| (session.caller, session.bytes().min(small) as isize));
         self.writer.payers.bill.kept.extend(sessions);
     }
 
     /// Whether a call that has had this run must be declined, because of what its caller has left behind.
     pub fn keeps_too_much(&self, call: &Call, run: &Result<(Value, Plan), String>) -> bool {
-        if !self.writer.payers.burdens.contains(&Burden::Outcomes(call.id.caller)) {
+        if !self.writer.payers.quota_violations.contains(&QuotaViolation::Outcomes(call.id.caller)) {
             return false;
         }
         let plan = run.as_ref().ok().map(|(_, plan)| plan);
         let bytes = run.as_ref().map_or_else(String::len, |(value, _)| value_bytes(value));
-        let calls = self.state.books.calls.get(&call.row);
+        let calls = self.state.system_state.calls.get(&call.row);
         plan.is_some_and(Plan::has_asked)
             || self.is_for_absent_row(call, plan)
             || calls.is_some_and(|calls| calls.would_pile_up(call, bytes, &self.writer.limits))

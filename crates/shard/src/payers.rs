@@ -4,17 +4,17 @@
 //! caller who set it. One that repeats, or that no caller set, is paid for by its row's owner, or else by its row.
 //!
 //! What a payer has lately taken decides whether its next message or timer is set aside (see `delays`). What it has made a
-//! server keep can make it a [`Burden`], and every zone then refuses the calls that would add to that.
+//! server keep can make it a [`QuotaViolation`], and every zone then refuses the calls that would add to that.
 
 use crate::index::owner_of;
-use crate::limits::{GIFTS_FACTOR, HEAVY_TIME, ROOM_DIVISOR};
+use crate::limits::{HEAVY_TIME, ROOM_DIVISOR, ROW_TRANSFERS_FACTOR};
 use crate::shard::Writer;
 use crate::state::State;
 use crate::timers::Timer;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use zonedb_model::log::Letter;
+use zonedb_model::log::RowMessage;
 use zonedb_model::usage::{Cost, Ledger, WINDOW};
 use zonedb_model::{Key, Moment, RowId, Timestamp};
 
@@ -25,10 +25,10 @@ pub enum Payer {
 }
 
 impl Payer {
-    pub fn of_letter(letter: &Letter) -> Self {
+    pub fn of_row_message(row_message: &RowMessage) -> Self {
         // A run for the whole zone serves all its players, so each pays for what it is sent.
-        let row = if letter.from.is_zone() { letter.to } else { letter.from };
-        letter.origin.map_or(Self::Row(row), |call| Self::Caller(call.caller))
+        let row = if row_message.from.is_zone() { row_message.to } else { row_message.from };
+        row_message.origin.map_or(Self::Row(row), |call| Self::Caller(call.caller))
     }
 
     pub fn of_timer(state: &State, row: RowId, timer: &Timer) -> Self {
@@ -39,8 +39,8 @@ impl Payer {
 
 /// Someone who has taken too much of a server's memory. It is only a hint, so a wrong one costs a refusal at most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Burden {
-    /// Too many of this caller's messages have been set aside, or too many of its gifts are on their way.
+pub enum QuotaViolation {
+    /// Too many of this caller's messages have been set aside, or too many of its row transfers are on their way.
     Messages(Key),
     /// Too much is kept of this caller's calls.
     Outcomes(Key),
@@ -65,7 +65,7 @@ pub struct Payers {
     /// How many bytes a payer may lately have added to the log.
     pub log_share: usize,
     /// All that the node knows of.
-    pub burdens: Arc<BTreeSet<Burden>>,
+    pub quota_violations: Arc<BTreeSet<QuotaViolation>>,
     /// The rows that have been given too much here.
     pub full_owners: BTreeSet<RowId>,
     pub bill: Bill,
@@ -73,8 +73,8 @@ pub struct Payers {
 
 impl Default for Payers {
     fn default() -> Self {
-        let (ledger, clock, burdens, full_owners, bill) = Default::default();
-        Self { ledger, clock, log_share: usize::MAX, burdens, full_owners, bill }
+        let (ledger, clock, quota_violations, full_owners, bill) = Default::default();
+        Self { ledger, clock, log_share: usize::MAX, quota_violations, full_owners, bill }
     }
 }
 
@@ -111,34 +111,37 @@ impl Payers {
 impl Writer {
     /// Whether this caller's calls may send no messages for now.
     pub fn has_too_many_messages(&self, state: &State, caller: Key) -> bool {
-        let delayed = &state.books.delayed;
+        let delayed = &state.system_state.delayed;
         let room = self.limits.runaway_bytes().saturating_sub(delayed.bytes());
         delayed.bytes_of(Payer::Caller(caller)) > self.limits.queue_bytes.min(room / ROOM_DIVISOR)
-            || self.has_too_many_gifts(caller)
+            || self.has_too_many_row_transfers(caller)
     }
 
-    /// Whether this caller's calls may make no gifts here for now.
-    pub fn has_too_many_gifts(&self, caller: Key) -> bool {
+    /// Whether this caller's calls may make no row transfers here for now.
+    pub fn has_too_many_row_transfers(&self, caller: Key) -> bool {
         self.detours.under_way.is_too_much_for(caller, &self.limits)
     }
 
     pub fn has_been_given_too_much(&self, state: &State, owner: RowId) -> bool {
-        self.indexes.bytes_owned_by(state, owner) > self.limits.carried_bytes.saturating_mul(GIFTS_FACTOR)
+        self.indexes.bytes_owned_by(state, owner)
+            > self.limits.carried_bytes.saturating_mul(ROW_TRANSFERS_FACTOR)
     }
 
-    /// The burdens that this shard has, apart from outcomes, which its node adds up.
-    pub fn burdens(&mut self, state: &State) -> Vec<Burden> {
+    /// The quota violations that this shard has, apart from outcomes, which its node adds up.
+    pub fn quota_violations(&mut self, state: &State) -> Vec<QuotaViolation> {
         let mut owners = std::mem::take(&mut self.payers.full_owners);
         owners.retain(|owner| self.has_been_given_too_much(state, *owner));
         self.payers.full_owners = owners;
-        let callers = state.books.delayed.payers().filter_map(|payer| match payer {
-            Payer::Caller(key) if self.has_too_many_messages(state, key) => Some(Burden::Messages(key)),
+        let callers = state.system_state.delayed.payers().filter_map(|payer| match payer {
+            Payer::Caller(key) if self.has_too_many_messages(state, key) => {
+                Some(QuotaViolation::Messages(key))
+            }
             _ => None,
         });
-        let givers = self.detours.under_way.callers().filter(|key| self.has_too_many_gifts(*key));
+        let givers = self.detours.under_way.callers().filter(|key| self.has_too_many_row_transfers(*key));
         callers
-            .chain(givers.map(Burden::Messages))
-            .chain(self.payers.full_owners.iter().copied().map(Burden::Owner))
+            .chain(givers.map(QuotaViolation::Messages))
+            .chain(self.payers.full_owners.iter().copied().map(QuotaViolation::Owner))
             .collect()
     }
 }

@@ -7,7 +7,7 @@ use crate::leases::{Lease, Leases, Status};
 use crate::limits::LEASES_PER_ROW;
 use crate::moves::Plan;
 use crate::shard::{Context, Held};
-use crate::state::Note;
+use crate::state::SystemChange;
 use crate::transaction::Transaction;
 use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
@@ -91,7 +91,7 @@ impl Transaction<'_> {
 
     fn open_lease(mut self, context: &mut Context, news: &Presence, done: Outcome) -> Held {
         let Presence { row, mut session, mut connection, gateway, .. } = *news;
-        let mut leases = self.state.books.leases.get(&row).cloned().unwrap_or_default();
+        let mut leases = self.state.system_state.leases.get(&row).cloned().unwrap_or_default();
         let has_left = |it: &Lease| it.is_of(session, news) && it.is_closed() && it.connection >= connection;
         if leases.held.iter().any(has_left) {
             return self.answer(Cause::Upkeep, done);
@@ -119,7 +119,7 @@ impl Transaction<'_> {
         if is_new || connects {
             leases.held.push(lease);
             leases.online |= connects;
-            self.note(Note::Leases(row, Some(leases)));
+            self.note(SystemChange::Leases(row, Some(leases)));
         }
         if let Some(plan) = hook {
             self.carry_out(plan, context.schema);
@@ -145,7 +145,7 @@ impl Transaction<'_> {
 
     fn close_lease(mut self, news: &Presence) -> Held {
         let Presence { row, session, connection, gateway, .. } = *news;
-        let mut leases = self.state.books.leases.get(&row).cloned().unwrap_or_default();
+        let mut leases = self.state.system_state.leases.get(&row).cloned().unwrap_or_default();
         let (done, status) = (Outcome::Committed(Value::Null), Status::Closed(self.wall));
         let is_known = leases.held.iter().any(|lease| lease.is_of(session, news));
         if is_known && !leases.is_changed_by(news) || Bug::NeverCloseLeases.is_planted() {
@@ -157,7 +157,7 @@ impl Transaction<'_> {
         leases.held.extend(closed.into_iter().map(|lease| Lease { connection, status, ..lease }));
         leases.forget_oldest_closed();
         self.writer.lease_watch.check_soon(row);
-        self.note(Note::Leases(row, Some(leases)));
+        self.note(SystemChange::Leases(row, Some(leases)));
         self.answer(Cause::Upkeep, done)
     }
 }

@@ -1,7 +1,7 @@
 //! A shard's part of the registry of keys.
 
 use crate::shard::Held;
-use crate::state::Note;
+use crate::state::SystemChange;
 use crate::transaction::Transaction;
 use zonedb_model::log::Cause;
 use zonedb_model::registry::{Fingerprint, RegistryAction, RegistryRequest};
@@ -11,7 +11,7 @@ use zonedb_model::{Key, RowId, Value};
 
 impl Transaction<'_> {
     pub fn serve_registry(mut self, schema: &Schema, request: &RegistryRequest) -> Held {
-        let (key, old) = (request.key, self.state.books.registry.get(&request.key).copied());
+        let (key, old) = (request.key, self.state.system_state.registry.get(&request.key).copied());
         let new = match request.action {
             // Only a commit shows that no later writer has replaced it.
             RegistryAction::Read => return self.answer(Cause::Upkeep, outcome(old)),
@@ -25,14 +25,16 @@ impl Transaction<'_> {
             let (shard, position) = (self.state.id, self.state.position);
             return self.reply(Ok(Answer::Done { shard, position, outcome: outcome(old) }));
         }
-        self.note(Note::Registered(key, new));
+        self.note(SystemChange::Registered(key, new));
         self.answer(Cause::Upkeep, outcome(new))
     }
 
     /// A key's home has each of its rows, or a pointer to it.
     fn has_rows(&self, schema: &Schema, key: Key) -> bool {
         let mut rows = schema.tables.iter().map(|table| RowId::new(table.id, key));
-        rows.any(|row| self.state.rows.contains_key(&row) || self.state.books.pointers.contains_key(&row))
+        rows.any(|row| {
+            self.state.rows.contains_key(&row) || self.state.system_state.pointers.contains_key(&row)
+        })
     }
 }
 

@@ -7,10 +7,10 @@ use crate::calls::{Called, Calls};
 use crate::draft::Scene;
 use crate::limits::{DEAD_LETTER_PAGE_BYTES, shorten};
 use crate::moves::Plan;
-use crate::payers::Burden;
+use crate::payers::QuotaViolation;
 use crate::sessions::Ran;
 use crate::shard::{Context, Held};
-use crate::state::Note;
+use crate::state::SystemChange;
 use crate::timers::Timer;
 use crate::transaction::Transaction;
 use std::time::Duration;
@@ -100,10 +100,10 @@ impl Transaction<'_> {
     }
 
     fn call(mut self, context: &mut Context, call: &Call, has_waited: bool) -> Held {
-        let (limits, books) = (&self.writer.limits, &self.state.books);
-        let none = Calls::new(books.forgotten);
-        let calls = books.calls.get(&call.row).map_or(&none, |calls| calls);
-        let search_here = || books.search_archives(call.row, call.id, call.born);
+        let (limits, system_state) = (&self.writer.limits, &self.state.system_state);
+        let none = Calls::new(system_state.forgotten);
+        let calls = system_state.calls.get(&call.row).map_or(&none, |calls| calls);
+        let search_here = || system_state.search_archives(call.row, call.id, call.born);
         if let Some(result) = calls.screen(call, limits, self.state.id, search_here) {
             return self.reply(result);
         }
@@ -115,7 +115,7 @@ impl Transaction<'_> {
             return self.reply(Err(Decline::Early));
         }
         if let Some(arrival) = call.arrival.as_ref().filter(|arrival| arrival.row == call.row)
-            && !books.leases.get(&call.row).is_some_and(|it| it.is_held(context.greets(call.row)))
+            && !system_state.leases.get(&call.row).is_some_and(|it| it.is_held(context.greets(call.row)))
         {
             rare!("shard: call overtook its caller's arrival");
             if has_waited && context.greets(call.row) {
@@ -153,7 +153,10 @@ impl Transaction<'_> {
             Ok((_, plan)) if plan.sends() && self.may_not_send(call.id.caller) => {
                 return self.reply(Err(Decline::Limit(Limit::WaitingMessages)));
             }
-            Ok((_, plan)) if self.writer.has_too_many_gifts(call.id.caller) && !plan.gifts().is_empty() => {
+            Ok((_, plan))
+                if self.writer.has_too_many_row_transfers(call.id.caller)
+                    && !plan.row_transfers().is_empty() =>
+            {
                 return self.reply(Err(Decline::Limit(Limit::WaitingMessages)));
             }
             Ok((_, plan)) if self.overloads(&plan) => {
@@ -171,7 +174,7 @@ impl Transaction<'_> {
             Err(reason) => (Outcome::Rejected(shorten(reason)), None),
         };
 
-        if !self.state.books.exchanges.is_empty() {
+        if !self.state.system_state.exchanges.is_empty() {
             self.settle_exchanges(call, true);
         }
 
@@ -185,14 +188,14 @@ impl Transaction<'_> {
             outcome: outcome.clone(),
         };
         let (held, is_absent) = (self.session_bytes(call), self.is_for_absent_row(call, plan.as_ref()));
-        self.note(Note::Called(
+        self.note(SystemChange::Called(
             call.row,
             Called { caller: id.caller, session: id.session, born: call.born, keep_from, ran },
         ));
         self.bill_record(call, held, is_absent);
         if let Some(mut plan) = plan {
             self.note_trails(&plan);
-            self.open_gifts(&mut plan);
+            self.open_row_transfers(&mut plan);
             self.carry_out(plan, context.schema);
         }
         let (name, args) = (call.name.clone(), call.args.clone());
@@ -202,7 +205,7 @@ impl Transaction<'_> {
     /// Whether too many of this caller's messages wait, here or in another zone.
     fn may_not_send(&self, caller: Key) -> bool {
         self.writer.has_too_many_messages(self.state, caller)
-            || self.writer.payers.burdens.contains(&Burden::Messages(caller))
+            || self.writer.payers.quota_violations.contains(&QuotaViolation::Messages(caller))
     }
 
     fn run_call(&mut self, context: &mut Context, call: &Call) -> Result<(Value, Plan), String> {
@@ -218,19 +221,20 @@ impl Transaction<'_> {
     }
 
     fn dead_letters(mut self, after: Position, clear: bool) -> Held {
-        let letters = &self.state.books.dead_letters;
-        let (seen, mut page) = (letters.partition_point(|letter| letter.position <= after), Vec::new());
-        for letter in letters.range(seen..) {
+        let row_messages = &self.state.system_state.dead_letters;
+        let (seen, mut page) =
+            (row_messages.partition_point(|row_message| row_message.position <= after), Vec::new());
+        for row_message in row_messages.range(seen..) {
             if page.len() >= DEAD_LETTER_PAGE_BYTES {
                 break;
             }
-            codec::append(letter, &mut page);
+            codec::append(row_message, &mut page);
         }
         if clear && seen > 0 {
             rare!("shard: dead letters cleared");
             for _ in 0..seen {
-                self.writer.dead_letters.remove(&self.state.books.dead_letters[0]);
-                self.note(Note::DeadCleared);
+                self.writer.dead_letters.remove(&self.state.system_state.dead_letters[0]);
+                self.note(SystemChange::DeadCleared);
             }
         }
         self.answer(Cause::Upkeep, Outcome::Committed(Value::Bytes(page)))

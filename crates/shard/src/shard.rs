@@ -10,10 +10,10 @@ use crate::index::Indexes;
 use crate::leases::{Gateways, LeaseWatch};
 use crate::lost_history;
 use crate::parked::Detours;
-use crate::payers::{Bill, Burden, Payers};
+use crate::payers::{Bill, Payers, QuotaViolation};
 use crate::shared::{SharedTables, TableChanges};
 use crate::sizes::MoveBudgets;
-use crate::state::{Note, State};
+use crate::state::{State, SystemChange};
 use crate::tail::Tail;
 use crate::tick_health::TickHealth;
 use crate::ticks::{Ticks, run_start_hooks};
@@ -25,7 +25,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use zonedb_model::Sieve;
+use zonedb_model::FeedFilter;
 use zonedb_model::access::Kick;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::feed::Outline;
@@ -134,16 +134,16 @@ impl Shard {
     pub fn restore(id: ShardId, grid: Grid, mut checkpoint: &[u8]) -> Result<Self, Malformed> {
         let mut state: State = codec::take(&mut checkpoint)?;
         if !checkpoint.is_empty() {
-            state.books.game_version = codec::take(&mut checkpoint)?;
+            state.system_state.game_version = codec::take(&mut checkpoint)?;
         }
         if !checkpoint.is_empty() {
-            state.books.parked = codec::take(&mut checkpoint)?;
+            state.system_state.parked = codec::take(&mut checkpoint)?;
         }
         if !checkpoint.is_empty() {
-            state.books.archives = codec::take(&mut checkpoint)?;
+            state.system_state.archives = codec::take(&mut checkpoint)?;
         }
-        for note in codec::each(checkpoint) {
-            state.books.take(note?)?;
+        for system_change in codec::each(checkpoint) {
+            state.system_state.take(system_change?)?;
         }
         if state.id == id && state.grid == grid { Ok(Self { state, writer: None }) } else { Err(Malformed) }
     }
@@ -160,36 +160,36 @@ impl Shard {
 
     /// Gives a restored follower the counts of keys that no other world with the same past has been given.
     pub fn give_keys(&mut self, counts: std::ops::Range<u64>) {
-        let books = &mut self.state_to_restore().books;
-        let next = books.minted.max(counts.start);
-        books.key_history = books.key_history.skipping(books.minted..next);
-        (books.minted, books.key_limit) = (next, Some(counts.end));
+        let system_state = &mut self.state_to_restore().system_state;
+        let next = system_state.minted.max(counts.start);
+        system_state.key_history = system_state.key_history.skipping(system_state.minted..next);
+        (system_state.minted, system_state.key_limit) = (next, Some(counts.end));
     }
 
     /// Records in a restored follower that the keys which it has minted so far are those of `cluster`.
     pub fn inherit_keys(&mut self, cluster: zonedb_model::HistoryId) {
-        let books = &mut self.state_to_restore().books;
-        books.key_history = books.key_history.inherited(books.minted, cluster);
+        let system_state = &mut self.state_to_restore().system_state;
+        system_state.key_history = system_state.key_history.inherited(system_state.minted, cluster);
     }
 
     pub fn dead_letter_count(&self) -> usize {
-        self.state.books.dead_letters.len()
+        self.state.system_state.dead_letters.len()
     }
 
-    /// The latest game that it has met. No earlier one may act on its rows, letters or timers.
+    /// The latest game that it has met. No earlier one may act on its rows, row messages or timers.
     pub fn game_version(&self) -> u64 {
-        self.state.books.game_version
+        self.state.system_state.game_version
     }
 
     /// The latest version of the shared tables that this zone has used, committed or not. In the shared shard it is the
     /// latest that there is.
     pub fn shared_version(&self) -> Position {
-        self.state.books.shared_version.position
+        self.state.system_state.shared_version.position
     }
 
     /// The same, with its logical timestamp.
     pub fn stamped_shared_version(&self) -> Version {
-        self.state.books.shared_version
+        self.state.system_state.shared_version
     }
 
     /// Whether a start hook has read shared tables without a copy, so that nothing can run until there is one.
@@ -229,18 +229,18 @@ impl Shard {
         let is_stopped = |to| self.writer.as_ref().is_some_and(|writer| writer.detours.is_stopped(to));
         state.rows.contains_key(&row)
             || state.envelope_with(row).is_some_and(|envelope| !is_stopped(envelope.to))
-            || state.is_home_of(row) && !state.books.pointers.contains_key(&row) && !state.is_shared()
+            || state.is_home_of(row) && !state.system_state.pointers.contains_key(&row) && !state.is_shared()
     }
 
     /// Whether this news would close a lease that is here.
     pub fn has_lease_for(&self, closing: &Presence) -> bool {
-        self.state.books.leases.get(&closing.row).is_some_and(|leases| leases.is_changed_by(closing))
+        self.state.system_state.leases.get(&closing.row).is_some_and(|leases| leases.is_changed_by(closing))
     }
 
     /// The other gateways that may have a connection of this arrival's session.
     pub fn other_gateways(&self, arrival: &Presence) -> impl Iterator<Item = GatewayId> {
         self.state
-            .books
+            .system_state
             .leases
             .get(&arrival.row)
             .into_iter()
@@ -266,15 +266,15 @@ impl Shard {
         Image(self.state)
     }
 
-    /// What a reader with this sieve sees at `committed()`. It copies far less than an image. The last part is the rows
+    /// What a reader with this feed filter sees at `committed()`. It copies far less than an image. The last part is the rows
     /// that are condemned, which it would see only in the past.
-    pub fn picture(&self, sieve: Sieve) -> (Outline, Rows, Rows) {
-        let mut state = self.state.visible(sieve);
+    pub fn feed_snapshot(&self, feed_filter: FeedFilter) -> (Outline, Rows, Rows) {
+        let mut state = self.state.visible(feed_filter);
         if let Some(writer) = &self.writer {
-            writer.tail.rewind_visible(&mut state, sieve);
+            writer.tail.rewind_visible(&mut state, feed_filter);
         }
         let image = Image(state);
-        let (outline, [rows, condemned]) = (image.outline(), image.into_pictured_rows());
+        let (outline, [rows, condemned]) = (image.outline(), image.into_snapshotted_rows());
         (outline, rows, condemned)
     }
 
@@ -282,13 +282,13 @@ impl Shard {
     #[inline]
     pub fn expect_call(&self, row: RowId) {
         self.state.rows.get(&row).inspect(|cells| prefetch(cells.view().bytes()));
-        self.state.books.calls.get(&row).inspect(|calls| prefetch::<Calls>(calls));
+        self.state.system_state.calls.get(&row).inspect(|calls| prefetch::<Calls>(calls));
     }
 
     /// Fetches the outcomes that a call's session holds. They are found through what `expect_call` has fetched.
     #[inline]
     pub fn expect_outcomes(&self, call: &zonedb_model::request::Call) {
-        self.state.books.calls.get(&call.row).inspect(|calls| calls.prefetch_outcomes(call.id));
+        self.state.system_state.calls.get(&call.row).inspect(|calls| calls.prefetch_outcomes(call.id));
     }
 
     /// The same for the `txns` of batches that are about to be applied, as far as they are easily read.
@@ -352,7 +352,9 @@ impl Shard {
     pub fn follow_shared(&mut self, copy: Option<&SharedTables>) {
         let (state, writer) = self.writing();
         writer.ticks.follow_shared(copy);
-        if writer.has_been_unserved && copy.is_some_and(|it| it.version() >= state.books.shared_version) {
+        if writer.has_been_unserved
+            && copy.is_some_and(|it| it.version() >= state.system_state.shared_version)
+        {
             writer.has_been_unserved = false;
             writer.detours.end_rests();
         }
@@ -427,16 +429,16 @@ impl Shard {
             lost_history::stop(state, writer, context.wall, sign);
             return Reception::Gap;
         }
-        let turn = match envelope.letter() {
+        let turn = match envelope.row_message() {
             Some(_) if !has_started => Turn::Later,
-            Some(letter) => writer.turn_of_letter(state, context, letter),
+            Some(row_message) => writer.turn_of_row_message(state, context, row_message),
             None => Turn::Now,
         };
         if state.is_deleting() || turn == Turn::Later {
             return Reception::Later;
         }
-        if let (Some(letter), Turn::Now) = (envelope.letter(), turn) {
-            chores::fire_timer_before(state, writer, context, letter);
+        if let (Some(row_message), Turn::Now) = (envelope.row_message(), turn) {
+            chores::fire_timer_before(state, writer, context, row_message);
         }
         Transaction::new(state, writer, context.wall).open(context, envelope, turn);
         Reception::Taken
@@ -445,7 +447,7 @@ impl Shard {
     /// See `lost_history`.
     #[inline]
     fn is_stopped(&self) -> bool {
-        self.state.books.lost_history.is_some()
+        self.state.system_state.lost_history.is_some()
     }
 
     /// Releases what the acknowledgement covers. Old and repeated ones do nothing.
@@ -502,8 +504,8 @@ impl Shard {
     /// Takes hints of where rows are. Returns whether any messages are parked, so that `tick` may have work.
     pub fn on_rows_found(&mut self, found: &[(RowId, ShardId)]) -> bool {
         let (state, writer) = self.writing();
-        writer.detours.on_found(&state.books.parked, found);
-        !state.books.parked.is_empty()
+        writer.detours.on_found(&state.system_state.parked, found);
+        !state.system_state.parked.is_empty()
     }
 
     /// When `tick` next has work, by the wall clock. It may be in the past, and any input may change it. Cheap.
@@ -557,18 +559,18 @@ impl Shard {
         self.writing().1.payers.log_share = bytes;
     }
 
-    /// Writer: from now on it refuses what would add to these burdens, whichever shards have them.
+    /// Writer: from now on it refuses what would add to these quota violations, whichever shards have them.
     #[inline]
-    pub fn set_burdens(&mut self, burdens: &Arc<BTreeSet<Burden>>) {
-        let known = &mut self.writing().1.payers.burdens;
-        if !Arc::ptr_eq(known, burdens) {
-            *known = burdens.clone();
+    pub fn set_quota_violations(&mut self, quota_violations: &Arc<BTreeSet<QuotaViolation>>) {
+        let known = &mut self.writing().1.payers.quota_violations;
+        if !Arc::ptr_eq(known, quota_violations) {
+            *known = quota_violations.clone();
         }
     }
 
-    /// The burdens of its own that other shards should know of. A follower has none.
-    pub fn burdens(&mut self) -> Vec<Burden> {
-        self.writer.as_mut().map(|writer| writer.burdens(&self.state)).unwrap_or_default()
+    /// The quota violations of its own that other shards should know of. A follower has none.
+    pub fn quota_violations(&mut self) -> Vec<QuotaViolation> {
+        self.writer.as_mut().map(|writer| writer.quota_violations(&self.state)).unwrap_or_default()
     }
 
     /// The exchanges that have ended since this was last called. Each has its call's position, and the reply for the
@@ -618,22 +620,23 @@ impl Shard {
         self.writing().1.borders.iter_mut().for_each(|borders| borders.forget(neighbour));
     }
 
-    /// The shards for which there are unacknowledged envelopes. A new writer starts its couriers from this.
+    /// The shards for which there are unacknowledged envelopes. A new writer starts its outbox senders from this.
     pub fn destinations(&self) -> Vec<ShardId> {
-        let waiting = self.state.books.outbox.iter().filter(|(_, queue)| queue.front().is_some());
+        let waiting = self.state.system_state.outbox.iter().filter(|(_, queue)| queue.front().is_some());
         waiting.map(|(&to, _)| to).collect()
     }
 
     /// The committed, unacknowledged envelopes for `to` that are numbered above `after`, in order.
     pub fn envelopes(&self, to: ShardId, after: Seq) -> impl Iterator<Item = &Envelope> {
         let committed = self.committed();
-        let queued = self.state.books.outbox.get(&to).into_iter().flat_map(move |queue| queue.after(after));
+        let queued =
+            self.state.system_state.outbox.get(&to).into_iter().flat_map(move |queue| queue.after(after));
         queued.take_while(move |envelope| envelope.position <= committed)
     }
 
     /// The logical timestamp of the envelope before this one in its queue, unless that has been acknowledged.
     pub fn stamp_before(&self, envelope: &Envelope) -> Option<Stamp> {
-        Some(self.state.books.outbox.get(&envelope.to)?.get(Seq(envelope.seq.0 - 1))?.stamp)
+        Some(self.state.system_state.outbox.get(&envelope.to)?.get(Seq(envelope.seq.0 - 1))?.stamp)
     }
 
     /// The acknowledgement for `source`, unless it has yet to commit, in which case `commit` yields it.
@@ -663,7 +666,7 @@ impl Shard {
     fn meet_game(&mut self, version: u64) {
         if version > self.game_version() {
             let (state, writer) = self.writing();
-            writer.tail.note(state, Note::GameVersion(version));
+            writer.tail.note(state, SystemChange::GameVersion(version));
         }
     }
 

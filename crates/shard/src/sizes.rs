@@ -16,7 +16,7 @@ use crate::limits::{
     LARGE_MOVE_BYTES, MOVE_BURST_BYTES, MOVE_BYTES_A_SECOND, OWNED_ROW_BYTES_MIN, OWNED_ROW_OVERHEAD_BYTES,
     TRANSACTION_BYTES_MAX,
 };
-use crate::payers::Burden;
+use crate::payers::QuotaViolation;
 use crate::state::State;
 use crate::timers::Timer;
 use crate::transaction::Transaction;
@@ -46,19 +46,19 @@ fn encoded_bytes(value: &impl Serialize) -> usize {
 
 impl State {
     pub fn timers_of(&self, row: RowId) -> &[Timer] {
-        self.books.timers.get(&row).map_or(&[], Vec::as_slice)
+        self.system_state.timers.get(&row).map_or(&[], Vec::as_slice)
     }
 
     /// What a row's trail adds to the log when the row moves or is deleted.
     pub fn trail_bytes(&self, row: RowId) -> usize {
-        self.books.trails.get(&row).map_or(0, encoded_bytes)
+        self.system_state.trails.get(&row).map_or(0, encoded_bytes)
     }
 
     /// What goes along with a key's cells, apart from its record of calls, which has a limit of its own.
     fn travelling_bytes(&self, row: RowId) -> usize {
-        let books = &self.books;
+        let system_state = &self.system_state;
         FRAMING_BYTES
-            + encoded_bytes(&(books.trails.get(&row), books.leases.get(&row)))
+            + encoded_bytes(&(system_state.trails.get(&row), system_state.leases.get(&row)))
             + timer_bytes(self.timers_of(row))
     }
 }
@@ -95,7 +95,7 @@ impl Transaction<'_> {
             let held = self.writer.indexes.bytes_owned_by(state, owner);
             let removed = if effects.emptied.contains(&owner) { held } else { removed };
             let is_full = !is_for_zone
-                && self.writer.payers.burdens.contains(&Burden::Owner(owner))
+                && self.writer.payers.quota_violations.contains(&QuotaViolation::Owner(owner))
                 && !effects.emptied.contains(&owner);
             if added > removed && (is_full || held + added - removed > limit) {
                 rare!("shard: write rejected for what its owner owns");
@@ -147,13 +147,13 @@ impl Transaction<'_> {
         let timers =
             effects.timers.values().filter(|timers| !timers.is_empty()).map(|timers| timer_bytes(timers));
         // A message is logged as sent, and again in its queue.
-        let letters =
-            effects.letters.iter().map(|it| 2 * (FRAMING_BYTES + it.handler.len() + length(&it.args)));
+        let row_messages =
+            effects.row_messages.iter().map(|it| 2 * (FRAMING_BYTES + it.handler.len() + length(&it.args)));
         let requests = effects.timer_requests.values().flatten().map(encoded_bytes);
         let events = effects.events.iter().map(|event| length(&event.cells));
         let rest: usize = written
             .chain(timers)
-            .chain(letters)
+            .chain(row_messages)
             .chain(requests)
             .chain(events)
             .map(|bytes| FRAMING_BYTES + bytes)

@@ -1,6 +1,6 @@
 //! All that a shard's replicas agree on, and the only ways to change it.
 //!
-//! A `Txn` changes what queries see, and a `Note` changes the rest. Neither reads what the other writes, so
+//! A `Txn` changes what queries see, and a `SystemChange` changes the rest. Neither reads what the other writes, so
 //! a follower takes a batch's transactions and then its notes, in whatever order the writer mixed them.
 
 use crate::archives::Archive;
@@ -9,11 +9,11 @@ use crate::delays::Delayed;
 use crate::exchanges::Exchange;
 use crate::leases::Leases;
 use crate::lost_history::LostHistory;
-use crate::mail::{Ack, Envelope, Errand, Queue};
+use crate::mail::{Ack, DeferredTask, Envelope, Queue};
 use crate::ordering::{self, Order, Slot};
-use crate::papers::{Pointer, Trail};
 use crate::parked::Parked;
 use crate::payers::Payer;
+use crate::row_metadata::{Pointer, Trail};
 use crate::sessions::Earlier;
 use crate::shared::UploadProgress;
 use crate::tick_past::Past;
@@ -28,7 +28,7 @@ use std::mem::replace;
 use std::sync::Arc;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::log::{
-    Batch, Change, DeadLetter, Expected, Gift, Letter, LetterId, LoneUpdate, Receipt, Txn,
+    Batch, Change, DeadLetter, Expected, LoneUpdate, Receipt, RowMessage, RowMessageId, RowTransfer, Txn,
 };
 use zonedb_model::minting::KeyHistory;
 use zonedb_model::registry::Fingerprint;
@@ -36,8 +36,8 @@ use zonedb_model::request::Outcome;
 use zonedb_model::shared::{RowEdit, Version};
 use zonedb_model::ticks::Interval;
 use zonedb_model::{
-    Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, SessionId, ShardId, Sieve, Stamp, TableId,
-    Timestamp,
+    Cells, FastMap, FeedFilter, Frontier, Grid, Key, Position, RowId, Seq, SessionId, ShardId, Stamp,
+    TableId, Timestamp,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,19 +47,19 @@ pub struct State {
     pub position: Position,
     pub stamp: Stamp,
     pub rows: FastMap<RowId, Cells>,
-    pub needs: Frontier,
+    pub dependencies: Frontier,
     /// By source: the last envelope taken.
     pub inbox: FastMap<ShardId, Ack>,
-    pub books: Books,
+    pub system_state: SystemState,
 }
 
 /// What only replicas know. A row that has never moved, been called or had a timer takes no room here.
 /// The large values are shared, so that an image copies little.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Books {
+pub struct SystemState {
     /// By destination. The rows in transit are those in these envelopes.
     pub outbox: FastMap<ShardId, Queue<Envelope>>,
-    pub errands: Queue<Arc<Errand>>,
+    pub deferred_tasks: Queue<Arc<DeferredTask>>,
     pub trails: FastMap<RowId, Arc<Trail>>,
     pub pointers: FastMap<RowId, Pointer>,
     pub timers: FastMap<RowId, Vec<Timer>>,
@@ -70,7 +70,7 @@ pub struct Books {
     pub minted: u64,
     pub loads: VecDeque<Loaded>,
     pub dead_letters: VecDeque<Arc<DeadLetter>>,
-    /// No letter or timer here was made by a later game. It came after the rest, so a checkpoint has it at its end.
+    /// No row message or timer here was made by a later game. It came after the rest, so a checkpoint has it at its end.
     #[serde(skip)]
     pub game_version: u64,
     /// A checkpoint has these after `game_version`.
@@ -135,10 +135,10 @@ pub struct Books {
     /// The large owners whose rows are on their way here.
     #[serde(skip)]
     pub expected: FastMap<Expected, ()>,
-    /// The gifts that were made here and have not landed, by their positions and owners.
+    /// The row transfers that were made here and have not landed, by their positions and owners.
     #[serde(skip)]
-    pub gifts: BTreeMap<(Position, RowId), Gift>,
-    /// For the steps of exchanges whose messages are parked, by their positions: what their gifts' landings need.
+    pub row_transfers: BTreeMap<(Position, RowId), RowTransfer>,
+    /// For the steps of exchanges whose messages are parked, by their positions: what their row transfers' landings need.
     #[serde(skip)]
     pub landings: FastMap<Position, Frontier>,
 }
@@ -150,9 +150,9 @@ pub struct Loaded {
     pub outcome: Outcome,
 }
 
-/// One change to the books. `Batch::books` is a sequence of these.
+/// One change to the system state. `Batch::system_state` is a sequence of these.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Note {
+pub enum SystemChange {
     Called(RowId, Called),
     Calls(RowId, Option<Arc<Calls>>),
     Trail(RowId, Option<Arc<Trail>>),
@@ -164,8 +164,8 @@ pub enum Note {
     Posted(Envelope),
     /// The first envelope for this shard has been acknowledged.
     Delivered(ShardId),
-    ErrandAdded(Arc<Errand>),
-    ErrandDone,
+    DeferredTaskAdded(Arc<DeferredTask>),
+    DeferredTaskDone,
     Loaded(Loaded),
     LoadForgotten,
     Dead(Arc<DeadLetter>),
@@ -174,7 +174,7 @@ pub enum Note {
     GameVersion(u64),
     /// Forgets the load at this index, because a later part of its job follows.
     LoadSuperseded(usize),
-    Parked(Arc<Letter>),
+    Parked(Arc<RowMessage>),
     /// The oldest parked message to this row.
     Unparked(RowId),
     /// The row's record forgets the sessions whose calls were all born by this time.
@@ -183,13 +183,13 @@ pub enum Note {
     CallsArchived(RowId),
     /// The row's oldest archive.
     ArchiveExpired(RowId),
-    /// An errand that goes before all that are waiting.
-    ErrandAddedFirst(Arc<Errand>),
+    /// A deferred task that goes before all that are waiting.
+    DeferredTaskAddedFirst(Arc<DeferredTask>),
     /// The start hook of this name has succeeded.
     ZoneStarted(String),
     /// The first run of a tick's pass that has changed something.
     TickRan(LastRun),
-    /// A later one, of the tick at this index in `Books::ticks`.
+    /// A later one, of the tick at this index in `SystemState::ticks`.
     TickContinued(usize, RowId),
     Exchange(Position, Option<Arc<Exchange>>),
     Order(RowId, Slot, Option<ordering::Entry>),
@@ -198,7 +198,7 @@ pub enum Note {
     /// The part of an upload that has this index.
     Staged(u32, Option<Arc<[RowEdit]>>),
     Withheld(RowId, Option<u32>),
-    /// The early ordered message in this slot becomes the last errand.
+    /// The early ordered message in this slot becomes the last deferred task.
     EarlyReleased(RowId, Slot),
     TickPast(usize, Option<Past>),
     /// The period of the last run of the tick at this index, which has this length, joins its past.
@@ -208,7 +208,7 @@ pub enum Note {
     VisitedByDeleted(ShardId, Option<()>),
     KeyLimit(Option<u64>),
     Detained((RowId, ShardId), Option<()>),
-    Delayed(Arc<Letter>),
+    Delayed(Arc<RowMessage>),
     /// The oldest of this payer's delayed messages.
     Resumed(Payer),
     /// The sessions with a call that was born after this time leave the row's record, to travel with the row.
@@ -217,7 +217,7 @@ pub enum Note {
     /// The parked message to this row that has this many older ones.
     UnparkedAt(RowId, usize),
     TickTable((usize, TableId), Option<Interval>),
-    Gift((Position, RowId), Option<Gift>),
+    RowTransfer((Position, RowId), Option<RowTransfer>),
     Landings(Position, Option<Frontier>),
     /// Only earlier releases wrote this, and it is ignored.
     OldTicks(Option<Vec<OldTick>>),
@@ -231,10 +231,10 @@ pub enum Note {
 #[derive(Clone, Debug)]
 pub enum Undo {
     Row(RowId, Option<Cells>),
-    Need(ShardId, Position),
+    Dependency(ShardId, Position),
     Inbox(ShardId, Option<Ack>),
     /// A note that replaces a value is undone by another.
-    Note(Note),
+    SystemChange(SystemChange),
     Session {
         row: RowId,
         caller: Key,
@@ -243,22 +243,22 @@ pub enum Undo {
     },
     Posted(ShardId),
     Delivered(Envelope),
-    ErrandAdded,
-    ErrandAddedFirst,
-    ErrandDone(Arc<Errand>),
+    DeferredTaskAdded,
+    DeferredTaskAddedFirst,
+    DeferredTaskDone(Arc<DeferredTask>),
     Loaded,
     LoadForgotten(usize, Loaded),
     Dead,
     DeadCleared(Arc<DeadLetter>),
     Parked(RowId),
-    Unparked(Arc<Letter>, usize),
+    Unparked(Arc<RowMessage>, usize),
     Delayed(Payer),
-    Resumed(Arc<Letter>),
+    Resumed(Arc<RowMessage>),
     CallsArchived(RowId),
     ArchiveExpired(RowId, Archive),
     ZoneStarted,
     FirstTickRun,
-    EarlyReleased(RowId, Slot, Arc<Letter>),
+    EarlyReleased(RowId, Slot, Arc<RowMessage>),
 }
 
 impl State {
@@ -269,30 +269,30 @@ impl State {
             position: Position(0),
             stamp: Stamp(0),
             rows: FastMap::default(),
-            needs: Frontier::default(),
+            dependencies: Frontier::default(),
             inbox: FastMap::default(),
-            books: Books::default(),
+            system_state: SystemState::default(),
         }
     }
 
-    /// A copy of just what a reader with this sieve sees. Of the books, that is the rows in transit, the expected
-    /// owners, the gifts, and the errands, which say which rows are condemned.
-    pub fn visible(&self, sieve: Sieve) -> Self {
+    /// A copy of just what a reader with this feed filter sees. Of the system state, that is the rows in transit, the expected
+    /// owners, the row transfers, and the deferred tasks, which say which rows are condemned.
+    pub fn visible(&self, feed_filter: FeedFilter) -> Self {
         let passing = self
             .rows
             .iter()
-            .filter(|(id, cells)| sieve.passes(**id) || sieve.has_in_window(**id, cells.view()));
+            .filter(|(id, cells)| feed_filter.passes(**id) || feed_filter.has_in_window(**id, cells.view()));
         let passing = || passing.map(|(id, cells)| (*id, cells.clone())).collect();
         Self {
-            rows: if sieve == Sieve::ALL { self.rows.clone() } else { passing() },
-            needs: self.needs.clone(),
+            rows: if feed_filter == FeedFilter::ALL { self.rows.clone() } else { passing() },
+            dependencies: self.dependencies.clone(),
             inbox: self.inbox.clone(),
-            books: Books {
-                outbox: self.books.outbox.clone(),
-                errands: self.books.errands.clone(),
-                expected: self.books.expected.clone(),
-                gifts: self.books.gifts.clone(),
-                ..Books::default()
+            system_state: SystemState {
+                outbox: self.system_state.outbox.clone(),
+                deferred_tasks: self.system_state.deferred_tasks.clone(),
+                expected: self.system_state.expected.clone(),
+                row_transfers: self.system_state.row_transfers.clone(),
+                ..SystemState::default()
             },
             ..*self
         }
@@ -312,21 +312,21 @@ impl State {
         if self.rows.contains_key(&row) {
             return None;
         }
-        let next = self.books.pointers.get(&row).map_or(self.home(row.key()), |pointer| pointer.to);
+        let next = self.system_state.pointers.get(&row).map_or(self.home(row.key()), |pointer| pointer.to);
         (next != self.id).then_some(next)
     }
 
     /// The id of a message that the next transaction sends.
-    pub fn letter_id(&self, index: u16) -> LetterId {
-        LetterId { shard: self.id, position: self.position.next(), index }
+    pub fn row_message_id(&self, index: u16) -> RowMessageId {
+        RowMessageId { shard: self.id, position: self.position.next(), index }
     }
 
     /// The bytes waiting for `to`, which may be this shard.
     pub fn queued_bytes(&self, to: ShardId) -> usize {
         if to == self.id {
-            self.books.errands.bytes()
+            self.system_state.deferred_tasks.bytes()
         } else {
-            self.books.outbox.get(&to).map_or(0, Queue::bytes)
+            self.system_state.outbox.get(&to).map_or(0, Queue::bytes)
         }
     }
 
@@ -345,8 +345,8 @@ impl State {
                 None => self.apply_txn(codec::take(&mut txns)?)?,
             }
         }
-        for note in codec::each(&batch.books) {
-            self.books.take(note?)?;
+        for system_change in codec::each(&batch.system_state) {
+            self.system_state.take(system_change?)?;
         }
         let whole = self.position.0 - start.0 == u64::from(batch.count) && self.stamp == batch.stamp;
         if whole { Ok(()) } else { Err(Malformed) }
@@ -355,8 +355,8 @@ impl State {
     fn apply_txn(&mut self, txn: Txn) -> Result<(), Malformed> {
         self.position = self.position.next();
         self.stamp = txn.stamp;
-        for need in txn.needs {
-            self.needs.set(need.shard, need.now);
+        for dependency in txn.dependencies {
+            self.dependencies.set(dependency.shard, dependency.now);
         }
         if let Some(receipt) = txn.received {
             self.take_receipt(receipt);
@@ -372,7 +372,7 @@ impl State {
                 Change::Depart { transit, old } => self.rows.remove(&transit.row.id) == old,
                 Change::Condemn(id) => self.rows.contains_key(&id),
                 Change::Expect(_) | Change::Complete(_) | Change::Give(_) | Change::Land(_) => true,
-                Change::Release(_) | Change::Emit(_) | Change::Obituary(_) => true,
+                Change::Release(_) | Change::Emit(_) | Change::Tombstone(_) => true,
             };
             if !fitted {
                 return Err(Malformed);
@@ -388,196 +388,279 @@ impl State {
     }
 
     pub fn undo(&mut self, undo: Undo) {
-        let books = &mut self.books;
+        let system_state = &mut self.system_state;
         match undo {
             Undo::Row(id, cells) => _ = put(&mut self.rows, id, cells),
-            Undo::Need(shard, Position(0)) => self.needs.retain(|other| other != shard),
-            Undo::Need(shard, was) => self.needs.set(shard, was),
+            Undo::Dependency(shard, Position(0)) => self.dependencies.retain(|other| other != shard),
+            Undo::Dependency(shard, was) => self.dependencies.set(shard, was),
             Undo::Inbox(source, ack) => _ = put(&mut self.inbox, source, ack),
-            Undo::Note(note) => _ = books.take(note).expect("replacing a value cannot fail"),
+            Undo::SystemChange(system_change) => {
+                _ = system_state.take(system_change).expect("replacing a value cannot fail")
+            }
             Undo::Session { row, caller, id, was } => {
-                Arc::make_mut(books.calls.get_mut(&row).expect("the call was recorded"))
+                Arc::make_mut(system_state.calls.get_mut(&row).expect("the call was recorded"))
                     .revert(caller, id, was);
             }
             Undo::Posted(to) => {
-                let queue = books.outbox.get_mut(&to).expect("an envelope was posted");
+                let queue = system_state.outbox.get_mut(&to).expect("an envelope was posted");
                 queue.undo_push();
                 if queue.next_seq() == Seq(1) {
-                    books.outbox.remove(&to);
+                    system_state.outbox.remove(&to);
                 }
             }
-            Undo::Delivered(envelope) => books.outbox.entry(envelope.to).or_default().undo_pop(envelope),
-            Undo::ErrandAdded => books.errands.undo_push(),
-            Undo::ErrandAddedFirst => books.errands.undo_push_first(),
-            Undo::ErrandDone(errand) => books.errands.undo_pop(errand),
-            Undo::EarlyReleased(row, slot, letter) => {
-                books.errands.undo_push();
-                books.put_order(row, slot, Some(ordering::Entry::Early(letter)));
+            Undo::Delivered(envelope) => {
+                system_state.outbox.entry(envelope.to).or_default().undo_pop(envelope)
             }
-            Undo::Loaded => _ = books.loads.pop_back(),
-            Undo::LoadForgotten(index, loaded) => books.loads.insert(index, loaded),
-            Undo::Parked(row) => _ = books.parked.take(row, VecDeque::pop_back),
-            Undo::Unparked(letter, index) => books.parked.put(letter, |queue, it| queue.insert(index, it)),
-            Undo::Delayed(payer) => _ = books.delayed.take(payer, VecDeque::pop_back),
-            Undo::Resumed(letter) => books.delayed.put(letter, VecDeque::push_front),
-            Undo::ZoneStarted => _ = books.started.pop(),
-            Undo::FirstTickRun => _ = books.ticks.pop(),
-            Undo::Dead => _ = books.dead_letters.pop_back(),
-            Undo::DeadCleared(letter) => books.dead_letters.push_front(letter),
+            Undo::DeferredTaskAdded => system_state.deferred_tasks.undo_push(),
+            Undo::DeferredTaskAddedFirst => system_state.deferred_tasks.undo_push_first(),
+            Undo::DeferredTaskDone(deferred_task) => system_state.deferred_tasks.undo_pop(deferred_task),
+            Undo::EarlyReleased(row, slot, row_message) => {
+                system_state.deferred_tasks.undo_push();
+                system_state.put_order(row, slot, Some(ordering::Entry::Early(row_message)));
+            }
+            Undo::Loaded => _ = system_state.loads.pop_back(),
+            Undo::LoadForgotten(index, loaded) => system_state.loads.insert(index, loaded),
+            Undo::Parked(row) => _ = system_state.parked.take(row, VecDeque::pop_back),
+            Undo::Unparked(row_message, index) => {
+                system_state.parked.put(row_message, |queue, it| queue.insert(index, it))
+            }
+            Undo::Delayed(payer) => _ = system_state.delayed.take(payer, VecDeque::pop_back),
+            Undo::Resumed(row_message) => system_state.delayed.put(row_message, VecDeque::push_front),
+            Undo::ZoneStarted => _ = system_state.started.pop(),
+            Undo::FirstTickRun => _ = system_state.ticks.pop(),
+            Undo::Dead => _ = system_state.dead_letters.pop_back(),
+            Undo::DeadCleared(row_message) => system_state.dead_letters.push_front(row_message),
             Undo::CallsArchived(row) => {
-                let archive = books.pop_archive(row, VecDeque::pop_back).expect("a record was archived");
-                books.calls.insert(row, archive.calls);
+                let archive =
+                    system_state.pop_archive(row, VecDeque::pop_back).expect("a record was archived");
+                system_state.calls.insert(row, archive.calls);
             }
-            Undo::ArchiveExpired(row, archive) => books.archives.entry(row).or_default().push_front(archive),
+            Undo::ArchiveExpired(row, archive) => {
+                system_state.archives.entry(row).or_default().push_front(archive)
+            }
         }
     }
 }
 
-impl Books {
-    /// The notes that rebuild, from nothing, every part of the books that was added after `archives`. A checkpoint
+impl SystemState {
+    /// The notes that rebuild, from nothing, every part of the system state that was added after `archives`. A checkpoint
     /// ends with them, so a new part needs no place of its own in that format.
-    pub fn later_notes(&self) -> Vec<Note> {
-        let mut notes = Vec::new();
-        notes.extend(self.started.iter().cloned().map(Note::ZoneStarted));
-        notes.extend(self.ticks.iter().cloned().map(Note::TickRan));
-        notes.extend(self.exchanges.iter().map(|(at, exchange)| Note::Exchange(*at, Some(exchange.clone()))));
+    pub fn later_notes(&self) -> Vec<SystemChange> {
+        let mut system_changes = Vec::new();
+        system_changes.extend(self.started.iter().cloned().map(SystemChange::ZoneStarted));
+        system_changes.extend(self.ticks.iter().cloned().map(SystemChange::TickRan));
+        system_changes.extend(
+            self.exchanges.iter().map(|(at, exchange)| SystemChange::Exchange(*at, Some(exchange.clone()))),
+        );
         for (row, order) in &self.orders {
-            notes.extend(order.iter().map(|(slot, entry)| Note::Order(*row, *slot, Some(entry.clone()))));
+            system_changes.extend(
+                order.iter().map(|(slot, entry)| SystemChange::Order(*row, *slot, Some(entry.clone()))),
+            );
         }
-        notes.extend(
-            Some(self.shared_version).filter(|it| *it != Version::default()).map(Note::SharedVersion),
+        system_changes.extend(
+            Some(self.shared_version).filter(|it| *it != Version::default()).map(SystemChange::SharedVersion),
         );
-        notes.extend(self.upload.map(|upload| Note::Upload(Some(upload))));
-        notes.extend(self.staged.iter().map(|(index, part)| Note::Staged(*index, Some(part.clone()))));
-        notes.extend(self.withheld.iter().map(|(owner, count)| Note::Withheld(*owner, Some(*count))));
-        notes.extend(self.tick_pasts.iter().map(|(index, past)| Note::TickPast(*index, Some(past.clone()))));
-        notes.extend(self.tick_tables.iter().map(|(at, interval)| Note::TickTable(*at, Some(*interval))));
-        notes.extend(self.detained.keys().map(|row| Note::Detained(*row, Some(()))));
-        notes.extend(self.registry.iter().map(|(key, owner)| Note::Registered(*key, Some(*owner))));
-        notes.extend(self.expected.keys().map(|it| Note::Expected(*it, Some(()))));
-        notes.extend(self.gifts.iter().map(|(at, gift)| Note::Gift(*at, Some(*gift))));
-        notes.extend(self.landings.iter().map(|(at, needs)| Note::Landings(*at, Some(needs.clone()))));
-        notes.extend(self.lost_history.clone().map(|it| Note::LostHistory(Some(it))));
-        notes.extend(self.jobs.iter().map(|(job, digest)| Note::Job(*job, Some(*digest))));
-        notes.extend(
-            Some(self.key_history.clone()).filter(|it| *it != KeyHistory::default()).map(Note::KeyHistory),
+        system_changes.extend(self.upload.map(|upload| SystemChange::Upload(Some(upload))));
+        system_changes
+            .extend(self.staged.iter().map(|(index, part)| SystemChange::Staged(*index, Some(part.clone()))));
+        system_changes
+            .extend(self.withheld.iter().map(|(owner, count)| SystemChange::Withheld(*owner, Some(*count))));
+        system_changes.extend(
+            self.tick_pasts.iter().map(|(index, past)| SystemChange::TickPast(*index, Some(past.clone()))),
         );
-        notes.extend(self.visited_by_deleted.keys().map(|shard| Note::VisitedByDeleted(*shard, Some(()))));
-        notes.extend(self.delayed.letters().cloned().map(Note::Delayed));
-        notes.extend(self.key_limit.map(|limit| Note::KeyLimit(Some(limit))));
-        notes
+        system_changes.extend(
+            self.tick_tables.iter().map(|(at, interval)| SystemChange::TickTable(*at, Some(*interval))),
+        );
+        system_changes.extend(self.detained.keys().map(|row| SystemChange::Detained(*row, Some(()))));
+        system_changes
+            .extend(self.registry.iter().map(|(key, owner)| SystemChange::Registered(*key, Some(*owner))));
+        system_changes.extend(self.expected.keys().map(|it| SystemChange::Expected(*it, Some(()))));
+        system_changes.extend(
+            self.row_transfers
+                .iter()
+                .map(|(at, row_transfer)| SystemChange::RowTransfer(*at, Some(*row_transfer))),
+        );
+        system_changes.extend(
+            self.landings
+                .iter()
+                .map(|(at, dependencies)| SystemChange::Landings(*at, Some(dependencies.clone()))),
+        );
+        system_changes.extend(self.lost_history.clone().map(|it| SystemChange::LostHistory(Some(it))));
+        system_changes.extend(self.jobs.iter().map(|(job, digest)| SystemChange::Job(*job, Some(*digest))));
+        system_changes.extend(
+            Some(self.key_history.clone())
+                .filter(|it| *it != KeyHistory::default())
+                .map(SystemChange::KeyHistory),
+        );
+        system_changes.extend(
+            self.visited_by_deleted.keys().map(|shard| SystemChange::VisitedByDeleted(*shard, Some(()))),
+        );
+        system_changes.extend(self.delayed.row_messages().cloned().map(SystemChange::Delayed));
+        system_changes.extend(self.key_limit.map(|limit| SystemChange::KeyLimit(Some(limit))));
+        system_changes
     }
 
-    pub fn take(&mut self, note: Note) -> Result<Undo, Malformed> {
-        Ok(match note {
-            Note::Called(row, called) => self.take_call(row, called),
-            Note::Calls(row, calls) => Undo::Note(Note::Calls(row, put(&mut self.calls, row, calls))),
-            Note::Trail(row, trail) => Undo::Note(Note::Trail(row, put(&mut self.trails, row, trail))),
-            Note::Pointer(row, to) => Undo::Note(Note::Pointer(row, put(&mut self.pointers, row, to))),
-            Note::Timers(row, timers) => Undo::Note(Note::Timers(row, put(&mut self.timers, row, timers))),
-            Note::Leases(row, leases) => Undo::Note(Note::Leases(row, put(&mut self.leases, row, leases))),
-            Note::Exchange(at, new) => Undo::Note(Note::Exchange(at, put(&mut self.exchanges, at, new))),
-            Note::Order(row, slot, new) => Undo::Note(Note::Order(row, slot, self.put_order(row, slot, new))),
-            Note::Forgotten(born) => Undo::Note(Note::Forgotten(replace(&mut self.forgotten, born))),
-            Note::Minted(count) => Undo::Note(Note::Minted(replace(&mut self.minted, count))),
-            Note::GameVersion(new) => Undo::Note(Note::GameVersion(replace(&mut self.game_version, new))),
-            Note::SharedVersion(new) => {
-                Undo::Note(Note::SharedVersion(replace(&mut self.shared_version, new)))
+    pub fn take(&mut self, system_change: SystemChange) -> Result<Undo, Malformed> {
+        Ok(match system_change {
+            SystemChange::Called(row, called) => self.take_call(row, called),
+            SystemChange::Calls(row, calls) => {
+                Undo::SystemChange(SystemChange::Calls(row, put(&mut self.calls, row, calls)))
             }
-            Note::Upload(upload) => Undo::Note(Note::Upload(replace(&mut self.upload, upload))),
-            Note::Staged(index, part) => Undo::Note(Note::Staged(index, put(&mut self.staged, index, part))),
-            Note::Withheld(row, new) => Undo::Note(Note::Withheld(row, put(&mut self.withheld, row, new))),
-            Note::Detained(row, new) => Undo::Note(Note::Detained(row, put(&mut self.detained, row, new))),
-            Note::Registered(key, new) => {
-                Undo::Note(Note::Registered(key, put(&mut self.registry, key, new)))
+            SystemChange::Trail(row, trail) => {
+                Undo::SystemChange(SystemChange::Trail(row, put(&mut self.trails, row, trail)))
             }
-            Note::Expected(it, new) => Undo::Note(Note::Expected(it, put(&mut self.expected, it, new))),
-            Note::Gift(at, Some(gift)) => Undo::Note(Note::Gift(at, self.gifts.insert(at, gift))),
-            Note::Gift(at, None) => Undo::Note(Note::Gift(at, self.gifts.remove(&at))),
-            Note::Landings(at, new) => Undo::Note(Note::Landings(at, put(&mut self.landings, at, new))),
-            Note::EarlyReleased(row, slot) => self.release_early(row, slot)?,
-            Note::TickPast(at, new) => Undo::Note(Note::TickPast(at, put(&mut self.tick_pasts, at, new))),
-            Note::TickTable(at, new) => Undo::Note(Note::TickTable(at, put(&mut self.tick_tables, at, new))),
-            Note::OldTicks(_) => Undo::Note(Note::OldTicks(None)),
-            Note::TickPeriodOver(index, interval) => self.end_tick_period(index, interval)?,
-            Note::HeldJob(..) => Undo::Note(note),
-            Note::LostHistory(new) => Undo::Note(Note::LostHistory(replace(&mut self.lost_history, new))),
-            Note::Job(job, new) => Undo::Note(Note::Job(job, put(&mut self.jobs, job, new))),
-            Note::KeyHistory(new) => Undo::Note(Note::KeyHistory(replace(&mut self.key_history, new))),
-            Note::VisitedByDeleted(shard, new) => {
-                Undo::Note(Note::VisitedByDeleted(shard, put(&mut self.visited_by_deleted, shard, new)))
+            SystemChange::Pointer(row, to) => {
+                Undo::SystemChange(SystemChange::Pointer(row, put(&mut self.pointers, row, to)))
             }
-            Note::KeyLimit(limit) => Undo::Note(Note::KeyLimit(replace(&mut self.key_limit, limit))),
-            Note::Posted(envelope) => {
+            SystemChange::Timers(row, timers) => {
+                Undo::SystemChange(SystemChange::Timers(row, put(&mut self.timers, row, timers)))
+            }
+            SystemChange::Leases(row, leases) => {
+                Undo::SystemChange(SystemChange::Leases(row, put(&mut self.leases, row, leases)))
+            }
+            SystemChange::Exchange(at, new) => {
+                Undo::SystemChange(SystemChange::Exchange(at, put(&mut self.exchanges, at, new)))
+            }
+            SystemChange::Order(row, slot, new) => {
+                Undo::SystemChange(SystemChange::Order(row, slot, self.put_order(row, slot, new)))
+            }
+            SystemChange::Forgotten(born) => {
+                Undo::SystemChange(SystemChange::Forgotten(replace(&mut self.forgotten, born)))
+            }
+            SystemChange::Minted(count) => {
+                Undo::SystemChange(SystemChange::Minted(replace(&mut self.minted, count)))
+            }
+            SystemChange::GameVersion(new) => {
+                Undo::SystemChange(SystemChange::GameVersion(replace(&mut self.game_version, new)))
+            }
+            SystemChange::SharedVersion(new) => {
+                Undo::SystemChange(SystemChange::SharedVersion(replace(&mut self.shared_version, new)))
+            }
+            SystemChange::Upload(upload) => {
+                Undo::SystemChange(SystemChange::Upload(replace(&mut self.upload, upload)))
+            }
+            SystemChange::Staged(index, part) => {
+                Undo::SystemChange(SystemChange::Staged(index, put(&mut self.staged, index, part)))
+            }
+            SystemChange::Withheld(row, new) => {
+                Undo::SystemChange(SystemChange::Withheld(row, put(&mut self.withheld, row, new)))
+            }
+            SystemChange::Detained(row, new) => {
+                Undo::SystemChange(SystemChange::Detained(row, put(&mut self.detained, row, new)))
+            }
+            SystemChange::Registered(key, new) => {
+                Undo::SystemChange(SystemChange::Registered(key, put(&mut self.registry, key, new)))
+            }
+            SystemChange::Expected(it, new) => {
+                Undo::SystemChange(SystemChange::Expected(it, put(&mut self.expected, it, new)))
+            }
+            SystemChange::RowTransfer(at, Some(row_transfer)) => {
+                Undo::SystemChange(SystemChange::RowTransfer(at, self.row_transfers.insert(at, row_transfer)))
+            }
+            SystemChange::RowTransfer(at, None) => {
+                Undo::SystemChange(SystemChange::RowTransfer(at, self.row_transfers.remove(&at)))
+            }
+            SystemChange::Landings(at, new) => {
+                Undo::SystemChange(SystemChange::Landings(at, put(&mut self.landings, at, new)))
+            }
+            SystemChange::EarlyReleased(row, slot) => self.release_early(row, slot)?,
+            SystemChange::TickPast(at, new) => {
+                Undo::SystemChange(SystemChange::TickPast(at, put(&mut self.tick_pasts, at, new)))
+            }
+            SystemChange::TickTable(at, new) => {
+                Undo::SystemChange(SystemChange::TickTable(at, put(&mut self.tick_tables, at, new)))
+            }
+            SystemChange::OldTicks(_) => Undo::SystemChange(SystemChange::OldTicks(None)),
+            SystemChange::TickPeriodOver(index, interval) => self.end_tick_period(index, interval)?,
+            SystemChange::HeldJob(..) => Undo::SystemChange(system_change),
+            SystemChange::LostHistory(new) => {
+                Undo::SystemChange(SystemChange::LostHistory(replace(&mut self.lost_history, new)))
+            }
+            SystemChange::Job(job, new) => {
+                Undo::SystemChange(SystemChange::Job(job, put(&mut self.jobs, job, new)))
+            }
+            SystemChange::KeyHistory(new) => {
+                Undo::SystemChange(SystemChange::KeyHistory(replace(&mut self.key_history, new)))
+            }
+            SystemChange::VisitedByDeleted(shard, new) => Undo::SystemChange(SystemChange::VisitedByDeleted(
+                shard,
+                put(&mut self.visited_by_deleted, shard, new),
+            )),
+            SystemChange::KeyLimit(limit) => {
+                Undo::SystemChange(SystemChange::KeyLimit(replace(&mut self.key_limit, limit)))
+            }
+            SystemChange::Posted(envelope) => {
                 let to = envelope.to;
                 self.outbox.entry(to).or_default().push(envelope);
                 Undo::Posted(to)
             }
-            Note::Delivered(to) => {
+            SystemChange::Delivered(to) => {
                 Undo::Delivered(self.outbox.get_mut(&to).and_then(Queue::pop).ok_or(Malformed)?)
             }
-            Note::ErrandAdded(errand) => {
-                self.errands.push(errand);
-                Undo::ErrandAdded
+            SystemChange::DeferredTaskAdded(deferred_task) => {
+                self.deferred_tasks.push(deferred_task);
+                Undo::DeferredTaskAdded
             }
-            Note::ErrandAddedFirst(errand) => {
-                self.errands.push_first(errand);
-                Undo::ErrandAddedFirst
+            SystemChange::DeferredTaskAddedFirst(deferred_task) => {
+                self.deferred_tasks.push_first(deferred_task);
+                Undo::DeferredTaskAddedFirst
             }
-            Note::ZoneStarted(name) => {
+            SystemChange::ZoneStarted(name) => {
                 self.started.push(name);
                 Undo::ZoneStarted
             }
-            Note::TickRan(run) => self.take_tick_run(run),
-            Note::TickContinued(index, row) => self.continue_tick(index, row)?,
-            Note::ErrandDone => Undo::ErrandDone(self.errands.pop().ok_or(Malformed)?),
-            Note::Parked(letter) => {
-                let row = letter.addressee();
-                self.parked.put(letter, VecDeque::push_back);
+            SystemChange::TickRan(run) => self.take_tick_run(run),
+            SystemChange::TickContinued(index, row) => self.continue_tick(index, row)?,
+            SystemChange::DeferredTaskDone => {
+                Undo::DeferredTaskDone(self.deferred_tasks.pop().ok_or(Malformed)?)
+            }
+            SystemChange::Parked(row_message) => {
+                let row = row_message.addressee();
+                self.parked.put(row_message, VecDeque::push_back);
                 Undo::Parked(row)
             }
-            Note::Unparked(row) => {
+            SystemChange::Unparked(row) => {
                 Undo::Unparked(self.parked.take(row, VecDeque::pop_front).ok_or(Malformed)?, 0)
             }
-            Note::UnparkedAt(row, index) => {
+            SystemChange::UnparkedAt(row, index) => {
                 Undo::Unparked(self.parked.take(row, |queue| queue.remove(index)).ok_or(Malformed)?, index)
             }
-            Note::Delayed(letter) => {
-                let payer = Payer::of_letter(&letter);
-                self.delayed.put(letter, VecDeque::push_back);
+            SystemChange::Delayed(row_message) => {
+                let payer = Payer::of_row_message(&row_message);
+                self.delayed.put(row_message, VecDeque::push_back);
                 Undo::Delayed(payer)
             }
-            Note::Resumed(payer) => {
+            SystemChange::Resumed(payer) => {
                 Undo::Resumed(self.delayed.take(payer, VecDeque::pop_front).ok_or(Malformed)?)
             }
-            Note::Loaded(loaded) => {
+            SystemChange::Loaded(loaded) => {
                 self.loads.push_back(loaded);
                 Undo::Loaded
             }
-            Note::LoadForgotten => Undo::LoadForgotten(0, self.loads.pop_front().ok_or(Malformed)?),
-            Note::LoadSuperseded(index) => {
+            SystemChange::LoadForgotten => Undo::LoadForgotten(0, self.loads.pop_front().ok_or(Malformed)?),
+            SystemChange::LoadSuperseded(index) => {
                 Undo::LoadForgotten(index, self.loads.remove(index).ok_or(Malformed)?)
             }
-            Note::Dead(letter) => {
-                self.dead_letters.push_back(letter);
+            SystemChange::Dead(row_message) => {
+                self.dead_letters.push_back(row_message);
                 Undo::Dead
             }
-            Note::DeadCleared => Undo::DeadCleared(self.dead_letters.pop_front().ok_or(Malformed)?),
-            Note::CallsExpired(row, through) => {
+            SystemChange::DeadCleared => Undo::DeadCleared(self.dead_letters.pop_front().ok_or(Malformed)?),
+            SystemChange::CallsExpired(row, through) => {
                 let rest = self.calls.get(&row).ok_or(Malformed)?.forgetting(through);
-                Undo::Note(Note::Calls(row, self.calls.insert(row, rest.into())))
+                Undo::SystemChange(SystemChange::Calls(row, self.calls.insert(row, rest.into())))
             }
-            Note::CallsCarried(row, after) => {
+            SystemChange::CallsCarried(row, after) => {
                 let rest = self.calls.get(&row).ok_or(Malformed)?.without_born_after(after);
-                Undo::Note(Note::Calls(row, self.calls.insert(row, rest.into())))
+                Undo::SystemChange(SystemChange::Calls(row, self.calls.insert(row, rest.into())))
             }
-            Note::CallsArchived(row) => {
+            SystemChange::CallsArchived(row) => {
                 let calls = self.calls.remove(&row).ok_or(Malformed)?;
                 let archive = Archive { latest_birth: calls.latest_birth(), calls };
                 self.archives.entry(row).or_default().push_back(archive);
                 Undo::CallsArchived(row)
             }
-            Note::ArchiveExpired(row) => {
+            SystemChange::ArchiveExpired(row) => {
                 Undo::ArchiveExpired(row, self.pop_archive(row, VecDeque::pop_front).ok_or(Malformed)?)
             }
         })
@@ -604,7 +687,7 @@ impl Books {
             }
             Entry::Vacant(entry) => {
                 Arc::make_mut(entry.insert(Calls::new(self.forgotten).into())).record(called);
-                Undo::Note(Note::Calls(row, None))
+                Undo::SystemChange(SystemChange::Calls(row, None))
             }
         }
     }

@@ -3,13 +3,13 @@
 use crate::News;
 use crate::limits::BATCH_BYTES;
 use crate::mail::Ack;
-use crate::state::{Note, State, Undo};
+use crate::state::{State, SystemChange, Undo};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::mem::take;
 use zonedb_model::access::Kick;
 use zonedb_model::log::{Batch, Story, Txn};
-use zonedb_model::{Position, ShardId, Sieve, Stamp, codec};
+use zonedb_model::{FeedFilter, Position, ShardId, Stamp, codec};
 
 pub struct Tail {
     committed: (Position, Stamp),
@@ -27,7 +27,7 @@ struct Open {
     count: u32,
     txns: Vec<u8>,
     stories: Vec<u8>,
-    books: Vec<u8>,
+    system_state: Vec<u8>,
     undos: usize,
     news: News,
 }
@@ -42,7 +42,7 @@ struct Sealed {
 
 impl Open {
     fn bytes(&self) -> usize {
-        self.txns.len() + self.stories.len() + self.books.len()
+        self.txns.len() + self.stories.len() + self.system_state.len()
     }
 }
 
@@ -76,9 +76,9 @@ impl Tail {
     }
 
     /// Logs a note, and takes it just as a follower will.
-    pub fn note(&mut self, state: &mut State, note: Note) {
-        codec::append(&note, &mut self.open.books);
-        self.keep(state.books.take(note).expect("a writer's notes fit its books"));
+    pub fn note(&mut self, state: &mut State, system_change: SystemChange) {
+        codec::append(&system_change, &mut self.open.system_state);
+        self.keep(state.system_state.take(system_change).expect("a writer's notes fit its books"));
     }
 
     pub fn announce_envelope(&mut self, to: ShardId) {
@@ -113,17 +113,17 @@ impl Tail {
     fn close(&mut self, state: &State) {
         let open = &mut self.open;
         let bytes = open.bytes();
-        let all = Bytes::from([&open.txns[..], &open.stories, &open.books].concat());
-        let (stories_start, books_start) = (open.txns.len(), bytes - open.books.len());
+        let all = Bytes::from([&open.txns[..], &open.stories, &open.system_state].concat());
+        let (stories_start, system_state_start) = (open.txns.len(), bytes - open.system_state.len());
         self.ready.push_back(Batch {
             first: Position(state.position.0 + 1 - u64::from(open.count)),
             count: take(&mut open.count),
             stamp: state.stamp,
             txns: all.slice(..stories_start),
-            stories: all.slice(stories_start..books_start),
-            books: all.slice(books_start..),
+            stories: all.slice(stories_start..system_state_start),
+            system_state: all.slice(system_state_start..),
         });
-        for buffer in [&mut open.txns, &mut open.stories, &mut open.books] {
+        for buffer in [&mut open.txns, &mut open.stories, &mut open.system_state] {
             buffer.clear();
             buffer.shrink_to(BATCH_BYTES / 8);
         }
@@ -158,14 +158,19 @@ impl Tail {
     }
 
     /// The same as `rewind`, for a copy made by `State::visible`.
-    pub fn rewind_visible(&self, state: &mut State, sieve: Sieve) {
+    pub fn rewind_visible(&self, state: &mut State, feed_filter: FeedFilter) {
         let is_visible = |undo: &&Undo| match undo {
-            Undo::Row(id, _) => sieve.carries(*id),
-            Undo::ErrandAdded | Undo::ErrandAddedFirst | Undo::ErrandDone(_) | Undo::EarlyReleased(..) => {
-                true
+            Undo::Row(id, _) => feed_filter.carries(*id),
+            Undo::DeferredTaskAdded
+            | Undo::DeferredTaskAddedFirst
+            | Undo::DeferredTaskDone(_)
+            | Undo::EarlyReleased(..) => true,
+            Undo::SystemChange(system_change) => {
+                matches!(system_change, SystemChange::Expected(..) | SystemChange::RowTransfer(..))
             }
-            Undo::Note(note) => matches!(note, Note::Expected(..) | Note::Gift(..)),
-            other => matches!(other, Undo::Need(..) | Undo::Inbox(..) | Undo::Posted(_) | Undo::Delivered(_)),
+            other => {
+                matches!(other, Undo::Dependency(..) | Undo::Inbox(..) | Undo::Posted(_) | Undo::Delivered(_))
+            }
         };
         self.undos.iter().rev().filter(is_visible).for_each(|undo| state.undo(undo.clone()));
         (state.position, state.stamp) = self.committed;

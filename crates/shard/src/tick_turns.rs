@@ -8,7 +8,7 @@
 
 use crate::limits::ROWS_PER_PRUNING;
 use crate::ordering::{Entry, Order, Slot};
-use crate::state::{Note, State};
+use crate::state::{State, SystemChange};
 use crate::tick_past::Past;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
@@ -42,7 +42,7 @@ impl Turn {
             return !self.past.has_any(lately, wall + NEAR);
         }
         !self.past.has_any(lately, Timestamp(u64::MAX))
-            && (self.past == Past::default() || state.books.tick_index(&self.tick).is_some())
+            && (self.past == Past::default() || state.system_state.tick_index(&self.tick).is_some())
     }
 }
 
@@ -69,19 +69,18 @@ impl Transaction<'_> {
         if let Some(index) = self.state.turns(row).iter().position(is_first) {
             let mut turns = self.state.turns(row).to_vec();
             turns[index].first_here = Some(period);
-            self.note(Note::Order(row, Slot::Turns, Some(Entry::Turns(turns))));
+            self.note(SystemChange::Order(row, Slot::Turns, Some(Entry::Turns(turns))));
         }
     }
 
     /// Brings the turns among a departing row's entries up to date.
     pub fn add_turns(&self, row: RowId, order: &mut Order, schema: &Schema) {
-        let books = &self.state.books;
+        let system_state = &self.state.system_state;
         let mut turns =
             if let Some(Entry::Turns(turns)) = order.remove(&Slot::Turns) { turns } else { Vec::new() };
-        let have_run =
-            books.ticks.iter().enumerate().filter_map(|(index, last)| {
-                Some((&last.name, *books.tick_tables.get(&(index, row.table()))?))
-            });
+        let have_run = system_state.ticks.iter().enumerate().filter_map(|(index, last)| {
+            Some((&last.name, *system_state.tick_tables.get(&(index, row.table()))?))
+        });
         let declared = schema.ticks().filter_map(|tick| match tick.schedule {
             Schedule::EveryRow(interval, table) if table == row.table() => Some((&tick.name, interval)),
             _ => None,
@@ -100,7 +99,7 @@ impl Transaction<'_> {
         }
         for Turn { tick, interval, past, first_here } in &mut turns {
             if let Some(first) = first_here.take() {
-                past.merge(&books.past_of(tick, *interval, row), first, *interval, self.wall);
+                past.merge(&system_state.past_of(tick, *interval, row), first, *interval, self.wall);
             }
             past.shorten(SPANS_MAX, self.wall);
         }
@@ -114,19 +113,19 @@ impl Transaction<'_> {
             !turns.is_empty() && turns.iter().all(|turn| turn.is_over(state, *row, self.wall))
         };
         let over: Vec<_> =
-            state.books.orders.keys().copied().filter(is_over).take(ROWS_PER_PRUNING).collect();
+            state.system_state.orders.keys().copied().filter(is_over).take(ROWS_PER_PRUNING).collect();
         let (mut pasts, mut tables) = (BTreeMap::new(), BTreeMap::new());
         let staying = over.iter().filter(|row| state.rows.contains_key(row));
         for (row, turn) in staying.flat_map(|row| state.turns(*row).iter().map(move |turn| (row, turn))) {
-            let Some(index) = state.books.tick_index(&turn.tick) else { continue };
-            if !state.books.tick_tables.contains_key(&(index, row.table())) {
+            let Some(index) = state.system_state.tick_index(&turn.tick) else { continue };
+            if !state.system_state.tick_tables.contains_key(&(index, row.table())) {
                 tables.insert((index, row.table()), turn.interval);
             }
-            let own = || state.books.tick_pasts.get(&index).cloned().unwrap_or_default();
+            let own = || state.system_state.tick_pasts.get(&index).cloned().unwrap_or_default();
             pasts.entry(index).or_insert_with(own).merge(&turn.past, Timestamp(0), turn.interval, self.wall);
         }
-        pasts.into_iter().for_each(|(index, past)| self.note(Note::TickPast(index, Some(past))));
-        tables.into_iter().for_each(|(at, interval)| self.note(Note::TickTable(at, Some(interval))));
-        over.into_iter().for_each(|row| self.note(Note::Order(row, Slot::Turns, None)));
+        pasts.into_iter().for_each(|(index, past)| self.note(SystemChange::TickPast(index, Some(past))));
+        tables.into_iter().for_each(|(at, interval)| self.note(SystemChange::TickTable(at, Some(interval))));
+        over.into_iter().for_each(|row| self.note(SystemChange::Order(row, Slot::Turns, None)));
     }
 }

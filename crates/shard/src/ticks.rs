@@ -14,7 +14,7 @@ use crate::draft::Scene;
 use crate::limits::{CHORES_PER_TICK, START_RETRY};
 use crate::shard::{Context, Writer};
 use crate::shared::SharedTables;
-use crate::state::{Books, Note, State, Undo};
+use crate::state::{State, SystemChange, SystemState, Undo};
 use crate::tick_pace::Pace;
 use crate::tick_past::Past;
 use crate::transaction::Transaction;
@@ -91,7 +91,7 @@ struct Pass {
     elapsed: (Duration, Cells),
     /// When it last made progress.
     advanced: Timestamp,
-    /// Its index in `Books::ticks`, once one of its runs in this period has changed something.
+    /// Its index in `SystemState::ticks`, once one of its runs in this period has changed something.
     record: Option<usize>,
 }
 
@@ -108,7 +108,8 @@ impl Ticks {
             let name = declared.name.clone();
             let (interval, table) = match declared.schedule {
                 Schedule::ZoneStart => {
-                    let has_run = state.books.started.contains(&name) && !Bug::StartZoneAgain.is_planted();
+                    let has_run =
+                        state.system_state.started.contains(&name) && !Bug::StartZoneAgain.is_planted();
                     self.starts.extend((!has_run).then_some(name));
                     continue;
                 }
@@ -208,7 +209,11 @@ impl Tick {
         {
             rare!("shard: a tick's period was begun by an earlier writer");
             rows.retain(|row| *row > last);
-            if state.books.ticks.iter().any(|last| last.name == self.name && last.period > period + interval)
+            if state
+                .system_state
+                .ticks
+                .iter()
+                .any(|last| last.name == self.name && last.period > period + interval)
             {
                 let why = "it waits, because the clock has gone back to periods in which it has run".into();
                 writer.tick_health.on_ended::<()>(&self.name, Err(why), interval, wall);
@@ -221,8 +226,8 @@ impl Tick {
 
     /// If the tick has taken effect in this period: the row up to which it must not run again.
     fn last_row_run(&self, state: &State, period: Timestamp) -> Option<RowId> {
-        let index = state.books.ticks.iter().position(|last| last.name == self.name)?;
-        let (last, past) = (&state.books.ticks[index], state.books.tick_pasts.get(&index));
+        let index = state.system_state.ticks.iter().position(|last| last.name == self.name)?;
+        let (last, past) = (&state.system_state.ticks[index], state.system_state.tick_pasts.get(&index));
         if Bug::RepeatTickAfterFailover.is_planted() {
             return None;
         }
@@ -356,7 +361,7 @@ impl Transaction<'_> {
         let Some((_, plan)) = self.writer.tick_health.on_ended(&name, result, START_RETRY, self.wall) else {
             return Some(false);
         };
-        self.note(Note::ZoneStarted(name.clone()));
+        self.note(SystemChange::ZoneStarted(name.clone()));
         self.carry_out(plan, context.schema);
         self.finish(Cause::ZoneStart { name });
         Some(true)
@@ -382,18 +387,18 @@ impl Transaction<'_> {
         };
         let period = tick.period.expect("a pass has a period");
         if let Some(index) = pass.record {
-            self.note(Note::TickContinued(index, row));
+            self.note(SystemChange::TickContinued(index, row));
         } else {
             let is_over = |last: &LastRun| last.name == *name && (last.period != period || last.row >= row);
-            if let Some(index) = self.state.books.ticks.iter().position(is_over) {
-                self.note(Note::TickPeriodOver(index, *interval));
+            if let Some(index) = self.state.system_state.ticks.iter().position(is_over) {
+                self.note(SystemChange::TickPeriodOver(index, *interval));
             }
-            self.note(Note::TickRan(LastRun { name: name.clone(), period, row }));
-            pass.record = self.state.books.tick_index(name);
+            self.note(SystemChange::TickRan(LastRun { name: name.clone(), period, row }));
+            pass.record = self.state.system_state.tick_index(name);
             if let Some(at) = pass.record.zip(tick.table)
-                && self.state.books.tick_tables.get(&at) != Some(interval)
+                && self.state.system_state.tick_tables.get(&at) != Some(interval)
             {
-                self.note(Note::TickTable(at, Some(*interval)));
+                self.note(SystemChange::TickTable(at, Some(*interval)));
             }
         }
         self.take_turn(row, name, period);
@@ -403,10 +408,10 @@ impl Transaction<'_> {
     }
 }
 
-impl Books {
+impl SystemState {
     pub(crate) fn take_tick_run(&mut self, run: LastRun) -> Undo {
         match self.ticks.iter_mut().find(|last| last.name == run.name) {
-            Some(last) => Undo::Note(Note::TickRan(replace(last, run))),
+            Some(last) => Undo::SystemChange(SystemChange::TickRan(replace(last, run))),
             None => {
                 self.ticks.push(run);
                 Undo::FirstTickRun
@@ -433,11 +438,11 @@ impl Books {
         let (period, before) =
             (self.ticks.get(index).ok_or(Malformed)?.period, self.tick_pasts.get(&index).cloned());
         self.tick_pasts.entry(index).or_default().add(period, interval);
-        Ok(Undo::Note(Note::TickPast(index, before)))
+        Ok(Undo::SystemChange(SystemChange::TickPast(index, before)))
     }
 
     pub(crate) fn continue_tick(&mut self, index: usize, row: RowId) -> Result<Undo, Malformed> {
         let last = self.ticks.get_mut(index).ok_or(Malformed)?;
-        Ok(Undo::Note(Note::TickContinued(index, replace(&mut last.row, row))))
+        Ok(Undo::SystemChange(SystemChange::TickContinued(index, replace(&mut last.row, row))))
     }
 }

@@ -20,7 +20,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_model::leg::Leg;
-use zonedb_model::log::{Cause, Letter, TimerRequest};
+use zonedb_model::log::{Cause, RowMessage, TimerRequest};
 use zonedb_model::logic::{Entry, HandlerName};
 use zonedb_model::planted::Bug;
 use zonedb_model::{Cells, FastMap, FastSet, Key, RowId, Timestamp, rare};
@@ -129,7 +129,7 @@ pub fn insert_timer(timers: &mut Vec<Timer>, timer: Timer) {
 pub struct Agenda {
     /// Each row that has timers, by the first that is due.
     queue: BTreeSet<(Timestamp, RowId)>,
-    /// The timers of the rows on which a repeating one has fired without being logged. The books have earlier times.
+    /// The timers of the rows on which a repeating one has fired without being logged. The system state has earlier times.
     unlogged: FastMap<RowId, Vec<Timer>>,
     /// When this writer first fired a repeating timer. One that was due before then may well have fired on time.
     began: Option<Timestamp>,
@@ -146,8 +146,9 @@ pub struct Agenda {
 
 impl Agenda {
     pub fn of(state: &State) -> Self {
-        let firsts = state.books.timers.iter().filter_map(|(&row, timers)| Some((timers.first()?.due, row)));
-        let latest_reading = Timestamp(if state.books.timers.is_empty() { 0 } else { u64::MAX });
+        let firsts =
+            state.system_state.timers.iter().filter_map(|(&row, timers)| Some((timers.first()?.due, row)));
+        let latest_reading = Timestamp(if state.system_state.timers.is_empty() { 0 } else { u64::MAX });
         Self { queue: firsts.collect(), latest_reading, ..Self::default() }
     }
 
@@ -180,7 +181,7 @@ impl Agenda {
     fn follow_clock(&mut self, state: &State, wall: Timestamp) {
         if self.has_clock_gone_back(wall) {
             (self.doubted, self.reviews, self.latest_reading) = Default::default();
-            for &row in state.books.timers.keys() {
+            for &row in state.system_state.timers.keys() {
                 let timers = self.timers(state, row).to_vec();
                 self.watch(row, &timers, wall);
                 if self.put_off.contains_key(&row) {
@@ -229,7 +230,7 @@ impl Agenda {
         self.unlogged.get(&row).map_or_else(|| state.timers_of(row), Vec::as_slice)
     }
 
-    /// Call it just before the books are given `timers` for this row.
+    /// Call it just before the system state is given `timers` for this row.
     pub fn replace(&mut self, state: &State, row: RowId, timers: &[Timer]) {
         if let Some(due) = self.timers(state, row).first().map(|timer| timer.due) {
             self.queue.remove(&(self.put_off.remove(&row).unwrap_or(due), row));
@@ -363,8 +364,11 @@ impl Transaction<'_> {
     /// Keeps a timer that has no handler any more, or whose last run under an old name is swamped,
     /// as a dead letter from its row to itself.
     fn bury_timer(&mut self, row: RowId, timer: &Timer, reason: String) {
-        let (id, Timer { handler, args, .. }) = (self.state.letter_id(u16::MAX), timer.clone());
-        self.bury(&Letter { id, from: row, to: row, handler, args, origin: None, leg: Leg::Sent }, reason);
+        let (id, Timer { handler, args, .. }) = (self.state.row_message_id(u16::MAX), timer.clone());
+        self.bury(
+            &RowMessage { id, from: row, to: row, handler, args, origin: None, leg: Leg::Sent },
+            reason,
+        );
     }
 
     /// Ends a repeating timer whose handler's name is out of date, and sets it again if there is a newer name.

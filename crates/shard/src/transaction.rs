@@ -7,17 +7,17 @@ use crate::completing::is_swamped;
 use crate::draft::{Draft, Effects, Scene};
 use crate::index::is_quickly_indexed;
 use crate::limits::{RESULT_BYTES, shorten};
-use crate::mail::{Content, Envelope, Errand};
+use crate::mail::{Content, DeferredTask, Envelope};
 use crate::moves::Plan;
 use crate::payers::Payer;
 use crate::sessions::value_bytes;
 use crate::shard::{Context, Writer};
-use crate::state::{Note, State, Undo, put};
+use crate::state::{State, SystemChange, Undo, put};
 use crate::timers::Timer;
 use std::sync::Arc;
 use zonedb_model::access::Claims;
 use zonedb_model::borders::Search;
-use zonedb_model::log::{Cause, Letter, Need, Receipt, Sent, Story, TimerRequest, Txn};
+use zonedb_model::log::{Cause, Dependency, Receipt, RowMessage, Sent, Story, TimerRequest, Txn};
 use zonedb_model::logic::{Entry, OUT_OF_TIME, without_numbers};
 use zonedb_model::shared::Version;
 use zonedb_model::usage::Cost;
@@ -215,8 +215,8 @@ impl<'a> Transaction<'a> {
         self.writer.log_details(self.wall, &format!("{entry:?} failed on key {}: {reason}", row.key()));
     }
 
-    pub fn note(&mut self, note: Note) {
-        self.writer.tail.note(self.state, note);
+    pub fn note(&mut self, system_change: SystemChange) {
+        self.writer.tail.note(self.state, system_change);
     }
 
     /// Sets or removes a row, and returns its old value. The caller adds the `Change`.
@@ -229,36 +229,36 @@ impl<'a> Transaction<'a> {
 
     /// `timers` are in the order that they are due.
     pub fn set_timers(&mut self, row: RowId, timers: Vec<Timer>) {
-        let old = self.state.books.timers.get(&row).map_or(&[][..], Vec::as_slice);
+        let old = self.state.system_state.timers.get(&row).map_or(&[][..], Vec::as_slice);
         if old != timers {
             self.writer.indexes.update_timers(self.state, row, old, &timers);
             self.writer.agenda.replace(self.state, row, &timers);
             self.writer.agenda.watch(row, &timers, self.wall);
-            self.note(Note::Timers(row, Some(timers).filter(|timers| !timers.is_empty())));
+            self.note(SystemChange::Timers(row, Some(timers).filter(|timers| !timers.is_empty())));
         }
     }
 
     pub fn need(&mut self, shard: ShardId, now: Position) {
         if shard != self.state.id {
-            self.raise_need(shard, now);
+            self.raise_dependency(shard, now);
         }
     }
 
     /// Says that no frontier may end at this transaction.
     pub fn need_next(&mut self) {
-        self.raise_need(self.state.id, self.position().next());
+        self.raise_dependency(self.state.id, self.position().next());
     }
 
-    fn raise_need(&mut self, shard: ShardId, now: Position) {
-        let was = self.state.needs.get(shard).unwrap_or_default();
+    fn raise_dependency(&mut self, shard: ShardId, now: Position) {
+        let was = self.state.dependencies.get(shard).unwrap_or_default();
         if now <= was {
             return;
         }
-        self.state.needs.set(shard, now);
-        self.writer.tail.keep(Undo::Need(shard, was));
-        match self.txn.needs.iter_mut().find(|need| need.shard == shard) {
-            Some(need) => need.now = now,
-            None => self.txn.needs.push(Need { shard, was, now }),
+        self.state.dependencies.set(shard, now);
+        self.writer.tail.keep(Undo::Dependency(shard, was));
+        match self.txn.dependencies.iter_mut().find(|dependency| dependency.shard == shard) {
+            Some(dependency) => dependency.now = now,
+            None => self.txn.dependencies.push(Dependency { shard, was, now }),
         }
     }
 
@@ -268,13 +268,13 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn next_seq(&self, to: ShardId) -> Seq {
-        self.state.books.outbox.get(&to).map_or(Seq(1), |queue| queue.next_seq())
+        self.state.system_state.outbox.get(&to).map_or(Seq(1), |queue| queue.next_seq())
     }
 
     pub fn post(&mut self, to: ShardId, content: Content) {
         assert_ne!(to, self.state.id, "a shard runs errands instead of writing to itself");
         self.writer.tail.announce_envelope(to);
-        self.note(Note::Posted(Envelope {
+        self.note(SystemChange::Posted(Envelope {
             from: self.state.id,
             to,
             seq: self.next_seq(to),
@@ -285,32 +285,32 @@ impl<'a> Transaction<'a> {
         }));
     }
 
-    pub fn send(&mut self, mut letter: Letter, via: ShardId) {
-        if let Some(waiting) = letter.leg.waiting_mut().filter(|waiting| waiting.call.is_some()) {
+    pub fn send(&mut self, mut row_message: RowMessage, via: ShardId) {
+        if let Some(waiting) = row_message.leg.waiting_mut().filter(|waiting| waiting.call.is_some()) {
             self.left.iter().for_each(|(shard, position)| waiting.steps.raise(shard, position));
         }
-        if let Some(letter) = self.behind_rows(&letter) {
-            self.keep_parked(&letter);
-            self.record_held(&letter);
-        } else if self.park(&letter, via) {
-            self.record_held(&letter);
+        if let Some(row_message) = self.behind_rows(&row_message) {
+            self.keep_parked(&row_message);
+            self.record_held(&row_message);
+        } else if self.park(&row_message, via) {
+            self.record_held(&row_message);
         } else {
-            self.send_via(letter, via);
+            self.send_via(row_message, via);
         }
     }
 
-    /// Logs a message that stays in this shard's books as one that the shard has sent to itself.
-    pub fn record_held(&mut self, letter: &Letter) {
-        self.sent.push(Sent { letter: letter.clone(), via: self.state.id });
+    /// Logs a message that stays in this shard's system state as one that the shard has sent to itself.
+    pub fn record_held(&mut self, row_message: &RowMessage) {
+        self.sent.push(Sent { row_message: row_message.clone(), via: self.state.id });
     }
 
     /// Sends a message that way even if the shard is said to have stopped.
-    pub fn send_via(&mut self, letter: Letter, via: ShardId) {
-        self.sent.push(Sent { letter: letter.clone(), via });
+    pub fn send_via(&mut self, row_message: RowMessage, via: ShardId) {
+        self.sent.push(Sent { row_message: row_message.clone(), via });
         if via == self.state.id {
-            self.note(Note::ErrandAdded(Arc::new(Errand::Letter(letter))));
+            self.note(SystemChange::DeferredTaskAdded(Arc::new(DeferredTask::RowMessage(row_message))));
         } else {
-            self.post(via, Content::Letter(letter));
+            self.post(via, Content::RowMessage(row_message));
         }
     }
 

@@ -8,7 +8,7 @@ use crate::faults::{Fault, HARMS, What, links};
 use crate::network::node_index;
 use crate::sim::{Sim, trace};
 use std::time::Duration;
-use zonedb_node::members::{Members, Seat};
+use zonedb_node::members::{GroupMember, Members};
 use zonedb_node::record::{self, Payload};
 use zonedb_node::{DiskOp, Effect, GroupId};
 
@@ -50,7 +50,7 @@ impl Sim {
         if !may_strike || !self.dice.chance(if members.is_steady() { 0.4 } else { 0.03 }) {
             return;
         }
-        let named = Vec::from_iter(members.seats().map(|seat| node_index(seat.node)));
+        let named = Vec::from_iter(members.group_members().map(|member| node_index(member.node)));
         trace!(self, "ambush: the disks of {named:?} hang or fill up");
         if self.dice.chance(0.25) {
             // One of them takes more entries than the rest, and is the last to be given room.
@@ -74,13 +74,13 @@ impl Sim {
     }
 
     fn indispensable_machine(&self, members: &Members) -> Option<usize> {
-        let machine = |seat: Seat| self.scenario.machines[node_index(seat.node)];
-        let mut machines = members.seats().map(machine).filter(|_| self.scenario.replicas > 1);
-        machines.find(|lost| !members.has_majority(|seat| machine(seat) != *lost))
+        let machine = |member: GroupMember| self.scenario.machines[node_index(member.node)];
+        let mut machines = members.group_members().map(machine).filter(|_| self.scenario.replicas > 1);
+        machines.find(|lost| !members.has_majority(|member| machine(member) != *lost))
     }
 
     fn ambush(&mut self, node: usize, members: &Members) {
-        let named: Vec<usize> = members.seats().map(|seat| node_index(seat.node)).collect();
+        let named: Vec<usize> = members.group_members().map(|member| node_index(member.node)).collect();
         if self.dice.chance(0.25) {
             // So that the rest of the move is made without it.
             let (what, lasts) = (What::Lag(self.dice.pick(&named)), self.dice.span(300, 4_000));
@@ -111,7 +111,7 @@ impl Sim {
         match self.dice.roll(0..10) {
             0..2 => What::Destroy(nodes),
             2 => What::Pause(Host::Node(victim)),
-            3 => What::LoseNotes(victim),
+            3 => What::LoseReplicaMessages(victim),
             4 => What::Drain(victim),
             _ if self.scenario.is_unattended => self.draw_blow(victim),
             5..8 if self.dice.chance(0.3) => What::Replace(self.draw_replacement(victim)),

@@ -10,10 +10,10 @@ use crate::sharing::PriceTally;
 use crate::sim::Sim;
 use crate::ticking::TickTally;
 use std::collections::BTreeMap;
-use zonedb_checker::{Picture, ShardLog};
+use zonedb_checker::{FeedSnapshot, ShardLog};
 use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Part, RENEW_EVERY, Since, Start};
 use zonedb_model::log::{Batch, Cause, Change};
-use zonedb_model::{Message, Moment, Peer, Position, RowId, ShardId, Sieve};
+use zonedb_model::{FeedFilter, Message, Moment, Peer, Position, RowId, ShardId};
 
 pub const AUDITOR: Peer = Peer::Operator(2);
 
@@ -25,9 +25,9 @@ pub struct Auditor {
     fed_to_others: BTreeMap<(ShardId, Position), Moment>,
     openings: u64,
     next_renewal: Moment,
-    /// Feeds are to start with a picture.
-    pub wants_pictures: bool,
-    /// Rows that have departed and not been released, and letters that have been sent and not taken.
+    /// Feeds are to start with a feed snapshot.
+    pub wants_feed_snapshots: bool,
+    /// Rows that have departed and not been released, and row messages that have been sent and not taken.
     pub under_way: i64,
     /// The rows with minted keys that have been created, oldest first. Bots use them to predict the next keys.
     pub minted: Vec<RowId>,
@@ -39,10 +39,10 @@ pub struct Auditor {
 
 struct Feed {
     id: FeedId,
-    /// The picture that is coming.
-    picture: Option<Picture>,
-    /// The last position that the replica has shown, once it has given a picture.
-    pictured_up_to: Option<Position>,
+    /// The feed snapshot that is coming.
+    feed_snapshot: Option<FeedSnapshot>,
+    /// The last position that the replica has shown, once it has given a feed snapshot.
+    snapshotted_up_to: Option<Position>,
 }
 
 impl Auditor {
@@ -53,7 +53,7 @@ impl Auditor {
             fed_to_others: BTreeMap::new(),
             openings: 0,
             next_renewal: Moment(0),
-            wants_pictures: false,
+            wants_feed_snapshots: false,
             under_way: 0,
             minted: Vec::new(),
             ticks: TickTally::default(),
@@ -67,9 +67,9 @@ impl Auditor {
         self.logs[usize::from(shard.0)].batches.last().map_or(Position(0), Batch::last)
     }
 
-    /// Whether this replica has given a picture, and has everything that any has.
-    pub fn has_whole_picture(&self, node: usize, shard: ShardId) -> bool {
-        self.feeds.get(&(node, shard)).is_some_and(|feed| feed.pictured_up_to == Some(self.tip(shard)))
+    /// Whether this replica has given a feed snapshot, and has everything that any has.
+    pub fn has_whole_feed_snapshot(&self, node: usize, shard: ShardId) -> bool {
+        self.feeds.get(&(node, shard)).is_some_and(|feed| feed.snapshotted_up_to == Some(self.tip(shard)))
     }
 
     /// Begins a restored shard's log with the old world's, up to the cut.
@@ -150,17 +150,17 @@ impl Auditor {
         };
         match event {
             FeedEvent::Batch { batch, .. } => {
-                feed.pictured_up_to = feed.pictured_up_to.map(|_| batch.last());
+                feed.snapshotted_up_to = feed.snapshotted_up_to.map(|_| batch.last());
                 return self.record(now, id.shard, batch);
             }
             FeedEvent::Part { part: Part::Rows(rows), .. } => {
-                feed.picture.get_or_insert_default().rows.extend(rows)
+                feed.feed_snapshot.get_or_insert_default().rows.extend(rows)
             }
             FeedEvent::Part { part: Part::Condemned(_), .. } => {}
             FeedEvent::Part { part: Part::End(outline), .. } => {
-                feed.pictured_up_to = Some(outline.position);
-                let picture = Picture { outline, ..feed.picture.take().unwrap_or_default() };
-                self.logs[usize::from(id.shard.0)].later.push(picture);
+                feed.snapshotted_up_to = Some(outline.position);
+                let feed_snapshot = FeedSnapshot { outline, ..feed.feed_snapshot.take().unwrap_or_default() };
+                self.logs[usize::from(id.shard.0)].later.push(feed_snapshot);
             }
             FeedEvent::Part { part: Part::Past(batches), .. } => {
                 return batches.into_iter().try_for_each(|batch| self.record(now, id.shard, batch));
@@ -207,20 +207,21 @@ impl Sim {
 
 impl Auditor {
     fn open(&mut self, node: usize, shard: ShardId) -> Option<FeedRequest> {
-        let will_do =
-            |feed: &Feed| !self.wants_pictures || feed.picture.is_some() || feed.pictured_up_to.is_some();
+        let will_do = |feed: &Feed| {
+            !self.wants_feed_snapshots || feed.feed_snapshot.is_some() || feed.snapshotted_up_to.is_some()
+        };
         if self.feeds.get(&(node, shard)).is_some_and(will_do) {
             return None;
         }
         self.openings += 1;
         let id = FeedId { shard, track: 0, opening: self.openings };
-        let picture = self.wants_pictures.then(Picture::default);
-        self.feeds.insert((node, shard), Feed { id, picture, pictured_up_to: None });
-        let start = match self.wants_pictures {
-            true => Start::Picture(Some(Since::Position(self.tip(shard)))),
+        let feed_snapshot = self.wants_feed_snapshots.then(FeedSnapshot::default);
+        self.feeds.insert((node, shard), Feed { id, feed_snapshot, snapshotted_up_to: None });
+        let start = match self.wants_feed_snapshots {
+            true => Start::FeedSnapshot(Some(Since::Position(self.tip(shard)))),
             false => Start::After(self.tip(shard)),
         };
-        Some(FeedRequest::Open { feed: id, start, stories: true, sieve: Sieve::ALL })
+        Some(FeedRequest::Open { feed: id, start, stories: true, feed_filter: FeedFilter::ALL })
     }
 }
 
@@ -243,14 +244,14 @@ mod tests {
     }
 
     #[test]
-    fn the_condemned_rows_of_a_picture_do_not_end_its_feed() {
+    fn the_condemned_rows_of_a_feed_snapshot_do_not_end_its_feed() {
         let scenario = Scenario::draw(&mut Dice::new(1), false, None);
         let (mut auditor, shard) = (Auditor::new(&scenario), ShardId(0));
-        auditor.wants_pictures = true;
+        auditor.wants_feed_snapshots = true;
         let Some(FeedRequest::Open { feed, .. }) = auditor.open(0, shard) else { panic!("no feed") };
         for (index, part) in (0..).zip([Part::Condemned(Vec::new()), Part::End(Default::default())]) {
             auditor.on_event(Moment(0), 0, FeedEvent::Part { feed, index, part, game_version: 0 }).unwrap();
         }
-        assert!(auditor.has_whole_picture(0, shard));
+        assert!(auditor.has_whole_feed_snapshot(0, shard));
     }
 }

@@ -214,7 +214,7 @@ impl Sim {
             let changes = log.batches.iter().zip(&log.commit_times).rev().find_map(|(batch, (_, time))| {
                 let changes = batch.txns().flatten().flat_map(|txn| txn.changes);
                 let last = changes
-                    .filter(|it| !matches!(it, Change::Obituary(_) | Change::Give(_) | Change::Land(_)))
+                    .filter(|it| !matches!(it, Change::Tombstone(_) | Change::Give(_) | Change::Land(_)))
                     .filter(|it| {
                         Some(it.row().table()) == map.game.schema.presence && it.row().key() == player
                     })

@@ -67,7 +67,7 @@ kinds! {
     SlowLink: 4,
     /// One shard's feeds lag behind the others'.
     HoldFeed: 8,
-    /// Rows and letters stay in transit, or unreleased, while the rest goes on.
+    /// Rows and row messages stay in transit, or unreleased, while the rest goes on.
     LoseMail: 5,
     Weather: 5,
     JumpClock: 4,
@@ -148,7 +148,7 @@ pub enum What {
     /// The envelopes or acknowledgements that this shard sends are lost.
     LoseMail(ShardId),
     /// What other replicas of its groups tell this node is lost.
-    LoseNotes(usize),
+    LoseReplicaMessages(usize),
     /// Whatever gateways report to nodes is lost.
     LoseReports,
     /// The node is sent no entries, but still answers inquiries and votes.
@@ -335,9 +335,9 @@ impl Sim {
 
     fn draw_usurpation(&mut self, node: usize) -> What {
         let asleep = self.dice.span(800, 2_000);
-        self.schedule(Duration::ZERO, What::LoseNotes(node), asleep + millis(1_500));
+        self.schedule(Duration::ZERO, What::LoseReplicaMessages(node), asleep + millis(1_500));
         self.schedule(Duration::ZERO, What::Pause(Host::Node(node)), asleep);
-        What::LoseNotes(node)
+        What::LoseReplicaMessages(node)
     }
 
     /// One node is cut off while two others commit. Then one of those forgets, and the other dies.

@@ -20,7 +20,9 @@ impl HoardTally {
     pub fn record(&mut self, story: &Story) {
         match &story.cause {
             Cause::Tick(run) if run.name == "fly" => self.flights += 1,
-            Cause::Message { letter, fate: Fate::Dead { reason } } if letter.handler == "plunder" => {
+            Cause::Message { row_message, fate: Fate::Dead { reason } }
+                if row_message.handler == "plunder" =>
+            {
                 self.failure = Some(format!("a reply failed: {reason} (C11)"))
             }
             _ => {}

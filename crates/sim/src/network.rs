@@ -11,7 +11,7 @@ use zonedb_model::edge::EdgeMessage;
 use zonedb_model::feed::FeedEvent;
 use zonedb_model::{EdgeId, FastMap, GatewayId, Message, Moment, NodeId, Peer, ShardId};
 use zonedb_net::{MESSAGE_BYTES_MAX, QUEUE_BYTES_MAX};
-use zonedb_node::wire::{Item, Note, sift};
+use zonedb_node::wire::{Item, ReplicaMessage, sift};
 use zonedb_shard::{Ack, BorderUpdate};
 
 /// A link carries 10 Gbit/s.
@@ -27,14 +27,14 @@ pub struct Network {
     /// Until when the links between edges and gateways have weather of their own, and what it is.
     pub edge_weather: (Moment, Weather),
     pub feeds_held_until: FastMap<ShardId, Moment>,
-    /// A feed that is held back does not bring a gateway its picture either.
-    pub holds_pictures: bool,
+    /// A feed that is held back does not bring a gateway its feed snapshot either.
+    pub holds_feed_snapshots: bool,
     /// Bad weather loses every kick that a node sends.
     pub loses_kicks: bool,
     /// Until when, and from which shard.
     pub mail_lost: (Moment, ShardId),
     pub reports_lost_until: Moment,
-    pub notes_lost_until: FastMap<Host, Moment>,
+    pub replica_messages_lost_until: FastMap<Host, Moment>,
     pub entries_lost_until: FastMap<Host, Moment>,
     pub maps_held_until: FastMap<Host, Moment>,
     pub copies_held_until: FastMap<Host, Moment>,
@@ -103,13 +103,14 @@ impl Network {
     /// The faults that pick on one kind of message. Returns when the message comes, and what is left of it.
     fn meddle(&self, now: Moment, to: Host, at: Moment, message: Message) -> (Moment, Message) {
         let (lost_until, unlucky) = self.mail_lost;
-        let loses_notes = self.notes_lost_until.get(&to).is_some_and(|&until| now < until);
+        let loses_replica_messages =
+            self.replica_messages_lost_until.get(&to).is_some_and(|&until| now < until);
         let lags = self.entries_lost_until.get(&to).is_some_and(|&until| now < until);
         let held = |shard| self.feeds_held_until.get(&shard).map_or(at, |&until| at.max(until));
         match &message {
             Message::FeedEvent(FeedEvent::Batch { feed, .. }) => (held(feed.shard), message),
             Message::FeedEvent(FeedEvent::Part { feed, .. })
-                if self.holds_pictures && matches!(to, Host::Gateway(_)) =>
+                if self.holds_feed_snapshots && matches!(to, Host::Gateway(_)) =>
             {
                 (held(feed.shard), message)
             }
@@ -120,13 +121,15 @@ impl Network {
             Message::Shared(_) => {
                 (self.copies_held_until.get(&to).map_or(at, |&until| at.max(until)), message)
             }
-            Message::Replication(packet) if now < lost_until || loses_notes || lags => {
+            Message::Replication(packet) if now < lost_until || loses_replica_messages || lags => {
                 let is_lost = |item: &Item| match *item {
                     Item::Envelopes { from, .. } | Item::Ack(Ack { from, .. }) => {
                         now < lost_until && from == unlucky
                     }
-                    Item::Note { note: Note::Append { .. }, .. } if lags => true,
-                    Item::Note { .. } => loses_notes,
+                    Item::ReplicaMessage { replica_message: ReplicaMessage::Append { .. }, .. } if lags => {
+                        true
+                    }
+                    Item::ReplicaMessage { .. } => loses_replica_messages,
                     Item::Border(BorderUpdate { from, .. }) | Item::BorderWanted { from, .. } => {
                         now < lost_until && from == unlucky
                     }
@@ -137,7 +140,7 @@ impl Network {
                     | Item::Preload(_)
                     | Item::Preloading
                     | Item::Clock(_)
-                    | Item::Burdens(_) => false,
+                    | Item::QuotaViolations(_) => false,
                 };
                 (
                     at,

@@ -51,7 +51,8 @@ impl Outages {
         let survives = |node| !self.struck.contains(&node);
         let known = self.written[&group].iter().filter(|(node, _)| survives(**node));
         let newest = known.map(|(_, members)| members).max_by_key(|members| members.index);
-        let has_majority = newest.is_some_and(|it| it.has_majority(|seat| survives(node_index(seat.node))));
+        let has_majority =
+            newest.is_some_and(|it| it.has_majority(|member| survives(node_index(member.node))));
         let shard = group.shard();
         match self.record.iter_mut().find(|outage| outage.shard == shard && now < outage.until) {
             Some(outage) if has_majority => outage.until = now,
@@ -140,7 +141,7 @@ impl Sim {
         let shared = self.scenario.grid.shared_shard();
         if self.scenario.stops_shared_shard && self.outages.record.iter().any(|it| it.shard == Some(shared)) {
             self.network.feeds_held_until.insert(shared, until);
-            self.network.holds_pictures = self.scenario.spares_zones;
+            self.network.holds_feed_snapshots = self.scenario.spares_zones;
         }
         for index in nodes {
             match self.dice.roll(0..3) {
@@ -158,11 +159,11 @@ mod tests {
     use crate::network::node_id;
     use crate::{Focus, Options};
     use zonedb_model::{ReplicaId, ShardId};
-    use zonedb_node::members::Seat;
+    use zonedb_node::members::GroupMember;
 
     fn members(index: u64, nodes: [usize; 3]) -> Members {
-        let seat = |node| Seat { replica: ReplicaId(node as u64 + 1), node: node_id(node) };
-        Members { index, voters: nodes.map(seat).into(), ..Members::default() }
+        let member = |node| GroupMember { replica: ReplicaId(node as u64 + 1), node: node_id(node) };
+        Members { index, voters: nodes.map(member).into(), ..Members::default() }
     }
 
     #[test]

@@ -93,11 +93,11 @@ impl Sim {
             self.undrain();
         }
         let unrest = self.unrest();
-        self.auditor.wants_pictures |= unrest.is_ok();
+        self.auditor.wants_feed_snapshots |= unrest.is_ok();
         if unrest.is_ok() {
             self.first_rest.get_or_insert(self.now);
         }
-        match unrest.and_then(|()| self.missing_picture()).and_then(|()| self.timers_had_time()) {
+        match unrest.and_then(|()| self.missing_feed_snapshot()).and_then(|()| self.timers_had_time()) {
             Ok(()) => {
                 self.healing_took = self.healing_took.max(waited);
                 if let Err(why) = self.check_safety() {
@@ -185,11 +185,11 @@ impl Sim {
         reasons.into_iter().find(|(applies, _)| *applies).map(|(_, why)| why)
     }
 
-    fn missing_picture(&self) -> Result<(), String> {
+    fn missing_feed_snapshot(&self) -> Result<(), String> {
         for (group, placement) in self.newest_map().into_iter().flat_map(Map::groups) {
             let Group::Shard(shard) = group else { continue };
             let mut nodes = placement.nodes().map(node_index);
-            if let Some(node) = nodes.find(|&node| !self.auditor.has_whole_picture(node, shard)) {
+            if let Some(node) = nodes.find(|&node| !self.auditor.has_whole_feed_snapshot(node, shard)) {
                 return Err(format!("Node({node}) does not show all of {group}"));
             }
         }

@@ -520,7 +520,7 @@ fn lean<T>(dice: &mut Dice, options: impl Iterator<Item = (T, u32)>) -> Vec<(T, 
     leaning.filter(|(_, weight)| *weight > 0).collect()
 }
 
-/// Mostly so low that nodes checkpoint and trim all the time, and send snapshots and pictures in many pieces.
+/// Mostly so low that nodes checkpoint and trim all the time, and send snapshots and feed snapshots in many pieces.
 fn limits(dice: &mut Dice) -> Limits {
     let usual = Limits::default();
     let limits = Limits {
@@ -529,12 +529,12 @@ fn limits(dice: &mut Dice) -> Limits {
         unsynced_bytes: dice.pick(&[20_000, usual.unsynced_bytes, usual.unsynced_bytes]),
         checkpoint_bytes: dice.pick(&[1, 1, usual.checkpoint_bytes]),
         piece_bytes: dice.pick(&[300, 3_000, usual.piece_bytes]),
-        courier_bytes: dice.pick(&[1_000, usual.courier_bytes]),
+        outbox_sender_bytes: dice.pick(&[1_000, usual.outbox_sender_bytes]),
         ..usual
     };
     // Nothing is drawn for this, so that old seeds keep their faults.
     Limits {
-        pictures_waiting: if limits.piece_bytes == 3_000 { 1 } else { usual.pictures_waiting },
+        feed_snapshots_waiting: if limits.piece_bytes == 3_000 { 1 } else { usual.feed_snapshots_waiting },
         ..limits
     }
 }

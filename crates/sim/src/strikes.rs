@@ -74,8 +74,8 @@ impl Sim {
                 self.network.copies_held_until.extend(nodes.into_iter().map(|node| (Host::Node(node), until)))
             }
             What::LoseMail(shard) => self.network.mail_lost = (until, shard),
-            What::LoseNotes(node) => {
-                let end = self.network.notes_lost_until.entry(Host::Node(node)).or_default();
+            What::LoseReplicaMessages(node) => {
+                let end = self.network.replica_messages_lost_until.entry(Host::Node(node)).or_default();
                 *end = until.max(*end);
             }
             What::LoseReports => self.network.reports_lost_until = until,

@@ -5,7 +5,8 @@ use std::time::Duration;
 use zonedb_checker::{Detail, Event, Outage, Promise, Record, Rules, Setting, ShardLog, Transcript, check};
 use zonedb_model::borders::Search;
 use zonedb_model::log::{
-    Batch, Cause, Change, Fate, Gift, Letter, LetterId, Sent, Story, TimerRequest, Transit, Txn,
+    Batch, Cause, Change, Fate, RowMessage, RowMessageId, RowTransfer, Sent, Story, TimerRequest, Transit,
+    Txn,
 };
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{Interval, TickRun};
@@ -254,26 +255,31 @@ fn l3_is_broken_if_a_query_was_given_up_long_before_or_touched_no_stopped_zone()
 }
 
 #[test]
-fn c7_is_broken_by_a_gift_that_is_logged_twice_or_lands_while_it_is_not_on_its_way() {
+fn c7_is_broken_by_a_row_transfer_that_is_logged_twice_or_lands_while_it_is_not_on_its_way() {
     use Change::{Give, Land};
     let owner = |key| player(Key(key), ZONES[1]).id;
-    let gift =
-        Gift { caller: ME, session: SessionId(1), position: Position(2), owner: owner(2), via: ZONES[1] };
-    let other = Gift { owner: owner(3), ..gift };
-    // Each case has the gifts that are on their way when the record begins, and the changes that follow.
+    let row_transfer = RowTransfer {
+        caller: ME,
+        session: SessionId(1),
+        position: Position(2),
+        owner: owner(2),
+        via: ZONES[1],
+    };
+    let other = RowTransfer { owner: owner(3), ..row_transfer };
+    // Each case has the row transfers that are on their way when the record begins, and the changes that follow.
     for (open, changes, is_broken) in [
-        (&[][..], &[Give(gift)][..], false),
-        (&[], &[Give(gift), Land(gift)], false),
-        (&[], &[Give(gift), Give(other), Land(other), Land(gift)], false),
-        (&[gift], &[Land(gift)], false),
-        (&[], &[Land(gift)], true),
-        (&[], &[Give(gift), Give(gift)], true),
-        (&[], &[Give(gift), Land(other)], true),
-        (&[], &[Give(gift), Land(gift), Land(gift)], true),
-        (&[gift], &[Give(gift)], true),
+        (&[][..], &[Give(row_transfer)][..], false),
+        (&[], &[Give(row_transfer), Land(row_transfer)], false),
+        (&[], &[Give(row_transfer), Give(other), Land(other), Land(row_transfer)], false),
+        (&[row_transfer], &[Land(row_transfer)], false),
+        (&[], &[Land(row_transfer)], true),
+        (&[], &[Give(row_transfer), Give(row_transfer)], true),
+        (&[], &[Give(row_transfer), Land(other)], true),
+        (&[], &[Give(row_transfer), Land(row_transfer), Land(row_transfer)], true),
+        (&[row_transfer], &[Give(row_transfer)], true),
     ] {
         let mut scene = Scene::new(GAME);
-        scene.0.logs[0].start.outline.gifts = open.into();
+        scene.0.logs[0].start.outline.row_transfers = open.into();
         (2..).zip(changes).for_each(|(now, change)| _ = scene.commit(ms(now), ZONES[0], change.clone()));
         assert_eq!(scene.breaks(Promise::C7), is_broken, "{changes:?} after {open:?}");
     }
@@ -286,12 +292,15 @@ fn l1_is_broken_by_a_message_that_is_still_being_passed_on_if_it_was_first_sent_
     {
         let (mut scene, row) = (Scene::new(GAME), player(ME, ZONES[0]).id);
         scene.0.setting.due = Some(ms(5000));
-        let id = LetterId { shard: ZONES[0], position: Position(2), index: 0 };
+        let id = RowMessageId { shard: ZONES[0], position: Position(2), index: 0 };
         let (handler, args) = ("note".into(), Cells::default());
-        let letter = Letter { id, from: row, to: row, handler, args, origin: None, leg: leg::Leg::Sent };
-        let sending =
-            || Story { sent: vec![Sent { letter: letter.clone(), via: ZONES[0] }], ..Story::default() };
-        let cause = |fate| Cause::Message { letter: letter.clone(), fate };
+        let row_message =
+            RowMessage { id, from: row, to: row, handler, args, origin: None, leg: leg::Leg::Sent };
+        let sending = || Story {
+            sent: vec![Sent { row_message: row_message.clone(), via: ZONES[0] }],
+            ..Story::default()
+        };
+        let cause = |fate| Cause::Message { row_message: row_message.clone(), fate };
         scene.tell(ms(first_sent), sending());
         scene.tell(ms(7000), Story { cause: cause(Fate::Forwarded), ..sending() });
         if is_taken {
@@ -637,7 +646,7 @@ fn t1_is_broken_by_two_runs_that_claim_one_period() {
 }
 
 #[test]
-fn t3_judges_a_search_although_a_row_outside_its_circle_is_in_two_starting_pictures() {
+fn t3_judges_a_search_although_a_row_outside_its_circle_is_in_two_starting_feed_snapshots() {
     for (found, is_broken) in [(0, false), (7, true)] {
         let (mut scene, far) = (Scene::new(GAME), player(Key(9), ZONES[2]));
         // The row is bound for the third zone, and the searching zone still has it in transit too.

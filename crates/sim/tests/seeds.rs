@@ -596,7 +596,7 @@ fn it_finds_a_kick_that_hits_a_player_who_has_come_back() {
 
 /// checks-920.
 #[test]
-fn pictures_that_are_larger_than_a_links_queue_arrive() {
+fn feed_snapshots_that_are_larger_than_a_links_queue_arrive() {
     all_pass_with(Some(Focus::Huge), &[1_030_615]);
 }
 

@@ -10,7 +10,7 @@ pub mod work;
 use mirror::Mirror;
 use work::Work;
 use zonedb_model::feed::Since;
-use zonedb_model::{Grid, ShardId, Sieve};
+use zonedb_model::{FeedFilter, Grid, ShardId};
 
 /// The mirrors that streams read.
 pub trait Mirrors {
@@ -23,7 +23,7 @@ pub trait Mirrors {
 
     /// Whether the shard is mirrored through a feed filter that is wide enough.
     fn has(&self, want: &Want) -> bool {
-        self.mirror(want.shard).is_some_and(|mirror| mirror.sieve.includes(want.sieve))
+        self.mirror(want.shard).is_some_and(|mirror| mirror.feed_filter.includes(want.feed_filter))
     }
 }
 
@@ -32,7 +32,7 @@ pub trait Mirrors {
 pub struct Want {
     pub shard: ShardId,
     pub since: Option<Since>,
-    pub sieve: Sieve,
+    pub feed_filter: FeedFilter,
 }
 
 /// What one stream may ask for.

@@ -14,7 +14,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 use zonedb_model::query::{self, Operand, QueryDef, Test};
 use zonedb_model::schema::{self, Field, Schema};
-use zonedb_model::{Cells, ColumnSet, Grid, Key, Point, Rect, RowId, Sieve, TableId, Value, codec};
+use zonedb_model::{Cells, ColumnSet, FeedFilter, Grid, Key, Point, Rect, RowId, TableId, Value, codec};
 use zonedb_protocol::{Error, ErrorCode, Subscription};
 
 #[derive(Clone)]
@@ -94,8 +94,8 @@ impl Selection {
         let filtered = self.rules.iter_mut().flat_map(|rule| &mut rule.filters).map(|(field, ..)| field);
         let indexes = self.limit.iter_mut().flat_map(|limit| &mut limit.ranges).map(|range| &mut range.by);
         let sorted = indexes.flat_map(|by| by.grouped_by.iter_mut().chain(&mut by.key.column));
-        let aiming = self.reference.iter_mut().flat_map(|it| &mut it.columns).map(|(_, field)| field);
-        for field in filtered.chain(sorted).chain(aiming) {
+        let binding_row = self.reference.iter_mut().flat_map(|it| &mut it.columns).map(|(_, field)| field);
+        for field in filtered.chain(sorted).chain(binding_row) {
             (field.name, field.kind, field.optional) = (String::new(), schema::Type::Bool, false);
         }
     }
@@ -113,10 +113,12 @@ impl Selection {
     }
 
     /// The tables to mirror for it. A selection by keys needs only single rows.
-    pub fn sieve(&self) -> Sieve {
+    pub fn feed_filter(&self) -> FeedFilter {
         match self.scope {
-            Scope::Keys(_) if self.reference.as_ref().is_none_or(|it| it.owner.is_none()) => Sieve::default(),
-            _ => Sieve::of(self.tables.iter().copied()),
+            Scope::Keys(_) if self.reference.as_ref().is_none_or(|it| it.owner.is_none()) => {
+                FeedFilter::default()
+            }
+            _ => FeedFilter::of(self.tables.iter().copied()),
         }
     }
 

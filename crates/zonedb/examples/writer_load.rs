@@ -5,7 +5,7 @@
 //! ```
 //!
 //! It starts `zonedb dev` with Driftmere, and plays the part of eight gateways on one thread, so that it fits on a busy
-//! or small machine. Like the battle of `hot_zone.toml`, 3,000 players in one zone make four moves for each gift.
+//! or small machine. Like the battle of `hot_zone.toml`, 3,000 players in one zone make four moves for each row transfer.
 //! Each rate, in calls a second, lasts for `--seconds`. It reads processor times from `/proc`, and so needs Linux.
 
 use anyhow::{Context, Result, ensure};
@@ -22,7 +22,7 @@ use zonedb_model::feed::{FeedId, FeedRequest, RENEW_EVERY, Start};
 use zonedb_model::map::{Map, MapUpdate};
 use zonedb_model::request::{Ask, Call, Decline, Request};
 use zonedb_model::{CallId, Cells, GatewayId, Key, Message, NodeId, Peer, Point, RowId, SessionId};
-use zonedb_model::{ShardId, Sieve, TableId, Timestamp, Value};
+use zonedb_model::{FeedFilter, ShardId, TableId, Timestamp, Value};
 use zonedb_net::{Config, Event, Net, Secret};
 
 const ZONE: ShardId = ShardId(0);
@@ -230,8 +230,12 @@ async fn main() -> Result<()> {
         gateways.push(gateway);
     }
     for Gateway { net, writer, feed, .. } in &mut gateways {
-        let open =
-            FeedRequest::Open { feed: *feed, start: Start::Picture(None), stories: false, sieve: Sieve::ALL };
+        let open = FeedRequest::Open {
+            feed: *feed,
+            start: Start::FeedSnapshot(None),
+            stories: false,
+            feed_filter: FeedFilter::ALL,
+        };
         net.send(*writer, &Message::FeedRequest(open));
     }
 

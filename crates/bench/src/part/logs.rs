@@ -8,28 +8,28 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use zonedb_checker::{Picture, ShardLog};
+use zonedb_checker::{FeedSnapshot, ShardLog};
 use zonedb_model::{Position, ShardId};
 use zonedb_operator::{Operator, Tail, TailFrom, Tailed};
 
-const PICTURES_LIMIT: Duration = Duration::from_secs(300);
+const FEED_SNAPSHOTS_LIMIT: Duration = Duration::from_secs(300);
 /// After a run, how long each step of fetching the logs' ends may take.
 const ENDS_LIMIT: Duration = Duration::from_secs(30);
 
-type Pictures = BTreeMap<ShardId, Picture>;
+type FeedSnapshots = BTreeMap<ShardId, FeedSnapshot>;
 
 struct Logs {
-    /// Each shard's first picture, and how far its log has come.
-    shards: BTreeMap<ShardId, (Picture, Position)>,
+    /// Each shard's first feed snapshot, and how far its log has come.
+    shards: BTreeMap<ShardId, (FeedSnapshot, Position)>,
     spool: Spool,
 }
 
 impl Logs {
     fn add(&mut self, tailed: Tailed) -> Result<()> {
         match tailed {
-            Tailed::Picture { shard, rows, outline } => {
+            Tailed::FeedSnapshot { shard, rows, outline } => {
                 let position = outline.position;
-                self.shards.insert(shard, (Picture { rows, outline }, position));
+                self.shards.insert(shard, (FeedSnapshot { rows, outline }, position));
             }
             Tailed::Batch { shard, batch } => {
                 self.shards.get_mut(&shard).expect("a picture comes first").1 = batch.last();
@@ -54,9 +54,9 @@ impl Recorder {
         Ok(Self::follow(operator, tail, Logs { shards, spool: Spool::create(folder)? }))
     }
 
-    /// Returns once it has a picture of every shard.
+    /// Returns once it has a feed snapshot of every shard.
     pub async fn from_now(operator: &Operator, shards: &[ShardId], folder: &Path) -> Result<Self> {
-        let mut tail = pictures_of(operator, shards);
+        let mut tail = feed_snapshots_of(operator, shards);
         let mut logs = Logs { shards: BTreeMap::new(), spool: Spool::create(folder)? };
         let first = async {
             while logs.shards.len() < shards.len() {
@@ -64,7 +64,7 @@ impl Recorder {
             }
             anyhow::Ok(())
         };
-        timeout(PICTURES_LIMIT, first).await.context("waiting for pictures of the shards")??;
+        timeout(FEED_SNAPSHOTS_LIMIT, first).await.context("waiting for pictures of the shards")??;
         Ok(Self::follow(operator, tail, logs))
     }
 
@@ -80,16 +80,16 @@ impl Recorder {
         Self { operator: operator.clone(), logs, following }
     }
 
-    /// Takes a last picture of the `audited` shards, and waits until the logs reach all that is committed.
+    /// Takes a last feed snapshot of the `audited` shards, and waits until the logs reach all that is committed.
     /// If they never do, they are returned as they are, for the checker to find what is missing.
     pub async fn finish(mut self, audited: &[ShardId]) -> Result<(Vec<ShardLog>, bool)> {
-        let (mut tail, mut last) = (pictures_of(&self.operator, audited), Pictures::new());
+        let (mut tail, mut last) = (feed_snapshots_of(&self.operator, audited), FeedSnapshots::new());
         let mut whole = timeout(ENDS_LIMIT, async {
             while last.len() < audited.len()
                 && let Ok(tailed) = tail.next().await
             {
-                if let Tailed::Picture { shard, rows, outline } = tailed {
-                    last.insert(shard, Picture { rows, outline });
+                if let Tailed::FeedSnapshot { shard, rows, outline } = tailed {
+                    last.insert(shard, FeedSnapshot { rows, outline });
                 }
             }
         })
@@ -103,7 +103,7 @@ impl Recorder {
         self.following.shutdown().await;
         let Logs { shards, spool } = &mut *self.logs.lock().expect("no holder panics");
         let log = |(shard, (start, end))| {
-            let later = last.remove(&shard).filter(|picture| picture.outline.position <= end);
+            let later = last.remove(&shard).filter(|feed_snapshot| feed_snapshot.outline.position <= end);
             ShardLog { shard, start, later: later.into_iter().collect(), ..ShardLog::default() }
         };
         let mut logs: Vec<_> = std::mem::take(shards).into_iter().map(log).collect();
@@ -111,7 +111,7 @@ impl Recorder {
         Ok((logs, whole))
     }
 
-    async fn catch_up(&self, pictures: &Pictures) {
+    async fn catch_up(&self, feed_snapshots: &FeedSnapshots) {
         let shards: Vec<_> = self.logs.lock().expect("no holder panics").shards.keys().copied().collect();
         let status = loop {
             match self.operator.status().await {
@@ -120,8 +120,8 @@ impl Recorder {
             }
         };
         for shard in shards {
-            let pictured = pictures.get(&shard).map(|picture| picture.outline.position);
-            let wanted = status.position(shard).max(pictured).unwrap_or_default();
+            let snapshotted = feed_snapshots.get(&shard).map(|feed_snapshot| feed_snapshot.outline.position);
+            let wanted = status.position(shard).max(snapshotted).unwrap_or_default();
             while self.logs.lock().expect("no holder panics").shards[&shard].1 < wanted {
                 sleep(Duration::from_millis(10)).await;
             }
@@ -129,17 +129,18 @@ impl Recorder {
     }
 }
 
-/// Waits until every loaded row has reached its zone, and every replica knows so. Parts take their first pictures at
+/// Waits until every loaded row has reached its zone, and every replica knows so. Parts take their first feed snapshots at
 /// different moments and from any replica, and a move in between would show as an arrival from nowhere.
 pub async fn await_stillness(operator: &Operator, shards: &[ShardId]) -> Result<()> {
     let wait = async {
         let mut sending = shards.to_vec();
         while !sending.is_empty() {
-            // So that no picture is from before the last load.
+            // So that no feed snapshot is from before the last load.
             await_level(operator, shards).await?;
-            let (mut tail, mut left) = (pictures_of(operator, &sending), std::mem::take(&mut sending).len());
+            let (mut tail, mut left) =
+                (feed_snapshots_of(operator, &sending), std::mem::take(&mut sending).len());
             while left > 0 {
-                if let Tailed::Picture { shard, outline, .. } = tail.next().await? {
+                if let Tailed::FeedSnapshot { shard, outline, .. } = tail.next().await? {
                     sending.extend((!outline.transits.is_empty()).then_some(shard));
                     left -= 1;
                 }
@@ -147,7 +148,7 @@ pub async fn await_stillness(operator: &Operator, shards: &[ShardId]) -> Result<
         }
         await_level(operator, shards).await
     };
-    timeout(PICTURES_LIMIT, wait).await.context("waiting for the loaded rows to reach their zones")?
+    timeout(FEED_SNAPSHOTS_LIMIT, wait).await.context("waiting for the loaded rows to reach their zones")?
 }
 
 /// A replica that did not answer has no lag to show, so each shard must be whole too.
@@ -161,6 +162,6 @@ async fn await_level(operator: &Operator, shards: &[ShardId]) -> Result<()> {
     }
 }
 
-fn pictures_of(operator: &Operator, shards: &[ShardId]) -> Tail {
-    operator.tail(shards.iter().map(|shard| (*shard, TailFrom::Picture)))
+fn feed_snapshots_of(operator: &Operator, shards: &[ShardId]) -> Tail {
+    operator.tail(shards.iter().map(|shard| (*shard, TailFrom::FeedSnapshot)))
 }

@@ -30,10 +30,10 @@ pub fn s8_events(transaction: &Transaction, verdict: &mut Verdict) {
             verdict.add(transaction.breaks(Promise::S8, "an event was logged away from its place").row(*id));
         }
     }
-    if let Cause::Message { letter, fate } = &transaction.story.cause
-        && letter.event().is_some()
+    if let Cause::Message { row_message, fate } = &transaction.story.cause
+        && row_message.event().is_some()
         && *fate != Fate::Forwarded
-        && !events().map(|event| &event.cells).eq([&letter.args])
+        && !events().map(|event| &event.cells).eq([&row_message.args])
     {
         verdict.add(transaction.breaks(Promise::S8, "an event arrived, and was not logged as it was sent"));
     }

@@ -3,30 +3,31 @@
 //! C7 shows that each message is taken exactly once. So an exchange has exactly one outcome if every transaction that
 //! takes one of its messages sends exactly one, and the right one.
 
-use super::logs::{Transaction, new_letters};
+use super::logs::{Transaction, new_row_messages};
 use crate::calls::CallStory;
 use crate::truth::History;
 use crate::{Promise, Verdict};
 use zonedb_model::Value;
 use zonedb_model::leg::{CallSite, Leg, OpenRequest, Waiting};
-use zonedb_model::log::{Cause, Fate, Letter};
+use zonedb_model::log::{Cause, Fate, RowMessage};
 use zonedb_model::request::Outcome;
 use zonedb_protocol::At;
 
 /// C11, for one transaction. If it had to answer somebody, it has either asked on their behalf or sent them a result.
 /// A failure stays a failure, with its reason, unless the game asks again.
 pub fn c11_exchange_goes_on(transaction: &Transaction, verdict: &mut Verdict) {
-    let is_of_exchange =
-        |letter: &&Letter| matches!(letter.leg, Leg::Request(_) | Leg::Reply(..) | Leg::Conclusion(..));
-    let sent: Vec<_> = new_letters(transaction).filter(is_of_exchange).collect();
+    let is_of_exchange = |row_message: &&RowMessage| {
+        matches!(row_message.leg, Leg::Request(_) | Leg::Reply(..) | Leg::Conclusion(..))
+    };
+    let sent: Vec<_> = new_row_messages(transaction).filter(is_of_exchange).collect();
     let (mut waiting, failure) = duty(transaction);
     let keeps_failure = |reason: Option<&String>| failure.is_none() || failure == reason;
     let is_right = match sent[..] {
         [] => waiting == Waiting::default(),
-        [letter] => match &letter.leg {
+        [row_message] => match &row_message.leg {
             Leg::Request(carried) => is_same(carried, &waiting),
             Leg::Reply(carried, reply) => {
-                waiting.requests.pop() == Some(open(letter))
+                waiting.requests.pop() == Some(open(row_message))
                     && is_same(carried, &waiting)
                     && keeps_failure(Result::<Value, String>::as_ref(reply).err())
             }
@@ -46,7 +47,7 @@ pub fn c11_exchange_goes_on(transaction: &Transaction, verdict: &mut Verdict) {
         verdict.add(transaction.breaks(Promise::C11, what));
     }
     verdict.counts.exchanges +=
-        sent.iter().filter(|letter| matches!(letter.leg, Leg::Conclusion(..))).count() as u64;
+        sent.iter().filter(|row_message| matches!(row_message.leg, Leg::Conclusion(..))).count() as u64;
 }
 
 /// Who waits for this transaction, and the reason if it has taken the news of a failure.
@@ -56,9 +57,9 @@ fn duty<'a>(transaction: &'a Transaction) -> (Waiting, Option<&'a String>) {
             let site = CallSite { shard: transaction.timeline.shard, position: transaction.position };
             (Waiting { call: Some(site), ..Waiting::default() }, None)
         }
-        Cause::Message { letter, fate: Fate::Handled | Fate::Dead { .. } } => match &letter.leg {
+        Cause::Message { row_message, fate: Fate::Handled | Fate::Dead { .. } } => match &row_message.leg {
             Leg::Request(waiting) => {
-                let requests = waiting.requests.iter().cloned().chain([open(letter)]).collect();
+                let requests = waiting.requests.iter().cloned().chain([open(row_message)]).collect();
                 (Waiting { requests, ..Waiting::clone(waiting) }, None)
             }
             Leg::Reply(waiting, reply) => (Waiting::clone(waiting), Result::as_ref(reply).err()),
@@ -73,8 +74,8 @@ fn is_same(one: &Waiting, other: &Waiting) -> bool {
     one.call == other.call && one.requests == other.requests
 }
 
-fn open(letter: &Letter) -> OpenRequest {
-    let Letter { from, to, handler, args, .. } = letter.clone();
+fn open(row_message: &RowMessage) -> OpenRequest {
+    let RowMessage { from, to, handler, args, .. } = row_message.clone();
     OpenRequest { from, to, handler, args }
 }
 

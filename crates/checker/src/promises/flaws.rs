@@ -5,7 +5,7 @@
 
 use crate::Counts;
 use crate::stream::{Part, Presented, Step, Watch};
-use crate::truth::{Aim, Cut, Debt, Due, Held, Verb};
+use crate::truth::{Cut, Debt, Due, Held, QueryBinding, Verb};
 use zonedb_model::{Cells, CellsRef, ColumnSet, FastMap, FastSet, Frontier, Position, RowId, Stamp};
 use zonedb_protocol::{At, Op, SubscriptionId};
 
@@ -95,16 +95,20 @@ impl Caches {
             return Some(Cache::default());
         }
         self.0.remove(&part.id()).or_else(|| {
-            let (watch, aims) = step.stream.watches.get(&part.id())?;
-            Some(true_rows(watch, aims, step.stream.cut.as_ref()?).into_iter().map(entry).collect())
+            let (watch, query_bindings) = step.stream.watches.get(&part.id())?;
+            Some(true_rows(watch, query_bindings, step.stream.cut.as_ref()?).into_iter().map(entry).collect())
         })
     }
 }
 
-fn true_rows<'h>(watch: &Watch, aims: &[Aim], cut: &Cut<'h>) -> Vec<(Held<'h>, ColumnSet)> {
+fn true_rows<'h>(
+    watch: &Watch,
+    query_bindings: &[QueryBinding],
+    cut: &Cut<'h>,
+) -> Vec<(Held<'h>, ColumnSet)> {
     let (mut all, mut rows) = (Vec::new(), Vec::new());
-    for (lens, aim) in watch.lenses().iter().zip(aims) {
-        lens.rows(cut, aim, &mut rows);
+    for (lens, query_binding) in watch.lenses().iter().zip(query_bindings) {
+        lens.rows(cut, query_binding, &mut rows);
         all.extend(
             rows.drain(..).map(|held| (held, lens.columns(held.version.id.table()).unwrap_or_default())),
         );
@@ -230,7 +234,7 @@ impl<'h> Reading<'_, '_, 'h> {
     fn judge_renewal(&mut self, id: RowId, stamp: Stamp) {
         let Some((_, had)) = self.renewed.extract_if(.., |(other, _)| *other == id).last() else { return };
         let may_be_dropped = |debt: &Debt| debt.has_dropped_a_name && !debt.always_named.contains(&id);
-        if self.debt.is_some_and(|debt| !(may_be_dropped(debt) || debt.was_aimed_anew && had != stamp)) {
+        if self.debt.is_some_and(|debt| !(may_be_dropped(debt) || debt.was_rebound && had != stamp)) {
             self.flaw(Some(id), None, Fault::Renewed);
         }
     }
@@ -267,7 +271,7 @@ impl<'h> Reading<'_, '_, 'h> {
     }
 
     fn compare(&mut self, cache: &mut Cache, cut: &Cut<'h>, counts: &mut Counts) {
-        let rows = true_rows(&self.part.watch, &self.part.aims, cut);
+        let rows = true_rows(&self.part.watch, &self.part.query_bindings, cut);
         let (flaws_before, mut found, mut scratch) = (self.flaws.len(), 0, Vec::new());
         for (held, columns) in &rows {
             let (id, in_transit) = (held.version.id, held.version.bound().is_some());

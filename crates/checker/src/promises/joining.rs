@@ -1,15 +1,15 @@
 //! The shards that a stream's queries come to after its frontier. A gateway needs their past too.
 
 use crate::stream::Step;
-use crate::truth::{Aim, Cut, Held, Lens, Shape, Timeline};
+use crate::truth::{Cut, Held, Lens, QueryBinding, Shape, Timeline};
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_model::{ShardId, Stamp};
 
 /// A select's aim at a logical timestamp, with no shard earlier than the client has it.
-fn aim_at(from: &Cut, lens: &Lens, stamp: Stamp) -> Option<Aim> {
+fn aim_at(from: &Cut, lens: &Lens, stamp: Stamp) -> Option<QueryBinding> {
     let mut frontier = from.history.frontier_by_stamp(stamp);
     from.frontier.iter().for_each(|(shard, position)| frontier.raise(shard, position));
-    Some(lens.aim(&from.history.cut(&frontier)?))
+    Some(lens.query_binding(&from.history.cut(&frontier)?))
 }
 
 /// S6. The shards that join the client's frontier by what has committed before this frame, each with the logical
@@ -36,19 +36,21 @@ pub fn joining_shards(step: &Step) -> BTreeMap<ShardId, Stamp> {
             shards.entry(shard).and_modify(|it: &mut Stamp| *it = stamp.min(*it)).or_insert(stamp);
         }
     };
-    for (lens, start) in stream.watches.values().flat_map(|(watch, aims)| watch.lenses().iter().zip(aims)) {
+    for (lens, start) in
+        stream.watches.values().flat_map(|(watch, query_bindings)| watch.lenses().iter().zip(query_bindings))
+    {
         let (mut rows, mut owners) = (BTreeSet::new(), BTreeSet::new());
-        let mut aims = BTreeMap::from([(Stamp(0), start.clone())]);
-        while let Some((aimed, aim)) = aims.pop_first() {
+        let mut query_bindings = BTreeMap::from([(Stamp(0), start.clone())]);
+        while let Some((aimed, query_binding)) = query_bindings.pop_first() {
             let since = aimed.max(first);
-            for id in lens.anchors(&aim).filter(|id| rows.insert(*id)) {
+            for id in lens.anchors(&query_binding).filter(|id| rows.insert(*id)) {
                 // A row that a column has come to name is traced back from where it is now, by way of its home.
                 let is_traced = aimed > Stamp(0);
                 if is_traced {
                     join(grid.home(id.key()), since);
                 }
                 let had = from.row(id).filter(|_| !is_traced).map(|it| it.stamp()).unwrap_or_default();
-                let is_read = lens.columns_read(&aim).any(|(row, _)| row == id);
+                let is_read = lens.columns_read(&query_binding).any(|(row, _)| row == id);
                 for it in
                     history.life(id).into_iter().filter(|it| it.stamp() >= had && stands_after(*it, since))
                 {
@@ -64,11 +66,12 @@ pub fn joining_shards(step: &Step) -> BTreeMap<ShardId, Stamp> {
                         join(grid.home(id.key()), it.timeline.stamp(deletion.position));
                     }
                     if is_read {
-                        aims.extend(aim_at(from, lens, stamp).map(|aim| (stamp, aim)));
+                        query_bindings
+                            .extend(aim_at(from, lens, stamp).map(|query_binding| (stamp, query_binding)));
                     }
                 }
             }
-            if let Shape::OwnedBy(owner) = *lens.shape(&aim)
+            if let Shape::OwnedBy(owner) = *lens.shape(&query_binding)
                 && owners.insert(owner)
             {
                 let owned = history.timelines().flat_map(|timeline| {

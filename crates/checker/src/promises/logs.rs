@@ -1,10 +1,10 @@
-//! A shard's log, held against itself, its replicas' pictures and the game's rules.
+//! A shard's log, held against itself, its replicas' feed snapshots and the game's rules.
 
 use crate::driftmere::{Driftmere, Effect, REJECTIONS};
 use crate::truth::{History, Kind, Timeline, digest};
-use crate::{Picture, Promise, Verdict, Violation};
+use crate::{FeedSnapshot, Promise, Verdict, Violation};
 use zonedb_model::leg::Leg;
-use zonedb_model::log::{Cause, Change, Fate, Letter, Story, Transit, Txn};
+use zonedb_model::log::{Cause, Change, Fate, RowMessage, Story, Transit, Txn};
 use zonedb_model::request::Outcome;
 use zonedb_model::{Cells, ColumnSet, FastMap, Place, Position, Row, RowId};
 
@@ -52,8 +52,8 @@ impl Transaction<'_> {
             Cause::Call { row, outcome: Outcome::Committed(_) | Outcome::Pending, .. }
             | Cause::Timer { row, .. } => Some((*row, None)),
             Cause::Call { row, outcome: Outcome::Rejected(reason), .. } => Some((*row, Some(reason))),
-            Cause::Message { letter, fate } if letter.leg.runs_logic() => {
-                let row = letter.addressee();
+            Cause::Message { row_message, fate } if row_message.leg.runs_logic() => {
+                let row = row_message.addressee();
                 match fate {
                     Fate::Handled => Some((row, None)),
                     Fate::Returned { reason } | Fate::Dead { reason } => Some((row, Some(reason))),
@@ -86,16 +86,17 @@ pub fn c2_one_history_in_logs(timeline: &Timeline, verdict: &mut Verdict) {
     }
 }
 
-/// C3. The log has no hole, and every later picture of the shard is what the log leads to.
-pub fn c3_durable_in_pictures(timeline: &Timeline, verdict: &mut Verdict) {
+/// C3. The log has no hole, and every later feed snapshot of the shard is what the log leads to.
+pub fn c3_durable_in_feed_snapshots(timeline: &Timeline, verdict: &mut Verdict) {
     if timeline.log.batches.iter().any(|batch| batch.last() > timeline.last()) {
         verdict.add(
             Promise::C3.broken("the log has a hole, or is malformed").at(timeline.at(timeline.last().next())),
         );
     }
-    let within_log =
-        |picture: &&Picture| (timeline.base..=timeline.last()).contains(&picture.outline.position);
-    for Picture { rows, outline } in timeline.log.later.iter().filter(within_log) {
+    let within_log = |feed_snapshot: &&FeedSnapshot| {
+        (timeline.base..=timeline.last()).contains(&feed_snapshot.outline.position)
+    };
+    for FeedSnapshot { rows, outline } in timeline.log.later.iter().filter(within_log) {
         let standing = timeline
             .versions
             .iter()
@@ -133,8 +134,10 @@ pub fn c4_whole(transaction: &Transaction, verdict: &mut Verdict) {
     }
     let cause = &transaction.story.cause;
     let rejection = transaction.run().and_then(|(_, rejection)| rejection);
-    let is_games = |letter: &Letter| !letter.is_returning();
-    if rejection.is_some() && (!transaction.rewrites().is_empty() || new_letters(transaction).any(is_games)) {
+    let is_games = |row_message: &RowMessage| !row_message.is_returning();
+    if rejection.is_some()
+        && (!transaction.rewrites().is_empty() || new_row_messages(transaction).any(is_games))
+    {
         verdict.add(transaction.breaks(Promise::C1, format!("{cause:?} was rejected, and had effects")));
     }
     let Some(game) = transaction.game.filter(|_| !matches!(cause, Cause::Load)) else { return };
@@ -149,20 +152,23 @@ pub fn c4_whole(transaction: &Transaction, verdict: &mut Verdict) {
 }
 
 /// The messages that the transaction was the first to send.
-pub fn new_letters<'a>(transaction: &'a Transaction) -> impl Iterator<Item = &'a Letter> {
-    let letters = transaction.story.sent.iter().map(|sent| &sent.letter);
-    letters.filter(|letter| {
-        (letter.id.shard, letter.id.position) == (transaction.timeline.shard, transaction.position)
+pub fn new_row_messages<'a>(transaction: &'a Transaction) -> impl Iterator<Item = &'a RowMessage> {
+    let row_messages = transaction.story.sent.iter().map(|sent| &sent.row_message);
+    row_messages.filter(|row_message| {
+        (row_message.id.shard, row_message.id.position) == (transaction.timeline.shard, transaction.position)
     })
 }
 
 fn compare(transaction: &Transaction, game: &Driftmere, effects: &[Effect], verdict: &mut Verdict) {
-    let (mut rewrites, mut letters) = (transaction.rewrites(), new_letters(transaction).collect::<Vec<_>>());
+    let (mut rewrites, mut row_messages) =
+        (transaction.rewrites(), new_row_messages(transaction).collect::<Vec<_>>());
     let cause = &transaction.story.cause;
     for effect in effects {
         let happened = match effect {
-            Effect::Send { to, handler, args } => strike_off(&mut letters, |letter| {
-                letter.to == *to && letter.handler == *handler && same_arguments(&letter.args, args)
+            Effect::Send { to, handler, args } => strike_off(&mut row_messages, |row_message| {
+                row_message.to == *to
+                    && row_message.handler == *handler
+                    && same_arguments(&row_message.args, args)
             }),
             Effect::Set(id, column, value) => {
                 let idle = transaction.before(*id).is_some_and(|old| game.read(*id, old, *column) == *value);
@@ -178,8 +184,10 @@ fn compare(transaction: &Transaction, game: &Driftmere, effects: &[Effect], verd
         let what = format!("{cause:?} took a row from {old:?} to {new:?}, against the rules");
         verdict.add(transaction.breaks(Promise::C4, what).row(id));
     }
-    for letter in letters {
-        verdict.add(transaction.breaks(Promise::C4, format!("{cause:?} sent {letter:?}, against the rules")));
+    for row_message in row_messages {
+        verdict.add(
+            transaction.breaks(Promise::C4, format!("{cause:?} sent {row_message:?}, against the rules")),
+        );
     }
 }
 
@@ -216,7 +224,7 @@ fn is_effect(game: &Driftmere, effect: &Effect, &Rewrite { id, old, new }: &Rewr
 pub fn c6_owned(transaction: &Transaction, verdict: &mut Verdict) {
     if let Some((row, _)) = transaction.run().filter(|(row, _)| transaction.before(*row).is_none()) {
         let is_call = match &transaction.story.cause {
-            Cause::Message { letter, .. } => matches!(letter.leg, Leg::Request(_) | Leg::Reply(..)),
+            Cause::Message { row_message, .. } => matches!(row_message.leg, Leg::Request(_) | Leg::Reply(..)),
             cause => matches!(cause, Cause::Call { .. }),
         };
         let at_home = transaction.history.setting.home(row) == transaction.timeline.shard;
@@ -265,7 +273,7 @@ fn fits(transaction: &Transaction, change: &Change) -> Result<(), (RowId, &'stat
         Change::Depart { transit, old } => {
             (transit.row.id, transaction.before(transit.row.id) == old.as_ref(), transit.to)
         }
-        Change::Release(_) | Change::Emit(_) | Change::Obituary(_) => return Ok(()),
+        Change::Release(_) | Change::Emit(_) | Change::Tombstone(_) => return Ok(()),
     };
     if !stood {
         return Err((id, "a change does not start from the row that the shard held"));

@@ -3,7 +3,7 @@
 //!
 //! | File | Evidence | Promises |
 //! |---|---|---|
-//! | `logs` | a shard's transactions and pictures | C2, C3, C4, C6 |
+//! | `logs` | a shard's transactions and feed snapshots | C2, C3, C4, C6 |
 //! | `post` | what shards sent each other | C7, L1 |
 //! | `timers` | the timers that were set, and those that fired | C9 |
 //! | `ticks` | the ticks and start hooks that ran | T1, T2 |
@@ -15,13 +15,12 @@
 //! | `accounts` | the sums of calls, over the parts of a run | C3 |
 //! | `streams` | the changes in a frame | S1 to S7, C2, C4 |
 //! | `results` | the results after a frame | R1 to R5 |
-//! | `aims` | the results of queries with a limit, or aimed by a column | R6, R7 |
+//! | `query_bindings` | the results of queries with a limit, or aimed by a column | R6, R7 |
 //! | `access` | what clients could do with their roles, and after a kick | A1 to A3, A5 |
 //! | `progress` | what was late or never came | L1 to L3 |
 
 mod access;
 mod accounts;
-mod aims;
 mod answers;
 mod borders;
 mod events;
@@ -32,6 +31,7 @@ mod joining;
 mod logs;
 mod post;
 mod progress;
+mod query_bindings;
 mod results;
 mod shared;
 mod streams;
@@ -79,8 +79,8 @@ impl History {
         let setting = &self.setting;
         let game = (setting.rules == Rules::Driftmere).then(|| Driftmere::new(&setting.schema, setting.grid));
         logs::c2_one_history_in_logs(timeline, &mut verdict);
-        logs::c3_durable_in_pictures(timeline, &mut verdict);
-        post::open_books(self, timeline, game.as_ref(), &mut verdict);
+        logs::c3_durable_in_feed_snapshots(timeline, &mut verdict);
+        post::open_ledger(self, timeline, game.as_ref(), &mut verdict);
         let mut timer_events = Vec::new();
         let mut tick_runs = ticks::Runs::default();
         for (position, txn, story) in transactions(&timeline.log) {
@@ -165,9 +165,9 @@ fn check_step(step: &Step, caches: &mut Caches, verdict: &mut Verdict) {
     results::r3_never_twice(step, &flaws, verdict);
     results::r4_never_nowhere(step, &flaws, verdict);
     results::r5_forward(step, &flaws, verdict);
-    aims::r6_first_rows(step, &flaws, verdict);
-    aims::r7_access_follows_the_column(step, &flaws, verdict);
-    aims::r7_one_timestamp(step, verdict);
+    query_bindings::r6_first_rows(step, &flaws, verdict);
+    query_bindings::r7_access_follows_the_column(step, &flaws, verdict);
+    query_bindings::r7_one_timestamp(step, verdict);
     progress::frame_was_prompt(step, verdict);
     let counts = &mut verdict.counts;
     counts.frames += 1;

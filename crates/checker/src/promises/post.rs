@@ -1,4 +1,4 @@
-//! What shards send each other: every move and letter takes effect exactly once, and nothing of worth
+//! What shards send each other: every move and row message takes effect exactly once, and nothing of worth
 //! is made or lost on the way.
 
 use super::logs::Transaction;
@@ -7,12 +7,12 @@ use crate::driftmere::Driftmere;
 use crate::ledger::{Balance, Consignment, Content};
 use crate::truth::{Held, History, Timeline, digest};
 use crate::{Promise, Verdict};
-use zonedb_model::log::{Cause, Change, Fate, Letter, LetterId, Receipt};
+use zonedb_model::log::{Cause, Change, Fate, Receipt, RowMessage, RowMessageId};
 use zonedb_model::{Cells, FastSet, Frontier, Position, RowId, Seq, ShardId, Timestamp};
 use zonedb_protocol::At;
 
 /// Enters what a shard held at its start and at its end.
-pub fn open_books(history: &History, timeline: &Timeline, game: Option<&Driftmere>, verdict: &mut Verdict) {
+pub fn open_ledger(history: &History, timeline: &Timeline, game: Option<&Driftmere>, verdict: &mut Verdict) {
     let here = timeline.shard;
     verdict.ledger.audited.push(here);
     for from in history.setting.grid.shards() {
@@ -43,7 +43,7 @@ pub fn open_books(history: &History, timeline: &Timeline, game: Option<&Driftmer
     }
 }
 
-/// C7, for one transaction. It takes the next envelope of its queue, deals with a letter in one way
+/// C7, for one transaction. It takes the next envelope of its queue, deals with a row message in one way
 /// only, and conserves gold and items. What it sends and takes goes into the ledger.
 pub fn c7_across_shards(transaction: &Transaction, verdict: &mut Verdict) {
     let Transaction { timeline, position, txn, .. } = transaction;
@@ -57,13 +57,13 @@ pub fn c7_across_shards(transaction: &Transaction, verdict: &mut Verdict) {
     if txn.stamp <= timeline.stamp(position.previous()) {
         verdict.add(transaction.breaks(Promise::C7, "its stamp does not rise"));
     }
-    if timeline.unpaired_gifts.binary_search(position).is_ok() {
+    if timeline.unpaired_row_transfers.binary_search(position).is_ok() {
         verdict.add(
             transaction.breaks(Promise::C7, "it logs a gift twice, or lands one that is not on its way"),
         );
     }
     enter_moves(transaction, verdict);
-    let gold_posted = enter_letters(transaction, verdict);
+    let gold_posted = enter_row_messages(transaction, verdict);
     let Some(game) = transaction.game else { return };
     let (mut gold, mut items) = (gold_posted, 0);
     for rewrite in transaction.rewrites() {
@@ -109,41 +109,45 @@ fn enter_moves(transaction: &Transaction, verdict: &mut Verdict) {
     }
 }
 
-/// Returns the gold that it put into letters, less what it took out of them.
-fn enter_letters(transaction: &Transaction, verdict: &mut Verdict) -> i64 {
+/// Returns the gold that it put into row messages, less what it took out of them.
+fn enter_row_messages(transaction: &Transaction, verdict: &mut Verdict) -> i64 {
     let here = transaction.timeline.shard;
-    let gold_in = |letter| transaction.game.map_or(0, |game| game.gold_in(letter));
+    let gold_in = |row_message| transaction.game.map_or(0, |game| game.gold_in(row_message));
     let (mut under_way, mut dead, mut passed_on) = (0, 0, Vec::new());
     for sent in &transaction.story.sent {
-        let LetterId { shard, position, .. } = sent.letter.id;
+        let RowMessageId { shard, position, .. } = sent.row_message.id;
         let first_sent = transaction.history.time(At { shard, position });
-        enter(transaction, of_letter(here, sent.via, &sent.letter), 1, first_sent, verdict);
-        under_way += gold_in(&sent.letter);
+        enter(transaction, of_row_message(here, sent.via, &sent.row_message), 1, first_sent, verdict);
+        under_way += gold_in(&sent.row_message);
         if (shard, position) == (here, transaction.position) {
-            verdict.counts.letters += 1;
+            verdict.counts.row_messages += 1;
         } else {
-            passed_on.push(&sent.letter);
+            passed_on.push(&sent.row_message);
         }
     }
     let mut to_pass_on = None;
-    if let Cause::Message { letter, fate } = &transaction.story.cause {
+    if let Cause::Message { row_message, fate } = &transaction.story.cause {
         let from = transaction.txn.received.map_or(here, |receipt| receipt.from);
-        enter(transaction, of_letter(from, here, letter), -1, None, verdict);
-        under_way -= gold_in(letter);
+        enter(transaction, of_row_message(from, here, row_message), -1, None, verdict);
+        under_way -= gold_in(row_message);
         match fate {
             Fate::Handled => {}
             Fate::Forwarded => {
-                let (timeline, step) = (transaction.timeline, letter.id.position);
-                let has_given = step <= timeline.base || timeline.gifts.binary_search(&step).is_ok();
-                let mut needs =
-                    timeline.needs_after_rows.get(&transaction.position).cloned().unwrap_or_default();
-                needs.raise(here, transaction.position);
-                to_pass_on = Some(as_forwarded(letter, passed_on.first().copied(), has_given, &needs));
+                let (timeline, step) = (transaction.timeline, row_message.id.position);
+                let has_given = step <= timeline.base || timeline.row_transfers.binary_search(&step).is_ok();
+                let mut dependencies =
+                    timeline.dependencies_after_rows.get(&transaction.position).cloned().unwrap_or_default();
+                dependencies.raise(here, transaction.position);
+                to_pass_on =
+                    Some(as_forwarded(row_message, passed_on.first().copied(), has_given, &dependencies));
             }
             Fate::Returned { reason } => {
-                to_pass_on = letter.leg.after_failure(reason).map(|leg| Letter { leg, ..letter.clone() });
+                to_pass_on = row_message
+                    .leg
+                    .after_failure(reason)
+                    .map(|leg| RowMessage { leg, ..row_message.clone() });
             }
-            Fate::Dead { .. } => dead = gold_in(letter),
+            Fate::Dead { .. } => dead = gold_in(row_message),
         }
     }
     if !passed_on.iter().copied().eq(&to_pass_on) {
@@ -156,25 +160,30 @@ fn enter_letters(transaction: &Transaction, verdict: &mut Verdict) -> i64 {
     under_way + dead
 }
 
-/// A message that has waited for rows goes on with a step in each shard that they went to. If they were gifts, it
-/// also has steps for their landings. None of these is beyond what the shard `needs`, and nothing else of it may change.
-fn as_forwarded(taken: &Letter, passed_on: Option<&Letter>, has_given: bool, needs: &Frontier) -> Letter {
-    let mut letter = taken.clone();
+/// A message that has waited for rows goes on with a step in each shard that they went to. If they were row transfers, it
+/// also has steps for their landings. None of these is beyond what the shard `dependencies`, and nothing else of it may change.
+fn as_forwarded(
+    taken: &RowMessage,
+    passed_on: Option<&RowMessage>,
+    has_given: bool,
+    dependencies: &Frontier,
+) -> RowMessage {
+    let mut row_message = taken.clone();
     if let Some((waiting, passed_on)) =
-        letter.leg.waiting_mut().zip(passed_on.and_then(|it| it.leg.waiting()))
+        row_message.leg.waiting_mut().zip(passed_on.and_then(|it| it.leg.waiting()))
     {
         let rows_to = std::mem::take(&mut waiting.rows_to);
         for (shard, position) in passed_on.steps.iter() {
             let may_rise = rows_to.contains(&shard) || has_given && !rows_to.is_empty();
-            if may_rise && Some(position) <= needs.get(shard) {
+            if may_rise && Some(position) <= dependencies.get(shard) {
                 waiting.steps.raise(shard, position);
             }
         }
     }
-    letter
+    row_message
 }
 
-/// A letter is due by when it was `first_sent`, if that is known. Otherwise one that is always passed on would never be late.
+/// A row message is due by when it was `first_sent`, if that is known. Otherwise one that is always passed on would never be late.
 fn enter(
     transaction: &Transaction,
     consignment: Consignment,
@@ -194,8 +203,8 @@ fn of_row(from: ShardId, to: ShardId, seq: Seq, id: RowId, cells: &Cells) -> Con
     Consignment { from, to, content: Content::Row(id, seq), digest: digest(cells) }
 }
 
-fn of_letter(from: ShardId, to: ShardId, letter: &Letter) -> Consignment {
-    Consignment { from, to, content: Content::Letter(letter.id), digest: digest(letter) }
+fn of_row_message(from: ShardId, to: ShardId, row_message: &RowMessage) -> Consignment {
+    Consignment { from, to, content: Content::RowMessage(row_message.id), digest: digest(row_message) }
 }
 
 /// C7 and L1, over all shards. Nothing was taken more often than it was sent, no queue passed a move by,
@@ -238,10 +247,10 @@ mod tests {
     use zonedb_model::leg::{Leg, Waiting};
 
     #[test]
-    fn a_message_that_has_waited_for_a_gift_gains_no_step_beyond_what_its_shard_needs() {
+    fn a_message_that_has_waited_for_a_row_transfer_gains_no_step_beyond_what_its_shard_needs() {
         let frontier = |all: &[(u16, u64)]| all.iter().map(|it| (ShardId(it.0), Position(it.1))).collect();
-        let letter = |steps, rows_to| Letter {
-            id: LetterId { shard: ShardId(0), position: Position(1), index: 0 },
+        let row_message = |steps, rows_to| RowMessage {
+            id: RowMessageId { shard: ShardId(0), position: Position(1), index: 0 },
             from: RowId::default(),
             to: RowId::default(),
             handler: String::new(),
@@ -249,10 +258,11 @@ mod tests {
             origin: None,
             leg: Leg::Request(Box::new(Waiting { call: None, requests: Vec::new(), steps, rows_to })),
         };
-        let (taken, needs) = (letter(frontier(&[]), vec![ShardId(1)]), frontier(&[(1, 5), (2, 7)]));
+        let (taken, dependencies) =
+            (row_message(frontier(&[]), vec![ShardId(1)]), frontier(&[(1, 5), (2, 7)]));
         let is_accepted = |steps, has_given| {
-            let passed_on = letter(frontier(steps), Vec::new());
-            as_forwarded(&taken, Some(&passed_on), has_given, &needs) == passed_on
+            let passed_on = row_message(frontier(steps), Vec::new());
+            as_forwarded(&taken, Some(&passed_on), has_given, &dependencies) == passed_on
         };
         assert!(is_accepted(&[(1, 5)], false) && is_accepted(&[(1, 5), (2, 7)], true));
         assert!(!is_accepted(&[(1, 5), (2, 7)], false));

@@ -46,7 +46,8 @@ pub fn l1_converges(stream: &Stream, verdict: &mut Verdict) {
             stuck(Promise::L1.broken(what).row(first.id()).at(first.at()));
         }
         let aimed = watch.lenses().iter().zip(&stream.watches[&watch.subscription.id].1);
-        for (row, column) in aimed.clone().flat_map(|(lens, aim)| lens.columns_read(aim)) {
+        for (row, column) in aimed.clone().flat_map(|(lens, query_binding)| lens.columns_read(query_binding))
+        {
             let Some(Held { timeline, version }) = stream.cut.as_ref().and_then(|cut| cut.row(row)) else {
                 continue;
             };
@@ -56,8 +57,9 @@ pub fn l1_converges(stream: &Stream, verdict: &mut Verdict) {
             }
         }
         let around = aimed.filter(|(lens, _)| matches!(lens.shape, Shape::Around { .. }));
-        for centre in
-            around.flat_map(|(lens, aim)| lens.anchors(aim)).filter_map(|id| stream.cut.as_ref()?.row(id))
+        for centre in around
+            .flat_map(|(lens, query_binding)| lens.anchors(query_binding))
+            .filter_map(|id| stream.cut.as_ref()?.row(id))
         {
             let (timeline, version) = (centre.timeline, centre.version);
             let mut later = timeline.versions_between(
@@ -190,8 +192,9 @@ fn needs_later_version(step: &Step, overdue: Moment) -> bool {
     let Some(had) = step.stream.frontier.get(shared) else { return false };
     end.set(shared, had);
     let latest = history.setting.wall(overdue) + history.setting.clock_error;
-    let mut needs = history.unmet_needs(&end).filter(|it| it.of.shard == shared && it.since.shard != shared);
-    needs.any(|need| history.time(need.since).is_none_or(|used| used <= latest))
+    let mut dependencies =
+        history.unmet_dependencies(&end).filter(|it| it.of.shard == shared && it.since.shard != shared);
+    dependencies.any(|dependency| history.time(dependency.since).is_none_or(|used| used <= latest))
 }
 
 fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
@@ -254,9 +257,9 @@ fn shards_passed(step: &Step, from: Moment, until: Moment) -> BTreeSet<ShardId> 
     let mut shards = BTreeSet::new();
     for cut in stamps.into_iter().filter_map(|stamp| history.cut(&history.frontier_by_stamp(stamp))) {
         for lens in watches.iter().flat_map(|watch| watch.lenses()) {
-            let aim = lens.aim(&cut);
-            shards.extend(aim.area.zones(&setting.grid));
-            shards.extend(lens.anchors(&aim).filter_map(|row| match cut.row(row) {
+            let query_binding = lens.query_binding(&cut);
+            shards.extend(query_binding.area.zones(&setting.grid));
+            shards.extend(lens.anchors(&query_binding).filter_map(|row| match cut.row(row) {
                 Some(held) => Some(held.version.bound().map_or(held.timeline.shard, |(to, _)| to)),
                 None => history.is_whole().then(|| setting.home(row)),
             }));

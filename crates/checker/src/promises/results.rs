@@ -36,7 +36,7 @@ pub fn r1_true_in_cache(caches: &Caches, id: SubscriptionId, rows: &[Row], verdi
     }
 }
 
-/// R2. The frontier has every shard that the queries touch, and no letter in it was sent beyond it.
+/// R2. The frontier has every shard that the queries touch, and no row message in it was sent beyond it.
 pub fn r2_one_frontier(step: &Step, verdict: &mut Verdict) {
     let (stream, frontier) = (step.stream, &step.frame.frontier);
     if step.frame.reset.is_none() {
@@ -44,10 +44,10 @@ pub fn r2_one_frontier(step: &Step, verdict: &mut Verdict) {
             verdict.add(step.breaks(Promise::R2, format!("it does not say where it left shard {shard}")));
         }
     }
-    unmet_needs(
+    unmet_dependencies(
         step,
         Promise::R2,
-        |reason| matches!(reason, Reason::Letter | Reason::Version | Reason::Picture),
+        |reason| matches!(reason, Reason::RowMessage | Reason::Version | Reason::FeedSnapshot),
         verdict,
     );
     let Some(cut) = step.to else { return };
@@ -57,7 +57,12 @@ pub fn r2_one_frontier(step: &Step, verdict: &mut Verdict) {
                 format!("subscription {} touches shard {shard}, which the frontier lacks", part.id().0);
             verdict.add(Violation { row, ..step.breaks(Promise::R2, what) });
         }
-        let anchors = part.watch.lenses().iter().zip(&part.aims).flat_map(|(lens, aim)| lens.anchors(aim));
+        let anchors = part
+            .watch
+            .lenses()
+            .iter()
+            .zip(&part.query_bindings)
+            .flat_map(|(lens, query_binding)| lens.anchors(query_binding));
         for id in anchors.filter(|id| cut.row(*id).is_none() && !is_known_absent(step, part, cut, *id)) {
             verdict.add(
                 step.breaks(Promise::R2, "the frontier lacks the shard that holds this row, or its home")
@@ -70,9 +75,10 @@ pub fn r2_one_frontier(step: &Step, verdict: &mut Verdict) {
 /// C4. A query of the rows of an owner that has moved ahead of them reads every shard in which they still are.
 pub fn c4_whole_owners(step: &Step, verdict: &mut Verdict) {
     let Some(cut) = step.to.filter(|cut| cut.history.setting.carried_rows.is_some()) else { return };
-    let aims = step.parts.iter().flat_map(|part| part.watch.lenses().iter().zip(&part.aims));
-    for (lens, aim) in aims.filter(|(lens, _)| !lens.is_blind()) {
-        let Shape::OwnedBy(owner) = lens.shape(aim) else { continue };
+    let query_bindings =
+        step.parts.iter().flat_map(|part| part.watch.lenses().iter().zip(&part.query_bindings));
+    for (lens, query_binding) in query_bindings.filter(|(lens, _)| !lens.is_blind()) {
+        let Shape::OwnedBy(owner) = lens.shape(query_binding) else { continue };
         if let Some(row) = cut.row(*owner).and_then(|owner| left_behind(cut, &owner)) {
             verdict.add(step.breaks(Promise::C4, "the frontier has its owner's move without it").row(row));
         }
@@ -93,10 +99,14 @@ fn left_behind(cut: &Cut, Held { timeline, version }: &Held) -> Option<RowId> {
 
 /// The zones of its areas, and the shards of the rows that it followed into this frame.
 fn touched<'a>(step: &'a Step, part: &'a Part) -> impl Iterator<Item = (Option<RowId>, ShardId)> {
-    let aims = part.watch.lenses().iter().zip(&part.aims).filter(|(lens, _)| !lens.is_blind());
+    let query_bindings =
+        part.watch.lenses().iter().zip(&part.query_bindings).filter(|(lens, _)| !lens.is_blind());
     let grid = &step.stream.history.setting.grid;
-    let shared = aims.clone().filter(|(lens, _)| lens.is_shared).map(|_| grid.shared_shard());
-    let zones = aims.flat_map(|(_, aim)| aim.area.zones(grid)).chain(shared).map(|zone| (None, zone));
+    let shared = query_bindings.clone().filter(|(lens, _)| lens.is_shared).map(|_| grid.shared_shard());
+    let zones = query_bindings
+        .flat_map(|(_, query_binding)| query_binding.area.zones(grid))
+        .chain(shared)
+        .map(|zone| (None, zone));
     let followed = part.debt.iter().filter(|_| !part.is_fresh()).flat_map(|debt| {
         debt.followed.iter().flat_map(|Held { timeline, version }| {
             [Some(timeline.shard), version.bound().map(|(to, _)| to)]
@@ -118,10 +128,10 @@ fn is_known_absent(step: &Step, part: &Part, cut: &Cut, id: RowId) -> bool {
         Some(reached) => at.position <= reached,
         None => history.time(at).is_none_or(|time| time <= by),
     };
-    let (mut pictured, mut births, mut deaths) = (0, 0, 0);
+    let (mut snapshotted, mut births, mut deaths) = (0, 0, 0);
     for Held { timeline, version } in history.life(id) {
         match version.made_by().map(|edit| timeline.edit(edit)) {
-            None => pictured = 1,
+            None => snapshotted = 1,
             Some(edit) if edit.before().is_none() && !matches!(edit.kind, Kind::Arrive(_)) => {
                 births +=
                     u32::from(happened(timeline.at(edit.position), setting.surely_before(part.watch.asked)));
@@ -133,7 +143,7 @@ fn is_known_absent(step: &Step, part: &Part, cut: &Cut, id: RowId) -> bool {
                 u32::from(happened(timeline.at(version.until), setting.wall(step.now) + setting.clock_error));
         }
     }
-    pictured + births <= deaths || !history.is_whole()
+    snapshotted + births <= deaths || !history.is_whole()
 }
 
 /// R3. No row is added to a result that has it, and no arrival is shown before the row's earlier departures.
@@ -141,7 +151,7 @@ pub fn r3_never_twice(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
     step.report(Promise::R3, flaws, verdict, |flaw| {
         (flaw.kind == Fault::Twice).then(|| "the client already has this row".into())
     });
-    unmet_needs(step, Promise::R3, |reason| matches!(reason, Reason::Arrival(_)), verdict);
+    unmet_dependencies(step, Promise::R3, |reason| matches!(reason, Reason::Arrival(_)), verdict);
 }
 
 /// R4. A row is shown while it is in transit, its source stays in the frontier meanwhile, and no release
@@ -151,15 +161,17 @@ pub fn r4_never_nowhere(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
         matches!(flaw.kind, Fault::Absent { moving: true } | Fault::Renewed)
             .then(|| "this row blinked".into())
     });
-    unmet_needs(step, Promise::R4, |reason| matches!(reason, Reason::Release(_)), verdict);
+    unmet_dependencies(step, Promise::R4, |reason| matches!(reason, Reason::Release(_)), verdict);
     let Some(end) = step.stream.history.cut(&step.end).filter(|_| !step.frame.left.is_empty()) else {
         return;
     };
     let is_dropped = |held: &&Held| !step.frame.frontier.contains(held.timeline.shard);
     for held in end.transits().iter().filter(is_dropped) {
-        let mut aimed = step.parts.iter().flat_map(|part| part.watch.lenses().iter().zip(&part.aims));
+        let mut aimed =
+            step.parts.iter().flat_map(|part| part.watch.lenses().iter().zip(&part.query_bindings));
         if held.version.point().is_some()
-            && aimed.any(|(lens, aim)| lens.matches(aim, held.version, held.version.point()))
+            && aimed
+                .any(|(lens, query_binding)| lens.matches(query_binding, held.version, held.version.point()))
         {
             let what = "a shard left the frontier while this row was in transit from it";
             verdict.add(step.breaks(Promise::R4, what).row(held.version.id));
@@ -174,14 +186,15 @@ pub fn r5_forward(step: &Step, flaws: &[Flaw], verdict: &mut Verdict) {
     });
 }
 
-fn unmet_needs(step: &Step, promise: Promise, is_its: impl Fn(Reason) -> bool, verdict: &mut Verdict) {
-    for need in step.unmet.iter().filter(|need| is_its(need.reason)) {
-        let (since, of) = (need.since, need.of);
+fn unmet_dependencies(step: &Step, promise: Promise, is_its: impl Fn(Reason) -> bool, verdict: &mut Verdict) {
+    for dependency in step.unmet.iter().filter(|dependency| is_its(dependency.reason)) {
+        let (since, of) = (dependency.since, dependency.of);
         let what = format!(
             "it shows {}@{} without {}@{}, which that needs for {:?}",
-            since.shard, since.position, of.shard, of.position, need.reason
+            since.shard, since.position, of.shard, of.position, dependency.reason
         );
-        let row = if let Reason::Arrival(id) | Reason::Release(id) = need.reason { Some(id) } else { None };
+        let row =
+            if let Reason::Arrival(id) | Reason::Release(id) = dependency.reason { Some(id) } else { None };
         verdict.add(Violation { row, ..step.breaks(promise, what) });
     }
 }

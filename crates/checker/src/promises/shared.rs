@@ -48,11 +48,11 @@ pub fn d3_never_ahead(history: &History, timeline: &Timeline, verdict: &mut Verd
             }
         }
     }
-    for &(letter, shard, taken) in &timeline.letters_taken {
+    for &(row_message, shard, taken) in &timeline.row_messages_taken {
         let Some(source) = history.timeline(shard).filter(|it| !it.shared_versions.is_empty()) else {
             continue;
         };
-        let sendings = source.letters_sent.get(&(letter, timeline.shard)).into_iter().flatten();
+        let sendings = source.row_messages_sent.get(&(row_message, timeline.shard)).into_iter().flatten();
         if let Some(&sent) = sendings.filter(|sent| source.stamp(**sent) < timeline.stamp(taken)).max() {
             compare(source, sent, timeline, taken);
         }

@@ -11,7 +11,7 @@ use zonedb_protocol::Subscription;
 #[derive(Clone, Debug)]
 pub struct Lens {
     tables: Vec<Shown>,
-    /// If the keys are read from a column, this names none, and each `Aim` has a shape of its own.
+    /// If the keys are read from a column, this names none, and each `QueryBinding` has a shape of its own.
     pub shape: Shape,
     /// Whether any of its tables is an event.
     pub has_events: bool,
@@ -37,7 +37,7 @@ struct Limit {
 
 /// Where a select points at one frontier.
 #[derive(Clone, Debug)]
-pub struct Aim {
+pub struct QueryBinding {
     pub area: Area,
     /// What a column names, and the rows that were read to find that out.
     named: Option<(Shape, Vec<RowId>)>,
@@ -45,7 +45,7 @@ pub struct Aim {
     cutoff: Option<(Value, RowId)>,
 }
 
-impl Aim {
+impl QueryBinding {
     /// Whether this is the last row of a full nearest K, or of a result that has reached its limit.
     pub fn is_last(&self, id: RowId) -> bool {
         matches!(self.area, Area::Disc { last: (_, last), .. } if last == id)
@@ -215,15 +215,18 @@ impl Lens {
         self.reference.is_some()
     }
 
-    /// Its shape at the frontier of `aim`.
-    pub fn shape<'s>(&'s self, aim: &'s Aim) -> &'s Shape {
-        aim.named.as_ref().map_or(&self.shape, |(shape, _)| shape)
+    /// Its shape at the frontier of `query_binding`.
+    pub fn shape<'s>(&'s self, query_binding: &'s QueryBinding) -> &'s Shape {
+        query_binding.named.as_ref().map_or(&self.shape, |(shape, _)| shape)
     }
 
     /// The rows that were read to aim it, each with the column that was read.
-    pub fn columns_read<'s>(&'s self, aim: &'s Aim) -> impl Iterator<Item = (RowId, &'s Field)> {
+    pub fn columns_read<'s>(
+        &'s self,
+        query_binding: &'s QueryBinding,
+    ) -> impl Iterator<Item = (RowId, &'s Field)> {
         let columns = self.reference.iter().flat_map(|reference| &reference.columns).map(|(_, field)| field);
-        aim.named.iter().flat_map(|(_, read)| read).copied().zip(columns)
+        query_binding.named.iter().flat_map(|(_, read)| read).copied().zip(columns)
     }
 
     pub fn is_blind(&self) -> bool {
@@ -238,25 +241,25 @@ impl Lens {
 
     /// `point` is the version's own.
     #[inline]
-    pub fn matches(&self, aim: &Aim, version: &Version, point: Option<Point>) -> bool {
-        let in_scope = match self.shape(aim) {
+    pub fn matches(&self, query_binding: &QueryBinding, version: &Version, point: Option<Point>) -> bool {
+        let in_scope = match self.shape(query_binding) {
             Shape::All => true,
             Shape::Around { nearest: Some(0), .. } => false,
             Shape::Rows(ids) => ids.contains(&version.id),
             Shape::OwnedBy(owner) => version.place() == Place::With(*owner),
-            _ => point.is_some_and(|point| aim.area.covers(version.id, point)),
+            _ => point.is_some_and(|point| query_binding.area.covers(version.id, point)),
         };
         let is_within = |cutoff| self.compare(&self.sort_key(version), cutoff).is_le();
-        in_scope && self.admits(version) && aim.cutoff.as_ref().is_none_or(is_within)
+        in_scope && self.admits(version) && query_binding.cutoff.as_ref().is_none_or(is_within)
     }
 
     /// The aim of an area whose centre is at this point, with its whole radius and no cutoff.
-    pub fn centred_on(&self, centre: Option<Point>) -> Aim {
+    pub fn centred_on(&self, centre: Option<Point>) -> QueryBinding {
         let area = match (&self.shape, centre) {
             (Shape::Around { radius_mm, .. }, Some(centre)) => Area::disc(centre, *radius_mm),
             _ => Area::Nowhere,
         };
-        Aim { area, named: None, cutoff: None }
+        QueryBinding { area, named: None, cutoff: None }
     }
 
     fn sort_key(&self, version: &Version) -> (Value, RowId) {
@@ -283,21 +286,21 @@ impl Lens {
     }
 
     /// The rows that decide which shards a frontier needs, beside its area.
-    pub fn anchors<'s>(&'s self, aim: &'s Aim) -> impl Iterator<Item = RowId> {
-        let named: &[RowId] = match self.shape(aim) {
+    pub fn anchors<'s>(&'s self, query_binding: &'s QueryBinding) -> impl Iterator<Item = RowId> {
+        let named: &[RowId] = match self.shape(query_binding) {
             Shape::Around { centre: Middle::Row(id), .. } | Shape::OwnedBy(id) => std::slice::from_ref(id),
             Shape::Rows(ids) if !self.is_shared => ids,
             _ => &[],
         };
-        named.iter().copied().chain(self.columns_read(aim).map(|(row, _)| row))
+        named.iter().copied().chain(self.columns_read(query_binding).map(|(row, _)| row))
     }
 
-    pub fn aim(&self, cut: &Cut) -> Aim {
+    pub fn query_binding(&self, cut: &Cut) -> QueryBinding {
         self.bounded(self.scope(|id| cut.row(id)), cut)
     }
 
     /// Its aim by these rows, with the whole radius of a nearest K and without the cutoff of a limit.
-    pub fn scope<'a>(&self, row: impl Fn(RowId) -> Option<Held<'a>>) -> Aim {
+    pub fn scope<'a>(&self, row: impl Fn(RowId) -> Option<Held<'a>>) -> QueryBinding {
         let named = self.reference.as_ref().map(|reference| self.named_by(reference, &row));
         let area = match self.shape {
             Shape::Rect(rect) => Area::Rect(rect),
@@ -307,11 +310,11 @@ impl Lens {
             }
             Shape::Rows(_) | Shape::OwnedBy(_) | Shape::All => Area::Nowhere,
         };
-        Aim { area, named, cutoff: None }
+        QueryBinding { area, named, cutoff: None }
     }
 
     /// Narrows a `scope` to the nearest K or the first rows of a true state.
-    pub fn bounded(&self, mut scope: Aim, cut: &Cut) -> Aim {
+    pub fn bounded(&self, mut scope: QueryBinding, cut: &Cut) -> QueryBinding {
         if let (Shape::Around { nearest: Some(count), .. }, Area::Disc { centre, radius_mm, last }) =
             (&self.shape, &mut scope.area)
         {
@@ -325,12 +328,16 @@ impl Lens {
     }
 
     /// Narrows a `scope` to the first of these rows, which are all within it.
-    pub fn bounded_among<'a>(&self, scope: Aim, rows: impl IntoIterator<Item = Held<'a>>) -> Aim {
+    pub fn bounded_among<'a>(
+        &self,
+        scope: QueryBinding,
+        rows: impl IntoIterator<Item = Held<'a>>,
+    ) -> QueryBinding {
         let admitted = rows.into_iter().filter(|held| self.admits(held.version));
         let mut keys: Vec<_> = admitted.map(|held| self.sort_key(held.version)).collect();
         keys.sort_by(|one, other| self.compare(one, other));
         let cutoff = self.limit.and_then(|limit| keys.into_iter().nth(limit.count.checked_sub(1)?));
-        Aim { cutoff, ..scope }
+        QueryBinding { cutoff, ..scope }
     }
 
     fn named_by<'a>(
@@ -367,31 +374,33 @@ impl Lens {
     }
 
     /// The result over the true state.
-    pub fn rows<'a>(&self, cut: &Cut<'a>, aim: &Aim, out: &mut Vec<Held<'a>>) {
+    pub fn rows<'a>(&self, cut: &Cut<'a>, query_binding: &QueryBinding, out: &mut Vec<Held<'a>>) {
         let is_within = |held: &Held| {
-            aim.cutoff
+            query_binding
+                .cutoff
                 .as_ref()
                 .is_none_or(|cutoff| self.compare(&self.sort_key(held.version), cutoff).is_le())
         };
         let admitted = |held: &Held| self.admits(held.version) && is_within(held);
-        match self.shape(aim) {
+        match self.shape(query_binding) {
             Shape::Around { nearest: Some(0), .. } => {}
             Shape::Rows(ids) => out.extend(ids.iter().filter_map(|id| cut.row(*id)).filter(admitted)),
             Shape::All => out.extend(cut.shared_rows().filter(admitted)),
             Shape::OwnedBy(owner) => out.extend(cut.owned_by(*owner).filter(admitted)),
-            _ => self.in_area(cut, &aim.area, |held, _| out.extend(Some(held).filter(is_within))),
+            _ => self.in_area(cut, &query_binding.area, |held, _| out.extend(Some(held).filter(is_within))),
         }
     }
 
-    fn in_area<'a>(&self, cut: &Cut<'a>, aim: &Area, mut each: impl FnMut(Held<'a>, Point)) {
-        let bounds = match *aim {
+    fn in_area<'a>(&self, cut: &Cut<'a>, query_binding: &Area, mut each: impl FnMut(Held<'a>, Point)) {
+        let bounds = match *query_binding {
             Area::Nowhere => return,
             Area::Rect(rect) => rect,
             Area::Disc { centre, last: (squared, _), .. } => Rect::around(centre, squared.isqrt() as i32),
         };
         for shown in &self.tables {
             cut.within(shown.table, bounds, |held, point| {
-                if aim.covers(held.version.id, point) && (shown.tests.is_empty() || self.admits(held.version))
+                if query_binding.covers(held.version.id, point)
+                    && (shown.tests.is_empty() || self.admits(held.version))
                 {
                     each(held, point);
                 }

@@ -4,8 +4,8 @@
 //! as well as it can be, and left to the audit.
 
 mod cut;
+mod dependencies;
 mod lens;
-mod needs;
 mod owed;
 mod plots;
 mod span;
@@ -13,13 +13,13 @@ mod timeline;
 mod walk;
 
 pub(crate) use cut::{Cut, Held};
-pub(crate) use lens::{Aim, Lens, Middle, Shape};
-pub(crate) use needs::{Need, Reason};
+pub(crate) use dependencies::{Dependency, Reason};
+pub(crate) use lens::{Lens, Middle, QueryBinding, Shape};
 pub(crate) use owed::{Debt, Due, Verb};
 pub(crate) use timeline::{Conclusion, Hook, Kind, Run, Timeline, Version, digest, transactions};
 
 use crate::{Setting, ShardLog};
-use needs::Needs;
+use dependencies::Dependencies;
 use rayon::prelude::*;
 use zonedb_model::{CallId, Frontier, Key, RowId, SessionId, ShardId, Stamp, Timestamp};
 use zonedb_protocol::At;
@@ -29,7 +29,7 @@ pub struct History {
     pub(crate) setting: Setting,
     /// By shard.
     timelines: Vec<Option<Timeline>>,
-    needs: Vec<Needs>,
+    dependencies: Vec<Dependencies>,
     /// Sorted by call, and then by stamp.
     pub(crate) runs: Vec<Run>,
     /// Sorted by call.
@@ -50,8 +50,9 @@ impl History {
         let mut conclusions: Vec<_> =
             timelines.iter().flatten().flat_map(|it: &Timeline| it.conclusions.clone()).collect();
         conclusions.sort_by_key(|conclusion| conclusion.call);
-        let mut history = Self { setting: setting.clone(), timelines, needs: Vec::new(), runs, conclusions };
-        history.needs = needs::work_out(&history);
+        let mut history =
+            Self { setting: setting.clone(), timelines, dependencies: Vec::new(), runs, conclusions };
+        history.dependencies = dependencies::work_out(&history);
         history
     }
 

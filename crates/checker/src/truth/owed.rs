@@ -1,7 +1,7 @@
 //! The changes that a frame must hold, by "What a frame holds" in `docs/guarantees.md`.
 
 use super::walk::{Joining, Walk};
-use super::{Aim, Cut, Held, Lens, Timeline, Version};
+use super::{Cut, Held, Lens, QueryBinding, Timeline, Version};
 use std::collections::BTreeSet;
 use zonedb_model::{ColumnSet, FastMap, Frontier, RowId, ShardId};
 use zonedb_protocol::At;
@@ -62,7 +62,7 @@ pub struct Debt<'a> {
     /// Shards that a select reached, and that the end lacks. Each comes with the row that led there, if one did.
     pub unread: Vec<(Option<RowId>, ShardId)>,
     /// Whether a row may have left the result without a change of its own.
-    pub was_aimed_anew: bool,
+    pub was_rebound: bool,
     /// Whether a column stopped naming some row.
     pub has_dropped_a_name: bool,
     /// The rows that a select has named by key throughout the frame.
@@ -72,12 +72,19 @@ pub struct Debt<'a> {
 }
 
 impl<'a> Debt<'a> {
-    /// Adds what one select is owed. `aim` is its aim at `from`, and `floors` is how far its client has seen each shard.
-    pub fn add(&mut self, lens: &Lens, aim: &Aim, from: &Cut<'a>, floors: &Frontier, end: &Frontier) {
+    /// Adds what one select is owed. `query_binding` is its aim at `from`, and `floors` is how far its client has seen each shard.
+    pub fn add(
+        &mut self,
+        lens: &Lens,
+        query_binding: &QueryBinding,
+        from: &Cut<'a>,
+        floors: &Frontier,
+        end: &Frontier,
+    ) {
         if lens.is_blind() {
             return;
         }
-        let walk = |joining| Walk::new(lens, aim, from, floors, end, joining).finish();
+        let walk = |joining| Walk::new(lens, query_binding, from, floors, end, joining).finish();
         let (mut late, is_certain) = walk(Joining::Latest);
         if !is_certain {
             let (early, _) = walk(Joining::AtOnce);
@@ -93,7 +100,7 @@ impl<'a> Debt<'a> {
                     || early.entered.contains(&due.at().shard)
             };
             late.dues.extend(others.into_values().filter(is_unseen).map(|due| Due { verb: None, ..due }));
-            late.was_aimed_anew = true;
+            late.was_rebound = true;
             late.has_dropped_a_name |= early.has_dropped_a_name;
             late.always_named.retain(|id| early.always_named.contains(id));
         }
@@ -101,7 +108,7 @@ impl<'a> Debt<'a> {
         self.followed.append(&mut late.followed);
         self.unread.append(&mut late.unread);
         self.always_named.append(&mut late.always_named);
-        self.was_aimed_anew |= late.was_aimed_anew;
+        self.was_rebound |= late.was_rebound;
         self.has_dropped_a_name |= late.has_dropped_a_name;
     }
 

@@ -138,8 +138,10 @@ impl<'a> Span<'a, '_> {
         else {
             return Time::default();
         };
-        let needs = self.from.shards().iter().map(|(other, position)| other.stated_need(shard, *position));
-        timeline
-            .time_of(needs.fold(floors.get(shard).unwrap_or_default(), Position::max).min(timeline.last()))
+        let dependencies =
+            self.from.shards().iter().map(|(other, position)| other.stated_dependency(shard, *position));
+        timeline.time_of(
+            dependencies.fold(floors.get(shard).unwrap_or_default(), Position::max).min(timeline.last()),
+        )
     }
 }

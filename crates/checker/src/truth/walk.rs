@@ -5,7 +5,7 @@
 //! transaction may have moved the aim, that is worked out again from the true state.
 
 use super::span::{EditAt, Span, Stage, Time};
-use super::{Aim, Cut, Debt, Due, Held, Kind, Lens, Middle, Shape, Verb};
+use super::{Cut, Debt, Due, Held, Kind, Lens, Middle, QueryBinding, Shape, Verb};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -37,7 +37,7 @@ pub struct Walk<'a, 'b> {
     now: Time,
     /// The transactions yet to be visited, each with the index of one of its edits.
     agenda: BinaryHeap<Reverse<(Time, u32)>>,
-    aim: Aim,
+    query_binding: QueryBinding,
     /// For an area: a rectangle that has it throughout the frame.
     sweep: Option<Rect>,
     /// The shards outside the first frontier that it has reached, and whether each counts yet.
@@ -51,14 +51,15 @@ pub struct Walk<'a, 'b> {
 impl<'a, 'b> Walk<'a, 'b> {
     pub fn new(
         lens: &'b Lens,
-        aim: &Aim,
+        query_binding: &QueryBinding,
         from: &'b Cut<'a>,
         floors: &'b Frontier,
         end: &'b Frontier,
         joining: Joining,
     ) -> Self {
         let (now, agenda, reached, followed, owned, debt) = Default::default();
-        let (span, aim, is_certain, sweep, owner) = (Span { from, end }, aim.clone(), true, None, None);
+        let (span, query_binding, is_certain, sweep, owner) =
+            (Span { from, end }, query_binding.clone(), true, None, None);
         Self {
             lens,
             span,
@@ -67,7 +68,7 @@ impl<'a, 'b> Walk<'a, 'b> {
             is_certain,
             now,
             agenda,
-            aim,
+            query_binding,
             sweep,
             reached,
             followed,
@@ -79,10 +80,10 @@ impl<'a, 'b> Walk<'a, 'b> {
 
     /// Returns what the select is owed, and whether that is the same whenever the joining shards begin to count.
     pub fn finish(mut self) -> (Debt<'a>, bool) {
-        for id in Vec::from_iter(self.lens.anchors(&self.aim)) {
+        for id in Vec::from_iter(self.lens.anchors(&self.query_binding)) {
             self.follow(id, self.span.from.row(id).map_or(Stage::Absent(None), Stage::Held), true);
         }
-        if let Shape::Rows(ids) = self.lens.shape(&self.aim) {
+        if let Shape::Rows(ids) = self.lens.shape(&self.query_binding) {
             self.debt.always_named.extend(ids.iter().copied());
         }
         self.sweep = self.sweep();
@@ -151,21 +152,22 @@ impl<'a, 'b> Walk<'a, 'b> {
         let indexes = timeline.edits_beside(index);
         self.now = time;
         if self.reached.values().any(|counts| !counts) || self.followed.values().any(|it| !it.is_known) {
-            self.aim_anew();
+            self.bind_again();
         }
         let before: SmallVec<[_; 2]> = indexes.clone().map(|index| self.before((timeline, index))).collect();
 
         self.now.is_after = true;
-        let mut moves_aim = false;
+        let mut moves_binding = false;
         for index in indexes.clone() {
-            moves_aim |= self.advance((timeline, index));
+            moves_binding |= self.advance((timeline, index));
         }
-        if moves_aim {
-            self.aim_anew();
+        if moves_binding {
+            self.bind_again();
         }
         indexes.clone().for_each(|index| self.gain((timeline, index)));
         let moves_bound = |(index, (_, was)): (u32, &(bool, bool))| {
-            *was != self.is_in_result((timeline, index)) || self.aim.is_last(timeline.edit(index).id)
+            *was != self.is_in_result((timeline, index))
+                || self.query_binding.is_last(timeline.edit(index).id)
         };
         if self.lens.is_bounded() && indexes.clone().zip(&before).any(moves_bound) {
             self.bound();
@@ -176,7 +178,7 @@ impl<'a, 'b> Walk<'a, 'b> {
     /// Whether an edit's row is in the select's state just before it, and whether it is in the result.
     fn before(&self, at @ (timeline, index): EditAt<'a>) -> (bool, bool) {
         let edit = timeline.edit(index);
-        let is_in_state = match (self.lens.shape(&self.aim), edit.kind) {
+        let is_in_state = match (self.lens.shape(&self.query_binding), edit.kind) {
             (_, Kind::Emit) => false,
             (Shape::OwnedBy(_), _) => {
                 self.owned.get(&edit.id).is_some_and(|it| self.leads_to(Stage::Held(*it), at))
@@ -191,7 +193,8 @@ impl<'a, 'b> Walk<'a, 'b> {
         let old = [edit.before(), edit.after()][side].map(|version| timeline.version(version));
         (
             is_in_state,
-            is_in_state && old.is_some_and(|old| self.lens.matches(&self.aim, old, edit.points()[side])),
+            is_in_state
+                && old.is_some_and(|old| self.lens.matches(&self.query_binding, old, edit.points()[side])),
         )
     }
 
@@ -199,19 +202,19 @@ impl<'a, 'b> Walk<'a, 'b> {
     fn is_in_result(&self, at @ (timeline, index): EditAt<'a>) -> bool {
         let (edit, Some(new)) = (timeline.edit(index), Stage::after(at).held()) else { return false };
         let is_new = |held: &Held| std::ptr::eq(held.version, new.version);
-        let is_in_state = match self.lens.shape(&self.aim) {
+        let is_in_state = match self.lens.shape(&self.query_binding) {
             Shape::OwnedBy(_) if edit.kind == Kind::Emit => self.shows_owned_rows(timeline.shard),
             Shape::OwnedBy(_) => self.owned.get(&edit.id).is_some_and(is_new),
             Shape::Rows(_) if !self.lens.is_shared => self.row(edit.id).as_ref().is_some_and(is_new),
             _ => self.span.shards_of(edit.id, Stage::Held(new)).into_iter().all(|shard| self.counts(shard)),
         };
-        is_in_state && self.lens.matches(&self.aim, new.version, edit.points()[1])
+        is_in_state && self.lens.matches(&self.query_binding, new.version, edit.points()[1])
     }
 
     fn owe(&mut self, at @ (timeline, index): EditAt<'a>, (was_in_state, was): (bool, bool)) {
         let edit = timeline.edit(index);
         let Some(shown) = self.lens.columns(edit.id.table()) else { return };
-        let is_keyed = matches!(self.lens.shape(&self.aim), Shape::Rows(_));
+        let is_keyed = matches!(self.lens.shape(&self.query_binding), Shape::Rows(_));
         let verb = match (was, self.is_in_result(at)) {
             _ if edit.is_arrival() && (was_in_state || is_keyed) => return,
             (false, true) if edit.kind == Kind::Emit => Verb::Event,
@@ -231,26 +234,26 @@ impl<'a, 'b> Walk<'a, 'b> {
     /// Moves a followed or owned row on over an edit. Returns whether the select must be aimed anew.
     fn advance(&mut self, at @ (timeline, index): EditAt<'a>) -> bool {
         let (id, stage) = (timeline.edit(index).id, Stage::after(at));
-        let is_shown = match self.lens.shape(&self.aim) {
+        let is_shown = match self.lens.shape(&self.query_binding) {
             Shape::Rows(ids) => ids.contains(&id),
             _ => self.owner == Some(id) || self.owned.contains_key(&id),
         };
         self.debt.entered.extend((timeline.edit(index).is_arrival() && is_shown).then_some(timeline.shard));
-        let mut moves_aim = false;
+        let mut moves_binding = false;
         if self.owned.get(&id).is_some_and(|held| self.leads_to(Stage::Held(*held), at)) {
             self.owned.remove(&id);
             if let Some(kept) = stage.held().filter(|held| self.is_owned(held)) {
                 self.own(kept);
-                moves_aim = self.reach(self.span.shards_of(id, stage)[1]);
+                moves_binding = self.reach(self.span.shards_of(id, stage)[1]);
             }
         }
         if let Some(followed) = self.followed.get(&id).filter(|it| self.leads_to(it.stage, at)) {
-            let is_only_shown = matches!(self.lens.shape(&self.aim), Shape::Rows(_))
-                && self.lens.columns_read(&self.aim).all(|(row, _)| row != id);
-            moves_aim |= !(followed.is_known && is_only_shown);
+            let is_only_shown = matches!(self.lens.shape(&self.query_binding), Shape::Rows(_))
+                && self.lens.columns_read(&self.query_binding).all(|(row, _)| row != id);
+            moves_binding |= !(followed.is_known && is_only_shown);
             self.follow(id, stage, followed.is_known);
         }
-        moves_aim
+        moves_binding
     }
 
     /// Takes in a row that an edit shows with the owner for the first time.
@@ -322,13 +325,13 @@ impl<'a, 'b> Walk<'a, 'b> {
         is_new
     }
 
-    fn aim_anew(&mut self) {
-        self.debt.was_aimed_anew = true;
+    fn bind_again(&mut self) {
+        self.debt.was_rebound = true;
         while self.name_rows() {}
-        let anchors = BTreeSet::from_iter(self.lens.anchors(&self.aim));
+        let anchors = BTreeSet::from_iter(self.lens.anchors(&self.query_binding));
         self.debt.has_dropped_a_name |=
             self.followed.extract_if(.., |id, _| !anchors.contains(id)).count() > 0;
-        for zone in self.aim.area.zones(&self.span.history().setting.grid) {
+        for zone in self.query_binding.area.zones(&self.span.history().setting.grid) {
             self.reach(zone);
         }
         self.take_owner();
@@ -340,12 +343,12 @@ impl<'a, 'b> Walk<'a, 'b> {
     /// Aims the select by the rows that it knows, and looks for those that it comes to name. Returns whether it now
     /// knows more of them.
     fn name_rows(&mut self) -> bool {
-        self.aim = self.lens.scope(|id| self.row(id));
-        let named = if let Shape::Rows(ids) = self.lens.shape(&self.aim) { &ids[..] } else { &[] };
+        self.query_binding = self.lens.scope(|id| self.row(id));
+        let named = if let Shape::Rows(ids) = self.lens.shape(&self.query_binding) { &ids[..] } else { &[] };
         self.debt.always_named = &self.debt.always_named & &BTreeSet::from_iter(named.iter().copied());
         let is_unknown = |id: &RowId| self.followed.get(id).is_none_or(|it| !it.is_known);
         let mut knows_more = false;
-        for id in Vec::from_iter(self.lens.anchors(&self.aim).filter(is_unknown)) {
+        for id in Vec::from_iter(self.lens.anchors(&self.query_binding).filter(is_unknown)) {
             let stage = self.followed.get(&id).map_or_else(|| self.span.locate(id, self.now), |it| it.stage);
             let mut shards = Vec::from(self.span.shards_of(id, stage));
             if let Stage::Absent(deletion) = stage {
@@ -363,7 +366,11 @@ impl<'a, 'b> Walk<'a, 'b> {
 
     /// Reaches the owner's shards, lets those shards count whose time has come, and takes in the owner's rows there.
     fn take_owner(&mut self) {
-        let named = if let Shape::OwnedBy(owner) = self.lens.shape(&self.aim) { Some(*owner) } else { None };
+        let named = if let Shape::OwnedBy(owner) = self.lens.shape(&self.query_binding) {
+            Some(*owner)
+        } else {
+            None
+        };
         let owner = named.filter(|owner| self.followed[owner].is_known);
         let mut has_more = owner != self.owner;
         if has_more {
@@ -421,9 +428,9 @@ impl<'a, 'b> Walk<'a, 'b> {
 
     /// Finds the last row of a nearest K or of a limit again.
     fn bound(&mut self) {
-        self.debt.was_aimed_anew = true;
+        self.debt.was_rebound = true;
         let scope = self.lens.scope(|id| self.row(id));
-        self.aim = match self.lens.shape(&scope) {
+        self.query_binding = match self.lens.shape(&scope) {
             Shape::OwnedBy(_) => self.lens.bounded_among(scope, self.owned.values().copied()),
             Shape::Rows(ids) if !self.lens.is_shared => {
                 let rows = Vec::from_iter(ids.iter().filter_map(|id| self.row(*id)));

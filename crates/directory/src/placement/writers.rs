@@ -68,10 +68,10 @@ impl Layout<'_> {
                 continue;
             }
             let actual = slot.activity.map(|activity| activity.writer);
-            let in_office = self.heirs(slot).find(|node| Some(*node) == actual);
-            if let Some(heir) = in_office.or_else(|| self.lightest_heir(slot, &burdens)) {
+            let in_office = self.transferees(slot).find(|node| Some(*node) == actual);
+            if let Some(transferee) = in_office.or_else(|| self.lightest_transferee(slot, &burdens)) {
                 rare!("writer taken off an unfit node");
-                burdens.hand_over(&mut self.slots[index], heir);
+                burdens.hand_over(&mut self.slots[index], transferee);
             }
         }
     }
@@ -91,9 +91,9 @@ impl Layout<'_> {
         wishes.sort_by(|(a, _), (b, _)| b.total_cmp(a));
         let mut moved = Vec::new();
         for (_, index) in wishes {
-            if let Some((heir, _)) = self.better_writer(&self.slots[index], &burdens) {
+            if let Some((transferee, _)) = self.better_writer(&self.slots[index], &burdens) {
                 rare!("writer moved to a less busy node");
-                burdens.hand_over(&mut self.slots[index], heir);
+                burdens.hand_over(&mut self.slots[index], transferee);
                 moved.push(self.slots[index].group);
             }
         }
@@ -109,15 +109,15 @@ impl Layout<'_> {
         {
             return None;
         }
-        let heir = self.lightest_heir(slot, burdens)?;
-        let (from, to) = (burdens.of(slot.placement.writer), burdens.of(heir));
+        let transferee = self.lightest_transferee(slot, burdens)?;
+        let (from, to) = (burdens.of(slot.placement.writer), burdens.of(transferee));
         let weight = slot.load() + IDLE_BURDEN;
         let left_over = from.total() - to.total() - weight;
         let worth_it = left_over > (MARGIN * from.load).max(IDLE_BURDEN / 2.0);
-        (worth_it && from.moves.max(to.moves) < MOVES_A_ROUND_MAX).then_some((heir, weight * left_over))
+        (worth_it && from.moves.max(to.moves) < MOVES_A_ROUND_MAX).then_some((transferee, weight * left_over))
     }
 
-    fn heirs(&self, slot: &Slot) -> impl Iterator<Item = NodeId> {
+    fn transferees(&self, slot: &Slot) -> impl Iterator<Item = NodeId> {
         let nodes = slot.placement.replicas.iter().map(|(_, node)| *node);
         let able = nodes.filter(|node| *node != slot.placement.writer && self.sites[node].takes(slot.group));
         let is_right = |node: &NodeId| !self.sites[node].has_wrong_clock;
@@ -125,8 +125,8 @@ impl Layout<'_> {
         able.filter(move |node| takes_any || is_right(node))
     }
 
-    fn lightest_heir(&self, slot: &Slot, burdens: &Burdens) -> Option<NodeId> {
-        self.heirs(slot).min_by(|a, b| burdens.of(*a).total().total_cmp(&burdens.of(*b).total()))
+    fn lightest_transferee(&self, slot: &Slot, burdens: &Burdens) -> Option<NodeId> {
+        self.transferees(slot).min_by(|a, b| burdens.of(*a).total().total_cmp(&burdens.of(*b).total()))
     }
 
     fn burdens(&self) -> Burdens {

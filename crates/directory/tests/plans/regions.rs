@@ -157,8 +157,8 @@ fn a_dead_gateways_zones_go_to_several_neighbours_and_its_successor_gets_a_share
     stage.gateways.remove(&dead);
     let edits = stage.run(3);
     assert_eq!(edits.len(), zones.len(), "only its own zones change");
-    let heirs = zones.iter().flat_map(|zone| &stage.map().regions[zone]).map(|share| share.gateway);
-    assert!(heirs.collect::<BTreeSet<_>>().len() >= 3);
+    let transferees = zones.iter().flat_map(|zone| &stage.map().regions[zone]).map(|share| share.gateway);
+    assert!(transferees.collect::<BTreeSet<_>>().len() >= 3);
     assert!(stage.map().gateways.contains_key(&dead), "its players' leases run on");
     tell("spread", &stage, 0.0);
 

@@ -267,7 +267,7 @@ pub fn check_call(
 ) -> Result<RowId, Error> {
     let admits = |room| services.fairness.admits_call(cx.now, caller, room);
     let room = 1.0 - services.router.bytes() as f64 / limits.all_unanswered_bytes as f64;
-    if !(room > 0.0 && admits(room) && services.intake.take(cx.now, admits)) {
+    if !(room > 0.0 && admits(room) && services.admission_control.take(cx.now, admits)) {
         return Err(Error::new(ErrorCode::Overloaded, "this gateway has too much to do"));
     }
     let cost = Cost { time: Step::Message.times(1), bytes: call.args.view().bytes().len() as u64 };

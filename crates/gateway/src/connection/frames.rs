@@ -7,7 +7,7 @@ use crate::feeds::Feeds;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::request::Ask;
-use zonedb_model::{Moment, Position, RowId, ShardId, Sieve, rare};
+use zonedb_model::{FeedFilter, Moment, Position, RowId, ShardId, rare};
 use zonedb_protocol::{Error, ErrorCode, Frame, HEARTBEAT_EVERY, Reset, ServerMessage};
 use zonedb_views::stream::{Outcome, Progress, Request, Sealer, Wait};
 use zonedb_views::work::{Step, Work};
@@ -46,10 +46,10 @@ pub struct Pace {
     pins_history: bool,
     /// The shard that a frame is waiting for, since when, and how far its mirror was then.
     waiting: Option<(ShardId, Moment, Option<Position>)>,
-    /// That shard, if the wait is for a gift that set out for it. The shard's progress then ends nothing.
-    gift_via: Option<ShardId>,
+    /// That shard, if the wait is for a row transfer that set out for it. The shard's progress then ends nothing.
+    row_transfer_via: Option<ShardId>,
     /// The mirrors that it has asked for meanwhile. Those that come first must outlast the wait for the rest.
-    asked: BTreeMap<ShardId, Sieve>,
+    asked: BTreeMap<ShardId, FeedFilter>,
     /// Its last frame was cut short.
     is_catching_up: bool,
     /// What the client was last told that it is waiting for.
@@ -66,16 +66,16 @@ impl Pace {
             has_backlog: false,
             pins_history: false,
             waiting: None,
-            gift_via: None,
+            row_transfer_via: None,
             asked: BTreeMap::new(),
             is_catching_up: false,
             stalled: Vec::new(),
         }
     }
 
-    fn note_asked(&mut self, shard: ShardId, sieve: Sieve) {
+    fn note_asked(&mut self, shard: ShardId, feed_filter: FeedFilter) {
         let asked = self.asked.entry(shard).or_default();
-        *asked = *asked | sieve;
+        *asked = *asked | feed_filter;
     }
 }
 
@@ -258,7 +258,7 @@ impl Connection {
         }
         if waits.is_empty() {
             self.pace.asked.clear();
-            self.pace.gift_via = None;
+            self.pace.row_transfer_via = None;
         }
         let mut waiting_for = None;
         for wait in waits {
@@ -355,11 +355,11 @@ impl Connection {
                 return wants.iter().find(|want| !services.feeds.has(want)).map(|want| want.shard);
             }
             Wait::Progress(shard) => {
-                feeds.keep(cx.now, shard, Sieve::default());
+                feeds.keep(cx.now, shard, FeedFilter::default());
                 return Some(shard);
             }
-            Wait::Gift(via) => {
-                self.pace.gift_via = Some(via);
+            Wait::RowTransfer(via) => {
+                self.pace.row_transfer_via = Some(via);
                 return Some(via);
             }
             Wait::Past(shard, since) if feeds.want_past(cx, shard, since) => return Some(shard),
@@ -392,7 +392,7 @@ impl Connection {
     fn ask_for_mirrors(&mut self, cx: &mut Context, services: &mut Services, wants: &[Want]) {
         let Services { feeds, heavy_openings, .. } = services;
         let weight = |want: &Want| {
-            if want.sieve.has_a_table_beyond(Sieve::default()) { WHOLE_TABLES_WEIGHT } else { 1 }
+            if want.feed_filter.has_a_table_beyond(FeedFilter::default()) { WHOLE_TABLES_WEIGHT } else { 1 }
         };
         heavy_openings.retain(|(asked, want)| cx.now - *asked < OPENING_TAKES && !feeds.has(want));
         let mut opening =
@@ -401,8 +401,10 @@ impl Connection {
         // Near home all will soon be wanted. Far away it is for one frame, after a teleport.
         let walks = self.stream.walks();
         for &want in wants {
-            let want =
-                Want { sieve: if walks && cx.is_near(want.shard) { Sieve::ALL } else { want.sieve }, ..want };
+            let want = Want {
+                feed_filter: if walks && cx.is_near(want.shard) { FeedFilter::ALL } else { want.feed_filter },
+                ..want
+            };
             feeds.work.add(Step::Lookup, 1);
             if !feeds.has_asked_for(&want) {
                 if opening >= OPENING_WEIGHT_MAX || opened == SEARCHES_AT_ONCE {
@@ -414,7 +416,7 @@ impl Connection {
                 feeds.work.add(Step::Search, weight(&want));
             }
             feeds.want(cx, want);
-            self.pace.note_asked(want.shard, want.sieve);
+            self.pace.note_asked(want.shard, want.feed_filter);
         }
     }
 
@@ -431,26 +433,26 @@ impl Connection {
             Step::Lookup,
             self.stream.anchor_count() + self.stream.frontier().len() + self.pace.asked.len(),
         );
-        for (shard, position, sieve) in self.stream.reads(&grid) {
-            feeds.keep(now, shard, sieve);
+        for (shard, position, feed_filter) in self.stream.reads(&grid) {
+            feeds.keep(now, shard, feed_filter);
             if self.pace.pins_history {
                 feeds.pin(now, shard, position);
             }
         }
-        for (shard, position, sieve) in self.stream.draft_reads() {
-            feeds.keep(now, shard, sieve);
+        for (shard, position, feed_filter) in self.stream.draft_reads() {
+            feeds.keep(now, shard, feed_filter);
             feeds.pin(now, shard, position);
         }
-        self.pace.asked.iter().for_each(|(shard, sieve)| feeds.keep(now, *shard, *sieve));
+        self.pace.asked.iter().for_each(|(shard, feed_filter)| feeds.keep(now, *shard, *feed_filter));
         if self.pace.is_catching_up && !self.is_blocked {
             let round = (now.0 / UPKEEP_EVERY.as_micros() as u64) as usize;
             let revisited = self.stream.mirrors_to_revisit(feeds, round);
-            revisited.into_iter().for_each(|(shard, sieve)| feeds.keep(now, shard, sieve));
+            revisited.into_iter().for_each(|(shard, feed_filter)| feeds.keep(now, shard, feed_filter));
         }
         if !self.is_leaving(now) {
             self.stream
                 .zones_ahead(&grid)
-                .for_each(|shard| feeds.want(cx, Want { shard, since: None, sieve: Sieve::ALL }));
+                .for_each(|shard| feeds.want(cx, Want { shard, since: None, feed_filter: FeedFilter::ALL }));
         }
         self.stream.settle_mirrored_sources(feeds);
         if self.is_stalled() {
@@ -466,7 +468,8 @@ impl Connection {
         let leaderless =
             self.stream.frontier().shards().filter(|shard| feeds.is_stalled(now, *shard, STALLED_AFTER));
         let mut stalled: Vec<_> = leaderless.chain(searched).collect();
-        if let Some((via, since, _)) = self.pace.waiting.filter(|it| Some(it.0) == self.pace.gift_via) {
+        if let Some((via, since, _)) = self.pace.waiting.filter(|it| Some(it.0) == self.pace.row_transfer_via)
+        {
             stalled.extend((now - since > STALLED_AFTER).then_some(via));
         } else if let Some((shard, since, head)) = self.pace.waiting {
             let mirrored = feeds.mirror(shard).map(|mirror| mirror.head());

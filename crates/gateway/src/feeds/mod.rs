@@ -15,7 +15,7 @@ use std::time::Duration;
 use supply::Supply;
 use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, RENEW_EVERY, Since};
 use zonedb_model::map::World;
-use zonedb_model::{Grid, Message, Moment, NodeId, Position, ShardId, Sieve};
+use zonedb_model::{FeedFilter, Grid, Message, Moment, NodeId, Position, ShardId};
 use zonedb_views::mirror::Mirror;
 use zonedb_views::work::{Step, Work, time_to_apply};
 use zonedb_views::{Mirrors, Want};
@@ -33,10 +33,10 @@ pub struct Feeds {
     supplies: Vec<Option<Box<Supply>>>,
     /// The shards that have one.
     supplied: BTreeSet<ShardId>,
-    /// The shards that may have a picture to develop.
+    /// The shards that may have a feed snapshot to develop.
     developing: BTreeSet<ShardId>,
     /// The work of the batches that have come since the last chores.
-    intake: Duration,
+    admission_control: Duration,
     next_renewal: Moment,
     /// Rises whenever any mirror may have changed.
     pub version: u64,
@@ -67,7 +67,7 @@ impl Feeds {
             supplies,
             supplied: BTreeSet::new(),
             developing: BTreeSet::new(),
-            intake: Duration::ZERO,
+            admission_control: Duration::ZERO,
             next_renewal: Moment(0),
             version: 0,
             work: Work::default(),
@@ -80,7 +80,9 @@ impl Feeds {
 
     /// Whether the mirror is there, or has been asked for.
     pub fn has_asked_for(&self, want: &Want) -> bool {
-        self.supplies[usize::from(want.shard.0)].as_ref().is_some_and(|it| it.sieve().includes(want.sieve))
+        self.supplies[usize::from(want.shard.0)]
+            .as_ref()
+            .is_some_and(|it| it.feed_filter().includes(want.feed_filter))
     }
 
     pub fn len(&self) -> usize {
@@ -92,19 +94,19 @@ impl Feeds {
         self.supplies[usize::from(shard.0)].as_ref().is_some_and(|supply| supply.is_stalled(now, span))
     }
 
-    pub fn keep(&mut self, now: Moment, shard: ShardId, sieve: Sieve) {
+    pub fn keep(&mut self, now: Moment, shard: ShardId, feed_filter: FeedFilter) {
         if let Some(supply) = self.supply(shard) {
-            supply.keep(now, sieve);
+            supply.keep(now, feed_filter);
         }
     }
 
     /// Starts, widens or keeps a mirror.
-    pub fn want(&mut self, cx: &mut Context, Want { shard, since, sieve }: Want) {
+    pub fn want(&mut self, cx: &mut Context, Want { shard, since, feed_filter }: Want) {
         if let Some(supply) = self.supply(shard) {
-            supply.keep(cx.now, sieve);
-            supply.widen(cx, sieve, since);
+            supply.keep(cx.now, feed_filter);
+            supply.widen(cx, feed_filter, since);
         } else {
-            self.supplies[usize::from(shard.0)] = Some(Box::new(Supply::new(cx, shard, sieve, since)));
+            self.supplies[usize::from(shard.0)] = Some(Box::new(Supply::new(cx, shard, feed_filter, since)));
             self.supplied.insert(shard);
         }
     }
@@ -130,7 +132,7 @@ impl Feeds {
                 self.tell(cx, from, feed, Reading::await_game)
             }
             FeedEvent::Batch { feed, batch, .. } => {
-                self.intake += time_to_apply(&batch);
+                self.admission_control += time_to_apply(&batch);
                 self.tell(cx, from, feed, |it, cx| it.on_batch(cx, &batch))
             }
             FeedEvent::Part { feed, index, part, .. } => {
@@ -176,11 +178,11 @@ impl Feeds {
         }
     }
 
-    /// Goes on with developing pictures, and with freeing old changes. Returns whether more of either is left.
+    /// Goes on with developing feed snapshots, and with freeing old changes. Returns whether more of either is left.
     ///
     /// Each gets one slice, and as much again as the feeds have brought, so that neither can fall ever further behind.
     pub fn do_chores(&mut self, cx: &mut Context) -> bool {
-        let budget = cx.config.slice + std::mem::take(&mut self.intake);
+        let budget = cx.config.slice + std::mem::take(&mut self.admission_control);
         let mut spent = Duration::ZERO;
         while spent <= budget
             && let Some(shard) = self.next_to_develop()

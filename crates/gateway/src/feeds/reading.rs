@@ -7,7 +7,7 @@ use crate::context::Context;
 use std::time::Duration;
 use zonedb_model::feed::{Ending, FeedId, FeedRequest, Part, Since, Start};
 use zonedb_model::log::Batch;
-use zonedb_model::{Message, Moment, NodeId, Position, ShardId, Sieve, Stamp, rare};
+use zonedb_model::{FeedFilter, Message, Moment, NodeId, Position, ShardId, Stamp, rare};
 use zonedb_views::mirror::{FeedSnapshot, Mirror, Replay};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
@@ -18,15 +18,15 @@ const FORGOTTEN_AFTER: Duration = Duration::from_millis(1500);
 const TROUBLE_LASTS: Duration = Duration::from_millis(1500);
 
 pub struct Reading {
-    /// `None` until its picture has come and been developed.
+    /// `None` until its feed snapshot has come and been developed.
     pub mirror: Option<Mirror>,
     pub id: FeedId,
     pub node: NodeId,
-    pub sieve: Sieve,
-    /// How much of the past its picture is to have.
+    pub feed_filter: FeedFilter,
+    /// How much of the past its feed snapshot is to have.
     pub since: Option<Since>,
     /// From its first part to its last.
-    picture: Option<Box<FeedSnapshot>>,
+    feed_snapshot: Option<Box<FeedSnapshot>>,
     /// From then until it is a mirror.
     development: Option<Box<Replay>>,
     /// The last transaction that it has been sent. A replica checks that before it sends the next.
@@ -34,7 +34,7 @@ pub struct Reading {
     state: State,
     /// When the feed began to fail, and when it last did.
     trouble: Option<(Moment, Moment)>,
-    /// How often its picture has been refused.
+    /// How often its feed snapshot has been refused.
     refusals: u32,
 }
 
@@ -53,16 +53,22 @@ enum State {
 }
 
 impl Reading {
-    /// Asks `node` for a picture. The feed's `opening` is ignored.
-    pub fn start(cx: &mut Context, id: FeedId, node: NodeId, sieve: Sieve, since: Option<Since>) -> Self {
-        let (mirror, picture, development, state) = (None, None, None, State::LeftBehind);
+    /// Asks `node` for a feed snapshot. The feed's `opening` is ignored.
+    pub fn start(
+        cx: &mut Context,
+        id: FeedId,
+        node: NodeId,
+        feed_filter: FeedFilter,
+        since: Option<Since>,
+    ) -> Self {
+        let (mirror, feed_snapshot, development, state) = (None, None, None, State::LeftBehind);
         let mut reading = Self {
             mirror,
             id,
             node,
-            sieve,
+            feed_filter,
             since,
-            picture,
+            feed_snapshot,
             development,
             tip: None,
             state,
@@ -88,23 +94,23 @@ impl Reading {
         self.mirror.as_ref().map(Mirror::head).or(self.development.as_ref().map(|it| it.head))
     }
 
-    /// Where its history begins, once its picture has come.
+    /// Where its history begins, once its feed snapshot has come.
     pub fn oldest(&self) -> Option<(Position, Stamp)> {
         let history = &self.mirror.as_ref().or(self.development.as_ref().map(|it| &it.mirror))?.history;
         Some((history.oldest(), history.stamp_at(history.oldest())))
     }
 
-    /// What it will take to apply the past that has come so far, while its picture is on the way.
+    /// What it will take to apply the past that has come so far, while its feed snapshot is on the way.
     pub fn work_of_past(&self) -> Duration {
-        self.picture.as_ref().map_or(Duration::ZERO, |picture| picture.work_of_past)
+        self.feed_snapshot.as_ref().map_or(Duration::ZERO, |feed_snapshot| feed_snapshot.work_of_past)
     }
 
-    /// How many steps are left, if its picture is being developed.
+    /// How many steps are left, if its feed snapshot is being developed.
     pub fn undeveloped(&self) -> Option<usize> {
         self.development.as_ref().map(|it| it.remaining())
     }
 
-    /// Develops its picture for about `budget`. Returns the work done.
+    /// Develops its feed snapshot for about `budget`. Returns the work done.
     pub fn develop(&mut self, cx: &mut Context, budget: Duration) -> Duration {
         let mut spent = Duration::ZERO;
         while let Some(development) =
@@ -114,7 +120,7 @@ impl Reading {
                 Ok(Some(work)) => spent += work,
                 Ok(None) => {
                     self.mirror = self.development.take().map(|it| it.mirror);
-                    cx.metrics.pictures += 1;
+                    cx.metrics.feed_snapshots += 1;
                 }
                 Err(_) => {
                     self.development = None;
@@ -179,7 +185,7 @@ impl Reading {
     }
 
     pub fn on_part(&mut self, cx: &mut Context, index: u32, part: Part) {
-        let expected = self.picture.as_ref().map_or(0, |picture| picture.parts);
+        let expected = self.feed_snapshot.as_ref().map_or(0, |feed_snapshot| feed_snapshot.parts);
         if self.head().is_some() {
             return;
         }
@@ -190,12 +196,13 @@ impl Reading {
         }
         let (shard, grid) = (self.id.shard, cx.map().world.grid);
         let blank = || {
-            FeedSnapshot::new(shard, self.sieve, grid.area(shard)).listing_rows(shard == grid.shared_shard())
+            FeedSnapshot::new(shard, self.feed_filter, grid.area(shard))
+                .listing_rows(shard == grid.shared_shard())
         };
-        let mut picture = self.picture.take().unwrap_or_else(|| Box::new(blank()));
-        let Some(outline) = picture.add(part) else { return self.picture = Some(picture) };
+        let mut feed_snapshot = self.feed_snapshot.take().unwrap_or_else(|| Box::new(blank()));
+        let Some(outline) = feed_snapshot.add(part) else { return self.feed_snapshot = Some(feed_snapshot) };
         self.tip = Some((outline.position, outline.stamp));
-        match picture.finish(outline) {
+        match feed_snapshot.finish(outline) {
             Ok(development) => {
                 self.development = Some(development.into());
                 self.develop(cx, cx.config.slice);
@@ -277,7 +284,7 @@ impl Reading {
         (self.node, self.state) = (next, State::Paused { until: now + RETRY_AFTER });
     }
 
-    /// Its picture was refused. That says nothing against the shard or its writer. Each other replica is asked at
+    /// Its feed snapshot was refused. That says nothing against the shard or its writer. Each other replica is asked at
     /// once, and after that ever more slowly.
     fn try_elsewhere(&mut self, cx: &mut Context) {
         rare!("gateway: a picture is asked for elsewhere");
@@ -307,12 +314,12 @@ impl Reading {
     fn open(&mut self, cx: &mut Context) {
         cx.feed_openings += 1;
         (self.id.opening, self.state) = (cx.feed_openings, State::Open { heard: cx.now });
-        self.picture = None;
+        self.feed_snapshot = None;
         let start = match (self.head(), self.tip) {
             (Some(head), Some((position, stamp))) if head == position => Start::AfterStamped(head, stamp),
-            (head, _) => head.map_or(Start::Picture(self.since), Start::After),
+            (head, _) => head.map_or(Start::FeedSnapshot(self.since), Start::After),
         };
-        let open = FeedRequest::Open { feed: self.id, start, stories: false, sieve: self.sieve };
+        let open = FeedRequest::Open { feed: self.id, start, stories: false, feed_filter: self.feed_filter };
         cx.cluster.reach(cx.now, self.node, &mut cx.effects);
         cx.effects.send(self.node, Message::FeedRequest(open));
     }

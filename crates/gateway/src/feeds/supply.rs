@@ -1,6 +1,6 @@
-//! One shard's mirror: through which sieve, and from how far back.
+//! One shard's mirror: through which feed filter, and from how far back.
 //!
-//! A mirror is made anew when its sieve changes or more of the past is wanted. The old one goes on serving, from its
+//! A mirror is made anew when its feed filter changes or more of the past is wanted. The old one goes on serving, from its
 //! own feed, until the new one has caught up with it. So what one client asks for never holds up another.
 //! Only the first may have a window: whoever needs a second is not just passing through.
 
@@ -8,7 +8,7 @@ use super::reading::Reading;
 use crate::context::Context;
 use std::time::Duration;
 use zonedb_model::feed::{FeedId, RENEW_EVERY, RETENTION_SLACK, Since};
-use zonedb_model::{Moment, NodeId, Position, ShardId, Sieve, Stamp, rare};
+use zonedb_model::{FeedFilter, Moment, NodeId, Position, ShardId, Stamp, rare};
 use zonedb_views::mirror::{Litter, Mirror};
 
 /// The most by which slow snapshots may hold a mirror's history beyond the retention.
@@ -27,14 +27,14 @@ pub struct Supply {
     /// It has a mirror.
     serving: Option<Reading>,
     coming: Option<Box<Reading>>,
-    /// The coming picture has been found to be worth developing.
+    /// The coming feed snapshot has been found to be worth developing.
     is_accepted: bool,
     /// Once the coming mirror exists: how far it must get to take over.
     goal: Option<Position>,
     shard: ShardId,
     pub wanted: Moment,
     /// All that streams have wanted since some time.
-    used: (Sieve, Moment),
+    used: (FeedFilter, Moment),
     past: Past,
     pin: Option<(Position, Moment)>,
 }
@@ -42,15 +42,15 @@ pub struct Supply {
 /// How the search for more history stands. A replica that was rebuilt has less than the others, so each gets its turn.
 #[derive(Default)]
 struct Past {
-    short_pictures: u8,
+    short_feed_snapshots: u8,
     ask_next: Option<NodeId>,
     /// No replica has more than the mirror does.
     is_all: bool,
 }
 
 impl Supply {
-    pub fn new(cx: &mut Context, shard: ShardId, sieve: Sieve, since: Option<Since>) -> Self {
-        let (wanted, used, past) = (cx.now, (sieve, cx.now), Past::default());
+    pub fn new(cx: &mut Context, shard: ShardId, feed_filter: FeedFilter, since: Option<Since>) -> Self {
+        let (wanted, used, past) = (cx.now, (feed_filter, cx.now), Past::default());
         let mut supply = Self {
             serving: None,
             coming: None,
@@ -63,7 +63,7 @@ impl Supply {
             pin: None,
         };
         let margin = cx.map().world.grid.zone_mm / MARGINS_A_ZONE;
-        supply.ask(cx, sieve.with_margin(margin), since);
+        supply.ask(cx, feed_filter.with_margin(margin), since);
         supply
     }
 
@@ -81,15 +81,15 @@ impl Supply {
         serving.or(self.coming.as_deref()).is_some_and(|reading| reading.is_stalled(now, span))
     }
 
-    pub fn keep(&mut self, now: Moment, sieve: Sieve) {
-        (self.wanted, self.used.0) = (now, self.used.0 | sieve);
+    pub fn keep(&mut self, now: Moment, feed_filter: FeedFilter) {
+        (self.wanted, self.used.0) = (now, self.used.0 | feed_filter);
     }
 
-    pub fn widen(&mut self, cx: &mut Context, sieve: Sieve, since: Option<Since>) {
-        if !self.sieve().includes(sieve) {
+    pub fn widen(&mut self, cx: &mut Context, feed_filter: FeedFilter, since: Option<Since>) {
+        if !self.feed_filter().includes(feed_filter) {
             rare!("gateway: a sifted mirror is widened");
             let asked = self.coming.as_ref().and_then(|coming| coming.since);
-            self.make_anew(cx, self.sieve() | sieve, asked.or(since).or(self.since_head()));
+            self.make_anew(cx, self.feed_filter() | feed_filter, asked.or(since).or(self.since_head()));
         }
     }
 
@@ -98,7 +98,7 @@ impl Supply {
         self.wanted = cx.now;
         if self.coming.is_none() && !self.past.is_all {
             rare!("gateway: a warm mirror fetches more of the past");
-            self.ask(cx, self.sieve().opened(), Some(since));
+            self.ask(cx, self.feed_filter().opened(), Some(since));
         }
         self.coming.is_some()
     }
@@ -128,13 +128,13 @@ impl Supply {
             None => self.serving.as_ref().is_some_and(Reading::is_left_behind),
         };
         if is_left_behind {
-            return self.make_anew(cx, self.sieve(), self.since_head());
+            return self.make_anew(cx, self.feed_filter(), self.since_head());
         }
         if self.holds_up_present() {
-            return self.ask(cx, self.sieve(), Some(RECENT));
+            return self.ask(cx, self.feed_filter(), Some(RECENT));
         }
         match self.coming.as_ref().and_then(|coming| coming.oldest()) {
-            Some(oldest) if !self.is_accepted => self.on_picture(cx, oldest),
+            Some(oldest) if !self.is_accepted => self.on_feed_snapshot(cx, oldest),
             oldest => self.is_accepted &= oldest.is_some(),
         }
         if self.goal.is_none() && self.coming.as_ref().is_some_and(|coming| coming.mirror.is_some()) {
@@ -155,16 +155,16 @@ impl Supply {
         self.coming.as_ref().is_some_and(|coming| {
             coming.work_of_past() > LONG_PAST
                 && coming.since != Some(RECENT)
-                && self.mirror().is_none_or(|mirror| !mirror.sieve.includes(coming.sieve))
+                && self.mirror().is_none_or(|mirror| !mirror.feed_filter.includes(coming.feed_filter))
         })
     }
 
-    /// How many steps are left, if the coming picture is being developed.
+    /// How many steps are left, if the coming feed snapshot is being developed.
     pub fn undeveloped(&self) -> Option<usize> {
         self.coming.as_ref()?.undeveloped()
     }
 
-    /// Develops the coming picture for about `budget`. Returns the work done.
+    /// Develops the coming feed snapshot for about `budget`. Returns the work done.
     pub fn develop(&mut self, cx: &mut Context, budget: Duration) -> Duration {
         let spent = self.coming.as_mut().map_or(Duration::ZERO, |coming| coming.develop(cx, budget));
         self.settle(cx);
@@ -178,8 +178,8 @@ impl Supply {
         }
     }
 
-    /// A picture that adds nothing is dropped without being developed.
-    fn on_picture(&mut self, cx: &mut Context, (oldest, oldest_stamp): (Position, Stamp)) {
+    /// A feed snapshot that adds nothing is dropped without being developed.
+    fn on_feed_snapshot(&mut self, cx: &mut Context, (oldest, oldest_stamp): (Position, Stamp)) {
         let (coming, world) = (self.coming.as_deref().expect("it has just had its picture"), &cx.map().world);
         let is_short = coming.since.is_some_and(|since| match since {
             Since::Position(position) => position < oldest,
@@ -187,12 +187,12 @@ impl Supply {
         });
         if is_short {
             rare!("gateway: a replica lacks the past");
-            self.past.short_pictures = self.past.short_pictures.saturating_add(1);
-            self.past.is_all |= self.past.short_pictures >= world.replicas;
+            self.past.short_feed_snapshots = self.past.short_feed_snapshots.saturating_add(1);
+            self.past.is_all |= self.past.short_feed_snapshots >= world.replicas;
             self.past.ask_next = Some(cx.cluster.replica_after(self.shard, coming.node));
         }
         let adds_nothing = self.mirror().is_some_and(|old| {
-            old.sieve == coming.sieve && (old.history.oldest()..=old.head()).contains(&oldest)
+            old.feed_filter == coming.feed_filter && (old.history.oldest()..=old.head()).contains(&oldest)
         });
         if !adds_nothing {
             self.is_accepted = true;
@@ -210,8 +210,8 @@ impl Supply {
         if cx.now - self.used.1 < linger || self.coming.is_some() || cx.now - self.wanted > linger / 2 {
             return;
         }
-        let (used, _) = std::mem::replace(&mut self.used, (Sieve::default(), cx.now));
-        if self.sieve().opened().has_a_table_beyond(used.opened()) && self.pinned(cx.now).is_none() {
+        let (used, _) = std::mem::replace(&mut self.used, (FeedFilter::default(), cx.now));
+        if self.feed_filter().opened().has_a_table_beyond(used.opened()) && self.pinned(cx.now).is_none() {
             rare!("gateway: a mirror is narrowed");
             self.make_anew(cx, used, self.since_head());
         }
@@ -244,10 +244,10 @@ impl Supply {
         self.pin.filter(|(_, since)| now - *since < PIN_LASTS).map(|(position, _)| position)
     }
 
-    /// The sieve that the mirror has, or is about to have.
-    pub fn sieve(&self) -> Sieve {
-        let coming = self.coming.as_ref().map(|coming| coming.sieve);
-        coming.or(self.mirror().map(|mirror| mirror.sieve)).expect("a supply has a reading")
+    /// The feed filter that the mirror has, or is about to have.
+    pub fn feed_filter(&self) -> FeedFilter {
+        let coming = self.coming.as_ref().map(|coming| coming.feed_filter);
+        coming.or(self.mirror().map(|mirror| mirror.feed_filter)).expect("a supply has a reading")
     }
 
     /// Nodes send a little more of the past than they are asked for, which is enough for live streams.
@@ -255,12 +255,12 @@ impl Supply {
         self.mirror().map(|mirror| Since::Position(mirror.head()))
     }
 
-    fn make_anew(&mut self, cx: &mut Context, sieve: Sieve, since: Option<Since>) {
+    fn make_anew(&mut self, cx: &mut Context, feed_filter: FeedFilter, since: Option<Since>) {
         self.past = Past::default();
-        self.ask(cx, sieve.opened(), since);
+        self.ask(cx, feed_filter.opened(), since);
     }
 
-    fn ask(&mut self, cx: &mut Context, sieve: Sieve, since: Option<Since>) {
+    fn ask(&mut self, cx: &mut Context, feed_filter: FeedFilter, since: Option<Since>) {
         let known = self.coming.as_deref().or(self.serving.as_ref()).map(|reading| reading.node);
         let node = self.past.ask_next.take().or(known).unwrap_or_else(|| cx.cluster.writer(self.shard));
         let track = self.serving.as_ref().map_or(0, |serving| 1 - serving.id.track);
@@ -272,6 +272,6 @@ impl Supply {
             old.discard(cx);
         }
         self.is_accepted = false;
-        (self.coming, self.goal) = (Some(Box::new(Reading::start(cx, id, node, sieve, since))), None);
+        (self.coming, self.goal) = (Some(Box::new(Reading::start(cx, id, node, feed_filter, since))), None);
     }
 }

@@ -14,35 +14,35 @@ struct Rig(Context, Feeds);
 impl Rig {
     /// With a mirror of one table, at position 10.
     fn new() -> (Self, FeedId) {
-        let (mut rig, feed) = Self::wanting(Sieve::of([TableId(0)]));
-        rig.send_picture(feed, 10);
+        let (mut rig, feed) = Self::wanting(FeedFilter::of([TableId(0)]));
+        rig.send_feed_snapshot(feed, 10);
         (rig, feed)
     }
 
-    fn wanting(sieve: Sieve) -> (Self, FeedId) {
+    fn wanting(feed_filter: FeedFilter) -> (Self, FeedId) {
         let cx = crate::testing::context();
         let feeds = Feeds::new(cx.map().world.clone());
         let mut rig = Self(cx, feeds);
-        rig.1.want(&mut rig.0, Want { shard: ZONE, since: None, sieve });
-        let feed = rig.picture_asked();
+        rig.1.want(&mut rig.0, Want { shard: ZONE, since: None, feed_filter });
+        let feed = rig.feed_snapshot_asked();
         (rig, feed)
     }
 
-    fn picture_asked(&mut self) -> FeedId {
-        self.picture_asked_of().expect("a picture was asked for").1
+    fn feed_snapshot_asked(&mut self) -> FeedId {
+        self.feed_snapshot_asked_of().expect("a picture was asked for").1
     }
 
-    fn picture_asked_of(&mut self) -> Option<(NodeId, FeedId)> {
+    fn feed_snapshot_asked_of(&mut self) -> Option<(NodeId, FeedId)> {
         self.0.effects.0.drain(..).find_map(|effect| match effect {
             Effect::Send(
                 Peer::Node(node),
-                Message::FeedRequest(FeedRequest::Open { feed, start: Start::Picture(_), .. }),
+                Message::FeedRequest(FeedRequest::Open { feed, start: Start::FeedSnapshot(_), .. }),
             ) => Some((node, feed)),
             _ => None,
         })
     }
 
-    fn send_picture(&mut self, feed: FeedId, at: u64) {
+    fn send_feed_snapshot(&mut self, feed: FeedId, at: u64) {
         let (position, stamp) = (Position(at), Stamp(at));
         let part = Part::End(Outline { position, stamp, stamp_before_past: stamp, ..Outline::default() });
         self.send(FeedEvent::Part { feed, index: 0, part, game_version: 0 });
@@ -73,7 +73,7 @@ fn batch_of(at: u64, change: Option<Change>) -> Batch {
     }
 }
 
-/// A row that no picture has had goes from one `x` to another.
+/// A row that no feed snapshot has had goes from one `x` to another.
 fn step(at: u64, from_m: i32, to_m: i32) -> Batch {
     let [old, new] = [from_m, to_m].map(|x| Cells::numbered([Value::Point(Point { x: x * 1000, y: 0 })]));
     batch_of(at, Some(Change::Update { id: RowId::new(TableId(0), Key(7)), old, new }))
@@ -81,13 +81,13 @@ fn step(at: u64, from_m: i32, to_m: i32) -> Batch {
 
 fn small_view() -> Want {
     let area = Rect::around(Point { x: 100_000, y: 0 }, 20_000);
-    Want { shard: ZONE, since: None, sieve: Sieve::of_window([TableId(0)], area) }
+    Want { shard: ZONE, since: None, feed_filter: FeedFilter::of_window([TableId(0)], area) }
 }
 
 #[test]
 fn a_window_serves_until_a_row_moves_in_and_then_the_whole_table_is_fetched() {
-    let (mut rig, old) = Rig::wanting(small_view().sieve);
-    rig.send_picture(old, 10);
+    let (mut rig, old) = Rig::wanting(small_view().feed_filter);
+    rig.send_feed_snapshot(old, 10);
     rig.send(FeedEvent::Batch { feed: old, batch: step(11, 300, 200), game_version: 0 });
     assert!(rig.1.has(&small_view()));
     rig.send(FeedEvent::Batch { feed: old, batch: step(12, 200, 110), game_version: 0 });
@@ -95,15 +95,15 @@ fn a_window_serves_until_a_row_moves_in_and_then_the_whole_table_is_fetched() {
     assert_eq!((rig.span(), rig.1.has(&small_view())), ((10, 13), false));
 
     rig.1.want(&mut rig.0, small_view());
-    let new = rig.picture_asked();
-    rig.send_picture(new, 13);
-    assert!(rig.1.has(&Want { sieve: Sieve::of([TableId(0)]), ..small_view() }));
+    let new = rig.feed_snapshot_asked();
+    rig.send_feed_snapshot(new, 13);
+    assert!(rig.1.has(&Want { feed_filter: FeedFilter::of([TableId(0)]), ..small_view() }));
 }
 
 #[test]
 fn a_window_does_not_serve_if_a_row_has_just_moved_out() {
     for (from, serves) in [(200, true), (110, false)] {
-        let (mut rig, feed) = Rig::wanting(small_view().sieve);
+        let (mut rig, feed) = Rig::wanting(small_view().feed_filter);
         let outline = Outline {
             position: Position(10),
             stamp: Stamp(10),
@@ -124,13 +124,13 @@ fn a_window_does_not_serve_if_a_row_has_just_moved_out() {
 #[test]
 fn a_mirror_moves_on_while_it_is_widened_and_never_steps_back() {
     let (mut rig, old) = Rig::new();
-    let wide = Want { shard: ZONE, since: None, sieve: Sieve::ALL };
+    let wide = Want { shard: ZONE, since: None, feed_filter: FeedFilter::ALL };
     rig.1.want(&mut rig.0, wide);
-    let new = rig.picture_asked();
+    let new = rig.feed_snapshot_asked();
     assert_ne!(old.track, new.track, "the node would drop the old feed");
 
     rig.send_txn(old, 11);
-    rig.send_picture(new, 10);
+    rig.send_feed_snapshot(new, 10);
     assert_eq!((rig.span(), rig.1.has(&wide)), ((10, 11), false));
     rig.send_txn(new, 11);
     assert_eq!((rig.span(), rig.1.has(&wide)), ((10, 11), true));
@@ -143,13 +143,16 @@ fn a_mirror_moves_on_while_it_is_widened_and_never_steps_back() {
 fn a_wider_mirror_of_another_history_does_not_take_over() {
     for (stamp, lost) in [(10, None), (50, Some(ZONE))] {
         let (mut rig, _) = Rig::new();
-        rig.1.want(&mut rig.0, Want { shard: ZONE, since: None, sieve: Sieve::ALL });
-        let feed = rig.picture_asked();
-        rig.send_picture(feed, 9);
+        rig.1.want(&mut rig.0, Want { shard: ZONE, since: None, feed_filter: FeedFilter::ALL });
+        let feed = rig.feed_snapshot_asked();
+        rig.send_feed_snapshot(feed, 9);
         let batch = Batch { first: Position(10), ..batch_of(stamp, None) };
         rig.send(FeedEvent::Batch { feed, batch, game_version: 0 });
         assert_eq!(rig.1.diverged_shard(), lost);
-        assert_eq!(rig.1.has(&Want { shard: ZONE, since: None, sieve: Sieve::ALL }), lost.is_none());
+        assert_eq!(
+            rig.1.has(&Want { shard: ZONE, since: None, feed_filter: FeedFilter::ALL }),
+            lost.is_none()
+        );
     }
 }
 
@@ -157,9 +160,9 @@ fn a_wider_mirror_of_another_history_does_not_take_over() {
 fn a_mirror_moves_on_while_it_fetches_the_past() {
     let (mut rig, old) = Rig::new();
     assert!(rig.1.want_past(&mut rig.0, ZONE, Since::Position(Position(9))));
-    let new = rig.picture_asked();
+    let new = rig.feed_snapshot_asked();
     rig.send_txn(old, 11);
-    rig.send_picture(new, 9);
+    rig.send_feed_snapshot(new, 9);
     rig.send_txn(new, 10);
     assert_eq!(rig.span(), (10, 11));
     rig.send_txn(new, 11);
@@ -167,15 +170,15 @@ fn a_mirror_moves_on_while_it_fetches_the_past() {
 }
 
 #[test]
-fn a_refused_picture_is_asked_of_each_replica_and_then_ever_more_slowly() {
+fn a_refused_feed_snapshot_is_asked_of_each_replica_and_then_ever_more_slowly() {
     let (mut rig, _) = Rig::new();
     let mut asked = Vec::new();
     for millisecond in 0..5000 {
         rig.0.now = Moment(millisecond * 1000);
         // Clients that wait say so again and again.
-        rig.1.want(&mut rig.0, Want { shard: ZONE, since: None, sieve: Sieve::ALL });
+        rig.1.want(&mut rig.0, Want { shard: ZONE, since: None, feed_filter: FeedFilter::ALL });
         rig.1.supply(ZONE).unwrap().readings().last().unwrap().tend(&mut rig.0);
-        while let Some((node, feed)) = rig.picture_asked_of() {
+        while let Some((node, feed)) = rig.feed_snapshot_asked_of() {
             asked.push((millisecond, node.0));
             rig.1.on_event(&mut rig.0, node, FeedEvent::Ended { feed, why: Ending::Busy });
         }
@@ -187,12 +190,12 @@ fn a_refused_picture_is_asked_of_each_replica_and_then_ever_more_slowly() {
 
 #[test]
 fn parts_of_two_snapshots_are_not_joined() {
-    let (mut rig, feed) = Rig::wanting(Sieve::ALL);
+    let (mut rig, feed) = Rig::wanting(FeedFilter::ALL);
     for _ in 0..2 {
         rig.send(FeedEvent::Part { feed, index: 0, part: Part::Rows(Vec::new()), game_version: 0 });
     }
     rig.send(FeedEvent::Part { feed, index: 1, part: Part::End(Outline::default()), game_version: 0 });
-    assert!(rig.1.mirror(ZONE).is_none() && rig.picture_asked() != feed);
+    assert!(rig.1.mirror(ZONE).is_none() && rig.feed_snapshot_asked() != feed);
 }
 
 #[test]
@@ -205,15 +208,15 @@ fn nobody_waits_for_a_mirror_while_the_long_past_that_another_asked_for_comes() 
         let past = Batch { count: 1_000_000, txns: txns.into(), ..batch_of(1, None) };
         rig.send(FeedEvent::Part { feed, index: 0, part: Part::Past(vec![past]), game_version: 0 });
     };
-    rig.1.want(&mut rig.0, Want { shard: ZONE, since: Some(old), sieve: Sieve::ALL });
-    let first = rig.picture_asked();
+    rig.1.want(&mut rig.0, Want { shard: ZONE, since: Some(old), feed_filter: FeedFilter::ALL });
+    let first = rig.feed_snapshot_asked();
     send_past(&mut rig, first);
-    let recent = rig.picture_asked();
-    rig.send_picture(recent, 1_000_000);
+    let recent = rig.feed_snapshot_asked();
+    rig.send_feed_snapshot(recent, 1_000_000);
     assert_eq!(rig.span(), (1_000_000, 1_000_000));
 
     assert!(rig.1.want_past(&mut rig.0, ZONE, old));
-    let long = rig.picture_asked();
+    let long = rig.feed_snapshot_asked();
     send_past(&mut rig, long);
-    assert!(rig.picture_asked_of().is_none(), "it now comes beside a mirror that serves");
+    assert!(rig.feed_snapshot_asked_of().is_none(), "it now comes beside a mirror that serves");
 }

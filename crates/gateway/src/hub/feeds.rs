@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use zonedb_model::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, FeedRequest, Part, Start};
 use zonedb_model::log::Batch;
 use zonedb_model::sifting::{Digest, Sifted};
-use zonedb_model::{Message, Moment, NodeId, Peer, Position, ShardId, Sieve, Stamp, rare};
+use zonedb_model::{FeedFilter, Message, Moment, NodeId, Peer, Position, ShardId, Stamp, rare};
 
 pub struct Feeds {
     /// No list is empty.
@@ -26,7 +26,7 @@ pub struct Feeds {
 
 struct Upstream {
     id: FeedId,
-    sieve: Sieve,
+    feed_filter: FeedFilter,
     /// Where a reader would have to start to get what comes next. It is `None` in the middle of a snapshot.
     next: Option<Start>,
     /// The stamp at that position, if it is known. Readers of a lost history must not share a feed with the others.
@@ -37,7 +37,7 @@ struct Upstream {
 struct Reader {
     thread: usize,
     id: FeedId,
-    sieve: Sieve,
+    feed_filter: FeedFilter,
     renewed: Moment,
     /// Its renewal has not been answered yet.
     is_renewing: bool,
@@ -66,8 +66,13 @@ impl Feeds {
         out: &mut Outputs,
     ) {
         match request {
-            FeedRequest::Open { feed: id, start, sieve, .. } => {
-                self.open(node, Reader { thread, id, sieve, renewed: now, is_renewing: false }, start, out);
+            FeedRequest::Open { feed: id, start, feed_filter, .. } => {
+                self.open(
+                    node,
+                    Reader { thread, id, feed_filter, renewed: now, is_renewing: false },
+                    start,
+                    out,
+                );
             }
             FeedRequest::Close(id) => {
                 self.remove_readers(node, id.shard, |reader| (reader.thread, reader.id) == (thread, id));
@@ -84,7 +89,7 @@ impl Feeds {
         let FeedId { shard, track, .. } = reader.id;
         self.remove_readers(node, shard, |old| (old.thread, old.id.track) == (reader.thread, track));
         let upstreams = self.zones.entry((node, shard)).or_default();
-        if let Some(upstream) = upstreams.iter_mut().find(|it| it.suits(start, reader.sieve)) {
+        if let Some(upstream) = upstreams.iter_mut().find(|it| it.suits(start, reader.feed_filter)) {
             rare!("hub: a thread joins a feed that is open");
             upstream.readers.push(reader);
         } else {
@@ -95,8 +100,13 @@ impl Feeds {
             let track = replaced.map(|it| it.id.track).or_else(|| (0..=u8::MAX).find(is_free));
             let id =
                 FeedId { shard, track: track.expect("a thread reads on two tracks at most"), opening: 0 };
-            let mut upstream =
-                Upstream { id, sieve: reader.sieve, next: None, stamp: None, readers: vec![reader] };
+            let mut upstream = Upstream {
+                id,
+                feed_filter: reader.feed_filter,
+                next: None,
+                stamp: None,
+                readers: vec![reader],
+            };
             upstream.open(node, start, &mut self.openings, out);
             upstreams.push(upstream);
         }
@@ -160,13 +170,13 @@ impl Feeds {
                 continue;
             }
             let mut own = batch.clone();
-            if !reader.sieve.opened().includes(upstream.sieve.opened()) {
+            if !reader.feed_filter.opened().includes(upstream.feed_filter.opened()) {
                 rare!("hub: a batch is filtered for one thread");
                 let Ok(digest) = digest.get_or_insert_with(|| Digest::of(&batch.txns, batch.count)) else {
                     continue;
                 };
                 let mut sifted = Sifted::default();
-                sifted.add(digest, reader.sieve);
+                sifted.add(digest, reader.feed_filter);
                 own.txns = sifted.finish(batch.stamp).into();
             }
             self.backlogs[reader.thread] += size_of::<Output>() + own.txns.len();
@@ -186,7 +196,7 @@ impl Feeds {
         out: &mut Outputs,
     ) {
         let Some(upstream) = find(&mut self.zones, node, feed) else { return };
-        upstream.next.take_if(|next| matches!(next, Start::Picture(_)));
+        upstream.next.take_if(|next| matches!(next, Start::FeedSnapshot(_)));
         if let Part::End(outline) = &part {
             upstream.advance(outline.position, Some(outline.stamp));
         }
@@ -224,8 +234,8 @@ impl Feeds {
             return;
         }
         rare!("hub: two feeds of a zone become one");
-        let wanted = met.iter().fold(Sieve::default(), |all, it| all | it.wanted());
-        let kept = met.iter().position(|it| it.sieve.opened().includes(wanted)).unwrap_or(0);
+        let wanted = met.iter().fold(FeedFilter::default(), |all, it| all | it.wanted());
+        let kept = met.iter().position(|it| it.feed_filter.opened().includes(wanted)).unwrap_or(0);
         let kept = met.swap_remove(kept);
         met.into_iter().for_each(|other| kept.readers.append(&mut other.readers));
         self.tidy(node, feed.shard, out);
@@ -244,12 +254,12 @@ impl Feeds {
             ask(out, node, FeedRequest::Close(unread.id));
         }
         for upstream in upstreams.iter_mut() {
-            let (has, wanted) = (upstream.sieve.opened(), upstream.wanted());
+            let (has, wanted) = (upstream.feed_filter.opened(), upstream.wanted());
             if let Some(next @ Start::After(position)) = upstream.next
                 && (!has.includes(wanted) || has.has_a_table_beyond(wanted))
             {
                 rare!("hub: a shared feed gets another filter");
-                upstream.sieve = wanted;
+                upstream.feed_filter = wanted;
                 let next = upstream.stamp.map_or(next, |stamp| Start::AfterStamped(position, stamp));
                 upstream.open(node, next, &mut self.openings, out);
             }
@@ -265,14 +275,20 @@ impl Upstream {
         *openings += 1;
         let (next, stamp) = split(start);
         (self.id.opening, self.next, self.stamp) = (*openings, Some(next), stamp);
-        ask(out, node, FeedRequest::Open { feed: self.id, start, stories: false, sieve: self.sieve });
+        ask(
+            out,
+            node,
+            FeedRequest::Open { feed: self.id, start, stories: false, feed_filter: self.feed_filter },
+        );
     }
 
     /// Whether what comes next is what a new reader asks for. Snapshots are not filtered again.
-    fn suits(&self, start: Start, sieve: Sieve) -> bool {
+    fn suits(&self, start: Start, feed_filter: FeedFilter) -> bool {
         let has_rows = match start {
-            Start::Picture(_) => self.sieve == sieve,
-            Start::After(_) | Start::AfterStamped(..) => self.sieve.opened().includes(sieve.opened()),
+            Start::FeedSnapshot(_) => self.feed_filter == feed_filter,
+            Start::After(_) | Start::AfterStamped(..) => {
+                self.feed_filter.opened().includes(feed_filter.opened())
+            }
         };
         let (next, stamp) = split(start);
         has_rows
@@ -282,8 +298,8 @@ impl Upstream {
     }
 
     /// The rows whose changes its readers need.
-    fn wanted(&self) -> Sieve {
-        self.readers.iter().fold(Sieve::default(), |all, reader| all | reader.sieve.opened())
+    fn wanted(&self) -> FeedFilter {
+        self.readers.iter().fold(FeedFilter::default(), |all, reader| all | reader.feed_filter.opened())
     }
 
     fn advance(&mut self, position: Position, stamp: Option<Stamp>) {

@@ -7,7 +7,8 @@ use zonedb_model::log::{Batch, Change, Txn};
 use zonedb_model::request::{Ask, Decline, Reply, Request};
 use zonedb_model::sifting::{Step, steps};
 use zonedb_model::{
-    Cells, Key, Message, Moment, NodeId, Peer, Position, RowId, ShardId, Sieve, Stamp, TableId, Value, codec,
+    Cells, FeedFilter, Key, Message, Moment, NodeId, Peer, Position, RowId, ShardId, Stamp, TableId, Value,
+    codec,
 };
 
 const NODE: NodeId = NodeId(1);
@@ -51,18 +52,20 @@ impl Rig {
     }
 
     /// Returns the feed that the hub has opened at the node for it, if any.
-    fn open(&mut self, thread: usize, start: Start, sieve: Sieve) -> Option<FeedId> {
+    fn open(&mut self, thread: usize, start: Start, feed_filter: FeedFilter) -> Option<FeedId> {
         self.sent.clear();
         self.thread_sends(
             thread,
-            Message::FeedRequest(FeedRequest::Open { feed: OWN, start, stories: false, sieve }),
+            Message::FeedRequest(FeedRequest::Open { feed: OWN, start, stories: false, feed_filter }),
         );
         self.opened().map(|(feed, ..)| feed)
     }
 
-    fn opened(&self) -> Option<(FeedId, Start, Sieve)> {
+    fn opened(&self) -> Option<(FeedId, Start, FeedFilter)> {
         self.sent.iter().rev().find_map(|message| match *message {
-            Message::FeedRequest(FeedRequest::Open { feed, start, sieve, .. }) => Some((feed, start, sieve)),
+            Message::FeedRequest(FeedRequest::Open { feed, start, feed_filter, .. }) => {
+                Some((feed, start, feed_filter))
+            }
             _ => None,
         })
     }
@@ -107,8 +110,8 @@ fn stamped(position: u64) -> Start {
     Start::AfterStamped(Position(position), Stamp(position))
 }
 
-fn tables(tables: &[u16]) -> Sieve {
-    Sieve::of(tables.iter().copied().map(TableId))
+fn tables(tables: &[u16]) -> FeedFilter {
+    FeedFilter::of(tables.iter().copied().map(TableId))
 }
 
 #[test]
@@ -143,7 +146,7 @@ fn one_ping_a_period_serves_all_threads_and_goes_on_when_its_sender_stops() {
 #[test]
 fn a_thread_hears_of_a_node_that_is_busy_with_another_threads_feed() {
     let mut rig = Rig::new(BACKLOG_BYTES);
-    let feed = rig.open(0, after(0), Sieve::ALL).unwrap();
+    let feed = rig.open(0, after(0), FeedFilter::ALL).unwrap();
     for position in 1..=100 {
         rig.now = rig.now + Duration::from_millis(10);
         rig.batch(feed, position, 1);
@@ -155,15 +158,15 @@ fn a_thread_hears_of_a_node_that_is_busy_with_another_threads_feed() {
 #[test]
 fn a_thread_shares_a_feed_only_if_it_has_the_same_transaction_at_its_position() {
     let mut rig = Rig::new(BACKLOG_BYTES);
-    let live = rig.open(0, after(0), Sieve::ALL).unwrap();
+    let live = rig.open(0, after(0), FeedFilter::ALL).unwrap();
     rig.batch(live, 1, 1);
-    assert_eq!(rig.open(1, stamped(1), Sieve::ALL), None);
+    assert_eq!(rig.open(1, stamped(1), FeedFilter::ALL), None);
     let lost = Start::AfterStamped(Position(2), Stamp(99));
-    rig.open(2, lost, Sieve::ALL);
+    rig.open(2, lost, FeedFilter::ALL);
     assert_eq!(rig.opened().unwrap().1, lost);
     rig.batch(live, 2, 1);
     assert_eq!(rig.hub.shared_feeds(), 2);
-    assert!(rig.open(2, lost, Sieve::ALL).is_some());
+    assert!(rig.open(2, lost, FeedFilter::ALL).is_some());
     rig.batch(live, 3, 1);
     assert_eq!([1, 2].map(|thread| rig.positions(thread)), [vec![2, 3], vec![]]);
 }
@@ -171,11 +174,11 @@ fn a_thread_shares_a_feed_only_if_it_has_the_same_transaction_at_its_position() 
 #[test]
 fn a_late_thread_gets_its_own_snapshot_and_backlog_and_then_the_same_bytes_as_the_first() {
     let mut rig = Rig::new(BACKLOG_BYTES);
-    let live = rig.open(0, after(0), Sieve::ALL).unwrap();
+    let live = rig.open(0, after(0), FeedFilter::ALL).unwrap();
     rig.batch(live, 1, 1);
-    let late = rig.open(1, Start::Picture(None), Sieve::ALL).unwrap();
+    let late = rig.open(1, Start::FeedSnapshot(None), FeedFilter::ALL).unwrap();
     assert_eq!(
-        rig.open(2, Start::Picture(None), Sieve::ALL),
+        rig.open(2, Start::FeedSnapshot(None), FeedFilter::ALL),
         None,
         "a snapshot that has not begun is shared"
     );
@@ -202,8 +205,8 @@ fn a_shared_feed_has_the_union_of_its_threads_filters_for_as_long_as_they_read_i
     let mut rig = Rig::new(BACKLOG_BYTES);
     let feeds = [0, 1].map(|thread| rig.open(thread, after(0), tables(&[thread as u16])).unwrap());
     (0..2).for_each(|table| rig.batch(feeds[usize::from(table)], 1, table));
-    let (both, start, sieve) = rig.opened().unwrap();
-    assert_eq!((start, sieve, rig.hub.shared_feeds()), (stamped(1), tables(&[0, 1]), 1));
+    let (both, start, feed_filter) = rig.opened().unwrap();
+    assert_eq!((start, feed_filter, rig.hub.shared_feeds()), (stamped(1), tables(&[0, 1]), 1));
     // This was filtered before the node heard of the wider filter.
     rig.batch(feeds[0], 2, 0);
     (2..=5).for_each(|position| rig.batch(both, position, (position % 2) as u16));
@@ -211,8 +214,8 @@ fn a_shared_feed_has_the_union_of_its_threads_filters_for_as_long_as_they_read_i
     assert_eq!([rig.changes(0), rig.changes(1)], [[1, 2, 4], [1, 3, 5]]);
 
     rig.thread_sends(0, Message::FeedRequest(FeedRequest::Close(OWN)));
-    let (last, start, sieve) = rig.opened().unwrap();
-    assert_eq!((start, sieve), (stamped(5), tables(&[1])));
+    let (last, start, feed_filter) = rig.opened().unwrap();
+    assert_eq!((start, feed_filter), (stamped(5), tables(&[1])));
     rig.thread_sends(1, Message::FeedRequest(FeedRequest::Close(OWN)));
     assert!(rig.has_closed(last) && rig.hub.shared_feeds() == 0);
 }
@@ -220,14 +223,14 @@ fn a_shared_feed_has_the_union_of_its_threads_filters_for_as_long_as_they_read_i
 #[test]
 fn a_slow_thread_has_a_bounded_queue_and_catches_up_without_holding_up_the_others() {
     let mut rig = Rig::new(1);
-    let live = rig.open(0, after(0), Sieve::ALL).unwrap();
-    assert_eq!(rig.open(1, after(0), Sieve::ALL), None);
+    let live = rig.open(0, after(0), FeedFilter::ALL).unwrap();
+    assert_eq!(rig.open(1, after(0), FeedFilter::ALL), None);
     for position in 1..=3 {
         rig.batch(live, position, 1);
         rig.hub.on_caught_up(0);
     }
     assert_eq!([rig.positions(0), rig.positions(1)], [vec![1, 2, 3], vec![1]]);
-    let backlog = rig.open(1, after(1), Sieve::ALL).unwrap();
+    let backlog = rig.open(1, after(1), FeedFilter::ALL).unwrap();
     for (feed, position) in [(backlog, 2), (live, 4), (backlog, 3), (backlog, 4), (live, 5)] {
         (0..2).for_each(|thread| rig.hub.on_caught_up(thread));
         rig.batch(feed, position, 1);
@@ -238,20 +241,20 @@ fn a_slow_thread_has_a_bounded_queue_and_catches_up_without_holding_up_the_other
 #[test]
 fn a_batch_that_was_lost_at_the_end_of_a_shared_feed_is_asked_for_again() {
     let mut rig = Rig::new(BACKLOG_BYTES);
-    let live = rig.open(0, after(0), Sieve::ALL).unwrap();
-    rig.open(1, after(0), Sieve::ALL);
+    let live = rig.open(0, after(0), FeedFilter::ALL).unwrap();
+    rig.open(1, after(0), FeedFilter::ALL);
     rig.thread_sends(0, Message::FeedRequest(FeedRequest::Renew(vec![OWN])));
     let sent = |feed| Message::FeedEvent(FeedEvent::Sent(vec![(feed, Some(Position(1)))]));
     rig.node_sends(sent(live));
     assert_eq!(rig.delivered[0], [News::Message(sent(OWN))]);
-    assert!(rig.open(0, after(0), Sieve::ALL).is_some());
+    assert!(rig.open(0, after(0), FeedFilter::ALL).is_some());
 }
 
 #[test]
 fn a_thread_that_stops_renewing_loses_its_feed_and_the_end_of_a_feed_reaches_all_its_readers() {
     let mut rig = Rig::new(BACKLOG_BYTES);
-    let live = rig.open(0, after(0), Sieve::ALL).unwrap();
-    (1..3).for_each(|thread| _ = rig.open(thread, after(0), Sieve::ALL));
+    let live = rig.open(0, after(0), FeedFilter::ALL).unwrap();
+    (1..3).for_each(|thread| _ = rig.open(thread, after(0), FeedFilter::ALL));
     let renew = Message::FeedRequest(FeedRequest::Renew(vec![OWN]));
     for _ in 0..4 {
         rig.now = rig.now + EXPIRES_AFTER / 2;

@@ -185,7 +185,7 @@ impl Crowd {
                     self.rig.hear(Message::Reply(Reply { ticket: request.ticket, result, sent }));
                 }
                 Effect::Send(_, Message::FeedRequest(FeedRequest::Open { feed, .. })) => {
-                    self.send_picture(feed)
+                    self.send_feed_snapshot(feed)
                 }
                 Effect::Send(_, Message::FeedRequest(FeedRequest::Renew(feeds))) => {
                     let sent = feeds.into_iter().map(|feed| (feed, None)).collect();
@@ -211,7 +211,7 @@ impl Crowd {
         }
     }
 
-    fn send_picture(&mut self, feed: FeedId) {
+    fn send_feed_snapshot(&mut self, feed: FeedId) {
         let outline = Outline { position: self.head(), stamp: self.stamp(), ..Outline::default() };
         let rows = [&self.players[..], &self.trees, &self.rocks].concat();
         for (index, part) in (0..).zip([Part::Rows(rows), Part::End(outline)]) {

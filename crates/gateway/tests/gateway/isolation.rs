@@ -115,7 +115,7 @@ impl World {
             self.feeds.insert(feed.shard, feed);
             let others = (0..self.zones).map(ShardId).filter(|it| self.is_entangled && *it != feed.shard);
             let outline =
-                Outline { needs: others.map(|it| (it, Position(0))).collect(), ..Outline::default() };
+                Outline { dependencies: others.map(|it| (it, Position(0))).collect(), ..Outline::default() };
             let rows = self.rows.get(&feed.shard).cloned().unwrap_or_default();
             for (index, part) in (0..).zip([Part::Rows(rows), Part::End(outline)]) {
                 self.rig.hear(Message::FeedEvent(FeedEvent::Part { feed, index, part, game_version: 1 }));
@@ -345,7 +345,7 @@ fn as_many_absent_keys_as_the_limits_allow_can_be_followed() {
     world.play(1000);
     assert_eq!(sections(&world.told).filter(|it| it.fresh && it.subscription != HONEST).count(), 4);
     let metrics = world.rig.gateway.metrics();
-    assert_eq!(metrics.pictures, metrics.mirrors, "each home is fetched once");
+    assert_eq!(metrics.feed_snapshots, metrics.mirrors, "each home is fetched once");
     assert!(world.most_searches_a_poll <= 64, "{} searches at once", world.most_searches_a_poll);
     world.assert_honest_client_was_served();
 }
@@ -360,7 +360,7 @@ fn the_work_of_a_frame_is_linear_in_its_zones_even_if_all_depend_on_each_other()
         let client = world.rig.connect(10, None);
         world.subscribe(client, follow(1, (1..zones).map(key_in)));
         world.play_until_snapshot(1);
-        assert_eq!(world.rig.gateway.metrics().pictures, u64::from(zones), "each zone is fetched once");
+        assert_eq!(world.rig.gateway.metrics().feed_snapshots, u64::from(zones), "each zone is fetched once");
 
         world.play(200);
         let stranger = row(RowId::new(TableId(1), Key(7)), Value::Point(Point { x: 600_000, y: 0 }));
@@ -601,9 +601,9 @@ fn a_hello_that_names_every_zone_is_charged_for_what_they_all_need_and_is_worked
         let (client, before) = (world.rig.connect_session(10, 10 + u64::from(id), Some(1)), world.work());
         world.subscribe(client, city(id, 0));
         world.play_until_snapshot(id);
-        let needs = u32::from(ZONES - 17) * u32::from(ZONES - 1);
+        let dependencies = u32::from(ZONES - 17) * u32::from(ZONES - 1);
         let work = world.work() - before;
-        assert!(work > Duration::from_nanos(25) * needs, "it was charged only {work:?}");
+        assert!(work > Duration::from_nanos(25) * dependencies, "it was charged only {work:?}");
     }
     world.assert_honest_client_was_served();
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_gateway::{Config, ConnectionId};
 use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest, Outline, Part, Since, Start};
-use zonedb_model::log::{Batch, Change, Expected, Gift, Need, Receipt, Transit, Txn};
+use zonedb_model::log::{Batch, Change, Dependency, Expected, Receipt, RowTransfer, Transit, Txn};
 use zonedb_model::request::{Answer, Ask, Decline, Outcome};
 use zonedb_model::schema::Schema;
 use zonedb_model::sifting::{Digest, Sifted};
@@ -20,13 +20,13 @@ pub const ZONES: usize = 3;
 #[derive(Clone, Default)]
 pub struct Log {
     txns: Vec<Txn>,
-    /// How many of them no picture has any more.
+    /// How many of them no feed snapshot has any more.
     pub trimmed: usize,
-    /// How many more a picture has than were asked for.
+    /// How many more a feed snapshot has than were asked for.
     pub extra_past: usize,
     /// How far its writer's clock is ahead of the others.
     pub ahead: Duration,
-    /// Whether feeds get blanks for the transactions that their sieves do not ask for.
+    /// Whether feeds get blanks for the transactions that their feed filters do not ask for.
     pub is_sifted: bool,
     rows: BTreeMap<RowId, Cells>,
     condemned: Vec<Row>,
@@ -54,8 +54,8 @@ pub struct World {
     /// The time from one transaction to the next.
     pub pace: Duration,
     configure: fn(&mut Config),
-    /// Each with the last position that it has had, or what picture it is waiting for.
-    feeds: Vec<(FeedId, Start, Sieve)>,
+    /// Each with the last position that it has had, or what feed snapshot it is waiting for.
+    feeds: Vec<(FeedId, Start, FeedFilter)>,
     clock: u64,
     pub client: ConnectionId,
     subscriptions: Vec<Subscription>,
@@ -117,8 +117,12 @@ impl World {
         let source = from.map(|(from, seq)| (from, self.logs[usize::from(from.0)].outline.position, seq));
         let Log { txns, outline, .. } = &mut self.logs[usize::from(shard.0)];
         if let Some((from, now, seq)) = source {
-            txn.needs.push(Need { shard: from, was: outline.needs.get(from).unwrap_or_default(), now });
-            outline.needs.set(from, now);
+            txn.dependencies.push(Dependency {
+                shard: from,
+                was: outline.dependencies.get(from).unwrap_or_default(),
+                now,
+            });
+            outline.dependencies.set(from, now);
             txn.received = seq.map(|seq| Receipt { from, seq });
             outline.received.retain(|(other, _)| seq.is_none() || *other != from);
             outline.received.extend(seq.map(|seq| (from, seq)));
@@ -165,15 +169,15 @@ impl World {
         let seq = self.log(from).sent.entry(home).or_default();
         *seq += 1;
         let seq = Seq(*seq);
-        self.commit(home, Some(Change::Obituary(id)), Some((from, Some(seq))));
+        self.commit(home, Some(Change::Tombstone(id)), Some((from, Some(seq))));
     }
 
     /// Makes the shard's last transaction a step in the middle of a change.
     pub fn need_next(&mut self, shard: ShardId) {
         let Log { txns, outline, .. } = self.log(shard);
-        let (was, now) = (outline.needs.get(shard).unwrap_or_default(), outline.position.next());
-        txns.last_mut().unwrap().needs.push(Need { shard, was, now });
-        outline.needs.set(shard, now);
+        let (was, now) = (outline.dependencies.get(shard).unwrap_or_default(), outline.position.next());
+        txns.last_mut().unwrap().dependencies.push(Dependency { shard, was, now });
+        outline.dependencies.set(shard, now);
     }
 
     pub fn delete_unheard(&mut self, id: RowId) -> ShardId {
@@ -227,21 +231,22 @@ impl World {
     }
 
     /// The same, for a row that a call of the client's gives to its owner.
-    pub fn give(&mut self, from: ShardId, via: ShardId, row: Row) -> (Gift, Transit) {
+    pub fn give(&mut self, from: ShardId, via: ShardId, row: Row) -> (RowTransfer, Transit) {
         let Place::With(owner) = row.cells.place() else { panic!("a gift has an owner") };
         let transit = self.depart(from, via, row);
         let Log { txns, outline, .. } = self.log(from);
-        let gift = Gift { caller: Key(1), session: SessionId(1), position: outline.position, owner, via };
-        txns.last_mut().unwrap().changes.push(Change::Give(gift));
-        outline.gifts = outline.gifts.iter().copied().chain([gift]).collect();
-        (gift, transit)
+        let row_transfer =
+            RowTransfer { caller: Key(1), session: SessionId(1), position: outline.position, owner, via };
+        txns.last_mut().unwrap().changes.push(Change::Give(row_transfer));
+        outline.row_transfers = outline.row_transfers.iter().copied().chain([row_transfer]).collect();
+        (row_transfer, transit)
     }
 
-    /// The giving shard hears that a gift has landed, and comes to need the head of another.
-    pub fn hear_of_landing(&mut self, shard: ShardId, gift: Gift, needed: ShardId) {
-        let gifts = &mut self.log(shard).outline.gifts;
-        *gifts = gifts.iter().copied().filter(|other| *other != gift).collect();
-        self.commit(shard, Some(Change::Land(gift)), Some((needed, None)));
+    /// The giving shard hears that a row transfer has landed, and comes to need the head of another.
+    pub fn hear_of_landing(&mut self, shard: ShardId, row_transfer: RowTransfer, needed: ShardId) {
+        let row_transfers = &mut self.log(shard).outline.row_transfers;
+        *row_transfers = row_transfers.iter().copied().filter(|other| *other != row_transfer).collect();
+        self.commit(shard, Some(Change::Land(row_transfer)), Some((needed, None)));
     }
 
     pub fn travel(&mut self, from: ShardId, to: ShardId, row: Row) {
@@ -309,7 +314,7 @@ impl World {
         ops.filter_map(text).collect()
     }
 
-    /// Plays the node for this many seconds. It sends every row, whatever the sieve.
+    /// Plays the node for this many seconds. It sends every row, whatever the feed filter.
     pub fn pass(&mut self, seconds: u64) {
         self.pass_briefly(seconds * 100);
     }
@@ -329,8 +334,8 @@ impl World {
         for request in std::mem::take(&mut self.rig.feed_requests) {
             let (FeedRequest::Open { feed, .. } | FeedRequest::Close(feed)) = request else { continue };
             self.feeds.retain(|(other, ..)| (other.shard, other.track) != (feed.shard, feed.track));
-            if let FeedRequest::Open { start, sieve, .. } = request {
-                self.feeds.push((feed, start, sieve));
+            if let FeedRequest::Open { start, feed_filter, .. } = request {
+                self.feeds.push((feed, start, feed_filter));
             }
         }
         for (feed, ..) in self.feeds.extract_if(.., |(it, ..)| self.stopped.contains(&it.shard)) {
@@ -340,16 +345,17 @@ impl World {
     }
 
     pub fn has_feed_of(&self, shard: ShardId, row: RowId) -> bool {
-        self.feeds.iter().any(|(feed, _, sieve)| feed.shard == shard && sieve.passes(row))
+        self.feeds.iter().any(|(feed, _, feed_filter)| feed.shard == shard && feed_filter.passes(row))
     }
 
     /// Sends each feed all that it lacks.
     pub fn feed(&mut self) {
-        for (feed, start, sieve) in self.feeds.iter_mut().filter(|(it, ..)| !self.silent.contains(&it.shard))
+        for (feed, start, feed_filter) in
+            self.feeds.iter_mut().filter(|(it, ..)| !self.silent.contains(&it.shard))
         {
             let log = &self.logs[usize::from(feed.shard.0)];
             let events =
-                log.feed(*feed, *sieve, std::mem::replace(start, Start::After(log.outline.position)));
+                log.feed(*feed, *feed_filter, std::mem::replace(start, Start::After(log.outline.position)));
             events.into_iter().for_each(|event| self.rig.hear(Message::FeedEvent(event)));
         }
     }
@@ -370,13 +376,13 @@ fn serve(logs: &[Log], answer: (ShardId, Position), ask: &Ask) -> Result<Answer,
 }
 
 impl Log {
-    fn after(&self, count: usize, sieve: Sieve) -> Option<Batch> {
+    fn after(&self, count: usize, feed_filter: FeedFilter) -> Option<Batch> {
         let txns = self.txns.get(count..).filter(|txns| !txns.is_empty())?;
         let mut bytes: Vec<u8> = txns.iter().flat_map(codec::encode).collect();
         let (first, stamp) = (Position(count as u64 + 1), self.outline.stamp);
         if self.is_sifted {
             let mut sifted = Sifted::default();
-            sifted.add(&Digest::of(&bytes, txns.len() as u32).unwrap(), sieve);
+            sifted.add(&Digest::of(&bytes, txns.len() as u32).unwrap(), feed_filter);
             bytes = sifted.finish(stamp);
         }
         Some(Batch { first, count: txns.len() as u32, stamp, txns: bytes.into(), ..Batch::default() })
@@ -388,23 +394,25 @@ impl Log {
             && position > Position(0)
     }
 
-    fn feed(&self, feed: FeedId, sieve: Sieve, start: Start) -> Vec<FeedEvent> {
+    fn feed(&self, feed: FeedId, feed_filter: FeedFilter, start: Start) -> Vec<FeedEvent> {
         let skipped = match start {
             Start::AfterStamped(position, stamp) if self.contradicts(position, stamp) => {
                 return vec![FeedEvent::Ended { feed, why: Ending::Diverged }];
             }
             Start::After(position) | Start::AfterStamped(position, _) => {
                 return Vec::from_iter(
-                    self.after(position.0 as usize, sieve).map(|batch| FeedEvent::Batch {
+                    self.after(position.0 as usize, feed_filter).map(|batch| FeedEvent::Batch {
                         feed,
                         batch,
                         game_version: 1,
                     }),
                 );
             }
-            Start::Picture(None) => self.txns.len(),
-            Start::Picture(Some(Since::Position(position))) => self.txns.len().min(position.0 as usize),
-            Start::Picture(Some(Since::Stamp(stamp))) => self.txns.partition_point(|txn| txn.stamp <= stamp),
+            Start::FeedSnapshot(None) => self.txns.len(),
+            Start::FeedSnapshot(Some(Since::Position(position))) => self.txns.len().min(position.0 as usize),
+            Start::FeedSnapshot(Some(Since::Stamp(stamp))) => {
+                self.txns.partition_point(|txn| txn.stamp <= stamp)
+            }
         };
         let skipped = skipped.saturating_sub(self.extra_past).max(self.trimmed);
         let stamp_before_past = self.txns[..skipped].last().map_or(Stamp(0), |txn| txn.stamp);
@@ -412,7 +420,7 @@ impl Log {
         let parts = [
             Part::Rows(rows.collect()),
             Part::Condemned(self.condemned.clone()),
-            Part::Past(Vec::from_iter(self.after(skipped, sieve))),
+            Part::Past(Vec::from_iter(self.after(skipped, feed_filter))),
             Part::End(Outline { stamp_before_past, ..self.outline.clone() }),
         ];
         (0..).zip(parts).map(|(index, part)| FeedEvent::Part { feed, index, part, game_version: 1 }).collect()

@@ -5,7 +5,7 @@ use crate::isolation::{World, row, sections};
 use std::time::Duration;
 use zonedb_gateway::ConnectionId;
 use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
-use zonedb_model::log::{Batch, Change, Need, Receipt, Transit, Txn};
+use zonedb_model::log::{Batch, Change, Dependency, Receipt, Transit, Txn};
 use zonedb_model::*;
 use zonedb_protocol::{Op, Reset, ServerMessage, Subscription, SubscriptionId, Token};
 use zonedb_script::Sources;
@@ -124,21 +124,21 @@ impl Scene {
         self.commit(ZONE, txns);
     }
 
-    /// Polls at this interval until the gateway asks for a picture, which it is not sent yet.
-    fn await_opening(&mut self, interval: Duration) -> (FeedId, Sieve) {
+    /// Polls at this interval until the gateway asks for a feed snapshot, which it is not sent yet.
+    fn await_opening(&mut self, interval: Duration) -> (FeedId, FeedFilter) {
         let rig = &mut self.world.rig;
         for _ in 0..10_000 {
             rig.now = rig.now + interval;
             self.world.told.extend(rig.pass(Duration::from_millis(1), |_| unreachable!()));
-            if let Some(FeedRequest::Open { feed, sieve, .. }) = rig.feed_requests.pop() {
-                return (feed, sieve);
+            if let Some(FeedRequest::Open { feed, feed_filter, .. }) = rig.feed_requests.pop() {
+                return (feed, feed_filter);
             }
         }
         panic!("no picture was asked for");
     }
 
-    /// Sends a picture of `ZONE` with its whole past.
-    fn send_picture(&mut self, feed: FeedId) {
+    /// Sends a feed snapshot of `ZONE` with its whole past.
+    fn send_feed_snapshot(&mut self, feed: FeedId) {
         let past = self.log.clone();
         let (position, stamp) = past.last().map(|it| (it.last(), it.stamp)).unwrap_or_default();
         let outline = Outline { position, stamp, ..Outline::default() };
@@ -227,7 +227,8 @@ fn the_long_past_of_an_old_token_is_mirrored_in_slices() {
     scene.world.rig.pass(Duration::from_millis(1), |_| unreachable!());
     scene.world.rig.pass(Duration::from_millis(1), |_| unreachable!());
     let Some(FeedRequest::Open { feed, .. }) = scene.world.rig.feed_requests.pop() else { panic!() };
-    let (pictures, last) = (scene.world.rig.gateway.metrics().pictures, scene.log.last().unwrap());
+    let (feed_snapshots, last) =
+        (scene.world.rig.gateway.metrics().feed_snapshots, scene.log.last().unwrap());
     let outline = Outline { position: last.last(), stamp: last.stamp, ..Outline::default() };
     let parts =
         [Part::Rows(scene.world.rows[&ZONE].clone()), Part::Past(scene.log.clone()), Part::End(outline)];
@@ -236,7 +237,11 @@ fn the_long_past_of_an_old_token_is_mirrored_in_slices() {
     }
     scene.world.feeds.insert(ZONE, feed);
     scene.world.play(20);
-    assert_eq!(scene.world.rig.gateway.metrics().pictures, pictures, "200,000 changes take many polls");
+    assert_eq!(
+        scene.world.rig.gateway.metrics().feed_snapshots,
+        feed_snapshots,
+        "200,000 changes take many polls"
+    );
 
     // What comes meanwhile is not lost.
     scene.wander(2);
@@ -416,10 +421,17 @@ fn crossing(pebbles: u64, queries: u32) -> (Duration, Duration) {
         transits.iter().cloned().zip(old).map(|(transit, old)| Change::Depart { transit, old: Some(old) });
     scene.commit(ZONE, [txn(departures)]);
     scene.catch_up(ZONE);
-    let needs = |shard| [Need { shard, was: Position(0), now: Position(1) }].into_iter().collect();
+    let dependencies =
+        |shard| [Dependency { shard, was: Position(0), now: Position(1) }].into_iter().collect();
     let received = Some(Receipt { from: ZONE, seq: Seq(1) });
-    scene.commit(next, [Txn { needs: needs(ZONE), received, ..txn(rows.into_iter().map(Change::Arrive)) }]);
-    scene.commit(ZONE, [Txn { needs: needs(next), ..txn(transits.into_iter().map(Change::Release)) }]);
+    scene.commit(
+        next,
+        [Txn { dependencies: dependencies(ZONE), received, ..txn(rows.into_iter().map(Change::Arrive)) }],
+    );
+    scene.commit(
+        ZONE,
+        [Txn { dependencies: dependencies(next), ..txn(transits.into_iter().map(Change::Release)) }],
+    );
     (scene.catch_up(next), scene.world.worst.1)
 }
 
@@ -646,14 +658,14 @@ fn a_survey_that_began_with_a_narrower_mirror_misses_no_change() {
         let zonedb_protocol::Frame { frontier, seal, .. } = scene.frames().last().unwrap().clone();
         scene.world.rig.gateway.on_disconnect(scene.world.rig.now, scene.client);
 
-        let (narrow, sieve) = scene.await_opening(Duration::from_millis(20));
+        let (narrow, feed_filter) = scene.await_opening(Duration::from_millis(20));
         let pebble = row(scene.id("pebble", 1), Value::Row(scene.player));
-        assert!(!sieve.passes(pebble.id));
+        assert!(!feed_filter.passes(pebble.id));
         scene.world.rig.token = Some(Token { subscriptions, frontier, seal });
         scene.world.rig.connect(scene.player.key().0, Some(1));
         scene.world.told.clear();
         scene.world.play(50);
-        scene.send_picture(narrow);
+        scene.send_feed_snapshot(narrow);
 
         // The narrow feed has only a blank for the pebble.
         scene.commit(ZONE, [txn([])]);
@@ -664,7 +676,7 @@ fn a_survey_that_began_with_a_narrower_mirror_misses_no_change() {
         scene.world.positions.insert(ZONE, 1);
         scene.commit(ZONE, [txn([Change::Insert(pebble.clone())])]);
         scene.world.rows.get_mut(&ZONE).unwrap().push(pebble);
-        scene.send_picture(wide);
+        scene.send_feed_snapshot(wide);
         scene.world.play(100);
         assert!(scene.frames().all(|frame| frame.reset.is_none()));
         let has_come = sections(&scene.world.told).any(|it| it.subscription.0 == 1);

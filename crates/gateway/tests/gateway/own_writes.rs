@@ -2,7 +2,7 @@
 
 use crate::logs::{World, at, text};
 use crate::resuming::*;
-use zonedb_model::log::{Gift, Transit};
+use zonedb_model::log::{RowTransfer, Transit};
 use zonedb_model::request::RowsSent;
 use zonedb_model::{Cells, Frontier, ShardId, Timestamp};
 use zonedb_protocol::{Call, ClientMessage, Reset, ServerMessage, SubscriptionId, Token};
@@ -76,18 +76,18 @@ fn a_reset_does_not_wait_for_a_stopped_zone_that_has_answered_its_client() {
 }
 
 /// The player is in the east. Its call in the west has given it a sign, which goes by way of the middle.
-fn give(queries: &[&str]) -> (World, Gift, Transit) {
+fn give(queries: &[&str]) -> (World, RowTransfer, Transit) {
     let mut world = watching(EAST, None, queries);
     let sign = world.row("sign", 7, &[("at", world.owner("player", 1)), ("text", text("gift"))]);
-    let (gift, transit) = world.give(WEST, MIDDLE, sign);
+    let (row_transfer, transit) = world.give(WEST, MIDDLE, sign);
     be_answered_in(&mut world, WEST);
-    (world, gift, transit)
+    (world, row_transfer, transit)
 }
 
 /// Takes that sign from the middle to the player.
-fn finish_giving(world: &mut World, gift: Gift) {
+fn finish_giving(world: &mut World, row_transfer: RowTransfer) {
     world.travel(MIDDLE, EAST, world.row("sign", 7, &[]));
-    world.hear_of_landing(WEST, gift, EAST);
+    world.hear_of_landing(WEST, row_transfer, EAST);
 }
 
 fn rows_of_last_snapshot(world: &World) -> usize {
@@ -96,7 +96,7 @@ fn rows_of_last_snapshot(world: &World) -> usize {
 
 #[test]
 fn a_snapshot_has_a_row_that_its_clients_call_has_sent_by_way_of_its_owners_home() {
-    let (mut world, gift, transit) = give(&[]);
+    let (mut world, row_transfer, transit) = give(&[]);
     let pass = |world: &mut World| {
         world.pass(3);
         assert_eq!(snapshots(world), 0, "the snapshot lacks the write");
@@ -110,7 +110,7 @@ fn a_snapshot_has_a_row_that_its_clients_call_has_sent_by_way_of_its_owners_home
     pass(&mut world);
     world.silent.push(EAST);
     world.land(MIDDLE, transit);
-    world.hear_of_landing(WEST, gift, EAST);
+    world.hear_of_landing(WEST, row_transfer, EAST);
     pass(&mut world);
     world.silent.clear();
     world.pass(1);
@@ -119,9 +119,9 @@ fn a_snapshot_has_a_row_that_its_clients_call_has_sent_by_way_of_its_owners_home
 
 /// A call that is sent again is answered in the same way as the first time, so the gateway knows no more of that.
 #[test]
-fn a_snapshot_has_a_gift_that_its_gateway_has_not_been_told_of() {
+fn a_snapshot_has_a_row_transfer_that_its_gateway_has_not_been_told_of() {
     for (extra_past, is_sifted) in [(0, false), (9, false), (9, true)] {
-        let (mut world, gift, transit) = give(&["inbox"]);
+        let (mut world, row_transfer, transit) = give(&["inbox"]);
         world.land(WEST, transit);
         (world.log(WEST).extra_past, world.log(WEST).is_sifted) = (extra_past, is_sifted);
         world.rig.answered = [world.answer].into_iter().collect();
@@ -134,27 +134,27 @@ fn a_snapshot_has_a_gift_that_its_gateway_has_not_been_told_of() {
         world.subscribe("first", []);
         world.pass(3);
         assert_eq!(snapshots(&world), 1, "the snapshot lacks the write");
-        finish_giving(&mut world, gift);
+        finish_giving(&mut world, row_transfer);
         world.pass(1);
         assert_eq!((snapshots(&world), rows_of_last_snapshot(&world)), (2, 1));
     }
 }
 
 #[test]
-fn a_snapshot_has_the_rest_of_a_gift_whose_owner_has_moved_and_passed_on_a_row_of_it() {
+fn a_snapshot_has_the_rest_of_a_row_transfer_whose_owner_has_moved_and_passed_on_a_row_of_it() {
     let (guild, other) = (key_at_home_in(WEST), key_at_home_in(MIDDLE));
     let mut world = watching(MIDDLE, Some(guild), &["lines"]);
     found(&mut world, other);
     world.silent.push(WEST);
     world.travel(WEST, EAST, world.row("guild", guild, &[("at", at(middle(EAST)))]));
     let [first, second] = [7, 8].map(|key| world.row("line", key, &[("of", world.owner("guild", guild))]));
-    let (gift, transit) = world.give(MIDDLE, EAST, first);
+    let (row_transfer, transit) = world.give(MIDDLE, EAST, first);
     world.land(MIDDLE, transit);
     world.travel(MIDDLE, EAST, second);
     world.travel(EAST, MIDDLE, world.row("line", 7, &[("of", world.owner("guild", other))]));
     // The landing needs the owner's departure.
-    world.hear_of_landing(MIDDLE, gift, WEST);
-    be_answered_at(&mut world, (MIDDLE, gift.position));
+    world.hear_of_landing(MIDDLE, row_transfer, WEST);
+    be_answered_at(&mut world, (MIDDLE, row_transfer.position));
     world.subscribe("lines", []);
     world.pass(1);
     world.silent.clear();
@@ -163,7 +163,7 @@ fn a_snapshot_has_the_rest_of_a_gift_whose_owner_has_moved_and_passed_on_a_row_o
 }
 
 #[test]
-fn a_gift_on_its_way_holds_up_only_the_snapshots_of_its_owners_rows() {
+fn a_row_transfer_on_its_way_holds_up_only_the_snapshots_of_its_owners_rows() {
     let (mut world, ..) = give(&[]);
     world.subscribe("first", []);
     world.pass(1);
@@ -174,8 +174,8 @@ fn a_gift_on_its_way_holds_up_only_the_snapshots_of_its_owners_rows() {
 }
 
 #[test]
-fn a_gift_on_its_way_holds_up_no_reset_and_no_other_subscription() {
-    let (mut world, gift, transit) = give(&["around"]);
+fn a_row_transfer_on_its_way_holds_up_no_reset_and_no_other_subscription() {
+    let (mut world, row_transfer, transit) = give(&["around"]);
     world.land(WEST, transit);
     world.rig.answered = [world.answer].into_iter().collect();
     world.resume(Token { seal: "spoilt".into(), ..world.token() }, Frontier::default());
@@ -184,14 +184,14 @@ fn a_gift_on_its_way_holds_up_no_reset_and_no_other_subscription() {
     shout(&mut world, middle(EAST), "meanwhile");
     world.pass(1);
     assert_eq!((snapshots(&world), world.heard()), (1, vec!["meanwhile".into()]));
-    finish_giving(&mut world, gift);
+    finish_giving(&mut world, row_transfer);
     world.pass(1);
     assert_eq!((snapshots(&world), rows_of_last_snapshot(&world)), (2, 1));
 }
 
 #[test]
-fn a_snapshot_does_not_wait_for_a_gift_that_was_answered_after_it_was_asked_for() {
-    let (mut world, gift, transit) = give(&[]);
+fn a_snapshot_does_not_wait_for_a_row_transfer_that_was_answered_after_it_was_asked_for() {
+    let (mut world, row_transfer, transit) = give(&[]);
     world.subscribe("first", []);
     world.land(WEST, transit);
     world.give(WEST, MIDDLE, world.row("sign", 8, &[("at", world.owner("player", 1))]));
@@ -200,16 +200,16 @@ fn a_snapshot_does_not_wait_for_a_gift_that_was_answered_after_it_was_asked_for(
     let call = Call { number: 2, name: "act".into(), args: Cells::default(), settled_below: 2, born };
     world.send(ClientMessage::Call(call));
     world.pass(1);
-    finish_giving(&mut world, gift);
+    finish_giving(&mut world, row_transfer);
     world.pass(1);
     assert_eq!(snapshots(&world), 1);
 }
 
 /// Bug queries-1302.
 #[test]
-fn a_later_subscription_makes_no_earlier_one_wait_for_later_gifts() {
+fn a_later_subscription_makes_no_earlier_one_wait_for_later_row_transfers() {
     for (query, expected) in [("around", 2), ("first", 0)] {
-        let (mut world, gift, transit) = give(&[]);
+        let (mut world, row_transfer, transit) = give(&[]);
         world.subscribe("first", []);
         world.land(WEST, transit);
         world.give(WEST, MIDDLE, world.row("sign", 8, &[("at", world.owner("player", 1))]));
@@ -218,29 +218,29 @@ fn a_later_subscription_makes_no_earlier_one_wait_for_later_gifts() {
         let call = Call { number: 2, name: "act".into(), args: Cells::default(), settled_below: 2, born };
         world.send(ClientMessage::Call(call));
         world.pass(1);
-        // One of the same owner's rows must have the later gift, and the two snapshots share a frame.
+        // One of the same owner's rows must have the later row transfer, and the two snapshots share a frame.
         world.subscribe(query, []);
         world.pass(1);
         assert_eq!(snapshots(&world), 0, "the snapshot lacks the write");
-        finish_giving(&mut world, gift);
+        finish_giving(&mut world, row_transfer);
         world.pass(1);
         assert_eq!(snapshots(&world), expected);
     }
 }
 
-/// What remains of bug queries-1302. Each gift lands a second after it was made, by when the client has made the next.
+/// What remains of bug queries-1302. Each row transfer lands a second after it was made, by when the client has made the next.
 #[test]
 #[should_panic(expected = "the first subscription had no snapshot until its client paused")]
 fn a_subscription_gets_its_snapshot_while_its_client_keeps_giving_and_subscribing_to_that_owner() {
-    let (mut world, mut gift, mut transit) = give(&[]);
+    let (mut world, mut row_transfer, mut transit) = give(&[]);
     let has_snapshot = |world: &World| {
         world.frames().flat_map(|it| &it.sections).any(|it| it.fresh && it.subscription == SubscriptionId(1))
     };
-    let land = |world: &mut World, gift: Gift, transit: Transit| {
+    let land = |world: &mut World, row_transfer: RowTransfer, transit: Transit| {
         let row = transit.row.clone();
         world.land(WEST, transit);
         world.travel(MIDDLE, EAST, row);
-        world.hear_of_landing(WEST, gift, EAST);
+        world.hear_of_landing(WEST, row_transfer, EAST);
         world.pass_briefly(50);
     };
     world.subscribe("first", []);
@@ -257,11 +257,11 @@ fn a_subscription_gets_its_snapshot_while_its_client_keeps_giving_and_subscribin
         }
         world.subscribe("first", []);
         world.pass_briefly(25);
-        land(&mut world, gift, transit);
-        (gift, transit) = next;
+        land(&mut world, row_transfer, transit);
+        (row_transfer, transit) = next;
     }
     let had_snapshot = has_snapshot(&world);
-    land(&mut world, gift, transit);
+    land(&mut world, row_transfer, transit);
     assert!(has_snapshot(&world), "it has none even after a pause");
     assert!(had_snapshot, "the first subscription had no snapshot until its client paused");
 }
@@ -321,10 +321,10 @@ fn a_zone_that_has_released_its_rows_since_the_stream_left_it_holds_up_no_snapsh
 }
 
 #[test]
-fn a_gift_that_landed_long_ago_holds_up_no_snapshot() {
-    let (mut world, gift, transit) = give(&[]);
+fn a_row_transfer_that_landed_long_ago_holds_up_no_snapshot() {
+    let (mut world, row_transfer, transit) = give(&[]);
     world.land(WEST, transit);
-    finish_giving(&mut world, gift);
+    finish_giving(&mut world, row_transfer);
     world.pass(3);
     // It is handed on, and cannot be found.
     world.depart(EAST, MIDDLE, world.row("sign", 7, &[("at", world.owner("player", 2))]));
@@ -334,16 +334,16 @@ fn a_gift_that_landed_long_ago_holds_up_no_snapshot() {
 }
 
 #[test]
-fn a_gift_that_was_deleted_at_once_holds_up_no_snapshot_while_its_home_is_stopped() {
+fn a_row_transfer_that_was_deleted_at_once_holds_up_no_snapshot_while_its_home_is_stopped() {
     let mut world = watching(EAST, None, &[]);
     let sign = world.row("sign", key_at_home_in(MIDDLE), &[("at", world.owner("player", 1))]);
-    let (gift, transit) = world.give(WEST, EAST, sign.clone());
+    let (row_transfer, transit) = world.give(WEST, EAST, sign.clone());
     world.land(WEST, transit);
-    world.hear_of_landing(WEST, gift, EAST);
+    world.hear_of_landing(WEST, row_transfer, EAST);
     world.delete(sign.id);
-    be_answered_at(&mut world, (WEST, gift.position));
+    be_answered_at(&mut world, (WEST, row_transfer.position));
     assert_snapshot_without(&mut world, MIDDLE);
-    // Only a query of the owner's rows waits for gifts.
+    // Only a query of the owner's rows waits for row transfers.
     let before = snapshots(&world);
     world.subscribe("first", []);
     world.pass(3);
@@ -351,7 +351,7 @@ fn a_gift_that_was_deleted_at_once_holds_up_no_snapshot_while_its_home_is_stoppe
 }
 
 #[test]
-fn a_gift_on_its_way_holds_up_no_snapshot_of_a_column_that_names_another_owner() {
+fn a_row_transfer_on_its_way_holds_up_no_snapshot_of_a_column_that_names_another_owner() {
     let guild = key_at_home_in(EAST);
     for (taker, expected) in [(guild + 1, 1), (guild, 0)] {
         let mut world = watching(EAST, Some(guild), &[]);

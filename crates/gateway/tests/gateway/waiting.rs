@@ -12,19 +12,19 @@ use zonedb_model::{Cells, Key, Message, Point, Position, Row, RowId, ShardId, St
 use zonedb_protocol::{ClientMessage, ServerMessage, Subscription, SubscriptionId};
 use zonedb_script::{DRIFTMERE, Sources};
 
-/// Returns the pictures that were asked for meanwhile, and whether the client got its snapshot.
+/// Returns the feed snapshots that were asked for meanwhile, and whether the client got its snapshot.
 fn pass(rig: &mut Rig, seconds: u64) -> (Vec<FeedId>, bool) {
     let told = rig.pass(Duration::from_secs(seconds), |_| Err(Decline::Overloaded));
-    let picture = |request| match request {
-        FeedRequest::Open { feed, start: Start::Picture(_), .. } => Some(feed),
+    let feed_snapshot = |request| match request {
+        FeedRequest::Open { feed, start: Start::FeedSnapshot(_), .. } => Some(feed),
         _ => None,
     };
     let is_snapshot =
         |message: &_| matches!(message, ServerMessage::Frame(frame) if !frame.sections.is_empty());
-    (rig.feed_requests.drain(..).filter_map(picture).collect(), told.iter().any(is_snapshot))
+    (rig.feed_requests.drain(..).filter_map(feed_snapshot).collect(), told.iter().any(is_snapshot))
 }
 
-/// When they were dropped as idle, a gateway with late feeds fetched the same pictures again and again.
+/// When they were dropped as idle, a gateway with late feeds fetched the same feed snapshots again and again.
 #[test]
 fn the_mirrors_that_have_come_outlast_the_wait_for_one_that_is_behind() {
     let mut rig = Rig::among(vec![None; 2], zonedb_script::driftmere().schema, |_| {});
@@ -34,8 +34,9 @@ fn the_mirrors_that_have_come_outlast_the_wait_for_one_that_is_behind() {
     rig.gateway.on_client(rig.now, client, ClientMessage::Subscribe(both_zones));
     let [ahead, behind] = pass(&mut rig, 1).0.try_into().expect("it asks for both");
 
-    let needs = |shard: ShardId| [(shard, Position(1))].into_iter().collect();
-    let outline = Outline { position: Position(1), needs: needs(behind.shard), ..Outline::default() };
+    let dependencies = |shard: ShardId| [(shard, Position(1))].into_iter().collect();
+    let outline =
+        Outline { position: Position(1), dependencies: dependencies(behind.shard), ..Outline::default() };
     for (feed, outline) in [(ahead, outline), (behind, Outline::default())] {
         rig.hear(Message::FeedEvent(FeedEvent::Part {
             feed,
@@ -75,7 +76,7 @@ fn a_frame_that_needs_far_zones_one_after_another_keeps_the_first_while_it_waits
     }
     assert!(world.has_feed_of(EAST, id) && world.heard().is_empty());
 
-    // No further picture of the first zone would come.
+    // No further feed snapshot of the first zone would come.
     world.silent = vec![WEST];
     world.pass(1);
     assert_eq!(world.heard(), ["here"]);
@@ -92,14 +93,14 @@ fn nothing_that_a_later_game_may_have_written_is_shown_before_the_gateway_has_th
     rig.gateway.on_client(rig.now, client, ClientMessage::Subscribe(city));
     pass_briefly(&mut rig);
 
-    let picture =
+    let feed_snapshot =
         |feed| FeedEvent::Part { feed, index: 0, part: Part::End(Outline::default()), game_version: 2 };
     let cells = Cells::numbered([Value::Point(Point { x: 1000, y: 1000 })]);
     let changes = [Change::Insert(Row { id: RowId::new(TableId(0), Key(1)), cells })].into();
     let txns = codec::encode(&Txn { stamp: Stamp(1), changes, ..Txn::default() }).into();
     let batch = Batch { first: Position(1), count: 1, stamp: Stamp(1), txns, ..Batch::default() };
     let insert = |feed| FeedEvent::Batch { feed, batch: batch.clone(), game_version: 3 };
-    for event in [&picture as &dyn Fn(FeedId) -> FeedEvent, &insert] {
+    for event in [&feed_snapshot as &dyn Fn(FeedId) -> FeedEvent, &insert] {
         assert!(!answer_feed(&mut rig, event), "it has shown what a later game wrote");
         rig.publish(schema.clone());
         assert!(answer_feed(&mut rig, event));

@@ -1,4 +1,4 @@
-//! The directory's picture of the cluster. Every server keeps a copy, and carries on with an old one.
+//! The directory's feed snapshot of the cluster. Every server keeps a copy, and carries on with an old one.
 
 mod changes;
 mod encoding;

@@ -9,7 +9,7 @@
 
 use super::Node;
 use super::identity::witnesses;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::fencing::{Fencing, Incarnation};
@@ -28,7 +28,7 @@ pub struct Addresses {
     introduced: BTreeMap<NodeId, (String, Moment)>,
 }
 
-impl Commons {
+impl NodeContext {
     /// Whether the map lists this node at another address than its own.
     pub fn is_listed_elsewhere(&self) -> bool {
         let listed = self.atlas.map().and_then(|map| map.nodes.get(&self.me()));
@@ -52,7 +52,7 @@ impl Node {
 
     /// At every tick, while it holds its id.
     pub(super) fn announce_address(&mut self) {
-        let (node, addresses) = (&mut self.commons, &mut self.addresses);
+        let (node, addresses) = (&mut self.context, &mut self.addresses);
         for table in [&mut addresses.announced, &mut addresses.introduced] {
             table.retain(|_, (_, at)| node.now - *at < REMEMBERED_FOR);
         }
@@ -67,18 +67,18 @@ impl Node {
     }
 
     pub(super) fn on_moved(&mut self, from: NodeId, incarnation: Incarnation, address: String) {
-        let is_peer = from != self.commons.me() && self.commons.map().nodes.contains_key(&from);
+        let is_peer = from != self.context.me() && self.context.map().nodes.contains_key(&from);
         if is_peer && self.admit(from, incarnation) {
             let announced = &mut self.addresses.announced;
-            announced.insert(from, (address, self.commons.now));
+            announced.insert(from, (address, self.context.now));
             let others = announced.iter().filter(|(node, _)| **node != from);
             let others = others.map(|(node, (address, _))| (*node, address.clone())).collect();
-            self.commons.send(Peer::Node(from), Message::Fencing(Fencing::OthersMoved(others)));
+            self.context.send(Peer::Node(from), Message::Fencing(Fencing::OthersMoved(others)));
         }
     }
 
     pub(super) fn on_others_moved(&mut self, others: Vec<(NodeId, String)>) {
-        let known = others.into_iter().filter(|(node, _)| self.commons.map().nodes.contains_key(node));
-        self.addresses.introduced.extend(known.map(|(node, address)| (node, (address, self.commons.now))));
+        let known = others.into_iter().filter(|(node, _)| self.context.map().nodes.contains_key(node));
+        self.addresses.introduced.extend(known.map(|(node, address)| (node, (address, self.context.now))));
     }
 }

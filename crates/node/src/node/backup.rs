@@ -24,17 +24,17 @@ impl Node {
     /// What this node last heard of the backup, if an agent has spoken to it since it started.
     pub fn backup_report(&self) -> Option<BackupReport> {
         let (at, status) = self.backup.heard.as_ref()?;
-        let silence = self.commons.now - *at;
+        let silence = self.context.now - *at;
         let status = BackupStatus { age: status.age.saturating_add(silence), ..status.clone() };
         Some(BackupReport { status, silence })
     }
 
     pub(super) fn on_backup_order(&mut self, order: BackupOrder) -> Response {
-        let mut budget = self.commons.config.limits.piece_bytes * PIECES_AN_ANSWER;
+        let mut budget = self.context.config.limits.piece_bytes * PIECES_AN_ANSWER;
         Response::Backup(match order {
             BackupOrder::Survey(status) => {
                 if let Some(status) = status {
-                    self.backup.heard = Some((self.commons.now, status));
+                    self.backup.heard = Some((self.context.now, status));
                 }
                 BackupResponse::Survey(self.survey())
             }
@@ -61,7 +61,7 @@ impl Node {
             BackupOrder::ReadSnapshot { shard, at_least, resume, limit, .. } => {
                 let budget = budget.min(limit);
                 let replica = Self::group_of(shard).and_then(|group| self.replicas.get_mut(group));
-                let page = replica.map(|it| it.read_snapshot(&mut self.commons, at_least, resume, budget));
+                let page = replica.map(|it| it.read_snapshot(&mut self.context, at_least, resume, budget));
                 BackupResponse::Snapshot(page.unwrap_or(SnapshotPage::Unavailable))
             }
             BackupOrder::Stage(piece) => return self.stage(piece),
@@ -87,7 +87,7 @@ impl Node {
             ..Survey::default()
         };
         for (replica, game_version, minted) in
-            self.replicas.iter().filter_map(|it| it.survey(self.commons.now))
+            self.replicas.iter().filter_map(|it| it.survey(self.context.now))
         {
             survey.game_version = survey.game_version.max(game_version);
             survey.minted = survey.minted.max(minted);

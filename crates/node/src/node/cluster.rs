@@ -4,7 +4,7 @@
 //! Nothing else waits for any of this. A node carries on with the map on its disk for as long as it must.
 
 use super::Node;
-use crate::commons::Loaded;
+use crate::context::Loaded;
 use crate::disk::{CheckpointJob, DiskOp, GroupId, RecoveredGroup, WriteId};
 use crate::replica::{Origin, Replica};
 use crate::scheduler::Scheduler;
@@ -129,24 +129,24 @@ impl Node {
         }
         tracing::info!(history = %map.world.history, "founding a cluster");
         let update = MapUpdate::Whole(Box::new(map));
-        self.commons.learn(update.clone());
+        self.context.learn(update.clone());
         self.follow_map();
         // The rest hear of it from these, or from their seeds.
-        let keepers: Vec<NodeId> = self.commons.map().directory.nodes().collect();
-        for keeper in keepers.into_iter().filter(|keeper| *keeper != self.commons.config.id) {
-            self.commons.effects.push(crate::Effect::Send(Peer::Node(keeper), Message::Map(update.clone())));
+        let keepers: Vec<NodeId> = self.context.map().directory.nodes().collect();
+        for keeper in keepers.into_iter().filter(|keeper| *keeper != self.context.config.id) {
+            self.context.effects.push(crate::Effect::Send(Peer::Node(keeper), Message::Map(update.clone())));
         }
         true
     }
 
     pub(super) fn follow_map(&mut self) {
-        let Some(map) = self.commons.atlas.map() else { return };
-        let badge = &mut self.commons.peers.badge;
+        let Some(map) = self.context.atlas.map() else { return };
+        let badge = &mut self.context.peers.badge;
         (badge.history, badge.map_version) = (map.world.history, map.version);
-        if self.commons.map_reshaped {
+        if self.context.map_reshaped {
             self.seek_id(false);
         }
-        if std::mem::take(&mut self.commons.map_reshaped) && self.identity.is_held() {
+        if std::mem::take(&mut self.context.map_reshaped) && self.identity.is_held() {
             // First, so that a replica is never deleted without the map that says why.
             self.save_map();
             self.load_game();
@@ -157,24 +157,24 @@ impl Node {
             for group in damaged {
                 match self.replicas.get_mut(group) {
                     Some(replica) => replica.keep_remains(),
-                    None => Replica::erase(&mut self.commons, group),
+                    None => Replica::erase(&mut self.context, group),
                 }
             }
         }
     }
 
     fn save_map(&mut self) {
-        let version = self.commons.atlas.version();
+        let version = self.context.atlas.version();
         if std::mem::replace(&mut self.cluster.saved_version, version) != version {
-            self.cluster.saved_at = self.commons.now;
-            self.cluster.first_map_write.get_or_insert(self.commons.writes.next_id());
-            self.commons.writes.push(DiskOp::Map(codec::encode(self.commons.map()).into()));
+            self.cluster.saved_at = self.context.now;
+            self.cluster.first_map_write.get_or_insert(self.context.writes.next_id());
+            self.context.writes.push(DiskOp::Map(codec::encode(self.context.map()).into()));
         }
     }
 
     /// Whether it would still have a map after a power cut.
     pub fn has_stored_map(&self) -> bool {
-        self.cluster.first_map_write.is_some_and(|write| self.commons.writes.is_synced(write))
+        self.cluster.first_map_write.is_some_and(|write| self.context.writes.is_synced(write))
     }
 
     /// Has the games after its first loaded in this way, so that it goes on with the last one meanwhile.
@@ -191,7 +191,7 @@ impl Node {
         let proposed = cluster.proposed.take_if(|(proposed, _)| proposed == game);
         let mut loaded = Some(match (proposed, &cluster.begin_loading) {
             (Some((_, logic)), _) => Ok(logic),
-            (None, Some(begin_loading)) if self.commons.game.is_some() => return begin_loading(game),
+            (None, Some(begin_loading)) if self.context.game.is_some() => return begin_loading(game),
             (None, _) => (cluster.load)(game),
         });
         Box::new(move || loaded.take().map_or(Poll::Pending, Poll::Ready))
@@ -213,15 +213,15 @@ impl Node {
     /// Checks that a game loads, before it is published. Rows cannot go to a node that lacks their sender's game, so a slow
     /// game is not published until the other nodes have loaded it too.
     fn try_out(&mut self, game: &Arc<Game>) -> Result<(), Response> {
-        let (me, now, was_idle) = (self.commons.me(), self.commons.now, self.cluster.trying_out.is_none());
+        let (me, now, was_idle) = (self.context.me(), self.context.now, self.cluster.trying_out.is_none());
         let loaded = match self.cluster.rejected.take_if(|(rejected, _)| rejected == game) {
             Some((_, error)) => Poll::Ready(Err(error)),
             None => self.load_proposed(game),
         };
         if was_idle && self.cluster.trying_out.is_some() {
             self.on_preloading();
-            let others = Vec::from_iter(self.commons.map().nodes.keys().copied().filter(|node| *node != me));
-            others.into_iter().for_each(|node| self.commons.post(node, Item::Preload(game.clone())));
+            let others = Vec::from_iter(self.context.map().nodes.keys().copied().filter(|node| *node != me));
+            others.into_iter().for_each(|node| self.context.post(node, Item::Preload(game.clone())));
         }
         match loaded {
             Poll::Ready(Err(error)) => Err(Response::Failed(format!("the game does not load: {error}"))),
@@ -231,14 +231,14 @@ impl Node {
     }
 
     pub(super) fn preload(&mut self, asker: NodeId, game: &Arc<Game>) {
-        if self.commons.game.as_ref().is_some_and(|running| running.game != *game) {
+        if self.context.game.as_ref().is_some_and(|running| running.game != *game) {
             _ = self.load_proposed(game);
             self.cluster.preload_asker = Some(asker);
         }
     }
 
     pub(super) fn on_preloading(&mut self) {
-        self.cluster.preloads_until = self.commons.now + PRELOADING_HEARD_FOR;
+        self.cluster.preloads_until = self.context.now + PRELOADING_HEARD_FOR;
     }
 
     /// At every tick.
@@ -246,7 +246,7 @@ impl Node {
         if self.cluster.taking_up.is_some() {
             self.load_game();
             if self.cluster.taking_up.is_none() {
-                self.replicas.rouse_all(self.commons.now);
+                self.replicas.rouse_all(self.context.now);
             }
         }
         if let Some(game) = self.cluster.trying_out.as_ref().map(|(game, _)| game.clone())
@@ -256,17 +256,17 @@ impl Node {
         }
         self.cluster.preload_asker.take_if(|_| self.cluster.trying_out.is_none());
         if let Some(asker) = self.cluster.preload_asker {
-            self.commons.post(asker, Item::Preloading);
+            self.context.post(asker, Item::Preloading);
         }
     }
 
     fn load_game(&mut self) {
-        let map = self.commons.map();
+        let map = self.context.map();
         let (version, game, ticks_from) = (map.game_version, map.game.clone(), map.ticks_from);
         // A node that has been told to hold only the directory serves the shards that it has, until they have moved.
-        let has_shards = || map.placements.iter().any(|it| it.nodes().any(|node| node == self.commons.me()));
-        let is_needed = self.commons.config.holds != Holds::Directory || has_shards();
-        self.commons.game.iter_mut().for_each(|loaded| loaded.ticks_from = ticks_from);
+        let has_shards = || map.placements.iter().any(|it| it.nodes().any(|node| node == self.context.me()));
+        let is_needed = self.context.config.holds != Holds::Directory || has_shards();
+        self.context.game.iter_mut().for_each(|loaded| loaded.ticks_from = ticks_from);
         if !is_needed {
             (self.cluster.load_failure, self.cluster.taking_up) = (None, None);
         } else if self.cluster.game_tried != version {
@@ -276,12 +276,12 @@ impl Node {
                 return self.cluster.taking_up = Some((game, loading));
             };
             self.cluster.game_tried = version;
-            let (now, failure) = (self.commons.now, self.cluster.load_failure.take());
+            let (now, failure) = (self.context.now, self.cluster.load_failure.take());
             match loaded {
                 Ok(logic) => {
-                    let scheduler = Scheduler::new(logic, self.commons.now);
-                    self.commons.game = Some(Loaded { version, game, ticks_from, scheduler });
-                    self.commons.index_shared_again();
+                    let scheduler = Scheduler::new(logic, self.context.now);
+                    self.context.game = Some(Loaded { version, game, ticks_from, scheduler });
+                    self.context.index_shared_again();
                 }
                 Err(error) => {
                     tracing::error!(version, error, "cannot load the game, so keeping the last one");
@@ -298,21 +298,21 @@ impl Node {
         for (group, disk) in std::mem::take(&mut self.cluster.unclaimed) {
             let was_erased = disk.state.is_none() && disk.records.is_empty() && !disk.corrupt;
             let origin = Origin::of(&disk);
-            let is_foreign = origin.as_ref().is_some_and(|it| it.history != self.commons.map().world.history);
-            let on_map = self.commons.map().placement_of(group.into()).is_some();
+            let is_foreign = origin.as_ref().is_some_and(|it| it.history != self.context.map().world.history);
+            let on_map = self.context.map().placement_of(group.into()).is_some();
             let recover = || match origin {
-                Some(origin) => Replica::restored(&mut self.commons, group, &origin, disk),
-                None => Replica::recover(&mut self.commons, group, disk),
+                Some(origin) => Replica::restored(&mut self.context, group, &origin, disk),
+                None => Replica::recover(&mut self.context, group, disk),
             };
             match (on_map && !is_foreign).then(recover) {
                 Some(Ok(mut replica)) => {
-                    if self.commons.trust.is_adopted() {
-                        replica.adopt(&mut self.commons);
+                    if self.context.trust.is_adopted() {
+                        replica.adopt(&mut self.context);
                     }
-                    self.commons.peers.clock.recall(replica.last_stamp());
+                    self.context.peers.clock.recall(replica.last_stamp());
                     self.replicas.insert(group, replica);
                 }
-                None if is_foreign => Replica::erase(&mut self.commons, group),
+                None if is_foreign => Replica::erase(&mut self.context, group),
                 _ => {
                     if !was_erased {
                         rare!("node: a damaged replica was erased");
@@ -326,7 +326,7 @@ impl Node {
     }
 
     fn host_replicas(&mut self) {
-        let node = &mut self.commons;
+        let node = &mut self.context;
         for group in self.replicas.groups() {
             if self.replicas.get(group).is_some_and(|replica| node.is_retired(group, replica.id)) {
                 self.replicas.remove(group).expect("it was there just now").delete(node);
@@ -334,8 +334,8 @@ impl Node {
         }
         let mut missing = Vec::new();
         for (group, placement) in node.map().groups() {
-            let mut seats = placement.replicas.iter().chain(&placement.leaving);
-            let mine = seats.find(|(_, host)| *host == node.me());
+            let mut group_members = placement.replicas.iter().chain(&placement.leaving);
+            let mine = group_members.find(|(_, host)| *host == node.me());
             missing.extend(
                 mine.filter(|_| self.replicas.get(group.into()).is_none()).map(|(id, _)| (group, *id)),
             );
@@ -348,30 +348,30 @@ impl Node {
 
     /// `node` has said that it has `version`.
     pub(super) fn ask_for_map(&mut self, node: NodeId, version: u64) {
-        let have = self.commons.atlas.version();
-        if version > have && self.commons.now >= self.cluster.ask_at {
-            self.cluster.ask_at = self.commons.now + ASK_EVERY;
-            self.commons.send(Peer::Node(node), Message::MapWanted { have });
+        let have = self.context.atlas.version();
+        if version > have && self.context.now >= self.cluster.ask_at {
+            self.cluster.ask_at = self.context.now + ASK_EVERY;
+            self.context.send(Peer::Node(node), Message::MapWanted { have });
         }
     }
 
     /// Whether its map is as new as the directory's writer said that it should be. Until then it may not know of all
     /// its replicas. Another node's word would not do, since that node's map may be just as old.
     pub fn has_confirmed_map(&self) -> bool {
-        self.cluster.version_to_reach.is_some_and(|version| version <= self.commons.atlas.version())
+        self.cluster.version_to_reach.is_some_and(|version| version <= self.context.atlas.version())
     }
 
     fn ask_a_seed(&mut self) {
-        if self.commons.config.seeds > 0 {
-            self.cluster.asked_seeds = (self.cluster.asked_seeds + 1) % self.commons.config.seeds;
-            let have = self.commons.atlas.version();
-            self.commons.send(Peer::Seed(self.cluster.asked_seeds), Message::MapWanted { have });
+        if self.context.config.seeds > 0 {
+            self.cluster.asked_seeds = (self.cluster.asked_seeds + 1) % self.context.config.seeds;
+            let have = self.context.atlas.version();
+            self.context.send(Peer::Seed(self.cluster.asked_seeds), Message::MapWanted { have });
         }
     }
 
     /// At every tick.
     pub(super) fn keep_in_touch(&mut self) {
-        let now = self.commons.now;
+        let now = self.context.now;
         if self.map().is_some() && now - self.cluster.saved_at >= SAVE_WITHIN {
             self.save_map();
         }
@@ -394,20 +394,20 @@ impl Node {
             return self.ask_a_seed();
         }
         if let Some(silent) = self.cluster.awaited.take() {
-            self.commons.guess_again(GroupId::DIRECTORY, silent);
+            self.context.guess_again(GroupId::DIRECTORY, silent);
             self.ask_a_seed();
         }
         self.report_to_directory();
     }
 
     fn report_to_directory(&mut self) {
-        let (me, now) = (self.commons.me(), self.commons.now);
+        let (me, now) = (self.context.me(), self.context.now);
         let (report, join) = (self.report(), self.join_order());
         if let Some(planner) = self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
             join.into_iter().for_each(|order| planner.on_order(Peer::Node(me), 0, order));
             let map_version = report.map_version;
             planner.on_node_report(now, report);
-            let stopped = planner.stopped_shards(now, self.commons.map().world.grid);
+            let stopped = planner.stopped_shards(now, self.context.map().world.grid);
             self.set_stopped(stopped);
             self.ask_who_has_returned(me);
             self.cluster.report_at = now + self.report_every();
@@ -417,33 +417,33 @@ impl Node {
         self.cluster.awaited = Some(writer);
         if writer != me {
             if join.is_some() {
-                let join = Fencing::Join(self.commons.peers.badge.incarnation, self.member());
-                self.commons.send(Peer::Node(writer), Message::Fencing(join));
+                let join = Fencing::Join(self.context.peers.badge.incarnation, self.member());
+                self.context.send(Peer::Node(writer), Message::Fencing(join));
             }
-            self.commons.send(Peer::Node(writer), Message::NodeReport(report));
+            self.context.send(Peer::Node(writer), Message::NodeReport(report));
             self.ask_who_has_returned(writer);
         }
     }
 
     /// A world's first game waits until the directory has heard of every shard's writer.
     fn report_every(&self) -> Duration {
-        if self.commons.map().game_version == 0 { ANSWER_WITHIN } else { REPORT_EVERY }
+        if self.context.map().game_version == 0 { ANSWER_WITHIN } else { REPORT_EVERY }
     }
 
     fn directory_writer(&self) -> Option<NodeId> {
-        self.hint(GroupId::DIRECTORY).or(self.commons.writer_of(GroupId::DIRECTORY))
+        self.hint(GroupId::DIRECTORY).or(self.context.writer_of(GroupId::DIRECTORY))
     }
 
     /// `None` if the map has this node as it is.
     fn join_order(&self) -> Option<DirectoryOrder> {
-        let config = &self.commons.config;
-        let listed = self.commons.map().nodes.get(&config.id);
+        let config = &self.context.config;
+        let listed = self.context.map().nodes.get(&config.id);
         let as_it_is = listed.is_some_and(|it| it.lists(&self.member()));
         (!as_it_is).then(|| DirectoryOrder::Join(config.id, self.member()))
     }
 
     fn member(&self) -> Member {
-        let config = &self.commons.config;
+        let config = &self.context.config;
         let host = config
             .kernel
             .clone()
@@ -452,7 +452,7 @@ impl Node {
     }
 
     fn report(&self) -> NodeReport {
-        let node = &self.commons;
+        let node = &self.context;
         let mut replicas: Vec<_> = self.replicas.iter().map(|replica| replica.report(node)).collect();
         replicas.sort_unstable_by_key(|replica| replica.group);
         NodeReport {
@@ -476,7 +476,7 @@ impl Node {
 
     pub(super) fn on_report_taken(&mut self, from: NodeId, map_version: u64, is_stalled: bool) {
         if self.cluster.awaited.take_if(|awaited| *awaited == from).is_some() {
-            self.cluster.report_at = self.commons.now + self.report_every();
+            self.cluster.report_at = self.context.now + self.report_every();
         }
         // An answer that comes too late to be awaited counts too, or a far node would doubt the map for ever.
         self.hear_directory(map_version, is_stalled);
@@ -484,29 +484,29 @@ impl Node {
     }
 
     fn hear_directory(&mut self, map_version: u64, is_stalled: bool) {
-        let was_silent = self.commons.now - self.cluster.report_taken_at > DIRECTORY_SILENT_AFTER;
+        let was_silent = self.context.now - self.cluster.report_taken_at > DIRECTORY_SILENT_AFTER;
         if was_silent || self.cluster.version_to_reach.is_none() {
             self.cluster.version_to_reach = Some(map_version);
         }
-        self.cluster.report_taken_at = self.commons.now;
+        self.cluster.report_taken_at = self.context.now;
         if is_stalled {
             self.doubt_map();
         }
     }
 
     fn doubt_map(&mut self) {
-        self.commons.gateways.doubt_map(self.commons.now + DIRECTORY_INFORMED_AFTER);
+        self.context.gateways.doubt_map(self.context.now + DIRECTORY_INFORMED_AFTER);
     }
 
     fn is_directory_stalled(&self) -> bool {
-        self.replicas.get(GroupId::DIRECTORY).is_some_and(|replica| replica.is_stalled(self.commons.now))
+        self.replicas.get(GroupId::DIRECTORY).is_some_and(|replica| replica.is_stalled(self.context.now))
     }
 
     pub(super) fn on_response(&mut self, from: NodeId, response: Response) {
         match response {
             Response::NotWriter(Some(writer)) if self.cluster.awaited == Some(from) => {
-                self.commons.writers.insert(GroupId::DIRECTORY, writer);
-                (self.cluster.awaited, self.cluster.report_at) = (None, self.commons.now);
+                self.context.writers.insert(GroupId::DIRECTORY, writer);
+                (self.cluster.awaited, self.cluster.report_at) = (None, self.context.now);
             }
             Response::Done { map_version } => self.ask_for_map(from, map_version),
             Response::Failed(why) => tracing::error!(why, "the directory will not let this node join"),
@@ -517,10 +517,10 @@ impl Node {
     pub(super) fn on_node_report(&mut self, from: NodeId, report: NodeReport) {
         let answer = match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
             Some(planner) => {
-                planner.on_node_report(self.commons.now, report);
+                planner.on_node_report(self.context.now, report);
                 Message::ReportTaken {
-                    stopped: planner.stopped_shards(self.commons.now, self.commons.map().world.grid),
-                    map_version: self.commons.atlas.version(),
+                    stopped: planner.stopped_shards(self.context.now, self.context.map().world.grid),
+                    map_version: self.context.atlas.version(),
                     is_stalled: self.is_directory_stalled(),
                 }
             }
@@ -528,17 +528,17 @@ impl Node {
                 Message::Response { ticket: 0, response: Response::NotWriter(self.hint(GroupId::DIRECTORY)) }
             }
         };
-        self.commons.send(Peer::Node(from), answer);
+        self.context.send(Peer::Node(from), answer);
     }
 
     /// A report is passed on once at most, so that it cannot go round in circles.
     pub(super) fn on_gateway_report(&mut self, from: Peer, report: GatewayReport) {
         if let Some(planner) = self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
-            planner.on_gateway_report(self.commons.now, report);
+            planner.on_gateway_report(self.context.now, report);
         } else if let Peer::Gateway(_) = from
-            && let Some(writer) = self.directory_writer().filter(|writer| *writer != self.commons.me())
+            && let Some(writer) = self.directory_writer().filter(|writer| *writer != self.context.me())
         {
-            self.commons.send(Peer::Node(writer), Message::GatewayReport(report));
+            self.context.send(Peer::Node(writer), Message::GatewayReport(report));
         }
     }
 
@@ -551,32 +551,32 @@ impl Node {
                 let trimmed = self.replicas.iter().filter_map(Replica::trimmed).collect();
                 Response::Report(Box::new(NodeReport { trimmed, ..self.report() }))
             }
-            Order::ReadShared(wanted) => Response::Shared(self.commons.shared_page(wanted)),
-            Order::Introduce if self.commons.lists_vacated_replicas() => Response::Failed(ALL_MOVED.into()),
+            Order::ReadShared(wanted) => Response::Shared(self.context.shared_page(wanted)),
+            Order::Introduce if self.context.lists_vacated_replicas() => Response::Failed(ALL_MOVED.into()),
             Order::Introduce => Response::Introduced {
-                node: self.commons.me(),
+                node: self.context.me(),
                 member: self.member(),
-                map_version: self.commons.atlas.version(),
+                map_version: self.context.atlas.version(),
             },
             Order::Directory(DirectoryOrder::Publish { ref game, .. })
-                if self.commons.game.as_ref().is_none_or(|running| running.game != *game)
+                if self.context.game.as_ref().is_none_or(|running| running.game != *game)
                     && let Err(response) = self.try_out(game) =>
             {
                 response
             }
             Order::AcceptTime => {
-                let accepted = self.commons.with_time(Time::accept).then_some(self.commons.wall);
-                Response::Clock { accepted, doubt: self.commons.time.doubt() }
+                let accepted = self.context.with_time(Time::accept).then_some(self.context.wall);
+                Response::Clock { accepted, doubt: self.context.time.doubt() }
             }
             Order::Backup(order) => self.on_backup_order(order),
             Order::Found(map) => self.on_found(*map),
             Order::Override { mut without } => {
-                without.retain(|node| *node != self.commons.me());
-                self.commons.trust.waive(&without);
-                self.commons.trust.store(&mut self.commons.writes);
+                without.retain(|node| *node != self.context.me());
+                self.context.trust.waive(&without);
+                self.context.trust.store(&mut self.context.writes);
                 self.roll_call.stop_waiting_for(&without);
-                self.replicas.rouse_all(self.commons.now);
-                Response::Done { map_version: self.commons.atlas.version() }
+                self.replicas.rouse_all(self.context.now);
+                Response::Done { map_version: self.context.atlas.version() }
             }
             Order::Directory(order)
                 if let Some(directory) = self.replicas.get(GroupId::DIRECTORY)
@@ -591,13 +591,13 @@ impl Node {
                 }
             }
         };
-        self.commons.send(from, Message::Response { ticket, response });
+        self.context.send(from, Message::Response { ticket, response });
     }
 
     pub(super) fn on_found(&mut self, map: Map) -> Response {
         let history = map.world.history;
         self.take_first_map(map);
-        match self.commons.map() {
+        match self.context.map() {
             map if map.world.history == history => Response::Done { map_version: map.version },
             _ => Response::Failed("this node already belongs to a cluster, which was founded before".into()),
         }

@@ -9,12 +9,12 @@
 //!   Otherwise the other may only be an earlier start that its disk has forgotten, and it tries to take the id again.
 
 use super::Node;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::disk::GroupId;
 use crate::incarnations::MOVES_OF_A_TAKEOVER;
-use crate::members::Seat;
+use crate::members::GroupMember;
 use crate::replica::Replica;
-use crate::wire::{Note, Versions};
+use crate::wire::{ReplicaMessage, Versions};
 use rand::Rng;
 use std::cmp::Ordering;
 use std::time::Duration;
@@ -52,7 +52,7 @@ pub struct Identity {
     /// Its disk has run as this node: it was started on stored data, or some node has accepted it.
     is_established: bool,
     /// Inquiries that wait until their sender's incarnation is durable: the group, sender, addressee and note.
-    deferred: Vec<(GroupId, Seat, ReplicaId, Note)>,
+    deferred: Vec<(GroupId, GroupMember, ReplicaId, ReplicaMessage)>,
 }
 
 enum State {
@@ -96,7 +96,7 @@ impl Identity {
 }
 
 /// The seeds, the directory's nodes, and those who share a group with this node and so hear from it ten times a second.
-pub(super) fn witnesses(node: &Commons) -> Vec<Peer> {
+pub(super) fn witnesses(node: &NodeContext) -> Vec<Peer> {
     let me = node.me();
     let shared = node.map().groups().filter(|(_, placement)| placement.nodes().any(|other| other == me));
     let mut peers: Vec<Peer> = (shared.flat_map(|(_, placement)| placement.nodes()))
@@ -115,7 +115,7 @@ impl Node {
     /// it is not sent what is meant for the process that does.
     pub fn peer(&self) -> Peer {
         if self.identity.is_held() {
-            Peer::Node(self.commons.me())
+            Peer::Node(self.context.me())
         } else {
             Peer::Starting(self.identity.alias)
         }
@@ -123,7 +123,7 @@ impl Node {
 
     /// This process's incarnation, or the default one until it has first held its id.
     pub fn incarnation(&self) -> Incarnation {
-        self.commons.peers.badge.incarnation
+        self.context.peers.badge.incarnation
     }
 
     /// `Some` once this process must stop, because its id is another's.
@@ -133,7 +133,7 @@ impl Node {
 
     /// The addresses that the driver must not dial, though the map or the seeds may list them.
     pub fn vacated(&self) -> impl Iterator<Item = &str> + Clone {
-        let known = &self.commons.incarnations;
+        let known = &self.context.incarnations;
         let vacated = known.vacated().iter().map(|(_, address)| address);
         vacated.filter(|address| !known.reused().contains(address)).map(String::as_str)
     }
@@ -149,10 +149,10 @@ impl Node {
         match (&self.identity.state, message) {
             // A gateway or an operator would follow such a map to the original of a copied cluster.
             (State::Holding, Message::MapWanted { .. }) => {
-                is_server || !self.commons.lists_vacated_replicas()
+                is_server || !self.context.lists_vacated_replicas()
             }
             // A gateway that has a map already has it from before the cluster moved.
-            (State::Holding, _) if matches!(from, Peer::Gateway(_)) => !self.commons.lists_vacated_replicas(),
+            (State::Holding, _) if matches!(from, Peer::Gateway(_)) => !self.context.lists_vacated_replicas(),
             (State::Holding | State::Undecided, _) => true,
             (State::Probing(_), Message::Fencing(_) | Message::Map(_)) => true,
             (State::Probing(_), Message::MapWanted { .. } | Message::Ping(_)) => is_server,
@@ -161,11 +161,11 @@ impl Node {
     }
 
     fn address_hash(&self) -> u32 {
-        Incarnation::hash(&self.commons.config.address)
+        Incarnation::hash(&self.context.config.address)
     }
 
     fn listed_address_hash(&self) -> Option<u32> {
-        self.commons.map().nodes.get(&self.commons.me()).map(|member| Incarnation::hash(&member.address))
+        self.context.map().nodes.get(&self.context.me()).map(|member| Incarnation::hash(&member.address))
     }
 
     /// Call it whenever the map's nodes may have changed. `is_from_disk` says that the node has run on this disk before.
@@ -174,21 +174,21 @@ impl Node {
         if !matches!(self.identity.state, State::Undecided) {
             return;
         }
-        if self.has_vacated(self.commons.me(), &self.commons.config.address) {
+        if self.has_vacated(self.context.me(), &self.context.config.address) {
             // The move was given up before the map had recorded it, so the others are back where they were too.
-            self.commons.incarnations.set_vacated(Vec::new());
+            self.context.incarnations.set_vacated(Vec::new());
         }
-        let stored = self.commons.incarnations.of(self.commons.me());
+        let stored = self.context.incarnations.of(self.context.me());
         let last_address = stored.map(|it| it.address).or(self.listed_address_hash());
-        self.commons.trust.start_at(self.address_hash(), last_address);
+        self.context.trust.start_at(self.address_hash(), last_address);
         self.identity.is_established = is_from_disk;
         // A disk of format 2 has counted no moves. But a node that moved has a later map than any copy that it left behind.
-        let version = self.commons.atlas.version().min(u64::from(MOVES_OF_A_TAKEOVER) - 1);
+        let version = self.context.atlas.version().min(u64::from(MOVES_OF_A_TAKEOVER) - 1);
         let moves = if is_from_disk { version as u32 } else { 0 };
         let last = stored.unwrap_or(Incarnation { moves, ..Incarnation::default() });
         if last_address.is_none_or(|last| last == self.address_hash()) {
             self.take_id(last, 0);
-        } else if is_from_disk || stored.is_some() || self.commons.config.id_is_given {
+        } else if is_from_disk || stored.is_some() || self.context.config.id_is_given {
             self.begin_probing(last);
         } else {
             self.fence(Fenced::IdTaken);
@@ -197,7 +197,7 @@ impl Node {
 
     /// Becomes an incarnation greater than `after`. Every replica is at the start of its inquiry.
     fn take_id(&mut self, after: Incarnation, moves: u32) {
-        let (address, node) = (self.address_hash(), &mut self.commons);
+        let (address, node) = (self.address_hash(), &mut self.context);
         let incarnation = Incarnation {
             moves: after.moves.saturating_add(moves),
             start: after.start.saturating_add(1).max(node.wall.0),
@@ -227,13 +227,13 @@ impl Node {
     fn begin_probing(&mut self, holder: Incarnation) {
         tracing::info!("this node's id was last used at another address: asking whether it is still in use");
         self.identity.state =
-            State::Probing(Probing { began: self.commons.now, holder, ..Probing::default() });
+            State::Probing(Probing { began: self.context.now, holder, ..Probing::default() });
     }
 
     /// At every tick.
     pub(super) fn probe(&mut self) {
         let State::Probing(probing) = &mut self.identity.state else { return };
-        let (node, now) = (&mut self.commons, self.last_tick);
+        let (node, now) = (&mut self.context, self.last_tick);
         if now < probing.ask_at {
             return;
         }
@@ -272,7 +272,7 @@ impl Node {
 
     /// At every tick.
     pub(super) fn tend_trust(&mut self) {
-        let node = &mut self.commons;
+        let node = &mut self.context;
         if self.identity.is_held() && !self.stopped {
             node.trust.check.unanswered.retain(|other| {
                 node.peers.share_with(*other);
@@ -285,15 +285,15 @@ impl Node {
 
     /// Call it once the replicas have been recovered. The doubt is stored in the same write as the new address.
     pub(super) fn doubt_moved_disk(&mut self) {
-        if std::mem::take(&mut self.commons.trust.has_moved) {
+        if std::mem::take(&mut self.context.trust.has_moved) {
             self.doubt_disk(Doubt::Moved);
-            self.commons.trust.store(&mut self.commons.writes);
+            self.context.trust.store(&mut self.context.writes);
         }
     }
 
     /// Takes the versions in a peer's header, and returns those to send back.
     pub(super) fn exchange_versions(&mut self, from: NodeId, theirs: Versions) -> Versions {
-        let (answer, doubt) = self.commons.trust.exchange(from, theirs, &mut self.commons.writes);
+        let (answer, doubt) = self.context.trust.exchange(from, theirs, &mut self.context.writes);
         doubt.into_iter().for_each(|doubt| self.doubt_disk(doubt));
         answer
     }
@@ -303,37 +303,37 @@ impl Node {
         tracing::info!(
             "this node's folder {doubt}: its replicas count for nothing until they have caught up"
         );
-        self.replicas.iter_mut().for_each(|replica| replica.doubt(&mut self.commons, doubt));
-        self.replicas.rouse_all(self.commons.now);
+        self.replicas.iter_mut().for_each(|replica| replica.doubt(&mut self.context, doubt));
+        self.replicas.rouse_all(self.context.now);
     }
 
     fn take_over(&mut self) {
         let (here, listed) = (self.address_hash(), self.listed_address_hash());
         let last_ran_here =
-            self.commons.incarnations.of(self.commons.me()).is_some_and(|it| it.address == here);
+            self.context.incarnations.of(self.context.me()).is_some_and(|it| it.address == here);
         let State::Probing(probing) = &mut self.identity.state else { return };
         let Probing { holder, vacated, reused, .. } = std::mem::take(probing);
         let was_replaced = holder.address != here && (self.identity.is_established || listed != Some(here));
-        if last_ran_here && was_replaced && !self.commons.trust.is_adopted() {
+        if last_ran_here && was_replaced && !self.context.trust.is_adopted() {
             // It is the machine that was replaced, and its replacement is only down for now. The replacement's disk may
             // have the last copy of a call, whether or not the directory has heard of it.
             return self.fence(Fenced::Superseded);
         }
         rare!("node: a process took over an id from another address");
         tracing::info!("nobody has heard from this node at its former address: taking over its id");
-        self.commons.incarnations.set_reused(reused);
-        self.commons.incarnations.set_vacated(vacated);
+        self.context.incarnations.set_reused(reused);
+        self.context.incarnations.set_vacated(vacated);
         self.take_id(Incarnation { moves: holder.moves.max(MOVES_OF_A_TAKEOVER), ..holder }, 1);
         self.follow_map();
     }
 
     fn has_vacated(&self, node: NodeId, address: &str) -> bool {
-        self.commons.incarnations.vacated().iter().any(|(other, left)| *other == node && left == address)
+        self.context.incarnations.vacated().iter().any(|(other, left)| *other == node && left == address)
     }
 
     /// Tells a node which of the nodes that it takes to have moved away are in fact at those addresses.
     fn on_vacated(&mut self, from: Peer, vacated: Vec<(NodeId, String)>) {
-        let node = &self.commons;
+        let node = &self.context;
         let Some(planner) = self.replicas.get_mut(GroupId::DIRECTORY).and_then(|it| it.planner()) else {
             return;
         };
@@ -345,39 +345,39 @@ impl Node {
         if from == Peer::Node(node.me()) {
             self.forget_vacated(|_, id| returned.contains(&id));
         } else if !returned.is_empty() {
-            self.commons.send(from, Message::Fencing(Fencing::Returned(returned)));
+            self.context.send(from, Message::Fencing(Fencing::Returned(returned)));
         }
     }
 
     /// With each report. A node that was away while the rest moved may be back, and may share no group with this one.
     pub(super) fn ask_who_has_returned(&mut self, directory_writer: NodeId) {
-        let (vacated, to) = (self.commons.incarnations.vacated().to_vec(), Peer::Node(directory_writer));
+        let (vacated, to) = (self.context.incarnations.vacated().to_vec(), Peer::Node(directory_writer));
         if vacated.is_empty() {
             return;
         }
-        if directory_writer == self.commons.me() {
+        if directory_writer == self.context.me() {
             self.on_vacated(to, vacated);
         } else {
-            self.commons.send(to, Message::Fencing(Fencing::Vacated(vacated)));
+            self.context.send(to, Message::Fencing(Fencing::Vacated(vacated)));
         }
     }
 
     /// `is_over` is told whether the map still lists the address for that node, and which node it is.
     fn forget_vacated(&mut self, is_over: impl Fn(bool, NodeId) -> bool) {
-        let mut vacated = self.commons.incarnations.vacated().to_vec();
-        let map = self.commons.map();
+        let mut vacated = self.context.incarnations.vacated().to_vec();
+        let map = self.context.map();
         vacated.retain(|(node, address)| {
             !is_over(map.nodes.get(node).is_some_and(|it| it.address == *address), *node)
         });
-        self.commons.incarnations.set_vacated(vacated);
+        self.context.incarnations.set_vacated(vacated);
     }
 
     pub(super) fn on_fencing(&mut self, from: Peer, message: Fencing) {
-        let now = self.commons.now;
+        let now = self.context.now;
         match (message, from, &mut self.identity.state) {
             (Fencing::Probe { node, waited, .. }, _, State::Holding) => {
-                let known = &self.commons.incarnations;
-                let heard = if node == self.commons.me() { Some(now) } else { known.last_heard(node) };
+                let known = &self.context.incarnations;
+                let heard = if node == self.context.me() { Some(now) } else { known.last_heard(node) };
                 let answer = Fencing::Answer {
                     waited,
                     holder: known.of(node).unwrap_or_default(),
@@ -385,10 +385,10 @@ impl Node {
                     vacated: known.vacated().to_vec(),
                     reused: known.reused().to_vec(),
                 };
-                self.commons.send(from, Message::Fencing(answer));
+                self.context.send(from, Message::Fencing(answer));
             }
             (Fencing::Probe { node, address, .. }, _, State::Probing(probing))
-                if self.commons.map().nodes.contains_key(&node) =>
+                if self.context.map().nodes.contains_key(&node) =>
             {
                 probing.others.insert(node, (address.clone(), now));
                 if self.has_vacated(node, &address) {
@@ -403,12 +403,12 @@ impl Node {
                 let first_answer = *probing.first_answers.entry(witness).or_insert(now - probing.began);
                 let is_heard =
                     silence.is_some_and(|it| waited.saturating_sub(it) > first_answer + LAST_PACKETS);
-                if is_heard || witness == self.commons.me() {
+                if is_heard || witness == self.context.me() {
                     return self.fence(Fenced::InUse);
                 }
                 let (first, latest) = probing.answered.unwrap_or((waited, waited));
                 if probing.answered.replace((first, latest.max(waited))).is_none() {
-                    self.commons.send(from, Message::MapWanted { have: self.commons.atlas.version() });
+                    self.context.send(from, Message::MapWanted { have: self.context.atlas.version() });
                 }
                 probing.holder = probing.holder.max(holder);
                 if probing.vacated.is_empty() {
@@ -417,7 +417,7 @@ impl Node {
             }
             (Fencing::Superseded(by), Peer::Node(from), State::Holding) => self.learn_own(from, by),
             (Fencing::Join(incarnation, member), Peer::Node(node), State::Holding) => {
-                let is_admitted = node != self.commons.me() && self.admit(node, incarnation);
+                let is_admitted = node != self.context.me() && self.admit(node, incarnation);
                 if is_admitted {
                     self.on_order(from, 0, Order::Directory(DirectoryOrder::Join(node, member)));
                 }
@@ -438,19 +438,19 @@ impl Node {
     pub(super) fn admit(&mut self, from: NodeId, incarnation: Incarnation) -> bool {
         if self.learn(from, incarnation).is_lt() && !Bug::HeedSupersededProcess.is_planted() {
             rare!("node: a superseded process was ignored");
-            let by = self.commons.incarnations.of(from).expect("a greater one is known");
-            self.commons.send(Peer::Node(from), Message::Fencing(Fencing::Superseded(by)));
+            let by = self.context.incarnations.of(from).expect("a greater one is known");
+            self.context.send(Peer::Node(from), Message::Fencing(Fencing::Superseded(by)));
             return false;
         }
         // A process that has never held the id is no sign that the id is in use. It may be the very one that asks.
         if incarnation != Incarnation::default() {
-            self.commons.incarnations.set_heard(from, self.commons.now);
+            self.context.incarnations.set_heard(from, self.context.now);
         }
         true
     }
 
     fn learn(&mut self, node: NodeId, incarnation: Incarnation) -> Ordering {
-        let order = self.commons.incarnations.learn(node, incarnation, self.commons.writes.next_id());
+        let order = self.context.incarnations.learn(node, incarnation, self.context.writes.next_id());
         if order.is_gt() {
             // What an earlier process told a starting replica does not cover what the later one may have done.
             self.replicas.iter_mut().for_each(|replica| replica.forget_answer_of(node));
@@ -458,7 +458,7 @@ impl Node {
             let is_back = |(other, address): &(NodeId, String)| {
                 *other == node && Incarnation::hash(address) == incarnation.address
             };
-            if self.commons.incarnations.vacated().iter().any(is_back) {
+            if self.context.incarnations.vacated().iter().any(is_back) {
                 self.forget_vacated(|_, other| other == node);
             }
         }
@@ -467,20 +467,20 @@ impl Node {
 
     /// Takes in what `from` knows. Returns whether this process is still the incarnation that it was.
     pub(super) fn merge(&mut self, from: NodeId, vector: &[(NodeId, Incarnation)]) -> bool {
-        let before = self.commons.peers.badge.incarnation;
+        let before = self.context.peers.badge.incarnation;
         for &(node, incarnation) in vector {
-            if node != self.commons.me() {
+            if node != self.context.me() {
                 self.learn(node, incarnation);
             } else if self.identity.is_held() {
                 self.learn_own(from, incarnation);
             }
         }
-        self.identity.is_held() && self.commons.peers.badge.incarnation == before
+        self.identity.is_held() && self.context.peers.badge.incarnation == before
     }
 
     /// `from` knows `theirs` as the greatest incarnation of this process's node.
     fn learn_own(&mut self, from: NodeId, theirs: Incarnation) {
-        let mine = self.commons.peers.badge.incarnation;
+        let mine = self.context.peers.badge.incarnation;
         if theirs == mine {
             self.identity.accepted_by.insert(from);
             self.identity.is_established = true;
@@ -489,9 +489,9 @@ impl Node {
             return;
         }
         // Nothing that it has promised may leave under another incarnation, which begins as any start does.
-        self.replicas.iter_mut().for_each(|replica| replica.start_afresh(&mut self.commons));
-        self.replicas.rouse_all(self.commons.now);
-        self.commons.peers.discard_unsent();
+        self.replicas.iter_mut().for_each(|replica| replica.start_afresh(&mut self.context));
+        self.replicas.rouse_all(self.context.now);
+        self.context.peers.discard_unsent();
         if self.identity.accepted_by.contains(&from) {
             self.fence(Fenced::Superseded);
         } else if theirs.address == mine.address {
@@ -505,20 +505,26 @@ impl Node {
     /// Keeps an inquiry back until its sender's incarnation is durable. Returns whether it did.
     ///
     /// A node whose disk has failed answers at once. It counts as a lost disk until it has restarted and inquired.
-    pub(super) fn defer_inquiry(&mut self, group: GroupId, from: Seat, to: ReplicaId, note: &Note) -> bool {
-        let node = &self.commons;
+    pub(super) fn defer_inquiry(
+        &mut self,
+        group: GroupId,
+        from: GroupMember,
+        to: ReplicaId,
+        replica_message: &ReplicaMessage,
+    ) -> bool {
+        let node = &self.context;
         let must_wait =
             !node.writes.is_synced(node.incarnations.write_of(from.node)) && !node.writes.has_failed();
         if must_wait && self.identity.deferred.len() < DEFERRED_MAX {
-            self.identity.deferred.push((group, from, to, note.clone()));
+            self.identity.deferred.push((group, from, to, replica_message.clone()));
         }
         must_wait
     }
 
     /// After a sync.
     pub(super) fn answer_deferred_inquiries(&mut self) {
-        for (group, from, to, note) in std::mem::take(&mut self.identity.deferred) {
-            self.on_note(group, from, to, note);
+        for (group, from, to, replica_message) in std::mem::take(&mut self.identity.deferred) {
+            self.on_replica_message(group, from, to, replica_message);
         }
     }
 }

@@ -13,7 +13,7 @@ mod staging;
 pub use identity::Fenced;
 
 use crate::api::{Config, Effect, Metrics};
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::disk::{CheckpointJob, DiskOp, GroupId, Recovered, WriteId};
 use crate::incarnations::Incarnations;
 use crate::replica::Replica;
@@ -31,8 +31,8 @@ use zonedb_model::operator::{Disk, Role, Stall};
 use zonedb_model::request::{Ask, Decline, Request};
 use zonedb_model::usage::Cost;
 use zonedb_model::{
-    FastMap, FastSet, GatewayId, Message, Moment, Peer, Position, ShardId, Sieve, Timestamp, codec, prefetch,
-    rare,
+    FastMap, FastSet, FeedFilter, GatewayId, Message, Moment, Peer, Position, ShardId, Timestamp, codec,
+    prefetch, rare,
 };
 use zonedb_shard::Rows;
 
@@ -43,7 +43,7 @@ const HANDOVERS_PER_TICK: usize = 8;
 const APPLIES_PER_POLL: usize = 4000;
 const FEED_BYTES_PER_MICROSECOND: usize = 100;
 const FEED_BYTES_MAX: usize = 512 << 10;
-/// About a fifth of a millisecond's work, which is as long as a picture may keep a quick commit waiting.
+/// About a fifth of a millisecond's work, which is as long as a feed snapshot may keep a quick commit waiting.
 const FEED_BYTES_PER_POLL: usize = 32 << 10;
 /// For the budget to fill, or a congested reader to read.
 const BACKFILL_WAIT: Duration = Duration::from_millis(2);
@@ -57,7 +57,7 @@ const STOP_MAX: Duration = Duration::from_secs(3);
 const AUDIENCE_FOR: Duration = Duration::from_secs(2);
 
 pub struct Node {
-    commons: Commons,
+    context: NodeContext,
     replicas: Replicas,
     cluster: cluster::Cluster,
     identity: identity::Identity,
@@ -80,17 +80,17 @@ impl Node {
     /// A node with no map waits for one from its seeds, or for `found`. It never founds by itself.
     pub fn new(config: Config, recovered: Recovered, load: LoadLogic, now: Moment, wall: Timestamp) -> Self {
         let map = recovered.map.as_deref().and_then(|bytes| codec::decode(bytes).ok());
-        let mut commons = Commons::new(config, map.map(Atlas::new).unwrap_or_default(), now, wall);
-        commons.busy_until = now + WARM_UP;
-        commons.incarnations = Incarnations::restore(recovered.incarnations.as_deref());
-        commons.trust = Trust::restore(&recovered);
-        let confirmed_time = commons.trust.confirmed_time;
-        commons.with_time(|time| time.recall(confirmed_time));
-        let identity = identity::Identity::new(commons.random.random());
-        let cluster = cluster::Cluster::new(load, commons.atlas.version(), recovered.groups);
-        let roll_call = roll_call::RollCall::new(commons.random.random());
+        let mut context = NodeContext::new(config, map.map(Atlas::new).unwrap_or_default(), now, wall);
+        context.busy_until = now + WARM_UP;
+        context.incarnations = Incarnations::restore(recovered.incarnations.as_deref());
+        context.trust = Trust::restore(&recovered);
+        let confirmed_time = context.trust.confirmed_time;
+        context.with_time(|time| time.recall(confirmed_time));
+        let identity = identity::Identity::new(context.random.random());
+        let cluster = cluster::Cluster::new(load, context.atlas.version(), recovered.groups);
+        let roll_call = roll_call::RollCall::new(context.random.random());
         let mut node = Self {
-            commons,
+            context,
             replicas: Replicas::default(),
             cluster,
             identity,
@@ -117,12 +117,12 @@ impl Node {
     /// Founds a cluster with its first map. It is done once, on one node, and the others learn of it.
     /// Returns false, and does nothing, if this node has a map already.
     pub fn found(&mut self, now: Moment, map: Map) -> bool {
-        self.commons.set_time(now);
+        self.context.set_time(now);
         self.take_first_map(map)
     }
 
     pub fn on_message(&mut self, now: Moment, from: Peer, message: Message) {
-        self.commons.set_time(now);
+        self.context.set_time(now);
         if self.may_take(from, &message) {
             self.route(from, message);
         }
@@ -130,28 +130,28 @@ impl Node {
 
     /// Part of a large message has come from this peer, which is therefore alive.
     pub fn on_progress(&mut self, now: Moment, from: Peer) {
-        self.commons.set_time(now);
+        self.context.set_time(now);
         if let Peer::Node(from) = from {
-            self.commons.peers.on_progress(from);
+            self.context.peers.on_progress(from);
         }
     }
 
     /// The same as [`Node::on_message`] for a request, but it returns what the request cost.
     pub fn run_request(&mut self, now: Moment, from: Peer, request: &Request) -> Cost {
-        self.commons.set_time(now);
+        self.context.set_time(now);
         if self.may_serve() { self.on_request(from, request) } else { Cost::default() }
     }
 
     /// How much more time the request's caller can take, and still have used far less than one in `callers` parts of what
     /// its zone has.
     pub fn light_time(&self, request: &Request, callers: usize) -> Duration {
-        let accounts = &self.commons.accounts;
+        let accounts = &self.context.accounts;
         request.identity().map_or(Duration::ZERO, |it| accounts.light_time(it, request.shard, callers))
     }
 
     /// Declines a request that the driver has no room to queue.
     pub fn turn_away(&mut self, from: Peer, request: &Request) {
-        self.commons.metrics.requests += 1;
+        self.context.metrics.requests += 1;
         self.decline(from, request, Decline::Overloaded);
     }
 
@@ -171,41 +171,41 @@ impl Node {
         for (shard, call) in calls.clone() {
             prefetch(call.args.view().bytes());
             shard.expect_call(call.row);
-            self.commons.accounts.expect(call.id.caller);
+            self.context.accounts.expect(call.id.caller);
         }
         calls.for_each(|(shard, call)| shard.expect_outcomes(call));
     }
 
-    /// Names the peers that are not keeping up with what they are sent. Their pictures and backlogs wait.
+    /// Names the peers that are not keeping up with what they are sent. Their feed snapshots and backlogs wait.
     pub fn set_congested(&mut self, peers: &FastSet<Peer>) {
-        self.commons.backfills.congested.clone_from(peers);
+        self.context.backfills.congested.clone_from(peers);
     }
 
     /// This write and all before it are durable.
     pub fn on_synced(&mut self, now: Moment, id: WriteId) {
-        self.commons.set_time(now);
-        for group in self.commons.writes.on_synced(id) {
-            self.replicas.give(group, now, |replica| replica.on_synced(&mut self.commons));
+        self.context.set_time(now);
+        for group in self.context.writes.on_synced(id) {
+            self.replicas.give(group, now, |replica| replica.on_synced(&mut self.context));
         }
         self.answer_deferred_inquiries();
     }
 
     /// The checkpoint is durable. `bytes` is what the job encoded.
     pub fn on_checkpointed(&mut self, now: Moment, group: GroupId, bytes: Bytes) {
-        self.commons.set_time(now);
-        self.commons.checkpointing.remove(&group);
+        self.context.set_time(now);
+        self.context.checkpointing.remove(&group);
         if !self.on_staged_checkpoint(group, &bytes)
             && let Some(replica) = self.replicas.touch(group)
         {
-            replica.on_checkpointed(&mut self.commons, bytes);
+            replica.on_checkpointed(&mut self.context, bytes);
         }
     }
 
     /// The group's checkpoint can no longer be read. If it cannot be written again just now, say so again later.
     pub fn on_checkpoint_damaged(&mut self, now: Moment, group: GroupId) {
-        self.commons.set_time(now);
+        self.context.set_time(now);
         if let Some(replica) = self.replicas.touch(group) {
-            replica.rewrite_checkpoint(&mut self.commons);
+            replica.rewrite_checkpoint(&mut self.context);
         }
     }
 
@@ -222,15 +222,15 @@ impl Node {
     /// While its disk is nearly full, a node hands over its writers and takes no new entries. It goes on taking
     /// checkpoints and trimming, which a failed disk would not let it, so the room comes back as its log expires.
     pub fn set_cramped(&mut self, now: Moment, is_cramped: bool) {
-        self.commons.set_time(now);
-        if std::mem::replace(&mut self.commons.writes.is_cramped, is_cramped) != is_cramped {
-            self.commons.writes.cramped_since = self.commons.now;
+        self.context.set_time(now);
+        if std::mem::replace(&mut self.context.writes.is_cramped, is_cramped) != is_cramped {
+            self.context.writes.cramped_since = self.context.now;
         }
         self.replicas.rouse_all(now);
     }
 
     pub fn is_cramped(&self) -> bool {
-        self.commons.writes.is_cramped
+        self.context.writes.is_cramped
     }
 
     /// A write, sync or checkpoint failed. The driver carries out no later one. This node hands over its writers
@@ -238,13 +238,13 @@ impl Node {
     /// and then replace it with a new one, from what the disk really holds.
     pub fn on_disk_failed(&mut self, now: Moment) {
         rare!("node: the disk failed");
-        self.commons.writes.fail();
+        self.context.writes.fail();
         self.begin_shutdown(now);
     }
 
     /// Hands over writers, and sends readers elsewhere.
     pub fn begin_shutdown(&mut self, now: Moment) {
-        self.commons.set_time(now);
+        self.context.set_time(now);
         self.stopping_since.get_or_insert(now);
         self.tick_at = now;
     }
@@ -257,54 +257,54 @@ impl Node {
     /// Takes a reading of both clocks. Call it between receiving input and giving it to the node, which would otherwise run
     /// it by the time of the last `poll`, however long the machine has stood still since.
     pub fn read_clocks(&mut self, now: Moment, wall: Timestamp) {
-        self.commons.set_time(now);
-        self.commons.with_time(|time| time.read(wall));
+        self.context.set_time(now);
+        self.context.with_time(|time| time.read(wall));
     }
 
     /// Does what is due, and returns when it next has something to do.
     pub fn poll(&mut self, now: Moment, wall: Timestamp) -> Moment {
         self.read_clocks(now, wall);
-        self.commons.peers.clock.settle(now);
+        self.context.peers.clock.settle(now);
         self.refill_budgets();
-        self.commons.game.iter_mut().for_each(|game| game.scheduler.begin_poll(now));
+        self.context.game.iter_mut().for_each(|game| game.scheduler.begin_poll(now));
         if now >= self.tick_at {
             self.tick();
         }
-        let watch_at = now + self.commons.peers.watch();
-        if self.commons.peers.take_changed() | self.commons.time.take_changed() {
+        let watch_at = now + self.context.peers.watch();
+        if self.context.peers.take_changed() | self.context.time.take_changed() {
             self.replicas.rouse_all(now);
         }
         self.replicas.ring_alarms(now);
 
-        let entries = self.commons.metrics.entries;
+        let entries = self.context.metrics.entries;
         self.route_loopback();
-        self.replicas.advance(&mut self.commons);
+        self.replicas.advance(&mut self.context);
         // A commit in one shard may have posted envelopes to another on this node.
         self.route_loopback();
         self.follow_map();
         let backfill_at = self.backfill();
         let extract_at = self.follow_shared_tables();
-        self.replicas.advance(&mut self.commons);
-        if self.commons.metrics.entries > entries {
-            self.commons.seal_at = now + self.round;
+        self.replicas.advance(&mut self.context);
+        if self.context.metrics.entries > entries {
+            self.context.seal_at = now + self.round;
         }
 
-        self.commons.game.iter_mut().for_each(|game| game.scheduler.end_poll());
+        self.context.game.iter_mut().for_each(|game| game.scheduler.end_poll());
         self.flush();
         let alarms = [self.replicas.next_alarm(), backfill_at, extract_at].into_iter().flatten();
         let due = alarms.fold(self.tick_at.min(watch_at), Moment::min);
-        if self.commons.loopback.is_empty() && !self.needs_poll() { due.max(now) } else { now }
+        if self.context.loopback.is_empty() && !self.needs_poll() { due.max(now) } else { now }
     }
 
     /// Whether scripts have run for so long that the node must be polled before it is given another request.
     pub fn needs_poll(&self) -> bool {
-        self.commons.game.as_ref().is_some_and(|game| game.scheduler.is_slice_used())
+        self.context.game.as_ref().is_some_and(|game| game.scheduler.is_slice_used())
     }
 
     /// Makes new versions of the shared tables if this node writes them, and wakes the zones that wait for one. Returns
     /// when to go on.
     fn follow_shared_tables(&mut self) -> Option<Moment> {
-        let (shard, node) = (self.map()?.shared_shard()?, &mut self.commons);
+        let (shard, node) = (self.map()?.shared_shard()?, &mut self.context);
         let has_more = self.replicas.get(shard.into()).is_some_and(|replica| replica.extract_shared(node));
         if std::mem::take(&mut node.shared.has_advanced) {
             self.replicas.rouse_all(node.now);
@@ -314,7 +314,7 @@ impl Node {
 
     /// Spends this poll's slice on the feeds that are not level. Returns when to go on.
     fn backfill(&mut self) -> Option<Moment> {
-        let node = &mut self.commons;
+        let node = &mut self.context;
         while node.budgets.feed_slice > 0
             && node.budgets.feed_bytes > 0
             && let Some(job) = node.backfills.take_next()
@@ -330,8 +330,8 @@ impl Node {
     }
 
     fn refill_budgets(&mut self) {
-        let budgets = &mut self.commons.budgets;
-        let elapsed = self.commons.now - std::mem::replace(&mut self.last_poll, self.commons.now);
+        let budgets = &mut self.context.budgets;
+        let elapsed = self.context.now - std::mem::replace(&mut self.last_poll, self.context.now);
         let earned = elapsed.min(TICK).as_micros() as usize * FEED_BYTES_PER_MICROSECOND;
         budgets.feed_bytes = (budgets.feed_bytes + earned).min(FEED_BYTES_MAX);
         // A busy node polls seldom. With the least slice it could not keep up with teleports, let alone a dead gateway.
@@ -339,26 +339,26 @@ impl Node {
         budgets.applies = APPLIES_PER_POLL;
     }
 
-    /// Tells all nodes of the burdens that its shards have.
-    fn share_burdens(&mut self) {
-        let node = &mut self.commons;
-        if !node.burdens.is_review_due(node.now) {
+    /// Tells all nodes of the quota violations that its shards have.
+    fn share_quota_violations(&mut self) {
+        let node = &mut self.context;
+        if !node.quota_violations.is_review_due(node.now) {
             return;
         }
         let mut own = Vec::new();
         for group in self.replicas.groups() {
-            own.extend(self.replicas.get_mut(group).expect("it is hosted").burdens());
+            own.extend(self.replicas.get_mut(group).expect("it is hosted").quota_violations());
         }
-        node.burdens.hear(node.now, &own);
-        node.burdens.review(node.now, &node.config.limits.shard);
+        node.quota_violations.hear(node.now, &own);
+        node.quota_violations.review(node.now, &node.config.limits.shard);
         if !own.is_empty() {
             let others: Vec<_> = node.map().nodes.keys().copied().filter(|it| *it != node.me()).collect();
-            others.into_iter().for_each(|to| node.post(to, crate::wire::Item::Burdens(own.clone())));
+            others.into_iter().for_each(|to| node.post(to, crate::wire::Item::QuotaViolations(own.clone())));
         }
     }
 
     fn tick(&mut self) {
-        let node = &mut self.commons;
+        let node = &mut self.context;
         let now = node.now;
         self.tick_at = Moment(now.0 - now.0 % TICK.as_micros() as u64) + TICK;
         node.budgets.catch_up_bytes.set(CATCH_UP_BYTES_PER_TICK);
@@ -372,11 +372,11 @@ impl Node {
         self.audience.retain(|_, pinged| now - *pinged < AUDIENCE_FOR);
         self.judge_health();
         // Nodes that share no group have the directory's writer in common.
-        if let Some(node) = self.commons.writer_of(GroupId::DIRECTORY) {
-            self.commons.peers.keep_time_with(node);
+        if let Some(node) = self.context.writer_of(GroupId::DIRECTORY) {
+            self.context.peers.keep_time_with(node);
         }
-        self.commons.review_time();
-        self.commons.peers.tick(&mut self.commons.effects);
+        self.context.review_time();
+        self.context.peers.tick(&mut self.context.effects);
         self.probe();
         self.tend_trust();
         if self.identity.is_held() || self.map().is_none() {
@@ -384,17 +384,17 @@ impl Node {
             self.keep_in_touch();
             self.seek_clock();
             self.search();
-            self.share_burdens();
-            self.commons.tend_shared();
+            self.share_quota_violations();
+            self.context.tend_shared();
         }
         let is_map_confirmed = self.has_confirmed_map();
-        if let Some(map) = self.commons.atlas.map() {
-            self.commons.gateways.forget_dead(now, map, is_map_confirmed);
+        if let Some(map) = self.context.atlas.map() {
+            self.context.gateways.forget_dead(now, map, is_map_confirmed);
         }
     }
 
     fn judge_health(&mut self) {
-        let node = &mut self.commons;
+        let node = &mut self.context;
         if let Some(stopping) = self.stopping_since.map(|since| node.now - since) {
             let handed_over =
                 || node.health() >= Health::Unwell && !self.replicas.iter().any(Replica::is_handing_over);
@@ -422,7 +422,7 @@ impl Node {
 
     /// Turns what the inputs so far have left to write and to send into effects. A poll does this too.
     pub fn flush(&mut self) {
-        let node = &mut self.commons;
+        let node = &mut self.context;
         node.incarnations.take_unsaved().into_iter().for_each(|op| node.writes.push(op));
         if let Some(write) = node.writes.flush(node.now) {
             node.effects.push(Effect::Write(write));
@@ -440,16 +440,16 @@ impl Node {
     }
 
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
-        self.commons.effects.drain(..)
+        self.context.effects.drain(..)
     }
 
     pub fn map(&self) -> Option<&Map> {
-        self.commons.atlas.map()
+        self.context.atlas.map()
     }
 
-    /// What a reader with this sieve sees of a shard, as far as this node's replica has committed and applied it.
-    pub fn picture(&self, shard: ShardId, sieve: Sieve) -> Option<(Outline, Rows)> {
-        let (outline, rows, _) = self.replicas.get(shard.into())?.shard()?.picture(sieve);
+    /// What a reader with this feed filter sees of a shard, as far as this node's replica has committed and applied it.
+    pub fn feed_snapshot(&self, shard: ShardId, feed_filter: FeedFilter) -> Option<(Outline, Rows)> {
+        let (outline, rows, _) = self.replicas.get(shard.into())?.shard()?.feed_snapshot(feed_filter);
         Some((outline, rows))
     }
 
@@ -463,7 +463,7 @@ impl Node {
 
     /// The version of its copy of the shared tables, if it has one.
     pub fn shared_version(&self) -> Option<Position> {
-        self.commons.shared.version()
+        self.context.shared.version()
     }
 
     /// It is on a map that the directory has confirmed, and every replica has caught up and knows a writer.
@@ -472,10 +472,10 @@ impl Node {
     }
 
     fn has_caught_up(&self) -> bool {
-        self.map().is_some_and(|map| map.nodes.contains_key(&self.commons.me()))
+        self.map().is_some_and(|map| map.nodes.contains_key(&self.context.me()))
             && self.identity.is_held()
             && self.stopping_since.is_none()
-            && !self.commons.lacks_shared_tables()
+            && !self.context.lacks_shared_tables()
             && !self.lacks_clock()
             && self.replicas.iter().all(|replica| matches!(replica.role(), Role::Writer | Role::Follower))
     }
@@ -485,7 +485,7 @@ impl Node {
     pub fn transcribe(&self) -> Vec<DiskOp> {
         let map = self.map().map(|map| DiskOp::Map(codec::encode(map).into()));
         let own =
-            map.into_iter().chain([self.commons.incarnations.transcribe(), self.commons.trust.transcribe()]);
+            map.into_iter().chain([self.context.incarnations.transcribe(), self.context.trust.transcribe()]);
         own.chain(self.cluster.transcribe_unclaimed())
             .chain(self.replicas.iter().flat_map(Replica::transcribe))
             .collect()
@@ -500,7 +500,7 @@ impl Node {
     pub fn stalls(&self) -> Vec<(GroupId, Stall)> {
         self.replicas
             .iter()
-            .filter_map(|replica| Some((replica.group(), replica.stall(&self.commons)?)))
+            .filter_map(|replica| Some((replica.group(), replica.stall(&self.context)?)))
             .collect()
     }
 
@@ -510,19 +510,19 @@ impl Node {
 
     /// Whether its clock is confirmed, without which it begins no transaction.
     pub fn is_time_confirmed(&self) -> bool {
-        self.commons.is_time_confirmed()
+        self.context.is_time_confirmed()
     }
 
     /// Whether it has asked for a checkpoint of this group, and has not yet been told that it is durable.
     pub fn is_storing_checkpoint(&self, group: GroupId) -> bool {
-        self.commons.checkpointing.contains(&group)
+        self.context.checkpointing.contains(&group)
     }
 
     pub fn metrics(&self) -> Metrics {
-        let mut metrics = self.commons.metrics.clone();
+        let mut metrics = self.context.metrics.clone();
         metrics.throttled_functions =
-            self.commons.game.as_ref().map_or(0, |game| game.scheduler.throttled_count() as u64);
-        metrics.backfills = self.commons.backfills.len() as u64;
+            self.context.game.as_ref().map_or(0, |game| game.scheduler.throttled_count() as u64);
+        metrics.backfills = self.context.backfills.len() as u64;
         for replica in self.replicas.iter() {
             metrics.replicas += 1;
             metrics.writers += u64::from(replica.role() == Role::Writer);

@@ -3,7 +3,7 @@
 //! One broken link between a gateway and a node must neither keep that node's players online nor hold back its kicks.
 
 use super::Node;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::disk::GroupId;
 use crate::gateways::Detour;
 use crate::replica::Replica;
@@ -20,7 +20,7 @@ impl Node {
         report: PresenceReport,
         relay: Option<NodeId>,
     ) -> PresenceAck {
-        let (node, &PresenceReport { gateway, sent_at, .. }) = (&mut self.commons, &report);
+        let (node, &PresenceReport { gateway, sent_at, .. }) = (&mut self.context, &report);
         let planner = self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner);
         let is_renewed = planner
             .zip(node.atlas.map())
@@ -31,11 +31,11 @@ impl Node {
     }
 
     pub(super) fn on_relay(&mut self, from: Peer, relay: Relay) {
-        let is_mine = relay.node == self.commons.me();
+        let is_mine = relay.node == self.context.me();
         match from {
             Peer::Node(via) if is_mine => self.take_relayed(via, relay),
-            Peer::Node(_) => self.commons.send(Peer::Gateway(relay.gateway.process()), Message::Relay(relay)),
-            Peer::Gateway(_) if !is_mine => self.commons.send(Peer::Node(relay.node), Message::Relay(relay)),
+            Peer::Node(_) => self.context.send(Peer::Gateway(relay.gateway.process()), Message::Relay(relay)),
+            Peer::Gateway(_) if !is_mine => self.context.send(Peer::Node(relay.node), Message::Relay(relay)),
             _ => {}
         }
     }
@@ -45,10 +45,10 @@ impl Node {
             Relayed::Report(report, closings) => {
                 rare!("node: a gateway's report came through another node");
                 let content = Relayed::Ack(self.on_presence_report(report, Some(via)));
-                self.commons.send(Peer::Node(via), Message::Relay(Relay { node, gateway, content }));
+                self.context.send(Peer::Node(via), Message::Relay(Relay { node, gateway, content }));
                 closings.into_iter().for_each(|news| self.take_closing(news));
             }
-            Relayed::KicksTaken(kicks) => self.commons.gateways.on_kicks_taken(gateway, &kicks),
+            Relayed::KicksTaken(kicks) => self.context.gateways.on_kicks_taken(gateway, &kicks),
             Relayed::Ack(_) | Relayed::Kicks(_) => {}
         }
     }
@@ -64,7 +64,7 @@ impl Node {
     }
 }
 
-impl Commons {
+impl NodeContext {
     /// Declines a request whose arrival may have been overtaken by the closing of its lease.
     #[inline]
     pub(crate) fn check_arrival(&self, request: &Request) -> Result<(), Decline> {

@@ -15,7 +15,7 @@ use super::Node;
 use crate::disk::GroupId;
 use crate::replica::Replica;
 use crate::stamp_clock::{Reading, StampClock};
-use crate::wire::{ClockNote, Item};
+use crate::wire::{ClockMessage, Item};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_model::backup::TimelineStart;
@@ -57,7 +57,7 @@ impl RollCall {
 impl Node {
     /// The timeline of its logical clock, if that runs.
     pub fn timeline(&self) -> Option<TimelineId> {
-        self.commons.peers.clock.timeline()
+        self.context.peers.clock.timeline()
     }
 
     /// Whether it has replicas and no clock.
@@ -81,8 +81,8 @@ impl Node {
 
     /// The other nodes that have replicas.
     fn other_holders(&self) -> BTreeSet<NodeId> {
-        let holders = self.commons.map().groups().flat_map(|(_, placement)| placement.nodes());
-        holders.filter(|node| *node != self.commons.me()).collect()
+        let holders = self.context.map().groups().flat_map(|(_, placement)| placement.nodes());
+        holders.filter(|node| *node != self.context.me()).collect()
     }
 
     /// The nodes whose answers its roll call waits for.
@@ -98,8 +98,8 @@ impl Node {
     /// At every tick.
     pub(super) fn seek_clock(&mut self) {
         if self.timeline().is_some() && self.replicas.iter().next().is_none() {
-            self.commons.peers.clock = StampClock::default();
-            self.roll_call = RollCall::new(self.commons.random.random());
+            self.context.peers.clock = StampClock::default();
+            self.roll_call = RollCall::new(self.context.random.random());
         }
         if !self.lacks_clock() {
             return;
@@ -109,7 +109,7 @@ impl Node {
             if !self.starts_through(timeline).is_empty() {
                 rare!("node: the logical clock was started");
                 tracing::info!(%timeline, "starting the logical clock");
-                self.run_clock(Reading { timeline, stamp: Stamp(self.commons.wall.0) });
+                self.run_clock(Reading { timeline, stamp: Stamp(self.context.wall.0) });
             } else if self.planning_term() != Some(term) {
                 self.roll_call.begin_round(BTreeMap::new());
             }
@@ -125,8 +125,9 @@ impl Node {
     }
 
     fn ask_for_clock(&mut self, node: NodeId) {
-        let wanted = ClockNote::Wanted { nonce: self.roll_call.nonce, is_roll_call: self.writes_directory() };
-        self.commons.post(node, Item::Clock(wanted));
+        let wanted =
+            ClockMessage::Wanted { nonce: self.roll_call.nonce, is_roll_call: self.writes_directory() };
+        self.context.post(node, Item::Clock(wanted));
     }
 
     /// Takes the reading in a packet's header.
@@ -137,33 +138,33 @@ impl Node {
             .timeline()
             .is_some_and(|it| it == reading.timeline || self.other_holders().contains(&from))
         {
-            self.commons.peers.clock.hear(reading);
+            self.context.peers.clock.hear(reading);
         }
     }
 
-    pub(super) fn on_clock_note(&mut self, from: NodeId, note: ClockNote) {
-        match note {
+    pub(super) fn on_clock_message(&mut self, from: NodeId, replica_message: ClockMessage) {
+        match replica_message {
             // Until it has recovered its replicas, it does not know the stamps in their logs.
-            ClockNote::Wanted { .. } if !self.cluster.unclaimed.is_empty() => {}
-            ClockNote::Wanted { nonce, is_roll_call } => {
-                let answer = match self.commons.peers.clock.read(self.commons.now) {
-                    Some(reading) => ClockNote::Running { nonce, reading },
+            ClockMessage::Wanted { .. } if !self.cluster.unclaimed.is_empty() => {}
+            ClockMessage::Wanted { nonce, is_roll_call } => {
+                let answer = match self.context.peers.clock.read(self.context.now) {
+                    Some(reading) => ClockMessage::Running { nonce, reading },
                     None if is_roll_call => {
                         self.roll_call.begin_round(BTreeMap::new());
-                        let logged = Stamp(self.commons.peers.clock.floor().0.saturating_sub(1));
-                        ClockNote::Lacking { nonce, life: self.roll_call.life, logged }
+                        let logged = Stamp(self.context.peers.clock.floor().0.saturating_sub(1));
+                        ClockMessage::Lacking { nonce, life: self.roll_call.life, logged }
                     }
                     None => return,
                 };
-                self.commons.post(from, Item::Clock(answer));
+                self.context.post(from, Item::Clock(answer));
             }
-            ClockNote::Running { nonce, .. } | ClockNote::Lacking { nonce, .. }
+            ClockMessage::Running { nonce, .. } | ClockMessage::Lacking { nonce, .. }
                 if nonce != self.roll_call.nonce
                     || !self.lacks_clock()
-                    || self.commons.map().groups().all(|(_, it)| it.nodes().all(|node| node != from)) => {}
-            ClockNote::Running { reading, .. } => self.run_clock(reading),
-            ClockNote::Lacking { life, logged, .. } => {
-                self.commons.peers.clock.recall(logged);
+                    || self.context.map().groups().all(|(_, it)| it.nodes().all(|node| node != from)) => {}
+            ClockMessage::Running { reading, .. } => self.run_clock(reading),
+            ClockMessage::Lacking { life, logged, .. } => {
+                self.context.peers.clock.recall(logged);
                 self.roll_call.waived.remove(&from);
                 self.roll_call.answers.insert(from, life);
                 self.end_round();
@@ -173,14 +174,14 @@ impl Node {
 
     /// Once all have answered, proposes a timeline if they all answered the round before too, and otherwise asks again.
     fn end_round(&mut self) {
-        let is_open = self.roll_call.proposed.is_none() && self.commons.is_time_confirmed();
+        let is_open = self.roll_call.proposed.is_none() && self.context.is_time_confirmed();
         let Some(term) = self.planning_term().filter(|_| is_open && self.awaited_by_roll_call().is_empty())
         else {
             return;
         };
         let RollCall { answers, earlier_answers, .. } = &mut self.roll_call;
         if answers.iter().all(|(node, life)| earlier_answers.get(node) == Some(life)) {
-            let (node, directory) = (&mut self.commons, self.replicas.touch(GroupId::DIRECTORY));
+            let (node, directory) = (&mut self.context, self.replicas.touch(GroupId::DIRECTORY));
             let (timeline, floor) = (TimelineId::draw(node.random.random()), node.peers.clock.floor());
             let is_proposed = directory.is_some_and(|it| it.propose_timeline(node, timeline, floor));
             self.roll_call.proposed = is_proposed.then_some((term, timeline));
@@ -192,7 +193,7 @@ impl Node {
     }
 
     fn run_clock(&mut self, reading: Reading) {
-        self.commons.peers.clock.hear(reading);
-        self.replicas.rouse_all(self.commons.now);
+        self.context.peers.clock.hear(reading);
+        self.replicas.rouse_all(self.context.now);
     }
 }

@@ -3,10 +3,10 @@
 use super::Node;
 use crate::accounts::REQUEST_OVERHEAD;
 use crate::disk::GroupId;
-use crate::members::Seat;
+use crate::members::GroupMember;
 use crate::parcel::Detail;
 use crate::replica::{Replica, Versions};
-use crate::wire::{Header, Item, Note, Relayed};
+use crate::wire::{Header, Item, Relayed, ReplicaMessage};
 use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest};
 use zonedb_model::request::{Ask, Decline, Reply, Request};
 use zonedb_model::usage::Cost;
@@ -18,24 +18,24 @@ impl Node {
         match (message, from) {
             (Message::Request(request), _) => _ = self.on_request(from, &request),
             (Message::Replication(packet), Peer::Node(from)) => self.on_packet(from, &packet),
-            (Message::Busy, Peer::Node(from)) => self.commons.peers.on_progress(from),
+            (Message::Busy, Peer::Node(from)) => self.context.peers.on_progress(from),
             (Message::FeedRequest(request), _) => self.on_feed_request(from, request),
             (Message::Ping(told), _) => {
                 if let Peer::Gateway(gateway) = from {
-                    self.audience.insert(gateway, self.commons.now);
+                    self.audience.insert(gateway, self.context.now);
                     told.into_iter()
-                        .for_each(|told| self.commons.with_time(|time| time.hear_confirmed(from, told)));
+                        .for_each(|told| self.context.with_time(|time| time.hear_confirmed(from, told)));
                 }
-                let (map_version, time) = (self.commons.atlas.version(), self.commons.time.confirmed());
-                self.commons.send(from, Message::Pong { map_version, time });
+                let (map_version, time) = (self.context.atlas.version(), self.context.time.confirmed());
+                self.context.send(from, Message::Pong { map_version, time });
             }
             (Message::MapWanted { have }, _) => {
-                if let Some(update) = self.commons.atlas.since(have) {
-                    self.commons.send(from, Message::Map(update));
+                if let Some(update) = self.context.atlas.since(have) {
+                    self.context.send(from, Message::Map(update));
                 }
             }
             (Message::Map(update), Peer::Node(_)) => {
-                self.commons.learn(update);
+                self.context.learn(update);
                 self.follow_map();
             }
             (Message::Pong { map_version, .. }, Peer::Node(from)) => self.ask_for_map(from, map_version),
@@ -50,15 +50,15 @@ impl Node {
             (Message::RowsFound(found), Peer::Node(_)) => self.on_rows_found(&found),
             (Message::PresenceReport(report), Peer::Gateway(_)) => {
                 let ack = self.on_presence_report(report, None);
-                self.commons.send(from, Message::PresenceAck(ack));
+                self.context.send(from, Message::PresenceAck(ack));
             }
             (Message::Relay(relay), _) => self.on_relay(from, relay),
             (Message::KicksTaken { gateway, kicks }, Peer::Gateway(_)) => {
-                self.commons.gateways.on_kicks_taken(gateway, &kicks)
+                self.context.gateways.on_kicks_taken(gateway, &kicks)
             }
             (Message::Order { ticket, order }, _) => self.on_order(from, ticket, order),
             (Message::Shared(message), Peer::Node(from)) if self.map().is_some() => {
-                self.commons.on_shared_message(from, message)
+                self.context.on_shared_message(from, message)
             }
             (Message::Fencing(message), _) => self.on_fencing(from, message),
             _ => {}
@@ -73,8 +73,8 @@ impl Node {
     /// Where to send someone who came here for a group's writer.
     pub(super) fn hint(&self, group: GroupId) -> Option<NodeId> {
         match self.replicas.get(group) {
-            Some(replica) => replica.writer_hint(&self.commons),
-            None => self.commons.writer_of(group).filter(|writer| *writer != self.commons.me()),
+            Some(replica) => replica.writer_hint(&self.context),
+            None => self.context.writer_of(group).filter(|writer| *writer != self.context.me()),
         }
     }
 
@@ -86,67 +86,71 @@ impl Node {
         {
             return Cost::default();
         }
-        self.commons.metrics.requests += 1;
-        let in_time = self.commons.check_arrival(request);
+        self.context.metrics.requests += 1;
+        let in_time = self.context.check_arrival(request);
         // Until its batch may be sealed, the replica has nothing to do about a request but run it.
-        let taken = match self.replicas.touch_by(group, self.commons.seal_at, self.commons.now) {
-            Some(replica) => in_time.and_then(|()| replica.on_request(&mut self.commons, from, request)),
+        let taken = match self.replicas.touch_by(group, self.context.seal_at, self.context.now) {
+            Some(replica) => in_time.and_then(|()| replica.on_request(&mut self.context, from, request)),
             None => Err(Decline::NotWriter(self.hint(group))),
         };
         let bytes = taken.unwrap_or_else(|decline| {
             self.decline(from, request, decline);
             0
         });
-        self.commons.charge(request.shard, request.identity(), Cost { time: REQUEST_OVERHEAD, bytes })
+        self.context.charge(request.shard, request.identity(), Cost { time: REQUEST_OVERHEAD, bytes })
     }
 
     pub(super) fn decline(&mut self, asker: Peer, request: &Request, why: Decline) {
         if let Some(replica) = Self::group_of(request.shard).and_then(|it| self.replicas.get_mut(it)) {
             replica.note_declined();
         }
-        self.commons.metrics.declined += 1;
-        self.commons.metrics.overloaded += u64::from(why == Decline::Overloaded);
-        self.commons.send(asker, Message::Reply(Reply::new(request.ticket, Err(why))));
+        self.context.metrics.declined += 1;
+        self.context.metrics.overloaded += u64::from(why == Decline::Overloaded);
+        self.context.send(asker, Message::Reply(Reply::new(request.ticket, Err(why))));
     }
 
     fn on_feed_request(&mut self, reader: Peer, request: FeedRequest) {
         let group = |feed: FeedId| Self::group_of(feed.shard);
         match request {
-            FeedRequest::Open { feed, start, stories, sieve } => {
+            FeedRequest::Open { feed, start, stories, feed_filter } => {
                 match group(feed).and_then(|it| self.replicas.touch(it)) {
-                    Some(replica) => {
-                        replica.open_feed(&mut self.commons, reader, feed, start, Detail { stories, sieve })
-                    }
+                    Some(replica) => replica.open_feed(
+                        &mut self.context,
+                        reader,
+                        feed,
+                        start,
+                        Detail { stories, feed_filter },
+                    ),
                     None => self.deny_feed(reader, feed),
                 }
             }
             FeedRequest::Close(feed) => {
                 if let Some(replica) = group(feed).and_then(|group| self.replicas.get_mut(group)) {
-                    replica.close_feed(&mut self.commons, reader, feed);
+                    replica.close_feed(&mut self.context, reader, feed);
                 }
             }
             FeedRequest::Renew(feeds) => {
                 let mut sent = Vec::with_capacity(feeds.len());
                 for feed in feeds {
                     let replica = group(feed).and_then(|group| self.replicas.get_mut(group));
-                    match replica.and_then(|replica| replica.renew_feed(self.commons.now, reader, feed)) {
+                    match replica.and_then(|replica| replica.renew_feed(self.context.now, reader, feed)) {
                         Some(position) => sent.push((feed, position)),
                         None => self.deny_feed(reader, feed),
                     }
                 }
-                self.commons.send(reader, Message::FeedEvent(FeedEvent::Sent(sent)));
+                self.context.send(reader, Message::FeedEvent(FeedEvent::Sent(sent)));
             }
         }
     }
 
     fn deny_feed(&mut self, reader: Peer, feed: FeedId) {
         let why = Ending::NotHere(Self::group_of(feed.shard).and_then(|group| self.hint(group)));
-        self.commons.send(reader, Message::FeedEvent(FeedEvent::Ended { feed, why }));
+        self.context.send(reader, Message::FeedEvent(FeedEvent::Ended { feed, why }));
     }
 
     fn on_packet(&mut self, from: NodeId, packet: &[u8]) {
         let Ok((header, items)) = Header::read(packet) else { return };
-        if from == self.commons.me() || self.map().is_some_and(|map| map.world.history != header.history) {
+        if from == self.context.me() || self.map().is_some_and(|map| map.world.history != header.history) {
             return;
         }
         if self.map().is_some() && !self.admit(from, header.incarnation) {
@@ -155,15 +159,15 @@ impl Node {
         self.ask_for_map(from, header.map_version);
         if self.map().is_some() {
             let answer = self.exchange_versions(from, header.versions);
-            self.commons.peers.on_header(from, &header, answer);
+            self.context.peers.on_header(from, &header, answer);
             header.clock.into_iter().for_each(|reading| self.on_clock_reading(from, reading));
-            self.commons.with_time(|time| time.hear(from, header.time, header.echo));
+            self.context.with_time(|time| time.hear(from, header.time, header.echo));
             for item in codec::each(items).flatten() {
-                if matches!(&item, Item::Note { vector, .. } if !self.merge(from, vector)) {
+                if matches!(&item, Item::ReplicaMessage { vector, .. } if !self.merge(from, vector)) {
                     return;
                 }
                 if matches!(item, Item::WriterFound { .. } | Item::Redirect { .. }) {
-                    self.commons.detours.end(from);
+                    self.context.detours.end(from);
                 }
                 self.note_way(from, from, &item);
                 self.on_item(from, item);
@@ -171,21 +175,21 @@ impl Node {
         }
     }
 
-    /// Answers to a courier go back the way that its last item came.
+    /// Answers to a outbox sender go back the way that its last item came.
     fn note_way(&mut self, origin: NodeId, neighbour: NodeId, item: &Item) {
         if matches!(item, Item::Envelopes { .. } | Item::WriterWanted { .. }) {
-            self.commons.detours.note_way(origin, neighbour);
+            self.context.detours.note_way(origin, neighbour);
         }
     }
 
     fn on_relayed(&mut self, sender: NodeId, relayed: Box<Relayed>) {
         let Relayed { origin, incarnation, target, .. } = *relayed;
-        if target != self.commons.me() {
+        if target != self.context.me() {
             if origin == sender {
-                self.commons.post(target, Item::Relayed(relayed));
+                self.context.post(target, Item::Relayed(relayed));
             }
         } else if origin != target
-            && Some(incarnation) >= self.commons.incarnations.of(origin)
+            && Some(incarnation) >= self.context.incarnations.of(origin)
             && let Ok(
                 item @ (Item::Envelopes { .. }
                 | Item::WriterWanted { .. }
@@ -200,23 +204,30 @@ impl Node {
     }
 
     pub(super) fn route_loopback(&mut self) {
-        for item in std::mem::take(&mut self.commons.loopback) {
-            self.on_item(self.commons.me(), item);
+        for item in std::mem::take(&mut self.context.loopback) {
+            self.on_item(self.context.me(), item);
         }
     }
 
     fn on_item(&mut self, sender: NodeId, item: Item) {
-        let zones = self.commons.map().world.grid.zone_count();
+        let zones = self.context.map().world.grid.zone_count();
         let exist = |from: ShardId, to: ShardId| usize::from(from.max(to).0) < zones;
         match item {
-            Item::Note { group, from, to, note, .. } if from != to && from.0 != raft::INVALID_ID => {
-                self.on_note(group, Seat { replica: from, node: sender }, to, note);
+            Item::ReplicaMessage { group, from, to, replica_message, .. }
+                if from != to && from.0 != raft::INVALID_ID =>
+            {
+                self.on_replica_message(
+                    group,
+                    GroupMember { replica: from, node: sender },
+                    to,
+                    replica_message,
+                );
             }
             Item::Envelopes { from, to, game_version, shared_version, previous, envelopes }
                 if exist(from, to) =>
             {
                 if shared_version.position > Position(0) {
-                    self.commons.learn_of_shared(sender, shared_version.position);
+                    self.context.learn_of_shared(sender, shared_version.position);
                 }
                 self.on_envelopes(
                     sender,
@@ -229,69 +240,84 @@ impl Node {
             }
             Item::Preload(game) => self.preload(sender, &game),
             Item::Relayed(relayed) => self.on_relayed(sender, relayed),
-            Item::Clock(note) => self.on_clock_note(sender, note),
+            Item::Clock(replica_message) => self.on_clock_message(sender, replica_message),
             Item::Preloading => self.on_preloading(),
-            Item::Burdens(burdens) => self.commons.burdens.hear(self.commons.now, &burdens),
+            Item::QuotaViolations(quota_violations) => {
+                self.context.quota_violations.hear(self.context.now, &quota_violations)
+            }
             Item::Ack(ack) if exist(ack.from, ack.to) => {
-                self.commons.writers.insert(ack.from.into(), sender);
+                self.context.writers.insert(ack.from.into(), sender);
                 if let Some(replica) = self.replicas.touch(ack.to.into()) {
-                    replica.on_ack(&mut self.commons, ack);
-                    replica.on_writer_found(&mut self.commons, sender, ack.from);
+                    replica.on_ack(&mut self.context, ack);
+                    replica.on_writer_found(&mut self.context, sender, ack.from);
                 }
             }
             Item::WriterWanted { from, to } if exist(from, to) => self.on_writer_wanted(sender, from, to),
             Item::WriterFound { from, to } if exist(from, to) => {
-                self.commons.writers.insert(to.into(), sender);
+                self.context.writers.insert(to.into(), sender);
                 if let Some(replica) = self.replicas.touch(from.into()) {
-                    replica.on_writer_found(&mut self.commons, sender, to);
+                    replica.on_writer_found(&mut self.context, sender, to);
                 }
             }
             Item::Border(update) if exist(update.from, update.to) => {
                 if let Some(replica) = self.replicas.get_mut(update.to.into()) {
-                    replica.on_border_update(&mut self.commons, sender, update);
+                    replica.on_border_update(&mut self.context, sender, update);
                 }
             }
             Item::BorderWanted { from, to, is_for_silence } if exist(from, to) => {
                 if let Some(replica) = self.replicas.get_mut(to.into()) {
-                    replica.on_border_wanted(&mut self.commons, sender, from, is_for_silence);
+                    replica.on_border_wanted(&mut self.context, sender, from, is_for_silence);
                 }
             }
             Item::Redirect { from, to, writer } if exist(from, to) => {
                 if let Some(replica) = self.replicas.touch(from.into()) {
-                    replica.on_redirect(&mut self.commons, sender, to, writer);
+                    replica.on_redirect(&mut self.context, sender, to, writer);
                 }
             }
             _ => {}
         }
     }
 
-    pub(super) fn on_note(&mut self, group: GroupId, from: Seat, to: ReplicaId, note: Note) {
-        if matches!(note, Note::Inquiry { .. }) && self.defer_inquiry(group, from, to, &note) {
+    pub(super) fn on_replica_message(
+        &mut self,
+        group: GroupId,
+        from: GroupMember,
+        to: ReplicaId,
+        replica_message: ReplicaMessage,
+    ) {
+        if matches!(replica_message, ReplicaMessage::Inquiry { .. })
+            && self.defer_inquiry(group, from, to, &replica_message)
+        {
             return;
         }
         if self.replicas.get(group).is_some_and(|replica| replica.id == to) {
-            self.replicas
-                .give(group, self.commons.now, |replica| replica.on_note(&mut self.commons, from, note));
-        } else if let Note::Inquiry { nonce, .. } = note
-            && !self.commons.is_retired(group, to)
+            self.replicas.give(group, self.context.now, |replica| {
+                replica.on_replica_message(&mut self.context, from, replica_message)
+            });
+        } else if let ReplicaMessage::Inquiry { nonce, .. } = replica_message
+            && !self.context.is_retired(group, to)
         {
             // This node's map is too old to list the replica, and its disk may be too.
             rare!("node: asked about a replica that it knows nothing of");
-            let note = Note::Testimony { nonce, testimony: Box::default() };
-            let vector = self.commons.incarnations.vector();
-            self.commons.post(from.node, Item::Note { group, from: to, to: from.replica, note, vector });
+            let replica_message =
+                ReplicaMessage::RecoveryResponse { nonce, recovery_response: Box::default() };
+            let vector = self.context.incarnations.vector();
+            self.context.post(
+                from.node,
+                Item::ReplicaMessage { group, from: to, to: from.replica, replica_message, vector },
+            );
         }
     }
 
     fn on_writer_wanted(&mut self, sender: NodeId, from: ShardId, to: ShardId) {
-        self.commons.writers.insert(from.into(), sender);
-        let answer = match self.replicas.touch(to.into()).map(|replica| replica.check_open(&self.commons)) {
+        self.context.writers.insert(from.into(), sender);
+        let answer = match self.replicas.touch(to.into()).map(|replica| replica.check_open(&self.context)) {
             Some(Ok(())) => Item::WriterFound { from, to },
             Some(Err(Decline::NotWriter(writer))) => Item::Redirect { from, to, writer },
             None => Item::Redirect { from, to, writer: self.hint(to.into()) },
             Some(Err(_)) => return,
         };
-        self.commons.post_back(sender, answer);
+        self.context.post_back(sender, answer);
     }
 
     fn on_envelopes(
@@ -306,15 +332,15 @@ impl Node {
         if envelopes.iter().any(|envelope| (envelope.from, envelope.to) != (from, to)) {
             return;
         }
-        self.commons.writers.insert(from.into(), sender);
+        self.context.writers.insert(from.into(), sender);
         let replica: Option<&mut Replica> = self.replicas.touch(to.into());
         let taken =
-            replica.map(|replica| replica.on_envelopes(&mut self.commons, versions, previous, envelopes));
+            replica.map(|replica| replica.on_envelopes(&mut self.context, versions, previous, envelopes));
         let writer = match taken {
             Some(Err(Decline::NotWriter(writer))) => writer,
             None => self.hint(to.into()),
             Some(_) => return,
         };
-        self.commons.post_back(sender, Item::Redirect { from, to, writer });
+        self.context.post_back(sender, Item::Redirect { from, to, writer });
     }
 }

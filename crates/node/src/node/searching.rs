@@ -6,25 +6,25 @@ use zonedb_model::{Message, NodeId, Peer, RowId, ShardId};
 impl Node {
     /// Tells every writer here which shards to send no messages through.
     pub(super) fn set_stopped(&mut self, stopped: Vec<ShardId>) {
-        if *self.commons.search.stopped != stopped {
-            self.commons.search.stopped = stopped.into();
+        if *self.context.search.stopped != stopped {
+            self.context.search.stopped = stopped.into();
             for group in self.replicas.groups() {
-                self.replicas.get_mut(group).expect("it is hosted").learn_stopped(&self.commons);
+                self.replicas.get_mut(group).expect("it is hosted").learn_stopped(&self.context);
             }
         }
     }
 
     /// At every tick: asks all nodes for the next few rows that parked messages are waiting for.
     pub(super) fn search(&mut self) {
-        let rows = self.commons.search.take_round();
+        let rows = self.context.search.take_round();
         if rows.is_empty() {
             return;
         }
-        let me = self.commons.me();
+        let me = self.context.me();
         let others: Vec<NodeId> =
-            self.commons.map().nodes.keys().copied().filter(|node| *node != me).collect();
+            self.context.map().nodes.keys().copied().filter(|node| *node != me).collect();
         for node in others {
-            self.commons.send(Peer::Node(node), Message::FindRows(rows.clone()));
+            self.context.send(Peer::Node(node), Message::FindRows(rows.clone()));
         }
         self.on_rows_found(&self.find_rows(&rows));
     }
@@ -32,12 +32,12 @@ impl Node {
     pub(super) fn on_find_rows(&mut self, asker: Peer, rows: &[RowId]) {
         let found = self.find_rows(rows);
         if !found.is_empty() {
-            self.commons.send(asker, Message::RowsFound(found));
+            self.context.send(asker, Message::RowsFound(found));
         }
     }
 
     fn find_rows(&self, rows: &[RowId]) -> Vec<(RowId, ShardId)> {
-        self.replicas.iter().flat_map(|replica| replica.find_rows(self.commons.now, rows)).collect()
+        self.replicas.iter().flat_map(|replica| replica.find_rows(self.context.now, rows)).collect()
     }
 
     pub(super) fn on_rows_found(&mut self, found: &[(RowId, ShardId)]) {

@@ -78,7 +78,7 @@ impl Node {
         }
         Response::Backup(match self.cluster.unclaimed.get(&group) {
             Some(disk) if is_staged_for(staged.history, disk) => {
-                let is_durable = self.commons.writes.is_synced(self.staging.marked);
+                let is_durable = self.context.writes.is_synced(self.staging.marked);
                 if is_durable { BackupResponse::Staged(staged.piece.total) } else { BackupResponse::Storing }
             }
             _ => self.take_piece(group, staged),
@@ -91,8 +91,8 @@ impl Node {
         };
         let stored = self.cluster.unclaimed.extract_if(.., is_stale).map(|(group, _)| group);
         for group in stored.chain(std::mem::take(&mut self.staging.arriving).into_keys()) {
-            self.staging.erased = self.commons.writes.next_id();
-            Replica::erase(&mut self.commons, group);
+            self.staging.erased = self.context.writes.next_id();
+            Replica::erase(&mut self.context, group);
         }
     }
 
@@ -109,7 +109,7 @@ impl Node {
             }
             // An earlier restore's checkpoint may still be on its way to the disk, or its mark may still be there and
             // would vouch for this checkpoint. The sender asks again.
-            let node = &mut self.commons;
+            let node = &mut self.context;
             if !node.checkpointing.contains(&group) && node.writes.is_synced(self.staging.erased) {
                 let checkpoint = origin.checkpoint(group, image);
                 Replica::hand_to_driver(node, CheckpointJob::new(group, move || checkpoint));
@@ -124,15 +124,15 @@ impl Node {
         let Some((origin, Arriving::Storing)) = self.staging.arriving.get(&group) else { return false };
         let (mark, checkpoint) = (origin.mark(), Some(checkpoint.clone()));
         self.staging.arriving.remove(&group);
-        self.staging.marked = self.commons.writes.next_id();
-        self.commons.writes.push(DiskOp::State(group, mark.clone()));
+        self.staging.marked = self.context.writes.next_id();
+        self.context.writes.push(DiskOp::State(group, mark.clone()));
         let disk = RecoveredGroup { state: Some(mark), checkpoint, ..RecoveredGroup::default() };
         self.cluster.unclaimed.insert(group, disk);
         true
     }
 
     pub(super) fn found_restored(&mut self, map: Map) -> Response {
-        let (history, me) = (map.world.history, self.commons.me());
+        let (history, me) = (map.world.history, self.context.me());
         if self.map().is_none() {
             if let Err(refusal) = self.check_claim(history) {
                 return refusal;
@@ -152,7 +152,7 @@ impl Node {
     /// The node has joined a cluster, so the states that have not been stored in full never will be.
     pub(super) fn end_staging(&mut self) {
         for group in std::mem::take(&mut self.staging).arriving.into_keys() {
-            Replica::erase(&mut self.commons, group);
+            Replica::erase(&mut self.context, group);
         }
     }
 }

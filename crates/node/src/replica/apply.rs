@@ -4,7 +4,7 @@
 //! of the way of its acknowledgements, and lets it fetch many rows from memory at once.
 
 use super::Replica;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::machine::Machine;
 use crate::record::Payload;
 use std::time::Duration;
@@ -35,7 +35,7 @@ impl Replica {
     }
 
     /// Returns when to go on, if anything is left.
-    pub(super) fn apply(&mut self, node: &mut Commons) -> Option<Moment> {
+    pub(super) fn apply(&mut self, node: &mut NodeContext) -> Option<Moment> {
         let commit = self.raft.raft_log.committed;
         if self.writer.is_some() {
             self.commit_own(node, commit);
@@ -92,7 +92,7 @@ impl Replica {
     }
 
     /// Returns how much work it was, in transactions.
-    fn apply_entry(&mut self, node: &mut Commons, index: u64) -> usize {
+    fn apply_entry(&mut self, node: &mut NodeContext, index: u64) -> usize {
         let slot = self.raft.store().slot(index).expect("the log reaches back to what is applied");
         match (slot.payload(), &mut self.machine) {
             (Payload::Batch(batch), Machine::Shard(shard)) => {

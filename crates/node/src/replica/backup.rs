@@ -3,11 +3,11 @@
 //! A snapshot for the backup is an ordinary checkpoint, which the driver encodes away from the node's thread.
 
 use super::Replica;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::disk::{GroupId, RecoveredGroup};
 use crate::log::{Base, EntryId};
 use crate::machine::{Cover, Machine};
-use crate::members::{Members, Seat};
+use crate::members::{GroupMember, Members};
 use crate::record::{BatchRef, Payload};
 use crate::wire::Health;
 use bytes::Bytes;
@@ -47,7 +47,12 @@ impl BackupSnapshot {
 fn quorums(members: &Members) -> impl Iterator<Item = Vec<NodeId>> {
     let absent = members.swap.map_or(vec![None], |swap| vec![Some(swap.old), Some(swap.new)]);
     absent.into_iter().map(|absent| {
-        members.voters.iter().filter(|seat| Some(**seat) != absent).map(|seat| seat.node).collect()
+        members
+            .voters
+            .iter()
+            .filter(|group_member| Some(**group_member) != absent)
+            .map(|group_member| group_member.node)
+            .collect()
     })
 }
 
@@ -97,7 +102,7 @@ impl Replica {
     /// One piece of a snapshot at `at_least` or later. It begins to make a snapshot if it has none.
     pub fn read_snapshot(
         &mut self,
-        node: &mut Commons,
+        node: &mut NodeContext,
         at_least: Position,
         resume: Option<(u64, u64)>,
         limit: usize,
@@ -122,7 +127,7 @@ impl Replica {
     }
 
     /// Holds on to a checkpoint that has just been stored, if the agent is waiting for one.
-    pub(super) fn keep_for_backup(&mut self, node: &mut Commons, index: u64, checkpoint: &Bytes) {
+    pub(super) fn keep_for_backup(&mut self, node: &mut NodeContext, index: u64, checkpoint: &Bytes) {
         if std::mem::take(&mut self.backup.is_wanted)
             && let Some(Base { position, stamp, .. }) = self.log().base_at(index)
         {
@@ -136,12 +141,17 @@ impl Replica {
 
     /// A founder of a restored shard. Its log has been trimmed through entry 1, and `staged` is already durable.
     pub fn restored(
-        node: &mut Commons,
+        node: &mut NodeContext,
         group: GroupId,
         origin: &Origin,
         staged: RecoveredGroup,
     ) -> Result<Self, Malformed> {
-        let me = origin.members.voters.iter().find(|seat| seat.node == node.me()).ok_or(Malformed)?;
+        let me = origin
+            .members
+            .voters
+            .iter()
+            .find(|group_member| group_member.node == node.me())
+            .ok_or(Malformed)?;
         let state = Some(Self::first_state(me.replica, origin.base, origin.members.clone()));
         let mut replica = Self::recover(node, group, RecoveredGroup { state, ..staged })?;
         if replica.position() != origin.base.position {
@@ -168,8 +178,11 @@ impl Origin {
         position: Position,
         stamp: zonedb_model::Stamp,
     ) -> Self {
-        let members =
-            Members { index: 1, voters: replicas.iter().map(Seat::from).collect(), ..Members::default() };
+        let members = Members {
+            index: 1,
+            voters: replicas.iter().map(GroupMember::from).collect(),
+            ..Members::default()
+        };
         Self { history, base: Base { id: EntryId { term: 1, index: 1 }, position, stamp }, members }
     }
 
@@ -196,7 +209,7 @@ fn append_batch(batch: BatchRef, out: &mut Vec<u8>) {
     for number in [batch.first.0, batch.count.into(), batch.stamp.0] {
         put_varint(number, out);
     }
-    for section in [batch.txns, batch.stories, batch.books] {
+    for section in [batch.txns, batch.stories, batch.system_state] {
         put_varint(section.len() as u64, out);
         out.extend_from_slice(section);
     }

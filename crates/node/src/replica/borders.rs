@@ -6,7 +6,7 @@
 //! those may only be late, and on a slow link each snapshot would cause the silence that asks for the next.
 
 use super::{Replica, on_grid};
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::wire::Item;
 use std::time::Duration;
 use zonedb_model::{FastMap, Moment, NodeId, ShardId, rare};
@@ -40,7 +40,7 @@ struct Link {
 
 impl Replica {
     /// Sends heartbeats, and looks for silent neighbours. Returns when to do so again.
-    pub(super) fn tend_borders(&mut self, node: &mut Commons) -> Option<Moment> {
+    pub(super) fn tend_borders(&mut self, node: &mut NodeContext) -> Option<Moment> {
         let (neighbours, shard) = (&mut self.writer.as_mut()?.neighbours, self.machine.shard());
         if !shard.sees_over_borders() {
             return None;
@@ -73,7 +73,7 @@ impl Replica {
     }
 
     /// Sends the neighbours what has committed since their last updates.
-    pub(super) fn send_border_updates(&mut self, node: &mut Commons, even_if_empty: bool) {
+    pub(super) fn send_border_updates(&mut self, node: &mut NodeContext, even_if_empty: bool) {
         let Some(writer) = &mut self.writer else { return };
         for update in self.machine.shard().take_border_updates(even_if_empty) {
             let link = writer.neighbours.links.entry(update.to).or_default();
@@ -88,7 +88,7 @@ impl Replica {
     }
 
     /// The writer of the zone `from`, which is on the node `sender`, has sent an update.
-    pub fn on_border_update(&mut self, node: &mut Commons, sender: NodeId, update: BorderUpdate) {
+    pub fn on_border_update(&mut self, node: &mut NodeContext, sender: NodeId, update: BorderUpdate) {
         let Some(writer) = &mut self.writer else { return };
         let (from, to) = (update.from, update.to);
         match self.machine.shard().receive_border_update(update) {
@@ -106,7 +106,7 @@ impl Replica {
     /// The writer of the zone `from`, which is on the node `sender`, asks for a snapshot.
     pub fn on_border_wanted(
         &mut self,
-        node: &mut Commons,
+        node: &mut NodeContext,
         sender: NodeId,
         from: ShardId,
         is_for_silence: bool,

@@ -5,7 +5,7 @@
 
 use super::Replica;
 use crate::accounts::REQUEST_OVERHEAD;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use std::time::Duration;
 use zonedb_model::request::{Ask, Awaited, Chase, Decline, Reply, Request};
 use zonedb_model::usage::Cost;
@@ -45,7 +45,7 @@ impl Chasers {
     }
 
     /// The writer has been deposed. None of these has run, so they may be declined.
-    pub fn dismiss(self, node: &mut Commons) {
+    pub fn dismiss(self, node: &mut NodeContext) {
         self.0
             .iter()
             .for_each(|(_, asker, request)| decline(node, *asker, request, Decline::NotWriter(None)));
@@ -56,14 +56,14 @@ fn awaits(request: &Request, envelope: &Envelope) -> bool {
     request.awaiting.is_some_and(|it| (it.receipt.from, it.receipt.seq) == (envelope.from, envelope.seq))
 }
 
-fn decline(node: &mut Commons, asker: Peer, request: &Request, why: Decline) {
+fn decline(node: &mut NodeContext, asker: Peer, request: &Request, why: Decline) {
     node.metrics.declined += 1;
     node.send(asker, Message::Reply(Reply::new(request.ticket, Err(why))));
 }
 
 impl Replica {
     /// Runs the requests that wait for this envelope. Their callers pay, and they share the slice for timers and messages.
-    pub(super) fn run_chasers(&mut self, node: &mut Commons, envelope: &Envelope) {
+    pub(super) fn run_chasers(&mut self, node: &mut NodeContext, envelope: &Envelope) {
         let Some(writer) = &mut self.writer else { return };
         let due: Vec<_> =
             writer.chasers.0.extract_if(.., |(.., request)| awaits(request, envelope)).collect();
@@ -82,7 +82,7 @@ impl Replica {
     }
 
     /// Declines the requests that have waited in vain. Returns when the next wait ends.
-    pub(super) fn expire_chasers(&mut self, node: &mut Commons) -> Option<Moment> {
+    pub(super) fn expire_chasers(&mut self, node: &mut NodeContext) -> Option<Moment> {
         let waiting = &mut self.writer.as_mut()?.chasers.0;
         let count = waiting.partition_point(|(until, ..)| *until <= node.now);
         for (_, asker, request) in waiting.drain(..count) {

@@ -5,7 +5,7 @@
 
 use super::{Replica, UPKEEP_EVERY};
 use crate::api::Effect;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::disk::{CheckpointJob, DiskOp};
 use crate::machine::Cover;
 use bytes::Bytes;
@@ -43,7 +43,7 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(node: &mut Commons) -> Self {
+    pub fn new(node: &mut NodeContext) -> Self {
         let due = node.random.random_range(0.3..1.0);
         let (commits, looked, served) = (VecDeque::new(), node.now, node.now);
         Self {
@@ -89,7 +89,7 @@ impl Checkpoints {
 }
 
 impl Replica {
-    pub(super) fn consider_checkpoint(&mut self, node: &mut Commons) {
+    pub(super) fn consider_checkpoint(&mut self, node: &mut NodeContext) {
         let (log, last) = (self.log(), &self.checkpoints);
         let keep = node.map().world.retention + RETENTION_SLACK;
         let due = log.slot(last.index + 1).is_some_and(|slot| node.now - slot.at >= keep.mul_f32(last.due));
@@ -103,7 +103,7 @@ impl Replica {
         }
     }
 
-    pub fn rewrite_checkpoint(&mut self, node: &mut Commons) {
+    pub fn rewrite_checkpoint(&mut self, node: &mut NodeContext) {
         if !self.snapshots.is_fetching() && self.applied > 0 {
             rare!("node: a damaged checkpoint was written again");
             self.begin_checkpoint(node);
@@ -120,7 +120,7 @@ impl Replica {
         self.machine.checkpoint(&Cover { group: self.group, index: self.applied, members })
     }
 
-    pub(super) fn begin_checkpoint(&mut self, node: &mut Commons) {
+    pub(super) fn begin_checkpoint(&mut self, node: &mut NodeContext) {
         if !node.checkpointing.contains(&self.group) {
             let job = self.checkpoint_job();
             self.checkpoints.storing = Some(self.applied);
@@ -128,14 +128,14 @@ impl Replica {
         }
     }
 
-    pub fn hand_to_driver(node: &mut Commons, job: CheckpointJob) {
+    pub fn hand_to_driver(node: &mut NodeContext, job: CheckpointJob) {
         assert!(node.checkpointing.insert(job.group), "a group has one checkpoint under way at a time");
         if !node.writes.has_failed() {
             node.effects.push(Effect::Checkpoint(job));
         }
     }
 
-    pub fn on_checkpointed(&mut self, node: &mut Commons, bytes: Bytes) {
+    pub fn on_checkpointed(&mut self, node: &mut NodeContext, bytes: Bytes) {
         match self.checkpoints.storing.take() {
             Some(index) => {
                 node.metrics.checkpoints += 1;
@@ -147,7 +147,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn trim(&mut self, node: &mut Commons) {
+    pub(super) fn trim(&mut self, node: &mut NodeContext) {
         let keep = node.map().world.retention + RETENTION_SLACK;
         // The retention is the readers' time, so it does not pass while this replica serves no feeds. A disk that is
         // nearly full cannot wait for that, since its replicas catch up only once it has room.
@@ -186,13 +186,14 @@ impl Replica {
 
     /// The last entry that no live follower is waiting for. Those up to `overdue` are kept only for a follower that is
     /// making progress, since its snapshot would otherwise begin again for ever, and only while there is room for them.
-    fn oldest_awaited(&self, node: &Commons, overdue: u64) -> u64 {
+    fn oldest_awaited(&self, node: &NodeContext, overdue: u64) -> u64 {
         let Some(leading) = &self.leading else { return u64::MAX };
         let has_room = !node.writes.is_cramped && self.counted_log_bytes() < node.config.limits.log_bytes / 2;
-        let followers = self.log().members().seats().filter(|seat| node.peers.is_up(seat.node));
-        let awaited = followers.filter_map(|seat| {
-            let matched = self.raft.prs().get(seat.replica.0)?.matched;
-            let is_advancing = leading.last_advance(seat).is_some_and(|at| node.now - at < GRACE);
+        let followers =
+            self.log().members().group_members().filter(|group_member| node.peers.is_up(group_member.node));
+        let awaited = followers.filter_map(|group_member| {
+            let matched = self.raft.prs().get(group_member.replica.0)?.matched;
+            let is_advancing = leading.last_advance(group_member).is_some_and(|at| node.now - at < GRACE);
             Some(if is_advancing && has_room { matched } else { matched.max(overdue) })
         });
         awaited.min().unwrap_or(u64::MAX)

@@ -4,12 +4,12 @@
 //! moves new entries to our log and to the disk, and turns its messages into notes.
 
 use super::{RETRY_AFTER, Replica};
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::disk::DiskOp;
 use crate::log::{EntryId, Log};
-use crate::members::{Seat, Swap};
+use crate::members::{GroupMember, Swap};
 use crate::record::{self, Payload};
-use crate::wire::Note;
+use crate::wire::ReplicaMessage;
 use bytes::Bytes;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, Entry, Message, MessageType};
 use raft::{Changer, Progress, Raft, StateRole};
@@ -65,9 +65,11 @@ pub fn install_members(raft: &mut Raft<Log>) {
     }
     // Voters are added first, since Raft never accepts having none.
     let before = members.swap.map_or(members.clone(), |swap| members.without(swap.new));
-    let voters = before.voters.iter().map(|seat| step(AddNode, seat.replica.0));
-    let learners = before.learners.iter().map(|seat| step(AddLearnerNode, seat.replica.0));
-    let gone = known.iter().filter(|(id, _)| before.seats().all(|seat| seat.replica.0 != *id));
+    let voters = before.voters.iter().map(|group_member| step(AddNode, group_member.replica.0));
+    let learners = before.learners.iter().map(|group_member| step(AddLearnerNode, group_member.replica.0));
+    let gone = known
+        .iter()
+        .filter(|(id, _)| before.group_members().all(|group_member| group_member.replica.0 != *id));
     for step in voters.chain(learners).chain(gone.map(|(id, _)| step(RemoveNode, *id))) {
         let (configuration, changes) = Changer::new(tracker).simple(&[step]).expect("there is a voter");
         tracker.apply_conf(configuration, changes, end);
@@ -87,11 +89,11 @@ pub fn install_members(raft: &mut Raft<Log>) {
 }
 
 impl Replica {
-    pub(super) fn message(&self, msg_type: MessageType, from: Seat, term: u64) -> Message {
+    pub(super) fn message(&self, msg_type: MessageType, from: GroupMember, term: u64) -> Message {
         Message { msg_type, from: from.replica.0, to: self.id.0, term, ..Message::default() }
     }
 
-    pub(super) fn step(&mut self, node: &mut Commons, message: Message) {
+    pub(super) fn step(&mut self, node: &mut NodeContext, message: Message) {
         // Raft takes term 0 to mean a message from itself.
         if message.term != 0 {
             self.raft.step(message).expect("only proposals are refused");
@@ -99,7 +101,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn propose(&mut self, node: &mut Commons, payload: &Payload) {
+    pub(super) fn propose(&mut self, node: &mut NodeContext, payload: &Payload) {
         assert_eq!(self.raft.state, StateRole::Leader);
         let data = record::encode(self.raft.term, payload);
         assert!(self.raft.append_entry(&mut [Entry { data, ..Entry::default() }]));
@@ -110,13 +112,13 @@ impl Replica {
     }
 
     /// Becomes a follower of nobody, in the same term.
-    pub(super) fn stand_down(&mut self, node: &mut Commons) {
+    pub(super) fn stand_down(&mut self, node: &mut NodeContext) {
         let term = self.raft.term;
         self.raft.become_follower(term, raft::INVALID_ID);
         self.absorb(node);
     }
 
-    pub(super) fn absorb(&mut self, node: &mut Commons) {
+    pub(super) fn absorb(&mut self, node: &mut NodeContext) {
         self.save_vote(node);
         self.take_entries(node);
         self.review_doubt(node);
@@ -129,10 +131,10 @@ impl Replica {
         self.note_leadership(node);
         let mut messages = std::mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
-            if let Some(to) = self.seat_of(message.to)
-                && let Some(note) = self.note_for(message)
+            if let Some(to) = self.group_member_of(message.to)
+                && let Some(replica_message) = self.note_for(message)
             {
-                self.vouch(node, to, note);
+                self.vouch(node, to, replica_message);
             }
         }
         self.raft.msgs = messages;
@@ -143,7 +145,7 @@ impl Replica {
         );
     }
 
-    fn take_entries(&mut self, node: &mut Commons) {
+    fn take_entries(&mut self, node: &mut NodeContext) {
         let Some((first, records)) = take_unstable(&mut self.raft) else { return };
         let log = self.raft.mut_store();
         let members_before = log.members().index;
@@ -161,13 +163,13 @@ impl Replica {
         self.store(node, DiskOp::Append { group: self.group, first, records });
     }
 
-    fn note_for(&mut self, message: Message) -> Option<Note> {
+    fn note_for(&mut self, message: Message) -> Option<ReplicaMessage> {
         let Message { term, index, commit, reject, .. } = message;
         let (id, life) = (EntryId { term: message.log_term, index }, self.standing.life);
         Some(match message.msg_type {
             MessageType::MsgAppend => {
                 self.leading.as_mut()?.told(message.to, commit);
-                Note::Append {
+                ReplicaMessage::Append {
                     term,
                     after: id,
                     commit,
@@ -175,26 +177,32 @@ impl Replica {
                 }
             }
             MessageType::MsgAppendResponse if reject => {
-                Note::Rejected { term, index, hint: EntryId { index: message.reject_hint, ..id } }
+                ReplicaMessage::Rejected { term, index, hint: EntryId { index: message.reject_hint, ..id } }
             }
-            MessageType::MsgAppendResponse => Note::Appended { term, index, watched: !self.feeds.is_empty() },
-            MessageType::MsgSnapshot => Note::Offer { term, base: self.log().base().id },
-            MessageType::MsgRequestPreVote => Note::Canvass { term, trial: true, end: id, life },
-            MessageType::MsgRequestVote => Note::Canvass { term, trial: false, end: id, life },
-            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => Note::Ballot {
-                term,
-                trial: message.msg_type == MessageType::MsgRequestPreVoteResponse,
-                granted: !reject,
-                life: self.canvasser,
-            },
+            MessageType::MsgAppendResponse => {
+                ReplicaMessage::Appended { term, index, watched: !self.feeds.is_empty() }
+            }
+            MessageType::MsgSnapshot => ReplicaMessage::Offer { term, base: self.log().base().id },
+            MessageType::MsgRequestPreVote => {
+                ReplicaMessage::VoteRequest { term, trial: true, end: id, life }
+            }
+            MessageType::MsgRequestVote => ReplicaMessage::VoteRequest { term, trial: false, end: id, life },
+            MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
+                ReplicaMessage::Ballot {
+                    term,
+                    trial: message.msg_type == MessageType::MsgRequestPreVoteResponse,
+                    granted: !reject,
+                    life: self.vote_requester,
+                }
+            }
             _ => return None,
         })
     }
 
     pub(super) fn on_append(
         &mut self,
-        node: &mut Commons,
-        from: Seat,
+        node: &mut NodeContext,
+        from: GroupMember,
         term: u64,
         after: EntryId,
         commit: u64,
@@ -230,7 +238,7 @@ impl Replica {
     }
 
     /// Takes `from` for the leader of `term`, unless that term is over, in which case it is told so.
-    pub(super) fn follow(&mut self, node: &mut Commons, from: Seat, term: u64) -> bool {
+    pub(super) fn follow(&mut self, node: &mut NodeContext, from: GroupMember, term: u64) -> bool {
         let wanted = (term, from.replica.0);
         if (self.raft.term, self.raft.leader_id) != wanted {
             self.step(node, self.message(MessageType::MsgHeartbeat, from, term));
@@ -239,7 +247,13 @@ impl Replica {
     }
 
     /// Unlike Raft's heartbeat this names the entry's term, so it is safe for a follower that has lost entries.
-    pub(super) fn on_commit(&mut self, node: &mut Commons, from: Seat, term: u64, commit: EntryId) {
+    pub(super) fn on_commit(
+        &mut self,
+        node: &mut NodeContext,
+        from: GroupMember,
+        term: u64,
+        commit: EntryId,
+    ) {
         if self.follow(node, from, term) {
             self.following.commit = self.following.commit.max(commit.index);
             if self.log().holds(commit) {
@@ -250,7 +264,7 @@ impl Replica {
     }
 
     /// Gives up a leader whose node is silent, and nudges one that has gone quiet with something outstanding.
-    pub(super) fn tend_following(&mut self, node: &mut Commons) {
+    pub(super) fn tend_following(&mut self, node: &mut NodeContext) {
         let Some(leader) = self.leader().filter(|_| self.leading.is_none()) else { return };
         // A leader that has left the group will never say so, though its node is up.
         if node.peers.is_silent(leader.node) || node.is_retired(self.group, leader.replica) {
@@ -270,8 +284,8 @@ impl Replica {
         }
     }
 
-    pub(super) fn nudge(&self, node: &mut Commons, leader: Seat) {
-        self.tell(node, leader, Note::Nudge { term: self.raft.term, end: self.log().end().index });
+    pub(super) fn nudge(&self, node: &mut NodeContext, leader: GroupMember) {
+        self.tell(node, leader, ReplicaMessage::Nudge { term: self.raft.term, end: self.log().end().index });
     }
 }
 
@@ -297,7 +311,7 @@ pub fn entries_after(after: EntryId, records: Vec<Bytes>) -> Option<Vec<Entry>> 
 }
 
 /// Whether a disk that is nearly full has been so for long enough to have been trimmed and purged.
-fn has_trimmed_in_vain(node: &Commons) -> bool {
+fn has_trimmed_in_vain(node: &NodeContext) -> bool {
     node.now - node.writes.cramped_since > 2 * (node.map().world.retention + RETENTION_SLACK)
 }
 
@@ -314,7 +328,7 @@ mod tests {
 
     #[test]
     fn a_follower_keeps_no_room_for_its_longest_append() {
-        let voters = [1, 2].map(|id| Seat { replica: ReplicaId(id.into()), node: NodeId(id) }).into();
+        let voters = [1, 2].map(|id| GroupMember { replica: ReplicaId(id.into()), node: NodeId(id) }).into();
         let log = Log::new(Default::default(), Members { voters, ..Members::default() }, Default::default());
         let mut raft = new_raft(ReplicaId(1), log, 1, 0);
         let entries =

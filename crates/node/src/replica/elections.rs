@@ -4,9 +4,9 @@
 //! leading may have no cause to say so. So a follower that turns a candidate away asks its leader whether it still leads.
 
 use super::Replica;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::log::EntryId;
-use crate::members::Seat;
+use crate::members::GroupMember;
 use crate::wire::Health;
 use raft::eraftpb::MessageType;
 use raft::{CAMPAIGN_PRE_ELECTION, CAMPAIGN_TRANSFER, INVALID_ID, StateRole};
@@ -44,7 +44,7 @@ impl Replica {
     }
 
     /// Follows Raft's idea of the leader and the term.
-    pub(super) fn note_leader(&mut self, node: &mut Commons) {
+    pub(super) fn note_leader(&mut self, node: &mut NodeContext) {
         let new_term = std::mem::replace(&mut self.election.term, self.raft.term) != self.raft.term;
         if self.raft.leader_id == INVALID_ID {
             self.election.leaderless_since.get_or_insert(node.now);
@@ -62,13 +62,13 @@ impl Replica {
         }
     }
 
-    pub(super) fn tend_election(&mut self, node: &mut Commons) {
+    pub(super) fn tend_election(&mut self, node: &mut NodeContext) {
         if self.raft.leader_id != INVALID_ID || !self.may_lead() {
             return;
         }
         let at = self.election.campaign_at.unwrap_or_else(|| node.now + self.turn(node));
         self.election.campaign_at = Some(at);
-        let reachable = self.log().members().has_majority(|seat| node.peers.is_up(seat.node));
+        let reachable = self.log().members().has_majority(|group_member| node.peers.is_up(group_member.node));
         // Raft requires a new leader's log to be durable.
         if node.now >= at && self.is_synced(node) && !node.writes.has_failed() {
             // One that has failed for a while is cut off from a leader that the others still have.
@@ -81,29 +81,30 @@ impl Replica {
     }
 
     /// The map's writer goes first. The order of the rest differs by group, which spreads a dead node's writers.
-    fn turn(&self, node: &Commons) -> Duration {
+    fn turn(&self, node: &NodeContext) -> Duration {
         let wanted = node.placement(self.group).writer;
         let mut voters = self.log().members().voters.clone();
-        voters.retain(|seat| !node.peers.is_silent(seat.node));
+        voters.retain(|group_member| !node.peers.is_silent(group_member.node));
         let shift = (u32::from(self.group.0).wrapping_mul(0x9e37_79b9) >> 16) as usize % voters.len().max(1);
         voters.rotate_left(shift);
-        voters.sort_by_key(|seat| seat.node != wanted);
-        let place = voters.iter().position(|seat| seat.replica == self.id).unwrap_or(0) as u32;
+        voters.sort_by_key(|group_member| group_member.node != wanted);
+        let place =
+            voters.iter().position(|group_member| group_member.replica == self.id).unwrap_or(0) as u32;
         let is_unfit = node.health() >= Health::Unwell || node.time.is_doubt_lasting();
         let yields = is_unfit || !self.election.has_had_leader && place > 0;
         TURN * place + if yields { HEAD_START } else { Duration::ZERO }
     }
 
-    pub(super) fn on_canvass(
+    pub(super) fn on_vote_request(
         &mut self,
-        node: &mut Commons,
-        from: Seat,
+        node: &mut NodeContext,
+        from: GroupMember,
         term: u64,
         trial: bool,
         end: EntryId,
     ) {
         let is_lost =
-            |leader: Seat| leader.replica == from.replica || node.peers.confirms_silence(leader.node);
+            |leader: GroupMember| leader.replica == from.replica || node.peers.confirms_silence(leader.node);
         if term > self.raft.term && self.leader().is_some_and(is_lost) {
             self.stand_down(node);
         }
@@ -138,7 +139,7 @@ impl Replica {
         self.step(node, message);
     }
 
-    pub(super) fn on_not_leading(&mut self, node: &mut Commons, from: Seat, term: u64) {
+    pub(super) fn on_not_leading(&mut self, node: &mut NodeContext, from: GroupMember, term: u64) {
         if (self.raft.leader_id, self.raft.term) == (from.replica.0, term) {
             rare!("node: a follower's leader had stopped leading");
             self.stand_down(node);
@@ -148,8 +149,8 @@ impl Replica {
 
     pub(super) fn on_ballot(
         &mut self,
-        node: &mut Commons,
-        from: Seat,
+        node: &mut NodeContext,
+        from: GroupMember,
         term: u64,
         trial: bool,
         granted: bool,
@@ -164,7 +165,7 @@ impl Replica {
         self.step(node, message);
     }
 
-    pub(super) fn on_take_over(&mut self, node: &mut Commons, term: u64) {
+    pub(super) fn on_take_over(&mut self, node: &mut NodeContext, term: u64) {
         let durable = self.raft.raft_log.persisted == self.log().end().index;
         let fit = node.health() < Health::Unwell && self.may_lead() && durable;
         if fit && term == self.raft.term && self.leading.is_none() {

@@ -1,15 +1,15 @@
 //! Serves a shard's committed transactions to gateways and auditors.
 //!
 //! A feed is a cursor into the log, so it costs no memory however far behind it is. One that is level is sent each
-//! batch as it is applied. Pictures and backlogs draw on the node's budget, so they never stall a writer, and are sent
+//! batch as it is applied. Feed snapshots and backlogs draw on the node's budget, so they never stall a writer, and are sent
 //! a piece at a time in the order that `backfill.rs` gives.
 
 use super::{Replica, on_grid};
 use crate::backfill::{Job, Owed};
-use crate::commons::Commons;
+use crate::context::NodeContext;
+use crate::feed_snapshot::{FeedSnapshot, start_of_past};
 use crate::log::Log;
 use crate::parcel::{Detail, Digests, Parcel};
-use crate::picture::{Picture, start_of_past};
 use crate::wire::Health;
 use std::time::Duration;
 use zonedb_model::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, Part, Since, Start};
@@ -39,9 +39,9 @@ pub struct Feed {
 }
 
 enum Stage {
-    /// The picture is taken when its turn comes.
+    /// The feed snapshot is taken when its turn comes.
     Queued(Option<Since>),
-    Picture(Box<Picture>),
+    FeedSnapshot(Box<FeedSnapshot>),
     Batches(Cursor),
 }
 
@@ -59,7 +59,14 @@ struct Cursor {
 }
 
 impl Replica {
-    pub fn open_feed(&mut self, node: &mut Commons, reader: Peer, id: FeedId, start: Start, detail: Detail) {
+    pub fn open_feed(
+        &mut self,
+        node: &mut NodeContext,
+        reader: Peer,
+        id: FeedId,
+        start: Start,
+        detail: Detail,
+    ) {
         let is_replaced = |feed: &Feed| (feed.reader, feed.id.track) == (reader, id.track);
         if self.feeds.iter().any(|feed| is_replaced(feed) && feed.id.opening >= id.opening) {
             return;
@@ -69,7 +76,7 @@ impl Replica {
             _ if !self.may_serve(node) || self.feeds.len() >= FEEDS_MAX => {
                 return end(node, reader, id, Ending::NotHere(self.writer_hint(node)));
             }
-            Start::Picture(since) => Stage::Queued(since),
+            Start::FeedSnapshot(since) => Stage::Queued(since),
             Start::After(sent) | Start::AfterStamped(sent, _) if sent < self.log().base().position => {
                 rare!("node: a feed asked for what was trimmed");
                 return end(node, reader, id, Ending::Trimmed);
@@ -82,9 +89,14 @@ impl Replica {
         };
         let feed = Feed { reader, id, detail, renewed: node.now, stage };
         let owed = feed.owed().expect("a new feed is not level");
-        if !node.backfills.enter(node.now, self.job(reader, id), owed, node.config.limits.pictures_waiting) {
+        if !node.backfills.enter(
+            node.now,
+            self.job(reader, id),
+            owed,
+            node.config.limits.feed_snapshots_waiting,
+        ) {
             rare!("node: a picture is refused");
-            node.metrics.pictures_refused += 1;
+            node.metrics.feed_snapshots_refused += 1;
             return end(node, reader, id, Ending::Busy);
         }
         self.feeds.push(feed);
@@ -95,14 +107,14 @@ impl Replica {
     }
 
     /// A follower on an unwell node would lag, so it leaves its readers to the writer.
-    pub(super) fn may_serve(&self, node: &Commons) -> bool {
+    pub(super) fn may_serve(&self, node: &NodeContext) -> bool {
         let has_better = self.leading.is_none() && self.leader().is_some();
         self.caught_up && !(node.health() >= Health::Unwell && has_better)
     }
 
     /// Why it may never hear of another commit. Nobody tells a follower that it has left its group, so one that is
     /// being replaced cannot know whether the shard is quiet.
-    pub(super) fn why_stranded(&self, node: &Commons) -> Option<Ending> {
+    pub(super) fn why_stranded(&self, node: &NodeContext) -> Option<Ending> {
         if self.leaderless_for(node.now) >= LEADERLESS_MAX {
             return Some(Ending::Leaderless);
         }
@@ -110,30 +122,30 @@ impl Replica {
         (is_leaving && self.leading.is_none()).then(|| Ending::NotHere(self.writer_hint(node)))
     }
 
-    pub fn close_feed(&mut self, node: &mut Commons, reader: Peer, id: FeedId) {
+    pub fn close_feed(&mut self, node: &mut NodeContext, reader: Peer, id: FeedId) {
         if let Some(index) = self.feeds.iter().position(|feed| (feed.reader, feed.id) == (reader, id)) {
             self.feeds.remove(index);
             node.backfills.leave(self.job(reader, id));
         }
     }
 
-    /// `None` for a feed that it does not know. Otherwise the last position sent, if its picture is done.
+    /// `None` for a feed that it does not know. Otherwise the last position sent, if its feed snapshot is done.
     pub fn renew_feed(&mut self, now: Moment, reader: Peer, id: FeedId) -> Option<Option<Position>> {
         let feed = self.feeds.iter_mut().find(|feed| (feed.reader, feed.id) == (reader, id))?;
         feed.renewed = now;
         Some(if let Stage::Batches(cursor) = &feed.stage { Some(cursor.sent) } else { None })
     }
 
-    pub(super) fn expire_feeds(&mut self, node: &Commons) {
+    pub(super) fn expire_feeds(&mut self, node: &NodeContext) {
         self.feeds.retain(|feed| node.now - feed.renewed < EXPIRES_AFTER);
     }
 
-    pub(super) fn end_feeds(&mut self, node: &mut Commons) {
+    pub(super) fn end_feeds(&mut self, node: &mut NodeContext) {
         let why = Ending::NotHere(self.writer_hint(node));
         self.feeds.drain(..).for_each(|feed| end(node, feed.reader, feed.id, why));
     }
 
-    pub(super) fn tend_feeds(&mut self, node: &mut Commons) {
+    pub(super) fn tend_feeds(&mut self, node: &mut NodeContext) {
         let (log, applied) = (self.raft.store(), self.applied);
         for feed in self.feeds.extract_if(.., |feed| feed.has_diverged(log, applied)) {
             rare!("node: a reader has transactions that the shard has lost");
@@ -160,7 +172,7 @@ impl Replica {
     }
 
     /// A reader that renews its feed and does not read it must not hold the log for ever.
-    pub(super) fn end_feeds_before(&mut self, node: &mut Commons, oldest: u64) {
+    pub(super) fn end_feeds_before(&mut self, node: &mut NodeContext, oldest: u64) {
         let is_stuck = |feed: &mut Feed| {
             node.backfills.congested.contains(&feed.reader)
                 && feed.next_entry().is_some_and(|next| next < oldest)
@@ -171,7 +183,7 @@ impl Replica {
     }
 
     /// Sends to the feeds that are level. Returns when to go on, if anything is left to send.
-    pub(super) fn pump_feeds(&mut self, node: &mut Commons) -> Option<Moment> {
+    pub(super) fn pump_feeds(&mut self, node: &mut NodeContext) -> Option<Moment> {
         if node.now < self.pump_at {
             return self.feeds.first().map(|_| self.pump_at);
         }
@@ -196,7 +208,7 @@ impl Replica {
     }
 
     /// Sends one piece to a feed that is not level, and returns what it is owed after that.
-    pub fn backfill(&mut self, node: &mut Commons, job: Job) -> Option<Owed> {
+    pub fn backfill(&mut self, node: &mut NodeContext, job: Job) -> Option<Owed> {
         let (log, upto, game_version) = (self.raft.store(), self.last_to_feed(), self.game_met());
         let feed =
             self.feeds.iter_mut().find(|feed| (feed.reader, feed.id.track) == (job.reader, job.track))?;
@@ -204,16 +216,17 @@ impl Replica {
             Stage::Queued(since) => {
                 let retained = self.checkpoints.first_retained();
                 let start = since.map_or(u64::MAX, |since| start_of_past(node, log, since, retained));
-                let picture = Picture::take(self.machine.shard(), log, self.applied, start, feed.detail);
-                let work = picture.work_to_take();
-                feed.stage = Stage::Picture(Box::new(picture));
+                let feed_snapshot =
+                    FeedSnapshot::take(self.machine.shard(), log, self.applied, start, feed.detail);
+                let work = feed_snapshot.work_to_take();
+                feed.stage = Stage::FeedSnapshot(Box::new(feed_snapshot));
                 work
             }
-            Stage::Picture(picture) => {
+            Stage::FeedSnapshot(feed_snapshot) => {
                 let (index, part, work) =
-                    picture.next_part(log, node.config.limits.piece_bytes.min(PART_BYTES));
+                    feed_snapshot.next_part(log, node.config.limits.piece_bytes.min(PART_BYTES));
                 if let Part::End(outline) = &part {
-                    feed.stage = Stage::Batches(Cursor::new(picture.next_entry(), outline.position));
+                    feed.stage = Stage::Batches(Cursor::new(feed_snapshot.next_entry(), outline.position));
                 }
                 node.send(
                     feed.reader,
@@ -252,7 +265,7 @@ impl Feed {
             Stage::Batches(Cursor { level: true, .. }) => None,
             _ if self.detail.stories => Some(Owed::Audit),
             Stage::Batches(_) => Some(Owed::Backlog),
-            Stage::Queued(_) | Stage::Picture(_) => Some(Owed::Picture),
+            Stage::Queued(_) | Stage::FeedSnapshot(_) => Some(Owed::FeedSnapshot),
         }
     }
 
@@ -273,7 +286,7 @@ impl Feed {
     fn next_entry(&self) -> Option<u64> {
         match &self.stage {
             Stage::Queued(_) => None,
-            Stage::Picture(picture) => Some(picture.next_entry()),
+            Stage::FeedSnapshot(feed_snapshot) => Some(feed_snapshot.next_entry()),
             Stage::Batches(cursor) => Some(cursor.next),
         }
     }
@@ -291,7 +304,7 @@ impl Feed {
     /// Stops early once it has done `most` work. Returns how much it did.
     fn send_batches<'log>(
         &mut self,
-        node: &mut Commons,
+        node: &mut NodeContext,
         log: &'log Log,
         (applied, game_version): (u64, u64),
         most: usize,
@@ -333,6 +346,6 @@ impl Feed {
     }
 }
 
-fn end(node: &mut Commons, reader: Peer, feed: FeedId, why: Ending) {
+fn end(node: &mut NodeContext, reader: Peer, feed: FeedId, why: Ending) {
     node.send(reader, Message::FeedEvent(FeedEvent::Ended { feed, why }));
 }

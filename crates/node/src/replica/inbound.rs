@@ -5,7 +5,7 @@
 //! safe, but each would then wait for the sender to time out. A sender's window bounds how many there are.
 
 use super::Replica;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::scheduler::Work;
 use rand::Rng;
 use std::collections::VecDeque;
@@ -24,7 +24,7 @@ pub struct Versions {
 
 impl Versions {
     /// Whether the envelopes must wait for the node's copy of the shared tables. A zone that runs without it takes them.
-    fn outrun(self, node: &Commons, receiver: &Replica) -> bool {
+    fn outrun(self, node: &NodeContext, receiver: &Replica) -> bool {
         self.shared.position > node.shared.version().unwrap_or_default()
             && !receiver.awaits_shared_tables(node)
             && !Bug::ArriveAheadOfSharedTables.is_planted()
@@ -46,7 +46,7 @@ impl Replica {
     /// `envelopes` are all from one shard, in order. `previous` is the sender's `Shard::stamp_before` the first.
     pub fn on_envelopes(
         &mut self,
-        node: &mut Commons,
+        node: &mut NodeContext,
         versions: Versions,
         previous: Option<Stamp>,
         envelopes: &[Envelope],
@@ -84,7 +84,7 @@ impl Replica {
     }
 
     /// Takes the deferred envelopes that may now run. Returns when to try the rest.
-    pub(super) fn take_deferred_envelopes(&mut self, node: &mut Commons) -> Option<Moment> {
+    pub(super) fn take_deferred_envelopes(&mut self, node: &mut NodeContext) -> Option<Moment> {
         if !self.has_deferred_envelopes() {
             return None;
         }
@@ -112,7 +112,7 @@ impl Replica {
     /// If an envelope has to wait, returns how many came before it.
     fn take_envelopes(
         &mut self,
-        node: &mut Commons,
+        node: &mut NodeContext,
         versions: Versions,
         previous: Option<Stamp>,
         envelopes: &[Envelope],
@@ -136,7 +136,7 @@ impl Replica {
     /// The same, with no requests between them.
     fn take_in_one_go(
         &mut self,
-        node: &mut Commons,
+        node: &mut NodeContext,
         versions: Versions,
         previous: Option<Stamp>,
         envelopes: &[Envelope],

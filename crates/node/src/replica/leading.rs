@@ -4,10 +4,10 @@
 //! contradicts it, the leader forgets it and probes again. Forgetting is always safe.
 
 use super::{RETRY_AFTER, Replica};
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::log::EntryId;
-use crate::members::Seat;
-use crate::wire::Note;
+use crate::members::GroupMember;
+use crate::wire::ReplicaMessage;
 use raft::eraftpb::MessageType;
 use raft::{ProgressState, StateRole};
 use std::time::Duration;
@@ -28,7 +28,7 @@ pub struct Leading {
 }
 
 struct Follower {
-    seat: Seat,
+    group_member: GroupMember,
     /// The highest commit that it was sent.
     told: u64,
     watched: bool,
@@ -40,18 +40,18 @@ struct Follower {
 }
 
 struct Handover {
-    heir: Seat,
+    transferee: GroupMember,
     since: Moment,
     asked: Option<Moment>,
 }
 
 impl Leading {
-    pub fn heir(&self) -> Option<Seat> {
-        self.handover.as_ref().map(|handover| handover.heir)
+    pub fn transferee(&self) -> Option<GroupMember> {
+        self.handover.as_ref().map(|handover| handover.transferee)
     }
 
     fn follower(&mut self, replica: u64) -> Option<&mut Follower> {
-        self.followers.iter_mut().find(|follower| follower.seat.replica.0 == replica)
+        self.followers.iter_mut().find(|follower| follower.group_member.replica.0 == replica)
     }
 
     pub fn note_advance(&mut self, replica: u64, now: Moment) {
@@ -60,8 +60,8 @@ impl Leading {
         }
     }
 
-    pub fn last_advance(&self, seat: Seat) -> Option<Moment> {
-        self.followers.iter().find(|follower| follower.seat == seat)?.advanced
+    pub fn last_advance(&self, group_member: GroupMember) -> Option<Moment> {
+        self.followers.iter().find(|follower| follower.group_member == group_member)?.advanced
     }
 
     pub fn told(&mut self, replica: u64, commit: u64) {
@@ -73,7 +73,7 @@ impl Leading {
 
 impl Replica {
     /// Keeps our own state in step with Raft's role and members.
-    pub(super) fn note_leadership(&mut self, node: &mut Commons) {
+    pub(super) fn note_leadership(&mut self, node: &mut NodeContext) {
         let term = (self.raft.state == StateRole::Leader).then_some(self.raft.term);
         if self.leading.take_if(|leading| Some(leading.term) != term).is_some() {
             self.stop_writing(node);
@@ -94,18 +94,29 @@ impl Replica {
                 lacks_disks: false,
             }
         });
-        let others = self.raft.store().members().seats().filter(|seat| seat.replica != self.id);
-        if !others.clone().eq(leading.followers.iter().map(|follower| follower.seat)) {
-            let new =
-                |seat| Follower { seat, told: 0, watched: true, matched: 0, since: node.now, advanced: None };
+        let others = self
+            .raft
+            .store()
+            .members()
+            .group_members()
+            .filter(|group_member| group_member.replica != self.id);
+        if !others.clone().eq(leading.followers.iter().map(|follower| follower.group_member)) {
+            let new = |group_member| Follower {
+                group_member,
+                told: 0,
+                watched: true,
+                matched: 0,
+                since: node.now,
+                advanced: None,
+            };
             leading.followers = others.map(new).collect();
         }
     }
 
     pub(super) fn on_appended(
         &mut self,
-        node: &mut Commons,
-        from: Seat,
+        node: &mut NodeContext,
+        from: GroupMember,
         term: u64,
         index: u64,
         watched: bool,
@@ -136,8 +147,8 @@ impl Replica {
 
     pub(super) fn on_rejected(
         &mut self,
-        node: &mut Commons,
-        from: Seat,
+        node: &mut NodeContext,
+        from: GroupMember,
         term: u64,
         index: u64,
         hint: EntryId,
@@ -157,9 +168,9 @@ impl Replica {
         self.step(node, message);
     }
 
-    pub(super) fn on_nudge(&mut self, node: &mut Commons, from: Seat, term: u64, end: u64) {
+    pub(super) fn on_nudge(&mut self, node: &mut NodeContext, from: GroupMember, term: u64, end: u64) {
         if self.leading.is_none() {
-            return self.tell(node, from, Note::NotLeading { term });
+            return self.tell(node, from, ReplicaMessage::NotLeading { term });
         }
         let Some(progress) = self.raft.prs().get(from.replica.0) else { return };
         if term == self.raft.term && (end < progress.matched || progress.state == ProgressState::Snapshot) {
@@ -169,7 +180,7 @@ impl Replica {
     }
 
     /// Forgets how far a follower had got, and asks whether it has the entry at `guess`.
-    pub(super) fn probe_afresh(&mut self, node: &mut Commons, follower: Seat, guess: u64) {
+    pub(super) fn probe_afresh(&mut self, node: &mut NodeContext, follower: GroupMember, guess: u64) {
         let next = guess.min(self.log().end().index) + 1;
         if self.leading.is_some()
             && let Some(progress) = self.raft.mut_prs().get_mut(follower.replica.0)
@@ -181,118 +192,120 @@ impl Replica {
     }
 
     /// Sends an append of nothing, whose answer shows whatever was lost.
-    fn prod(&mut self, node: &mut Commons, follower: Seat) {
+    fn prod(&mut self, node: &mut NodeContext, follower: GroupMember) {
         let (term, commit) = (self.raft.term, self.raft.raft_log.committed);
         let Some(progress) = self.raft.mut_prs().get_mut(follower.replica.0) else { return };
         let (state, next) = (progress.state, progress.next_idx);
         if state == ProgressState::Probe {
             progress.pause();
         }
-        let note = match self.log().id_at(next - 1) {
+        let replica_message = match self.log().id_at(next - 1) {
             Some(after) if state != ProgressState::Snapshot => {
-                Note::Append { term, after, commit, records: Vec::new() }
+                ReplicaMessage::Append { term, after, commit, records: Vec::new() }
             }
             _ => {
                 let base = self.log().base().id;
                 let progress =
                     self.raft.mut_prs().get_mut(follower.replica.0).expect("it was there just now");
                 progress.become_snapshot(base.index);
-                Note::Offer { term, base }
+                ReplicaMessage::Offer { term, base }
             }
         };
-        self.vouch(node, follower, note);
+        self.vouch(node, follower, replica_message);
     }
 
-    fn commit_note(&self) -> Note {
+    fn commit_note(&self) -> ReplicaMessage {
         let commit = self.log().id_at(self.raft.raft_log.committed).expect("a log holds its commit");
-        Note::Commit { term: self.raft.term, commit }
+        ReplicaMessage::Commit { term: self.raft.term, commit }
     }
 
     /// Tells a replica that seems to doubt it that this one leads.
-    pub(super) fn assert_leadership(&mut self, node: &mut Commons, doubter: Seat) {
+    pub(super) fn assert_leadership(&mut self, node: &mut NodeContext, doubter: GroupMember) {
         if self.leading.is_some() {
             self.vouch(node, doubter, self.commit_note());
         }
     }
 
     /// Tells followers of a commit that no append has carried. One that serves no feed is not woken for it.
-    pub(super) fn announce_commit(&mut self, node: &mut Commons) {
+    pub(super) fn announce_commit(&mut self, node: &mut NodeContext) {
         let commit = self.raft.raft_log.committed;
         let Some(mut leading) = self.leading.take() else { return };
         // Before then its term may not be durable.
         if self.raft.commit_to_current_term() {
             for follower in leading.followers.iter_mut().filter(|follower| follower.told < commit) {
                 follower.told = commit;
-                if node.peers.is_up(follower.seat.node) {
-                    let item = self.item(node, follower.seat, self.commit_note());
-                    node.peers.push(follower.seat.node, &item, follower.watched, &mut node.effects);
+                if node.peers.is_up(follower.group_member.node) {
+                    let item = self.item(node, follower.group_member, self.commit_note());
+                    node.peers.push(follower.group_member.node, &item, follower.watched, &mut node.effects);
                 }
             }
         }
         self.leading = Some(leading);
     }
 
-    pub(super) fn tend_leading(&mut self, node: &mut Commons) {
+    pub(super) fn tend_leading(&mut self, node: &mut NodeContext) {
         let Some(leading) = &self.leading else { return };
-        if !self.log().members().has_majority(|seat| node.peers.is_up(seat.node)) {
+        if !self.log().members().has_majority(|group_member| node.peers.is_up(group_member.node)) {
             rare!("node: a leader lost its majority");
             return self.stand_down(node);
         }
         for at in 0..leading.followers.len() {
             self.tend_follower(node, at);
         }
-        let stores = |seat: Seat| node.peers.is_up(seat.node) && !node.peers.is_blocked(seat.node);
+        let stores = |group_member: GroupMember| {
+            node.peers.is_up(group_member.node) && !node.peers.is_blocked(group_member.node)
+        };
         let lacks_disks = !self.log().members().has_majority(stores);
         self.leading.iter_mut().for_each(|leading| leading.lacks_disks = lacks_disks);
         self.absorb(node);
     }
 
-    fn tend_follower(&mut self, node: &mut Commons, at: usize) {
+    fn tend_follower(&mut self, node: &mut NodeContext, at: usize) {
         let end = self.log().end().index;
         let follower = &mut self.leading.as_mut().expect("it leads").followers[at];
-        let seat = follower.seat;
-        let progress = self.raft.mut_prs().get_mut(seat.replica.0).expect("a member has a progress");
+        let group_member = follower.group_member;
+        let progress = self.raft.mut_prs().get_mut(group_member.replica.0).expect("a member has a progress");
         if progress.matched > follower.matched {
             follower.advanced = Some(node.now);
         }
         if progress.matched != follower.matched || progress.matched == end {
             (follower.matched, follower.since) = (progress.matched, node.now);
         }
-        if !node.peers.is_up(seat.node) {
+        if !node.peers.is_up(group_member.node) {
             if progress.state == ProgressState::Replicate {
                 progress.become_probe();
             }
             progress.pause();
         } else if progress.next_idx <= end && !progress.is_paused() {
             // The allowance for catching up ran out.
-            self.raft.send_append(seat.replica.0);
+            self.raft.send_append(group_member.replica.0);
         } else if node.now - follower.since >= RETRY_AFTER
             || progress.matched == end && progress.state != ProgressState::Replicate
         {
             follower.since = node.now;
-            self.prod(node, seat);
+            self.prod(node, group_member);
         }
     }
 
-    pub(super) fn followers_are_settled(&self, node: &Commons) -> bool {
+    pub(super) fn followers_are_settled(&self, node: &NodeContext) -> bool {
         let Some(leading) = &self.leading else { return true };
         let level = |follower: &Follower| {
-            self.lag_of(follower.seat) == Some(0) || !node.peers.is_up(follower.seat.node)
+            self.lag_of(follower.group_member) == Some(0) || !node.peers.is_up(follower.group_member.node)
         };
         !leading.reshaping && leading.handover.is_none() && leading.followers.iter().all(level)
     }
 
     /// How many entries a follower has yet to acknowledge, if they are flowing to it.
-    pub(super) fn lag_of(&self, follower: Seat) -> Option<u64> {
+    pub(super) fn lag_of(&self, follower: GroupMember) -> Option<u64> {
         let progress = self.raft.prs().get(follower.replica.0)?;
         (progress.state == ProgressState::Replicate).then(|| self.log().end().index - progress.matched)
     }
 
     /// The writer takes nothing new from now on. Returns whether the handover began.
-    pub(super) fn hand_over(&mut self, node: &Commons, heir: Seat) -> bool {
+    pub(super) fn hand_over(&mut self, node: &NodeContext, transferee: GroupMember) -> bool {
         let leading = self.leading.as_mut().filter(|leading| node.now >= leading.no_handover_until);
         leading
-            .map(|leading| leading.handover = Some(Handover { heir, since: node.now, asked: None }))
+            .map(|leading| leading.handover = Some(Handover { transferee, since: node.now, asked: None }))
             .is_some()
     }
 
@@ -300,10 +313,10 @@ impl Replica {
         self.leading.as_ref().is_some_and(|leading| leading.handover.is_some())
     }
 
-    /// The heir is asked only once all that this writer took is answered, so that a handover loses no call.
-    pub(super) fn continue_handover(&mut self, node: &mut Commons) {
-        let Some(heir) = self.leading.as_ref().and_then(Leading::heir) else { return };
-        let drained = self.applied == self.log().end().index && self.lag_of(heir) == Some(0);
+    /// The transferee is asked only once all that this writer took is answered, so that a handover loses no call.
+    pub(super) fn continue_handover(&mut self, node: &mut NodeContext) {
+        let Some(transferee) = self.leading.as_ref().and_then(Leading::transferee) else { return };
+        let drained = self.applied == self.log().end().index && self.lag_of(transferee) == Some(0);
         let leading = self.leading.as_mut().expect("it has an heir");
         let handover = leading.handover.as_mut().expect("it has an heir");
         if node.now - handover.since > HANDOVER_MAX {
@@ -311,8 +324,8 @@ impl Replica {
             (leading.handover, leading.no_handover_until) = (None, node.now + HANDOVER_MAX);
         } else if drained && handover.asked.is_none_or(|asked| node.now - asked >= RETRY_AFTER / 4) {
             handover.asked = Some(node.now);
-            self.tell(node, heir, self.commit_note());
-            self.tell(node, heir, Note::TakeOver { term: self.raft.term });
+            self.tell(node, transferee, self.commit_note());
+            self.tell(node, transferee, ReplicaMessage::TakeOver { term: self.raft.term });
         }
     }
 }

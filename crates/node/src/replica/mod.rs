@@ -10,11 +10,11 @@ mod borders;
 mod chasers;
 mod checkpoints;
 mod consensus;
-mod couriers;
 mod elections;
 mod feeds;
 mod inbound;
 mod leading;
+mod outbox_senders;
 mod planning;
 mod progress;
 mod reshape;
@@ -30,13 +30,13 @@ pub use inbound::Versions;
 pub use shared::Extraction;
 pub use storage::Stored;
 
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::disk::GroupId;
 use crate::log::Log;
 use crate::log_view::LogView;
 use crate::machine::Machine;
-use crate::members::Seat;
-use crate::wire::{Health, Item, Note};
+use crate::members::GroupMember;
+use crate::wire::{Health, Item, ReplicaMessage};
 use raft::Raft;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -61,14 +61,14 @@ pub struct Replica {
     /// It has been level with a writer since it started or took a snapshot, so it may serve feeds.
     caught_up: bool,
     /// Where the replicas that it has heard from are, since its membership may not name them yet.
-    contacts: VecDeque<Seat>,
+    contacts: VecDeque<GroupMember>,
 
     storage: storage::Storage,
     standing: restart::Standing,
     following: consensus::Following,
     election: elections::Election,
     /// The life of the candidate that it is answering.
-    canvasser: u64,
+    vote_requester: u64,
     /// While Raft says that it leads.
     leading: Option<leading::Leading>,
     /// One of these two, once it leads and has applied an entry of its own term.
@@ -100,63 +100,75 @@ impl Replica {
         self.raft.store()
     }
 
-    fn seat(&self, node: &Commons) -> Seat {
-        Seat { replica: self.id, node: node.me() }
+    fn group_member(&self, node: &NodeContext) -> GroupMember {
+        GroupMember { replica: self.id, node: node.me() }
     }
 
-    fn seat_of(&self, replica: u64) -> Option<Seat> {
-        let mut known = self.log().members().seats().chain(self.contacts.iter().copied());
-        known.find(|seat| seat.replica.0 == replica)
+    fn group_member_of(&self, replica: u64) -> Option<GroupMember> {
+        let mut known = self.log().members().group_members().chain(self.contacts.iter().copied());
+        known.find(|group_member| group_member.replica.0 == replica)
     }
 
-    fn leader(&self) -> Option<Seat> {
-        self.seat_of(self.raft.leader_id).filter(|_| self.raft.leader_id != raft::INVALID_ID)
+    fn leader(&self) -> Option<GroupMember> {
+        self.group_member_of(self.raft.leader_id).filter(|_| self.raft.leader_id != raft::INVALID_ID)
     }
 
-    fn item(&self, node: &Commons, to: Seat, note: Note) -> Item {
-        let vector = if self.needs_crash_vector(&note) { node.incarnations.vector() } else { Vec::new() };
-        Item::Note { group: self.group, from: self.id, to: to.replica, note, vector }
+    fn item(&self, node: &NodeContext, to: GroupMember, replica_message: ReplicaMessage) -> Item {
+        let vector =
+            if self.needs_crash_vector(&replica_message) { node.incarnations.vector() } else { Vec::new() };
+        Item::ReplicaMessage { group: self.group, from: self.id, to: to.replica, replica_message, vector }
     }
 
     /// For notes that promise nothing about the disk.
-    fn tell(&self, node: &mut Commons, to: Seat, note: Note) {
-        node.post(to.node, self.item(node, to, note));
+    fn tell(&self, node: &mut NodeContext, to: GroupMember, replica_message: ReplicaMessage) {
+        node.post(to.node, self.item(node, to, replica_message));
     }
 
-    pub fn on_note(&mut self, node: &mut Commons, from: Seat, note: Note) {
-        if self.seat_of(from.replica.0).is_none() {
+    pub fn on_replica_message(
+        &mut self,
+        node: &mut NodeContext,
+        from: GroupMember,
+        replica_message: ReplicaMessage,
+    ) {
+        if self.group_member_of(from.replica.0).is_none() {
             self.contacts.push_front(from);
             self.contacts.truncate(CONTACTS_MAX);
         }
-        match note {
-            Note::Inquiry { nonce, doubt } => self.on_inquiry(node, from, nonce, doubt),
-            Note::TailWanted { after } => self.on_tail_wanted(node, from, after),
+        match replica_message {
+            ReplicaMessage::Inquiry { nonce, doubt } => self.on_inquiry(node, from, nonce, doubt),
+            ReplicaMessage::TailWanted { after } => self.on_tail_wanted(node, from, after),
             _ if node.health() == Health::Gone => {}
-            Note::Testimony { nonce, testimony } => self.on_testimony(node, from, nonce, *testimony),
+            ReplicaMessage::RecoveryResponse { nonce, recovery_response } => {
+                self.on_recovery_response(node, from, nonce, *recovery_response)
+            }
             _ if !self.standing.is_trusted() => {}
-            Note::Append { term, after, commit, records } => {
+            ReplicaMessage::Append { term, after, commit, records } => {
                 self.on_append(node, from, term, after, commit, records);
             }
-            Note::Commit { term, commit } => self.on_commit(node, from, term, commit),
-            Note::Appended { term, index, watched } => self.on_appended(node, from, term, index, watched),
-            Note::Rejected { term, index, hint } => self.on_rejected(node, from, term, index, hint),
-            Note::Nudge { term, end } => self.on_nudge(node, from, term, end),
-            Note::NotLeading { term } => self.on_not_leading(node, from, term),
-            Note::Canvass { term, trial, end, life } => {
-                self.canvasser = life;
-                self.on_canvass(node, from, term, trial, end);
+            ReplicaMessage::Commit { term, commit } => self.on_commit(node, from, term, commit),
+            ReplicaMessage::Appended { term, index, watched } => {
+                self.on_appended(node, from, term, index, watched)
             }
-            Note::Ballot { life, .. } if life != self.standing.life => {}
-            Note::Ballot { term, trial, granted, .. } => self.on_ballot(node, from, term, trial, granted),
-            Note::TakeOver { term } => self.on_take_over(node, term),
-            Note::Offer { term, base } => self.on_offer(node, from, term, base),
-            Note::Fetch { snapshot, offset, applied, count } => {
+            ReplicaMessage::Rejected { term, index, hint } => self.on_rejected(node, from, term, index, hint),
+            ReplicaMessage::Nudge { term, end } => self.on_nudge(node, from, term, end),
+            ReplicaMessage::NotLeading { term } => self.on_not_leading(node, from, term),
+            ReplicaMessage::VoteRequest { term, trial, end, life } => {
+                self.vote_requester = life;
+                self.on_vote_request(node, from, term, trial, end);
+            }
+            ReplicaMessage::Ballot { life, .. } if life != self.standing.life => {}
+            ReplicaMessage::Ballot { term, trial, granted, .. } => {
+                self.on_ballot(node, from, term, trial, granted)
+            }
+            ReplicaMessage::TakeOver { term } => self.on_take_over(node, term),
+            ReplicaMessage::Offer { term, base } => self.on_offer(node, from, term, base),
+            ReplicaMessage::Fetch { snapshot, offset, applied, count } => {
                 self.on_fetch(node, from, (snapshot, offset), applied, count)
             }
-            Note::Piece(piece) => self.on_piece(node, from, *piece),
-            Note::PiecesLate { index, asked } => self.on_pieces_late(node, from, index, asked),
-            Note::PiecesSent { asked } => self.on_pieces_sent(node, from, asked),
-            Note::Tail { after, records, end } => self.on_tail(node, from, after, records, end),
+            ReplicaMessage::Piece(piece) => self.on_piece(node, from, *piece),
+            ReplicaMessage::PiecesLate { index, asked } => self.on_pieces_late(node, from, index, asked),
+            ReplicaMessage::PiecesSent { asked } => self.on_pieces_sent(node, from, asked),
+            ReplicaMessage::Tail { after, records, end } => self.on_tail(node, from, after, records, end),
         }
     }
 
@@ -172,7 +184,7 @@ impl Replica {
     }
 
     /// Does all that is due, and returns when to do so again if there is no input before.
-    pub fn advance(&mut self, node: &mut Commons) -> Moment {
+    pub fn advance(&mut self, node: &mut NodeContext) -> Moment {
         let now = node.now;
         if now >= self.upkeep_at {
             self.upkeep_at = on_grid(now + UPKEEP_EVERY, 2 * TEND_EVERY);
@@ -197,7 +209,7 @@ impl Replica {
             .fold(self.upkeep_at, Moment::min)
     }
 
-    fn tend(&mut self, node: &mut Commons) {
+    fn tend(&mut self, node: &mut NodeContext) {
         if node.health() == Health::Gone {
             return self.withdraw(node);
         }
@@ -207,17 +219,17 @@ impl Replica {
             self.tend_following(node);
             self.tend_election(node);
             self.tend_fetch(node);
-            self.tend_couriers(node);
+            self.tend_outbox_senders(node);
             self.reshape(node);
         }
         self.tend_feeds(node);
     }
 
     /// Whether `tend` has nothing to wait for.
-    fn is_settled(&self, node: &Commons) -> bool {
+    fn is_settled(&self, node: &NodeContext) -> bool {
         let level = self.raft.raft_log.committed >= self.log().end().index.max(self.following.commit);
         let quiet = match &self.leading {
-            Some(_) => self.followers_are_settled(node) && self.couriers_are_settled(),
+            Some(_) => self.followers_are_settled(node) && self.outbox_senders_are_settled(),
             None => {
                 let is_followed = self.leader().is_some_and(|leader| !node.peers.is_silent(leader.node));
                 is_followed && self.caught_up && (self.feeds.is_empty() || self.why_stranded(node).is_none())
@@ -226,7 +238,7 @@ impl Replica {
         level && quiet && !self.snapshots.is_fetching() || node.health() == Health::Gone
     }
 
-    fn upkeep(&mut self, node: &mut Commons) {
+    fn upkeep(&mut self, node: &mut NodeContext) {
         self.share(node);
         self.expire_feeds(node);
         self.snapshots.expire(node.now);
@@ -241,12 +253,16 @@ impl Replica {
         self.rouse(node.now);
     }
 
-    fn share(&self, node: &mut Commons) {
-        self.log().members().seats().chain(self.leader()).for_each(|seat| node.peers.share_with(seat.node));
+    fn share(&self, node: &mut NodeContext) {
+        self.log()
+            .members()
+            .group_members()
+            .chain(self.leader())
+            .for_each(|group_member| node.peers.share_with(group_member.node));
     }
 
     /// The node has stopped, so this replica leads nothing, follows nobody and serves no feed.
-    fn withdraw(&mut self, node: &mut Commons) {
+    fn withdraw(&mut self, node: &mut NodeContext) {
         self.end_feeds(node);
         self.caught_up = false;
         if self.raft.leader_id != raft::INVALID_ID {
@@ -255,9 +271,12 @@ impl Replica {
     }
 
     /// Who to ask instead of this node.
-    pub fn writer_hint(&self, node: &Commons) -> Option<NodeId> {
-        let heir = self.leading.as_ref().and_then(|leading| leading.heir());
-        heir.or(self.leader()).map(|seat| seat.node).filter(|writer| *writer != node.me())
+    pub fn writer_hint(&self, node: &NodeContext) -> Option<NodeId> {
+        let transferee = self.leading.as_ref().and_then(|leading| leading.transferee());
+        transferee
+            .or(self.leader())
+            .map(|group_member| group_member.node)
+            .filter(|writer| *writer != node.me())
     }
 
     pub fn role(&self) -> Role {
@@ -284,11 +303,11 @@ impl Replica {
         }
     }
 
-    pub fn report(&self, node: &Commons) -> ReplicaReport {
+    pub fn report(&self, node: &NodeContext) -> ReplicaReport {
         let (role, log, position, stall) = (self.role(), self.log(), self.position(), self.stall(node));
         let steady = log.proposed_members().is_empty() && log.members().is_steady();
         let voters = log.members().voters.iter().filter(|_| role == Role::Writer && steady);
-        let voters = voters.map(|seat| seat.replica).collect();
+        let voters = voters.map(|group_member| group_member.replica).collect();
         let dead_letters = self.dead_letter_count() as u64;
         ReplicaReport {
             group: self.group.into(),

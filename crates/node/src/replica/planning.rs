@@ -1,7 +1,7 @@
 //! The directory's writer: it runs the planner, and proposes what that decides.
 
 use super::Replica;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::machine::Machine;
 use crate::record::Payload;
 use zonedb_directory::{Directory, Effect, Planner};
@@ -11,7 +11,7 @@ use zonedb_model::operator::{DirectoryOrder, Response};
 use zonedb_model::{Message, Moment, Stamp, TimelineId};
 
 impl Replica {
-    pub(super) fn start_planning(&mut self, node: &mut Commons) {
+    pub(super) fn start_planning(&mut self, node: &mut NodeContext) {
         if matches!(self.machine, Machine::Directory(None)) && node.map().is_first() {
             self.propose(node, &Payload::Founding(&Directory::new(node.map().clone()).snapshot()));
         }
@@ -25,7 +25,7 @@ impl Replica {
     }
 
     /// A node's map is ahead of a writer's only if the directory has lost commits. New changes would then reuse versions.
-    pub(super) fn is_behind_map(&self, node: &Commons) -> bool {
+    pub(super) fn is_behind_map(&self, node: &NodeContext) -> bool {
         self.position().0 < node.atlas.version()
     }
 
@@ -40,7 +40,7 @@ impl Replica {
     }
 
     /// Proposes a start of the logical clock. Returns false if this replica takes no new entry just now.
-    pub fn propose_timeline(&mut self, node: &mut Commons, id: TimelineId, floor: Stamp) -> bool {
+    pub fn propose_timeline(&mut self, node: &mut NodeContext, id: TimelineId, floor: Stamp) -> bool {
         let may_propose = self.planner().is_some() && !node.writes.has_failed();
         if may_propose {
             self.propose(node, &Payload::Timeline(id, floor));
@@ -73,7 +73,7 @@ impl Replica {
     }
 
     /// Returns when the planner next has something to do.
-    pub(super) fn plan(&mut self, node: &mut Commons) -> Option<Moment> {
+    pub(super) fn plan(&mut self, node: &mut NodeContext) -> Option<Moment> {
         let frozen = self.is_handing_over() || node.writes.has_failed() || self.is_behind_map(node);
         let (Some(planner), Machine::Directory(Some(directory)), false) =
             (&mut self.planner, &self.machine, frozen)

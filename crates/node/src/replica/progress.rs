@@ -11,7 +11,7 @@
 //! writer that is deposed and elected again does not start them afresh.
 
 use super::Replica;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::machine::Machine;
 use std::time::Duration;
 use zonedb_model::operator::{Stall, StallCause};
@@ -40,7 +40,7 @@ pub struct Progress {
 }
 
 impl Replica {
-    pub(super) fn sample_progress(&mut self, node: &Commons) {
+    pub(super) fn sample_progress(&mut self, node: &NodeContext) {
         let (position, obstacle, now) = (self.position(), self.obstacle(node), node.now);
         let progress = &mut self.progress;
         if progress.term.0 != self.raft.term {
@@ -61,7 +61,7 @@ impl Replica {
         self.log_stall(node);
     }
 
-    fn log_stall(&mut self, node: &Commons) {
+    fn log_stall(&mut self, node: &NodeContext) {
         let stall = self.stall(node);
         let cause = stall.as_ref().map(|stall| stall.cause.name());
         match (std::mem::replace(&mut self.progress.logged, cause) != cause, stall) {
@@ -77,7 +77,7 @@ impl Replica {
     }
 
     /// Says why the group is not committing, if it is stalled and this replica is the one to know.
-    pub fn stall(&self, node: &Commons) -> Option<Stall> {
+    pub fn stall(&self, node: &NodeContext) -> Option<Stall> {
         let Progress { waiting_since, unanswered_since, has_answered, position, .. } = self.progress;
         let long =
             |since: Option<Moment>| since.map(|it| node.now - it).filter(|span| *span >= STALLED_AFTER);
@@ -93,7 +93,7 @@ impl Replica {
     }
 
     /// What keeps waiting work from being committed at this moment. It is often something that passes at once.
-    fn obstacle(&self, node: &Commons) -> Option<StallCause> {
+    fn obstacle(&self, node: &NodeContext) -> Option<StallCause> {
         if self.leading.is_none() {
             return self.obstacle_to_start(node);
         }
@@ -107,7 +107,10 @@ impl Replica {
         if let Some(slot) = self.log().slot(index) {
             let lacks = |replica| self.raft.prs().get(replica).is_none_or(|it| it.matched < index);
             let voters = self.log().members().voters.iter();
-            let lacking = voters.filter(|seat| lacks(seat.replica.0)).map(|seat| seat.node).collect();
+            let lacking = voters
+                .filter(|group_member| lacks(group_member.replica.0))
+                .map(|group_member| group_member.node)
+                .collect();
             return Some(StallCause::Unreplicated { bytes: slot.record.len() as u64, lacking });
         }
         if self.lacks_disks() {

@@ -2,8 +2,8 @@
 //! that is unwell or whose clock is not confirmed.
 
 use super::Replica;
-use crate::commons::Commons;
-use crate::members::{Beliefs, Members, Seat};
+use crate::context::NodeContext;
+use crate::members::{Beliefs, GroupMember, Members};
 use crate::record::Payload;
 use crate::wire::Health;
 use std::time::Duration;
@@ -17,7 +17,7 @@ const DELAY_MAX: Duration = Duration::from_millis(500);
 const WELL_FOR: Duration = Duration::from_secs(1);
 
 impl Replica {
-    pub(super) fn reshape(&mut self, node: &mut Commons) {
+    pub(super) fn reshape(&mut self, node: &mut NodeContext) {
         if self.writer.is_none() && self.planner.is_none() || self.is_handing_over() {
             return;
         }
@@ -30,50 +30,63 @@ impl Replica {
         self.leading.as_mut().expect("a writer leads").reshaping = reshaping;
     }
 
-    fn is_fit(&self, node: &Commons, seat: Seat) -> bool {
+    fn is_fit(&self, node: &NodeContext, group_member: GroupMember) -> bool {
         let is_level = |lag: u64| {
             let matched = self.log().end().index - lag;
             matched + LAG_MAX >= self.raft.raft_log.committed
                 || self.log().slot(matched + 1).is_some_and(|slot| node.now - slot.at <= DELAY_MAX)
         };
-        seat.replica != self.id && node.peers.is_up(seat.node) && self.lag_of(seat).is_some_and(is_level)
+        group_member.replica != self.id
+            && node.peers.is_up(group_member.node)
+            && self.lag_of(group_member).is_some_and(is_level)
     }
 
     /// Whether entries are flowing to it, however far behind it is.
-    fn is_following(&self, node: &Commons, seat: Seat) -> bool {
-        seat.replica == self.id || node.peers.is_up(seat.node) && self.lag_of(seat).is_some()
+    fn is_following(&self, node: &NodeContext, group_member: GroupMember) -> bool {
+        group_member.replica == self.id
+            || node.peers.is_up(group_member.node) && self.lag_of(group_member).is_some()
     }
 
     /// Hands over to the best voter there is. Returns whether there is one, now or soon. A writer that leaves only
-    /// `for_its_clock` gains nothing by an heir that may not write either.
-    fn flee(&mut self, node: &mut Commons, for_its_clock: bool) -> bool {
+    /// `for_its_clock` gains nothing by a transferee that may not write either.
+    fn flee(&mut self, node: &mut NodeContext, for_its_clock: bool) -> bool {
         let placement = node.placement(self.group);
         let mut voters = self.log().members().voters.clone();
-        voters.retain(|seat| seat.replica != self.id && node.peers.health(seat.node) < Health::Unwell);
-        voters.retain(|seat| !for_its_clock || node.peers.is_time_confirmed(seat.node));
-        let merit = |seat: &Seat| {
-            let leaving = !placement.replicas.contains(&(seat.replica, seat.node));
-            let spread = (seat.replica.0 + u64::from(self.group.0 / 2)) % 2;
-            let is_unconfirmed = !node.peers.is_time_confirmed(seat.node);
-            (is_unconfirmed, leaving, node.peers.health(seat.node), seat.node != placement.writer, spread)
+        voters.retain(|group_member| {
+            group_member.replica != self.id && node.peers.health(group_member.node) < Health::Unwell
+        });
+        voters.retain(|group_member| !for_its_clock || node.peers.is_time_confirmed(group_member.node));
+        let merit = |group_member: &GroupMember| {
+            let leaving = !placement.replicas.contains(&(group_member.replica, group_member.node));
+            let spread = (group_member.replica.0 + u64::from(self.group.0 / 2)) % 2;
+            let is_unconfirmed = !node.peers.is_time_confirmed(group_member.node);
+            (
+                is_unconfirmed,
+                leaving,
+                node.peers.health(group_member.node),
+                group_member.node != placement.writer,
+                spread,
+            )
         };
-        let heir = voters.iter().copied().filter(|seat| self.is_fit(node, *seat)).min_by_key(merit);
-        if heir.is_some_and(|heir| self.hand_over(node, heir)) {
+        let transferee =
+            voters.iter().copied().filter(|group_member| self.is_fit(node, *group_member)).min_by_key(merit);
+        if transferee.is_some_and(|transferee| self.hand_over(node, transferee)) {
             rare!("node: a writer left its node");
         }
-        heir.is_some()
+        transferee.is_some()
     }
 
     /// Returns whether it has anything left to do.
-    fn restore_writer(&mut self, node: &mut Commons) -> bool {
+    fn restore_writer(&mut self, node: &mut NodeContext) -> bool {
         let wanted = node.placement(self.group).writer;
-        let heir = self.log().members().voters.iter().copied().find(|seat| seat.node == wanted);
-        let Some(heir) =
-            heir.filter(|heir| self.is_fit(node, *heir) && node.peers.well_for(wanted) >= WELL_FOR)
+        let transferee =
+            self.log().members().voters.iter().copied().find(|group_member| group_member.node == wanted);
+        let Some(transferee) = transferee
+            .filter(|transferee| self.is_fit(node, *transferee) && node.peers.well_for(wanted) >= WELL_FOR)
         else {
             return false;
         };
-        if node.budgets.handovers > 0 && self.hand_over(node, heir) {
+        if node.budgets.handovers > 0 && self.hand_over(node, transferee) {
             rare!("node: a writer moved to where the map wants it");
             node.budgets.handovers -= 1;
         }
@@ -81,24 +94,27 @@ impl Replica {
     }
 
     /// Returns whether the members are still to be changed.
-    fn change_members(&mut self, node: &mut Commons) -> bool {
+    fn change_members(&mut self, node: &mut NodeContext) -> bool {
         let (members, placement) = (self.log().members(), node.placement(self.group));
-        let wanted = placement.replicas.iter().map(Seat::from);
+        let wanted = placement.replicas.iter().map(GroupMember::from);
         if !self.log().proposed_members().is_empty() {
             return true;
         }
-        let stale_map = members.seats().any(|seat| seat.replica > placement.newest);
-        let as_wanted = members.seats().count() == placement.replicas.len()
-            && wanted.clone().all(|seat| members.voters.contains(&seat));
+        let stale_map = members.group_members().any(|group_member| group_member.replica > placement.newest);
+        let as_wanted = members.group_members().count() == placement.replicas.len()
+            && wanted.clone().all(|group_member| members.voters.contains(&group_member));
         if stale_map || as_wanted || node.writes.has_failed() {
             return false;
         }
-        let (me, wanted) = (self.seat(node), wanted.collect::<Vec<_>>());
+        let (me, wanted) = (self.group_member(node), wanted.collect::<Vec<_>>());
         match self.next_members(node, &wanted) {
-            // A leader never removes itself: it hands over, and is removed by its heir.
+            // A leader never removes itself: it hands over, and is removed by its transferee.
             Some(next) if !next.is_voter(self.id) => _ = self.flee(node, false),
             // A membership is in force at once, so one without a working majority would stop the group.
-            Some(next) if next.has_majority(|seat| seat == me || self.is_fit(node, seat)) => {
+            Some(next)
+                if next
+                    .has_majority(|group_member| group_member == me || self.is_fit(node, group_member)) =>
+            {
                 rare!("node: a group's members changed");
                 let next = Members { index: self.log().end().index + 1, ..next };
                 tracing::info!(group = %self.group, members = ?next, "changing members");
@@ -109,14 +125,17 @@ impl Replica {
         true
     }
 
-    fn next_members(&self, node: &Commons, wanted: &[Seat]) -> Option<Members> {
+    fn next_members(&self, node: &NodeContext, wanted: &[GroupMember]) -> Option<Members> {
         let members = self.log().members();
-        let has_members =
-            |seat: Seat| self.raft.prs().get(seat.replica.0).is_some_and(|it| it.matched >= members.index);
-        let machine = |seat: Seat| node.map().nodes.get(&seat.node).map(|member| &member.machine);
+        let has_members = |group_member: GroupMember| {
+            self.raft.prs().get(group_member.replica.0).is_some_and(|it| it.matched >= members.index)
+        };
+        let machine = |group_member: GroupMember| {
+            node.map().nodes.get(&group_member.node).map(|member| &member.machine)
+        };
         let beliefs = Beliefs {
-            is_following: &|seat| self.is_following(node, seat),
-            is_ready: &|seat| self.is_fit(node, seat) && has_members(seat),
+            is_following: &|group_member| self.is_following(node, group_member),
+            is_ready: &|group_member| self.is_fit(node, group_member) && has_members(group_member),
             share_a_machine: &|one, other| machine(one) == machine(other),
         };
         members.next(wanted, &beliefs)

@@ -28,12 +28,12 @@
 //! Whether it has heard enough is decided in `hearing.rs`.
 
 use super::{RETRY_AFTER, Replica};
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::hearing::{Hearing, Outlook};
 use crate::log::EntryId;
-use crate::members::{Members, Seat};
+use crate::members::{GroupMember, Members};
 use crate::record::{self, Payload};
-use crate::wire::{Note, Testimony};
+use crate::wire::{RecoveryResponse, ReplicaMessage};
 use raft::eraftpb::Entry;
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -58,20 +58,20 @@ pub struct Standing {
     /// It is stored with the replica's term and vote.
     pub doubt: Option<Doubt>,
     /// The doubt that each other replica named when it last inquired, and when that was.
-    askers: BTreeMap<Seat, (Option<Doubt>, Moment)>,
+    askers: BTreeMap<GroupMember, (Option<Doubt>, Moment)>,
 }
 
 struct Inquiry {
     nonce: u64,
     hearing: Hearing,
     /// The voters that the map named while these witnesses were heard.
-    mapped: Vec<Seat>,
+    mapped: Vec<GroupMember>,
     ask_at: Moment,
     asked_all: Moment,
 }
 
 impl Standing {
-    pub fn suspect(node: &mut Commons) -> Self {
+    pub fn suspect(node: &mut NodeContext) -> Self {
         let inquiry = Inquiry::new(node);
         Self {
             life: inquiry.nonce,
@@ -93,7 +93,7 @@ impl Standing {
 }
 
 impl Inquiry {
-    fn new(node: &mut Commons) -> Self {
+    fn new(node: &mut NodeContext) -> Self {
         Self {
             nonce: node.random.random(),
             hearing: Hearing::default(),
@@ -105,12 +105,12 @@ impl Inquiry {
 
     /// Returns whether the others must be asked again. Just after a snapshot, a witness knows of a membership that
     /// its log does not reach. Only what the others say *after* that commit is sure to give a floor that covers it.
-    fn hear(&mut self, witness: Seat, nonce: u64, testimony: Testimony) -> bool {
+    fn hear(&mut self, witness: GroupMember, nonce: u64, recovery_response: RecoveryResponse) -> bool {
         if nonce != self.nonce {
             return false;
         }
         let known = self.hearing.sum().settled.index.max(FOUNDED_AT);
-        self.hearing.add(witness, testimony);
+        self.hearing.add(witness, recovery_response);
         let is_news = self.hearing.sum().settled.index > known;
         if is_news {
             self.hearing.forget_all_but(witness);
@@ -120,7 +120,7 @@ impl Inquiry {
     }
 
     /// Other voters on the map are news of a commit too.
-    fn follow_map(&mut self, me: Seat, mapped: Vec<Seat>) {
+    fn follow_map(&mut self, me: GroupMember, mapped: Vec<GroupMember>) {
         if !self.mapped.is_empty() && self.mapped != mapped {
             self.hearing.forget_all_but(me);
             self.nonce = self.nonce.wrapping_add(1);
@@ -129,17 +129,18 @@ impl Inquiry {
     }
 }
 
-fn is_beside(node: &Commons, seat: Seat) -> bool {
+fn is_beside(node: &NodeContext, group_member: GroupMember) -> bool {
     let machine = |id| node.map().nodes.get(&id).map(|member| &member.machine);
-    machine(seat.node).is_some_and(|other| *other == node.config.machine || Some(other) == machine(node.me()))
+    machine(group_member.node)
+        .is_some_and(|other| *other == node.config.machine || Some(other) == machine(node.me()))
 }
 
 impl Replica {
-    fn testimony(&self) -> Testimony {
+    fn recovery_response(&self) -> RecoveryResponse {
         let log = self.log();
         let (settled, proposed) = (log.settled_members().clone(), log.proposed_members().to_vec());
         let is_sound = self.standing.is_trusted() && self.standing.doubt.is_none();
-        Testimony { term: self.raft.term, end: log.end(), settled, proposed, is_sound }
+        RecoveryResponse { term: self.raft.term, end: log.end(), settled, proposed, is_sound }
     }
 
     /// Whether it has ended its first inquiry.
@@ -148,7 +149,7 @@ impl Replica {
     }
 
     /// Its node's disk may not be the latest. That no longer matters to a replica that has caught up since it started.
-    pub fn doubt(&mut self, node: &mut Commons, doubt: Doubt) {
+    pub fn doubt(&mut self, node: &mut NodeContext, doubt: Doubt) {
         if !self.caught_up && self.standing.doubt.is_none_or(|known| known == Doubt::Moved) {
             self.set_doubt(node, Some(doubt));
             self.start_afresh(node);
@@ -156,18 +157,18 @@ impl Replica {
     }
 
     /// An operator has said that its node's disk is the latest.
-    pub fn adopt(&mut self, node: &mut Commons) {
+    pub fn adopt(&mut self, node: &mut NodeContext) {
         self.set_doubt(node, self.standing.doubt.filter(|doubt| *doubt != Doubt::Moved));
     }
 
-    fn set_doubt(&mut self, node: &mut Commons, doubt: Option<Doubt>) {
+    fn set_doubt(&mut self, node: &mut NodeContext, doubt: Option<Doubt>) {
         if std::mem::replace(&mut self.standing.doubt, doubt) != doubt {
             self.save(node);
         }
     }
 
     /// Call it when the log or the floor has changed. The doubt then leaves the disk in the write that ends it.
-    pub(super) fn review_doubt(&mut self, node: &mut Commons) {
+    pub(super) fn review_doubt(&mut self, node: &mut NodeContext) {
         if self.standing.admits(self.log().end()) {
             self.set_doubt(node, None);
         }
@@ -175,17 +176,17 @@ impl Replica {
 
     /// Whether the receiver must first learn which processes this node ignores. These notes pass that knowledge to
     /// every replica that may come to count a superseded process's vote, though the later one never asked it.
-    pub(super) fn needs_crash_vector(&self, note: &Note) -> bool {
-        match note {
+    pub(super) fn needs_crash_vector(&self, replica_message: &ReplicaMessage) -> bool {
+        match replica_message {
             // The asker may have lost its disk.
-            Note::Testimony { .. } => true,
+            ReplicaMessage::RecoveryResponse { .. } => true,
             // The receiver may become a voter by this membership.
-            Note::Piece(_) => true,
-            Note::Append { records, .. } | Note::Tail { records, .. } => {
+            ReplicaMessage::Piece(_) => true,
+            ReplicaMessage::Append { records, .. } | ReplicaMessage::Tail { records, .. } => {
                 records.iter().any(|record| record::is_membership(record))
             }
             // A learner's later process need only have asked a majority, and the leader is about to promote it.
-            Note::Appended { .. } => self.log().members().nominee.is_some(),
+            ReplicaMessage::Appended { .. } => self.log().members().nominee.is_some(),
             _ => false,
         }
     }
@@ -198,16 +199,26 @@ impl Replica {
     }
 
     /// Takes no more part until it has inquired again, as if the process had restarted.
-    pub fn start_afresh(&mut self, node: &mut Commons) {
+    pub fn start_afresh(&mut self, node: &mut NodeContext) {
         self.withdraw(node);
         self.stand_down(node);
         self.discard_held();
         self.standing = Standing { doubt: self.standing.doubt, ..Standing::suspect(node) };
     }
 
-    pub(super) fn on_inquiry(&mut self, node: &mut Commons, from: Seat, nonce: u64, doubt: Option<Doubt>) {
+    pub(super) fn on_inquiry(
+        &mut self,
+        node: &mut NodeContext,
+        from: GroupMember,
+        nonce: u64,
+        doubt: Option<Doubt>,
+    ) {
         self.standing.askers.insert(from, (doubt, node.now));
-        self.tell(node, from, Note::Testimony { nonce, testimony: Box::new(self.testimony()) });
+        self.tell(
+            node,
+            from,
+            ReplicaMessage::RecoveryResponse { nonce, recovery_response: Box::new(self.recovery_response()) },
+        );
         if self.raft.leader_id == from.replica.0 {
             self.stand_down(node);
             self.rouse(node.now);
@@ -215,16 +226,22 @@ impl Replica {
         self.probe_afresh(node, from, u64::MAX);
     }
 
-    pub(super) fn on_testimony(&mut self, node: &mut Commons, from: Seat, nonce: u64, testimony: Testimony) {
+    pub(super) fn on_recovery_response(
+        &mut self,
+        node: &mut NodeContext,
+        from: GroupMember,
+        nonce: u64,
+        recovery_response: RecoveryResponse,
+    ) {
         let Some(inquiry) = &mut self.standing.inquiry else { return };
-        let must_ask_again = inquiry.hear(from, nonce, testimony);
+        let must_ask_again = inquiry.hear(from, nonce, recovery_response);
         self.try_to_conclude(node);
         if must_ask_again {
             self.inquire(node);
         }
     }
 
-    pub(super) fn tend_inquiry(&mut self, node: &mut Commons) {
+    pub(super) fn tend_inquiry(&mut self, node: &mut NodeContext) {
         if self.leader().is_some() {
             self.standing.inquiry = None;
             self.standing.askers.clear();
@@ -242,14 +259,14 @@ impl Replica {
         }
     }
 
-    fn inquire(&mut self, node: &mut Commons) {
+    fn inquire(&mut self, node: &mut NodeContext) {
         let Some(inquiry) = &mut self.standing.inquiry else { return };
         inquiry.ask_at = node.now + RETRY_AFTER;
         let placement = node.placement(self.group);
-        let mut witnesses: Vec<Seat> =
-            placement.replicas.iter().chain(&placement.leaving).map(Seat::from).collect();
+        let mut witnesses: Vec<GroupMember> =
+            placement.replicas.iter().chain(&placement.leaving).map(GroupMember::from).collect();
         witnesses.extend(inquiry.hearing.voters());
-        witnesses.sort_by_key(|seat| seat.replica);
+        witnesses.sort_by_key(|group_member| group_member.replica);
         witnesses.dedup();
         // Those who have answered may know more later: that the group is founded, that whoever is silent has been
         // replaced, or that this replica is no longer the nominee.
@@ -259,19 +276,22 @@ impl Replica {
             inquiry.asked_all = node.now;
         }
         let (nonce, doubt, hearing) = (inquiry.nonce, self.standing.doubt, &inquiry.hearing);
-        let is_done =
-            |seat: Seat| if doubt.is_some() { hearing.is_sound(seat) } else { hearing.has_heard(seat) };
-        witnesses.retain(|seat| seat.replica != self.id && (asks_again || !is_done(*seat)));
+        let is_done = |group_member: GroupMember| {
+            if doubt.is_some() { hearing.is_sound(group_member) } else { hearing.has_heard(group_member) }
+        };
+        witnesses.retain(|group_member| {
+            group_member.replica != self.id && (asks_again || !is_done(*group_member))
+        });
         for witness in witnesses {
             node.peers.share_with(witness.node);
             if node.peers.is_up(witness.node) || node.peers.has_stopped(witness.node) {
-                self.tell(node, witness, Note::Inquiry { nonce, doubt });
+                self.tell(node, witness, ReplicaMessage::Inquiry { nonce, doubt });
             }
         }
     }
 
-    fn try_to_conclude(&mut self, node: &mut Commons) {
-        let (me, own) = (self.seat(node), self.testimony());
+    fn try_to_conclude(&mut self, node: &mut NodeContext) {
+        let (me, own) = (self.group_member(node), self.recovery_response());
         let (founders, mapped) = (self.founders(node), self.mapped_voters(node));
         let may_be_new = self.may_be_new(node);
         let Some(inquiry) = &mut self.standing.inquiry else { return };
@@ -283,9 +303,9 @@ impl Replica {
             is_doubted: self.standing.doubt.is_some() && !is_founding,
             founders: founders.as_ref(),
             mapped: &inquiry.mapped,
-            is_retired: &|seat| node.is_retired(self.group, seat.replica),
-            is_waived: &|seat| node.trust.is_waived(seat.node),
-            is_beside: &|seat| is_beside(node, seat),
+            is_retired: &|group_member| node.is_retired(self.group, group_member.replica),
+            is_waived: &|group_member| node.trust.is_waived(group_member.node),
+            is_beside: &|group_member| is_beside(node, group_member),
         };
         // A peer in another group may be the only one to know that this disk has gone back.
         let is_checked = self.standing.doubt.is_some() || node.trust.check.unanswered.is_empty();
@@ -303,11 +323,11 @@ impl Replica {
         }
     }
 
-    fn conclude(&mut self, node: &mut Commons, sum: &Testimony, founders: Option<Members>) {
+    fn conclude(&mut self, node: &mut NodeContext, sum: &RecoveryResponse, founders: Option<Members>) {
         if sum.end > self.log().end() && sum.end.index > 1 {
             rare!("node: a starting replica was below its floor");
         }
-        if sum.settled.voters.iter().any(|seat| node.is_retired(self.group, seat.replica)) {
+        if sum.settled.voters.iter().any(|group_member| node.is_retired(self.group, group_member.replica)) {
             rare!("node: a start went by the map's word that a move had ended");
         }
         let term = sum.term.max(1);
@@ -330,21 +350,21 @@ impl Replica {
 
     /// The voters of the last membership that the map knows to have committed. The map drops replicas only when it
     /// learns of such a commit, and all that it has added since have higher ids.
-    fn mapped_voters(&self, node: &Commons) -> Vec<Seat> {
+    fn mapped_voters(&self, node: &NodeContext) -> Vec<GroupMember> {
         let placement = node.placement(self.group);
-        let mut voters: Vec<Seat> =
-            placement.replicas.iter().chain(&placement.leaving).map(Seat::from).collect();
-        voters.sort_by_key(|seat| seat.replica);
+        let mut voters: Vec<GroupMember> =
+            placement.replicas.iter().chain(&placement.leaving).map(GroupMember::from).collect();
+        voters.sort_by_key(|group_member| group_member.replica);
         voters.truncate(node.map().world.replicas.into());
         voters
     }
 
     /// The first membership, if this replica is in it and the map still names them all.
-    fn founders(&self, node: &Commons) -> Option<Members> {
+    fn founders(&self, node: &NodeContext) -> Option<Members> {
         let (count, mut voters) = (u64::from(node.map().world.replicas), self.mapped_voters(node));
         // The shared shard is placed afresh, with new ids, if it loses a founder.
-        voters.retain(|seat| seat.replica.0 <= count || self.is_shared_shard(node));
-        let is_founder = voters.iter().any(|seat| seat.replica == self.id);
+        voters.retain(|group_member| group_member.replica.0 <= count || self.is_shared_shard(node));
+        let is_founder = voters.iter().any(|group_member| group_member.replica == self.id);
         (self.may_be_new(node) && is_founder && voters.len() as u64 == count).then_some(Members {
             index: 1,
             voters,
@@ -354,7 +374,7 @@ impl Replica {
 
     /// The directory takes a world's first game only once every shard has had a writer. The same goes for the shared shard and
     /// the first game with a shared table.
-    fn may_be_new(&self, node: &Commons) -> bool {
+    fn may_be_new(&self, node: &NodeContext) -> bool {
         if self.is_shared_shard(node) {
             return node.map().game.schema.shared_tables().is_empty();
         }
@@ -364,39 +384,42 @@ impl Replica {
         }
     }
 
-    fn is_shared_shard(&self, node: &Commons) -> bool {
+    fn is_shared_shard(&self, node: &NodeContext) -> bool {
         self.group.shard() == Some(node.map().world.grid.shared_shard())
     }
 
     /// Why the group cannot start, if that is for want of sound replicas.
-    pub(super) fn obstacle_to_start(&self, node: &Commons) -> Option<StallCause> {
+    pub(super) fn obstacle_to_start(&self, node: &NodeContext) -> Option<StallCause> {
         let end = self.standing.inquiry.as_ref().map_or(self.log().end(), |it| it.hearing.sum().end);
         if self.leader().is_some() || self.may_be_new(node) && end.index <= FOUNDED_AT {
             return None;
         }
-        let mut placed = node.placement(self.group).replicas.iter().map(Seat::from);
+        let mut placed = node.placement(self.group).replicas.iter().map(GroupMember::from);
         if let Some(Inquiry { hearing, .. }) = &self.standing.inquiry
             && hearing.has_found_nothing()
-            && placed.all(|seat| hearing.has_heard(seat))
+            && placed.all(|group_member| hearing.has_heard(group_member))
         {
             return Some(StallCause::DataLost);
         }
         let heard = self.standing.inquiry.iter().flat_map(|it| it.hearing.memberships());
         let swaps = heard.chain([self.log().members()]).filter_map(|it| Some((it, it.swap?)));
         let sides = swaps.flat_map(|(it, swap)| [swap.old, swap.new].map(|gone| it.without(gone).voters));
-        let may_be_last = |it: &Vec<Seat>| !it.iter().any(|seat| node.is_retired(self.group, seat.replica));
+        let may_be_last = |it: &Vec<GroupMember>| {
+            !it.iter().any(|group_member| node.is_retired(self.group, group_member.replica))
+        };
         let mut electorates = std::iter::once(self.mapped_voters(node)).chain(sides.filter(may_be_last));
         electorates.find_map(|voters| self.doubted_majority(node, &voters))
     }
 
-    fn doubted_majority(&self, node: &Commons, voters: &[Seat]) -> Option<StallCause> {
+    fn doubted_majority(&self, node: &NodeContext, voters: &[GroupMember]) -> Option<StallCause> {
         let (mut doubted, mut absent) = (Vec::new(), Vec::new());
-        for seat in voters {
-            let asked = self.standing.askers.get(seat).filter(|(_, at)| node.now - *at < 3 * INQUIRE_AGAIN);
-            let own = self.standing.doubt.filter(|_| seat.replica == self.id);
+        for group_member in voters {
+            let asked =
+                self.standing.askers.get(group_member).filter(|(_, at)| node.now - *at < 3 * INQUIRE_AGAIN);
+            let own = self.standing.doubt.filter(|_| group_member.replica == self.id);
             match asked.and_then(|(doubt, _)| *doubt).or(own) {
-                Some(doubt) => doubted.push((seat.node, doubt)),
-                None => absent.extend(Some(seat.node).filter(|it| !node.peers.is_up(*it))),
+                Some(doubt) => doubted.push((group_member.node, doubt)),
+                None => absent.extend(Some(group_member.node).filter(|it| !node.peers.is_up(*it))),
             }
         }
         doubted.sort_unstable();
@@ -410,14 +433,20 @@ mod tests {
     use super::*;
     use zonedb_model::ReplicaId;
 
-    fn seat(id: u64) -> Seat {
-        Seat { replica: ReplicaId(id), node: NodeId(id as u32) }
+    fn group_member(id: u64) -> GroupMember {
+        GroupMember { replica: ReplicaId(id), node: NodeId(id as u32) }
     }
 
-    fn knowing(index: u64, voters: [u64; 3], learners: &[u64], end: (u64, u64)) -> Testimony {
-        let (voters, learners) = (voters.map(seat).into(), learners.iter().copied().map(seat).collect());
+    fn knowing(index: u64, voters: [u64; 3], learners: &[u64], end: (u64, u64)) -> RecoveryResponse {
+        let (voters, learners) =
+            (voters.map(group_member).into(), learners.iter().copied().map(group_member).collect());
         let settled = Members { index, voters, learners, ..Members::default() };
-        Testimony { term: end.0, end: EntryId { term: end.0, index: end.1 }, settled, ..Testimony::default() }
+        RecoveryResponse {
+            term: end.0,
+            end: EntryId { term: end.0, index: end.1 },
+            settled,
+            ..RecoveryResponse::default()
+        }
     }
 
     fn inquiry() -> Inquiry {
@@ -426,32 +455,32 @@ mod tests {
     }
 
     #[test]
-    fn the_maps_news_of_a_commit_makes_earlier_testimony_too_old() {
+    fn the_maps_news_of_a_commit_makes_earlier_recovery_response_too_old() {
         let (mut inquiry, early) = (inquiry(), knowing(2, [1, 2, 3], &[4], (1, 2)));
-        inquiry.follow_map(seat(2), [1, 2, 3].map(seat).into());
-        inquiry.hear(seat(3), 8, early.clone());
+        inquiry.follow_map(group_member(2), [1, 2, 3].map(group_member).into());
+        inquiry.hear(group_member(3), 8, early.clone());
         let nonce = inquiry.nonce;
-        inquiry.follow_map(seat(2), [2, 3, 4].map(seat).into());
-        inquiry.hear(seat(3), nonce, early);
-        assert!(!inquiry.hearing.has_heard(seat(3)));
+        inquiry.follow_map(group_member(2), [2, 3, 4].map(group_member).into());
+        inquiry.hear(group_member(3), nonce, early);
+        assert!(!inquiry.hearing.has_heard(group_member(3)));
     }
 
     /// Replica 2 helped to commit its own swap for 5, and went back to an old disk with a long tail. If it went on with
     /// that as its floor, it could lead under the old membership, with the vote of 1, which has only a snapshot.
     #[test]
-    fn a_snapshots_news_of_a_commit_makes_earlier_testimony_too_old() {
-        let (outlook, mut inquiry) = (Outlook::unmapped(seat(2)), inquiry());
-        inquiry.hearing.add(seat(2), knowing(2, [1, 2, 3], &[5], (1, 20)));
+    fn a_snapshots_news_of_a_commit_makes_earlier_recovery_response_too_old() {
+        let (outlook, mut inquiry) = (Outlook::unmapped(group_member(2)), inquiry());
+        inquiry.hearing.add(group_member(2), knowing(2, [1, 2, 3], &[5], (1, 20)));
         let early = knowing(2, [1, 2, 3], &[5], (1, 2));
-        assert!(!inquiry.hear(seat(5), 8, early.clone()));
-        assert!(inquiry.hear(seat(1), 8, knowing(7, [1, 3, 5], &[], (1, 2))));
-        inquiry.hear(seat(5), 8, early);
+        assert!(!inquiry.hear(group_member(5), 8, early.clone()));
+        assert!(inquiry.hear(group_member(1), 8, knowing(7, [1, 3, 5], &[], (1, 2))));
+        inquiry.hear(group_member(5), 8, early);
         assert!(
             !inquiry.hearing.is_enough(&outlook),
             "neither the early answer counts, nor a late copy of it"
         );
 
-        inquiry.hear(seat(5), inquiry.nonce, knowing(7, [1, 3, 5], &[], (2, 7)));
+        inquiry.hear(group_member(5), inquiry.nonce, knowing(7, [1, 3, 5], &[], (2, 7)));
         assert!(inquiry.hearing.is_enough(&outlook));
         assert_eq!(inquiry.hearing.sum().end, EntryId { term: 2, index: 7 });
     }

@@ -1,7 +1,7 @@
 //! Makes the versions of the shared tables from the shared shard's committed log, on the node of its writer.
 
 use super::Replica;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::record::Payload;
 use zonedb_model::log::{Batch, Change};
 use zonedb_model::shared::Version;
@@ -22,7 +22,7 @@ pub struct Extraction {
 
 impl Replica {
     /// For the shared shard's replica. Returns whether there is more to do at once.
-    pub fn extract_shared(&self, node: &mut Commons) -> bool {
+    pub fn extract_shared(&self, node: &mut NodeContext) -> bool {
         let kept = node.shared.extraction.take();
         let is_readable = |shard: &&Shard| shard.is_writer() && shard.game_version() <= node.game_version();
         let Some(shard) = self.shard().filter(is_readable) else { return false };
@@ -49,7 +49,7 @@ impl Replica {
     }
 
     /// Goes on from the node's copy if it can, and otherwise from the shard's rows.
-    fn begin_extraction(&self, node: &Commons) -> Extraction {
+    fn begin_extraction(&self, node: &NodeContext) -> Extraction {
         let from_copy =
             |copy: &SharedTables, position| Extraction { draft: copy.clone(), position, unread: None };
         let copy = node.shared.copy.as_ref();

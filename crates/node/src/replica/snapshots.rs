@@ -9,12 +9,12 @@
 
 use super::checkpoints::GRACE;
 use super::{RETRY_AFTER, Replica, consensus};
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::disk::{CheckpointJob, DiskOp};
 use crate::log::{Base, EntryId, Log};
 use crate::machine::{Cover, Machine};
-use crate::members::Seat;
-use crate::wire::{Note, Piece, SnapshotId};
+use crate::members::GroupMember;
+use crate::wire::{Piece, ReplicaMessage, SnapshotId};
 use bytes::Bytes;
 use std::time::Duration;
 use zonedb_model::{Moment, rare};
@@ -29,7 +29,7 @@ const MISSES_MAX: u8 = 15;
 #[derive(Default)]
 pub struct Snapshots {
     /// Who asked while there was nothing to give.
-    asker: Option<Seat>,
+    asker: Option<GroupMember>,
     outgoing: Option<Outgoing>,
     incoming: Option<Incoming>,
 }
@@ -43,7 +43,7 @@ struct Outgoing {
 enum Incoming {
     /// `id` is the default until the first piece has come.
     Fetching {
-        from: Seat,
+        from: GroupMember,
         id: SnapshotId,
         bytes: Vec<u8>,
         /// How many pieces it last asked for, and how many of those have yet to come.
@@ -76,8 +76,8 @@ impl Snapshots {
 impl Replica {
     pub(super) fn on_fetch(
         &mut self,
-        node: &mut Commons,
-        from: Seat,
+        node: &mut NodeContext,
+        from: GroupMember,
         (wanted, offset): (SnapshotId, u64),
         applied: u64,
         count: u8,
@@ -102,20 +102,26 @@ impl Replica {
             let bytes = whole.slice(start..total.min(start + size));
             node.metrics.snapshots_sent += u64::from(start + bytes.len() == total);
             let piece = Piece { snapshot, base, total: total as u64, offset: start as u64, bytes };
-            self.tell(node, from, Note::Piece(Box::new(piece)));
+            self.tell(node, from, ReplicaMessage::Piece(Box::new(piece)));
         }
     }
 
-    pub(super) fn on_pieces_late(&mut self, node: &mut Commons, from: Seat, index: u64, asked: Moment) {
+    pub(super) fn on_pieces_late(
+        &mut self,
+        node: &mut NodeContext,
+        from: GroupMember,
+        index: u64,
+        asked: Moment,
+    ) {
         if let Some(outgoing) =
             self.snapshots.outgoing.as_mut().filter(|it| [0, it.id.index].contains(&index))
         {
             outgoing.used = node.now;
         }
-        self.tell(node, from, Note::PiecesSent { asked });
+        self.tell(node, from, ReplicaMessage::PiecesSent { asked });
     }
 
-    pub(super) fn offer_checkpoint(&mut self, node: &mut Commons, index: u64, bytes: Bytes) {
+    pub(super) fn offer_checkpoint(&mut self, node: &mut NodeContext, index: u64, bytes: Bytes) {
         if let Some(asker) = self.snapshots.asker.take() {
             self.snapshots.outgoing =
                 Some(Outgoing { id: SnapshotId::of(index, &bytes), bytes, used: node.now });
@@ -123,7 +129,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_offer(&mut self, node: &mut Commons, from: Seat, term: u64, base: EntryId) {
+    pub(super) fn on_offer(&mut self, node: &mut NodeContext, from: GroupMember, term: u64, base: EntryId) {
         if !self.follow(node, from, term) || self.snapshots.is_fetching() {
             return;
         }
@@ -132,7 +138,7 @@ impl Replica {
             self.raft.raft_log.commit_to(base.index);
             self.absorb(node);
             let (index, watched) = (self.raft.raft_log.committed, !self.feeds.is_empty());
-            self.vouch(node, from, Note::Appended { term, index, watched });
+            self.vouch(node, from, ReplicaMessage::Appended { term, index, watched });
             return self.nudge(node, from);
         }
         self.caught_up = false;
@@ -155,25 +161,25 @@ impl Replica {
         }
     }
 
-    fn fetch(&mut self, node: &mut Commons, pieces: usize) {
+    fn fetch(&mut self, node: &mut NodeContext, pieces: usize) {
         if let Some(Incoming::Fetching { from, id, bytes, count, awaited, asked, .. }) =
             &mut self.snapshots.incoming
         {
             (*count, *awaited, *asked) = (pieces, pieces, node.now);
-            let (from, note) = (
+            let (from, replica_message) = (
                 *from,
-                Note::Fetch {
+                ReplicaMessage::Fetch {
                     snapshot: *id,
                     offset: bytes.len() as u64,
                     applied: self.applied,
                     count: pieces as u8,
                 },
             );
-            self.tell(node, from, note);
+            self.tell(node, from, replica_message);
         }
     }
 
-    pub(super) fn tend_fetch(&mut self, node: &mut Commons) {
+    pub(super) fn tend_fetch(&mut self, node: &mut NodeContext) {
         let (leader, leaderless) = (self.leader(), self.leaderless_for(node.now));
         let Some(Incoming::Fetching { from, id, asked, heard, misses, ref mut inquired, .. }) =
             self.snapshots.incoming
@@ -187,12 +193,12 @@ impl Replica {
             self.stop_fetching(node);
         } else if node.now - asked.max(heard).max(*inquired) >= RETRY_AFTER {
             *inquired = node.now;
-            self.tell(node, from, Note::PiecesLate { index: id.index, asked });
+            self.tell(node, from, ReplicaMessage::PiecesLate { index: id.index, asked });
         }
     }
 
     /// If this is about its last request, what has not come of that was lost, or never sent.
-    pub(super) fn on_pieces_sent(&mut self, node: &mut Commons, sender: Seat, about: Moment) {
+    pub(super) fn on_pieces_sent(&mut self, node: &mut NodeContext, sender: GroupMember, about: Moment) {
         if let Some(Incoming::Fetching { from, asked, misses, .. }) = &mut self.snapshots.incoming
             && (sender, about) == (*from, *asked)
         {
@@ -201,12 +207,12 @@ impl Replica {
         }
     }
 
-    fn stop_fetching(&mut self, node: &mut Commons) -> Option<Incoming> {
+    fn stop_fetching(&mut self, node: &mut NodeContext) -> Option<Incoming> {
         node.fetching.remove(&self.group);
         self.snapshots.incoming.take()
     }
 
-    pub(super) fn on_piece(&mut self, node: &mut Commons, sender: Seat, piece: Piece) {
+    pub(super) fn on_piece(&mut self, node: &mut NodeContext, sender: GroupMember, piece: Piece) {
         let Some(Incoming::Fetching { from, id, bytes, count, awaited, asked, heard, misses, .. }) =
             &mut self.snapshots.incoming
         else {
@@ -248,7 +254,7 @@ impl Replica {
     }
 
     /// The snapshot is durable, so the log may now start afresh.
-    pub(super) fn install_snapshot(&mut self, node: &mut Commons, bytes: usize) {
+    pub(super) fn install_snapshot(&mut self, node: &mut NodeContext, bytes: usize) {
         let Some(Incoming::Storing { cover, machine, base }) = self.stop_fetching(node) else { return };
         rare!("node: a snapshot was installed");
         tracing::debug!(group = %self.group, index = cover.index, "installed a snapshot");

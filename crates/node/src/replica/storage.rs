@@ -5,12 +5,12 @@
 
 use super::{Replica, UPKEEP_EVERY, consensus};
 use crate::api::Effect;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::disk::{DiskOp, GroupId, RecoveredGroup, WriteId};
 use crate::log::{Allowance, Base, EntryId, Log};
 use crate::machine::Machine;
-use crate::members::{Members, Seat};
-use crate::wire::Note;
+use crate::members::{GroupMember, Members};
+use crate::wire::ReplicaMessage;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -99,7 +99,7 @@ pub struct Storage {
     catch_up_write: WriteId,
     /// Where the log ends in each write that is not yet durable.
     unsynced: VecDeque<(WriteId, EntryId)>,
-    held: VecDeque<(WriteId, Seat, Note)>,
+    held: VecDeque<(WriteId, GroupMember, ReplicaMessage)>,
     /// The commit index that was last written.
     commit: u64,
     /// The disk still has parts of a copy that could not be recovered.
@@ -108,7 +108,7 @@ pub struct Storage {
 
 impl Replica {
     /// A replica with nothing, whether it is new or has lost its disk. It cannot tell which.
-    pub fn empty(node: &mut Commons, group: GroupId, id: ReplicaId) -> Self {
+    pub fn empty(node: &mut NodeContext, group: GroupId, id: ReplicaId) -> Self {
         let log = Log::new(Base::default(), Members::default(), node.budgets.catch_up_bytes.clone());
         Self {
             id,
@@ -122,7 +122,7 @@ impl Replica {
             standing: super::restart::Standing::suspect(node),
             following: Default::default(),
             election: Default::default(),
-            canvasser: 0,
+            vote_requester: 0,
             leading: None,
             writer: None,
             planner: None,
@@ -138,7 +138,7 @@ impl Replica {
     }
 
     /// Fails if the parts are damaged, or do not fit together.
-    pub fn recover(node: &mut Commons, group: GroupId, disk: RecoveredGroup) -> Result<Self, Malformed> {
+    pub fn recover(node: &mut NodeContext, group: GroupId, disk: RecoveredGroup) -> Result<Self, Malformed> {
         let (grid, allowance) = (node.map().world.grid, node.budgets.catch_up_bytes.clone());
         let Stored { id, vote, commit, doubt, log, machine, applied, checkpoint_bytes } =
             Stored::read(group, grid, disk, allowance, node.now)?;
@@ -166,7 +166,7 @@ impl Replica {
     }
 
     /// Erases whatever the disk has of a group.
-    pub fn erase(node: &mut Commons, group: GroupId) {
+    pub fn erase(node: &mut NodeContext, group: GroupId) {
         node.writes.push(DiskOp::Clear(group));
         if !node.writes.has_failed() {
             node.effects.push(Effect::DropCheckpoint(group));
@@ -174,14 +174,14 @@ impl Replica {
         node.fetching.remove(&group);
     }
 
-    pub fn delete(mut self, node: &mut Commons) {
+    pub fn delete(mut self, node: &mut NodeContext) {
         rare!("node: a replica was deleted");
         tracing::info!(group = %self.group, replica = %self.id, "deleted a replica that has left its group");
         self.end_feeds(node);
         Self::erase(node, self.group);
     }
 
-    pub(super) fn store(&mut self, node: &mut Commons, op: DiskOp) {
+    pub(super) fn store(&mut self, node: &mut NodeContext, op: DiskOp) {
         if std::mem::take(&mut self.storage.has_remains) {
             Self::erase(node, self.group);
         }
@@ -195,14 +195,14 @@ impl Replica {
         self.storage.unsynced.push_back((write, end));
     }
 
-    pub(super) fn save(&mut self, node: &mut Commons) {
+    pub(super) fn save(&mut self, node: &mut NodeContext) {
         self.storage.commit = self.raft.raft_log.committed;
         self.store(node, self.state());
     }
 
     /// Only committed entries can be trimmed, and nothing can be committed while the disks are full. So a node that
     /// restarts then can free only what its own disk says is committed.
-    pub(super) fn save_commit(&mut self, node: &mut Commons) {
+    pub(super) fn save_commit(&mut self, node: &mut NodeContext) {
         if self.raft.raft_log.committed > self.storage.commit {
             self.save(node);
         }
@@ -225,7 +225,7 @@ impl Replica {
         std::iter::once(self.state()).chain(appends)
     }
 
-    pub(super) fn save_vote(&mut self, node: &mut Commons) {
+    pub(super) fn save_vote(&mut self, node: &mut NodeContext) {
         let vote = (self.raft.term, self.raft.vote);
         if std::mem::replace(&mut self.storage.vote, vote) != vote {
             self.save(node);
@@ -233,7 +233,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn is_synced(&self, node: &Commons) -> bool {
+    pub(super) fn is_synced(&self, node: &NodeContext) -> bool {
         node.writes.is_synced(self.storage.last_write)
     }
 
@@ -248,24 +248,26 @@ impl Replica {
     }
 
     /// Sends a note once what it vouches for is durable.
-    pub(super) fn vouch(&mut self, node: &mut Commons, to: Seat, note: Note) {
-        let write = match note {
-            Note::Append { .. } | Note::Offer { .. } => self.storage.vote_write,
-            Note::Appended { .. } if Bug::AcknowledgeBeforeSync.is_planted() => self.storage.vote_write,
+    pub(super) fn vouch(&mut self, node: &mut NodeContext, to: GroupMember, replica_message: ReplicaMessage) {
+        let write = match replica_message {
+            ReplicaMessage::Append { .. } | ReplicaMessage::Offer { .. } => self.storage.vote_write,
+            ReplicaMessage::Appended { .. } if Bug::AcknowledgeBeforeSync.is_planted() => {
+                self.storage.vote_write
+            }
             _ => self.storage.last_write,
         };
         if node.writes.is_synced(write) {
-            return self.tell(node, to, note);
+            return self.tell(node, to, replica_message);
         }
         let held = &mut self.storage.held;
         if let Some((earlier_write, earlier_to, earlier)) = held.back()
             && (*earlier_write, *earlier_to) == (write, to)
-            && supersedes(&note, earlier)
+            && supersedes(&replica_message, earlier)
         {
             held.pop_back();
         }
         if held.len() < HELD_MAX {
-            held.push_back((write, to, note));
+            held.push_back((write, to, replica_message));
         }
     }
 
@@ -274,13 +276,14 @@ impl Replica {
         self.storage.held.clear();
     }
 
-    pub fn on_synced(&mut self, node: &mut Commons) {
+    pub fn on_synced(&mut self, node: &mut NodeContext) {
         while let Some((_, end)) = self.storage.unsynced.pop_front_if(|(id, _)| node.writes.is_synced(*id)) {
             self.raft.on_persist_entries(end.index, end.term);
         }
-        while let Some((_, to, note)) = self.storage.held.pop_front_if(|(id, ..)| node.writes.is_synced(*id))
+        while let Some((_, to, replica_message)) =
+            self.storage.held.pop_front_if(|(id, ..)| node.writes.is_synced(*id))
         {
-            self.tell(node, to, note);
+            self.tell(node, to, replica_message);
         }
         if self.leading.is_some() {
             self.absorb(node);
@@ -288,10 +291,10 @@ impl Replica {
     }
 }
 
-fn supersedes(later: &Note, earlier: &Note) -> bool {
+fn supersedes(later: &ReplicaMessage, earlier: &ReplicaMessage) -> bool {
     matches!(
         (later, earlier),
-        (Note::Appended { term, index, .. }, Note::Appended { term: old_term, index: old_index, .. })
+        (ReplicaMessage::Appended { term, index, .. }, ReplicaMessage::Appended { term: old_term, index: old_index, .. })
             if term == old_term && index >= old_index
     )
 }

@@ -10,16 +10,16 @@
 use super::Replica;
 use super::consensus::{APPEND_BYTES, entries_after};
 use super::restart::INQUIRE_AGAIN;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::log::EntryId;
-use crate::members::Seat;
+use crate::members::GroupMember;
 use crate::record::{self, Payload};
-use crate::wire::{Health, Note};
+use crate::wire::{Health, ReplicaMessage};
 use bytes::Bytes;
 use zonedb_model::rare;
 
 impl Replica {
-    fn may_take_tail(&self, node: &Commons) -> bool {
+    fn may_take_tail(&self, node: &NodeContext) -> bool {
         self.standing.is_trusted()
             && self.log().members().is_voter(self.id)
             && self.leaderless_for(node.now) >= INQUIRE_AGAIN
@@ -29,14 +29,16 @@ impl Replica {
     }
 
     /// At each upkeep.
-    pub(super) fn ask_for_tails(&mut self, node: &mut Commons) {
+    pub(super) fn ask_for_tails(&mut self, node: &mut NodeContext) {
         if !self.may_take_tail(node) {
             return;
         }
         let placement = node.placement(self.group);
-        let others = placement.replicas.iter().chain(&placement.leaving).map(Seat::from);
-        for seat in Vec::from_iter(others.filter(|seat| node.peers.has_stopped(seat.node))) {
-            self.tell(node, seat, Note::TailWanted { after: self.log().end() });
+        let others = placement.replicas.iter().chain(&placement.leaving).map(GroupMember::from);
+        for group_member in
+            Vec::from_iter(others.filter(|group_member| node.peers.has_stopped(group_member.node)))
+        {
+            self.tell(node, group_member, ReplicaMessage::TailWanted { after: self.log().end() });
         }
     }
 
@@ -47,7 +49,7 @@ impl Replica {
         log.id_at(index).filter(|id| id.term <= theirs.term)
     }
 
-    pub(super) fn on_tail_wanted(&mut self, node: &mut Commons, from: Seat, wanted: EntryId) {
+    pub(super) fn on_tail_wanted(&mut self, node: &mut NodeContext, from: GroupMember, wanted: EntryId) {
         let (log, end) = (self.log(), self.log().end());
         let after = self.last_that_may_be_shared(wanted);
         let Some(after) = after.filter(|_| node.health() == Health::Gone && end > wanted) else { return };
@@ -58,7 +60,11 @@ impl Replica {
             before < APPEND_BYTES
         };
         let records = (after.index + 1..).map_while(|index| Some(log.slot(index)?.record.clone()));
-        self.tell(node, from, Note::Tail { after, records: records.take_while(fits).collect(), end });
+        self.tell(
+            node,
+            from,
+            ReplicaMessage::Tail { after, records: records.take_while(fits).collect(), end },
+        );
     }
 
     /// With its own removal it would have the longest log and no right to campaign, so nobody could be elected.
@@ -69,8 +75,8 @@ impl Replica {
 
     pub(super) fn on_tail(
         &mut self,
-        node: &mut Commons,
-        from: Seat,
+        node: &mut NodeContext,
+        from: GroupMember,
         after: EntryId,
         records: Vec<Bytes>,
         end: EntryId,
@@ -80,7 +86,7 @@ impl Replica {
         }
         if !self.log().holds(after) {
             if let Some(after) = self.last_that_may_be_shared(after) {
-                self.tell(node, from, Note::TailWanted { after });
+                self.tell(node, from, ReplicaMessage::TailWanted { after });
             }
             return;
         }
@@ -94,6 +100,6 @@ impl Replica {
         self.stand_down(node);
         self.raft.raft_log.maybe_append(after.index, after.term, 0, &entries);
         self.absorb(node);
-        self.tell(node, from, Note::TailWanted { after: self.log().end() });
+        self.tell(node, from, ReplicaMessage::TailWanted { after: self.log().end() });
     }
 }

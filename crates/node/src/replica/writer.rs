@@ -7,11 +7,11 @@ use super::Replica;
 use super::awaiting::Awaiting;
 use super::borders::Neighbours;
 use super::chasers::Chasers;
-use super::couriers::Couriers;
 use super::inbound::Deferred;
+use super::outbox_senders::OutboxSenders;
 use crate::accounts::{LITTLE_BYTES, tick_rate};
 use crate::api::Effect;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::machine::Machine;
 use crate::record::{BatchRef, Payload};
 use crate::scheduler::Work;
@@ -22,7 +22,7 @@ use zonedb_model::request::{Ask, Decline, Presence, Reply, Request};
 use zonedb_model::ticks::TickTrouble;
 use zonedb_model::usage::{Cost, Usage};
 use zonedb_model::{Key, Message, Moment, Peer, Position, RowId, ShardId, Stamp, rare};
-use zonedb_shard::{Bill, Burden, Shard};
+use zonedb_shard::{Bill, QuotaViolation, Shard};
 
 /// A writer whose oldest entry has been uncommitted for this long cannot reach a majority's disks.
 const STALLED_AFTER: Duration = Duration::from_millis(1200);
@@ -38,7 +38,7 @@ pub struct Writer {
     sealed: Position,
     /// The last transaction of earlier writers, and when this one began.
     pub began: (Position, Stamp, Moment),
-    pub couriers: Couriers,
+    pub outbox_senders: OutboxSenders,
     /// The shards whose writers those have long been asking for.
     pub unreached: BTreeSet<ShardId>,
     pub neighbours: Neighbours,
@@ -47,7 +47,7 @@ pub struct Writer {
 }
 
 impl Replica {
-    pub(super) fn start_writing(&mut self, node: &mut Commons) {
+    pub(super) fn start_writing(&mut self, node: &mut NodeContext) {
         let shard = self.machine.shard();
         node.peers.clock.recall(shard.stamp());
         shard.lead(node.config.limits.shard, node.random.random());
@@ -60,7 +60,7 @@ impl Replica {
             chasers: Chasers::default(),
             sealed: shard.position(),
             began: (shard.position(), shard.stamp(), node.now),
-            couriers: Couriers::default(),
+            outbox_senders: OutboxSenders::default(),
             unreached: BTreeSet::new(),
             neighbours: Neighbours::default(),
             deferred: Vec::new(),
@@ -70,7 +70,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn stop_writing(&mut self, node: &mut Commons) {
+    pub(super) fn stop_writing(&mut self, node: &mut NodeContext) {
         if let Some(writer) = self.writer.take() {
             writer.chasers.dismiss(node);
             let shard = self.machine.shard();
@@ -91,12 +91,12 @@ impl Replica {
     }
 
     /// Whether it may begin a transaction now.
-    pub(super) fn admit(&self, node: &Commons) -> Result<(), Decline> {
+    pub(super) fn admit(&self, node: &NodeContext) -> Result<(), Decline> {
         self.admit_for(node, None)
     }
 
     /// One transaction can be larger than a whole tail may be. It does not count against those who have written little.
-    fn is_tail_full(&self, node: &Commons, identity: Option<Key>) -> bool {
+    fn is_tail_full(&self, node: &NodeContext, identity: Option<Key>) -> bool {
         let (Machine::Shard(shard), limit) = (&self.machine, node.config.limits.uncommitted_bytes) else {
             return false;
         };
@@ -109,7 +109,7 @@ impl Replica {
         shard.uncommitted_bytes() > limit && !identity.is_some_and(is_spared)
     }
 
-    fn admit_for(&self, node: &Commons, identity: Option<Key>) -> Result<(), Decline> {
+    fn admit_for(&self, node: &NodeContext, identity: Option<Key>) -> Result<(), Decline> {
         if self.writer.is_none() || self.is_handing_over() || node.writes.has_failed() {
             return Err(Decline::NotWriter(self.writer_hint(node)));
         }
@@ -133,13 +133,13 @@ impl Replica {
 
     /// Whether the node's copy of the shared tables is too old for this zone, or is missing.
     #[inline]
-    pub(super) fn awaits_shared_tables(&self, node: &Commons) -> bool {
+    pub(super) fn awaits_shared_tables(&self, node: &NodeContext) -> bool {
         let both = self.shard().zip(node.game.as_ref());
         both.is_some_and(|(shard, loaded)| shard.outruns(node.shared.copy.as_ref(), &loaded.game.schema))
     }
 
     /// Whether its retained log leaves room for requests. Timers and envelopes are let in regardless.
-    pub(super) fn check_log_size(&self, node: &Commons) -> Result<(), Decline> {
+    pub(super) fn check_log_size(&self, node: &NodeContext) -> Result<(), Decline> {
         if self.counted_log_bytes() > node.config.limits.log_bytes {
             Err(Decline::Overloaded)
         } else {
@@ -158,7 +158,7 @@ impl Replica {
     }
 
     /// Passes on to its shard which shards have stopped.
-    pub fn learn_stopped(&mut self, node: &Commons) {
+    pub fn learn_stopped(&mut self, node: &NodeContext) {
         let Some(Writer { unreached, .. }) = &self.writer else { return };
         let mut stopped = node.search.stopped.clone();
         if !unreached.is_empty() {
@@ -173,7 +173,12 @@ impl Replica {
     }
 
     /// Runs a request, and returns how many bytes it added to the log.
-    pub fn on_request(&mut self, node: &mut Commons, from: Peer, request: &Request) -> Result<u64, Decline> {
+    pub fn on_request(
+        &mut self,
+        node: &mut NodeContext,
+        from: Peer,
+        request: &Request,
+    ) -> Result<u64, Decline> {
         self.admit_for(node, request.identity())?;
         if node.time.is_behind(from) {
             return Err(Decline::Early);
@@ -196,7 +201,7 @@ impl Replica {
             return Err(Decline::Overloaded);
         }
         let shard = self.machine.shard();
-        shard.set_burdens(&node.burdens.all);
+        shard.set_quota_violations(&node.quota_violations.all);
         shard.set_clock(node.peers.stamp());
         let held = shard.request(
             &mut game.context(node.wall, node.shared.copy.as_ref(), request.shard, Work::Request(usage)),
@@ -223,7 +228,7 @@ impl Replica {
 
     /// A writer whose log ends before what a reader has `seen` has been deposed, or else its shard has lost transactions.
     /// It makes an empty transaction. That commits only in the second case, and its stamp then shows the loss.
-    pub(super) fn commit_if_behind(&mut self, node: &mut Commons, seen: Position) {
+    pub(super) fn commit_if_behind(&mut self, node: &mut NodeContext, seen: Position) {
         let is_behind = |shard: &Shard| shard.position() < seen && shard.position() == shard.committed();
         if !self.shard().is_some_and(is_behind) || self.admit(node).is_err() {
             return;
@@ -236,7 +241,7 @@ impl Replica {
     }
 
     /// Runs what is due, and proposes what has been run. Returns when there is more to do.
-    pub(super) fn write(&mut self, node: &mut Commons) -> Option<Moment> {
+    pub(super) fn write(&mut self, node: &mut NodeContext) -> Option<Moment> {
         let sealed = self.writer.as_ref()?.sealed;
         if let Some(game) = &node.game {
             self.machine.shard().follow_game(game.version, &game.game.schema);
@@ -252,7 +257,7 @@ impl Replica {
         let Bill { work, kept } = shard.take_bill();
         work.into_iter().for_each(|(caller, cost)| node.accounts.charge_identity(caller, cost));
         for (caller, bytes) in kept {
-            node.burdens.on_kept(caller, bytes, &node.config.limits.shard);
+            node.quota_violations.on_kept(caller, bytes, &node.config.limits.shard);
         }
         if shard.position() == sealed {
             return timers;
@@ -268,7 +273,7 @@ impl Replica {
         timers
     }
 
-    fn report_ticks(&mut self, node: &mut Commons) {
+    fn report_ticks(&mut self, node: &mut NodeContext) {
         let shard = self.machine.shard();
         let (counts, troubles) = shard.take_tick_news(node.wall);
         node.metrics.ticks += counts;
@@ -297,7 +302,7 @@ impl Replica {
     }
 
     /// Runs timers, ticks, messages and hooks as far as the scheduler allows. Returns when there are more.
-    fn run_background(&mut self, node: &mut Commons) -> Option<Moment> {
+    fn run_background(&mut self, node: &mut NodeContext) -> Option<Moment> {
         // Either kind may use up the slice, so each must sometimes be the first.
         if self.has_deferred_envelopes() && node.random.random() {
             self.run_timers(node);
@@ -306,7 +311,7 @@ impl Replica {
         envelopes.into_iter().chain(self.run_timers(node)).min()
     }
 
-    fn run_timers(&mut self, node: &mut Commons) -> Option<Moment> {
+    fn run_timers(&mut self, node: &mut NodeContext) -> Option<Moment> {
         let id = self.machine.shard().id();
         if self.machine.shard().next_deadline(node.wall)? <= node.wall {
             // Whatever is in the way, its end will advance this replica.
@@ -332,28 +337,28 @@ impl Replica {
     }
 
     /// Tells the shard what the payers of its messages and timers may take. However full the log is, they may take a little.
-    pub(super) fn set_terms(&mut self, node: &Commons) {
+    pub(super) fn set_terms(&mut self, node: &NodeContext) {
         let share = node.accounts.log_share(self.counted_log_bytes(), &node.config.limits);
         self.machine.shard().set_log_share(share.max(LITTLE_BYTES));
         let rate = tick_rate(self.counted_log_bytes(), &node.config.limits);
         self.machine.shard().set_tick_rate(rate);
-        self.machine.shard().set_burdens(&node.burdens.all);
+        self.machine.shard().set_quota_violations(&node.quota_violations.all);
     }
 
-    /// The burdens that its shard has, if it is a shard's writer.
-    pub fn burdens(&mut self) -> Vec<Burden> {
-        if self.writer.is_some() { self.machine.shard().burdens() } else { Vec::new() }
+    /// The quota violations that its shard has, if it is a shard's writer.
+    pub fn quota_violations(&mut self) -> Vec<QuotaViolation> {
+        if self.writer.is_some() { self.machine.shard().quota_violations() } else { Vec::new() }
     }
 
     /// Charges the zone for the timers, messages and hooks that have run since its tail had `uncommitted` bytes.
-    pub(super) fn charge_zone(&mut self, node: &mut Commons, uncommitted: usize) {
+    pub(super) fn charge_zone(&mut self, node: &mut NodeContext, uncommitted: usize) {
         let shard = self.machine.shard();
         let bytes = (shard.uncommitted_bytes() - uncommitted) as u64;
         node.charge(shard.id(), None, Cost { time: Duration::ZERO, bytes });
     }
 
     /// Its own entries are in the shard already. Their commit lets out what was waiting for them.
-    pub(super) fn commit_own(&mut self, node: &mut Commons, commit: u64) {
+    pub(super) fn commit_own(&mut self, node: &mut NodeContext, commit: u64) {
         let mut position = None;
         while self.applied < commit {
             self.applied += 1;

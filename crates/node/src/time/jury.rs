@@ -5,7 +5,7 @@ use zonedb_model::NodeId;
 use zonedb_model::map::Map;
 
 /// A jury is filled up to so many machines, if there are as many. Those that share a group with the node all sit.
-const SEATS: usize = 9;
+const GROUP_MEMBERS: usize = 9;
 
 /// A machine. It has one vote, however many nodes it has.
 pub struct Juror {
@@ -19,7 +19,7 @@ pub fn sits(jurors: &[Juror], node: NodeId) -> bool {
 }
 
 /// The jury of the node `me`, but for its own machine.
-pub fn seat(map: &Map, me: NodeId, own_machine: &str, waived: &BTreeSet<NodeId>) -> Vec<Juror> {
+pub fn group_member(map: &Map, me: NodeId, own_machine: &str, waived: &BTreeSet<NodeId>) -> Vec<Juror> {
     let (mut holders, mut partners) = (BTreeSet::new(), BTreeSet::new());
     for (_, placement) in map.groups() {
         holders.extend(placement.nodes());
@@ -40,7 +40,7 @@ pub fn seat(map: &Map, me: NodeId, own_machine: &str, waived: &BTreeSet<NodeId>)
     }
     let (mut jurors, others): (Vec<_>, Vec<_>) =
         machines.into_iter().partition(|juror| juror.nodes.iter().any(|node| partners.contains(node)));
-    let vacant = (SEATS - 1).saturating_sub(jurors.len());
+    let vacant = (GROUP_MEMBERS - 1).saturating_sub(jurors.len());
     jurors.extend(others.into_iter().take(vacant));
     jurors
 }

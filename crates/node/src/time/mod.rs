@@ -93,7 +93,7 @@ pub struct Time {
     first_seated: Option<Moment>,
     /// The nodes that `zonedb stop-waiting` had taken out of the jury when it was seated.
     waived: BTreeSet<NodeId>,
-    needs_seating: bool,
+    needs_member_entry: bool,
     readings: FastMap<NodeId, Reading>,
     /// The peers that are ahead, and when each last showed it.
     ahead: FastMap<Peer, Moment>,
@@ -119,7 +119,7 @@ impl Time {
             jurors: Vec::new(),
             first_seated: None,
             waived: BTreeSet::new(),
-            needs_seating: true,
+            needs_member_entry: true,
             readings: FastMap::default(),
             ahead: FastMap::default(),
             unconfirmed_since: Some(now),
@@ -223,7 +223,7 @@ impl Time {
 
     /// The map's nodes or placements have changed.
     pub fn on_map_reshaped(&mut self) {
-        self.needs_seating = true;
+        self.needs_member_entry = true;
     }
 
     /// An operator vouches for the clocks, and so stands in for one that has not stepped. That does nothing for a node that
@@ -240,9 +240,9 @@ impl Time {
 
     /// At every tick of a node that has a map.
     pub fn tick(&mut self, map: &Map, me: NodeId, machine: &str, waived: &BTreeSet<NodeId>) {
-        if std::mem::take(&mut self.needs_seating) || self.waived != *waived {
+        if std::mem::take(&mut self.needs_member_entry) || self.waived != *waived {
             self.waived.clone_from(waived);
-            let former = std::mem::replace(&mut self.jurors, jury::seat(map, me, machine, waived));
+            let former = std::mem::replace(&mut self.jurors, jury::group_member(map, me, machine, waived));
             // A new juror that disagrees must be heard again, so that this counts as news.
             self.readings.retain(|node, reading| reading.agrees_with(self.own) || sits(&former, *node));
             self.first_seated.get_or_insert(self.now);

@@ -272,7 +272,7 @@ fn a_jury_has_all_machines_that_share_a_group_and_is_filled_up_to_nine() {
         let mut map = map_of(20, replicas, columns);
         map.nodes.insert(NodeId(20), Member::new("spare", "a machine with no replica", Holds::Both));
         let me = map.placements[0].writer;
-        let jurors = jury::seat(&map, me, &map.nodes[&me].machine, &BTreeSet::new());
+        let jurors = jury::group_member(&map, me, &map.nodes[&me].machine, &BTreeSet::new());
         let seated = BTreeMap::from_iter(jurors.iter().map(|juror| (juror.nodes[0], &juror.machine)));
         let shared = map.groups().filter(|(_, it)| it.nodes().any(|node| node == me));
         let partners = BTreeSet::from_iter(shared.flat_map(|(_, it)| it.nodes()).filter(|node| *node != me));

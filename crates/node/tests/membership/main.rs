@@ -185,7 +185,7 @@ fn it_finds_a_commit_that_the_first_round_of_answers_misses() {
 }
 
 #[test]
-fn it_finds_a_ballot_for_a_forgotten_canvass() {
+fn it_finds_a_ballot_for_a_forgotten_vote_request() {
     finds(Flaw::CountsAnyBallot, STEADY, NOTHING_LOST);
 }
 

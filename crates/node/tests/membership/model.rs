@@ -5,7 +5,7 @@
 
 use crate::bounds::{Bounds, Flaw};
 use crate::rosters::{Roster, Set, Who, has, rosters};
-use crate::state::{Canvass, End, Entry, REPLICAS_MAX, Reign, Replica, Role, Spent, State};
+use crate::state::{End, Entry, REPLICAS_MAX, Reign, Replica, Role, Spent, State, VoteRequest};
 use stateright::{Model, Property};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -59,7 +59,7 @@ pub enum Step {
     InquireAgain {
         who: Who,
     },
-    /// Takes a testimony, and goes on if that is enough. Its map may be too old to know who has left.
+    /// Takes a recovery response, and goes on if that is enough. Its map may be too old to know who has left.
     Hear {
         who: Who,
         witness: Who,
@@ -118,7 +118,7 @@ impl Group {
         if may_lead && state.spent.campaigns < self.bounds.campaigns {
             steps.extend((me.term + 1..=self.bounds.terms).map(|term| Step::Campaign { who, term }));
         }
-        for &Canvass { term, candidate, end, ballots } in &state.canvasses {
+        for &VoteRequest { term, candidate, end, ballots } in &state.vote_requests {
             if Who::from(candidate) == who {
                 let has_won = || self.in_force(state, me.end).is_majority[self.replicas_of(state, ballots)];
                 steps.extend(
@@ -143,8 +143,9 @@ impl Group {
             state.reigns.iter().filter(|it| it.term >= me.term && self.heeds(state, who, it.leader.into()))
         {
             for index in 1..=reign.end().index {
-                let is_member =
-                    reign.log[usize::from(index) - 1..].iter().any(|it| has(self.roster(*it).seats, replica));
+                let is_member = reign.log[usize::from(index) - 1..]
+                    .iter()
+                    .any(|it| has(self.roster(*it).group_members, replica));
                 if is_member && !state.holds(me.end, reign.at(index)) {
                     steps.push(Step::Accept { who, term: reign.term, index });
                 }
@@ -194,10 +195,10 @@ impl Group {
 
     /// Once its candidate has stopped standing, or has started afresh, a canvass can only use up votes.
     fn forget_lost_elections(&self, state: &mut State) {
-        state.canvasses.retain(|canvass| {
-            let candidate = &state.replicas[Who::from(canvass.candidate)];
-            candidate.term < canvass.term && self.bounds.has(Flaw::CountsAnyBallot)
-                || candidate.term == canvass.term && candidate.role == Role::Candidate
+        state.vote_requests.retain(|vote_request| {
+            let candidate = &state.replicas[Who::from(vote_request.candidate)];
+            candidate.term < vote_request.term && self.bounds.has(Flaw::CountsAnyBallot)
+                || candidate.term == vote_request.term && candidate.role == Role::Candidate
         });
     }
 
@@ -205,13 +206,17 @@ impl Group {
         state.spent.campaigns += 1;
         let me = &mut state.replicas[who];
         (me.term, me.has_voted, me.role) = (term, true, Role::Candidate);
-        let canvass = Canvass { term, candidate: who as u8, end: me.end, ballots: 1 << who };
+        let vote_request = VoteRequest { term, candidate: who as u8, end: me.end, ballots: 1 << who };
         // With the flaw, it cannot tell the ballots of a campaign that it has forgotten from those of this one.
-        match state.canvasses.iter_mut().find(|it| (it.term, it.candidate) == (term, canvass.candidate)) {
-            Some(earlier) => earlier.end = earlier.end.max(canvass.end),
-            None => state.canvasses.push(canvass),
+        match state
+            .vote_requests
+            .iter_mut()
+            .find(|it| (it.term, it.candidate) == (term, vote_request.candidate))
+        {
+            Some(earlier) => earlier.end = earlier.end.max(vote_request.end),
+            None => state.vote_requests.push(vote_request),
         }
-        state.canvasses.sort();
+        state.vote_requests.sort();
     }
 
     fn win(&self, state: &mut State, who: Who) {
@@ -323,7 +328,7 @@ impl Model for Group {
                 informing: [0; REPLICAS_MAX],
                 informed_from: None,
             }],
-            canvasses: Vec::new(),
+            vote_requests: Vec::new(),
             spent: Spent::default(),
             unmended: 0,
             superseded: None,
@@ -359,7 +364,7 @@ impl Model for Group {
                 let me = &mut state.replicas[who];
                 (me.term, me.has_voted, me.role) = (term, true, Role::Follower);
                 state
-                    .canvasses
+                    .vote_requests
                     .iter_mut()
                     .find(|it| (it.term, it.candidate) == (term, candidate))?
                     .ballots |= 1 << who;

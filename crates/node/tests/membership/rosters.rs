@@ -3,19 +3,19 @@
 use crate::bounds::{Bounds, Flaw, Sequel};
 use std::ops::Range;
 use zonedb_model::{NodeId, ReplicaId};
-use zonedb_node::members::{Beliefs, Members, Seat};
+use zonedb_node::members::{Beliefs, GroupMember, Members};
 
 /// A replica, counted from 0. The first three are the founders.
 pub type Who = usize;
 /// Replicas, as bits.
 pub type Set = u8;
 
-pub fn seat(who: Who) -> Seat {
-    Seat { replica: ReplicaId(who as u64 + 1), node: NodeId(who as u32) }
+pub fn group_member(who: Who) -> GroupMember {
+    GroupMember { replica: ReplicaId(who as u64 + 1), node: NodeId(who as u32) }
 }
 
-pub fn who(seat: Seat) -> Who {
-    seat.node.0 as Who
+pub fn who(group_member: GroupMember) -> Who {
+    group_member.node.0 as Who
 }
 
 pub fn has(set: Set, who: Who) -> bool {
@@ -25,7 +25,7 @@ pub fn has(set: Set, who: Who) -> bool {
 pub struct Roster {
     pub members: Members,
     pub voters: Set,
-    pub seats: Set,
+    pub group_members: Set,
     /// For each `Set`.
     pub is_majority: Vec<bool>,
     /// The rosters that may be proposed after it.
@@ -49,14 +49,15 @@ fn wishes(bounds: &Bounds) -> Vec<Range<Who>> {
 /// The first has the founders as voters, and the others that are wanted at first as learners.
 pub fn rosters(bounds: &Bounds) -> Vec<Roster> {
     let (count, wishes) = (bounds.machines.len(), wishes(bounds));
-    let (voters, learners) = ((0..3).map(seat).collect(), (3..wishes[0].end).map(seat).collect());
+    let (voters, learners) =
+        ((0..3).map(group_member).collect(), (3..wishes[0].end).map(group_member).collect());
     let (mut found, mut rosters) =
         (vec![(0, Members { voters, learners, ..Members::default() })], Vec::new());
     while let Some((wish, members)) = found.get(rosters.len()).cloned() {
         let is_done = members.is_steady() && members.voters.iter().all(|it| wishes[wish].contains(&who(*it)));
         let is_last = is_done && wish + 1 == wishes.len();
         let next_wish = wish + usize::from(is_done && !is_last);
-        let wanted = Vec::from_iter(wishes[next_wish].clone().map(seat));
+        let wanted = Vec::from_iter(wishes[next_wish].clone().map(group_member));
         let mut next = Vec::new();
         for successor in successors(&members, &wanted, bounds).into_iter().map(|it| (next_wish, it)) {
             let place = found.iter().position(|known| *known == successor).unwrap_or(found.len());
@@ -69,10 +70,10 @@ pub fn rosters(bounds: &Bounds) -> Vec<Roster> {
         let counted =
             Members { swap: members.swap.filter(|_| !bounds.has(Flaw::FourVoters)), ..members.clone() };
         rosters.push(Roster {
-            voters: members.voters.iter().map(|seat| 1 << who(*seat)).sum(),
-            seats: members.seats().map(|seat| 1 << who(seat)).sum(),
+            voters: members.voters.iter().map(|group_member| 1 << who(*group_member)).sum(),
+            group_members: members.group_members().map(|group_member| 1 << who(group_member)).sum(),
             is_majority: (0..1 << count)
-                .map(|set| counted.has_majority(|seat| has(set, who(seat))))
+                .map(|set| counted.has_majority(|group_member| has(set, who(group_member))))
                 .collect(),
             next,
             is_last,
@@ -83,13 +84,13 @@ pub fn rosters(bounds: &Bounds) -> Vec<Roster> {
     rosters
 }
 
-fn successors(members: &Members, wanted: &[Seat], bounds: &Bounds) -> Vec<Members> {
+fn successors(members: &Members, wanted: &[GroupMember], bounds: &Bounds) -> Vec<Members> {
     let sets = || 0..1 << bounds.machines.len();
     let mut all = Vec::new();
     for (following, ready) in sets().flat_map(|following| sets().map(move |ready| (following, ready))) {
         let beliefs = Beliefs {
-            is_following: &|seat| has(following, who(seat)),
-            is_ready: &|seat| has(following & ready, who(seat)),
+            is_following: &|group_member| has(following, who(group_member)),
+            is_ready: &|group_member| has(following & ready, who(group_member)),
             share_a_machine: &|one, other| bounds.machines[who(one)] == bounds.machines[who(other)],
         };
         all.extend(members.next(wanted, &beliefs).filter(|next| !all.contains(next)));

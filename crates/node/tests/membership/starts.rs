@@ -2,12 +2,12 @@
 
 use crate::bounds::Flaw;
 use crate::model::{Group, Step};
-use crate::rosters::{Roster, Set, Who, has, seat, who};
+use crate::rosters::{Roster, Set, Who, group_member, has, who};
 use crate::state::{End, Replica, Role, State};
 use std::sync::Arc;
 use zonedb_node::hearing::{Hearing, Outlook};
 use zonedb_node::members::Members;
-use zonedb_node::wire::Testimony;
+use zonedb_node::wire::RecoveryResponse;
 
 impl Group {
     pub fn fault_steps(&self, state: &State, steps: &mut Vec<Step>) {
@@ -134,11 +134,17 @@ impl Group {
 
     /// A witness knows of every commit in its log, unless it `forgets` that of the last membership. The entry that
     /// follows a membership with another always brings the news that the first has committed.
-    fn testimony(&self, state: &State, witness: Who, listener: Who, forgets: bool) -> Testimony {
+    fn recovery_response(
+        &self,
+        state: &State,
+        witness: Who,
+        listener: Who,
+        forgets: bool,
+    ) -> RecoveryResponse {
         let Replica { term, end, floor, is_doubted, .. } = state.replicas[witness];
         let is_sound = self.bounds.doubts && floor.is_some() && !is_doubted;
-        let mut testimony =
-            Testimony { term: term.into(), end: end.into(), is_sound, ..Testimony::default() };
+        let mut recovery_response =
+            RecoveryResponse { term: term.into(), end: end.into(), is_sound, ..RecoveryResponse::default() };
         let mut before = None;
         for (index, &entry) in (1..).zip(state.log(end)) {
             if before.replace(entry.roster) == Some(entry.roster) {
@@ -152,16 +158,16 @@ impl Group {
             let is_committed =
                 state.holds(state.committed(), End { term: entry.term, index }) && !(forgets && is_last);
             if is_committed || self.bounds.has(Flaw::NewestMembershipOnly) {
-                testimony.settled = members;
+                recovery_response.settled = members;
             } else {
-                testimony.proposed.push(members);
+                recovery_response.proposed.push(members);
             }
         }
-        let last = testimony.proposed.last().unwrap_or(&testimony.settled);
-        if self.bounds.has(Flaw::IgnoresLearners) && last.learners.contains(&seat(witness)) {
-            return Testimony { term: testimony.term, ..Testimony::default() };
+        let last = recovery_response.proposed.last().unwrap_or(&recovery_response.settled);
+        if self.bounds.has(Flaw::IgnoresLearners) && last.learners.contains(&group_member(witness)) {
+            return RecoveryResponse { term: recovery_response.term, ..RecoveryResponse::default() };
         }
-        testimony
+        recovery_response
     }
 
     /// Even a replica that has left may answer, since its node's map may be old.
@@ -183,23 +189,23 @@ impl Group {
         }
         let mut hearing = Arc::unwrap_or_clone(state.replicas[me].hearing.take()?);
         let (mine, theirs) = (self.replica_of(state, me), self.replica_of(state, witness));
-        let testimony = self.testimony(state, witness, mine, forgets);
+        let recovery_response = self.recovery_response(state, witness, mine, forgets);
         // To hear a witness again can only make it wait for more, unless that has news of a commit or has become sound.
         if witness != me
-            && hearing.has_heard(seat(theirs))
-            && (hearing.is_sound(seat(theirs)) || !testimony.is_sound)
-            && testimony.settled.index <= hearing.sum().settled.index
+            && hearing.has_heard(group_member(theirs))
+            && (hearing.is_sound(group_member(theirs)) || !recovery_response.is_sound)
+            && recovery_response.settled.index <= hearing.sum().settled.index
         {
             return None;
         }
-        hearing.add(seat(theirs), testimony);
-        hearing.add(seat(mine), self.testimony(state, me, mine, forgets));
+        hearing.add(group_member(theirs), recovery_response);
+        hearing.add(group_member(mine), self.recovery_response(state, me, mine, forgets));
         let is_doubted = state.replicas[me].is_doubted;
         let is_enough = self.is_enough(&hearing, mine, mapped, is_doubted, waives);
         if is_enough
             && is_doubted
             && !bounds.has(Flaw::NoSecondRound)
-            && hearing.begin_second_round(seat(mine))
+            && hearing.begin_second_round(group_member(mine))
         {
             state.replicas[me].hearing = Some(Arc::new(hearing));
         } else if is_enough {
@@ -223,16 +229,17 @@ impl Group {
         waives: bool,
     ) -> bool {
         let bounds = &self.bounds;
-        let is_beside = |seat| bounds.machines[who(seat)] == bounds.machines[me];
-        let is_retired = &|seat| mapped.and_then(|it| it.retired).is_some_and(|it| has(it, who(seat)));
+        let is_beside = |group_member| bounds.machines[who(group_member)] == bounds.machines[me];
+        let is_retired =
+            &|group_member| mapped.and_then(|it| it.retired).is_some_and(|it| has(it, who(group_member)));
         let outlook = Outlook {
-            me: seat(me),
+            me: group_member(me),
             is_doubted: is_doubted && !bounds.has(Flaw::StartsOnDoubtedMajority),
             founders: None,
             mapped: mapped.map_or(&[], |it| &it.members.voters),
             is_retired,
             is_waived: &|_| waives,
-            is_beside: &|seat| is_beside(seat) && !bounds.has(Flaw::BelievesItsNeighbour),
+            is_beside: &|group_member| is_beside(group_member) && !bounds.has(Flaw::BelievesItsNeighbour),
         };
         let waits = bounds.has(Flaw::WaitsForNewsOfRetirement)
             && hearing.sum().settled.voters.iter().copied().any(is_retired);
@@ -248,13 +255,15 @@ impl Group {
         let voters = || self.everyone().filter(|who| has(mapped.voters, *who));
         let goes_on = |me: Who| {
             let mut hearing = Hearing::default();
-            voters().for_each(|witness| hearing.add(seat(witness), self.testimony(state, witness, me, true)));
+            voters().for_each(|witness| {
+                hearing.add(group_member(witness), self.recovery_response(state, witness, me, true))
+            });
             self.is_enough(&hearing, me, Some(mapped), false, false)
         };
         !mapped.is_last || voters().all(goes_on)
     }
 
-    fn conclude(&self, me: &mut Replica, sum: &Testimony) {
+    fn conclude(&self, me: &mut Replica, sum: &RecoveryResponse) {
         let bounds = &self.bounds;
         if sum.term > me.term.into() {
             (me.term, me.has_voted, me.role) = (sum.term as u8, false, Role::Follower);

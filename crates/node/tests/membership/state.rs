@@ -88,7 +88,7 @@ impl Reign {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Canvass {
+pub struct VoteRequest {
     pub term: u8,
     pub candidate: u8,
     pub end: End,
@@ -101,7 +101,7 @@ pub struct State {
     /// By term.
     pub reigns: Vec<Reign>,
     /// In order.
-    pub canvasses: Vec<Canvass>,
+    pub vote_requests: Vec<VoteRequest>,
     pub spent: Spent,
     /// Those that have lost a disk, and have yet to catch up.
     pub unmended: Set,

@@ -6,7 +6,7 @@
 
 use crate::bounds::Flaw;
 use crate::model::Group;
-use crate::rosters::{Set, Who, has, seat};
+use crate::rosters::{Set, Who, group_member, has};
 use crate::state::{End, Replica, State};
 use std::sync::Arc;
 
@@ -48,7 +48,7 @@ impl Group {
             && let Some(hearing) =
                 me.hearing.as_mut().filter(|_| !self.bounds.has(Flaw::KeepsSupersededAnswer))
         {
-            Arc::make_mut(hearing).forget(seat(superseded.into()).node);
+            Arc::make_mut(hearing).forget(group_member(superseded.into()).node);
         }
     }
 

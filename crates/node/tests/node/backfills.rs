@@ -1,17 +1,17 @@
-//! A node that is asked for more pictures than it can send.
+//! A node that is asked for more feed snapshots than it can send.
 
 use crate::rig::{Rig, Shape, TEST, ZONE, ms};
 use std::collections::BTreeSet;
 use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest, Part, Start};
 use zonedb_model::request::{Ask, Load, NewRow, Request};
-use zonedb_model::{Cells, GatewayId, Message, Peer, Point, Position, ShardId, Sieve, Value};
+use zonedb_model::{Cells, FeedFilter, GatewayId, Message, Peer, Point, Position, ShardId, Value};
 use zonedb_node::Limits;
 
 const ZONES: u16 = 12;
 const LAST: ShardId = ShardId(ZONES - 1);
 const NODE: usize = 0;
 
-/// A picture of any of its zones takes the node's whole budget for more than a millisecond.
+/// A feed snapshot of any of its zones takes the node's whole budget for more than a millisecond.
 fn rig() -> Rig {
     let mut rig = Rig::new(Shape { columns: ZONES, ..Shape::default() });
     let table = zonedb_script::driftmere().schema.table_named("prop").unwrap().id;
@@ -33,13 +33,13 @@ fn feed(shard: ShardId, track: u8) -> FeedId {
 
 /// As a gateway would. One reader's tracks stand for many gateways.
 fn open(rig: &mut Rig, reader: Peer, feed: FeedId, start: Start) {
-    let open = FeedRequest::Open { feed, start, stories: false, sieve: Sieve::ALL };
+    let open = FeedRequest::Open { feed, start, stories: false, feed_filter: FeedFilter::ALL };
     rig.hosts[NODE].inbox.push((reader, Message::FeedRequest(open)));
 }
 
-fn ask_for_pictures(rig: &mut Rig, reader: Peer, zones: u16, tracks: std::ops::Range<u8>) {
+fn ask_for_feed_snapshots(rig: &mut Rig, reader: Peer, zones: u16, tracks: std::ops::Range<u8>) {
     for track in tracks {
-        (0..zones).for_each(|zone| open(rig, reader, feed(ShardId(zone), track), Start::Picture(None)));
+        (0..zones).for_each(|zone| open(rig, reader, feed(ShardId(zone), track), Start::FeedSnapshot(None)));
     }
 }
 
@@ -49,7 +49,7 @@ fn events(rig: &mut Rig, span_ms: u64) -> Vec<FeedEvent> {
     rig.received.drain(..).filter_map(event).collect()
 }
 
-/// The feeds whose pictures were finished, in that order.
+/// The feeds whose feed snapshots were finished, in that order.
 fn finished(events: &[FeedEvent]) -> Vec<FeedId> {
     let end = |event: &FeedEvent| match event {
         FeedEvent::Part { feed, part: Part::End(_), .. } => Some(*feed),
@@ -63,11 +63,11 @@ fn refusals(events: &[FeedEvent]) -> usize {
 }
 
 #[test]
-fn a_flood_of_pictures_is_bounded_and_finished_a_few_at_a_time() {
+fn a_flood_of_feed_snapshots_is_bounded_and_finished_a_few_at_a_time() {
     let (mut rig, mut all) = (rig(), Vec::new());
-    let room = Limits::default().pictures_waiting;
+    let room = Limits::default().feed_snapshots_waiting;
     for track in 0..100 {
-        ask_for_pictures(&mut rig, TEST, ZONES, track..track + 1);
+        ask_for_feed_snapshots(&mut rig, TEST, ZONES, track..track + 1);
         all.extend(events(&mut rig, 1));
     }
     assert!(rig.metrics(NODE).feeds < 2 * room as u64, "{} feeds piled up", rig.metrics(NODE).feeds);
@@ -85,11 +85,11 @@ fn a_flood_of_pictures_is_bounded_and_finished_a_few_at_a_time() {
     }
 }
 
-/// It once got nothing while its shard had a picture to send, so its mirror stood still for as long as a flood lasted.
+/// It once got nothing while its shard had a feed snapshot to send, so its mirror stood still for as long as a flood lasted.
 #[test]
-fn a_feed_that_is_behind_goes_before_pictures() {
+fn a_feed_that_is_behind_goes_before_feed_snapshots() {
     let mut rig = rig();
-    ask_for_pictures(&mut rig, TEST, 1, 0..20);
+    ask_for_feed_snapshots(&mut rig, TEST, 1, 0..20);
     let (before, end) = (events(&mut rig, 2), rig.auditor.end(ZONE));
     assert!(!before.is_empty() && finished(&before).len() < 4);
 
@@ -105,11 +105,11 @@ fn a_feed_that_is_behind_goes_before_pictures() {
 }
 
 #[test]
-fn a_crowds_pictures_of_some_zones_do_not_hold_up_one_of_another() {
+fn a_crowds_feed_snapshots_of_some_zones_do_not_hold_up_one_of_another() {
     let mut rig = rig();
-    ask_for_pictures(&mut rig, TEST, 3, 0..30);
+    ask_for_feed_snapshots(&mut rig, TEST, 3, 0..30);
     let mut all = events(&mut rig, 1);
-    open(&mut rig, TEST, feed(LAST, 0), Start::Picture(None));
+    open(&mut rig, TEST, feed(LAST, 0), Start::FeedSnapshot(None));
     all.extend(events(&mut rig, 500));
     let place = finished(&all).iter().position(|feed| feed.shard == LAST);
     assert!(place.is_some_and(|place| place < 12), "it came at {place:?}");
@@ -118,9 +118,9 @@ fn a_crowds_pictures_of_some_zones_do_not_hold_up_one_of_another() {
 #[test]
 fn a_reader_that_asks_again_while_it_waits_keeps_its_place() {
     let mut rig = rig();
-    ask_for_pictures(&mut rig, TEST, 1, 0..30);
+    ask_for_feed_snapshots(&mut rig, TEST, 1, 0..30);
     let again = FeedId { opening: 2, ..feed(ZONE, 8) };
-    open(&mut rig, TEST, again, Start::Picture(None));
+    open(&mut rig, TEST, again, Start::FeedSnapshot(None));
     let order = finished(&events(&mut rig, 500));
     assert_eq!(order.len(), 30);
     assert!(order[..12].contains(&again));
@@ -129,10 +129,10 @@ fn a_reader_that_asks_again_while_it_waits_keeps_its_place() {
 #[test]
 fn a_congested_reader_takes_up_nobodys_room() {
     let (mut rig, slow) = (rig(), Peer::Gateway(GatewayId(9)));
-    ask_for_pictures(&mut rig, slow, ZONES, 0..40);
+    ask_for_feed_snapshots(&mut rig, slow, ZONES, 0..40);
     rig.run(ms(1));
-    assert!(rig.metrics(NODE).pictures_refused > 0);
+    assert!(rig.metrics(NODE).feed_snapshots_refused > 0);
     rig.hosts[NODE].node.as_mut().unwrap().set_congested(&[slow].into_iter().collect());
-    ask_for_pictures(&mut rig, TEST, ZONES, 0..1);
+    ask_for_feed_snapshots(&mut rig, TEST, ZONES, 0..1);
     assert_eq!(finished(&events(&mut rig, 100)).len(), usize::from(ZONES));
 }

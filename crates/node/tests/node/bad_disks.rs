@@ -4,7 +4,7 @@ use crate::rig::{Rig, Shape, ZONE, ms};
 use zonedb_model::NodeId;
 use zonedb_model::map::Group;
 use zonedb_model::operator::{Disk, Order, Response, Role};
-use zonedb_node::wire::Note;
+use zonedb_node::wire::ReplicaMessage;
 
 fn one_zone() -> Rig {
     Rig::new(Shape { columns: 1, ..Shape::default() })
@@ -43,7 +43,9 @@ fn a_starting_replica_asks_a_node_whose_disk_has_failed_until_it_answers() {
     let [_, failed, restarted] = rig.cast();
     rig.hosts[failed].disk_full = true;
     rig.run(ms(1000));
-    rig.lose(move |from, _, note| from == failed && matches!(note, Note::Testimony { .. }));
+    rig.lose(move |from, _, replica_message| {
+        from == failed && matches!(replica_message, ReplicaMessage::RecoveryResponse { .. })
+    });
     rig.restart(restarted);
     rig.run(ms(1000));
     assert_eq!(rig.role(restarted), Some(Role::Starting));

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use zonedb_model::map::{Group, MapUpdate};
 use zonedb_model::operator::{Doubt, Order, Role, StallCause};
 use zonedb_model::{Message, NodeId, Peer};
-use zonedb_node::wire::Note;
+use zonedb_node::wire::ReplicaMessage;
 use zonedb_node::{GroupId, Recovered, trust};
 
 /// Only the two nodes that it returns have the latest calls, and both are down. Their disks come with them.
@@ -91,7 +91,9 @@ fn two_empty_replacements_wait_until_a_former_folder_is_back() {
 #[should_panic(expected = "all are ready")]
 fn a_shard_outlives_one_disk_although_a_founder_has_yet_to_start() {
     let mut rig = Rig::unfounded(Shape { columns: 1, ..Shape::default() }, Default::default());
-    rig.lose(|_, to, note| to == 2 && matches!(note, Note::Testimony { .. }));
+    rig.lose(|_, to, replica_message| {
+        to == 2 && matches!(replica_message, ReplicaMessage::RecoveryResponse { .. })
+    });
     rig.found(zonedb_script::driftmere().into());
     rig.players.active = true;
     rig.until("calls commit", ms(10_000), |rig| rig.players.acknowledged.len() > 10);
@@ -117,22 +119,22 @@ fn an_empty_replacement_and_a_lost_disk_wait_for_the_former_folder() {
 fn with_a_replacement_that_has_only_the_start_of_the_log() -> (Rig, usize, usize) {
     let mut rig = one_zone();
     let [writer, follower, behind] = rig.cast();
-    let is_late = |note: &Note| matches!(note, Note::Append { after, .. } if after.index > 0);
-    rig.lose(move |_, to, note| to == behind && is_late(note));
+    let is_late = |replica_message: &ReplicaMessage| matches!(replica_message, ReplicaMessage::Append { after, .. } if after.index > 0);
+    rig.lose(move |_, to, replica_message| to == behind && is_late(replica_message));
     rig.run(ms(2000));
     rig.hosts[follower].crash();
     let start = Rc::new(Cell::new(None));
     let seen = start.clone();
-    rig.lose(move |_, to, note| {
-        if let Note::Append { term, after, commit, records } = note
+    rig.lose(move |_, to, replica_message| {
+        if let ReplicaMessage::Append { term, after, commit, records } = replica_message
             && to == follower
             && after.index == 0
             && !records.is_empty()
         {
             let (term, after, commit, records) = (*term, *after, *commit, records[..1].to_vec());
-            seen.set(Some(Note::Append { term, after, commit, records }));
+            seen.set(Some(ReplicaMessage::Append { term, after, commit, records }));
         }
-        matches!(note, Note::Append { records, .. } if !records.is_empty())
+        matches!(replica_message, ReplicaMessage::Append { records, .. } if !records.is_empty())
     });
     start_elsewhere(&mut rig, follower, Recovered::default());
     rig.until("the log is sent", ms(10_000), |_| start.take().map(|it| start.set(Some(it))).is_some());
@@ -163,7 +165,9 @@ fn an_override_lapses_for_a_node_that_starts_again() {
     rig.restart(behind);
     rig.run(ms(1000));
     rig.order(behind, Order::Override { without: vec![NodeId(writer as u32)] });
-    rig.lose(move |from, _, note| from == writer && matches!(note, Note::Testimony { .. }));
+    rig.lose(move |from, _, replica_message| {
+        from == writer && matches!(replica_message, ReplicaMessage::RecoveryResponse { .. })
+    });
     rig.restart(writer);
     rig.run(ms(1000));
     rig.hosts[follower].disk = Recovered::default();

@@ -6,7 +6,7 @@ use zonedb_model::log::Batch;
 use zonedb_model::operator::{DirectoryOrder, Order, Role};
 use zonedb_model::{Message, NodeId, Position, ShardId, Stamp};
 use zonedb_node::Recovered;
-use zonedb_node::wire::Note;
+use zonedb_node::wire::ReplicaMessage;
 
 fn read(rig: &mut Rig, node: usize, start: Start) -> Vec<FeedEvent> {
     rig.received.clear();
@@ -26,13 +26,13 @@ fn assert_consecutive(batches: &[Batch]) {
 }
 
 #[test]
-fn a_picture_has_its_rows_and_past_and_runs_on_into_batches() {
+fn a_feed_snapshot_has_its_rows_and_past_and_runs_on_into_batches() {
     let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
     rig.run(ms(3000));
     let (since, [_, follower, _]) = (rig.auditor.end(ZONE), rig.cast());
     rig.run(ms(500));
     let (mut rows, mut batches, mut parts, mut end) = (0, Vec::new(), 0.., None);
-    for event in read(&mut rig, follower, Start::Picture(Some(Since::Position(since)))) {
+    for event in read(&mut rig, follower, Start::FeedSnapshot(Some(Since::Position(since)))) {
         match event {
             FeedEvent::Part { index, part, .. } => {
                 assert_eq!(Some(index), parts.next());
@@ -52,7 +52,7 @@ fn a_picture_has_its_rows_and_past_and_runs_on_into_batches() {
     assert_eq!((rows, outline.position), (6, end_of_past));
     assert!(Position(1) < batches[0].first && batches[0].first < since, "some more than was asked for");
     assert!(outline.stamp_before_past < batches[0].stamp && batches.last().unwrap().first > outline.position);
-    assert!(batches.iter().all(|batch| batch.books.is_empty()));
+    assert!(batches.iter().all(|batch| batch.system_state.is_empty()));
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn a_quiet_zone_ends_the_feed_of_a_reader_that_has_more_than_its_writer() {
 fn what_commits_after_a_long_outage_is_kept_for_the_whole_retention() {
     let mut rig = Rig::new(Shape { retention: ms(5000), ..Shape::default() });
     let [writer, ..] = rig.cast();
-    rig.lose(|_, _, note| matches!(note, Note::Appended { .. }));
+    rig.lose(|_, _, replica_message| matches!(replica_message, ReplicaMessage::Appended { .. }));
     rig.run(ms(12_000));
     let token = rig.auditor.end(ZONE);
     rig.lose_nothing();
@@ -129,7 +129,9 @@ fn what_commits_after_a_long_outage_is_kept_for_the_whole_retention() {
     let events = read(&mut rig, writer, Start::After(token));
     assert!(matches!(&events[0], FeedEvent::Batch { batch, .. } if batch.first == token.next()));
     let reaches_back = |event: &FeedEvent| matches!(event, FeedEvent::Part { part: Part::Past(past), .. } if past[0].first <= token.next());
-    assert!(read(&mut rig, writer, Start::Picture(Some(Since::Position(token)))).iter().any(reaches_back));
+    assert!(
+        read(&mut rig, writer, Start::FeedSnapshot(Some(Since::Position(token)))).iter().any(reaches_back)
+    );
 }
 
 #[test]
@@ -150,10 +152,10 @@ fn several_auditors_are_sent_every_batch_but_seldom() {
 }
 
 #[test]
-fn a_congested_readers_picture_waits() {
+fn a_congested_readers_feed_snapshot_waits() {
     let mut rig = Rig::new(Shape::default());
     rig.hosts[0].node.as_mut().unwrap().set_congested(&[TEST].into_iter().collect());
-    assert_eq!(read(&mut rig, 0, Start::Picture(None)), []);
+    assert_eq!(read(&mut rig, 0, Start::FeedSnapshot(None)), []);
     rig.hosts[0].node.as_mut().unwrap().set_congested(&Default::default());
     rig.run(ms(10));
     assert!(matches!(rig.received[0], Message::FeedEvent(FeedEvent::Part { index: 0, .. })));
@@ -164,7 +166,7 @@ fn a_replica_that_is_cut_off_says_so_and_one_that_has_restarted_serves_nothing()
     let mut rig = Rig::new(Shape::default());
     let [_, follower, _] = rig.cast();
     rig.hosts[follower].deaf = true;
-    read(&mut rig, follower, Start::Picture(None));
+    read(&mut rig, follower, Start::FeedSnapshot(None));
     rig.run(ms(1500));
     let last = rig.received.pop();
     assert!(matches!(last, Some(Message::FeedEvent(FeedEvent::Ended { why: Ending::Leaderless, .. }))));
@@ -212,14 +214,15 @@ fn a_follower_that_is_being_replaced_sends_its_readers_to_the_writer() {
 }
 
 #[test]
-fn pictures_do_not_wait_for_the_pauses_of_a_replica_with_many_readers() {
+fn feed_snapshots_do_not_wait_for_the_pauses_of_a_replica_with_many_readers() {
     let mut rig = Rig::new(Shape::default());
     let [writer, ..] = rig.cast();
     rig.received.clear();
     let mut messages = Vec::new();
     for track in 0..250 {
-        messages
-            .extend(rig.ask(writer, open(FeedId { shard: ZONE, track, opening: 1 }, Start::Picture(None))));
+        messages.extend(
+            rig.ask(writer, open(FeedId { shard: ZONE, track, opening: 1 }, Start::FeedSnapshot(None))),
+        );
     }
     rig.run(ms(30));
     let is_end = |event: &FeedEvent| matches!(event, FeedEvent::Part { part: Part::End(_), .. });

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use zonedb_model::fencing::{Fencing, Incarnation};
 use zonedb_model::operator::Role;
 use zonedb_model::{Message, NodeId, Peer};
-use zonedb_node::wire::Note;
+use zonedb_node::wire::ReplicaMessage;
 use zonedb_node::{Fenced, Node, Recovered};
 
 pub fn one_zone() -> Rig {
@@ -103,7 +103,9 @@ fn a_wiped_replica_does_not_take_the_answer_of_a_superseded_process() {
 fn a_new_voter_is_told_whom_to_ignore() {
     let mut rig = one_zone();
     let [writer, leaver, replaced] = rig.cast();
-    rig.lose(|from, _, note| from == NEW && matches!(note, Note::Appended { .. }));
+    rig.lose(|from, _, replica_message| {
+        from == NEW && matches!(replica_message, ReplicaMessage::Appended { .. })
+    });
     rig.add_node();
     drain(&mut rig, leaver);
     rig.run(ms(8000));
@@ -123,7 +125,9 @@ fn a_new_voter_is_told_whom_to_ignore() {
 fn a_superseded_learner_is_not_promoted() {
     let mut rig = one_zone();
     let [_, other, leaver] = rig.cast();
-    rig.lose(|from, _, note| from == NEW && matches!(note, Note::Appended { .. }));
+    rig.lose(|from, _, replica_message| {
+        from == NEW && matches!(replica_message, ReplicaMessage::Appended { .. })
+    });
     rig.add_node();
     drain(&mut rig, leaver);
     rig.run(ms(8000));
@@ -132,9 +136,9 @@ fn a_superseded_learner_is_not_promoted() {
     announce_later_process(&mut rig, NEW, &[other, leaver]);
     let nominated = Rc::new(Cell::new(false));
     let seen = nominated.clone();
-    rig.lose(move |_, _, note| {
-        assert!(!carries(note, promotes), "it was promoted");
-        seen.set(seen.get() || carries(note, |members| members.nominee.is_some()));
+    rig.lose(move |_, _, replica_message| {
+        assert!(!carries(replica_message, promotes), "it was promoted");
+        seen.set(seen.get() || carries(replica_message, |members| members.nominee.is_some()));
         false
     });
     rig.run(ms(3000));
@@ -148,12 +152,12 @@ fn a_vote_that_is_on_the_disk_is_not_given_again_after_a_restart() {
     let [writer, ..] = rig.cast();
     let request = Rc::new(Cell::new(None));
     let seen = request.clone();
-    rig.lose(move |from, to, note| {
-        if matches!(note, Note::Canvass { trial: false, .. }) && to != writer {
-            seen.set(Some((from, to, note.clone())));
+    rig.lose(move |from, to, replica_message| {
+        if matches!(replica_message, ReplicaMessage::VoteRequest { trial: false, .. }) && to != writer {
+            seen.set(Some((from, to, replica_message.clone())));
         }
         // The candidate must not win, or its first entry would put the request below the voter's floor.
-        matches!(note, Note::Ballot { trial: false, .. })
+        matches!(replica_message, ReplicaMessage::Ballot { trial: false, .. })
     });
     rig.players.active = false;
     rig.run(ms(500));
@@ -164,11 +168,12 @@ fn a_vote_that_is_on_the_disk_is_not_given_again_after_a_restart() {
 
     let answer = Rc::new(Cell::new(None));
     let seen = answer.clone();
-    rig.lose(move |from, _, note| {
-        if let (true, Note::Ballot { trial: false, granted, .. }) = (from == voter, note) {
+    rig.lose(move |from, _, replica_message| {
+        if let (true, ReplicaMessage::Ballot { trial: false, granted, .. }) = (from == voter, replica_message)
+        {
             seen.set(Some(*granted));
         }
-        !matches!(note, Note::Inquiry { .. } | Note::Testimony { .. })
+        !matches!(replica_message, ReplicaMessage::Inquiry { .. } | ReplicaMessage::RecoveryResponse { .. })
     });
     rig.hosts[writer].paused = false;
     rig.restart(voter);

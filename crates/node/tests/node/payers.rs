@@ -259,7 +259,7 @@ fn a_transaction_that_is_larger_than_the_tail_may_be_keeps_out_only_heavy_caller
 
 /// Bug access-16. A row may own 20 others, and takes 30 along.
 #[test]
-fn gifts_from_another_zone_are_refused_once_their_owner_has_far_too_many() {
+fn row_transfers_from_another_zone_are_refused_once_their_owner_has_far_too_many() {
     let mut world =
         World::new(|limits| (limits.shard.owned_bytes, limits.shard.carried_bytes) = (20 * 512, 30 * 512));
     let (giver, accomplice, honest) = (world.join(ZONE), world.join(NEXT), world.join(NEXT));

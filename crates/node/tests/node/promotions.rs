@@ -8,20 +8,20 @@ use zonedb_model::operator::{DirectoryOrder, Order, Role, StallCause};
 use zonedb_node::Recovered;
 use zonedb_node::members::Members;
 use zonedb_node::record::{self, Payload};
-use zonedb_node::wire::Note;
+use zonedb_node::wire::ReplicaMessage;
 
 /// The node that `Rig::add_node` adds to three.
 pub const NEW: usize = 3;
 
-pub fn carries(note: &Note, wanted: impl Fn(&Members) -> bool) -> bool {
-    let Note::Append { records, .. } = note else { return false };
+pub fn carries(replica_message: &ReplicaMessage, wanted: impl Fn(&Members) -> bool) -> bool {
+    let ReplicaMessage::Append { records, .. } = replica_message else { return false };
     records
         .iter()
         .any(|it| matches!(record::decode(it), Ok((_, Payload::Members(members))) if wanted(&members)))
 }
 
 pub fn promotes(members: &Members) -> bool {
-    members.voters.iter().any(|seat| seat.node == NodeId(NEW as u32))
+    members.voters.iter().any(|group_member| group_member.node == NodeId(NEW as u32))
 }
 
 pub fn drain(rig: &mut Rig, node: usize) {
@@ -45,9 +45,9 @@ fn ends_the_swap(members: &Members) -> bool {
 fn until_proposed(rig: &mut Rig, step: fn(&Members) -> bool, informed: Vec<usize>) {
     let proposed = Rc::new(Cell::new(false));
     let seen = proposed.clone();
-    rig.lose(move |_, to, note| {
-        seen.set(seen.get() || carries(note, step));
-        seen.get() && matches!(note, Note::Append { .. }) && !informed.contains(&to)
+    rig.lose(move |_, to, replica_message| {
+        seen.set(seen.get() || carries(replica_message, step));
+        seen.get() && matches!(replica_message, ReplicaMessage::Append { .. }) && !informed.contains(&to)
     });
     rig.until("it is proposed", ms(20_000), |_| proposed.get());
 }
@@ -80,8 +80,8 @@ fn a_swap_waits_for_the_disks_of_two_that_may_have_ended_it() {
     // The map must not learn of the end, since it would retire the leaver.
     let ended = Rc::new(Cell::new(false));
     let seen = ended.clone();
-    rig.lose(move |_, to, note| {
-        seen.set(seen.get() || carries(note, ends_the_swap));
+    rig.lose(move |_, to, replica_message| {
+        seen.set(seen.get() || carries(replica_message, ends_the_swap));
         seen.get() && (to == other || to == leaver)
     });
     rig.until("the end is proposed", ms(20_000), |_| ended.get());
@@ -148,22 +148,22 @@ fn a_follower_that_slept_through_its_leaders_removal_votes_for_another() {
     rig.add_node();
     drain(&mut rig, leaver);
     rig.until("the old leader is deleted", ms(20_000), |rig| rig.role(leaver).is_none());
-    let [heir] = rig.nodes_that_are(Role::Writer).try_into().unwrap();
-    rig.hosts[heir].crash();
+    let [transferee] = rig.nodes_that_are(Role::Writer).try_into().unwrap();
+    rig.hosts[transferee].crash();
     rig.run(ms(10));
     rig.lose_nothing();
     rig.finish();
 }
 
-/// The old leader follows its heir, who has removed it and so tells it nothing. It has no cause to speak.
+/// The old leader follows its transferee, who has removed it and so tells it nothing. It has no cause to speak.
 #[test]
 fn a_follower_gives_up_a_leader_that_was_removed_and_does_not_know_it() {
     let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
     let [leaver, sleeper, other] = rig.cast();
     let removed = Rc::new(Cell::new(false));
     let seen = removed.clone();
-    rig.lose(move |from, to, note| {
-        seen.set(seen.get() || carries(note, ends_the_swap));
+    rig.lose(move |from, to, replica_message| {
+        seen.set(seen.get() || carries(replica_message, ends_the_swap));
         from == sleeper || to == sleeper
     });
     rig.add_node();
@@ -197,14 +197,14 @@ fn a_replacement_that_voted_and_was_wiped_does_not_go_back_to_an_earlier_term() 
     // Only the writer and the replacement see its promotion, and then the writer's canvass.
     let voted_in = Rc::new(Cell::new(0));
     let vote = voted_in.clone();
-    rig.lose(move |from, to, note| match *note {
-        Note::Ballot { term, trial: false, granted: true, .. } if from == NEW => {
+    rig.lose(move |from, to, replica_message| match *replica_message {
+        ReplicaMessage::Ballot { term, trial: false, granted: true, .. } if from == NEW => {
             vote.set(term);
             false
         }
-        Note::Canvass { trial, .. } => from != writer || !trial && to != NEW,
-        Note::Ballot { granted, .. } => !granted,
-        _ => to != NEW && carries(note, promotes),
+        ReplicaMessage::VoteRequest { trial, .. } => from != writer || !trial && to != NEW,
+        ReplicaMessage::Ballot { granted, .. } => !granted,
+        _ => to != NEW && carries(replica_message, promotes),
     });
     rig.add_node();
     drain(&mut rig, leaver);
@@ -233,13 +233,13 @@ fn a_wiped_writer_waits_for_the_nominee_that_it_may_have_promoted() {
     let [writer, _, leaver] = rig.cast();
     let voted_in = Rc::new(Cell::new(0));
     let vote = voted_in.clone();
-    rig.lose(move |from, to, note| match *note {
-        Note::Ballot { term, trial: false, granted: true, .. } if from == writer => {
+    rig.lose(move |from, to, replica_message| match *replica_message {
+        ReplicaMessage::Ballot { term, trial: false, granted: true, .. } if from == writer => {
             vote.set(term);
             false
         }
-        Note::Canvass { trial, .. } => from != NEW || !trial && to != writer,
-        _ => to != NEW && carries(note, promotes),
+        ReplicaMessage::VoteRequest { trial, .. } => from != NEW || !trial && to != writer,
+        _ => to != NEW && carries(replica_message, promotes),
     });
     rig.add_node();
     drain(&mut rig, leaver);
@@ -303,9 +303,9 @@ fn a_wiped_replacement_does_not_take_the_word_of_a_replica_that_was_wiped_with_i
     let [writer, laggard, leaver] = rig.cast();
     let is_swapped = Rc::new(Cell::new(false));
     let seen = is_swapped.clone();
-    rig.lose(move |_, to, note| {
-        seen.set(seen.get() || carries(note, ends_the_swap));
-        to == laggard && matches!(note, Note::Append { .. })
+    rig.lose(move |_, to, replica_message| {
+        seen.set(seen.get() || carries(replica_message, ends_the_swap));
+        to == laggard && matches!(replica_message, ReplicaMessage::Append { .. })
     });
     rig.add_node_beside(leaver);
     drain(&mut rig, leaver);

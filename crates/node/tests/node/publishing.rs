@@ -1,4 +1,4 @@
-//! Letters and timers for a new handler, on a node that has yet to hear of the publish. The directory is down throughout.
+//! Row messages and timers for a new handler, on a node that has yet to hear of the publish. The directory is down throughout.
 
 use crate::rig::{Rig, Shape, ms, open};
 use std::sync::Arc;
@@ -118,7 +118,7 @@ impl Story {
 }
 
 #[test]
-fn a_letter_waits_for_the_game_that_sent_it() {
+fn a_row_message_waits_for_the_game_that_sent_it() {
     let (mut story, laggard) = Story::new(|story| story.writer(story.shards[1]));
     let [from, to] = story.shards;
     story.call(story.writer(from), from, "write", Value::Int(story.player(to).0 as i64));
@@ -161,7 +161,7 @@ fn a_feed_says_which_game_has_written_it_even_if_its_node_lacks_that_game() {
     let shard = story.shards[0];
     story.call(story.writer(shard), shard, "move", story.middle(shard));
     story.rig.run(ms(500));
-    for (track, start) in [(0, Start::Picture(None)), (1, Start::After(Position(0)))] {
+    for (track, start) in [(0, Start::FeedSnapshot(None)), (1, Start::After(Position(0)))] {
         let mut sent = story.rig.ask(laggard, open(FeedId { shard, track, opening: 1 }, start));
         story.rig.run(ms(100));
         sent.append(&mut story.rig.received);

@@ -2,7 +2,7 @@
 
 use crate::rig::{Rig, Shape, ZONE, ms};
 use zonedb_node::EntryId;
-use zonedb_node::wire::Note;
+use zonedb_node::wire::ReplicaMessage;
 
 fn end_of_log(rig: &Rig, node: usize) -> EntryId {
     rig.hosts[node].node.as_ref().unwrap().logs().find(|log| log.group == ZONE.into()).unwrap().end()
@@ -24,9 +24,13 @@ fn no_rejection_of_a_probe_takes_a_leader_back_to_entries_that_it_counts_as_matc
                 rig.deliver_late(
                     follower,
                     writer,
-                    Note::Rejected { term: end.term, index: end.index + 1, hint: end },
+                    ReplicaMessage::Rejected { term: end.term, index: end.index + 1, hint: end },
                 );
-                rig.deliver_late(follower, writer, Note::Rejected { term: end.term, index: end.index, hint });
+                rig.deliver_late(
+                    follower,
+                    writer,
+                    ReplicaMessage::Rejected { term: end.term, index: end.index, hint },
+                );
                 rig.run(ms(300));
                 assert_eq!(end_of_log(&rig, follower), end_of_log(&rig, writer), "after the hint {hint:?}");
             }

@@ -209,7 +209,7 @@ fn a_snapshot_that_is_read_more_slowly_than_its_shard_writes_is_finished() {
 
 #[test]
 fn a_snapshot_does_not_take_a_round_trip_for_each_piece() {
-    use zonedb_node::wire::Note;
+    use zonedb_node::wire::ReplicaMessage;
     let mut rig = Rig::new(Shape { columns: 1, retention: ms(500), ..Shape::default() });
     rig.run(ms(6000));
     let [writer, wiped, _] = rig.cast();
@@ -218,7 +218,9 @@ fn a_snapshot_does_not_take_a_round_trip_for_each_piece() {
     (0..3).for_each(|node| rig.restart(node));
     rig.until("all are ready", ms(5000), Rig::is_ready);
     let (requests, counted) = std::sync::mpsc::channel();
-    rig.lose(move |_, _, note| matches!(note, Note::Fetch { .. }) && requests.send(()).is_err());
+    rig.lose(move |_, _, replica_message| {
+        matches!(replica_message, ReplicaMessage::Fetch { .. }) && requests.send(()).is_err()
+    });
     rig.hosts[wiped].disk = Default::default();
     rig.restart(wiped);
     rig.until("it has caught up", ms(20_000), |rig| rig.is_ready());
@@ -230,7 +232,7 @@ fn a_snapshot_does_not_take_a_round_trip_for_each_piece() {
 fn finish_a_slow_snapshot(megabytes: u64, pieces: usize, log_bytes: usize) {
     use zonedb_model::request::{Ask, Load, NewRow, Request};
     use zonedb_model::{Cells, Point, Value};
-    use zonedb_node::wire::Note;
+    use zonedb_node::wire::ReplicaMessage;
     let mut rig = Rig::new(Shape { columns: 1, retention: ms(500), ..Shape::default() });
     for id in 1..=megabytes {
         rig.run(ms(1000));
@@ -250,9 +252,9 @@ fn finish_a_slow_snapshot(megabytes: u64, pieces: usize, log_bytes: usize) {
     (0..3).for_each(|node| rig.restart(node));
     rig.until("all are ready", ms(5000), Rig::is_ready);
     let mut requests = 0;
-    rig.lose(move |_, _, note| {
-        requests += usize::from(matches!(note, Note::Fetch { .. }));
-        matches!(note, Note::Fetch { .. }) && requests % 6 != 0
+    rig.lose(move |_, _, replica_message| {
+        requests += usize::from(matches!(replica_message, ReplicaMessage::Fetch { .. }));
+        matches!(replica_message, ReplicaMessage::Fetch { .. }) && requests % 6 != 0
     });
     rig.hosts[wiped].disk = Default::default();
     rig.restart(wiped);

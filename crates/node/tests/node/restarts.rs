@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use zonedb_model::NodeId;
 use zonedb_model::operator::{Order, Role};
-use zonedb_node::wire::Note;
+use zonedb_node::wire::ReplicaMessage;
 use zonedb_node::{EntryId, Recovered};
 
 fn short_retention() -> Rig {
@@ -58,7 +58,9 @@ fn a_restored_replica_votes_for_nobody_below_its_floor() {
     let mut rig = Rig::new(Shape::default());
     let [writer, behind, restored] = rig.cast();
     let copy = rig.hosts[restored].disk.clone();
-    rig.lose(move |_, to, note| to == behind && matches!(note, Note::Append { .. }));
+    rig.lose(move |_, to, replica_message| {
+        to == behind && matches!(replica_message, ReplicaMessage::Append { .. })
+    });
     rig.run(ms(2000));
     rig.hosts[restored].disk = copy;
     rig.restart(restored);
@@ -77,15 +79,15 @@ fn a_restored_replica_votes_for_nobody_below_its_floor() {
 /// A replica whose disk went back may stand again in a term in which it has stood, with less in its log. Here each of
 /// its canvasses is lost, and one that it could have sent before arrives instead.
 #[test]
-fn a_ballot_for_a_forgotten_canvass_does_not_count() {
+fn a_ballot_for_a_forgotten_vote_request_does_not_count() {
     let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
     let [writer, voter, behind] = rig.cast();
-    let canvassed = Rc::new(Cell::new(None));
-    let seen = canvassed.clone();
-    rig.lose(move |from, to, note| match *note {
-        Note::Canvass { term, trial, end, life } => {
+    let requested_votes = Rc::new(Cell::new(None));
+    let seen = requested_votes.clone();
+    rig.lose(move |from, to, replica_message| match *replica_message {
+        ReplicaMessage::VoteRequest { term, trial, end, life } => {
             if from == behind {
-                seen.set(Some(Note::Canvass {
+                seen.set(Some(ReplicaMessage::VoteRequest {
                     term,
                     trial,
                     end: EntryId { index: end.index + 100_000, ..end },
@@ -94,15 +96,15 @@ fn a_ballot_for_a_forgotten_canvass_does_not_count() {
             }
             true
         }
-        Note::Append { .. } => from == writer && to == behind,
+        ReplicaMessage::Append { .. } => from == writer && to == behind,
         _ => false,
     });
     rig.run(ms(1000));
     rig.hosts[writer].crash();
     let mut late = 0;
     rig.until("it has stood ten times", ms(10_000), |rig| {
-        if let Some(canvass) = canvassed.take() {
-            rig.deliver_late(behind, voter, canvass);
+        if let Some(vote_request) = requested_votes.take() {
+            rig.deliver_late(behind, voter, vote_request);
             late += 1;
         }
         let follows = late > 0 && rig.role(voter) == Some(Role::Follower);
@@ -182,7 +184,7 @@ fn a_follower_is_not_sent_a_snapshot_that_is_older_than_its_checkpoint() {
     rig.deliver_late(
         other,
         writer,
-        Note::Fetch { snapshot: Default::default(), offset: 0, applied: 0, count: 1 },
+        ReplicaMessage::Fetch { snapshot: Default::default(), offset: 0, applied: 0, count: 1 },
     );
     rig.run(ms(200));
 

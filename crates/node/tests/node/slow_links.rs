@@ -8,7 +8,7 @@ use zonedb_model::request::{Ask, Load, NewRow, Request};
 use zonedb_model::shared::Upload;
 use zonedb_model::{Cells, ColumnId, Key, Message, Point, Position, RowId, ShardId, Value};
 use zonedb_node::Limits;
-use zonedb_node::wire::{Note, Piece, SnapshotId};
+use zonedb_node::wire::{Piece, ReplicaMessage, SnapshotId};
 
 /// An idle world of Driftmere and `more`, whose pieces have their real size.
 fn idle_world(columns: u16, more: &str) -> Rig {
@@ -72,7 +72,7 @@ fn begin_with_another_encoding(name: fn(SnapshotId, &[u8]) -> SnapshotId) {
     rig.run(ms(10_000));
     let [writer, wiped, _] = rig.cast();
     let (pieces, held) = std::sync::mpsc::channel();
-    rig.lose(move |_, _, note| matches!(note, Note::Piece(piece) if pieces.send(piece.clone()).is_ok()));
+    rig.lose(move |_, _, replica_message| matches!(replica_message, ReplicaMessage::Piece(piece) if pieces.send(piece.clone()).is_ok()));
     rig.hosts[wiped].disk = Default::default();
     rig.restart(wiped);
     let mut first = None;
@@ -93,7 +93,7 @@ fn begin_with_another_encoding(name: fn(SnapshotId, &[u8]) -> SnapshotId) {
     assert!((b..c).contains(&first.bytes.len()));
     let other = [&whole[..a], &whole[c..d], &whole[b..c], &whole[a..b], &whole[d..]].concat();
     let (snapshot, bytes) = (name(first.snapshot, &other), other[..first.bytes.len()].to_vec().into());
-    rig.deliver_late(writer, wiped, Note::Piece(Box::new(Piece { snapshot, bytes, ..first })));
+    rig.deliver_late(writer, wiped, ReplicaMessage::Piece(Box::new(Piece { snapshot, bytes, ..first })));
 
     rig.until("it has caught up", ms(2000), Rig::is_ready);
     assert!(stored(&rig, wiped) == whole, "it has stored a snapshot that nobody made");

@@ -3,7 +3,7 @@
 use crate::rig::{Rig, Shape, ZONE, ms};
 use zonedb_model::NodeId;
 use zonedb_model::operator::{Role, StallCause};
-use zonedb_node::wire::Note;
+use zonedb_node::wire::ReplicaMessage;
 
 fn causes(rig: &mut Rig) -> Vec<StallCause> {
     let replicas: Vec<_> = (0..rig.hosts.len()).flat_map(|node| rig.replicas(node)).collect();
@@ -36,7 +36,7 @@ fn a_busy_shard_an_idle_one_and_a_failover_are_not_stalls() {
 fn an_entry_that_never_reaches_the_followers_is_reported_also_after_every_node_has_restarted() {
     let mut rig = Rig::new(Shape::default());
     let [writer, first, second] = rig.cast();
-    rig.lose(|_, _, note| matches!(note, Note::Append { records, .. } if !records.is_empty()));
+    rig.lose(|_, _, replica_message| matches!(replica_message, ReplicaMessage::Append { records, .. } if !records.is_empty()));
     rig.until("the stall is reported", ms(5000), |rig| rig.replica(writer, ZONE).unwrap().stall.is_some());
     assert_eq!(rig.role(writer), Some(Role::Writer));
     let StallCause::Unreplicated { lacking, .. } = rig.replica(writer, ZONE).unwrap().stall.unwrap().cause

@@ -15,7 +15,7 @@ type Step = Result<Option<Tailed>, Trouble>;
 
 #[derive(Default)]
 pub struct Cursor {
-    /// `None` until the picture is whole.
+    /// `None` until the feed snapshot is whole.
     at: Option<Position>,
     /// The stamp there, once it has been sent anything.
     stamp: Option<Stamp>,
@@ -35,12 +35,12 @@ impl Cursor {
         self.at
     }
 
-    /// Drops any half of a picture, and says where a new feed should start.
+    /// Drops any half of a feed snapshot, and says where a new feed should start.
     pub fn restart(&mut self) -> Start {
         *self = Self { at: self.at, stamp: self.stamp, ..Self::default() };
         match (self.at, self.stamp) {
             (Some(at), Some(stamp)) => Start::AfterStamped(at, stamp),
-            (at, _) => at.map_or(Start::Picture(None), Start::After),
+            (at, _) => at.map_or(Start::FeedSnapshot(None), Start::After),
         }
     }
 
@@ -57,7 +57,11 @@ impl Cursor {
             Part::Past(_) | Part::Condemned(_) => {}
             Part::End(outline) => {
                 (self.at, self.stamp) = (Some(outline.position), Some(outline.stamp));
-                return Ok(Some(Tailed::Picture { shard, rows: std::mem::take(&mut self.rows), outline }));
+                return Ok(Some(Tailed::FeedSnapshot {
+                    shard,
+                    rows: std::mem::take(&mut self.rows),
+                    outline,
+                }));
             }
         }
         Ok(None)
@@ -113,7 +117,7 @@ mod tests {
         }
         let (first, stamp, count) =
             (Position(*positions.start()), Stamp(*positions.end()), positions.count() as u32);
-        Batch { first, count, stamp, txns: txns.into(), stories: stories.into(), books: Bytes::new() }
+        Batch { first, count, stamp, txns: txns.into(), stories: stories.into(), system_state: Bytes::new() }
     }
 
     #[test]
@@ -131,17 +135,17 @@ mod tests {
     }
 
     #[test]
-    fn a_picture_that_lacks_a_part_is_begun_again() {
-        let mut cursor = Cursor::new(TailFrom::Picture);
+    fn a_feed_snapshot_that_lacks_a_part_is_begun_again() {
+        let mut cursor = Cursor::new(TailFrom::FeedSnapshot);
         let rows = |id: u64| vec![Row { id: id.into(), cells: Default::default() }];
         let outline = Outline { position: Position(9), ..Outline::default() };
         assert_eq!(cursor.on_part(SHARD, 0, Part::Rows(rows(1))), Ok(None));
         assert_eq!(cursor.on_part(SHARD, 2, Part::End(outline.clone())), Err(Trouble));
         assert_eq!(cursor.on_batch(SHARD, batch(10..=10)), Err(Trouble));
 
-        assert_eq!(cursor.restart(), Start::Picture(None));
+        assert_eq!(cursor.restart(), Start::FeedSnapshot(None));
         assert_eq!(cursor.on_part(SHARD, 0, Part::Rows(rows(2))), Ok(None));
-        let picture = Tailed::Picture { shard: SHARD, rows: rows(2), outline: outline.clone() };
-        assert_eq!(cursor.on_part(SHARD, 1, Part::End(outline)), Ok(Some(picture)));
+        let feed_snapshot = Tailed::FeedSnapshot { shard: SHARD, rows: rows(2), outline: outline.clone() };
+        assert_eq!(cursor.on_part(SHARD, 1, Part::End(outline)), Ok(Some(feed_snapshot)));
     }
 }

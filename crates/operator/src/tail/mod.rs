@@ -20,25 +20,25 @@ use zonedb_net::{Config, Event, Net, Refusal};
 
 /// A node that answers no renewal for this long is left.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
-/// A node is asked for this many pictures at a time, or they would overflow its queue.
-const PICTURES_AT_ONCE: usize = 4;
+/// A node is asked for this many feed snapshots at a time, or they would overflow its queue.
+const FEED_SNAPSHOTS_AT_ONCE: usize = 4;
 /// When the reader is this many reads of the network behind, the task waits for it.
 const READS_QUEUED_MAX: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum TailFrom {
-    Picture,
+    FeedSnapshot,
     After(Position),
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Tailed {
-    Picture {
+    FeedSnapshot {
         shard: ShardId,
         rows: Vec<Row>,
         outline: Outline,
     },
-    /// It begins exactly where the shard's last batch, or its picture, ended.
+    /// It begins exactly where the shard's last batch, or its feed snapshot, ended.
     Batch {
         shard: ShardId,
         batch: Batch,
@@ -163,10 +163,10 @@ impl Task {
 
     fn open(&mut self) {
         let map = self.map.as_ref().expect("a tail starts with a map");
-        let mut pictures = FastMap::<NodeId, usize>::default();
+        let mut feed_snapshots = FastMap::<NodeId, usize>::default();
         for node in self.feeds.values().filter(|feed| feed.cursor.at().is_none()).filter_map(|feed| feed.node)
         {
-            *pictures.entry(node).or_default() += 1;
+            *feed_snapshots.entry(node).or_default() += 1;
         }
         for (&shard, feed) in self.feeds.iter_mut().filter(|(_, feed)| feed.node.is_none() && !feed.resting) {
             // A follower first, to spare the writer, and not the same one for all who tail a shard.
@@ -176,8 +176,8 @@ impl Task {
             let first = 1 + self.luck % (count - 1).max(1);
             let node = nodes.skip(first).nth(feed.opening as usize % count).expect("it cycles");
             if feed.cursor.at().is_none() {
-                let asked = pictures.entry(node).or_default();
-                if *asked >= PICTURES_AT_ONCE {
+                let asked = feed_snapshots.entry(node).or_default();
+                if *asked >= FEED_SNAPSHOTS_AT_ONCE {
                     continue;
                 }
                 *asked += 1;
@@ -191,7 +191,7 @@ impl Task {
                     feed: id,
                     start,
                     stories: true,
-                    sieve: zonedb_model::Sieve::ALL,
+                    feed_filter: zonedb_model::FeedFilter::ALL,
                 }),
             );
         }
@@ -309,7 +309,7 @@ impl Task {
             Ok(None) => {}
             Ok(Some(tailed)) => {
                 feed.trimmed = 0;
-                self.has_closed |= matches!(tailed, Tailed::Picture { .. });
+                self.has_closed |= matches!(tailed, Tailed::FeedSnapshot { .. });
                 self.ready.push(tailed);
             }
             Err(Trouble) => self.close(id.shard),

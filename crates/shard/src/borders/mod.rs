@@ -78,7 +78,7 @@ impl Borders {
         for &id in state.rows.keys() {
             borders.show_resident(state, id);
         }
-        for envelope in state.books.outbox.values().flat_map(|queue| queue.after(Seq(0))) {
+        for envelope in state.system_state.outbox.values().flat_map(|queue| queue.after(Seq(0))) {
             for (transit, hops) in envelope.transits().zip(envelope.hops()) {
                 borders.show_transit(state, &transit, Some(hops));
             }
@@ -103,14 +103,14 @@ impl Borders {
                 Change::Depart { transit, .. } => {
                     let id = transit.row.id;
                     self.show_resident(state, id);
-                    self.show_transit(state, transit, Some(state.books.pointers[&id].hops));
+                    self.show_transit(state, transit, Some(state.system_state.pointers[&id].hops));
                 }
                 Change::Release(transit) => self.show_transit(state, transit, None),
                 // It is still stored. An owned row is within nobody's reach, so any reach will do.
                 Change::Condemn(id) if self.reach(id.table()).is_some() => {
                     self.show(state.position, Slot { id: *id, transit: None }, None, 1)
                 }
-                Change::Obituary(_) | Change::Give(_) | Change::Land(_) => {}
+                Change::Tombstone(_) | Change::Give(_) | Change::Land(_) => {}
                 _ => self.show_resident(state, change.row()),
             }
         }
@@ -119,7 +119,7 @@ impl Borders {
     /// Shows a row as the shard now holds it, or as gone.
     fn show_resident(&mut self, state: &State, id: RowId) {
         let Some(reach) = reach_of(&self.reaches, id.table()) else { return };
-        let hops = || state.books.trails.get(&id).map_or(0, |trail| trail.hops);
+        let hops = || state.system_state.trails.get(&id).map_or(0, |trail| trail.hops);
         let copy = state.rows.get(&id).map(|cells| RowCopy { cells: cells.clone(), hops: hops() });
         self.show(state.position, Slot { id, transit: None }, copy, reach);
     }
@@ -176,7 +176,7 @@ impl Borders {
         committed: Position,
         even_if_empty: bool,
     ) -> Vec<BorderUpdate> {
-        let (from, game_version) = (state.id, state.books.game_version);
+        let (from, game_version) = (state.id, state.system_state.game_version);
         let update = |neighbour: &mut Neighbour| {
             let (after, rows) = neighbour.outbound.take(committed, even_if_empty)?;
             let (reaches, received) = (self.reaches.clone(), neighbour.outbound.take_receipts(committed));

@@ -20,7 +20,7 @@ pub use copy::SharedTables;
 pub use upload::{TableChanges, UploadProgress};
 
 use crate::draft::Draft;
-use crate::state::{Note, State};
+use crate::state::{State, SystemChange};
 use crate::transaction::Transaction;
 use zonedb_model::planted::Bug;
 use zonedb_model::shared::Version;
@@ -92,7 +92,7 @@ impl Transaction<'_> {
     /// For a transaction that takes an envelope, whose sender may have used any version up to the copy's.
     pub fn catch_up_with(&mut self, copy: Option<&SharedTables>) {
         let version = copy.map_or(self.writer.senders_shared_version, SharedTables::version);
-        if version > self.state.books.shared_version {
+        if version > self.state.system_state.shared_version {
             self.follow(version.stamp);
             self.use_shared(version);
         }
@@ -116,7 +116,7 @@ impl Transaction<'_> {
             self.make_version();
         }
         if self.state.is_shared() && self.state.is_applying_upload() {
-            let has_begun = self.state.needs.get(self.state.id) == Some(self.position());
+            let has_begun = self.state.dependencies.get(self.state.id) == Some(self.position());
             if has_begun || !self.txn.changes.is_empty() {
                 self.need_next();
             }
@@ -124,8 +124,8 @@ impl Transaction<'_> {
         if let Some(version) = self.shared_version {
             self.need(self.state.grid.shared_shard(), version.position);
         }
-        if let Some(version) = self.shared_version.filter(|it| *it > self.state.books.shared_version) {
-            self.note(Note::SharedVersion(version));
+        if let Some(version) = self.shared_version.filter(|it| *it > self.state.system_state.shared_version) {
+            self.note(SystemChange::SharedVersion(version));
         }
     }
 }

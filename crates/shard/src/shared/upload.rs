@@ -5,9 +5,9 @@
 //! whole or not at all, whenever the operator or the writer dies.
 
 use crate::draft::Effects;
-use crate::mail::Errand;
+use crate::mail::DeferredTask;
 use crate::shard::Held;
-use crate::state::{Note, State};
+use crate::state::{State, SystemChange};
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -34,8 +34,11 @@ pub struct TableChanges {
 
 impl TableChanges {
     pub fn of(state: &State) -> Self {
-        let first =
-            if state.is_applying_upload() { state.position } else { state.books.shared_version.position };
+        let first = if state.is_applying_upload() {
+            state.position
+        } else {
+            state.system_state.shared_version.position
+        };
         Self { first, last: FastMap::default() }
     }
 
@@ -55,16 +58,20 @@ impl State {
     /// Whether the rows are between two versions.
     #[inline]
     pub fn is_applying_upload(&self) -> bool {
-        matches!(self.books.errands.front().map(|errand| &**errand), Some(Errand::ApplyUpload { .. }))
+        matches!(
+            self.system_state.deferred_tasks.front().map(|deferred_task| &**deferred_task),
+            Some(DeferredTask::ApplyUpload { .. })
+        )
     }
 }
 
 impl Transaction<'_> {
     /// Takes one part.
     pub fn upload(mut self, schema: &Schema, upload: &Upload) -> Held {
-        let books = &self.state.books;
-        let taken = books.upload.filter(|progress| progress.job == upload.job).map_or(0, |it| it.parts);
-        let version = books.shared_version.position;
+        let system_state = &self.state.system_state;
+        let taken =
+            system_state.upload.filter(|progress| progress.job == upload.job).map_or(0, |it| it.parts);
+        let version = system_state.shared_version.position;
         if self.state.is_applying_upload() {
             return self.reply(Err(Decline::Early));
         }
@@ -86,17 +93,17 @@ impl Transaction<'_> {
         }
 
         if upload.index == 0 {
-            for index in self.state.books.staged.keys().copied().collect::<Vec<_>>() {
+            for index in self.state.system_state.staged.keys().copied().collect::<Vec<_>>() {
                 rare!("shard: an unfinished upload was discarded");
-                self.note(Note::Staged(index, None));
+                self.note(SystemChange::Staged(index, None));
             }
         }
-        self.note(Note::Upload(Some(UploadProgress { job: upload.job, parts: taken + 1 })));
-        self.note(Note::Staged(upload.index, Some(upload.edits.as_slice().into())));
+        self.note(SystemChange::Upload(Some(UploadProgress { job: upload.job, parts: taken + 1 })));
+        self.note(SystemChange::Staged(upload.index, Some(upload.edits.as_slice().into())));
         if !upload.is_last {
             return self.answer(Cause::Upkeep, Outcome::Committed(Value::Null));
         }
-        self.note(Note::ErrandAddedFirst(Arc::new(Errand::ApplyUpload { index: 0 })));
+        self.note(SystemChange::DeferredTaskAddedFirst(Arc::new(DeferredTask::ApplyUpload { index: 0 })));
         // The operator asks again, and is answered once every part has been applied.
         Held::new(self.finish(Cause::Upkeep), Err(Decline::Early))
     }
@@ -119,23 +126,25 @@ impl Transaction<'_> {
         })
     }
 
-    /// Runs an [`Errand::ApplyUpload`].
+    /// Runs an [`DeferredTask::ApplyUpload`].
     pub fn apply_upload(&mut self, schema: &Schema, index: u32) -> Cause {
         let mut effects = Effects::default();
-        for (id, cells) in self.state.books.staged[&index].iter() {
+        for (id, cells) in self.state.system_state.staged[&index].iter() {
             effects.writes.insert(*id, cells.as_ref().map(|cells| self.replacing(schema, *id, cells)));
             effects.timers.extend(cells.is_none().then(|| (*id, Vec::new())));
             // An exported row may have a key that another world minted, and this one must not mint it again.
             let needed = id.key().minted_count(self.state.id).map_or(0, |before| before + 1);
-            effects.minted = effects.minted.max(needed.saturating_sub(self.state.books.minted));
+            effects.minted = effects.minted.max(needed.saturating_sub(self.state.system_state.minted));
         }
         self.carry_out(effects.into(), schema);
-        self.note(Note::Staged(index, None));
-        if self.state.books.staged.is_empty() {
+        self.note(SystemChange::Staged(index, None));
+        if self.state.system_state.staged.is_empty() {
             self.make_version();
         } else {
             rare!("shard: an upload is applied in steps");
-            self.note(Note::ErrandAddedFirst(Arc::new(Errand::ApplyUpload { index: index + 1 })));
+            self.note(SystemChange::DeferredTaskAddedFirst(Arc::new(DeferredTask::ApplyUpload {
+                index: index + 1,
+            })));
         }
         Cause::Load
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use zonedb_model::log::{Change, Expected};
 use zonedb_model::logic::{Entry, Host, Logic};
 use zonedb_model::request::{Answer, Ask, Decline, Outcome, Request};
-use zonedb_model::{Cells, ColumnId, Position, ShardId, Sieve, TableId, Value};
+use zonedb_model::{Cells, ColumnId, FeedFilter, Position, ShardId, TableId, Value};
 use zonedb_shard::Limits;
 
 const A: ShardId = SHARDS[0];
@@ -87,7 +87,7 @@ pub fn dead_letters(world: &World) -> usize {
 }
 
 /// Gives `to` a hundred items.
-pub fn burden(world: &mut World, giver: u64, to: u64) {
+pub fn quota_violation(world: &mut World, giver: u64, to: u64) {
     (0..10).for_each(|_| _ = world.call(giver, "give", &[number(to), Value::Int(10)]).unwrap());
 }
 
@@ -95,7 +95,7 @@ pub fn burden(world: &mut World, giver: u64, to: u64) {
 fn a_completing_step_may_give_to_a_row_that_owns_too_much() {
     let mut world = world(limits(), "ctx.insert(item, { at: { owner: ctx.key } }); add(ctx, 1);", "");
     let (key, other) = (world.join(A, A), world.join(B, B));
-    burden(&mut world, other, key);
+    quota_violation(&mut world, other, key);
     begin_each_kind(&mut world, A, key, other);
     world.wait(2);
     assert_eq!((count(&world, key), dead_letters(&world)), (4, 0));
@@ -110,7 +110,7 @@ fn a_timer_of_an_owned_row_sets_itself_again_however_much_its_owner_has_been_giv
     let mut world = world(limits(), "", more);
     let (key, other) = (world.join(A, A), world.join(B, B));
     world.call(key, "lay", &[]).unwrap();
-    burden(&mut world, other, key);
+    quota_violation(&mut world, other, key);
     world.wait(3);
     assert_eq!(count(&world, key), 3);
 }
@@ -120,7 +120,7 @@ fn a_timer_moves_several_rows_however_much_they_own() {
     let body = "for (const { id } of ctx.all(player)) ctx.update(player, id, { at: { x: 1.5, y: 0.5 } });";
     let mut world = world(Limits { transaction_bytes: 5_000, ..Limits::default() }, body, "");
     let (keys, giver) = ([world.join(A, A), world.join(A, A)], world.join(B, B));
-    keys.into_iter().for_each(|key| burden(&mut world, giver, key));
+    keys.into_iter().for_each(|key| quota_violation(&mut world, giver, key));
     world.call(keys[0], "arm", &[]).unwrap();
     world.wait(2);
     assert_eq!(items_in(&world, B), 200);
@@ -270,11 +270,11 @@ fn no_completing_step_overtakes_the_rows_of_a_large_owner() {
     for home in [A, B, C] {
         let mut world = world(limits(), COUNT_ITEMS, "");
         let (key, other) = (world.join(home, A), world.join(D, D));
-        burden(&mut world, other, key);
+        quota_violation(&mut world, other, key);
         begin_each_kind(&mut world, A, key, other);
         begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
         world.wall = world.wall + Duration::from_secs(2);
-        // Everything happens but the errands of A, which send the items on.
+        // Everything happens but the deferred tasks of A, which send the items on.
         for (from, to) in [(A, B), (A, D), (D, A), (B, home), (D, home), (home, B), (A, B)] {
             world.carry(from, to);
             world.tick(B);
@@ -293,8 +293,8 @@ fn logic_finds_a_large_owner_that_moves_with_all_its_rows_or_not_at_all() {
       });";
     let mut world = world(limits(), "", &format!("{LOOK}{tick}"));
     let (key, west, east) = (world.join(A, A), world.join(A, A), world.join(B, B));
-    burden(&mut world, east, key);
-    burden(&mut world, east, key);
+    quota_violation(&mut world, east, key);
+    quota_violation(&mut world, east, key);
     begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
     assert_eq!(look(&mut world, A, west), saw(1, 0));
     world.tick(A);
@@ -312,7 +312,7 @@ fn logic_finds_a_large_owner_that_moves_with_all_its_rows_or_not_at_all() {
 fn a_zone_serves_others_while_it_deletes_a_large_owners_rows_which_they_do_not_find() {
     let mut world = world(limits(), "", LOOK);
     let (key, other, giver) = (world.join(A, A), world.join(A, A), world.join(B, B));
-    burden(&mut world, giver, key);
+    quota_violation(&mut world, giver, key);
     begin(&mut world, A, key, "quit", &[]).unwrap();
     assert_eq!((look(&mut world, A, other), items_in(&world, A)), (saw(1, 0), 100));
     assert_eq!(begin(&mut world, A, key, "join", &[middle(A)]), Err(Decline::Early));
@@ -376,7 +376,7 @@ fn a_row_that_owns_megabytes_cannot_fill_the_log_whatever_moves_it_to_and_fro() 
 
 /// The rows of a zone, as a gateway is given them for a new subscription.
 fn shown(world: &mut World, zone: ShardId, table: TableId) -> usize {
-    let (_, rows, _) = world.zone(zone).writer.picture(Sieve::ALL);
+    let (_, rows, _) = world.zone(zone).writer.feed_snapshot(FeedFilter::ALL);
     rows.filter(|row| row.id.table() == table).count()
 }
 
@@ -384,8 +384,8 @@ fn shown(world: &mut World, zone: ShardId, table: TableId) -> usize {
 fn subscribers_see_the_deletion_of_a_large_owner_whole() {
     let mut world = world(limits(), "", "");
     let (key, giver) = (world.join(A, A), world.join(B, B));
-    burden(&mut world, giver, key);
-    burden(&mut world, giver, key);
+    quota_violation(&mut world, giver, key);
+    quota_violation(&mut world, giver, key);
     begin(&mut world, A, key, "quit", &[]).unwrap();
     let changes = world.last_txn(A).changes;
     assert_eq!(changes.iter().filter(|it| matches!(it, Change::Condemn(_))).count(), 200);
@@ -405,8 +405,8 @@ fn subscribers_see_the_deletion_of_a_large_owner_whole() {
 fn the_destination_of_a_large_owner_names_its_source_until_all_its_rows_have_come() {
     let mut world = world(limits(), "", "");
     let (key, giver) = (world.join(A, A), world.join(C, C));
-    burden(&mut world, giver, key);
-    burden(&mut world, giver, key);
+    quota_violation(&mut world, giver, key);
+    quota_violation(&mut world, giver, key);
     begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
     let expected = Expected { owner: player(key), from: A };
     while shown(&mut world, B, ITEM) < 200 {
@@ -415,7 +415,7 @@ fn the_destination_of_a_large_owner_names_its_source_until_all_its_rows_have_com
         (0..2).for_each(|_| world.fail_over(B));
         let is_whole = shown(&mut world, B, ITEM) == 200;
         assert_eq!(
-            world.zone(B).writer.picture(Sieve::ALL).0.expected.into_vec(),
+            world.zone(B).writer.feed_snapshot(FeedFilter::ALL).0.expected.into_vec(),
             Vec::from_iter((!is_whole).then_some(expected))
         );
         world.tick(A);
@@ -432,7 +432,7 @@ fn the_destination_of_a_large_owner_names_its_source_until_all_its_rows_have_com
 #[test]
 fn no_search_finds_a_row_of_a_large_owner_whose_deletion_waits_for_that_of_another() {
     let raze = "export const raze = call(player, {}, (ctx) => { for (const { id } of ctx.all(player)) ctx.delete(player, id); });";
-    // A run of errands ends after 128, so with one of these counts it ends between the two deletions.
+    // A run of deferred tasks ends after 128, so with one of these counts it ends between the two deletions.
     for count in 126..=129 {
         let mut world = world(limits(), "", raze);
         let (keys, giver) = ([world.join(A, A), world.join(A, A)], world.join(B, B));
@@ -453,7 +453,7 @@ fn no_search_finds_a_row_of_a_large_owner_whose_deletion_waits_for_that_of_anoth
 fn an_export_has_no_row_of_a_large_owner_that_has_been_deleted() {
     let mut world = world(limits(), "", "");
     let (key, giver) = (world.join(A, A), world.join(B, B));
-    burden(&mut world, giver, key);
+    quota_violation(&mut world, giver, key);
     begin(&mut world, A, key, "quit", &[]).unwrap();
     let shards = Vec::from_iter(world.zones.into_iter().map(|zone| zone.follower));
     let exported = Vec::from_iter(zonedb_shard::Shard::rows_at_cut(&shards).map(|row| row.id));

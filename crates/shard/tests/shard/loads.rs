@@ -37,7 +37,10 @@ fn a_minted_key_that_is_loaded_again_arrives_after_the_deletion_of_its_earlier_r
     world.fail_over(A);
     load(&mut world, [item(0, middle(B))]);
     assert_eq!(world.holder(RowId::new(ITEM, Key::minted(A, 0))), Some(B));
-    assert_eq!(world.zone(B).writer.image().outline().needs.get(C), Some(Position(deleted as u64 + 1)));
+    assert_eq!(
+        world.zone(B).writer.image().outline().dependencies.get(C),
+        Some(Position(deleted as u64 + 1))
+    );
 }
 
 #[test]
@@ -54,7 +57,7 @@ fn owners_are_loaded_however_many_rows_are_waiting_for_them() {
 }
 
 #[test]
-fn a_row_that_gifts_had_taken_past_what_it_may_own_is_loaded_with_all_of_it() {
+fn a_row_that_row_transfers_had_taken_past_what_it_may_own_is_loaded_with_all_of_it() {
     let mut world = World::new(Limits { owned_bytes: 12_000, ..Limits::default() });
     let key = key_at(A, 0);
     load(&mut world, [player_in(A, key)]);

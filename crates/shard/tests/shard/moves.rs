@@ -1,4 +1,4 @@
-//! Moves, letters, and keys' homes.
+//! Moves, row messages, and keys' homes.
 
 use crate::game::{GOLD, ITEM, MARKS, STARTING_GOLD, int, player};
 use crate::world::{GRID, SHARDS, World, key_at, middle};
@@ -18,7 +18,7 @@ fn make_item(world: &mut World, key: u64, place: Value) -> RowId {
 }
 
 fn need(world: &mut World, of: ShardId, on: ShardId) -> Option<Position> {
-    world.zone(of).writer.image().outline().needs.get(on)
+    world.zone(of).writer.image().outline().dependencies.get(on)
 }
 
 fn last_departure(world: &mut World, shard: ShardId) -> Option<Position> {
@@ -119,7 +119,7 @@ fn an_item_chases_its_new_owner_or_waits_for_one_who_does_not_exist() {
 }
 
 #[test]
-fn a_letter_goes_by_the_home_straight_to_the_holder_also_once_pointers_have_expired() {
+fn a_row_message_goes_by_the_home_straight_to_the_holder_also_once_pointers_have_expired() {
     let mut world = World::default();
     let (giver, taker) = (world.join(B, B), world.join(A, B));
     for zone in [C, D] {
@@ -138,14 +138,14 @@ fn a_letter_goes_by_the_home_straight_to_the_holder_also_once_pointers_have_expi
 }
 
 #[test]
-fn a_letter_to_nobody_comes_back_or_is_kept_dead_if_its_sender_has_gone_too() {
+fn a_row_message_to_nobody_comes_back_or_is_kept_dead_if_its_sender_has_gone_too() {
     let mut world = World::default();
     let (giver, nobody) = (world.join(A, B), key_at(C, 0));
-    let gift = [Value::Int(nobody as i64), Value::Int(7)];
-    world.call(giver, "give", &gift).unwrap();
+    let row_transfer = [Value::Int(nobody as i64), Value::Int(7)];
+    world.call(giver, "give", &row_transfer).unwrap();
     assert_eq!(int(&world.find(player(giver)).unwrap().1, GOLD), STARTING_GOLD);
 
-    let call = world.new_call(giver, "give", &gift);
+    let call = world.new_call(giver, "give", &row_transfer);
     world.ask(B, Ask::Call(call)).unwrap();
     let call = world.new_call(giver, "quit", &[]);
     world.ask(B, Ask::Call(call)).unwrap();
@@ -325,8 +325,8 @@ fn messages_to_thousands_of_absent_keys_keep_no_other_caller_s_from_going_round_
         let call = zonedb_model::request::Call { settled_below: call.id.number, ..call };
         world.request(&Request { ticket: 0, shard: A, awaiting: None, ask: Ask::Call(call) }).result.unwrap();
     }
-    let gift = world.new_call(giver, "give", &[Value::Int(taker as i64), Value::Int(1)]);
-    world.ask(A, Ask::Call(gift)).unwrap();
+    let row_transfer = world.new_call(giver, "give", &[Value::Int(taker as i64), Value::Int(1)]);
+    world.ask(A, Ask::Call(row_transfer)).unwrap();
     let first = world.zone(A).writer.take_rows_wanted_first();
     assert!(first.len() < 40 && first.contains(&player(taker)), "its row is searched for behind the others");
     world.zone(A).writer.on_rows_found(&[(player(taker), B)]);
@@ -377,7 +377,7 @@ fn a_home_logs_the_deletions_that_it_hears_of() {
     let key = world.join(A, B);
     world.call(key, "quit", &[]).unwrap();
     world.settle();
-    assert!(world.last_txn(A).changes.contains(&zonedb_model::log::Change::Obituary(player(key))));
+    assert!(world.last_txn(A).changes.contains(&zonedb_model::log::Change::Tombstone(player(key))));
 }
 
 /// One caller sends `rounds` messages to each of so many rows that no search finds, and after a pause one to a row in a healthy zone.

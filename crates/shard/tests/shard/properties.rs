@@ -149,8 +149,10 @@ fn damage(bytes: &[u8], edits: &[(prop::sample::Index, u8)]) -> Vec<u8> {
 fn wealth(world: &World) -> (i64, i64) {
     let rows = world.rows();
     let images: Vec<_> = world.zones.iter().map(|zone| zone.follower.image()).collect();
-    let dead =
-        images.iter().flat_map(|image| image.dead_letters()).map(|dead| int(&dead.letter.args, ColumnId(0)));
+    let dead = images
+        .iter()
+        .flat_map(|image| image.dead_letters())
+        .map(|dead| int(&dead.row_message.args, ColumnId(0)));
     let gold = rows.iter().map(|(.., cells)| int(cells, GOLD)).chain(dead).sum();
     let items = rows.iter().filter(|(_, id, _)| id.table() == ITEM).count() as i64;
     (gold, items)
@@ -243,13 +245,13 @@ proptest! {
     }
 
     #[test]
-    fn a_restore_finds_nothing_to_mend_in_a_sound_world(steps in steps(), carried_bytes in 0..200usize) {
+    fn a_restore_finds_nothing_to_reconcile_in_a_sound_world(steps in steps(), carried_bytes in 0..200usize) {
         let mut world = begin(steps, Limits { carried_bytes, ..Limits::default() });
         prop_assert_eq!(world.restore(), Vec::<String>::new());
     }
 
     #[test]
-    fn mending_one_loss_neither_loses_nor_doubles_anything_else(steps in steps(), carried_bytes in 0..200usize) {
+    fn reconciliation_one_loss_neither_loses_nor_doubles_anything_else(steps in steps(), carried_bytes in 0..200usize) {
         let mut world = begin(steps, Limits { carried_bytes, ..Limits::default() });
         let ([home, other, ..], key) = (SHARDS, key_at(SHARDS[0], 99));
         world.commit(home);

@@ -129,7 +129,7 @@ fn messages_catch_a_row_that_moves_on_at_once() {
 
 #[test]
 #[should_panic(expected = "calls-1001")]
-fn gifts_catch_an_owner_that_moves_on_at_once() {
+fn row_transfers_catch_an_owner_that_moves_on_at_once() {
     for source in BY_ITSELF {
         let mut race = Race::new(source);
         race.send_twice("give");

@@ -45,7 +45,7 @@ fn a_write_may_not_take_what_a_row_owns_past_the_limit_and_there_is_room_again_o
 }
 
 #[test]
-fn a_row_that_gifts_have_taken_past_every_limit_can_still_shed_them_move_and_be_deleted() {
+fn a_row_that_row_transfers_have_taken_past_every_limit_can_still_shed_them_move_and_be_deleted() {
     let mut world =
         World::new(Limits { owned_bytes: 12_000, transaction_bytes: 40_000, ..Limits::default() });
     let (key, giver) = (world.join(A, A), world.join(B, B));
@@ -70,15 +70,15 @@ fn with_a_large_owner() -> (World, u64, u64) {
 }
 
 #[test]
-fn no_transaction_grows_with_what_gifts_have_made_a_row_own() {
+fn no_transaction_grows_with_what_row_transfers_have_made_a_row_own() {
     let (mut world, key, _) = with_a_large_owner();
     world.call(key, "move", &[middle(B)]).unwrap();
     assert_eq!((items_in(&world, A), items_in(&world, B)), (0, 1_000));
     world.call(key, "quit", &[]).unwrap();
     assert_eq!(items_in(&world, B), 0);
     for (txn, story) in [A, B].into_iter().flat_map(|zone| world.history(zone)) {
-        // A deletion names all the rows at once, as its errands do, but has none of their values.
-        // The record of a gift has none either.
+        // A deletion names all the rows at once, as its deferred tasks do, but has none of their values.
+        // The record of a row transfer has none either.
         use zonedb_model::log::Change::{Condemn, Give};
         let count = txn.changes.iter().filter(|it| !matches!(it, Condemn(_) | Give(_))).count();
         assert!(count <= 10, "{:?} made {count} changes", story.cause);
@@ -87,13 +87,13 @@ fn no_transaction_grows_with_what_gifts_have_made_a_row_own() {
 }
 
 #[test]
-fn a_new_writer_finishes_a_large_deletion_before_its_key_is_used_again_and_spares_a_gift_that_came_meanwhile()
-{
+fn a_new_writer_finishes_a_large_deletion_before_its_key_is_used_again_and_spares_a_row_transfer_that_came_meanwhile()
+ {
     let (mut world, key, giver) = with_a_large_owner();
-    let gift = world.new_call(giver, "make", &[owner(key)]);
+    let row_transfer = world.new_call(giver, "make", &[owner(key)]);
     let [quit, join] = [world.new_call(key, "quit", &[]), world.new_call(key, "join", &[middle(A)])];
     world.ask(A, Ask::Call(quit)).unwrap();
-    world.ask(B, Ask::Call(gift)).unwrap();
+    world.ask(B, Ask::Call(row_transfer)).unwrap();
     world.tick(A);
     [A, B].into_iter().for_each(|zone| world.commit(zone));
     world.tick(A);
@@ -211,24 +211,24 @@ fn a_player_who_owns_megabytes_cannot_fill_the_log_by_stepping_to_and_fro() {
 fn a_shard_that_is_full_of_dead_letters_stops_only_their_senders_and_drops_none() {
     let mut world = World::new(Limits { dead_letter_bytes: 300, ..Limits::default() });
     let (key, other) = (world.join(A, A), world.join(A, A));
-    let gift = [Value::Int(777), Value::Int(1)];
-    // The gift's addressee does not exist, and its sender has gone by the time that it comes back.
-    let lose_a_gift = |world: &mut World| {
-        let calls = [world.new_call(key, "give", &gift), world.new_call(key, "quit", &[])];
+    let row_transfer = [Value::Int(777), Value::Int(1)];
+    // The row transfer's addressee does not exist, and its sender has gone by the time that it comes back.
+    let lose_a_row_transfer = |world: &mut World| {
+        let calls = [world.new_call(key, "give", &row_transfer), world.new_call(key, "quit", &[])];
         for ask in calls.map(Ask::Call) {
             world.ask(A, ask).unwrap();
         }
         world.settle();
         world.call(key, "join", &[middle(A)]).unwrap();
     };
-    (0..10).for_each(|_| lose_a_gift(&mut world));
+    (0..10).for_each(|_| lose_a_row_transfer(&mut world));
     let dead = world.zone(A).writer.dead_letter_count();
     assert!((1..4).contains(&dead), "there are {dead} dead letters");
     world.fail_over(A);
-    assert!(world.call(key, "give", &gift).unwrap_err().contains("dead-letters --clear"));
-    world.call(other, "give", &gift).unwrap();
+    assert!(world.call(key, "give", &row_transfer).unwrap_err().contains("dead-letters --clear"));
+    world.call(other, "give", &row_transfer).unwrap();
     world.ask(A, Ask::DeadLetters { after: Position(u64::MAX), clear: true }).unwrap();
-    world.call(key, "give", &gift).unwrap();
+    world.call(key, "give", &row_transfer).unwrap();
 }
 
 /// It compares the thread's processor time, which other work on the machine does not add to.

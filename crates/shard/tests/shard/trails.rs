@@ -19,7 +19,7 @@ fn commit(shard: &mut Shard) -> usize {
     let mut bytes = 0;
     while let Some(batch) = shard.seal() {
         shard.commit(batch.last());
-        bytes += batch.txns.len() + batch.books.len();
+        bytes += batch.txns.len() + batch.system_state.len();
     }
     bytes
 }

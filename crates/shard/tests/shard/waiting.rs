@@ -448,7 +448,7 @@ const WRITE: &str =
        while (count-- > 0) ctx.send(player, to, nothing, { text });
      });";
 
-/// Bug access-502. Each letter comes back to its sender in `A`, though only `B` could have refused it.
+/// Bug access-502. Each row message comes back to its sender in `A`, though only `B` could have refused it.
 #[test]
 fn a_caller_cannot_fill_one_zone_with_dead_letters_that_it_sends_from_another() {
     let mut world = world(Limits { dead_letter_bytes: 1 << 20, ..Limits::default() }, "", WRITE);
@@ -609,7 +609,7 @@ impl Logic for Throttled {
     }
 }
 
-/// The letters come back to their sender in `A`, which is full after the first round and passes them on to `B`.
+/// The row messages come back to their sender in `A`, which is full after the first round and passes them on to `B`.
 #[test]
 fn a_dead_letter_that_is_passed_on_is_kept_once_wherever_a_failover_falls() {
     for steps in 0..=12 {
@@ -637,8 +637,8 @@ fn callers_who_crowd_a_zone_with_messages_get_no_other_callers_large_call_refuse
     let honest = key_at(D, 70);
     begin(&mut world, D, honest, "join", &[middle(D)]).unwrap();
     world.tick(A);
-    let burdens = Arc::new(world.zone(A).writer.burdens().into_iter().collect());
-    world.zones.iter_mut().for_each(|zone| zone.writer.set_burdens(&burdens));
+    let quota_violations = Arc::new(world.zone(A).writer.quota_violations().into_iter().collect());
+    world.zones.iter_mut().for_each(|zone| zone.writer.set_quota_violations(&quota_violations));
     begin(&mut world, D, honest, "write", &[number(honest), number(3), number(60_000)]).unwrap();
 }
 
@@ -669,8 +669,8 @@ fn calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside() {
             }
             world.tick(A);
             // The nodes pass these on, but only after a while.
-            let burdens = Arc::new(world.zone(A).writer.burdens().into_iter().collect());
-            world.zones.iter_mut().for_each(|zone| zone.writer.set_burdens(&burdens));
+            let quota_violations = Arc::new(world.zone(A).writer.quota_violations().into_iter().collect());
+            world.zones.iter_mut().for_each(|zone| zone.writer.set_quota_violations(&quota_violations));
         }
         begin(&mut world, B, writer, "write", &[number(listener), number(1), number(60_000)])
             .expect("a bystander is refused");

@@ -7,8 +7,8 @@ use zonedb_model::logic::Logic;
 use zonedb_model::request::{Answer, ArchiveSearch, Ask, Call, Decline, Limit, Outcome, Presence, Request};
 use zonedb_model::schema::Schema;
 use zonedb_model::{
-    CallId, Cells, GatewayId, Grid, Key, Point, Position, RowId, Seq, SessionId, ShardId, Sieve, Timestamp,
-    Value,
+    CallId, Cells, FeedFilter, GatewayId, Grid, Key, Point, Position, RowId, Seq, SessionId, ShardId,
+    Timestamp, Value,
 };
 use zonedb_shard::{Context, Gateways, Held, Limits, Shard};
 
@@ -36,16 +36,18 @@ pub struct Zone {
 }
 
 impl Zone {
-    /// A writer's picture through a window has the committed rows there, wherever they have gone since.
+    /// A writer's feed snapshot through a window has the committed rows there, wherever they have gone since.
     fn check_window(&self, shard: ShardId) {
-        let sieve = Sieve::of_window([player(0).table()], GRID.area(shard));
+        let feed_filter = FeedFilter::of_window([player(0).table()], GRID.area(shard));
         let all: Vec<_> = self.writer.image().into_rows().collect();
         let ((outline, _, condemned), committed) =
-            (self.writer.picture(Sieve::ALL), self.follower.picture(Sieve::ALL));
+            (self.writer.feed_snapshot(FeedFilter::ALL), self.follower.feed_snapshot(FeedFilter::ALL));
         assert_eq!((outline.expected, condemned.len()), (committed.0.expected, committed.2.len()));
-        let shown: Vec<_> = self.writer.picture(sieve).1.collect();
-        assert!(shown.iter().all(|row| all.contains(row) && sieve.carries(row.id)));
-        assert!(all.iter().all(|row| shown.contains(row) || !sieve.has_in_window(row.id, row.cells.view())));
+        let shown: Vec<_> = self.writer.feed_snapshot(feed_filter).1.collect();
+        assert!(shown.iter().all(|row| all.contains(row) && feed_filter.carries(row.id)));
+        assert!(
+            all.iter().all(|row| shown.contains(row) || !feed_filter.has_in_window(row.id, row.cells.view()))
+        );
     }
 }
 
@@ -290,7 +292,7 @@ impl World {
             zone.log.push(batch);
         }
         assert_eq!(zone.writer.image(), zone.follower.image());
-        let (outline, rows, condemned) = zone.writer.picture(Sieve::ALL);
+        let (outline, rows, condemned) = zone.writer.feed_snapshot(FeedFilter::ALL);
         let by_id = |rows: zonedb_shard::Rows| {
             rows.map(|row| (row.id, row.cells)).collect::<zonedb_model::FastMap<_, _>>()
         };
@@ -325,7 +327,7 @@ impl World {
     /// Becomes the world that a restore makes of what has committed. Returns the restore's warnings.
     pub fn restore(&mut self) -> Vec<String> {
         let mut shards = Vec::from_iter(self.zones.iter().map(|zone| reloaded(&zone.follower)));
-        let warnings = Shard::mend(&mut shards);
+        let warnings = Shard::reconcile(&mut shards);
         shards.into_iter().for_each(|shard| self.start_from(shard));
         warnings
     }
@@ -429,7 +431,7 @@ impl World {
     /// The size of each batch that any shard has committed.
     pub fn batch_bytes(&self) -> impl Iterator<Item = usize> {
         let batches = self.zones.iter().flat_map(|zone| &zone.log);
-        batches.map(|batch| batch.txns.len() + batch.stories.len() + batch.books.len())
+        batches.map(|batch| batch.txns.len() + batch.stories.len() + batch.system_state.len())
     }
 
     pub fn last_txn(&mut self, shard: ShardId) -> Txn {

@@ -41,8 +41,8 @@ impl Mirror {
 
     pub(super) fn apply(&mut self, now: Moment, txn: Txn) {
         let at = self.next_at();
-        for need in txn.needs {
-            self.needs.raise(need.shard, at.position, need.now.0);
+        for dependency in txn.dependencies {
+            self.dependencies.raise(dependency.shard, at.position, dependency.now.0);
         }
         if let Some(Receipt { from, seq }) = txn.received {
             self.received.set(from, at.position, seq.0);
@@ -64,12 +64,12 @@ impl Mirror {
                     open.for_each(|(_, span)| span.end = at.position);
                     continue;
                 }
-                Change::Give(gift) => {
-                    self.gifts.open(gift);
+                Change::Give(row_transfer) => {
+                    self.row_transfers.open(row_transfer);
                     continue;
                 }
-                Change::Land(gift) => {
-                    self.gifts.land(gift, at.position);
+                Change::Land(row_transfer) => {
+                    self.row_transfers.land(row_transfer, at.position);
                     continue;
                 }
                 Change::Arrive(row) => {
@@ -86,7 +86,7 @@ impl Mirror {
                     self.update(txn.stamp, id, new.view());
                     continue;
                 }
-                Change::Obituary(id) => {
+                Change::Tombstone(id) => {
                     let from = txn.received.expect("an obituary comes in an envelope").from;
                     self.tombstones.push_back((at.position, id, from));
                     continue;
@@ -133,10 +133,10 @@ impl Mirror {
 
     /// For a change to a row that the snapshot left out. If that puts it in the window, the window is no more use.
     pub(super) fn pass_over(&mut self, id: RowId, patch: CellsRef) {
-        assert!(!self.sieve.passes(id), "only a row that exists is updated");
-        if self.sieve.has_in_window(id, patch) {
+        assert!(!self.feed_filter.passes(id), "only a row that exists is updated");
+        if self.feed_filter.has_in_window(id, patch) {
             rare!("gateway: a row that was left out moves into a window");
-            self.sieve = self.sieve.shut();
+            self.feed_filter = self.feed_filter.shut();
         }
     }
 

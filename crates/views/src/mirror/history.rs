@@ -240,7 +240,7 @@ impl History {
         });
     }
 
-    /// Passes over transactions that a sieve has emptied, giving each the lowest stamp that it could have had.
+    /// Passes over transactions that a feed filter has emptied, giving each the lowest stamp that it could have had.
     pub fn end_blanks(&mut self, count: u64, mirrored: Moment) {
         let Boundary { stamp, events, .. } = *self.boundary(self.head());
         for step in 1..=count {

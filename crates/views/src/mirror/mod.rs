@@ -7,12 +7,12 @@
 
 mod apply;
 mod buckets;
-mod gifts;
 mod history;
 mod index;
 mod lifetimes;
 mod losses;
 mod reel;
+mod row_transfers;
 mod snapshot;
 mod sorted;
 #[cfg(test)]
@@ -33,7 +33,7 @@ use std::ops::Range;
 use timeline::Timeline;
 use zonedb_model::log::{Expected, Transit};
 use zonedb_model::{
-    Cells, FastMap, FastSet, Place, Point, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp, TableId,
+    Cells, FastMap, FastSet, FeedFilter, Place, Point, Position, Rect, RowId, Seq, ShardId, Stamp, TableId,
 };
 use zonedb_protocol::At;
 
@@ -45,9 +45,9 @@ const LOOKED_FOR_SINGLY: usize = 8;
 pub struct Mirror {
     pub shard: ShardId,
     /// The rows that it is sure to have. It may have been made with more.
-    pub sieve: Sieve,
+    pub feed_filter: FeedFilter,
     pub history: History,
-    pub gifts: gifts::Gifts,
+    pub row_transfers: row_transfers::RowTransfers,
     area: Rect,
     rows: FastMap<RowId, Version>,
     /// By table.
@@ -76,7 +76,7 @@ pub struct Mirror {
     released_by_owner: BTreeSet<(Option<RowId>, usize, usize)>,
     /// The deletions in other shards that it has heard of as the keys' home: when, of which row and from where.
     tombstones: VecDeque<(Position, RowId, ShardId)>,
-    needs: Timeline,
+    dependencies: Timeline,
     received: Timeline,
     scratch: Vec<u8>,
 }
@@ -129,12 +129,12 @@ impl<'a> Found<'a> {
 }
 
 impl Mirror {
-    fn empty(shard: ShardId, sieve: Sieve, area: Rect, position: Position, stamp: Stamp) -> Self {
+    fn empty(shard: ShardId, feed_filter: FeedFilter, area: Rect, position: Position, stamp: Stamp) -> Self {
         Self {
             shard,
-            sieve,
+            feed_filter,
             history: History::new(area, position, stamp),
-            gifts: Default::default(),
+            row_transfers: Default::default(),
             area,
             rows: FastMap::default(),
             placed: Vec::new(),
@@ -151,7 +151,7 @@ impl Mirror {
             departed_by_owner: BTreeSet::new(),
             released_by_owner: BTreeSet::new(),
             tombstones: VecDeque::new(),
-            needs: Timeline::default(),
+            dependencies: Timeline::default(),
             received: Timeline::default(),
             scratch: Vec::new(),
         }
@@ -170,8 +170,8 @@ impl Mirror {
     pub fn trim(&mut self, position: Position, litter: &mut Litter) {
         self.history.trim(position, litter);
         self.expected.retain(|(_, span)| span.end > position);
-        self.gifts.trim(position);
-        self.needs.trim(position);
+        self.row_transfers.trim(position);
+        self.dependencies.trim(position);
         self.received.trim(position);
         while let Some((transit, since, release)) = self.released.pop_front_if(|it| it.2 <= position) {
             let class = class_of(since, release);
@@ -430,12 +430,12 @@ impl Mirror {
 
     /// Whether the shard, at `position`, depended on a transaction of another shard or on a later one of that shard.
     pub fn depends_at(&self, position: Position, on: At) -> bool {
-        self.needs.value_at(on.shard, position) >= on.position.0
+        self.dependencies.value_at(on.shard, position) >= on.position.0
     }
 
     /// How far another shard must be for this one to be at `position`.
     pub fn dependency_at(&self, position: Position, other: ShardId) -> Position {
-        Position(self.needs.value_at(other, position))
+        Position(self.dependencies.value_at(other, position))
     }
 
     /// The first position from `position` on that is not in the middle of a change, or else the last down to `lowest`.
@@ -446,17 +446,19 @@ impl Mirror {
 
     /// The shards that this one depends on.
     pub fn dependencies(&self) -> impl ExactSizeIterator<Item = ShardId> {
-        self.needs.shards()
+        self.dependencies.shards()
     }
 
     /// The shards of which it has come to need more after `position`, some of them several times.
     pub fn dependencies_raised_after(&self, position: Position) -> impl ExactSizeIterator<Item = ShardId> {
-        self.needs.risen_after(position)
+        self.dependencies.risen_after(position)
     }
 
     /// The last position that needs no more of `other` than `has`. It may be before the oldest.
     #[inline]
     pub fn last_content_with(&self, other: ShardId, has: Position) -> Position {
-        self.needs.first_above(other, has.0).map_or(self.head(), |first| Position(first.0.saturating_sub(1)))
+        self.dependencies
+            .first_above(other, has.0)
+            .map_or(self.head(), |first| Position(first.0.saturating_sub(1)))
     }
 }

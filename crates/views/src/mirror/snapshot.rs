@@ -14,7 +14,9 @@ use zonedb_model::feed::{Outline, Part};
 use zonedb_model::log::{Batch, Change};
 use zonedb_model::planted::Bug;
 use zonedb_model::sifting::{Step, steps};
-use zonedb_model::{Cells, FastMap, Frontier, Moment, Position, Rect, RowId, Seq, ShardId, Sieve, Stamp};
+use zonedb_model::{
+    Cells, FastMap, FeedFilter, Frontier, Moment, Position, Rect, RowId, Seq, ShardId, Stamp,
+};
 
 /// Stands for any position before a mirror's history.
 const BEFORE: Position = Position(0);
@@ -31,11 +33,11 @@ pub struct FeedSnapshot {
 }
 
 impl FeedSnapshot {
-    pub fn new(shard: ShardId, sieve: Sieve, area: Rect) -> Self {
+    pub fn new(shard: ShardId, feed_filter: FeedFilter, area: Rect) -> Self {
         Self {
             parts: 0,
             work_of_past: Duration::ZERO,
-            mirror: Mirror::empty(shard, sieve, area, BEFORE, Stamp(0)),
+            mirror: Mirror::empty(shard, feed_filter, area, BEFORE, Stamp(0)),
             past: Vec::new(),
             condemned: FastMap::default(),
         }
@@ -71,12 +73,12 @@ impl FeedSnapshot {
         let oldest = Position(outline.position.0.checked_sub(count).ok_or(Malformed)?);
         mirror.history = History::new(mirror.area, oldest, outline.stamp_before_past);
         mirror.expected.extend(outline.expected.iter().map(|expected| (*expected, BEFORE..NEVER)));
-        outline.gifts.into_iter().for_each(|gift| mirror.gifts.open(gift));
+        outline.row_transfers.into_iter().for_each(|row_transfer| mirror.row_transfers.open(row_transfer));
         outline.transits.into_iter().for_each(|transit| mirror.depart(transit, BEFORE));
         Ok(Replay {
             mirror,
             head: outline.position,
-            needs: outline.needs,
+            dependencies: outline.dependencies,
             received: outline.received.into_iter().collect(),
             condemned,
             to_undo: past,
@@ -93,7 +95,7 @@ pub struct Replay {
     /// The last position that it has been sent.
     pub head: Position,
     /// These two are as of the last transaction undone. The mirror gets them once all have been.
-    needs: Frontier,
+    dependencies: Frontier,
     received: FastMap<ShardId, Seq>,
     /// The rows that were condemned and not yet purged then.
     condemned: FastMap<RowId, Cells>,
@@ -125,7 +127,9 @@ impl Replay {
             return Ok(Some(work));
         }
         let mirror = &mut self.mirror;
-        take(&mut self.needs).iter().for_each(|(other, need)| mirror.needs.raise(other, BEFORE, need.0));
+        take(&mut self.dependencies)
+            .iter()
+            .for_each(|(other, dependency)| mirror.dependencies.raise(other, BEFORE, dependency.0));
         self.received.drain().for_each(|(from, seq)| mirror.received.raise(from, BEFORE, seq.0));
         if let Some(batch) = self.to_redo.pop() {
             self.redo_batch(now, &batch)?;
@@ -139,7 +143,9 @@ impl Replay {
     fn undo_batch(&mut self, batch: &Batch) -> Result<(), Malformed> {
         for step in steps(&batch.txns).collect::<Result<Vec<_>, _>>()?.into_iter().rev() {
             let Step::Txn(txn) = step else { continue };
-            txn.needs.iter().for_each(|need| self.needs.set(need.shard, need.was));
+            txn.dependencies
+                .iter()
+                .for_each(|dependency| self.dependencies.set(dependency.shard, dependency.was));
             self.received.extend(txn.received.map(|receipt| (receipt.from, Seq(receipt.seq.0 - 1))));
             txn.changes.into_iter().rev().for_each(|change| self.mirror.undo(change, &mut self.condemned));
         }
@@ -179,10 +185,10 @@ impl Mirror {
             Change::Condemn(id) => self.put(id, condemned.remove(&id)),
             Change::Expect(expected) => self.expected.retain(|(other, _)| *other != expected),
             Change::Complete(expected) => self.expected.push((expected, BEFORE..NEVER)),
-            Change::Give(gift) => self.gifts.forget(&gift),
-            Change::Land(gift) => self.gifts.open(gift),
+            Change::Give(row_transfer) => self.row_transfers.forget(&row_transfer),
+            Change::Land(row_transfer) => self.row_transfers.open(row_transfer),
             Change::Release(transit) => self.depart(transit, BEFORE),
-            Change::Emit(_) | Change::Obituary(_) => {}
+            Change::Emit(_) | Change::Tombstone(_) => {}
         }
     }
 

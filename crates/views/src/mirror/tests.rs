@@ -7,7 +7,7 @@ const ZONE: Rect = Rect { min: Point { x: 0, y: 0 }, max: Point { x: 1000, y: 10
 const TABLES: [TableId; 2] = [TableId(0), TableId(1)];
 
 fn mirror() -> Mirror {
-    Mirror::empty(ShardId(0), Sieve::ALL, ZONE, Position(0), Stamp(0))
+    Mirror::empty(ShardId(0), FeedFilter::ALL, ZONE, Position(0), Stamp(0))
 }
 
 fn commit(mirror: &mut Mirror, changes: impl IntoIterator<Item = Change>) {

@@ -80,8 +80,8 @@ pub enum Wait {
     Mirrors(Vec<Want>),
     /// This mirror has not got far enough.
     Progress(ShardId),
-    /// A gift that set out for this shard has not reached an owner whose rows the client has asked for.
-    Gift(ShardId),
+    /// A row transfer that set out for this shard has not reached an owner whose rows the client has asked for.
+    RowTransfer(ShardId),
     /// This mirror does not reach far enough back.
     Past(ShardId, Since),
     /// History no longer reaches to where this row was found.

@@ -5,7 +5,7 @@ use crate::mirror::Found;
 use crate::plan::{Scope, Selection};
 use crate::work::Step;
 use zonedb_model::log::Transit;
-use zonedb_model::{Grid, Point, Rect, RowId, ShardId, Sieve};
+use zonedb_model::{FeedFilter, Grid, Point, Rect, RowId, ShardId};
 
 /// A view is worth a window if this many of it would fit in a zone.
 const WINDOWS_A_ZONE: i64 = 16;
@@ -59,11 +59,11 @@ impl Region {
     }
 
     /// The feed filter that the selection needs in each zone that the region overlaps.
-    pub fn filter(&self, selection: &Selection, grid: &Grid) -> Sieve {
+    pub fn filter(&self, selection: &Selection, grid: &Grid) -> FeedFilter {
         if self.bounds.size() > i64::from(grid.zone_mm).pow(2) / WINDOWS_A_ZONE {
-            return selection.sieve();
+            return selection.feed_filter();
         }
-        Sieve::of_window(selection.tables.iter().copied(), self.bounds)
+        FeedFilter::of_window(selection.tables.iter().copied(), self.bounds)
     }
 
     #[inline]

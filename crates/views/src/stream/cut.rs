@@ -8,7 +8,7 @@ use crate::work::{Step, Work};
 use smallvec::SmallVec;
 use std::time::Duration;
 use zonedb_model::log::Transit;
-use zonedb_model::{Frontier, Point, Position, RowId, ShardId, Sieve, Stamp};
+use zonedb_model::{FeedFilter, Frontier, Point, Position, RowId, ShardId, Stamp};
 
 /// Among this many shards, checking every pair is quicker than finding out which pairs need it.
 const FEW_SHARDS: usize = 4;
@@ -64,7 +64,8 @@ impl<'a> Cut<'a> {
                 .filter(|x| guards_access && known.get(mirrors[*x].shard) != Some(lowest[*x]));
             let stamp = |x: usize| {
                 let (mirror, needed) = (mirrors[x], mirrors[x].history.stamp_at(lowest[x]));
-                let is_doubtful = mirror.sieve != Sieve::ALL && known.get(mirror.shard) != Some(given[x]);
+                let is_doubtful =
+                    mirror.feed_filter != FeedFilter::ALL && known.get(mirror.shard) != Some(given[x]);
                 if is_doubtful { needed.max(mirror.history.highest_stamp_at(given[x])) } else { needed }
             };
             raised.map(stamp).max().unwrap_or_default()
@@ -224,16 +225,16 @@ fn raise_to_dependencies(mirrors: &[&Mirror], known: &Frontier, lowest: &mut [Po
     let is_new = |x: &usize| known.get(mirrors[*x].shard) != Some(lowest[*x]);
     let mut unchecked: Vec<_> = (0..mirrors.len()).filter(is_new).collect();
     for &y in &unchecked {
-        let needs =
+        let dependencies =
             mirrors.iter().zip(&*lowest).map(|(other, low)| other.dependency_at(*low, mirrors[y].shard));
-        lowest[y] = needs.fold(lowest[y], Position::max);
+        lowest[y] = dependencies.fold(lowest[y], Position::max);
     }
     while let Some(x) = unchecked.pop() {
         work.add(Step::Change, mirrors.len());
         for (y, other) in mirrors.iter().enumerate() {
-            let need = mirrors[x].dependency_at(lowest[x], other.shard);
-            if need > lowest[y] {
-                lowest[y] = need;
+            let dependency = mirrors[x].dependency_at(lowest[x], other.shard);
+            if dependency > lowest[y] {
+                lowest[y] = dependency;
                 unchecked.push(y);
             }
         }
@@ -242,13 +243,14 @@ fn raise_to_dependencies(mirrors: &[&Mirror], known: &Frontier, lowest: &mut [Po
 
 /// A blank may be later than the cap, and may hold a change that a query's next binding must see.
 fn step_back_over_blanks(mirrors: &[&Mirror], lowest: &[Position], ends: &mut [Position], work: &Work) {
-    for (x, mirror) in mirrors.iter().enumerate().filter(|(_, mirror)| mirror.sieve != Sieve::ALL) {
+    for (x, mirror) in mirrors.iter().enumerate().filter(|(_, mirror)| mirror.feed_filter != FeedFilter::ALL)
+    {
         let certain = mirror.history.before_blanks(ends[x]).max(lowest[x]);
         if certain < ends[x] && ends[x] < mirror.head() {
             work.add(Step::Change, mirrors.len());
-            let needs =
+            let dependencies =
                 mirrors.iter().zip(&*ends).map(|(other, end)| other.dependency_at(*end, mirror.shard));
-            ends[x] = needs.fold(certain, Position::max).min(ends[x]);
+            ends[x] = dependencies.fold(certain, Position::max).min(ends[x]);
         }
     }
 }

@@ -14,7 +14,7 @@ use super::{Request, Search, Stream, Wait, Workbench};
 use crate::work::Step;
 use crate::{Mirrors, Want};
 use zonedb_model::feed::Since;
-use zonedb_model::{Frontier, Position, RowId, ShardId, Sieve, Stamp, rare};
+use zonedb_model::{FeedFilter, Frontier, Position, RowId, ShardId, Stamp, rare};
 use zonedb_protocol::SubscriptionId;
 
 /// A frame takes no further snapshot once it has this many bytes of them. The driver copies a frame in one go.
@@ -53,7 +53,7 @@ pub struct Draft {
     pub has_lost_part: bool,
     findings: Findings,
     /// Between turns: for each shard of the end, the oldest position that is still to be read, and the feed filter.
-    reads: Vec<(ShardId, Position, Sieve)>,
+    reads: Vec<(ShardId, Position, FeedFilter)>,
 }
 
 impl Draft {
@@ -75,10 +75,10 @@ impl Draft {
             let mut found = Vec::new();
             for row in selection.anchors() {
                 let Some(&Search::Found { shard, position, .. }) = stream.searches.get(row) else { continue };
-                let (since, sieve) =
-                    (Some(Since::Position(position)), selection.sieve() | Sieve::of_row(*row));
+                let (since, feed_filter) =
+                    (Some(Since::Position(position)), selection.feed_filter() | FeedFilter::of_row(*row));
                 lowest.raise(shard, position);
-                found.push(Want { shard, since, sieve });
+                found.push(Want { shard, since, feed_filter });
             }
             mirrors.work().add(Step::Change, 2 * found.len());
             terms.joining.append(&mut found);
@@ -143,7 +143,7 @@ impl Draft {
                     join.unwrap_or(Time::END).position_in(mirror, mirror.history.oldest(), position)
                 }
             };
-            (mirror.shard, oldest, mirror.sieve)
+            (mirror.shard, oldest, mirror.feed_filter)
         });
         self.reads = reads.collect();
     }
@@ -151,14 +151,13 @@ impl Draft {
     /// The frame's end, unless some mirror has lost what the draft has read or has yet to read.
     pub fn resume<'a>(&self, mirrors: &'a dyn Mirrors) -> Option<Cut<'a>> {
         let end = Cut::exactly(mirrors, &self.end)?;
-        let is_whole = end
-            .iter()
-            .zip(&self.reads)
-            .all(|((it, _), (_, oldest, sieve))| it.history.oldest() <= *oldest && it.sieve.includes(*sieve));
+        let is_whole = end.iter().zip(&self.reads).all(|((it, _), (_, oldest, feed_filter))| {
+            it.history.oldest() <= *oldest && it.feed_filter.includes(*feed_filter)
+        });
         is_whole.then(|| end.held_back_by(self.held_by))
     }
 
-    pub fn reads(&self) -> impl Iterator<Item = (ShardId, Position, Sieve)> {
+    pub fn reads(&self) -> impl Iterator<Item = (ShardId, Position, FeedFilter)> {
         self.reads.iter().copied()
     }
 
@@ -202,7 +201,8 @@ impl Draft {
         workbench: &mut Workbench,
     ) -> Result<(), Stop> {
         let grid = request.mirrors.grid();
-        let is_sifted = |shard| end.at(shard).0.sieve != Sieve::ALL && shard != grid.shared_shard();
+        let is_sifted =
+            |shard| end.at(shard).0.feed_filter != FeedFilter::ALL && shard != grid.shared_shard();
         if self.parts.iter().all(Part::is_new) && self.start.shards().any(is_sifted) {
             end.work.add(Step::Change, 2 * (stream.anchors.len() + self.start.len()));
             self.findings.mirrors =
@@ -232,7 +232,7 @@ impl Draft {
             }
             room = room.saturating_sub(part.bytes());
             if index >= first_snapshot && index + 1 == self.parts.len() && !reader.is_probing() {
-                stream.check_gifts(end, &self.parts)?;
+                stream.check_row_transfers(end, &self.parts)?;
             }
             request.check_budget()?;
         }
@@ -246,7 +246,7 @@ impl Draft {
         let reads = Reads::new(self.parts.iter().flat_map(|part| part.bindings(stream)), &anchors, grid);
         merge(&mut wants);
         end.work.add(Step::Change, 2 * (anchors.len() + wants.len()));
-        wants.iter_mut().for_each(|want| want.sieve = want.sieve | reads.filter(want.shard));
+        wants.iter_mut().for_each(|want| want.feed_filter = want.feed_filter | reads.filter(want.shard));
         Err(Stop::Lacks { mirrors: wants, rows })
     }
 

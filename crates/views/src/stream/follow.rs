@@ -40,7 +40,7 @@ pub enum Whereabouts {
         to: ShardId,
         seq: Seq,
     },
-    /// There is no such row, as this shard says. It stays in the frontier, since its needs are what keep
+    /// There is no such row, as this shard says. It stays in the frontier, since its dependencies are what keep
     /// an older copy of the row from showing in some shard that lags.
     Gone(ShardId),
 }

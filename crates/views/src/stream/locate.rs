@@ -10,7 +10,7 @@ use super::{Search, Wait};
 use crate::mirror::{Clue, Kind};
 use crate::work::Step;
 use zonedb_model::feed::Since;
-use zonedb_model::{Cells, Position, RowId, ShardId, Sieve, rare};
+use zonedb_model::{Cells, FeedFilter, Position, RowId, ShardId, rare};
 
 pub enum Located {
     At(Anchor),
@@ -45,7 +45,7 @@ impl<'a> Reader<'_, 'a> {
         let Located::At(anchor) = located else { return Ok(located) };
         let mut counts_from = time;
         for shard in anchor.whereabouts.shards(row, grid) {
-            if !self.require(shard, Sieve::of_row(row), time) {
+            if !self.require(shard, FeedFilter::of_row(row), time) {
                 return Ok(Located::Unknown);
             }
             counts_from = counts_from.max(self.join(shard, time)?);
@@ -68,8 +68,8 @@ impl<'a> Reader<'_, 'a> {
         cut: &Cut<'a>,
     ) -> Result<Located, Wait> {
         let is_there = match time {
-            Time::END => self.require_since(shard, Sieve::of_row(row), Some(Since::Position(position))),
-            _ => self.require(shard, Sieve::of_row(row), time),
+            Time::END => self.require_since(shard, FeedFilter::of_row(row), Some(Since::Position(position))),
+            _ => self.require(shard, FeedFilter::of_row(row), time),
         };
         if !is_there {
             return Ok(Located::Unknown);
@@ -98,7 +98,7 @@ impl<'a> Reader<'_, 'a> {
         let (row, grid) = (anchor.row, self.request.mirrors.grid());
         while !anchor.is_ignored() {
             let shard = anchor.whereabouts.next_in(row, grid);
-            if !self.require_since(shard, Sieve::of_row(row), Some(trace.since())) {
+            if !self.require_since(shard, FeedFilter::of_row(row), Some(trace.since())) {
                 return Ok(Located::Unknown);
             }
             let after = trace.start_in(cut.at(shard).0).ok_or(Wait::Past(shard, trace.since()))?;
@@ -133,7 +133,7 @@ impl<'a> Reader<'_, 'a> {
         let (mut deleted_in, mut retry, mut next_change) = (home, Time::END, Time::END);
         while let Some(&(shard, known)) = leads.get(next) {
             next += 1;
-            if !self.require(shard, Sieve::of_row(row), time) {
+            if !self.require(shard, FeedFilter::of_row(row), time) {
                 is_complete = false;
                 continue;
             }

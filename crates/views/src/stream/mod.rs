@@ -65,7 +65,7 @@ pub struct Stream {
     passed_over: Vec<ShardId>,
     /// `answered`, as it was when the client last asked for a snapshot.
     answered_when_asked: Option<Arc<Frontier>>,
-    /// Whose gifts its snapshots wait for.
+    /// Whose row transfers its snapshots wait for.
     client: (Key, SessionId),
     /// In the order of their ids.
     live: Vec<Query>,
@@ -113,7 +113,7 @@ pub struct Query {
     pub plan: Plan,
     /// One for each selection, as of the stream's frontier. They match nothing until the snapshot.
     bindings: Vec<Binding>,
-    /// Until its snapshot: how far the client had been answered when it asked. It waits for no later gifts.
+    /// Until its snapshot: how far the client had been answered when it asked. It waits for no later row transfers.
     answered: Option<Arc<Frontier>>,
 }
 

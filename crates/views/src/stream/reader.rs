@@ -6,7 +6,7 @@ use super::{Request, Stream, Wait};
 use crate::Want;
 use crate::mirror::{Event, Mirror};
 use zonedb_model::feed::Since;
-use zonedb_model::{Frontier, Position, RowId, ShardId, Sieve, Stamp, rare};
+use zonedb_model::{FeedFilter, Frontier, Position, RowId, ShardId, Stamp, rare};
 
 /// A place in the order of a frame's transactions: by logical timestamp, and then by shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -141,26 +141,27 @@ impl<'a> Reader<'_, 'a> {
 
     /// Whether the frame can read a shard through this feed filter, from `time` on. If not, that is noted as missing.
     #[inline]
-    pub fn require(&mut self, shard: ShardId, sieve: Sieve, time: Time) -> bool {
-        self.require_since(shard, sieve, (time != Time::END).then(|| time.since()))
+    pub fn require(&mut self, shard: ShardId, feed_filter: FeedFilter, time: Time) -> bool {
+        self.require_since(shard, feed_filter, (time != Time::END).then(|| time.since()))
     }
 
     /// The same, given how much of the past a shard outside the frame's start needs.
     #[inline]
-    pub fn require_since(&mut self, shard: ShardId, sieve: Sieve, since: Option<Since>) -> bool {
-        let is_there = self.end.get(shard).is_some_and(|(mirror, _)| mirror.sieve.includes(sieve));
+    pub fn require_since(&mut self, shard: ShardId, feed_filter: FeedFilter, since: Option<Since>) -> bool {
+        let is_there =
+            self.end.get(shard).is_some_and(|(mirror, _)| mirror.feed_filter.includes(feed_filter));
         if !is_there {
             let since = self.start.get(shard).map(Since::Position).or(since);
-            self.findings.mirrors.push(Want { shard, since, sieve });
+            self.findings.mirrors.push(Want { shard, since, feed_filter });
         }
         is_there
     }
 
     /// How far the frame's start depends on a shard that it lacks.
     pub fn dependency_on(&self, shard: ShardId) -> Position {
-        let needs =
+        let dependencies =
             self.start.iter().map(|(other, position)| self.end.at(other).0.dependency_at(position, shard));
-        needs.max().unwrap_or_default()
+        dependencies.max().unwrap_or_default()
     }
 
     /// From when a shard of the end counts for a selection that reaches it at `time`. It cannot count at a position that
@@ -188,7 +189,7 @@ impl<'a> Reader<'_, 'a> {
     /// unless it is missing.
     pub fn follow(&mut self, trace: Trace, time: Time) -> Result<Option<ShardId>, Wait> {
         let shard = trace.whereabouts.next_in(trace.row, self.request.mirrors.grid());
-        if !self.require(shard, Sieve::of_row(trace.row), time) {
+        if !self.require(shard, FeedFilter::of_row(trace.row), time) {
             return Ok(None);
         }
         if !self.start.contains(shard) {

@@ -13,7 +13,7 @@ use crate::work::Step;
 use smallvec::SmallVec;
 use zonedb_model::log::Transit;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Frontier, Grid, Place, ShardId, Sieve, rare};
+use zonedb_model::{FeedFilter, Frontier, Grid, Place, ShardId, rare};
 
 /// Where the stream will be after a frame.
 pub struct Resolution {
@@ -43,13 +43,16 @@ impl Resolution {
 
         let (shards, may_shrink) = needed_shards(stream, draft, new, end, grid);
         end.work.add(Step::Change, 2 * new.len() + 4 * shards.len());
-        let is_whole =
-            |shard: &ShardId| end.get(*shard).is_some_and(|(mirror, _)| mirror.sieve == Sieve::ALL);
+        let is_whole = |shard: &ShardId| {
+            end.get(*shard).is_some_and(|(mirror, _)| mirror.feed_filter == FeedFilter::ALL)
+        };
         if !shards.iter().all(is_whole) {
             let reads = Reads::new(draft.parts.iter().flat_map(|part| part.bindings(stream)), new, grid);
-            let wants = shards.iter().map(|&shard| Want { shard, since: None, sieve: reads.filter(shard) });
-            let is_missing =
-                |want: &Want| end.get(want.shard).is_none_or(|(it, _)| !it.sieve.includes(want.sieve));
+            let wants =
+                shards.iter().map(|&shard| Want { shard, since: None, feed_filter: reads.filter(shard) });
+            let is_missing = |want: &Want| {
+                end.get(want.shard).is_none_or(|(it, _)| !it.feed_filter.includes(want.feed_filter))
+            };
             let missing: Vec<_> = wants.filter(is_missing).collect();
             if !missing.is_empty() {
                 return Err(Stop::Lacks { mirrors: missing, rows: Vec::new() });

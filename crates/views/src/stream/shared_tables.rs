@@ -11,7 +11,7 @@ use crate::plan::{Scope, Selection};
 use crate::work::Step;
 use crate::{Mirrors, Want};
 use zonedb_model::feed::Since;
-use zonedb_model::{Cells, Frontier, Grid, RowId, ShardId, Sieve, TableId};
+use zonedb_model::{Cells, FeedFilter, Frontier, Grid, RowId, ShardId, TableId};
 
 impl Selection {
     /// For a selection of shared tables: whether its keys include this row, or it has none.
@@ -21,9 +21,11 @@ impl Selection {
 }
 
 /// The shared tables that these queries read.
-fn sieve_of<'q>(queries: impl IntoIterator<Item = &'q Query>) -> Sieve {
+fn feed_filter_of<'q>(queries: impl IntoIterator<Item = &'q Query>) -> FeedFilter {
     let shared = queries.into_iter().filter(|query| query.plan.is_shared());
-    shared.flat_map(|query| &query.plan.selections).fold(Sieve::default(), |all, it| all | it.sieve())
+    shared
+        .flat_map(|query| &query.plan.selections)
+        .fold(FeedFilter::default(), |all, it| all | it.feed_filter())
 }
 
 impl Stream {
@@ -61,9 +63,9 @@ impl Stream {
         // It sorts after every zone.
         let (shard, position) =
             self.frontier.last().filter(|(it, _)| *it == mirrors.grid().shared_shard())?;
-        let (since, sieve) = (Since::Position(position), sieve_of(&self.live));
-        match mirrors.mirror(shard).filter(|mirror| mirror.sieve.includes(sieve)) {
-            None => Some(Wait::Mirrors(vec![Want { shard, since: Some(since), sieve }])),
+        let (since, feed_filter) = (Since::Position(position), feed_filter_of(&self.live));
+        match mirrors.mirror(shard).filter(|mirror| mirror.feed_filter.includes(feed_filter)) {
+            None => Some(Wait::Mirrors(vec![Want { shard, since: Some(since), feed_filter }])),
             Some(mirror) if position < mirror.history.oldest() => Some(Wait::Past(shard, since)),
             Some(mirror) => (mirror.head() < position).then_some(Wait::Progress(shard)),
         }
@@ -73,9 +75,9 @@ impl Stream {
         if !query.plan.is_shared() {
             return None;
         }
-        let (shard, sieve) = (mirrors.grid().shared_shard(), sieve_of([query]));
-        match mirrors.mirror(shard).filter(|mirror| mirror.sieve.includes(sieve)) {
-            None => Some(Wait::Mirrors(vec![Want { shard, since: None, sieve }])),
+        let (shard, feed_filter) = (mirrors.grid().shared_shard(), feed_filter_of([query]));
+        match mirrors.mirror(shard).filter(|mirror| mirror.feed_filter.includes(feed_filter)) {
+            None => Some(Wait::Mirrors(vec![Want { shard, since: None, feed_filter }])),
             Some(mirror) => {
                 let whole = mirror.whole_near(mirror.head(), mirror.history.oldest());
                 whole.is_none_or(|it| self.has_seen_beyond(shard, it)).then_some(Wait::Progress(shard))

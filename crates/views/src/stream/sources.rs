@@ -5,7 +5,7 @@
 //! and a consistent frontier has what that shard has heard of.
 //! It waits for that shard if it has stopped, since nobody else can tell what it has sent.
 //!
-//! A row for an owner elsewhere may go through further shards. The shard of the answer logs such a gift, and later its
+//! A row for an owner elsewhere may go through further shards. The shard of the answer logs such a row transfer, and later its
 //! landing, which needs the arrival. So a snapshot of that owner's rows waits until it can read that shard from there on.
 
 use super::cut::Cut;
@@ -17,11 +17,11 @@ use crate::{Mirrors, Want};
 use std::sync::Arc;
 use zonedb_model::log::Transit;
 use zonedb_model::request::RowsSent;
-use zonedb_model::{Frontier, Grid, Position, ShardId, Sieve, rare};
+use zonedb_model::{FeedFilter, Frontier, Grid, Position, ShardId, rare};
 
-/// No further source is forgotten at a time once this many of their needs have been noted. A forged `Hello` may name every
+/// No further source is forgotten at a time once this many of their dependencies have been noted. A forged `Hello` may name every
 /// zone, and each may need every other.
-const NEEDS_AT_ONCE: usize = 8192;
+const DEPENDENCIES_AT_ONCE: usize = 8192;
 
 impl Stream {
     /// Takes what a call's transaction has sent. If it `has_asked`, the answer to its exchange stands for its shard.
@@ -34,7 +34,7 @@ impl Stream {
         }
     }
 
-    /// Call when the client asks for a snapshot. It does not wait for the gifts of later answers.
+    /// Call when the client asks for a snapshot. It does not wait for the row transfers of later answers.
     pub(super) fn await_what_was_sent(&mut self) {
         self.passed_over.clear();
         if self.answered_when_asked.as_deref() != Some(&self.answered) {
@@ -42,8 +42,8 @@ impl Stream {
         }
     }
 
-    /// Fails if the client has asked for the rows of an owner, and a gift of its own has not reached that owner by `end`.
-    pub(super) fn check_gifts(&self, end: &Cut, parts: &[Part]) -> Result<(), Wait> {
+    /// Fails if the client has asked for the rows of an owner, and a row transfer of its own has not reached that owner by `end`.
+    pub(super) fn check_row_transfers(&self, end: &Cut, parts: &[Part]) -> Result<(), Wait> {
         let mut owners = Vec::new();
         for part in parts.iter().filter(|part| part.is_snapshot && !self.cut.contains(&part.id)) {
             let Some(answered) = self.query(part.id).answered.as_deref() else { continue };
@@ -54,13 +54,14 @@ impl Stream {
             let Some(made) = self.answered_when_asked.as_ref().and_then(|it| it.get(mirror.shard)) else {
                 continue;
             };
-            for gift in mirror.gifts.under_way(self.client, made, position) {
+            for row_transfer in mirror.row_transfers.under_way(self.client, made, position) {
                 end.work.add(Step::Change, 1);
-                let first = owners.partition_point(|(owner, _)| *owner < gift.owner);
-                let mut readers = owners[first..].iter().take_while(|(owner, _)| *owner == gift.owner);
-                if readers.any(|(_, answered)| answered.get(mirror.shard) >= Some(gift.position)) {
+                let first = owners.partition_point(|(owner, _)| *owner < row_transfer.owner);
+                let mut readers =
+                    owners[first..].iter().take_while(|(owner, _)| *owner == row_transfer.owner);
+                if readers.any(|(_, answered)| answered.get(mirror.shard) >= Some(row_transfer.position)) {
                     rare!("gateway: a snapshot waits for a row to reach its owner");
-                    return Err(Wait::Gift(gift.via));
+                    return Err(Wait::RowTransfer(row_transfer.via));
                 }
             }
         }
@@ -72,14 +73,14 @@ impl Stream {
         if self.starting.iter().all(|query| query.plan.is_shared()) { &[] } else { &self.sources }
     }
 
-    /// Every sieve lets departures and needs through, so these mirrors need no rows. Shared tables send nothing.
+    /// Every feed filter lets departures and needs through, so these mirrors need no rows. Shared tables send nothing.
     pub(super) fn wants_of_sources(&self, grid: &Grid) -> impl Iterator<Item = Want> {
         let is_apart = |shard: &&ShardId| **shard < grid.shared_shard() && !self.frontier.contains(**shard);
         self.sources_to_read()
             .iter()
             .filter(is_apart)
             .filter(|shard| !self.passed_over.contains(shard))
-            .map(|&shard| Want { shard, since: None, sieve: Sieve::default() })
+            .map(|&shard| Want { shard, since: None, feed_filter: FeedFilter::default() })
     }
 
     /// Forgets the sources that a frame leaves, if their rows have all arrived by its end.
@@ -98,7 +99,7 @@ impl Stream {
         }
     }
 
-    /// A row has arrived if its source has released it, or if its destination has it by `end`. A gift must have landed too.
+    /// A row has arrived if its source has released it, or if its destination has it by `end`. A row transfer must have landed too.
     /// Those arrivals, and what the source needs, are then all that later snapshots have to pass.
     fn settle_sources_at(
         &mut self,
@@ -108,12 +109,14 @@ impl Stream {
     ) {
         let (answered, client, mut noted) = (&mut self.answered, self.client, 0);
         self.sources.retain(|&shard| {
-            let Some(mirror) = mirrors.mirror(shard).filter(|_| noted < NEEDS_AT_ONCE) else { return true };
+            let Some(mirror) = mirrors.mirror(shard).filter(|_| noted < DEPENDENCIES_AT_ONCE) else {
+                return true;
+            };
             let Some(position) = at(mirror).filter(|it| Some(*it) >= answered.get(shard)) else {
                 return true;
             };
             let written = answered.get(shard).unwrap_or(position);
-            if mirror.gifts.under_way(client, written, position).next().is_some() {
+            if mirror.row_transfers.under_way(client, written, position).next().is_some() {
                 return true;
             }
             let mut arrivals = Frontier::default();
@@ -124,8 +127,9 @@ impl Stream {
                 let Some(arrived) = end.get(*to).filter(has_it) else { return true };
                 arrivals.raise(*to, arrived);
             }
-            let needs = mirror.dependencies().map(|other| (other, mirror.dependency_at(position, other)));
-            needs.chain(arrivals.iter()).for_each(|(other, position)| answered.raise(other, position));
+            let dependencies =
+                mirror.dependencies().map(|other| (other, mirror.dependency_at(position, other)));
+            dependencies.chain(arrivals.iter()).for_each(|(other, position)| answered.raise(other, position));
             noted += mirror.dependencies().len();
             false
         });

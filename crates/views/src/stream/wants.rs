@@ -10,24 +10,28 @@ use crate::plan::Selection;
 use crate::{Mirrors, Want};
 use smallvec::SmallVec;
 use zonedb_model::feed::Since;
-use zonedb_model::{Frontier, Grid, Position, Rect, RowId, ShardId, Sieve};
+use zonedb_model::{FeedFilter, Frontier, Grid, Position, Rect, RowId, ShardId};
 
 impl Stream {
     /// Each shard of its frontier, with its position and the feed filter that it needs there.
-    pub fn reads(&self, grid: &Grid) -> impl Iterator<Item = (ShardId, Position, Sieve)> {
+    pub fn reads(&self, grid: &Grid) -> impl Iterator<Item = (ShardId, Position, FeedFilter)> {
         let reads = Reads::new(self.bindings(), &self.anchors, grid);
         self.frontier.iter().map(move |(shard, position)| (shard, position, reads.filter(shard)))
     }
 
     /// The same for the frame that is being made, if there is one.
-    pub fn draft_reads(&self) -> impl Iterator<Item = (ShardId, Position, Sieve)> {
+    pub fn draft_reads(&self) -> impl Iterator<Item = (ShardId, Position, FeedFilter)> {
         self.draft().into_iter().flat_map(|draft| draft.reads())
     }
 
     /// The mirrors that a frame from these shards of its frontier begins with.
     pub(super) fn wants(&self, start: &Frontier, grid: &Grid) -> impl Iterator<Item = Want> {
         let reads = self.reads(grid).filter(|(shard, ..)| start.contains(*shard));
-        reads.map(|(shard, position, sieve)| Want { shard, since: Some(Since::Position(position)), sieve })
+        reads.map(|(shard, position, feed_filter)| Want {
+            shard,
+            since: Some(Since::Position(position)),
+            feed_filter,
+        })
     }
 
     /// Whether it has, or has asked for, a view that goes where some row goes.
@@ -37,7 +41,7 @@ impl Stream {
 
     /// The mirrors that it has left and will read again, since a row that it follows has gone back there.
     /// There may be no time to look at all, so each `round` begins with another.
-    pub fn mirrors_to_revisit(&self, mirrors: &dyn Mirrors, round: usize) -> Vec<(ShardId, Sieve)> {
+    pub fn mirrors_to_revisit(&self, mirrors: &dyn Mirrors, round: usize) -> Vec<(ShardId, FeedFilter)> {
         let left = self.floors.iter().filter(|(shard, _)| !self.frontier.contains(*shard));
         let mut left: Vec<_> = left.filter_map(|(shard, at)| Some((mirrors.mirror(shard)?, at))).collect();
         let (Some(first), has_time) = (round.checked_rem(left.len()), lookahead(mirrors.work())) else {
@@ -52,7 +56,7 @@ impl Stream {
                     counted_marks(&mirror.history, after, mirror.head(), Clue::Row(*row), mirrors.work())
                         .any(|(mark, _)| mark.id == *row)
                 })?;
-            Some((mirror.shard, reads.filter(mirror.shard) | Sieve::of_row(row)))
+            Some((mirror.shard, reads.filter(mirror.shard) | FeedFilter::of_row(row)))
         });
         revisited.collect()
     }
@@ -71,9 +75,9 @@ impl Stream {
 pub struct Reads {
     grid: Grid,
     /// An owner's rows may be in any shard of the frontier.
-    everywhere: Sieve,
-    shared: Sieve,
-    areas: SmallVec<[(Region, Sieve); 4]>,
+    everywhere: FeedFilter,
+    shared: FeedFilter,
+    areas: SmallVec<[(Region, FeedFilter); 4]>,
     /// Each anchor, once for each shard that it is in, sorted by shard.
     anchored: SmallVec<[(ShardId, RowId); 4]>,
 }
@@ -84,13 +88,14 @@ impl Reads {
         anchors: &[Anchor],
         grid: &Grid,
     ) -> Self {
-        let (mut everywhere, mut shared, mut areas) = (Sieve::default(), Sieve::default(), SmallVec::new());
+        let (mut everywhere, mut shared, mut areas) =
+            (FeedFilter::default(), FeedFilter::default(), SmallVec::new());
         for (selection, binding) in bindings {
             match binding.target {
                 Target::Area(_) => areas
                     .extend(binding.whole_region(selection, grid).map(|it| (it, it.filter(selection, grid)))),
-                Target::Shared => shared = shared | selection.sieve(),
-                Target::Owner(_) => everywhere = everywhere | selection.sieve(),
+                Target::Shared => shared = shared | selection.feed_filter(),
+                Target::Owner(_) => everywhere = everywhere | selection.feed_filter(),
                 Target::Keys(_) | Target::Nothing => {}
             }
         }
@@ -103,15 +108,18 @@ impl Reads {
         Self { grid: *grid, everywhere, shared, areas, anchored }
     }
 
-    pub fn filter(&self, shard: ShardId) -> Sieve {
+    pub fn filter(&self, shard: ShardId) -> FeedFilter {
         if shard == self.grid.shared_shard() {
             return self.shared;
         }
         let areas = self.areas.iter().filter(|(area, _)| area.overlaps(shard, &self.grid));
         let anchored = &self.anchored[self.anchored.partition_point(|(other, _)| *other < shard)..];
         let rows =
-            anchored.iter().take_while(|(other, _)| *other == shard).map(|(_, row)| Sieve::of_row(*row));
-        areas.map(|(_, sieve)| *sieve).chain(rows).fold(self.everywhere, |all, sieve| all | sieve)
+            anchored.iter().take_while(|(other, _)| *other == shard).map(|(_, row)| FeedFilter::of_row(*row));
+        areas
+            .map(|(_, feed_filter)| *feed_filter)
+            .chain(rows)
+            .fold(self.everywhere, |all, feed_filter| all | feed_filter)
     }
 }
 
@@ -121,7 +129,7 @@ pub fn merge(wants: &mut Vec<Want>) {
     wants.dedup_by(|next, kept| {
         let is_same = next.shard == kept.shard;
         if is_same {
-            kept.sieve = kept.sieve | next.sieve;
+            kept.feed_filter = kept.feed_filter | next.feed_filter;
             kept.since = match (kept.since, next.since) {
                 (Some(Since::Position(a)), Some(Since::Position(b))) => Some(Since::Position(a.min(b))),
                 (Some(Since::Stamp(a)), Some(Since::Stamp(b))) => Some(Since::Stamp(a.min(b))),

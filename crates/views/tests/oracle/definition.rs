@@ -101,9 +101,12 @@ struct View<'v> {
 impl View<'_> {
     fn is_ready(&self, shard: ShardId) -> bool {
         let before = &self.received.before;
-        let needs =
-            before.token.frontier.iter().filter_map(|(it, at)| self.truth.entry(it, at).needs.get(shard));
-        let lowest = needs.chain(before.seen.get(shard)).max().unwrap_or_default();
+        let dependencies = before
+            .token
+            .frontier
+            .iter()
+            .filter_map(|(it, at)| self.truth.entry(it, at).dependencies.get(shard));
+        let lowest = dependencies.chain(before.seen.get(shard)).max().unwrap_or_default();
         before.token.frontier.contains(shard) || !self.are_late || self.truth.time(shard, lowest) < self.now
     }
 
@@ -169,11 +172,11 @@ impl View<'_> {
     /// The rows that the select could show now, and its result.
     fn look(&mut self) -> (Rows, Rows) {
         self.follow();
-        let aiming = self.values(&self.known);
+        let binding_row = self.values(&self.known);
         match &self.select.scope {
             Scope::Around(centre, radius_mm) => {
                 let is_near = |zone: &ShardId| {
-                    let centre = self.truth.centre(*centre, &aiming);
+                    let centre = self.truth.centre(*centre, &binding_row);
                     centre.is_some_and(|it| {
                         it.distance_squared(GRID.area(*zone).nearest(it)) <= (*radius_mm as u64).pow(2)
                     })
@@ -181,7 +184,8 @@ impl View<'_> {
                 self.reached.extend(GRID.shards().filter(is_near));
             }
             Scope::OwnedBy(table, keys) => {
-                let named = self.truth.named(keys, &aiming).0.first().map(|key| self.truth.row(table, *key));
+                let named =
+                    self.truth.named(keys, &binding_row).0.first().map(|key| self.truth.row(table, *key));
                 let owner = named.filter(|id| self.known.contains(id));
                 if std::mem::replace(&mut self.owner, owner) != owner {
                     self.owned.clear();
@@ -205,10 +209,10 @@ impl View<'_> {
                 self.owned.extend(state.keys());
                 state = self.values(&self.owned);
             }
-            Scope::Keys(_) if self.select.tables != ["ware"] => state = aiming.clone(),
+            Scope::Keys(_) if self.select.tables != ["ware"] => state = binding_row.clone(),
             _ => {}
         }
-        let result = self.truth.result(self.select, &aiming, &state);
+        let result = self.truth.result(self.select, &binding_row, &state);
         (state, result)
     }
 

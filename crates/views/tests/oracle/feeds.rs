@@ -5,12 +5,12 @@ use std::collections::VecDeque;
 use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part, Since, Start};
 use zonedb_model::log::Batch;
 use zonedb_model::sifting::{Digest, Sifted};
-use zonedb_model::{Position, Sieve, Stamp};
+use zonedb_model::{FeedFilter, Position, Stamp};
 
 #[derive(Default)]
 pub struct Feeds {
     /// Each with the last position that it has been sent.
-    open: Vec<(FeedId, Sieve, Position)>,
+    open: Vec<(FeedId, FeedFilter, Position)>,
     pub queues: [VecDeque<FeedEvent>; SHARDS],
 }
 
@@ -18,17 +18,23 @@ impl Feeds {
     pub fn on_request(&mut self, world: &World, request: FeedRequest) {
         let (FeedRequest::Open { feed, .. } | FeedRequest::Close(feed)) = request else { return };
         self.open.retain(|(other, ..)| (other.shard, other.track) != (feed.shard, feed.track));
-        let FeedRequest::Open { start, sieve, .. } = request else { return };
+        let FeedRequest::Open { start, feed_filter, .. } = request else { return };
         let sent = match start {
             Start::After(position) | Start::AfterStamped(position, _) => position,
-            Start::Picture(since) => self.send_snapshot(world, feed, sieve, since),
+            Start::FeedSnapshot(since) => self.send_snapshot(world, feed, feed_filter, since),
         };
-        self.open.push((feed, sieve, sent));
+        self.open.push((feed, feed_filter, sent));
     }
 
-    fn send_snapshot(&mut self, world: &World, feed: FeedId, sieve: Sieve, since: Option<Since>) -> Position {
+    fn send_snapshot(
+        &mut self,
+        world: &World,
+        feed: FeedId,
+        feed_filter: FeedFilter,
+        since: Option<Since>,
+    ) -> Position {
         let shard = usize::from(feed.shard.0);
-        let (outline, rows, condemned) = world.shards[shard].picture(sieve);
+        let (outline, rows, condemned) = world.shards[shard].feed_snapshot(feed_filter);
         let (skipped, past) =
             world.logs[shard].split_at(world.logs[shard].partition_point(|batch| match since {
                 None => true,
@@ -39,7 +45,7 @@ impl Feeds {
         let parts = [
             Part::Rows(rows.collect()),
             Part::Condemned(condemned.collect()),
-            Part::Past(past.iter().map(|batch| sifted(batch, sieve)).collect()),
+            Part::Past(past.iter().map(|batch| sifted(batch, feed_filter)).collect()),
             Part::End(Outline { stamp_before_past, ..outline }),
         ];
         let events =
@@ -50,20 +56,20 @@ impl Feeds {
 
     /// Queues what has committed since the last call.
     pub fn catch_up(&mut self, world: &World) {
-        for (feed, sieve, sent) in &mut self.open {
+        for (feed, feed_filter, sent) in &mut self.open {
             let (shard, log) = (usize::from(feed.shard.0), &world.logs[usize::from(feed.shard.0)]);
             for batch in &log[log.partition_point(|batch| batch.last() <= *sent)..] {
                 *sent = batch.last();
-                let batch = sifted(batch, *sieve);
+                let batch = sifted(batch, *feed_filter);
                 self.queues[shard].push_back(FeedEvent::Batch { feed: *feed, batch, game_version: 1 });
             }
         }
     }
 }
 
-fn sifted(batch: &Batch, sieve: Sieve) -> Batch {
+fn sifted(batch: &Batch, feed_filter: FeedFilter) -> Batch {
     let mut txns = Sifted::default();
-    txns.add(&Digest::of(&batch.txns, batch.count).unwrap(), sieve);
+    txns.add(&Digest::of(&batch.txns, batch.count).unwrap(), feed_filter);
     let Batch { first, count, stamp, .. } = *batch;
     Batch { first, count, stamp, txns: txns.finish(stamp).into(), ..Batch::default() }
 }

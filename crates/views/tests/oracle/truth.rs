@@ -17,7 +17,7 @@ pub struct Entry {
     pub rows: Rows,
     pub transits: Vec<Transit>,
     pub received: BTreeMap<ShardId, Seq>,
-    pub needs: Frontier,
+    pub dependencies: Frontier,
 }
 
 /// What orders transactions: the logical timestamp, and then the shard.
@@ -45,7 +45,9 @@ impl<'w> Truth<'w> {
             for txn in batches.iter().flat_map(|batch| batch.txns()).map(Result::unwrap) {
                 let mut entry = Entry { stamp: txn.stamp, ..entries.last().unwrap().clone() };
                 entry.received.extend(txn.received.map(|it| (it.from, it.seq)));
-                txn.needs.iter().for_each(|need| entry.needs.raise(need.shard, need.now));
+                txn.dependencies
+                    .iter()
+                    .for_each(|dependency| entry.dependencies.raise(dependency.shard, dependency.now));
                 txn.changes.iter().for_each(|change| entry.apply(change.clone()));
                 entries.push(Entry { changes: txn.changes.into_vec(), ..entry });
             }
@@ -62,7 +64,7 @@ impl<'w> Truth<'w> {
                             (entry.rows.get(&id), shard)
                         }
                         Change::Depart { transit, .. } => (Some(&transit.row.cells), transit.to),
-                        Change::Delete(_) | Change::Condemn(_) | Change::Obituary(_) => {
+                        Change::Delete(_) | Change::Condemn(_) | Change::Tombstone(_) => {
                             (None, GRID.home(id.key()))
                         }
                         _ => continue,

@@ -97,7 +97,7 @@ impl Metrics {
             ("gateway_hand_overs_total", "Clients handed to another gateway's thread", core.redirects),
             ("gateway_redirects_total", "Clients told to connect to another gateway", all.edge.redirects),
             ("gateway_mirrored_transactions_total", "Transactions taken from feeds", core.mirrored_txns),
-            ("gateway_pictures_total", "Whole shards taken from feeds", core.pictures),
+            ("gateway_pictures_total", "Whole shards taken from feeds", core.feed_snapshots),
             ("gateway_feeds_reopened_total", "Feeds that had to be opened again", core.feeds_reopened),
             ("gateway_work_microseconds_total", "The estimated time of the work charged to identities, and of building mirrors", core.work_nanos / 1000),
             ("gateway_heavy_work_microseconds_total", "The part done for heavy identities, in spare time", core.heavy_work_nanos / 1000),

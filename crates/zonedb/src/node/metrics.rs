@@ -34,7 +34,11 @@ pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: 
         ("requests_total", "Calls and other requests", core.requests),
         ("declined_total", "Requests that were declined, for any reason", core.declined),
         ("overloaded_total", "Requests that were declined for a full queue", core.overloaded),
-        ("pictures_refused_total", "Pictures that were refused for a full queue", core.pictures_refused),
+        (
+            "pictures_refused_total",
+            "Pictures that were refused for a full queue",
+            core.feed_snapshots_refused,
+        ),
         ("answers_total", "Replies that waited for a commit", core.answers),
         (
             "answer_microseconds_total",

@@ -67,7 +67,7 @@ async fn print(args: Args) -> Result<()> {
         |shard: &ShardId| (*shard, args.after.map_or(trimmed.get(*shard).unwrap_or_default(), Position));
     let (mut afters, mut begun) = (BTreeMap::from_iter(shards.iter().map(start)), BTreeSet::new());
     let open = |afters: &BTreeMap<ShardId, Position>| {
-        let from = |after| if args.picture { TailFrom::Picture } else { TailFrom::After(after) };
+        let from = |after| if args.picture { TailFrom::FeedSnapshot } else { TailFrom::After(after) };
         operator.tail(Vec::from_iter(afters.iter().map(|(shard, after)| (*shard, from(*after)))))
     };
     if args.after.is_none() && !args.picture && afters.values().any(|after| *after > Position(0)) {
@@ -120,8 +120,8 @@ async fn print(args: Args) -> Result<()> {
             signatures = Signatures::of(&game);
         }
         let (shard, reached, lines) = match tailed {
-            Tailed::Picture { shard, rows, outline } => {
-                (shard, outline.position, log_json::picture(&game.schema, shard, &rows, &outline))
+            Tailed::FeedSnapshot { shard, rows, outline } => {
+                (shard, outline.position, log_json::feed_snapshot(&game.schema, shard, &rows, &outline))
             }
             Tailed::Batch { shard, batch } => {
                 (shard, batch.last(), log_json::batch(&game.schema, &signatures, shard, &batch)?)

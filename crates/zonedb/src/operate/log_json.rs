@@ -4,21 +4,21 @@ use serde_json::{Value as Json, json};
 use zonedb_model::codec::Malformed;
 use zonedb_model::feed::Outline;
 use zonedb_model::leg::Leg;
-use zonedb_model::log::{Batch, Cause, Change, DeadLetter, Fate, Letter, Story, Transit, Txn};
+use zonedb_model::log::{Batch, Cause, Change, DeadLetter, Fate, RowMessage, Story, Transit, Txn};
 use zonedb_model::request::Outcome;
 use zonedb_model::schema::{Field, Schema};
 use zonedb_model::{Cells, ColumnId, Row, RowId, ShardId};
 use zonedb_protocol::json::{field_value_to_json, table_name, value_to_json};
 use zonedb_script::Signatures;
 
-pub fn picture(schema: &Schema, shard: ShardId, rows: &[Row], outline: &Outline) -> Vec<Json> {
+pub fn feed_snapshot(schema: &Schema, shard: ShardId, rows: &[Row], outline: &Outline) -> Vec<Json> {
     let rows = rows.iter().map(|it| json!({ "shard": shard, "row": row(schema, it.id, &it.cells) }));
     let transits =
         outline.transits.iter().map(|it| json!({ "shard": shard, "in_transit": transit(schema, it) }));
-    let needs: Json =
-        outline.needs.iter().map(|(shard, position)| (shard.to_string(), json!(position))).collect();
+    let dependencies: Json =
+        outline.dependencies.iter().map(|(shard, position)| (shard.to_string(), json!(position))).collect();
     let received: Json = outline.received.iter().map(|(from, seq)| (from.to_string(), json!(seq))).collect();
-    let end = json!({ "shard": shard, "position": outline.position, "picture": { "needs": needs, "received": received } });
+    let end = json!({ "shard": shard, "position": outline.position, "picture": { "needs": dependencies, "received": received } });
     rows.chain(transits).chain([end]).collect()
 }
 
@@ -37,17 +37,22 @@ pub fn batch(
         if let Some(receipt) = txn.received {
             line["received"] = json!(receipt);
         }
-        let mut needs = txn.needs.iter().filter(|need| need.shard != shard).peekable();
-        if needs.peek().is_some() {
-            line["needs"] = needs.map(|need| (need.shard.to_string(), json!(need.now))).collect();
+        let mut dependencies =
+            txn.dependencies.iter().filter(|dependency| dependency.shard != shard).peekable();
+        if dependencies.peek().is_some() {
+            line["needs"] = dependencies
+                .map(|dependency| (dependency.shard.to_string(), json!(dependency.now)))
+                .collect();
         }
         if !story.reads.is_empty() {
             line["reads"] =
                 story.reads.iter().map(|(shard, position)| (shard.to_string(), json!(position))).collect();
         }
         if !story.sent.is_empty() {
-            let sent =
-                story.sent.iter().map(|sent| with(letter(schema, &sent.letter), "via", json!(sent.via)));
+            let sent = story
+                .sent
+                .iter()
+                .map(|sent| with(row_message(schema, &sent.row_message), "via", json!(sent.via)));
             line["sent"] = sent.collect();
         }
         Ok(line)
@@ -75,7 +80,7 @@ pub fn can_name(schema: &Schema, signatures: &Signatures, batch: &Batch) -> bool
                 Change::Condemn(_) | Change::Expect(_) | Change::Complete(_) => &Cells::default(),
                 Change::Update { new, .. } => new,
                 Change::Depart { transit, .. } | Change::Release(transit) => &transit.row.cells,
-                Change::Obituary(_) | Change::Give(_) | Change::Land(_) => return true,
+                Change::Tombstone(_) | Change::Give(_) | Change::Land(_) => return true,
             };
             let has_all = |fields: &[Field]| {
                 let knows = |field: &Field, value: &_| !field.kind.is_compound() || field.admits(value);
@@ -89,13 +94,13 @@ pub fn can_name(schema: &Schema, signatures: &Signatures, batch: &Batch) -> bool
 }
 
 pub fn dead_letter(schema: &Schema, shard: ShardId, dead: &DeadLetter) -> Json {
-    let message = letter(schema, &dead.letter);
+    let message = row_message(schema, &dead.row_message);
     json!({ "shard": shard, "position": dead.position, "reason": dead.reason, "message": message })
 }
 
 fn change(schema: &Schema, change: &Change) -> Option<Json> {
     let (op, body) = match change {
-        Change::Obituary(_) | Change::Give(_) | Change::Land(_) => return None,
+        Change::Tombstone(_) | Change::Give(_) | Change::Land(_) => return None,
         Change::Insert(it) => ("insert", row(schema, it.id, &it.cells)),
         Change::Emit(it) => ("event", row(schema, it.id, &it.cells)),
         Change::Delete(it) | Change::Purge(it) => ("delete", row(schema, it.id, &it.cells)),
@@ -124,14 +129,14 @@ fn cause(schema: &Schema, signatures: &Signatures, cause: &Cause) -> Json {
                 json!({ "kind": "call", "name": name, "id": id, "row": row_id(schema, *row), "args": args });
             with_outcome(schema, call, outcome)
         }
-        Cause::Message { letter: it, fate } => {
+        Cause::Message { row_message: it, fate } => {
             let (fate, reason) = match fate {
                 Fate::Handled => ("handled", None),
                 Fate::Forwarded => ("forwarded", None),
                 Fate::Returned { reason } => ("returned", Some(reason)),
                 Fate::Dead { reason } => ("dead", Some(reason)),
             };
-            json!({ "kind": "message", "message": letter(schema, it), "fate": fate, "reason": reason })
+            json!({ "kind": "message", "message": row_message(schema, it), "fate": fate, "reason": reason })
         }
         Cause::Arrival { origin } => json!({ "kind": "arrival", "origin": origin }),
         Cause::Timer { row, handler } => {
@@ -182,16 +187,16 @@ fn leg(schema: &Schema, leg: &Leg) -> Json {
 }
 
 /// The schema does not list handlers, so their arguments go by number.
-fn letter(schema: &Schema, letter: &Letter) -> Json {
+fn row_message(schema: &Schema, row_message: &RowMessage) -> Json {
     json!({
-        "id": letter.id,
-        "from": row_id(schema, letter.from),
-        "to": row_id(schema, letter.to),
-        "handler": letter.handler,
-        "args": named(schema, |_| None, &[], &letter.args),
-        "origin": letter.origin,
-        "returning": letter.is_returning(),
-        "leg": leg(schema, &letter.leg),
+        "id": row_message.id,
+        "from": row_id(schema, row_message.from),
+        "to": row_id(schema, row_message.to),
+        "handler": row_message.handler,
+        "args": named(schema, |_| None, &[], &row_message.args),
+        "origin": row_message.origin,
+        "returning": row_message.is_returning(),
+        "leg": leg(schema, &row_message.leg),
     })
 }
 

@@ -20,7 +20,7 @@ use zonedb_operator::{Operator, TailFrom, Tailed};
 use zonedb_protocol::json::row_to_json;
 
 const ROWS_SHOWN: usize = 100;
-const PICTURE_WITHIN: Duration = Duration::from_secs(3);
+const FEED_SNAPSHOT_WITHIN: Duration = Duration::from_secs(3);
 
 type Failure = (StatusCode, String);
 type Reply = Result<Json<Value>, Failure>;
@@ -82,10 +82,13 @@ async fn rows(State(console): State<Arc<Console>>, Path((shard, table)): Path<(S
     let map = console.operator().map().await.map_err(unavailable)?;
     let schema = &map.game.schema;
     let table = schema.table_named(&table).ok_or((StatusCode::NOT_FOUND, "there is no such table".into()))?;
-    let mut tail = console.operator().tail([(shard, TailFrom::Picture)]);
-    let first =
-        tokio::time::timeout(PICTURE_WITHIN, tail.next()).await.ok().transpose().map_err(unavailable)?;
-    let Some(Tailed::Picture { mut rows, outline, .. }) = first else {
+    let mut tail = console.operator().tail([(shard, TailFrom::FeedSnapshot)]);
+    let first = tokio::time::timeout(FEED_SNAPSHOT_WITHIN, tail.next())
+        .await
+        .ok()
+        .transpose()
+        .map_err(unavailable)?;
+    let Some(Tailed::FeedSnapshot { mut rows, outline, .. }) = first else {
         return Err(unavailable("no replica of this zone answers"));
     };
     rows.retain(|row| row.id.table() == table.id);

@@ -70,16 +70,16 @@ impl Audit {
         };
         for (txn, story) in log.batches.iter().flat_map(|batch| batch.txns().zip(batch.stories())) {
             let (gained, cause) = (txn.unwrap().changes.iter().map(gain).sum::<i64>(), story.unwrap().cause);
-            let Cause::Message { letter, fate } = &cause else {
+            let Cause::Message { row_message, fate } = &cause else {
                 assert_eq!(gained, 0, "in shard {}, by {cause:?}", log.shard);
                 continue;
             };
             assert!(!matches!(fate, Fate::Returned { .. } | Fate::Dead { .. }), "{cause:?}");
             self.taken -= gained.min(0);
             self.brought += gained.max(0);
-            if gained < 0 && letter.id.shard != log.shard {
-                self.pellets_eaten_over_borders += usize::from(letter.handler == "eatPellet");
-                self.blobs_eaten_over_borders += usize::from(letter.handler == "eatBlob");
+            if gained < 0 && row_message.id.shard != log.shard {
+                self.pellets_eaten_over_borders += usize::from(row_message.handler == "eatPellet");
+                self.blobs_eaten_over_borders += usize::from(row_message.handler == "eatBlob");
             }
         }
     }

@@ -14,10 +14,11 @@ async fn commits_and_elections_are_counted() {
     }
 
     cluster.nodes[writer].kill();
-    let heir = cluster.writer(ShardId(0)).await;
+    let transferee = cluster.writer(ShardId(0)).await;
     crowd.carry_on().await;
-    let heir = &cluster.nodes[heir];
-    let won =
-        async || Some(heir.metric("elections_won_total").await? >= heir.metric("writers").await?.max(2.0));
+    let transferee = &cluster.nodes[transferee];
+    let won = async || {
+        Some(transferee.metric("elections_won_total").await? >= transferee.metric("writers").await?.max(2.0))
+    };
     eventually("the election to be counted", async || won().await.filter(|&won| won)).await;
 }

@@ -10,7 +10,7 @@ const DASHBOARD: &str = include_str!("../../../../monitoring/dashboard.json");
 const OPERATIONS: &str = include_str!("../../../../docs/operations.md");
 
 fn metrics_in(text: &str) -> BTreeSet<&str> {
-    let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+    let words = text.split(|row_message: char| !row_message.is_ascii_alphanumeric() && row_message != '_');
     words.filter(|word| word.starts_with("zonedb_")).collect()
 }
 

@@ -48,7 +48,7 @@ async fn move_through_every_step(victim: fn(ShardId, ShardId) -> ShardId) {
         stall(&mut cluster, from, false).await;
         stall(&mut cluster, to, false).await;
         assert_eq!(patiently("the answer", answer).await.unwrap(), Ok(from), "{step:?}");
-        let landed = async || cluster.picture(from).await.1.transits.is_empty().then_some(());
+        let landed = async || cluster.feed_snapshot(from).await.1.transits.is_empty().then_some(());
         eventually("the player", async || cluster.rows(to).await.pop()).await;
         eventually("the release", landed).await;
 
@@ -89,7 +89,7 @@ async fn move_until(
     wait_for_transactions(cluster, source, at_source + 2.0).await;
     let in_transit = usize::from(step == Step::Releasing);
     eventually("the step", async || {
-        (cluster.picture(from).await.1.transits.len() == in_transit).then_some(())
+        (cluster.feed_snapshot(from).await.1.transits.len() == in_transit).then_some(())
     })
     .await;
     answer
@@ -148,7 +148,7 @@ async fn changes(cluster: &Cluster, shard: ShardId) -> Vec<&'static str> {
     let changes = cluster.log(shard).await.into_iter().flat_map(|(txn, _)| txn.changes);
     let name = |change| match change {
         Change::Emit(_) => "event",
-        Change::Obituary(_) => "obituary",
+        Change::Tombstone(_) => "obituary",
         Change::Give(_) | Change::Land(_) => "gift",
         Change::Insert(_) => "insert",
         Change::Update { .. } => "update",

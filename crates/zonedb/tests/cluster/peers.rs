@@ -16,8 +16,8 @@ use zonedb_model::map::GatewayReport;
 use zonedb_model::operator::{DirectoryOrder, Order};
 use zonedb_model::request::{Ask, Call, Presence, Request};
 use zonedb_model::{
-    CallId, Cells, GatewayId, Key, Message, Peer, Point, Position, RowId, Seq, SessionId, ShardId, Sieve,
-    Stamp, Timestamp, Value, codec,
+    CallId, Cells, FeedFilter, GatewayId, Key, Message, Peer, Point, Position, RowId, Seq, SessionId,
+    ShardId, Stamp, Timestamp, Value, codec,
 };
 use zonedb_net::{Config, Event, Net, Secret};
 
@@ -84,7 +84,12 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
     let ask = |awaiting, ask| Message::Request(Request { ticket: round, shard, awaiting, ask });
     let feed = |n| FeedId { shard, track: 0, opening: round * 4 + n };
     let open = |n, start| {
-        Message::FeedRequest(FeedRequest::Open { feed: feed(n), start, stories: true, sieve: Sieve::ALL })
+        Message::FeedRequest(FeedRequest::Open {
+            feed: feed(n),
+            start,
+            stories: true,
+            feed_filter: FeedFilter::ALL,
+        })
     };
     let url = "ws://127.0.0.1:1/".to_owned();
     vec![
@@ -104,8 +109,8 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
         ask(Some(Receipt { from: ShardId(1), seq: Seq(1) }.into()), Ask::Locate(row)),
         ask(None, Ask::Presence(presence)),
         open(0, Start::After(Position(round))),
-        open(1, Start::Picture(Some(Since::Stamp(Stamp(round))))),
-        open(2, Start::Picture(Some(Since::Position(Position(round))))),
+        open(1, Start::FeedSnapshot(Some(Since::Stamp(Stamp(round))))),
+        open(2, Start::FeedSnapshot(Some(Since::Position(Position(round))))),
         Message::FeedRequest(FeedRequest::Renew(vec![feed(2)])),
         Message::FeedRequest(FeedRequest::Close(feed(1))),
         Message::MapWanted { have: round % 4 },

@@ -65,7 +65,7 @@ async fn further_crossings_may_be_asked_for_before_the_first_has_landed() {
 
 /// SpatialOS dropped updates that came while authority was being handed over.
 #[tokio::test]
-async fn blows_and_gifts_reach_a_player_who_keeps_crossing() {
+async fn blows_and_row_transfers_reach_a_player_who_keeps_crossing() {
     let mut stage = Stage::new().await;
     let (runner, giver) = (stage.player(at(95, 50)).await, stage.player(at(50, 50)).await);
     let carried = runner.subscribe(inventory()).await;
@@ -81,7 +81,7 @@ async fn blows_and_gifts_reach_a_player_who_keeps_crossing() {
     runner
         .until("to have every blow and gift", |state| state.row(carried, runner.id()).filter(is_paid))
         .await;
-    assert!(stage.finish().await.letters > 0);
+    assert!(stage.finish().await.row_messages > 0);
 }
 
 /// EVE at M2-XFE: ships that jumped into a failing system vanished, or were in two systems.
@@ -168,5 +168,5 @@ async fn a_call_sent_again_on_another_gateway_after_its_player_has_moved_runs_on
         assert!(matches!(walker.answer(call).await, Answer::Committed { shard: A, .. }));
     }
     let (_, verdict) = stage.finish_with_record().await;
-    assert_eq!((verdict.counts.letters, verdict.gold.held), (1, 2000));
+    assert_eq!((verdict.counts.row_messages, verdict.gold.held), (1, 2000));
 }

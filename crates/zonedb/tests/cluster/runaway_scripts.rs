@@ -54,7 +54,7 @@ async fn runs(cluster: &Cluster) -> (usize, usize) {
     let causes: Vec<_> = cluster.log(ShardId(0)).await.into_iter().map(|(_, story)| story.cause).collect();
     // A message that is set aside is logged as forwarded, before the transaction that runs it.
     let is_message = |cause: &&Cause| match cause {
-        Cause::Message { letter, fate } => !letter.is_returning() && *fate != Fate::Forwarded,
+        Cause::Message { row_message, fate } => !row_message.is_returning() && *fate != Fate::Forwarded,
         _ => false,
     };
     let timers = causes.iter().filter(|cause| matches!(cause, Cause::Timer { .. })).count();

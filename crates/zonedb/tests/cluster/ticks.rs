@@ -40,14 +40,14 @@ async fn the_guides_game_runs_and_carries_on_after_a_failover() {
 
     let writer = cluster.writer(shard).await;
     cluster.nodes[writer].kill();
-    let heir = cluster.writer(shard).await;
+    let transferee = cluster.writer(shard).await;
     let steps = count(&cluster, shard, |it| is_tick(it, "wander")).await;
     let has_walked =
         async || (count(&cluster, shard, |it| is_tick(it, "wander")).await > steps + 50).then_some(());
     eventually("the sheep to walk on", has_walked).await;
     assert_eq!(count(&cluster, shard, |it| is_tick(it, "grow")).await, 10, "an idle tick was logged");
     assert_eq!(count(&cluster, shard, |it| matches!(it.cause, Cause::ZoneStart { .. })).await, 1);
-    assert_eq!(cluster.nodes[heir].metric("tick_failures_total").await, Some(0.0));
+    assert_eq!(cluster.nodes[transferee].metric("tick_failures_total").await, Some(0.0));
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ mod replay;
 use super::plots::Plots;
 use crate::ShardLog;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use zonedb_model::log::{LetterId, Receipt, Story, Txn};
+use zonedb_model::log::{Receipt, RowMessageId, Story, Txn};
 use zonedb_model::{
     CallId, Cells, ColumnSet, FastMap, Place, Point, Position, RowId, Seq, ShardId, Stamp, Timestamp, codec,
 };
@@ -31,7 +31,7 @@ pub struct Version {
 }
 
 impl Version {
-    /// Its index among the edits. Rows of the starting picture have none.
+    /// Its index among the edits. Rows of the starting feed snapshot have none.
     pub fn made_by(&self) -> Option<u32> {
         unless(NO_INDEX, self.made_by)
     }
@@ -129,7 +129,7 @@ pub struct Hook {
 #[derive(Default)]
 pub struct Timeline {
     pub shard: ShardId,
-    /// The position of the starting picture.
+    /// The position of the starting feed snapshot.
     pub base: Position,
     pub log: ShardLog,
     /// In the order made.
@@ -143,19 +143,19 @@ pub struct Timeline {
     /// In the same way, the owner to which a step gave rows counts as an addressee.
     pub exchange_hops: FastMap<CallId, Vec<(ShardId, RowId)>>,
     /// The ordered messages that ran or were sent back: the sender, the receiver, and where that happened.
-    pub ordered_taken: Vec<(RowId, RowId, LetterId, Position)>,
+    pub ordered_taken: Vec<(RowId, RowId, RowMessageId, Position)>,
     /// Each transaction that logged a version of the shared tables, and that version.
     pub shared_versions: Vec<(Position, Position)>,
     /// The transactions that wrote rows for an operator.
     pub loads: Vec<Position>,
-    /// Those that made gifts.
-    pub gifts: Vec<Position>,
-    /// Those that logged a gift twice, or the landing of one that was not on its way.
-    pub unpaired_gifts: Vec<Position>,
-    /// For each that took a message which had waited for rows: the needs that the log had stated by then.
-    pub needs_after_rows: FastMap<Position, zonedb_model::Frontier>,
+    /// Those that made row transfers.
+    pub row_transfers: Vec<Position>,
+    /// Those that logged a row transfer twice, or the landing of one that was not on its way.
+    pub unpaired_row_transfers: Vec<Position>,
+    /// For each that took a message which had waited for rows: the dependencies that the log had stated by then.
+    pub dependencies_after_rows: FastMap<Position, zonedb_model::Frontier>,
     /// For each other shard: the positions at which the log raised its need of that shard, and to what.
-    stated_needs: FastMap<ShardId, Vec<(Position, Position)>>,
+    stated_dependencies: FastMap<ShardId, Vec<(Position, Position)>>,
     /// For each transaction. Times are raised so that they never go back.
     stamps_and_times: Vec<(Stamp, Timestamp)>,
     by_row: Vec<(RowId, u32)>,
@@ -166,12 +166,12 @@ pub struct Timeline {
     arrivals: FastMap<(Receipt, RowId), u32>,
     /// From each shard: where each envelope was taken.
     receipts: FastMap<ShardId, Vec<(Position, Seq)>>,
-    /// Where each letter was sent to each other shard, and where letters from other shards were taken.
-    pub letters_sent: FastMap<(LetterId, ShardId), Vec<Position>>,
-    pub letters_taken: Vec<(LetterId, ShardId, Position)>,
+    /// Where each row message was sent to each other shard, and where row messages from other shards were taken.
+    pub row_messages_sent: FastMap<(RowMessageId, ShardId), Vec<Position>>,
+    pub row_messages_taken: Vec<(RowMessageId, ShardId, Position)>,
 }
 
-/// A log's transactions after its starting picture, each once, up to the first that is missing or malformed.
+/// A log's transactions after its starting feed snapshot, each once, up to the first that is missing or malformed.
 pub fn transactions(log: &ShardLog) -> impl Iterator<Item = (Position, Txn, Story)> + '_ {
     let mut last = log.start.outline.position;
     let all = log.batches.iter().flat_map(|batch| {
@@ -201,7 +201,7 @@ impl Timeline {
         At { shard: self.shard, position }
     }
 
-    /// Zero for the starting picture, whose rows may be of any age.
+    /// Zero for the starting feed snapshot, whose rows may be of any age.
     pub fn stamp(&self, position: Position) -> Stamp {
         self.stamp_and_time(position).map_or(Stamp(0), |(stamp, _)| stamp)
     }
@@ -245,10 +245,13 @@ impl Timeline {
     }
 
     /// What the log says that it needs of another shard. This only tells how late a gateway may let that shard join.
-    pub fn stated_need(&self, of: ShardId, position: Position) -> Position {
-        let all = self.stated_needs.get(&of).map_or(&[][..], Vec::as_slice);
+    pub fn stated_dependency(&self, of: ShardId, position: Position) -> Position {
+        let all = self.stated_dependencies.get(&of).map_or(&[][..], Vec::as_slice);
         let raised = all[..all.partition_point(|(since, _)| *since <= position)].last();
-        raised.map(|(_, need)| *need).or(self.log.start.outline.needs.get(of)).unwrap_or_default()
+        raised
+            .map(|(_, dependency)| *dependency)
+            .or(self.log.start.outline.dependencies.get(of))
+            .unwrap_or_default()
     }
 
     pub fn versions_of(&self, id: RowId) -> impl Iterator<Item = &Version> {

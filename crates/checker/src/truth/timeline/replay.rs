@@ -6,7 +6,7 @@ use super::{
 use crate::ShardLog;
 use std::collections::BTreeSet;
 use zonedb_model::leg::Leg;
-use zonedb_model::log::{Cause, Change, Fate, Gift, Receipt, Sent, Story, Transit, Txn};
+use zonedb_model::log::{Cause, Change, Fate, Receipt, RowTransfer, Sent, Story, Transit, Txn};
 use zonedb_model::request::Outcome;
 use zonedb_model::{Cells, ColumnSet, FastMap, Frontier, Grid, Place, Position, Row, RowId, Seq, ShardId};
 
@@ -16,9 +16,15 @@ impl Timeline {
     pub fn replay(log: &ShardLog, grid: &Grid) -> (Self, Vec<Run>) {
         let outline = &log.start.outline;
         let timeline = Self { shard: log.shard, base: outline.position, log: log.clone(), ..Self::default() };
-        let (needs, open_gifts) = (outline.needs.clone(), outline.gifts.iter().copied().collect());
-        let mut replay =
-            Replay { timeline, resident: FastMap::default(), runs: Vec::new(), needs, open_gifts };
+        let (dependencies, open_row_transfers) =
+            (outline.dependencies.clone(), outline.row_transfers.iter().copied().collect());
+        let mut replay = Replay {
+            timeline,
+            resident: FastMap::default(),
+            runs: Vec::new(),
+            dependencies,
+            open_row_transfers,
+        };
         replay.begin(log);
         for (position, txn, story) in transactions(log) {
             let version = story.reads.get(grid.shared_shard());
@@ -33,28 +39,28 @@ impl Timeline {
     }
 
     fn note_exchanges(&mut self, position: Position, txn: &Txn, story: &Story) {
-        for Sent { letter, via } in &story.sent {
+        for Sent { row_message, via } in &story.sent {
             if let (Leg::Request(_) | Leg::Reply(..) | Leg::Conclusion(..), Some(call)) =
-                (&letter.leg, letter.origin)
+                (&row_message.leg, row_message.origin)
             {
-                self.exchange_hops.entry(call).or_default().push((*via, letter.addressee()));
-                for change in txn.changes.iter().filter(|_| letter.leg.waiting().is_some()) {
+                self.exchange_hops.entry(call).or_default().push((*via, row_message.addressee()));
+                for change in txn.changes.iter().filter(|_| row_message.leg.waiting().is_some()) {
                     self.exchange_hops.entry(call).or_default().push(match change {
-                        Change::Depart { transit, .. } => (transit.to, letter.addressee()),
-                        Change::Give(gift) => (gift.via, gift.owner),
+                        Change::Depart { transit, .. } => (transit.to, row_message.addressee()),
+                        Change::Give(row_transfer) => (row_transfer.via, row_transfer.owner),
                         _ => continue,
                     });
                 }
             }
-            if let (Leg::Conclusion(_, outcome), Some(call)) = (&letter.leg, letter.origin) {
+            if let (Leg::Conclusion(_, outcome), Some(call)) = (&row_message.leg, row_message.origin) {
                 self.conclusions.push(Conclusion { call, at: self.at(position), outcome: digest(outcome) });
             }
         }
-        if let Cause::Message { letter, fate } = &story.cause
-            && matches!(letter.leg, Leg::Ordered { .. })
+        if let Cause::Message { row_message, fate } = &story.cause
+            && matches!(row_message.leg, Leg::Ordered { .. })
             && *fate != Fate::Forwarded
         {
-            self.ordered_taken.push((letter.from, letter.to, letter.id, position));
+            self.ordered_taken.push((row_message.from, row_message.to, row_message.id, position));
         }
     }
 }
@@ -64,8 +70,8 @@ struct Replay {
     resident: FastMap<RowId, u32>,
     runs: Vec<Run>,
     /// As the log has stated them so far.
-    needs: Frontier,
-    open_gifts: BTreeSet<Gift>,
+    dependencies: Frontier,
+    open_row_transfers: BTreeSet<RowTransfer>,
 }
 
 impl Replay {
@@ -92,17 +98,21 @@ impl Replay {
             timeline.receipts.entry(from).or_default().push((position, seq));
         }
         for sent in story.sent.iter().filter(|sent| sent.via != timeline.shard) {
-            timeline.letters_sent.entry((sent.letter.id, sent.via)).or_default().push(position);
+            timeline.row_messages_sent.entry((sent.row_message.id, sent.via)).or_default().push(position);
         }
         timeline.note_exchanges(position, &txn, &story);
-        for need in &txn.needs {
-            self.needs.raise(need.shard, need.now);
-            timeline.stated_needs.entry(need.shard).or_default().push((position, need.now));
+        for dependency in &txn.dependencies {
+            self.dependencies.raise(dependency.shard, dependency.now);
+            timeline
+                .stated_dependencies
+                .entry(dependency.shard)
+                .or_default()
+                .push((position, dependency.now));
         }
-        if let Cause::Message { letter, .. } = &story.cause
-            && letter.leg.waiting().is_some_and(|waiting| !waiting.rows_to.is_empty())
+        if let Cause::Message { row_message, .. } = &story.cause
+            && row_message.leg.waiting().is_some_and(|waiting| !waiting.rows_to.is_empty())
         {
-            timeline.needs_after_rows.insert(position, self.needs.clone());
+            timeline.dependencies_after_rows.insert(position, self.dependencies.clone());
         }
         match (story.cause, txn.received) {
             (Cause::Call { id: call, row, name, args, outcome }, _) => {
@@ -110,8 +120,8 @@ impl Replay {
                 let (has_asked, outcome) = (outcome == Outcome::Pending, digest(&outcome));
                 self.runs.push(Run { call, at, stamp: txn.stamp, row, asked, outcome, has_asked });
             }
-            (Cause::Message { letter, .. }, Some(receipt)) => {
-                timeline.letters_taken.push((letter.id, receipt.from, position));
+            (Cause::Message { row_message, .. }, Some(receipt)) => {
+                timeline.row_messages_taken.push((row_message.id, receipt.from, position));
             }
             (Cause::Load, _) if !txn.changes.is_empty() => timeline.loads.push(position),
             (Cause::Connect(row), _) => timeline.hooks.push(Hook { row, position, connects: true }),
@@ -143,14 +153,18 @@ impl Replay {
             }
             Change::Release(transit) => self.release(position, &transit),
             Change::Emit(event) => self.emit(position, event),
-            Change::Give(gift) => {
-                self.timeline.gifts.push(position);
-                self.timeline.unpaired_gifts.extend((!self.open_gifts.insert(gift)).then_some(position));
+            Change::Give(row_transfer) => {
+                self.timeline.row_transfers.push(position);
+                self.timeline
+                    .unpaired_row_transfers
+                    .extend((!self.open_row_transfers.insert(row_transfer)).then_some(position));
             }
-            Change::Land(gift) => {
-                self.timeline.unpaired_gifts.extend((!self.open_gifts.remove(&gift)).then_some(position));
+            Change::Land(row_transfer) => {
+                self.timeline
+                    .unpaired_row_transfers
+                    .extend((!self.open_row_transfers.remove(&row_transfer)).then_some(position));
             }
-            Change::Obituary(_) => {}
+            Change::Tombstone(_) => {}
         }
     }
 

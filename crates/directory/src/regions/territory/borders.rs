@@ -69,8 +69,8 @@ impl Territory {
                 self.neighbours(region, &servers)
             };
             for id in next.into_iter().filter(|id| !seen.contains(id)) {
-                let (giver, heir) = if outwards { (last, id) } else { (id, last) };
-                let mirrored = self.mirrored(&self.regions[&heir]);
+                let (giver, transferee) = if outwards { (last, id) } else { (id, last) };
+                let mirrored = self.mirrored(&self.regions[&transferee]);
                 let burdens = self.regions[&giver].keys().map(|zone| self.burden(*zone, &mirrored));
                 let hop = 1.0 + burdens.reduce(f64::min).unwrap_or(0.0) - TIE_BREAK * merit(&id) / self.mean;
                 paths.push((cost + hop, [&path[..], &[id]].concat()));
@@ -103,10 +103,10 @@ impl Territory {
         MIRRORING * fresh.map(|zone| self.zone_loads[usize::from(zone.0)]).sum::<f64>() / self.mean
     }
 
-    /// Moves about `amount` of load to `heir`, from the side of `giver` that is nearest to it.
-    pub(super) fn give(&mut self, giver: &mut Region, heir: GatewayId, amount: f64) {
+    /// Moves about `amount` of load to `transferee`, from the side of `giver` that is nearest to it.
+    pub(super) fn give(&mut self, giver: &mut Region, transferee: GatewayId, amount: f64) {
         let Some(first) = giver.keys().next().map(|zone| self.point(*zone)) else { return };
-        let region = &self.foothold(heir);
+        let region = &self.foothold(transferee);
         let (towards, away) = (self.centre(region).unwrap_or(first), self.centre(giver).unwrap_or(first));
         let mirrored = self.mirrored(region);
         let remoteness = |zone: &ShardId| {
@@ -118,7 +118,7 @@ impl Territory {
             giver.keys().map(|zone| (!region.contains_key(zone), remoteness(zone), *zone)).collect();
         order.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
         for (zone, part) in self.take(giver, order.into_iter().map(|(.., zone)| zone), amount) {
-            *self.regions.entry(heir).or_default().entry(zone).or_default() += part;
+            *self.regions.entry(transferee).or_default().entry(zone).or_default() += part;
         }
     }
 

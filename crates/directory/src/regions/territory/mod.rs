@@ -109,20 +109,20 @@ impl Territory {
     pub fn adopt_orphans(&mut self) {
         while let Some(mut orphan) = self.orphans.pop() {
             let loads = self.loads();
-            let mut heirs = self.neighbours(&orphan, &self.servers());
-            if heirs.is_empty() {
-                heirs.extend(self.regions.keys());
+            let mut transferees = self.neighbours(&orphan, &self.servers());
+            if transferees.is_empty() {
+                transferees.extend(self.regions.keys());
             }
             // The busiest choose first, since they take the least, and the idlest gets whatever is left.
-            heirs.sort_by(|a, b| loads[b].total_cmp(&loads[a]));
-            for (index, heir) in heirs.iter().enumerate() {
-                let waiting = &heirs[index..];
+            transferees.sort_by(|a, b| loads[b].total_cmp(&loads[a]));
+            for (index, transferee) in transferees.iter().enumerate() {
+                let waiting = &transferees[index..];
                 let level = (self.load(&orphan) + waiting.iter().map(|id| loads[id]).sum::<f64>())
                     / waiting.len() as f64;
                 self.give(
                     &mut orphan,
-                    *heir,
-                    if waiting.len() == 1 { f64::MAX } else { level - loads[heir] },
+                    *transferee,
+                    if waiting.len() == 1 { f64::MAX } else { level - loads[transferee] },
                 );
             }
         }

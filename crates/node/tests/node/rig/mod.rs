@@ -18,7 +18,7 @@ use zonedb_model::map::{Holds, Map, Member, World};
 use zonedb_model::operator::{Order, ReplicaReport, Response, Role};
 use zonedb_model::schema::Game;
 use zonedb_model::*;
-use zonedb_node::wire::{self, Header, Health, Item, Note};
+use zonedb_node::wire::{self, Header, Health, Item, ReplicaMessage};
 use zonedb_node::{Config, Limits, Metrics};
 
 pub const ZONE: ShardId = ShardId(0);
@@ -33,7 +33,7 @@ pub fn ms(count: u64) -> Duration {
 }
 
 pub fn open(feed: FeedId, start: Start) -> Message {
-    Message::FeedRequest(FeedRequest::Open { feed, start, stories: true, sieve: Sieve::ALL })
+    Message::FeedRequest(FeedRequest::Open { feed, start, stories: true, feed_filter: FeedFilter::ALL })
 }
 
 #[derive(Clone, Copy)]
@@ -56,7 +56,7 @@ impl Default for Shape {
 }
 
 /// Is shown who sends each note to whom, and says whether it is lost.
-type Censor = Box<dyn FnMut(usize, usize, &Note) -> bool>;
+type Censor = Box<dyn FnMut(usize, usize, &ReplicaMessage) -> bool>;
 
 pub struct Rig {
     pub now: Moment,
@@ -184,7 +184,7 @@ impl Rig {
     }
 
     /// From now on, the notes between `ZONE`'s replicas that `is_lost` picks are lost.
-    pub fn lose(&mut self, is_lost: impl FnMut(usize, usize, &Note) -> bool + 'static) {
+    pub fn lose(&mut self, is_lost: impl FnMut(usize, usize, &ReplicaMessage) -> bool + 'static) {
         self.censor = Some(Box::new(is_lost));
     }
 
@@ -193,12 +193,19 @@ impl Rig {
     }
 
     /// A note between `ZONE`'s replicas arrives, as if it had been on its way for a long time.
-    pub fn deliver_late(&mut self, from: usize, to: usize, note: Note) {
+    pub fn deliver_late(&mut self, from: usize, to: usize, replica_message: ReplicaMessage) {
         let map = self.hosts[to].node.as_ref().unwrap().map().unwrap();
-        let seats = &map.placement_of(ZONE.into()).unwrap().replicas;
-        let [sender, receiver] =
-            [from, to].map(|node| seats.iter().find(|seat| seat.1 == NodeId(node as u32)).unwrap().0);
-        let item = Item::Note { group: ZONE.into(), from: sender, to: receiver, note, vector: Vec::new() };
+        let group_members = &map.placement_of(ZONE.into()).unwrap().replicas;
+        let [sender, receiver] = [from, to].map(|node| {
+            group_members.iter().find(|group_member| group_member.1 == NodeId(node as u32)).unwrap().0
+        });
+        let item = Item::ReplicaMessage {
+            group: ZONE.into(),
+            from: sender,
+            to: receiver,
+            replica_message,
+            vector: Vec::new(),
+        };
         self.deliver_packet(from, self.hosts[from].node.as_ref().unwrap().incarnation(), to, Some(item));
     }
 
@@ -282,8 +289,8 @@ impl Rig {
             (Peer::Seed(seed), message) => self.transmit(Peer::Node(from), NodeId(seed.into()), message),
             (Peer::Node(to), Message::Replication(packet)) if let Some(censor) = &mut self.censor => {
                 let keep = |item: &Item| match item {
-                    Item::Note { group, note, .. } if *group == self.censored.into() => {
-                        !censor(from.0 as usize, to.0 as usize, note)
+                    Item::ReplicaMessage { group, replica_message, .. } if *group == self.censored.into() => {
+                        !censor(from.0 as usize, to.0 as usize, replica_message)
                     }
                     _ => true,
                 };

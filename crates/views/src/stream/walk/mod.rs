@@ -19,7 +19,7 @@ use crate::mirror::{Clue, Event, Mark, Spot};
 use crate::plan::Selection;
 use crate::work::Step as Price;
 use ranking::Loader;
-use rebind::Aiming;
+use rebind::BindingRow;
 use smallvec::SmallVec;
 use state::{Carried, Followed};
 use zonedb_model::{FastMap, FastSet, Rect, RowId, ShardId, Stamp};
@@ -48,7 +48,7 @@ pub struct Walk {
     cursor: Time,
     step: Option<Box<Step>>,
     /// Its centre, its owner, and the rows whose columns it reads.
-    aiming: SmallVec<[Aiming; 1]>,
+    binding_row: SmallVec<[BindingRow; 1]>,
     /// The rows that it names by key, in order.
     keys: Vec<Followed>,
     /// The named rows that it cannot follow yet, each with the time at which to look for it again.
@@ -103,7 +103,7 @@ impl Walk {
             owned: Vec::new(),
             cursor,
             step: None,
-            aiming: SmallVec::new(),
+            binding_row: SmallVec::new(),
             keys: Vec::new(),
             deferred: FastMap::default(),
             retry: Time::END,
@@ -116,7 +116,7 @@ impl Walk {
 
     /// The rows that it follows, as of its cursor. A row may come twice.
     pub fn anchors(&self) -> impl Iterator<Item = Anchor> {
-        self.aiming.iter().map(|it| it.anchor).chain(self.keys())
+        self.binding_row.iter().map(|it| it.anchor).chain(self.keys())
     }
 
     /// Those that it names by key.
@@ -141,7 +141,8 @@ impl Walk {
                 cx.reader.request.check_budget()?;
             }
             let joins = self.joined.iter().map(|(_, time)| *time).filter(|time| *time > self.cursor);
-            let next = self.aiming.iter().map(Aiming::next_time).chain(joins).fold(self.retry, Time::min);
+            let next =
+                self.binding_row.iter().map(BindingRow::next_time).chain(joins).fold(self.retry, Time::min);
             let time = self.read_before(next, cx)?.unwrap_or(next);
             if time == Time::END && !self.has_planted_binding() {
                 self.find_owned_rows(cx);

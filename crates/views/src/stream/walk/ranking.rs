@@ -7,7 +7,7 @@ use super::super::follow::find_all;
 use super::super::nearest::Nearest;
 use super::super::ordered::Cursor;
 use super::super::reader::{Stop, Time};
-use super::rebind::Aiming;
+use super::rebind::BindingRow;
 use super::{Context, Walk};
 use crate::mirror::{Clue, Spot};
 use crate::work::Step;
@@ -55,7 +55,7 @@ impl Walk {
     /// that step. No change is then judged by the last row, so a late client needs no search for each step of a quiet walk.
     fn is_quiet_until_next_step(&self, time: Time, cx: &Context) -> bool {
         let (selection, reader) = (cx.selection, &*cx.reader);
-        let next = self.aiming.iter().map(Aiming::next_time).fold(Time::END, Time::min);
+        let next = self.binding_row.iter().map(BindingRow::next_time).fold(Time::END, Time::min);
         if next == Time::END {
             return false;
         }

@@ -16,16 +16,16 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Field;
-use zonedb_model::{Point, Rect, RowId, Sieve, rare};
+use zonedb_model::{FeedFilter, Point, Rect, RowId, rare};
 
 /// A row that decides what a selection is about.
-pub struct Aiming {
+pub struct BindingRow {
     pub anchor: Anchor,
     /// Its next change that matters to the selection, with its point after that.
     next: Option<(Time, Trace, Option<Point>)>,
 }
 
-impl Aiming {
+impl BindingRow {
     pub fn next_time(&self) -> Time {
         self.next.map_or(Time::END, |(time, ..)| time)
     }
@@ -34,7 +34,7 @@ impl Aiming {
     fn look_ahead(&mut self, time: Time, selection: &Selection, reader: &Reader) -> bool {
         let (row, mut has_changed) = (self.anchor.row, false);
         let shard = self.anchor.whereabouts.next_in(row, reader.request.mirrors.grid());
-        let is_readable = reader.end.get(shard).is_some_and(|(mirror, _)| mirror.sieve.passes(row));
+        let is_readable = reader.end.get(shard).is_some_and(|(mirror, _)| mirror.feed_filter.passes(row));
         self.next = None;
         if !is_readable || self.anchor.is_ignored() {
             return false;
@@ -74,12 +74,12 @@ impl Walk {
         walk.keys.extend(keys.iter().map(|row| Followed { anchor: anchor(*row), changed: Time::START }));
         let read = binding.named.iter().flat_map(|named| named.through.iter().copied());
         for row in read.chain(selection.walks_with().map(|(row, _)| row)).chain(binding.target.owner()) {
-            let mut aiming = Aiming { anchor: anchor(row), next: None };
-            if walk.aiming.iter().any(|other| other.anchor.row == row) {
+            let mut binding_row = BindingRow { anchor: anchor(row), next: None };
+            if walk.binding_row.iter().any(|other| other.anchor.row == row) {
                 continue;
             }
-            walk.has_moved |= aiming.look_ahead(cursor, selection, reader);
-            walk.aiming.push(aiming);
+            walk.has_moved |= binding_row.look_ahead(cursor, selection, reader);
+            walk.binding_row.push(binding_row);
         }
         walk
     }
@@ -88,14 +88,14 @@ impl Walk {
     pub fn rebind(&mut self, time: Time, cx: &mut Context) -> Result<(), Stop> {
         let (selection, grid, cut) = (cx.selection, cx.reader.request.mirrors.grid(), OnceCell::new());
         self.has_moved = true;
-        self.move_aiming_rows(time, cx)?;
+        self.move_binding_rows(time, cx)?;
         self.retry = Time::END;
         let mut in_use = SmallVec::<[RowId; 4]>::new();
         let named = self.resolve_columns(time, &cut, cx)?;
         in_use.extend(named.iter().flat_map(|it| it.through.iter().copied()));
         let mut centre = None;
         if let Some((row, _)) = selection.walks_with() {
-            centre = self.aim_by(row, time, &cut, cx)?.and_then(|anchor| anchor.point);
+            centre = self.bind_by(row, time, &cut, cx)?.and_then(|anchor| anchor.point);
             in_use.push(row);
         }
         let keys = named.as_ref().map_or(&[][..], |it| &it.keys);
@@ -109,7 +109,7 @@ impl Walk {
         in_use.extend(next.target.owner());
         next.target = self.reach_target(&next, time, &cut, cx)?;
         cx.reader.findings.anchor_count = others + count(&next);
-        self.aiming.retain(|it| in_use.contains(&it.anchor.row));
+        self.binding_row.retain(|it| in_use.contains(&it.anchor.row));
         self.binding = next;
         self.watch(self.binding.target.region().bounds);
         if let Target::Keys(_) = self.binding.target {
@@ -131,12 +131,12 @@ impl Walk {
     }
 
     /// Takes the changes that the aiming rows have at `time`.
-    fn move_aiming_rows(&mut self, time: Time, cx: &mut Context) -> Result<(), Wait> {
-        for aiming in &mut self.aiming {
-            let Some((_, trace, point)) = aiming.next.filter(|(at, ..)| *at == time) else { continue };
-            aiming.anchor = Anchor { row: trace.row, whereabouts: trace.whereabouts, point };
+    fn move_binding_rows(&mut self, time: Time, cx: &mut Context) -> Result<(), Wait> {
+        for binding_row in &mut self.binding_row {
+            let Some((_, trace, point)) = binding_row.next.filter(|(at, ..)| *at == time) else { continue };
+            binding_row.anchor = Anchor { row: trace.row, whereabouts: trace.whereabouts, point };
             cx.reader.follow(trace, time)?;
-            aiming.look_ahead(time, cx.selection, cx.reader);
+            binding_row.look_ahead(time, cx.selection, cx.reader);
         }
         Ok(())
     }
@@ -150,7 +150,7 @@ impl Walk {
     ) -> Result<Option<Resolved>, Stop> {
         let Some(reference) = &cx.selection.reference else { return Ok(None) };
         let named = reference.resolve(|row| -> Result<_, Stop> {
-            let anchor = self.aim_by(row, time, cut, cx)?;
+            let anchor = self.bind_by(row, time, cut, cx)?;
             Ok(anchor.and_then(|it| it.whereabouts.find(row, whole_cut(cut, time, cx.reader))))
         })?;
         cx.reader.end.work.add(Step::Change, named.keys.len() + self.keys.len());
@@ -170,7 +170,7 @@ impl Walk {
     ) -> Result<Target, Stop> {
         let (selection, grid) = (cx.selection, cx.reader.request.mirrors.grid());
         let mut shards = SmallVec::<[_; 4]>::new();
-        let mut filter: Sieve = selection.sieve();
+        let mut filter: FeedFilter = selection.feed_filter();
         match &next.target {
             Target::Nothing => {}
             Target::Shared => shards.push(grid.shared_shard()),
@@ -180,7 +180,7 @@ impl Walk {
                 filter = whole.filter(selection, grid);
             }
             Target::Owner(owner) => {
-                let Some(anchor) = self.aim_by(*owner, time, cut, cx)? else { return Ok(Target::Nothing) };
+                let Some(anchor) = self.bind_by(*owner, time, cut, cx)? else { return Ok(Target::Nothing) };
                 shards.extend(anchor.whereabouts.shards(*owner, grid));
             }
             Target::Keys(rows) => return self.follow_keys(rows, time, cut, cx).map(Target::Keys),
@@ -229,20 +229,20 @@ impl Walk {
     }
 
     /// Follows a row as a centre, an owner or the holder of a column, unless it cannot be followed yet.
-    fn aim_by<'a>(
+    fn bind_by<'a>(
         &mut self,
         row: RowId,
         time: Time,
         cut: &OnceCell<Cut<'a>>,
         cx: &mut Context<'_, '_, 'a>,
     ) -> Result<Option<Anchor>, Stop> {
-        if let Some(aiming) = self.aiming.iter().find(|it| it.anchor.row == row) {
-            return Ok(Some(aiming.anchor));
+        if let Some(binding_row) = self.binding_row.iter().find(|it| it.anchor.row == row) {
+            return Ok(Some(binding_row.anchor));
         }
         let Some(anchor) = self.locate(row, time, cut, cx)? else { return Ok(None) };
-        let mut aiming = Aiming { anchor, next: None };
-        aiming.look_ahead(time, cx.selection, cx.reader);
-        self.aiming.push(aiming);
+        let mut binding_row = BindingRow { anchor, next: None };
+        binding_row.look_ahead(time, cx.selection, cx.reader);
+        self.binding_row.push(binding_row);
         Ok(Some(anchor))
     }
 
@@ -267,7 +267,7 @@ impl Walk {
             rare!("gateway: a frame ends early since its columns name many rows");
             return Err(Stop::EndAt(time.stamp));
         }
-        let is_followed = self.key(row).is_some() || self.aiming.iter().any(|it| it.anchor.row == row);
+        let is_followed = self.key(row).is_some() || self.binding_row.iter().any(|it| it.anchor.row == row);
         let retry = match reader.locate(row, is_followed, time, whole_cut(cut, time, reader))? {
             Located::At(anchor) => return Ok(Some(anchor)),
             Located::Later(retry) => retry,

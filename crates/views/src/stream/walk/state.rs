@@ -131,8 +131,10 @@ impl Walk {
         cx: &mut Context,
     ) -> Result<(), Wait> {
         let (id, spot, [old, new]) = (mark.id, Spot::with(owner), shards_of(event));
-        let Some(aiming) = self.aiming.iter().find(|it| it.anchor.row == owner) else { return Ok(()) };
-        let with_owner = aiming.anchor.whereabouts.next_in(owner, cx.reader.request.mirrors.grid());
+        let Some(binding_row) = self.binding_row.iter().find(|it| it.anchor.row == owner) else {
+            return Ok(());
+        };
+        let with_owner = binding_row.anchor.whereabouts.next_in(owner, cx.reader.request.mirrors.grid());
         if event.kind == Kind::Emit
             || event.kind == Kind::Local && event.at.shard == with_owner && self.joined.is_empty()
         {
@@ -142,7 +144,7 @@ impl Walk {
         self.is_stirred = true;
         let was_there = (mark.from == spot || event.is_arrival())
             && self.is_in_state(id, old, time.just_before(), cx.reader);
-        if was_there && mark.to == spot && cx.reader.require(new[1], cx.selection.sieve(), time) {
+        if was_there && mark.to == spot && cx.reader.require(new[1], cx.selection.feed_filter(), time) {
             self.reach(new[1], time, cx.reader)?;
         }
         let counts = |shard: &ShardId| self.counts_from(*shard, cx.reader) <= time;

@@ -35,13 +35,13 @@ async fn go_to(client: &Client, x: i32) {
     eventually("a commit", step).await;
 }
 
-/// The rows of both zones, with all that their writers have committed. A follower's picture may be older.
+/// The rows of both zones, with all that their writers have committed. A follower's feed snapshot may be older.
 async fn rows(cluster: &Cluster) -> Vec<Row> {
     let mut all = Vec::new();
     for shard in TWO_ZONES.shards() {
         let end =
             eventually("a position", async || cluster.operator.status().await.ok()?.position(shard)).await;
-        let current = async || Some(cluster.picture(shard).await).filter(|(_, it)| it.position >= end);
+        let current = async || Some(cluster.feed_snapshot(shard).await).filter(|(_, it)| it.position >= end);
         all.extend(eventually("a current picture", current).await.0);
     }
     all

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
-use zonedb_checker::{Picture, Record, Rules, Setting, ShardLog, Verdict};
+use zonedb_checker::{FeedSnapshot, Record, Rules, Setting, ShardLog, Verdict};
 use zonedb_client::{Client, Event, json};
 use zonedb_model::log::{Batch, Change};
 use zonedb_model::request::NewRow;
@@ -116,7 +116,7 @@ async fn lose_and_restore(store: Store, moment_count: usize) {
             (verdict.gold.held, verdict.items.held),
             (RIDERS as i64 * GOLD, RIDERS as i64 * ITEMS_EACH)
         );
-        assert!(verdict.counts.moves > 100 && verdict.counts.letters > 0, "{verdict}");
+        assert!(verdict.counts.moves > 100 && verdict.counts.row_messages > 0, "{verdict}");
         let new_keys = minted_keys(&new_logs);
         assert_eq!(new_keys.len(), 3);
         assert!(new_keys.into_iter().all(|key| keys.insert(key)), "a key was minted twice");
@@ -222,29 +222,32 @@ fn check_times(
 async fn check_as_one_history(new: &Cluster, old_logs: &Logs, cut: &[Position]) -> (Verdict, Logs) {
     let started = Instant::now();
     loop {
-        let mut pictures = vec![Picture::default(); cut.len()];
-        let mut tail = new.operator.tail(GRID.shards().map(|shard| (shard, TailFrom::Picture)));
+        let mut feed_snapshots = vec![FeedSnapshot::default(); cut.len()];
+        let mut tail = new.operator.tail(GRID.shards().map(|shard| (shard, TailFrom::FeedSnapshot)));
         let mut wanted = cut.len();
         while wanted > 0 {
-            if let Tailed::Picture { shard, rows, outline } =
+            if let Tailed::FeedSnapshot { shard, rows, outline } =
                 patiently("pictures", tail.next()).await.unwrap()
             {
-                (pictures[usize::from(shard.0)], wanted) = (Picture { rows, outline }, wanted - 1);
+                (feed_snapshots[usize::from(shard.0)], wanted) = (FeedSnapshot { rows, outline }, wanted - 1);
             }
         }
         let new_logs = read_logs(new, cut.to_vec()).await;
-        let join = |(shard, picture): (ShardId, Picture)| {
+        let join = |(shard, feed_snapshot): (ShardId, FeedSnapshot)| {
             let index = usize::from(shard.0);
             let old = old_logs[index].iter().filter(|batch| batch.last() <= cut[index]);
             let batches = old.chain(&new_logs[index]).cloned().collect();
-            ShardLog { shard, batches, later: vec![picture], ..ShardLog::default() }
+            ShardLog { shard, batches, later: vec![feed_snapshot], ..ShardLog::default() }
         };
         let schema = new.game().schema.clone();
         let mut setting = Setting::new(GRID, schema, Rules::Driftmere, new.shape.retention, Timestamp(0));
         // Everything that was ever sent or set is due.
         setting.due = Some(Moment(now().0) + Duration::from_secs(60));
-        let record =
-            Record { setting, logs: GRID.shards().zip(pictures).map(join).collect(), clients: Vec::new() };
+        let record = Record {
+            setting,
+            logs: GRID.shards().zip(feed_snapshots).map(join).collect(),
+            clients: Vec::new(),
+        };
         let verdict = zonedb_checker::check(&record);
         if verdict.held() || started.elapsed() > PATIENCE {
             return (verdict, new_logs);

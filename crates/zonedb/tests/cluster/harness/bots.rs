@@ -178,7 +178,7 @@ impl Stage {
     pub async fn table(&self, table: &str) -> BTreeMap<Key, Json> {
         let (schema, mut all) = (&self.game().schema, BTreeMap::new());
         for shard in self.shape.grid.shards() {
-            let (rows, outline) = self.picture(shard).await;
+            let (rows, outline) = self.feed_snapshot(shard).await;
             for row in rows.into_iter().chain(outline.transits.into_iter().map(|transit| transit.row)) {
                 all.extend(row_of(schema, table, row.id, row.cells.view()).map(|json| (row.id.key(), json)));
             }

@@ -262,13 +262,13 @@ impl Cluster {
 
     /// A shard's committed rows, from any replica.
     pub async fn rows(&self, shard: ShardId) -> Vec<Row> {
-        self.picture(shard).await.0
+        self.feed_snapshot(shard).await.0
     }
 
-    pub async fn picture(&self, shard: ShardId) -> (Vec<Row>, Outline) {
-        let mut tail = self.operator.tail([(shard, TailFrom::Picture)]);
+    pub async fn feed_snapshot(&self, shard: ShardId) -> (Vec<Row>, Outline) {
+        let mut tail = self.operator.tail([(shard, TailFrom::FeedSnapshot)]);
         match patiently("a picture", tail.next()).await.unwrap() {
-            Tailed::Picture { rows, outline, .. } => (rows, outline),
+            Tailed::FeedSnapshot { rows, outline, .. } => (rows, outline),
             Tailed::Batch { .. } => unreachable!("a picture comes first"),
         }
     }

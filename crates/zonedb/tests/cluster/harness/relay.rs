@@ -17,11 +17,11 @@ use zonedb_node::wire::{self, Item};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Hold {
-    /// Moves and letters on their way to this shard.
+    /// Moves and row messages on their way to this shard.
     EnvelopesTo(ShardId),
     /// The news, for this shard, that its envelopes have been taken.
     AcksTo(ShardId),
-    /// This shard's transactions and pictures, on their way to one gateway or to any.
+    /// This shard's transactions and feed snapshots, on their way to one gateway or to any.
     Feed(ShardId, Option<GatewayId>),
     /// All that this node and the other nodes say to each other. Gateways still reach it.
     Replication(NodeId),
@@ -95,12 +95,12 @@ impl Relays {
         let ((mut from_dialler, mut to_dialler), (mut from_node, mut to_node)) =
             (halves(dialler)?, halves(node)?);
         let hellos = [
-            pass_note(&mut from_dialler, &mut to_node).await?,
-            pass_note(&mut from_node, &mut to_dialler).await?,
+            pass_replica_message(&mut from_dialler, &mut to_node).await?,
+            pass_replica_message(&mut from_node, &mut to_dialler).await?,
         ];
         let ends = hellos.map(|hello| codec::take::<(u16, Peer)>(&mut &hello[..]).unwrap().1);
-        pass_note(&mut from_dialler, &mut to_node).await?;
-        pass_note(&mut from_node, &mut to_dialler).await?;
+        pass_replica_message(&mut from_dialler, &mut to_node).await?;
+        pass_replica_message(&mut from_node, &mut to_dialler).await?;
         tokio::select! {
             ended = self.pass_frames(ends, None, from_dialler, to_node) => ended,
             ended = self.pass_frames(ends, Some(link), from_node, to_dialler) => ended,
@@ -147,7 +147,10 @@ impl Relays {
 }
 
 /// One step of the handshake: a mark, a length, and that many bytes.
-async fn pass_note(from: &mut BufReader<OwnedReadHalf>, to: &mut OwnedWriteHalf) -> std::io::Result<Vec<u8>> {
+async fn pass_replica_message(
+    from: &mut BufReader<OwnedReadHalf>,
+    to: &mut OwnedWriteHalf,
+) -> std::io::Result<Vec<u8>> {
     let header = from.read_u16().await?.to_be_bytes();
     let mut note = vec![0; header[1].into()];
     from.read_exact(&mut note).await?;

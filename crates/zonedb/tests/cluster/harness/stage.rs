@@ -15,7 +15,7 @@ use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
-use zonedb_checker::{Counts, Picture, Promise, Record, Rules, Setting, ShardLog, Verdict};
+use zonedb_checker::{Counts, FeedSnapshot, Promise, Record, Rules, Setting, ShardLog, Verdict};
 use zonedb_model::log::Change;
 use zonedb_model::map::Map;
 use zonedb_model::request::NewRow;
@@ -240,20 +240,20 @@ impl Stage {
         let clients = self.players.iter().map(Player::transcript).collect();
         let mut reached: Vec<_> =
             self.players.iter().flat_map(|player| player.state().seen.iter().collect::<Vec<_>>()).collect();
-        let mut pictures = vec![None; self.setting.shard_count()];
-        let shards = (0..pictures.len() as u16).map(ShardId);
-        let mut tail = self.operator.tail(shards.map(|shard| (shard, TailFrom::Picture)));
-        while pictures.iter().any(Option::is_none) {
+        let mut feed_snapshots = vec![None; self.setting.shard_count()];
+        let shards = (0..feed_snapshots.len() as u16).map(ShardId);
+        let mut tail = self.operator.tail(shards.map(|shard| (shard, TailFrom::FeedSnapshot)));
+        while feed_snapshots.iter().any(Option::is_none) {
             let tailed = tokio::time::timeout(PATIENCE, tail.next()).await.expect("a picture comes");
-            if let Tailed::Picture { shard, rows, outline } = tailed.unwrap() {
+            if let Tailed::FeedSnapshot { shard, rows, outline } = tailed.unwrap() {
                 reached.push((shard, outline.position));
-                pictures[usize::from(shard.0)] = Some(Picture { rows, outline });
+                feed_snapshots[usize::from(shard.0)] = Some(FeedSnapshot { rows, outline });
             }
         }
         let reached: Frontier = reached.into_iter().collect();
         let whole = async || Some(self.logs.lock().unwrap().clone()).filter(|logs| are_whole(logs, &reached));
         let mut logs = eventually("the logs to reach all that clients saw", whole).await;
-        logs.iter_mut().zip(pictures).for_each(|(log, picture)| log.later.extend(picture));
+        logs.iter_mut().zip(feed_snapshots).for_each(|(log, feed_snapshot)| log.later.extend(feed_snapshot));
         Record { setting: Setting { due: Some(due), ..self.setting.clone() }, logs, clients }
     }
 }
@@ -265,10 +265,11 @@ fn are_whole(logs: &[ShardLog], reached: &Frontier) -> bool {
         logs[usize::from(shard.0)].batches.last().map_or(Position(0), |batch| batch.last()) >= position
     };
     let txns = logs.iter().flat_map(|log| &log.batches).flat_map(|batch| batch.txns());
-    let needs = txns.flat_map(|txn| txn.unwrap().needs).map(|need| (need.shard, need.now));
+    let dependencies =
+        txns.flat_map(|txn| txn.unwrap().dependencies).map(|dependency| (dependency.shard, dependency.now));
     let stories = logs.iter().flat_map(|log| &log.batches).flat_map(|batch| batch.stories());
     let reads = stories.flat_map(|story| Vec::from_iter(story.unwrap().reads.iter()));
-    reached.iter().chain(needs).chain(reads).all(has)
+    reached.iter().chain(dependencies).chain(reads).all(has)
 }
 
 async fn record_logs(mut tail: Tail, logs: Arc<Mutex<Vec<ShardLog>>>) {

@@ -32,8 +32,8 @@ impl Forgery {
         self.log(shard).push_mut((Txn { stamp: Stamp(u64::MAX), ..txn }, story))
     }
 
-    /// The gift between the two players of A.
-    fn gift(&mut self) -> &mut Txn {
+    /// The row transfer between the two players of A.
+    fn row_transfer(&mut self) -> &mut Txn {
         &mut self.last(A, |txn, cause| is_call(cause, "give") && txn.changes.len() == 2).0
     }
 }
@@ -105,7 +105,7 @@ fn c3_a_replica_that_has_lost_a_row() {
 
 #[test]
 fn c4_half_a_transaction_in_the_log() {
-    is_caught_as(Promise::C4, |forgery| drop(forgery.gift().changes.pop()));
+    is_caught_as(Promise::C4, |forgery| drop(forgery.row_transfer().changes.pop()));
 }
 
 #[test]
@@ -149,7 +149,7 @@ fn c6_a_call_that_ran_on_a_copy_that_had_left() {
 fn c7_gold_from_nowhere() {
     let verdict = is_caught_as(Promise::C7, |forgery| {
         let Some(Change::Update { new, .. }) = forgery
-            .gift()
+            .row_transfer()
             .changes
             .iter_mut()
             .find(|change| !matches!(change, Change::Update { id, .. } if *id == walker()))
@@ -162,7 +162,7 @@ fn c7_gold_from_nowhere() {
 }
 
 #[test]
-fn c7_a_letter_that_took_effect_twice() {
+fn c7_a_row_message_that_took_effect_twice() {
     let verdict = is_caught_as(Promise::C7, |forgery| {
         let next = forgery
             .log(B)
@@ -216,7 +216,7 @@ fn c8_a_call_that_hangs_instead_of_being_refused() {
 }
 
 #[test]
-fn l1_a_letter_that_never_lands() {
+fn l1_a_row_message_that_never_lands() {
     is_caught_as(Promise::L1, |forgery| {
         let (txn, story) =
             forgery.last(B, |txn, cause| matches!(cause, Cause::Message { .. }) && !txn.changes.is_empty());

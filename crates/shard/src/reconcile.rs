@@ -5,11 +5,11 @@
 //! for a position that never comes, and every key is in one place to which its home leads.
 
 use crate::index::owner_of;
-use crate::mail::{Ack, Content, Envelope, Errand, Origin};
-use crate::mend_letters;
-use crate::papers::{Papers, Pointer};
+use crate::mail::{Ack, Content, DeferredTask, Envelope, Origin};
+use crate::reconcile_row_messages;
+use crate::row_metadata::{Pointer, RowMetadata};
 use crate::state::State;
-use crate::{Dependency, Shard};
+use crate::{Prerequisite, Shard};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_model::{Cells, FastMap, FastSet, RowId, Seq, ShardId, Timestamp};
@@ -17,10 +17,10 @@ use zonedb_model::{Cells, FastMap, FastSet, RowId, Seq, ShardId, Timestamp};
 /// So many rows of the greatest size are sent on by one transaction.
 const STRAYS_A_STEP: usize = 16;
 
-/// Where a key's papers are. Of two copies the greater is kept.
+/// Where a key's row metadata is. Of two copies the greater is kept.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Whereabouts {
-    /// The papers are with a row that has not been deleted.
+    /// The row metadata is with a row that has not been deleted.
     is_living: bool,
     /// The last call on the row or its owner. The world may have gone on with either copy for weeks.
     called: Timestamp,
@@ -58,10 +58,10 @@ impl Shard {
     }
 
     /// Removes the [`Shard::disagreements`], and returns them. A consistent cut is left as it is.
-    pub fn mend(shards: &mut [Self]) -> Vec<String> {
+    pub fn reconcile(shards: &mut [Self]) -> Vec<String> {
         let found = Self::disagreements(shards);
         if !found.is_empty() {
-            shards.iter_mut().for_each(|shard| shard.state_to_restore().books.lost_history = None);
+            shards.iter_mut().for_each(|shard| shard.state_to_restore().system_state.lost_history = None);
             for (from, to, first) in renumbered(shards) {
                 set_received(shards[usize::from(to.0)].state_to_restore(), from, Seq(first.0 - 1));
             }
@@ -69,18 +69,18 @@ impl Shard {
                 meet(shards, dependent, shard, dependency);
             }
             let shared = shards.iter().map(Self::state).find(|it| it.is_shared());
-            let shared = shared.map(|it| it.books.shared_version).unwrap_or_default();
-            for books in shards.iter_mut().map(|it| &mut it.state_to_restore().books) {
-                if books.shared_version.position > shared.position {
-                    books.shared_version = shared;
+            let shared = shared.map(|it| it.system_state.shared_version).unwrap_or_default();
+            for system_state in shards.iter_mut().map(|it| &mut it.state_to_restore().system_state) {
+                if system_state.shared_version.position > shared.position {
+                    system_state.shared_version = shared;
                 }
             }
             let latest = drop_earlier_copies(shards);
             point_to(shards, &latest);
             recount_withheld(shards);
-            // A gift or the news of its landing may have been lost, and nothing must wait for that.
-            shards.iter_mut().for_each(|shard| shard.state_to_restore().books.gifts.clear());
-            mend_orders(shards, &latest);
+            // A row transfer or the news of its landing may have been lost, and nothing must wait for that.
+            shards.iter_mut().for_each(|shard| shard.state_to_restore().system_state.row_transfers.clear());
+            reconcile_orders(shards, &latest);
             shards.iter_mut().for_each(|shard| chase_owners(shard.state_to_restore()));
         }
         found
@@ -88,7 +88,7 @@ impl Shard {
 }
 
 /// Each is with the shard that has it, and the shard that does not meet it.
-fn unmet(shards: &[Shard]) -> Vec<(ShardId, ShardId, Dependency)> {
+fn unmet(shards: &[Shard]) -> Vec<(ShardId, ShardId, Prerequisite)> {
     let all =
         shards.iter().flat_map(|it| it.dependencies().into_iter().map(|(on, what)| (it.id(), on, what)));
     all.filter(|(of, on, what)| shards.get(usize::from(on.0)).is_some_and(|it| !it.meets(*of, *what)))
@@ -99,7 +99,7 @@ fn unmet(shards: &[Shard]) -> Vec<(ShardId, ShardId, Dependency)> {
 /// that number. Each is given as its sender, its receiver and its number.
 fn renumbered(shards: &[Shard]) -> Vec<(ShardId, ShardId, Seq)> {
     let first = |ack: &Ack| {
-        let queue = shards.get(usize::from(ack.to.0))?.state().books.outbox.get(&ack.from)?;
+        let queue = shards.get(usize::from(ack.to.0))?.state().system_state.outbox.get(&ack.from)?;
         let first =
             queue.after(Seq(0)).take_while(|it| it.seq <= ack.seq).find(|it| it.stamp >= ack.stamp)?;
         Some((first.from, first.to, first.seq))
@@ -107,18 +107,18 @@ fn renumbered(shards: &[Shard]) -> Vec<(ShardId, ShardId, Seq)> {
     shards.iter().flat_map(|shard| shard.state().inbox.values().filter_map(first)).collect()
 }
 
-/// A home has a pointer exactly while a key's papers are away. That shows a loss after the queues have come to agree again.
+/// A home has a pointer exactly while a key's row metadata is away. That shows a loss after the queues have come to agree again.
 fn astray(shards: &[Shard]) -> Option<String> {
     let pointers = shards
         .iter()
         .map(Shard::state)
-        .flat_map(|state| state.books.pointers.keys().copied().filter(|id| state.is_home_of(*id)));
+        .flat_map(|state| state.system_state.pointers.keys().copied().filter(|id| state.is_home_of(*id)));
     // A doubled row has several copies, and counts once.
     let (mut leading_nowhere, mut unknown) = (FastSet::from_iter(pointers), FastSet::default());
     for (id, at) in copies(shards) {
         let home = home_of(shards, id, at.shard);
         leading_nowhere.remove(&id);
-        if !home.books.pointers.contains_key(&id) && (at.shard != home.id || at.envelope.is_some()) {
+        if !home.system_state.pointers.contains_key(&id) && (at.shard != home.id || at.envelope.is_some()) {
             unknown.insert(id);
         }
     }
@@ -132,13 +132,13 @@ fn home_of(shards: &[Shard], id: RowId, holder: ShardId) -> &State {
     shards[usize::from(shards[usize::from(holder.0)].state().home(id.key()).0)].state()
 }
 
-fn meet(shards: &mut [Shard], dependent: ShardId, shard: ShardId, dependency: Dependency) {
+fn meet(shards: &mut [Shard], dependent: ShardId, shard: ShardId, dependency: Prerequisite) {
     let state = shards[usize::from(shard.0)].state_to_restore();
     match dependency {
-        Dependency::Reached(position) => state.position = state.position.max(position),
-        Dependency::Received(seq) | Dependency::Taken(seq, _) => set_received(state, dependent, seq),
-        Dependency::Sent(_) => {
-            let sent = state.books.outbox.get(&dependent).map_or(0, |queue| queue.next_seq().0 - 1);
+        Prerequisite::Reached(position) => state.position = state.position.max(position),
+        Prerequisite::Received(seq) | Prerequisite::Taken(seq, _) => set_received(state, dependent, seq),
+        Prerequisite::Sent(_) => {
+            let sent = state.system_state.outbox.get(&dependent).map_or(0, |queue| queue.next_seq().0 - 1);
             set_received(shards[usize::from(dependent.0)].state_to_restore(), shard, Seq(sent));
         }
     }
@@ -149,10 +149,10 @@ fn set_received(state: &mut State, source: ShardId, seq: Seq) {
     crate::state::put(&mut state.inbox, source, (seq > Seq(0)).then_some(ack));
 }
 
-fn papers_in(envelope: &Envelope) -> Vec<&Papers> {
+fn row_metadata_in(envelope: &Envelope) -> Vec<&RowMetadata> {
     match &*envelope.content {
-        Content::Bundle { rows, .. } => rows.iter().map(|(_, papers)| papers).collect(),
-        Content::Obituaries(papers) => papers.iter().collect(),
+        Content::Bundle { rows, .. } => rows.iter().map(|(_, row_metadata)| row_metadata).collect(),
+        Content::Tombstones(row_metadata) => row_metadata.iter().collect(),
         _ => Vec::new(),
     }
 }
@@ -164,7 +164,11 @@ fn taken(shards: &[Shard], from: ShardId, to: ShardId) -> Seq {
 /// The envelopes that have been sent and not taken.
 fn under_way(shards: &[Shard]) -> impl Iterator<Item = &Envelope> {
     shards.iter().map(Shard::state).flat_map(move |state| {
-        state.books.outbox.iter().flat_map(move |(to, queue)| queue.after(taken(shards, state.id, *to)))
+        state
+            .system_state
+            .outbox
+            .iter()
+            .flat_map(move |(to, queue)| queue.after(taken(shards, state.id, *to)))
     })
 }
 
@@ -172,30 +176,31 @@ pub(crate) fn edit_under_way(shards: &mut [Shard], mut edit: impl FnMut(&mut Env
     for from in 0..shards.len() {
         for to in shards[from].destinations() {
             let taken = taken(shards, shards[from].id(), to);
-            let queue = shards[from].state_to_restore().books.outbox.get_mut(&to);
+            let queue = shards[from].state_to_restore().system_state.outbox.get_mut(&to);
             queue.into_iter().flat_map(|it| it.iter_mut()).filter(|it| it.seq > taken).for_each(&mut edit);
         }
     }
 }
 
-/// Every copy of every key's papers that is with a row or under way.
+/// Every copy of every key's row metadata that is with a row or under way.
 fn copies(shards: &[Shard]) -> impl Iterator<Item = (RowId, Whereabouts)> {
     // Calls before this time say nothing, because some shard may have forgotten a later one.
-    let forgotten = shards.iter().map(|it| it.state().books.forgotten).max().unwrap_or_default();
+    let forgotten = shards.iter().map(|it| it.state().system_state.forgotten).max().unwrap_or_default();
     let copy =
         move |id, is_living, shard, called: Option<Timestamp>, hops, envelope: Option<(ShardId, Seq)>| {
             let home = home_of(shards, id, shard);
-            let leads_to = home.books.pointers.get(&id).map_or(home.id, |pointer| pointer.to);
+            let leads_to = home.system_state.pointers.get(&id).map_or(home.id, |pointer| pointer.to);
             let is_known_at_home = leads_to == shard && envelope.is_none();
             let called = called.unwrap_or_default().max(forgotten);
             (id, Whereabouts { is_living, called, is_known_at_home, hops, shard, envelope })
         };
-    let held =
-        shards.iter().map(Shard::state).flat_map(move |state @ State { id: shard, rows, books, .. }| {
+    let held = shards.iter().map(Shard::state).flat_map(
+        move |state @ State { id: shard, rows, system_state, .. }| {
             let condemned = FastSet::from_iter(state.condemned());
             rows.iter().map(move |(&id, cells): (_, &Cells)| {
-                let calls = [Some(id), owner_of(cells)].into_iter().filter_map(|row| books.calls.get(&row?));
-                let hops = books.trails.get(&id).map_or(0, |trail| trail.hops);
+                let calls =
+                    [Some(id), owner_of(cells)].into_iter().filter_map(|row| system_state.calls.get(&row?));
+                let hops = system_state.trails.get(&id).map_or(0, |trail| trail.hops);
                 copy(
                     id,
                     !condemned.contains(&id),
@@ -205,12 +210,14 @@ fn copies(shards: &[Shard]) -> impl Iterator<Item = (RowId, Whereabouts)> {
                     None,
                 )
             })
-        });
+        },
+    );
     held.chain(under_way(shards).flat_map(move |it| {
-        let (all, is_living) = (papers_in(it), matches!(*it.content, Content::Bundle { .. }));
-        let called = all.iter().filter_map(|papers| Some(papers.calls.as_ref()?.latest_birth())).max();
-        all.into_iter().map(move |papers| {
-            copy(papers.id, is_living, it.from, called, papers.trail.hops, Some((it.to, it.seq)))
+        let (all, is_living) = (row_metadata_in(it), matches!(*it.content, Content::Bundle { .. }));
+        let called =
+            all.iter().filter_map(|row_metadata| Some(row_metadata.calls.as_ref()?.latest_birth())).max();
+        all.into_iter().map(move |row_metadata| {
+            copy(row_metadata.id, is_living, it.from, called, row_metadata.trail.hops, Some((it.to, it.seq)))
         })
     }))
 }
@@ -227,44 +234,52 @@ fn drop_earlier_copies(shards: &mut [Shard]) -> FastMap<RowId, Whereabouts> {
     }
     for (id, at) in earlier {
         let state = shards[usize::from(at.shard.0)].state_to_restore();
-        let books = &mut state.books;
+        let system_state = &mut state.system_state;
         match at.envelope {
             Some((to, seq)) => {
-                let queue = books.outbox.get_mut(&to).into_iter().flat_map(|queue| queue.iter_mut());
-                queue.filter(|it| it.seq == seq).for_each(|it| repack(it, |papers| papers.id != id));
+                let queue = system_state.outbox.get_mut(&to).into_iter().flat_map(|queue| queue.iter_mut());
+                queue
+                    .filter(|it| it.seq == seq)
+                    .for_each(|it| repack(it, |row_metadata| row_metadata.id != id));
             }
             None => {
                 state.rows.remove(&id);
-                _ = (books.trails.remove(&id), books.timers.remove(&id), books.leases.remove(&id));
-                _ = (books.calls.remove(&id), books.orders.remove(&id));
+                _ = (
+                    system_state.trails.remove(&id),
+                    system_state.timers.remove(&id),
+                    system_state.leases.remove(&id),
+                );
+                _ = (system_state.calls.remove(&id), system_state.orders.remove(&id));
             }
         }
     }
     // The copy that remains may come to the same shard, and must not be moved or deleted with the dropped copy's owner.
     for state in shards.iter_mut().map(Shard::state_to_restore) {
-        // The queue keeps the sum of its errands' sizes, so it is filled anew.
-        for mut errand in std::mem::take(&mut state.books.errands).after(Seq(0)).cloned() {
-            if let Errand::Follow { rows, .. } | Errand::Purge { rows, .. } | Errand::Delete { rows, .. } =
-                Arc::make_mut(&mut errand)
+        // The queue keeps the sum of its deferred tasks' sizes, so it is filled anew.
+        for mut deferred_task in std::mem::take(&mut state.system_state.deferred_tasks).after(Seq(0)).cloned()
+        {
+            if let DeferredTask::Follow { rows, .. }
+            | DeferredTask::Purge { rows, .. }
+            | DeferredTask::Delete { rows, .. } = Arc::make_mut(&mut deferred_task)
             {
                 rows.retain(|row| state.rows.contains_key(row));
             }
-            state.books.errands.push(errand);
+            state.system_state.deferred_tasks.push(deferred_task);
         }
     }
     latest
 }
 
-/// Keeps in an envelope the keys for which `keep` returns true. It may change their papers.
-fn repack(envelope: &mut Envelope, mut keep: impl FnMut(&mut Papers) -> bool) {
+/// Keeps in an envelope the keys for which `keep` returns true. It may change their row metadata.
+fn repack(envelope: &mut Envelope, mut keep: impl FnMut(&mut RowMetadata) -> bool) {
     let mut content = match &*envelope.content {
         Content::Bundle { rows, origin } => Content::Bundle { rows: rows.clone(), origin: *origin },
-        Content::Obituaries(all) => Content::Obituaries(all.clone()),
+        Content::Tombstones(all) => Content::Tombstones(all.clone()),
         _ => return,
     };
     match &mut content {
-        Content::Bundle { rows, .. } => rows.retain_mut(|(_, papers)| keep(papers)),
-        Content::Obituaries(all) => all.retain_mut(keep),
+        Content::Bundle { rows, .. } => rows.retain_mut(|(_, row_metadata)| keep(row_metadata)),
+        Content::Tombstones(all) => all.retain_mut(keep),
         _ => {}
     }
     envelope.content = content.into();
@@ -275,10 +290,10 @@ pub(crate) fn empty(envelope: &mut Envelope) {
     envelope.content = Content::Notices(Vec::new()).into();
 }
 
-/// Leaves just the pointers from each key's home to the shard that has its papers, and from there to their envelope's
+/// Leaves just the pointers from each key's home to the shard that has its row metadata, and from there to their envelope's
 /// destination. Any other could lead in a circle.
 fn point_to(shards: &mut [Shard], latest: &FastMap<RowId, Whereabouts>) {
-    shards.iter_mut().for_each(|shard| shard.state_to_restore().books.pointers.clear());
+    shards.iter_mut().for_each(|shard| shard.state_to_restore().system_state.pointers.clear());
     // A notice may be of a copy that has been dropped or lost.
     edit_under_way(shards, |it| {
         if matches!(*it.content, Content::Notices(_) | Content::Forwardings(_)) {
@@ -289,13 +304,13 @@ fn point_to(shards: &mut [Shard], latest: &FastMap<RowId, Whereabouts>) {
         let home = shards[usize::from(at.shard.0)].state().home(id.key());
         if let Some((to, seq)) = at.envelope {
             let pointer = Pointer { to, seq: Some(seq), hops: at.hops, since: Timestamp(0) };
-            shards[usize::from(at.shard.0)].state_to_restore().books.pointers.insert(*id, pointer);
+            shards[usize::from(at.shard.0)].state_to_restore().system_state.pointers.insert(*id, pointer);
         }
         if home != at.shard {
             // The notice of their arrival must count as later news.
             let hops = at.hops.saturating_sub(at.envelope.is_some().into());
             let pointer = Pointer { to: at.shard, seq: None, hops, since: Timestamp(0) };
-            shards[usize::from(home.0)].state_to_restore().books.pointers.insert(*id, pointer);
+            shards[usize::from(home.0)].state_to_restore().system_state.pointers.insert(*id, pointer);
         }
     }
 }
@@ -305,9 +320,9 @@ fn recount_withheld(shards: &mut [Shard]) {
     let mut counts = FastMap::<(ShardId, RowId), i32>::default();
     let mut add = |shard, owner, count| *counts.entry((shard, owner)).or_default() += count;
     for state in shards.iter().map(Shard::state) {
-        state.books.detained.keys().for_each(|&(row, to)| add(to, row, 1));
-        for errand in state.books.errands.after(Seq(0)) {
-            if let Errand::Followed { owner, to } = **errand {
+        state.system_state.detained.keys().for_each(|&(row, to)| add(to, row, 1));
+        for deferred_task in state.system_state.deferred_tasks.after(Seq(0)) {
+            if let DeferredTask::Followed { owner, to } = **deferred_task {
                 to.into_iter().chain([state.id]).for_each(|shard| add(shard, owner, 1));
             }
         }
@@ -319,38 +334,51 @@ fn recount_withheld(shards: &mut [Shard]) {
             _ => {}
         }
     }
-    shards.iter_mut().for_each(|shard| shard.state_to_restore().books.withheld.clear());
+    shards.iter_mut().for_each(|shard| shard.state_to_restore().system_state.withheld.clear());
     for (&(shard, owner), count) in counts.iter().filter(|(_, count)| **count > 0) {
-        shards[usize::from(shard.0)].state_to_restore().books.withheld.insert(owner, count.unsigned_abs());
+        shards[usize::from(shard.0)]
+            .state_to_restore()
+            .system_state
+            .withheld
+            .insert(owner, count.unsigned_abs());
     }
-    for books in shards.iter_mut().map(|shard| &mut shard.state_to_restore().books) {
-        books.expected.retain(|expected, ()| books.withheld.contains_key(&expected.owner));
+    for system_state in shards.iter_mut().map(|shard| &mut shard.state_to_restore().system_state) {
+        system_state.expected.retain(|expected, ()| system_state.withheld.contains_key(&expected.owner));
     }
 }
 
-/// Gives each sender of ordered messages, wherever its papers are, the entries for the messages that are left.
-fn mend_orders(shards: &mut [Shard], latest: &FastMap<RowId, Whereabouts>) {
-    let mut orders = mend_letters::mend(shards);
+/// Gives each sender of ordered messages, wherever its row metadata is, the entries for the messages that are left.
+fn reconcile_orders(shards: &mut [Shard], latest: &FastMap<RowId, Whereabouts>) {
+    let mut orders = reconcile_row_messages::reconcile(shards);
     edit_under_way(shards, |envelope| {
-        repack(envelope, |papers| {
-            papers.extras.order.retain(|slot, _| !mend_letters::is_for_messages(*slot));
-            papers.extras.order.extend(orders.remove(&papers.id).unwrap_or_default());
+        repack(envelope, |row_metadata| {
+            row_metadata.extras.order.retain(|slot, _| !reconcile_row_messages::is_for_messages(*slot));
+            row_metadata.extras.order.extend(orders.remove(&row_metadata.id).unwrap_or_default());
             true
         })
     });
     for (row, order) in orders {
         let shard = latest.get(&row).map_or(shards[0].state().home(row.key()), |at| at.shard);
-        shards[usize::from(shard.0)].state_to_restore().books.orders.entry(row).or_default().extend(order);
+        shards[usize::from(shard.0)]
+            .state_to_restore()
+            .system_state
+            .orders
+            .entry(row)
+            .or_default()
+            .extend(order);
     }
 }
 
 /// Sends on the rows that were with a copy of their owner which has been dropped.
 fn chase_owners(state: &mut State) {
     // A deletion leaves the rows that were given to its owner meanwhile, and another copy of that owner may live on.
-    let deleted = FastSet::from_iter(state.books.errands.after(Seq(0)).filter_map(|errand| match **errand {
-        Errand::Followed { owner, to: None } => Some(owner),
-        _ => None,
-    }));
+    let deleted =
+        FastSet::from_iter(state.system_state.deferred_tasks.after(Seq(0)).filter_map(|deferred_task| {
+            match **deferred_task {
+                DeferredTask::Followed { owner, to: None } => Some(owner),
+                _ => None,
+            }
+        }));
     let is_stray = |(id, cells): &(&RowId, &Cells)| {
         owner_of(cells).is_some_and(|owner| {
             state.route(owner).is_some() && (deleted.contains(&owner) || !state.is_withheld(**id))
@@ -358,6 +386,9 @@ fn chase_owners(state: &mut State) {
     };
     let strays = Vec::from_iter(state.rows.iter().filter(is_stray).map(|(id, _)| *id));
     for rows in strays.chunks(STRAYS_A_STEP) {
-        state.books.errands.push(Arc::new(Errand::Chase { rows: rows.into(), origin: Origin::None }));
+        state
+            .system_state
+            .deferred_tasks
+            .push(Arc::new(DeferredTask::Chase { rows: rows.into(), origin: Origin::None }));
     }
 }

@@ -39,8 +39,8 @@ pub fn r7_one_timestamp(step: &Step, verdict: &mut Verdict) {
         return;
     };
     for part in step.parts.iter().filter(|part| !part.is_fresh()) {
-        for (lens, aim) in part.watch.lenses().iter().zip(&part.aims) {
-            let changed = lens.columns_read(aim).filter_map(|(id, column)| {
+        for (lens, query_binding) in part.watch.lenses().iter().zip(&part.query_bindings) {
+            let changed = lens.columns_read(query_binding).filter_map(|(id, column)| {
                 let Held { timeline, version } = cut.row(id)?;
                 let mut later = timeline.versions_between(id, version.from, timeline.last());
                 Some(

@@ -4,10 +4,10 @@ use crate::exchanges::{begin, outcome_of, settle_among};
 use crate::game::player;
 use crate::world::{GRID, SHARDS, World, key_at, middle};
 use std::time::Duration;
-use zonedb_model::log::{Change, Gift};
+use zonedb_model::log::{Change, RowTransfer};
 use zonedb_model::request::{Answer, Ask, Decline, Limit, Outcome};
 use zonedb_model::{Key, Place, Position, RowId, SessionId, ShardId, Value};
-use zonedb_shard::{Burden, Limits};
+use zonedb_shard::{Limits, QuotaViolation};
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -53,8 +53,8 @@ fn giver_and_taker() -> (World, u64, u64) {
     (world, giver, taker)
 }
 
-fn gifts(world: &mut World, shard: ShardId) -> Vec<Gift> {
-    world.zone(shard).writer.image().outline().gifts.into()
+fn row_transfers(world: &mut World, shard: ShardId) -> Vec<RowTransfer> {
+    world.zone(shard).writer.image().outline().row_transfers.into()
 }
 
 /// Where each of an owner's rows is.
@@ -65,9 +65,9 @@ fn holders(world: &World, owner: u64) -> Vec<ShardId> {
 
 /// Asserts that `of` needs the last transaction of `shard` that has such a change.
 #[track_caller]
-fn assert_needs(world: &mut World, of: ShardId, shard: ShardId, such: impl Fn(&Change) -> bool) {
+fn assert_dependencies(world: &mut World, of: ShardId, shard: ShardId, such: impl Fn(&Change) -> bool) {
     let last = world.history(shard).iter().rposition(|(txn, _)| txn.changes.iter().any(&such)).unwrap();
-    assert!(world.zone(of).writer.image().outline().needs.get(shard) > Some(Position(last as u64)));
+    assert!(world.zone(of).writer.image().outline().dependencies.get(shard) > Some(Position(last as u64)));
 }
 
 fn is_arrival(change: &Change) -> bool {
@@ -79,12 +79,13 @@ fn departure_of(row: RowId) -> impl Fn(&Change) -> bool {
 }
 
 #[test]
-fn a_gift_is_on_record_until_it_is_with_its_owner_whichever_writers_fail() {
+fn a_row_transfer_is_on_record_until_it_is_with_its_owner_whichever_writers_fail() {
     let (mut world, giver, taker) = giver_and_taker();
     begin(&mut world, A, giver, "give", &[number(taker)]);
     let position = world.zone(A).writer.committed();
-    let gift = Gift { caller: Key(giver), session: SessionId(1), position, owner: player(taker), via: B };
-    assert!(world.last_txn(A).changes.contains(&Change::Give(gift)));
+    let row_transfer =
+        RowTransfer { caller: Key(giver), session: SessionId(1), position, owner: player(taker), via: B };
+    assert!(world.last_txn(A).changes.contains(&Change::Give(row_transfer)));
     settle_among(&mut world, &[A, B]);
     // The owner moves on, and its home hears of that.
     begin(&mut world, C, taker, "move", &[middle(D)]);
@@ -92,17 +93,17 @@ fn a_gift_is_on_record_until_it_is_with_its_owner_whichever_writers_fail() {
     settle_among(&mut world, &[A, B, D]);
     for pair in [[B, C], [C, D], [D, A]] {
         SHARDS.into_iter().chain(SHARDS).for_each(|shard| world.fail_over(shard));
-        assert_eq!(gifts(&mut world, A), [gift]);
+        assert_eq!(row_transfers(&mut world, A), [row_transfer]);
         settle_among(&mut world, &pair);
     }
-    assert_eq!((gifts(&mut world, A), holders(&world, taker)), (vec![], vec![D]));
-    assert_eq!(world.last_txn(A).changes[..], [Change::Land(gift)]);
-    assert_needs(&mut world, A, D, is_arrival);
-    assert_needs(&mut world, A, C, departure_of(player(taker)));
+    assert_eq!((row_transfers(&mut world, A), holders(&world, taker)), (vec![], vec![D]));
+    assert_eq!(world.last_txn(A).changes[..], [Change::Land(row_transfer)]);
+    assert_dependencies(&mut world, A, D, is_arrival);
+    assert_dependencies(&mut world, A, C, departure_of(player(taker)));
 }
 
 #[test]
-fn no_message_runs_on_a_row_of_a_gift_before_it_is_with_its_owner() {
+fn no_message_runs_on_a_row_of_a_row_transfer_before_it_is_with_its_owner() {
     for fails_over in [false, true] {
         let (mut world, giver, taker) = giver_and_taker();
         begin(&mut world, A, giver, "giveThree", &[number(taker)]);
@@ -117,44 +118,44 @@ fn no_message_runs_on_a_row_of_a_gift_before_it_is_with_its_owner() {
         settle_among(&mut world, &[A, B]);
         let sent = world.zone(B).writer.envelopes(C, Default::default()).map(|it| it.transits().count());
         assert_eq!(Vec::from_iter(sent), [3, 0, 0], "the gift has not stayed together");
-        assert_eq!(gifts(&mut world, A).len(), 1);
+        assert_eq!(row_transfers(&mut world, A).len(), 1);
         world.settle();
-        assert_eq!((gifts(&mut world, A), holders(&world, taker)), (vec![], vec![C, C]));
+        assert_eq!((row_transfers(&mut world, A), holders(&world, taker)), (vec![], vec![C, C]));
     }
 }
 
 #[test]
-fn a_gift_lands_in_the_zone_that_made_it_if_its_owner_has_come_there() {
+fn a_row_transfer_lands_in_the_zone_that_made_it_if_its_owner_has_come_there() {
     let (mut world, giver, taker) = giver_and_taker();
     begin(&mut world, A, giver, "give", &[number(taker)]);
     begin(&mut world, C, taker, "move", &[middle(A)]);
     settle_among(&mut world, &[A, C]);
-    assert_eq!(gifts(&mut world, A).len(), 1);
+    assert_eq!(row_transfers(&mut world, A).len(), 1);
     world.settle();
-    assert_eq!((gifts(&mut world, A), holders(&world, taker)), (vec![], vec![A]));
+    assert_eq!((row_transfers(&mut world, A), holders(&world, taker)), (vec![], vec![A]));
 }
 
 #[test]
-fn a_gift_to_a_deleted_owner_lands_in_its_home_and_needs_the_deletion() {
+fn a_row_transfer_to_a_deleted_owner_lands_in_its_home_and_needs_the_deletion() {
     let (mut world, giver, _) = giver_and_taker();
     let killer = world.join(B, B);
     let dead = world.call(killer, "spawn", &[middle(D)]).unwrap();
     world.call(killer, "kill", std::slice::from_ref(&dead)).unwrap();
     world.call(giver, "give", &[dead]).unwrap();
-    assert_eq!(gifts(&mut world, A), []);
-    assert_needs(&mut world, A, D, |change| matches!(change, Change::Delete(_)));
+    assert_eq!(row_transfers(&mut world, A), []);
+    assert_dependencies(&mut world, A, D, |change| matches!(change, Change::Delete(_)));
 }
 
 #[test]
-fn a_row_that_moves_with_its_owner_is_no_gift() {
+fn a_row_that_moves_with_its_owner_is_no_row_transfer() {
     let (mut world, giver, _) = giver_and_taker();
     world.call(giver, "give", &[number(giver)]).unwrap();
     begin(&mut world, A, giver, "move", &[middle(D)]);
-    assert_eq!(gifts(&mut world, A), []);
+    assert_eq!(row_transfers(&mut world, A), []);
 }
 
 #[test]
-fn the_answer_to_an_exchange_waits_for_the_gift_of_its_request_and_needs_the_landing() {
+fn the_answer_to_an_exchange_waits_for_the_row_transfer_of_its_request_and_needs_the_landing() {
     let (mut world, caller, taker) = giver_and_taker();
     let smith = world.join(D, D);
     let ordered = begin(&mut world, A, caller, "order", &[number(smith), number(taker)]);
@@ -165,7 +166,7 @@ fn the_answer_to_an_exchange_waits_for_the_gift_of_its_request_and_needs_the_lan
     }
     world.settle();
     assert_eq!(outcome_of(&mut world, &ordered), Ok(Some(Outcome::Committed(Value::Null))));
-    assert_needs(&mut world, A, C, is_arrival);
+    assert_dependencies(&mut world, A, C, is_arrival);
 }
 
 fn try_call(world: &mut World, key: u64, name: &str, args: &[Value]) -> Result<(), Decline> {
@@ -175,14 +176,14 @@ fn try_call(world: &mut World, key: u64, name: &str, args: &[Value]) -> Result<(
     Ok(())
 }
 
-/// One caller may have 1 MiB of gifts and their messages waiting.
+/// One caller may have 1 MiB of row transfers and their messages waiting.
 fn small_world() -> World {
     World::running_within(Limits { queue_bytes: 100_000, ..Limits::default() }, GAME)
 }
 
 /// Bug calls-1300.
 #[test]
-fn exchanges_that_wait_for_gifts_leave_others_room_to_go_round_a_stopped_home() {
+fn exchanges_that_wait_for_row_transfers_leave_others_room_to_go_round_a_stopped_home() {
     let mut world = small_world();
     let (giver, taker, asker, asked) =
         (world.join(A, A), world.join(B, C), world.join(A, A), world.join(C, B));
@@ -198,14 +199,14 @@ fn exchanges_that_wait_for_gifts_leave_others_room_to_go_round_a_stopped_home() 
 
 /// Bug calls-1300.
 #[test]
-fn a_caller_with_too_much_waiting_for_gifts_is_refused_until_they_have_landed() {
+fn a_caller_with_too_much_waiting_for_row_transfers_is_refused_until_they_have_landed() {
     const REFUSED: Result<(), Decline> = Err(Decline::Limit(Limit::WaitingMessages));
     for has_messages in [false, true] {
         let mut world = small_world();
         let (giver, taker, other) = (world.join(A, A), world.join(B, C), world.join(A, A));
         let crowd = (1_000_000..).filter(|key| GRID.home(Key(*key)) == B).take(2000);
         let crowd = Value::List(crowd.map(number).collect());
-        // Only the first leg of each gift is ever acknowledged.
+        // Only the first leg of each row transfer is ever acknowledged.
         let refusal = (0..30).find_map(|_| {
             let result = match has_messages {
                 true => try_call(&mut world, giver, "trade", &[number(taker), number(giver), number(60_000)]),
@@ -222,18 +223,18 @@ fn a_caller_with_too_much_waiting_for_gifts_is_refused_until_they_have_landed() 
         world.fail_over(A);
         assert_eq!(try_call(&mut world, giver, "give", &[number(taker)]), REFUSED);
         // Other zones refuse its requests, which could give more here.
-        assert_eq!(world.zone(A).writer.burdens(), [Burden::Messages(Key(giver))]);
+        assert_eq!(world.zone(A).writer.quota_violations(), [QuotaViolation::Messages(Key(giver))]);
         assert_eq!(try_call(&mut world, giver, "give", &[number(giver)]), Ok(()));
         assert_eq!(try_call(&mut world, other, "give", &[number(taker)]), Ok(()));
         world.settle();
-        assert_eq!(world.zone(A).writer.burdens(), []);
+        assert_eq!(world.zone(A).writer.quota_violations(), []);
         assert_eq!(try_call(&mut world, giver, "give", &[number(taker)]), Ok(()));
     }
 }
 
 /// Bug calls-1301. The stuck exchanges have more addressees than one tick looks at.
 #[test]
-fn exchanges_that_wait_for_gifts_are_not_looked_at_again_until_those_land() {
+fn exchanges_that_wait_for_row_transfers_are_not_looked_at_again_until_those_land() {
     let (mut world, giver, taker) = giver_and_taker();
     let partner = world.join(B, B);
     for n in 0..300 {
@@ -255,8 +256,8 @@ fn exchanges_that_wait_for_gifts_are_not_looked_at_again_until_those_land() {
     assert!(is_idle(&mut world), "a review has woken them");
 }
 
-/// The taker's home takes a gift, and then loses that transaction.
-fn lose_a_gift() -> World {
+/// The taker's home takes a row transfer, and then loses that transaction.
+fn lose_a_row_transfer() -> World {
     let (mut world, giver, taker) = giver_and_taker();
     world.ask(B, Ask::Locate(player(key_at(B, 9)))).unwrap();
     let batches = world.zone(B).log.len();
@@ -267,8 +268,8 @@ fn lose_a_gift() -> World {
 }
 
 #[test]
-fn a_restore_leaves_nothing_waiting_for_a_gift_that_was_lost() {
-    let mut world = lose_a_gift();
+fn a_restore_leaves_nothing_waiting_for_a_row_transfer_that_was_lost() {
+    let mut world = lose_a_row_transfer();
     assert!(!world.restore().is_empty());
-    assert_eq!(gifts(&mut world, A), []);
+    assert_eq!(row_transfers(&mut world, A), []);
 }

@@ -55,7 +55,7 @@ impl Backup<'_> {
     }
 
     /// Fails unless the store lists all that a point needs with one of its bases.
-    pub(crate) fn find_needs(&self, landmark: &Landmark) -> Attempt<()> {
+    pub(crate) fn find_dependencies(&self, landmark: &Landmark) -> Attempt<()> {
         let point = self.point(landmark)?;
         let mut found = self.find_all(of_log(&point.bases[0], landmark.segment));
         for older in &point.bases[1..] {
@@ -69,7 +69,7 @@ impl Backup<'_> {
     }
 
     /// Fails unless all that a point needs with its newest base can be read, and passes its checksum.
-    pub(crate) fn read_needs(&self, landmark: &Landmark) -> Attempt<()> {
+    pub(crate) fn read_dependencies(&self, landmark: &Landmark) -> Attempt<()> {
         let point = self.point(landmark)?;
         let objects = [of_games(&point), of_log(&point.bases[0], landmark.segment)].concat();
         let (threads, read) = (self.store.parallelism(), |object: &_| self.read_object(object));

@@ -26,7 +26,7 @@ pub enum Rounds {
 }
 
 #[derive(Default)]
-pub struct Intake {
+pub struct AdmissionControl {
     /// No ration is smaller than this.
     least_a_second: f64,
     looked: Moment,
@@ -46,7 +46,7 @@ struct Ration {
     last_needed: Moment,
 }
 
-impl Intake {
+impl AdmissionControl {
     pub fn new(least_calls_a_second: u32) -> Self {
         Self { least_a_second: least_calls_a_second.into(), ..Self::default() }
     }
@@ -110,56 +110,61 @@ mod tests {
     use super::*;
 
     /// Returns the share that was taken.
-    fn offer(intake: &mut Intake, a_second: usize, seconds: usize, rounds: Rounds) -> f64 {
-        offer_from(1000, intake, a_second, seconds, rounds)
+    fn offer(
+        admission_control: &mut AdmissionControl,
+        a_second: usize,
+        seconds: usize,
+        rounds: Rounds,
+    ) -> f64 {
+        offer_from(1000, admission_control, a_second, seconds, rounds)
     }
 
     fn offer_from(
         clients: usize,
-        intake: &mut Intake,
+        admission_control: &mut AdmissionControl,
         a_second: usize,
         seconds: usize,
         rounds: Rounds,
     ) -> f64 {
         let mut taken = 0;
         for _ in 0..seconds * 20 {
-            let now = intake.looked + Duration::from_millis(50);
-            intake.look(now, rounds, clients);
-            taken += (0..a_second / 20).filter(|_| intake.take(now, |_| true)).count();
+            let now = admission_control.looked + Duration::from_millis(50);
+            admission_control.look(now, rounds, clients);
+            taken += (0..a_second / 20).filter(|_| admission_control.take(now, |_| true)).count();
         }
         taken as f64 / (a_second * seconds) as f64
     }
 
     #[test]
     fn late_rounds_cost_a_flood_its_calls_and_the_usual_load_none() {
-        let mut intake = Intake::new(5000);
-        assert_eq!(offer(&mut intake, 8000, 30, Rounds::OnTime), 1.0);
-        assert_eq!(offer(&mut intake, 8000, 5, Rounds::Late), 1.0);
-        assert!((0.1..0.25).contains(&offer(&mut intake, 80_000, 10, Rounds::Late)));
-        assert_eq!(offer(&mut intake, 8000, 1, Rounds::VeryLate), 0.0);
-        assert_eq!(offer(&mut intake, 8000, 1, Rounds::Late), 1.0);
+        let mut admission_control = AdmissionControl::new(5000);
+        assert_eq!(offer(&mut admission_control, 8000, 30, Rounds::OnTime), 1.0);
+        assert_eq!(offer(&mut admission_control, 8000, 5, Rounds::Late), 1.0);
+        assert!((0.1..0.25).contains(&offer(&mut admission_control, 80_000, 10, Rounds::Late)));
+        assert_eq!(offer(&mut admission_control, 8000, 1, Rounds::VeryLate), 0.0);
+        assert_eq!(offer(&mut admission_control, 8000, 1, Rounds::Late), 1.0);
     }
 
     #[test]
     fn the_clients_of_a_failed_gateway_bring_their_share_of_calls_with_them() {
-        let mut intake = Intake::new(5000);
-        assert_eq!(offer_from(2000, &mut intake, 4000, 30, Rounds::OnTime), 1.0);
-        assert_eq!(offer_from(6000, &mut intake, 12_000, 5, Rounds::Late), 1.0);
+        let mut admission_control = AdmissionControl::new(5000);
+        assert_eq!(offer_from(2000, &mut admission_control, 4000, 30, Rounds::OnTime), 1.0);
+        assert_eq!(offer_from(6000, &mut admission_control, 12_000, 5, Rounds::Late), 1.0);
     }
 
     #[test]
     fn a_gateway_that_is_late_from_its_first_call_learns_what_is_usual() {
-        let mut intake = Intake::new(5000);
-        offer(&mut intake, 0, 20, Rounds::OnTime);
-        assert_eq!(offer(&mut intake, 10_000, 10, Rounds::Late), 1.0);
+        let mut admission_control = AdmissionControl::new(5000);
+        offer(&mut admission_control, 0, 20, Rounds::OnTime);
+        assert_eq!(offer(&mut admission_control, 10_000, 10, Rounds::Late), 1.0);
     }
 
     #[test]
     fn a_ration_gives_way_to_a_new_load_that_can_be_carried() {
-        let mut intake = Intake::new(5000);
-        assert_eq!(offer(&mut intake, 100, 20, Rounds::OnTime), 1.0);
-        assert!(offer(&mut intake, 20_000, 2, Rounds::Late) < 0.5);
-        offer(&mut intake, 20_000, 5, Rounds::OnTime);
-        assert_eq!(offer(&mut intake, 80_000, 1, Rounds::OnTime), 1.0);
+        let mut admission_control = AdmissionControl::new(5000);
+        assert_eq!(offer(&mut admission_control, 100, 20, Rounds::OnTime), 1.0);
+        assert!(offer(&mut admission_control, 20_000, 2, Rounds::Late) < 0.5);
+        offer(&mut admission_control, 20_000, 5, Rounds::OnTime);
+        assert_eq!(offer(&mut admission_control, 80_000, 1, Rounds::OnTime), 1.0);
     }
 }

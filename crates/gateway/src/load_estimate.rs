@@ -26,7 +26,7 @@ const TELLING_NEWCOMERS: f64 = 0.02;
 const TELLING_WORK: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-pub struct Strain {
+pub struct LoadEstimate {
     since: Moment,
     worked: Duration,
     in_spare_time: Duration,
@@ -41,7 +41,7 @@ pub struct Strain {
     was_unusual: bool,
 }
 
-impl Strain {
+impl LoadEstimate {
     pub fn add_work(&mut self, work: Duration) {
         self.worked += work;
     }
@@ -112,13 +112,13 @@ mod tests {
     }
 
     /// Twenty seconds of rounds that each take `work`, and last at least 50 ms.
-    fn settle(strain: &mut Strain, work: Duration) {
-        let (mut now, end) = (strain.since, strain.since + Duration::from_secs(20));
-        (strain.rounds, strain.worked) = (0, Duration::ZERO);
+    fn settle(load_estimate: &mut LoadEstimate, work: Duration) {
+        let (mut now, end) = (load_estimate.since, load_estimate.since + Duration::from_secs(20));
+        (load_estimate.rounds, load_estimate.worked) = (0, Duration::ZERO);
         while now < end {
             now = now + work.max(Duration::from_millis(50));
-            strain.add_work(work);
-            strain.add_round(now, 1000, &config());
+            load_estimate.add_work(work);
+            load_estimate.add_round(now, 1000, &config());
         }
     }
 
@@ -128,85 +128,89 @@ mod tests {
     }
 
     /// Twenty seconds of rounds that each take `work_ms`, at the tick that they lead to. Returns the last tick in milliseconds.
-    fn follow(strain: &mut Strain, work_ms: u64) -> u128 {
-        let (work, tick) =
-            (Duration::from_millis(work_ms), |strain: &Strain| strain.tick.current(2000, &paced()));
-        let (mut now, end) = (strain.since, strain.since + Duration::from_secs(20));
-        (strain.rounds, strain.worked) = (0, Duration::ZERO);
+    fn follow(load_estimate: &mut LoadEstimate, work_ms: u64) -> u128 {
+        let (work, tick) = (Duration::from_millis(work_ms), |load_estimate: &LoadEstimate| {
+            load_estimate.tick.current(2000, &paced())
+        });
+        let (mut now, end) = (load_estimate.since, load_estimate.since + Duration::from_secs(20));
+        (load_estimate.rounds, load_estimate.worked) = (0, Duration::ZERO);
         while now < end {
-            now = now + tick(strain).max(work);
-            strain.add_work(work);
-            strain.add_round(now, 2000, &paced());
+            now = now + tick(load_estimate).max(work);
+            load_estimate.add_work(work);
+            load_estimate.add_round(now, 2000, &paced());
         }
-        tick(strain).as_millis()
+        tick(load_estimate).as_millis()
     }
 
     #[test]
     fn measured_work_stretches_the_tick_only_as_far_and_as_long_as_it_needs() {
-        let mut strain = Strain::default();
-        assert_eq!([25, 45, 200, 25].map(|work_ms| follow(&mut strain, work_ms)), [50, 52, 80, 50]);
+        let mut load_estimate = LoadEstimate::default();
+        assert_eq!([25, 45, 200, 25].map(|work_ms| follow(&mut load_estimate, work_ms)), [50, 52, 80, 50]);
     }
 
     #[test]
     fn dropped_packets_stretch_the_tick_of_a_working_gateway_by_half_at_most() {
-        let mut strain = Strain::default();
+        let mut load_estimate = LoadEstimate::default();
         let ticks = [4, 40].map(|looks| {
             for _ in 0..looks {
-                strain.tick.note_drops();
-                strain.add_round(strain.since + LOOK_EVERY, 2000, &paced());
+                load_estimate.tick.note_drops();
+                load_estimate.add_round(load_estimate.since + LOOK_EVERY, 2000, &paced());
             }
-            strain.tick.current(2000, &paced()).as_millis()
+            load_estimate.tick.current(2000, &paced()).as_millis()
         });
         assert!(matches!(ticks, [59..=60, 75]), "{ticks:?}");
-        let ticks = [(); 9].map(|()| follow(&mut strain, 25));
+        let ticks = [(); 9].map(|()| follow(&mut load_estimate, 25));
         assert!(ticks[0] > 69 && ticks[8] == 50, "{ticks:?}");
     }
 
     #[test]
     fn a_flood_leaves_the_cost_of_a_client_as_it_was() {
-        let mut strain = Strain::default();
-        settle(&mut strain, Duration::from_millis(60));
-        let (cost, round) = (strain.client_cost(), Duration::from_millis(500));
+        let mut load_estimate = LoadEstimate::default();
+        settle(&mut load_estimate, Duration::from_millis(60));
+        let (cost, round) = (load_estimate.client_cost(), Duration::from_millis(500));
         for _ in 0..40 {
-            strain.note_flood();
-            strain.add_work(round);
-            strain.add_round(strain.since + round, 1000, &config());
+            load_estimate.note_flood();
+            load_estimate.add_work(round);
+            load_estimate.add_round(load_estimate.since + round, 1000, &config());
         }
-        assert!(cost.is_some() && strain.client_cost() == cost);
+        assert!(cost.is_some() && load_estimate.client_cost() == cost);
     }
 
     /// One round of 1,000 clients. Returns what one is then thought to cost, in microseconds.
-    fn look(strain: &mut Strain, work_ms: u64, newcomers: u32) -> Option<u32> {
-        (0..newcomers).for_each(|_| strain.note_newcomer());
-        strain.add_work(Duration::from_millis(work_ms));
-        strain.add_round(strain.since + LOOK_EVERY, 1000, &config());
-        strain.client_seconds.map(|seconds| (seconds * 1e6).round() as u32)
+    fn look(load_estimate: &mut LoadEstimate, work_ms: u64, newcomers: u32) -> Option<u32> {
+        (0..newcomers).for_each(|_| load_estimate.note_newcomer());
+        load_estimate.add_work(Duration::from_millis(work_ms));
+        load_estimate.add_round(load_estimate.since + LOOK_EVERY, 1000, &config());
+        load_estimate.client_seconds.map(|seconds| (seconds * 1e6).round() as u32)
     }
 
     #[test]
     fn a_wave_of_newcomers_does_not_count_as_what_clients_cost() {
-        let mut strain = Strain::default();
-        let costs =
-            [(250, 300), (60, 0), (100, 5), (140, 100)].map(|(work, new)| look(&mut strain, work, new));
+        let mut load_estimate = LoadEstimate::default();
+        let costs = [(250, 300), (60, 0), (100, 5), (140, 100)]
+            .map(|(work, new)| look(&mut load_estimate, work, new));
         assert_eq!(costs, [None, Some(60), Some(80), Some(80)]);
     }
 
     #[test]
     fn one_stall_is_passed_over_but_clients_that_wake_up_are_not() {
-        let mut strain = Strain::default();
-        (0..20).for_each(|_| _ = look(&mut strain, 60, 0));
-        let costs = [240, 60, 240, 240, 200].map(|work| look(&mut strain, work, 0).unwrap());
+        let mut load_estimate = LoadEstimate::default();
+        (0..20).for_each(|_| _ = look(&mut load_estimate, 60, 0));
+        let costs = [240, 60, 240, 240, 200].map(|work| look(&mut load_estimate, work, 0).unwrap());
         assert_eq!(costs, [60, 60, 60, 240, 220]);
-        assert_eq!(strain.client_cost(), None, "two looks are too few to move clients for");
+        assert_eq!(load_estimate.client_cost(), None, "two looks are too few to move clients for");
     }
 
     #[test]
     fn a_client_costs_its_share_of_a_round_however_late_that_is() {
-        let mut strain = Strain::default();
-        settle(&mut strain, Duration::from_millis(25));
-        assert_eq!(strain.client_cost().map(|cost| (cost.as_nanos() + 500) / 1000), Some(25));
-        assert!(!strain.is_full(&config()));
-        settle(&mut strain, Duration::from_millis(200));
-        assert!(strain.client_cost() > Some(Duration::from_micros(190)) && strain.is_full(&config()));
+        let mut load_estimate = LoadEstimate::default();
+        settle(&mut load_estimate, Duration::from_millis(25));
+        assert_eq!(load_estimate.client_cost().map(|cost| (cost.as_nanos() + 500) / 1000), Some(25));
+        assert!(!load_estimate.is_full(&config()));
+        settle(&mut load_estimate, Duration::from_millis(200));
+        assert!(
+            load_estimate.client_cost() > Some(Duration::from_micros(190))
+                && load_estimate.is_full(&config())
+        );
     }
 }

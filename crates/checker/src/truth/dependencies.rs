@@ -1,8 +1,8 @@
-//! What each shard needs of the others, worked out from the moves and letters themselves.
+//! What each shard needs of the others, worked out from the moves and row messages themselves.
 //!
-//! The needs that transactions state are what gateways wait by. If they were too low, a checker that
+//! The dependencies that transactions state are what gateways wait by. If they were too low, a checker that
 //! believed them would agree with the gateway, so they are not read here. Only those of a starting
-//! picture are, since its past is not in the record.
+//! feed snapshot are, since its past is not in the record.
 
 use super::{Held, History, Kind, Timeline};
 use zonedb_model::{FastMap, Frontier, Position, RowId, ShardId, Stamp};
@@ -14,49 +14,49 @@ pub enum Reason {
     Arrival(RowId),
     /// This row was released, and arrived in the other shard.
     Release(RowId),
-    Letter,
+    RowMessage,
     /// It used this version of the shared tables, or is a step towards it.
     Version,
-    Picture,
+    FeedSnapshot,
 }
 
 #[derive(Clone, Copy)]
-pub struct Need {
+pub struct Dependency {
     /// The transaction that has the need.
     pub since: At,
     pub of: At,
     pub reason: Reason,
 }
 
-/// For each other shard, the needs that were higher than all before them.
-pub type Needs = FastMap<ShardId, Vec<Need>>;
+/// For each other shard, the dependencies that were higher than all before them.
+pub type Dependencies = FastMap<ShardId, Vec<Dependency>>;
 
-pub fn work_out(history: &History) -> Vec<Needs> {
+pub fn work_out(history: &History) -> Vec<Dependencies> {
     let mut all = Vec::new();
     of_arrivals(history, &mut all);
     for timeline in history.timelines() {
         of_releases(history, timeline, &mut all);
-        of_letters(history, timeline, &mut all);
+        of_row_messages(history, timeline, &mut all);
         of_versions(history, timeline, &mut all);
-        all.extend(timeline.log.start.outline.needs.iter().map(|(shard, position)| Need {
+        all.extend(timeline.log.start.outline.dependencies.iter().map(|(shard, position)| Dependency {
             since: timeline.at(timeline.base),
             of: At { shard, position },
-            reason: Reason::Picture,
+            reason: Reason::FeedSnapshot,
         }));
     }
-    all.sort_by_key(|need| need.since.position);
-    let mut by_shard = vec![Needs::default(); history.setting.shard_count()];
-    for need in all {
-        let rising = by_shard[usize::from(need.since.shard.0)].entry(need.of.shard).or_default();
-        if rising.last().is_none_or(|last| last.of.position < need.of.position) {
-            rising.push(need);
+    all.sort_by_key(|dependency| dependency.since.position);
+    let mut by_shard = vec![Dependencies::default(); history.setting.shard_count()];
+    for dependency in all {
+        let rising = by_shard[usize::from(dependency.since.shard.0)].entry(dependency.of.shard).or_default();
+        if rising.last().is_none_or(|last| last.of.position < dependency.of.position) {
+            rising.push(dependency);
         }
     }
     by_shard
 }
 
 /// Stamps put a row's hops in order even where some went through shards that are not in the record.
-fn of_arrivals(history: &History, all: &mut Vec<Need>) {
+fn of_arrivals(history: &History, all: &mut Vec<Dependency>) {
     let mut hops: Vec<(RowId, Stamp, At, Kind)> = Vec::new();
     for timeline in history.timelines() {
         let crossings = timeline.edits.iter().filter(|edit| edit.kind != Kind::Local);
@@ -74,7 +74,7 @@ fn of_arrivals(history: &History, all: &mut Vec<Need>) {
                 continue;
             }
             let others = trail.iter().filter(|(shard, _)| *shard != since.shard);
-            all.extend(others.map(|(shard, position)| Need {
+            all.extend(others.map(|(shard, position)| Dependency {
                 since,
                 of: At { shard, position },
                 reason: Reason::Arrival(id),
@@ -83,14 +83,14 @@ fn of_arrivals(history: &History, all: &mut Vec<Need>) {
     }
 }
 
-fn of_releases(history: &History, timeline: &Timeline, all: &mut Vec<Need>) {
+fn of_releases(history: &History, timeline: &Timeline, all: &mut Vec<Dependency>) {
     let released = timeline
         .versions
         .iter()
         .filter(|version| version.bound().is_some() && version.until <= timeline.last());
     for version in released {
         if let Some(landed) = history.landing(Held { timeline, version }) {
-            all.push(Need {
+            all.push(Dependency {
                 since: timeline.at(version.until),
                 of: landed.at(),
                 reason: Reason::Release(version.id),
@@ -99,23 +99,28 @@ fn of_releases(history: &History, timeline: &Timeline, all: &mut Vec<Need>) {
     }
 }
 
-/// A letter that chases its row may pass between the same two shards more than once.
-fn of_letters(history: &History, timeline: &Timeline, all: &mut Vec<Need>) {
+/// A row message that chases its row may pass between the same two shards more than once.
+fn of_row_messages(history: &History, timeline: &Timeline, all: &mut Vec<Dependency>) {
     let mut passes = FastMap::<_, usize>::default();
-    for &(letter, shard, taken) in &timeline.letters_taken {
-        let pass = passes.entry((letter, shard)).or_default();
-        let sendings =
-            history.timeline(shard).and_then(|source| source.letters_sent.get(&(letter, timeline.shard)));
+    for &(row_message, shard, taken) in &timeline.row_messages_taken {
+        let pass = passes.entry((row_message, shard)).or_default();
+        let sendings = history
+            .timeline(shard)
+            .and_then(|source| source.row_messages_sent.get(&(row_message, timeline.shard)));
         if let Some(&position) = sendings.and_then(|sendings| sendings.get(*pass)) {
-            all.push(Need { since: timeline.at(taken), of: At { shard, position }, reason: Reason::Letter });
+            all.push(Dependency {
+                since: timeline.at(taken),
+                of: At { shard, position },
+                reason: Reason::RowMessage,
+            });
         }
         *pass += 1;
     }
 }
 
-fn of_versions(history: &History, timeline: &Timeline, all: &mut Vec<Need>) {
+fn of_versions(history: &History, timeline: &Timeline, all: &mut Vec<Dependency>) {
     let shard = history.setting.grid.shared_shard();
-    let need = |since, position| Need {
+    let dependency = |since, position| Dependency {
         since: timeline.at(since),
         of: At { shard, position },
         reason: Reason::Version,
@@ -123,18 +128,22 @@ fn of_versions(history: &History, timeline: &Timeline, all: &mut Vec<Need>) {
     if timeline.shard == shard {
         // A change is staged before it is applied, so two loads in a row are steps of one change.
         let steps = timeline.loads.windows(2).filter(|pair| pair[0].next() == pair[1]);
-        all.extend(steps.map(|pair| need(pair[0], pair[1])));
+        all.extend(steps.map(|pair| dependency(pair[0], pair[1])));
     } else {
-        all.extend(timeline.shared_versions.iter().map(|&(position, version)| need(position, version)));
+        all.extend(timeline.shared_versions.iter().map(|&(position, version)| dependency(position, version)));
     }
 }
 
 impl History {
-    /// The needs that a frontier does not meet.
-    pub(crate) fn unmet_needs<'a>(&'a self, frontier: &'a Frontier) -> impl Iterator<Item = &'a Need> {
+    /// The dependencies that a frontier does not meet.
+    pub(crate) fn unmet_dependencies<'a>(
+        &'a self,
+        frontier: &'a Frontier,
+    ) -> impl Iterator<Item = &'a Dependency> {
         let unmet = |(shard, position): (ShardId, Position), (other, reached): (ShardId, Position)| {
-            let rising = self.needs.get(usize::from(shard.0))?.get(&other)?;
-            let first_beyond = rising.get(rising.partition_point(|need| need.of.position <= reached))?;
+            let rising = self.dependencies.get(usize::from(shard.0))?.get(&other)?;
+            let first_beyond =
+                rising.get(rising.partition_point(|dependency| dependency.of.position <= reached))?;
             (first_beyond.since.position <= position).then_some(first_beyond)
         };
         frontier.iter().flat_map(move |one| frontier.iter().filter_map(move |other| unmet(one, other)))

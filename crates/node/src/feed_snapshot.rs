@@ -1,6 +1,6 @@
 //! The start of a feed: a shard's rows at one position and the past that led there, given out a part at a time.
 
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::log::Log;
 use crate::parcel::{Detail, Digests, OVERHEAD_BYTES, Parcel};
 use std::ops::Range;
@@ -12,21 +12,21 @@ use zonedb_shard::{Rows, Shard};
 /// The least past that is sent beyond what was asked for, so that the next resumer finds it at the gateway.
 const EXTRA_PAST: Duration = Duration::from_secs(2);
 
-pub struct Picture {
+pub struct FeedSnapshot {
     detail: Detail,
     rows: Rows,
     condemned: Rows,
-    /// The entries yet to be sent. It ends just after the picture's own.
+    /// The entries yet to be sent. It ends just after the feed snapshot's own.
     past: Range<u64>,
     outline: Outline,
     parts: u32,
 }
 
-impl Picture {
+impl FeedSnapshot {
     /// `applied` is the last entry in the shard's committed state, and `start` the first of the past to be sent.
     pub fn take(shard: &Shard, log: &Log, applied: u64, start: u64, detail: Detail) -> Self {
         let past = start.min(applied + 1)..applied + 1;
-        let (mut outline, rows, condemned) = shard.picture(detail.sieve);
+        let (mut outline, rows, condemned) = shard.feed_snapshot(detail.feed_filter);
         outline.stamp_before_past = log.base_at(past.start - 1).expect("the past is within the log").stamp;
         // A reader may come back with this stamp, and it is then compared with a log's.
         outline.stamp = log.base_at(applied).expect("what is applied is within the log").stamp;
@@ -86,7 +86,7 @@ fn next_rows(rows: &mut Rows, limit: usize, work: &mut usize) -> Vec<Row> {
 
 /// What was asked for and about as much again, but only within the retention. An entry from `retained` on is within it
 /// however old it is.
-pub fn start_of_past(node: &Commons, log: &Log, since: Since, retained: u64) -> u64 {
+pub fn start_of_past(node: &NodeContext, log: &Log, since: Since, retained: u64) -> u64 {
     let asked = log.first_not(|slot| match since {
         Since::Position(position) => slot.position <= position,
         Since::Stamp(stamp) => slot.stamp <= stamp,

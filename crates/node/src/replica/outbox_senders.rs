@@ -1,12 +1,12 @@
 //! Carries a shard's committed envelopes to the writers of their destinations.
 //!
 //! The queues, and their numbers, belong to the shards: those make each envelope take effect once and in order.
-//! A courier only has to keep trying, so it has no durable state. It sends a window, and goes back to the first
+//! A outbox sender only has to keep trying, so it has no durable state. It sends a window, and goes back to the first
 //! unacknowledged envelope when no acknowledgement comes. Before that it finds the writer, by asking the shard's replicas
 //! in turn and ever less often. So what waits for a stopped shard costs almost nothing, however large it is.
 
 use super::Replica;
-use crate::commons::Commons;
+use crate::context::NodeContext;
 use crate::wire::Item;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -20,7 +20,7 @@ const RESEND_AFTER: Duration = Duration::from_millis(250);
 const SLOWEST_BYTES_A_SECOND: f64 = 4e6;
 /// How long to wait when the destination has no writer.
 const ELECTION_WAIT: Duration = Duration::from_millis(40);
-/// A courier pauses for this part of the time for which it has been asking, and for `PAUSE_MAX` at most.
+/// A outbox sender pauses for this part of the time for which it has been asking, and for `PAUSE_MAX` at most.
 const PAUSE_DIVISOR: u32 = 16;
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// A follower that names a writer which has not answered for this long has not just missed its death.
@@ -29,9 +29,9 @@ const DETOUR_AFTER: Duration = Duration::from_millis(500);
 const STOPPED_AFTER: Duration = Duration::from_secs(3);
 
 /// One for each destination with envelopes on their way.
-pub type Couriers = FastMap<ShardId, Courier>;
+pub type OutboxSenders = FastMap<ShardId, OutboxSender>;
 
-pub struct Courier {
+pub struct OutboxSender {
     via: NodeId,
     /// The number and size of each envelope on its way.
     window: VecDeque<(Seq, usize)>,
@@ -43,7 +43,7 @@ pub struct Courier {
     named: Option<(NodeId, Moment)>,
 }
 
-impl Courier {
+impl OutboxSender {
     fn time_asking(&self, now: Moment) -> Duration {
         self.asking_since.map_or(Duration::ZERO, |since| now - since)
     }
@@ -59,10 +59,10 @@ impl Courier {
 
 impl Replica {
     /// Sends the envelopes for `to` that have not been sent, as far as the window allows.
-    pub(super) fn dispatch(&mut self, node: &mut Commons, to: ShardId) {
+    pub(super) fn dispatch(&mut self, node: &mut NodeContext, to: ShardId) {
         let (Some(writer), Some(via)) = (&mut self.writer, node.writer_of(to.into())) else { return };
         let resend_at = node.now + RESEND_AFTER;
-        let new = || Courier {
+        let new = || OutboxSender {
             via,
             window: VecDeque::new(),
             window_bytes: 0,
@@ -70,24 +70,24 @@ impl Replica {
             asking_since: None,
             named: None,
         };
-        let courier = writer.couriers.entry(to).or_insert_with(new);
-        if courier.asking_since.is_some() {
+        let outbox_sender = writer.outbox_senders.entry(to).or_insert_with(new);
+        if outbox_sender.asking_since.is_some() {
             return;
         }
         let shard = self.machine.shard();
         let mut envelopes = Vec::new();
-        for envelope in shard.envelopes(to, courier.window.back().map_or(Seq(0), |(seq, _)| *seq)) {
-            if courier.window_bytes >= node.config.limits.courier_bytes {
+        for envelope in shard.envelopes(to, outbox_sender.window.back().map_or(Seq(0), |(seq, _)| *seq)) {
+            if outbox_sender.window_bytes >= node.config.limits.outbox_sender_bytes {
                 break;
             }
-            courier.window.push_back((envelope.seq, envelope.bytes()));
-            courier.window_bytes += envelope.bytes();
+            outbox_sender.window.push_back((envelope.seq, envelope.bytes()));
+            outbox_sender.window_bytes += envelope.bytes();
             envelopes.push(envelope.clone());
         }
         if !envelopes.is_empty() {
-            courier.resend_at = courier.resend_at.max(node.now + courier.transfer_time());
+            outbox_sender.resend_at = outbox_sender.resend_at.max(node.now + outbox_sender.transfer_time());
             node.post_out(
-                courier.via,
+                outbox_sender.via,
                 Item::Envelopes {
                     from: shard.id(),
                     to,
@@ -97,32 +97,34 @@ impl Replica {
                     envelopes,
                 },
             );
-        } else if courier.window.is_empty() {
-            writer.couriers.remove(&to);
+        } else if outbox_sender.window.is_empty() {
+            writer.outbox_senders.remove(&to);
         }
     }
 
-    pub(super) fn tend_couriers(&mut self, node: &mut Commons) {
+    pub(super) fn tend_outbox_senders(&mut self, node: &mut NodeContext) {
         let Some(writer) = &mut self.writer else { return };
         let from = self.machine.shard().id();
-        for (&to, courier) in writer.couriers.iter_mut() {
-            let (is_due, is_silent) =
-                (node.now >= courier.resend_at, node.peers.is_silent(node.first_hop(courier.via)));
+        for (&to, outbox_sender) in writer.outbox_senders.iter_mut() {
+            let (is_due, is_silent) = (
+                node.now >= outbox_sender.resend_at,
+                node.peers.is_silent(node.first_hop(outbox_sender.via)),
+            );
             if is_due || is_silent {
-                node.guess_again(to.into(), courier.via);
+                node.guess_again(to.into(), outbox_sender.via);
             }
             let Some(via) =
-                node.writer_of(to.into()).filter(|via| is_due || is_silent && *via != courier.via)
+                node.writer_of(to.into()).filter(|via| is_due || is_silent && *via != outbox_sender.via)
             else {
                 continue;
             };
-            *courier = Courier {
+            *outbox_sender = OutboxSender {
                 via,
                 window: VecDeque::new(),
                 window_bytes: 0,
-                resend_at: node.now + RESEND_AFTER.max(courier.pause(node.now)),
-                asking_since: courier.asking_since.or(Some(node.now)),
-                named: courier.named,
+                resend_at: node.now + RESEND_AFTER.max(outbox_sender.pause(node.now)),
+                asking_since: outbox_sender.asking_since.or(Some(node.now)),
+                named: outbox_sender.named,
             };
             node.post_both_ways(via, Item::WriterWanted { from, to });
         }
@@ -130,9 +132,10 @@ impl Replica {
     }
 
     /// Tells its shard if the destinations that count as stopped have changed.
-    fn review_unreached(&mut self, node: &Commons) {
+    fn review_unreached(&mut self, node: &NodeContext) {
         let Some(writer) = &mut self.writer else { return };
-        let stopped = writer.couriers.iter().filter(|(_, it)| it.time_asking(node.now) >= STOPPED_AFTER);
+        let stopped =
+            writer.outbox_senders.iter().filter(|(_, it)| it.time_asking(node.now) >= STOPPED_AFTER);
         let unreached: BTreeSet<_> = stopped.map(|(to, _)| *to).collect();
         if writer.unreached != unreached {
             writer.unreached = unreached;
@@ -141,37 +144,40 @@ impl Replica {
     }
 
     /// Whether it writes, and would take envelopes as soon as it has room.
-    pub fn check_open(&self, node: &Commons) -> Result<(), Decline> {
+    pub fn check_open(&self, node: &NodeContext) -> Result<(), Decline> {
         self.admit(node).or_else(|decline| if decline == Decline::Overloaded { Ok(()) } else { Err(decline) })
     }
 
     /// The node `sender` has shown that it writes `to`.
-    pub fn on_writer_found(&mut self, node: &mut Commons, sender: NodeId, to: ShardId) {
-        let courier = self.writer.as_mut().and_then(|writer| writer.couriers.get_mut(&to));
-        if let Some(courier) = courier.filter(|courier| courier.asking_since.is_some()) {
+    pub fn on_writer_found(&mut self, node: &mut NodeContext, sender: NodeId, to: ShardId) {
+        let outbox_sender = self.writer.as_mut().and_then(|writer| writer.outbox_senders.get_mut(&to));
+        if let Some(outbox_sender) =
+            outbox_sender.filter(|outbox_sender| outbox_sender.asking_since.is_some())
+        {
             rare!("node: envelopes were sent again");
-            (courier.via, courier.asking_since, courier.resend_at) = (sender, None, node.now + RESEND_AFTER);
-            courier.named = None;
+            (outbox_sender.via, outbox_sender.asking_since, outbox_sender.resend_at) =
+                (sender, None, node.now + RESEND_AFTER);
+            outbox_sender.named = None;
             self.dispatch(node, to);
             self.review_unreached(node);
         }
     }
 
-    pub(super) fn couriers_are_settled(&self) -> bool {
-        self.writer.as_ref().is_none_or(|writer| writer.couriers.is_empty())
+    pub(super) fn outbox_senders_are_settled(&self) -> bool {
+        self.writer.as_ref().is_none_or(|writer| writer.outbox_senders.is_empty())
     }
 
-    pub fn on_redirect(&mut self, node: &mut Commons, from: NodeId, to: ShardId, named: Option<NodeId>) {
-        let courier = self.writer.as_mut().and_then(|writer| writer.couriers.get_mut(&to));
-        if let Some(courier) = courier.filter(|courier| courier.via == from) {
-            let wait =
-                if named.is_some() { Duration::ZERO } else { ELECTION_WAIT }.max(courier.pause(node.now));
-            courier.resend_at = courier.resend_at.min(node.now + wait);
+    pub fn on_redirect(&mut self, node: &mut NodeContext, from: NodeId, to: ShardId, named: Option<NodeId>) {
+        let outbox_sender = self.writer.as_mut().and_then(|writer| writer.outbox_senders.get_mut(&to));
+        if let Some(outbox_sender) = outbox_sender.filter(|outbox_sender| outbox_sender.via == from) {
+            let wait = if named.is_some() { Duration::ZERO } else { ELECTION_WAIT }
+                .max(outbox_sender.pause(node.now));
+            outbox_sender.resend_at = outbox_sender.resend_at.min(node.now + wait);
             node.writers.extend(named.map(|writer| (to.into(), writer)));
-            let same = courier.named.filter(|(writer, _)| named.is_none_or(|named| named == *writer));
-            courier.named = same.or(named.map(|writer| (writer, node.now)));
-            if let Some((writer, since)) = courier.named.filter(|_| named.is_some())
-                && courier.asking_since.is_some()
+            let same = outbox_sender.named.filter(|(writer, _)| named.is_none_or(|named| named == *writer));
+            outbox_sender.named = same.or(named.map(|writer| (writer, node.now)));
+            if let Some((writer, since)) = outbox_sender.named.filter(|_| named.is_some())
+                && outbox_sender.asking_since.is_some()
                 && node.now - since >= DETOUR_AFTER
                 && ![from, writer].contains(&node.me())
             {
@@ -181,23 +187,25 @@ impl Replica {
         }
     }
 
-    pub fn on_ack(&mut self, node: &mut Commons, ack: Ack) {
+    pub fn on_ack(&mut self, node: &mut NodeContext, ack: Ack) {
         // A release is a transaction. If there can be none now, the envelopes go again and so does this.
         if self.admit(node).is_err() {
             return;
         }
         self.machine.shard().set_clock(node.peers.stamp());
         self.machine.shard().acknowledge(node.wall, ack);
-        if let Some(courier) = self.writer.as_mut().and_then(|writer| writer.couriers.get_mut(&ack.from)) {
-            while let Some((_, bytes)) = courier.window.pop_front_if(|(seq, _)| *seq <= ack.seq) {
-                courier.window_bytes -= bytes;
-                courier.resend_at = node.now + RESEND_AFTER.max(courier.transfer_time());
+        if let Some(outbox_sender) =
+            self.writer.as_mut().and_then(|writer| writer.outbox_senders.get_mut(&ack.from))
+        {
+            while let Some((_, bytes)) = outbox_sender.window.pop_front_if(|(seq, _)| *seq <= ack.seq) {
+                outbox_sender.window_bytes -= bytes;
+                outbox_sender.resend_at = node.now + RESEND_AFTER.max(outbox_sender.transfer_time());
             }
             self.dispatch(node, ack.from);
         }
     }
 
-    pub(super) fn send_ack(node: &mut Commons, ack: Ack) {
+    pub(super) fn send_ack(node: &mut NodeContext, ack: Ack) {
         if let Some(writer) = node.writer_of(ack.to.into()) {
             node.post_back(writer, Item::Ack(ack));
         }

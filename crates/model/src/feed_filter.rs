@@ -5,16 +5,16 @@
 //! [`crate::sifting`] does the work.
 //!
 //! A table may also be wanted only within a *window*. An update does not say where its row is, so the feed carries all
-//! of that table's changes, and only the picture is smaller. That serves until a row that the picture left out moves in.
+//! of that table's changes, and only the feed snapshot is smaller. That serves until a row that the feed snapshot left out moves in.
 
 use crate::{CellsRef, Place, Rect, RowId, TableId};
 use serde::{Deserialize, Serialize};
 use std::ops::BitOr;
 
 /// A row passes if its table's bit is set, or its own. Rows share bits, so a few more pass than were asked
-/// for, and in return a sieve has a fixed size and two can be joined. Tables whose ids differ by a multiple of 64 share one too.
+/// for, and in return a feed filter has a fixed size and two can be joined. Tables whose ids differ by a multiple of 64 share one too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sieve {
+pub struct FeedFilter {
     tables: u64,
     rows: u128,
     /// The tables of those rows.
@@ -29,7 +29,7 @@ struct Window {
     area: Rect,
 }
 
-impl Sieve {
+impl FeedFilter {
     pub const ALL: Self = Self { tables: u64::MAX, rows: u128::MAX, row_tables: u64::MAX, window: None };
 
     pub fn of(tables: impl IntoIterator<Item = TableId>) -> Self {
@@ -108,7 +108,7 @@ fn bit(table: TableId) -> u64 {
     1 << (table.0 % 64)
 }
 
-impl BitOr for Sieve {
+impl BitOr for FeedFilter {
     type Output = Self;
 
     fn bitor(self, other: Self) -> Self {
@@ -127,20 +127,26 @@ mod tests {
     use super::*;
     use crate::{Key, Point};
 
-    fn window(table: u16, x: i32, radius: i32) -> Sieve {
-        Sieve::of_window([TableId(table)], Rect::around(Point { x, y: 0 }, radius))
+    fn window(table: u16, x: i32, radius: i32) -> FeedFilter {
+        FeedFilter::of_window([TableId(table)], Rect::around(Point { x, y: 0 }, radius))
     }
 
     #[test]
     fn a_window_includes_only_smaller_windows_on_its_own_tables() {
-        let (sieve, row) = (window(1, 0, 10), RowId::new(TableId(1), Key(7)));
-        assert!(sieve.includes(window(1, 5, 5)) && Sieve::of([TableId(1)]).includes(sieve));
-        let others = [window(1, 6, 5), window(2, 0, 1), Sieve::of([TableId(1)]), Sieve::of_row(row)];
+        let (feed_filter, row) = (window(1, 0, 10), RowId::new(TableId(1), Key(7)));
+        assert!(feed_filter.includes(window(1, 5, 5)) && FeedFilter::of([TableId(1)]).includes(feed_filter));
+        let others =
+            [window(1, 6, 5), window(2, 0, 1), FeedFilter::of([TableId(1)]), FeedFilter::of_row(row)];
         for other in others {
-            assert!(!sieve.includes(other), "{other:?}");
-            assert!((sieve | other).includes(sieve) && (sieve | other).includes(other), "{other:?}");
+            assert!(!feed_filter.includes(other), "{other:?}");
+            assert!(
+                (feed_filter | other).includes(feed_filter) && (feed_filter | other).includes(other),
+                "{other:?}"
+            );
         }
-        assert!(sieve.carries(row) && !sieve.passes(row) && !sieve.shut().includes(sieve));
-        assert_eq!(Sieve::ALL | sieve, Sieve::ALL);
+        assert!(
+            feed_filter.carries(row) && !feed_filter.passes(row) && !feed_filter.shut().includes(feed_filter)
+        );
+        assert_eq!(FeedFilter::ALL | feed_filter, FeedFilter::ALL);
     }
 }

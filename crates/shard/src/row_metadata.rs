@@ -1,6 +1,6 @@
 //! What a shard keeps about a row beside its cells.
 //!
-//! A key's papers are in one place at a time: with its row, in an envelope, or at the key's home while it
+//! A key's row metadata is in one place at a time: with its row, in an envelope, or at the key's home while it
 //! has no row. That is what lets a call be recognised, and a key be created again, after any journey.
 
 use crate::calls::Calls;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use zonedb_model::{Frontier, RowId, Seq, ShardId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Papers {
+pub struct RowMetadata {
     pub id: RowId,
     pub trail: Trail,
     pub timers: Vec<Timer>,
@@ -20,7 +20,7 @@ pub struct Papers {
     pub extras: Extras,
 }
 
-/// The papers that few rows have.
+/// The row metadata that few rows have.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(from = "StoredExtras<Leases, Order>")]
 pub struct Extras {
@@ -65,7 +65,7 @@ pub struct Trail {
     pub hops: u64,
 }
 
-/// Where a key's papers went. Its home has one exactly while they are away. Others' expire.
+/// Where a key's row metadata went. Its home has one exactly while they are away. Others' expire.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pointer {
     pub to: ShardId,

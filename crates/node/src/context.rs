@@ -3,13 +3,13 @@
 use crate::accounts::Accounts;
 use crate::api::{Config, Effect, Metrics};
 use crate::backfill::Backfills;
-use crate::burdens::Burdens;
 use crate::detours::Detours;
 use crate::disk::GroupId;
 use crate::gateways::GatewayReports;
 use crate::incarnations::Incarnations;
 use crate::log::Allowance;
 use crate::peers::Peers;
+use crate::quota_violations::QuotaViolations;
 use crate::scheduler::{Scheduler, Work};
 use crate::search::Search;
 use crate::shared::Shared;
@@ -60,7 +60,7 @@ impl Loaded {
 #[derive(Default)]
 pub struct Budgets {
     pub catch_up_bytes: Allowance,
-    /// For pictures, and feeds that are behind.
+    /// For feed snapshots, and feeds that are behind.
     pub feed_bytes: usize,
     /// How much of that may be spent in this poll.
     pub feed_slice: usize,
@@ -77,7 +77,7 @@ impl Budgets {
     }
 }
 
-pub struct Commons {
+pub struct NodeContext {
     pub config: Config,
     pub now: Moment,
     pub wall: Timestamp,
@@ -103,7 +103,7 @@ pub struct Commons {
     /// The shards that this node has begun to write since the last poll.
     pub began_writing: Vec<ShardId>,
     pub accounts: Accounts,
-    pub burdens: Burdens,
+    pub quota_violations: QuotaViolations,
     pub budgets: Budgets,
     pub backfills: Backfills,
     /// Writers keep their batches open until then.
@@ -117,7 +117,7 @@ pub struct Commons {
     pub metrics: Metrics,
 }
 
-impl Commons {
+impl NodeContext {
     /// The version of the game that it has loaded, or 0.
     pub fn game_version(&self) -> u64 {
         self.game.as_ref().map_or(0, |game| game.version)
@@ -146,7 +146,7 @@ impl Commons {
             detours: Detours::default(),
             began_writing: Vec::new(),
             accounts: Accounts::default(),
-            burdens: Burdens::default(),
+            quota_violations: QuotaViolations::default(),
             budgets: Budgets::default(),
             backfills: Backfills::default(),
             seal_at: now,
