@@ -7,6 +7,7 @@
 mod definition;
 mod feeds;
 mod judge;
+mod no_players;
 mod play;
 mod queries;
 #[allow(dead_code)]

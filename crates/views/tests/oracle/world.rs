@@ -1,5 +1,6 @@
 //! Real shards, whose calls, envelopes and clocks the test chooses at random.
 
+use crate::no_players::NoPlayers;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use zonedb_model::log::{Batch, Receipt};
@@ -7,7 +8,7 @@ use zonedb_model::logic::Logic;
 use zonedb_model::request::{Answer, Ask, Call, Decline, Request};
 use zonedb_model::schema::{Game, Schema};
 use zonedb_model::*;
-use zonedb_shard::{Context, Gateways, Limits, Shard};
+use zonedb_shard::{Context, Limits, Shard};
 
 pub const GRID: Grid = Grid { columns: 4, rows: 1, zone_mm: 512_000 };
 pub const SHARDS: usize = 5;
@@ -170,40 +171,5 @@ impl World {
 
     pub fn heads(&self) -> Frontier {
         self.shards.iter().map(|shard| (shard.id(), shard.committed())).collect()
-    }
-}
-
-/// The game has no hooks, so no shard asks about gateways.
-struct NoPlayers(Moment);
-
-impl Gateways for NoPlayers {
-    fn now(&self) -> Moment {
-        self.0
-    }
-
-    fn have_all_acknowledged(&self, _: access::KickId) -> bool {
-        true
-    }
-
-    fn is_heard(&self, _: GatewayId) -> bool {
-        true
-    }
-
-    fn may_be_running(&self, _: GatewayId) -> bool {
-        true
-    }
-
-    fn have_all_reported_since(&self, _: Timestamp) -> bool {
-        true
-    }
-
-    fn warn_of_leaving(&self, _: RowId) -> bool {
-        true
-    }
-
-    fn withdraw_warning(&self, _: RowId) {}
-
-    fn is_unconfirmed(&self, _: RowId) -> bool {
-        false
     }
 }
