@@ -3,11 +3,11 @@
 //! A restore and a verification read them all. The agent, which cannot hold a world in memory, looks here before it says
 //! that a point can be restored, and before it deletes the points that came earlier.
 
-use crate::format::{self, Base, Defect, Landmark, Point, segment_name};
 use crate::replay::{Attempt, Culprit, Failure, flaw};
 use crate::store::in_parallel;
 use crate::{Backup, Result, Store};
 use std::collections::BTreeSet;
+use zonedb_format::backup::objects::{self, Base, Defect, Landmark, Point, segment_name};
 use zonedb_model::ShardId;
 
 /// Names, each with what is at fault if that object is.
@@ -78,7 +78,7 @@ impl Backup<'_> {
 
     /// Fails unless the object can be read, and passes its checksum.
     pub(crate) fn read_object(&self, (name, culprit): &(String, Culprit)) -> Attempt<()> {
-        match self.get(name)?.and_then(|object| format::unframe(name, &object)) {
+        match self.get(name)?.and_then(|object| objects::unframe(name, &object)) {
             Ok((cluster, _)) if cluster == self.cluster() => Ok(()),
             Ok((cluster, _)) => Err(flaw(name, Defect::Foreign(cluster), *culprit)),
             Err(defect) => Err(flaw(name, defect, *culprit)),

@@ -1,7 +1,7 @@
 //! What can go wrong with a backup, in sentences that say what to do.
 
-use crate::format::DIVERGED;
 use std::time::{Duration, UNIX_EPOCH};
+use zonedb_format::backup::objects::DIVERGED;
 use zonedb_model::{TimelineId, Timestamp};
 
 /// The result of an operation on a backup.

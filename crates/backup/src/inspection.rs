@@ -2,11 +2,11 @@
 //! What older points rest on is only listed, one base at a time, so that its loss is reported.
 
 use crate::dependencies::{self, succeeded};
-use crate::format::{Base, Catalog, GAMES, LINEAGE, Lineage, segment_name};
 use crate::replay::{Culprit, Failure};
 use crate::store::in_parallel;
 use crate::{Backup, Result, Store};
 use std::collections::{BTreeMap, BTreeSet};
+use zonedb_format::backup::objects::{Base, Catalog, GAMES, LINEAGE, Lineage, segment_name};
 use zonedb_model::{TimelineId, Timestamp};
 
 /// What earlier looks at a store have found.

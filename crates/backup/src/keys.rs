@@ -6,10 +6,10 @@
 //! one backup. Two backups of one world do not know of each other and give out the same ranges, so a restored world begins
 //! at a random place in its range.
 
-use crate::format::{self, number_in};
 use crate::{Backup, Error, Location, Restored, Result};
 use std::collections::BTreeSet;
 use std::ops::Range;
+use zonedb_format::backup::objects::{self, number_in};
 use zonedb_model::minting::Source;
 use zonedb_model::{Key, ShardId, Timestamp};
 use zonedb_shard::Shard;
@@ -108,7 +108,7 @@ impl Location<'_> {
     ///
     /// It adds the shared shard if the world has none, because one that was added later would count from 0.
     pub fn skip_used_keys(&self, restored: &mut Restored) -> Result<u64> {
-        let earlier = self.store.list(format::RESTORES)?;
+        let earlier = self.store.list(objects::RESTORES)?;
         let number = earlier.iter().filter_map(|name| number_in(name)).max().map_or(0, |last| last + 1);
         restored.add_shared_shard();
         let mut used = vec![0; restored.shards.len()];
@@ -127,8 +127,8 @@ impl Location<'_> {
 
     /// Records in the backup that a world is about to begin with the keys that [`Location::skip_used_keys`] gave it.
     pub fn reserve_keys(&self, number: u64, restored_to: Timestamp) -> Result<()> {
-        let name = format!("{}/{number:06}", format::RESTORES);
-        match self.store.create(&name, format::encode(&name, self.cluster(), &restored_to))? {
+        let name = format!("{}/{number:06}", objects::RESTORES);
+        match self.store.create(&name, objects::encode(&name, self.cluster(), &restored_to))? {
             true => Ok(()),
             false => {
                 Err(Error::Unusable("another restore from this backup has just begun: run this again".into()))
@@ -145,7 +145,7 @@ impl Backup<'_> {
             self.first_catalog((self.first..=self.last.unwrap_or_default()).rev())?.unzip();
         // A load can take a count any distance ahead, so an earlier catalog is no substitute for one that may be intact.
         if let Some((name, error)) =
-            self.unreadable().range(format::segment_name(number.unwrap_or_default())..).next()
+            self.unreadable().range(objects::segment_name(number.unwrap_or_default())..).next()
         {
             return Err(Error::Store(format!(
                 "`{name}` says which keys the old world has used. Run this again, or delete that object if the fault lasts ({error})"

@@ -6,11 +6,11 @@
 //! one must also have ended by then, because a copy of a running world lacks no transaction for as long as that is idle.
 
 use crate::dependencies::succeeded;
-use crate::format::{self, Catalog, Landmark, Lineage};
 use crate::restore::in_gap;
 use crate::{Backup, Error, Inspection, Loss, Restored, Result, Store, Target, Verified, show_time};
 use std::time::Duration;
-use zonedb_model::command::Command;
+use zonedb_format::backup::objects::{self, Catalog, Landmark, Lineage};
+use zonedb_format::command::Command;
 use zonedb_model::{HistoryId, Stamp, TimelineId, Timestamp};
 
 /// A store's timelines as they were when it was opened, of which one has been chosen.
@@ -38,7 +38,7 @@ impl<'a> Timeline<'a> {
         let mut all = Vec::new();
         for id in named.map(TimelineId).chain([TimelineId::NONE]) {
             let Some(backup) = Backup::find(store, id)? else { continue };
-            let (lineage, catalog) = (backup.read(format::LINEAGE)?.ok(), backup.catalog()?);
+            let (lineage, catalog) = (backup.read(objects::LINEAGE)?.ok(), backup.catalog()?);
             let newest = catalog.as_ref().and_then(|it| it.newest);
             let limits = backup.newest_passing(newest, |it| Ok(backup.segment(it.segment)?.limits))?;
             // Format 1 has no limits, so nothing is known to follow it.

@@ -1,7 +1,6 @@
 //! Finding things in one timeline of a stored backup, and deleting what has expired.
 
 use crate::dependencies::{self, succeeded};
-use crate::format::{self, Catalog, Defect, Landmark, Segment, number_in, segment_name};
 use crate::store::Folder;
 use crate::{Error, Result, Store};
 use bytes::Bytes;
@@ -10,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Duration;
-use zonedb_model::command::Command;
+use zonedb_format::backup::objects::{self, Catalog, Defect, Landmark, Segment, number_in, segment_name};
+use zonedb_format::command::Command;
 use zonedb_model::{HistoryId, TimelineId, Timestamp};
 
 /// One timeline of a stored backup, as it was when it was opened. An agent may go on adding to it.
@@ -34,7 +34,7 @@ fn fetch<T: DeserializeOwned>(store: &dyn Store, name: &str) -> Result<Found<(Hi
 }
 
 fn decode<T: DeserializeOwned>(name: &str, object: Found<Bytes>) -> Result<Found<(HistoryId, T)>> {
-    match object.and_then(|object| format::decode(name, &object)) {
+    match object.and_then(|object| objects::decode(name, &object)) {
         Err(newer @ Defect::Newer(_)) => Err(Error::Unusable(format!("the backup's `{name}` {newer}"))),
         other => Ok(other),
     }
@@ -42,13 +42,13 @@ fn decode<T: DeserializeOwned>(name: &str, object: Found<Bytes>) -> Result<Found
 
 /// The first segment that has not expired by now. It is recorded before any earlier one is deleted.
 pub(crate) fn first_unexpired(store: &dyn Store, cluster: HistoryId) -> Result<u64> {
-    let found = fetch::<u64>(store, format::OLDEST)?.ok();
+    let found = fetch::<u64>(store, objects::OLDEST)?.ok();
     Ok(found.filter(|(its, _)| *its == cluster).map_or(0, |(_, first)| first))
 }
 
 /// The number of the last segment that is present.
 fn last_listed(store: &dyn Store) -> Result<Option<u64>> {
-    for group in store.list(format::LOG)?.iter().rev().filter(|name| number_in(name).is_some()) {
+    for group in store.list(objects::LOG)?.iter().rev().filter(|name| number_in(name).is_some()) {
         if let Some(last) = store.list(group)?.iter().filter_map(|name| number_in(name)).max() {
             return Ok(Some(last));
         }
@@ -66,9 +66,9 @@ impl<'a> Backup<'a> {
     pub(crate) fn find(root: &'a dyn Store, timeline: TimelineId) -> Result<Option<Self>> {
         let store = &Folder { root, timeline };
         // It is read before the listing, since it is written after the segment that it names.
-        let newest = fetch::<u64>(store, format::NEWEST)?.ok();
+        let newest = fetch::<u64>(store, objects::NEWEST)?.ok();
         let listed = last_listed(store)?;
-        let mut cluster = fetch::<()>(store, format::CLUSTER)?.ok().map(|(cluster, ())| cluster);
+        let mut cluster = fetch::<()>(store, objects::CLUSTER)?.ok().map(|(cluster, ())| cluster);
         cluster = cluster.or(newest.map(|(cluster, _)| cluster));
         if let (None, Some(last)) = (cluster, listed) {
             let (its, _) = fetch::<Segment>(store, &segment_name(last))?.map_err(|_| {
@@ -164,8 +164,8 @@ impl<'a> Backup<'a> {
         let (mut groups, mut segments) = (None::<BTreeSet<u64>>, BTreeSet::new());
         for number in numbers {
             if let Some(unlisted) = &mut groups {
-                if unlisted.remove(&(number / format::SEGMENTS_A_GROUP)) {
-                    segments = listed(&format::group_name(number))?;
+                if unlisted.remove(&(number / objects::SEGMENTS_A_GROUP)) {
+                    segments = listed(&objects::group_name(number))?;
                 }
                 if !segments.contains(&number) {
                     continue;
@@ -175,7 +175,7 @@ impl<'a> Backup<'a> {
                 return Ok(Some((number, found)));
             }
             if groups.is_none() {
-                groups = Some(listed(format::LOG)?);
+                groups = Some(listed(objects::LOG)?);
             }
         }
         Ok(None)
@@ -230,7 +230,7 @@ impl<'a> Backup<'a> {
     /// The commands that its agents have seen, in no order and with repeats.
     pub(crate) fn commands(&self) -> Result<Vec<Command>> {
         let mut commands = Vec::new();
-        for name in self.store.list(format::COMMANDS)?.into_iter().filter(|name| number_in(name).is_some()) {
+        for name in self.store.list(objects::COMMANDS)?.into_iter().filter(|name| number_in(name).is_some()) {
             let found = self.read::<Vec<Command>>(&name)?;
             commands
                 .extend(found.map_err(|defect| Error::Unusable(format!("the backup's `{name}` {defect}")))?);
@@ -254,43 +254,23 @@ impl<'a> Backup<'a> {
     /// Deletes the segments before `first`, and the bases that need them.
     pub(crate) fn expire_before(&mut self, first: u64) -> Result<usize> {
         if first > self.first {
-            self.store.put(format::OLDEST, format::encode(format::OLDEST, self.cluster, &first))?;
+            self.store.put(objects::OLDEST, objects::encode(objects::OLDEST, self.cluster, &first))?;
             self.first = first;
         }
         let is_expired = |name: &String| number_in(name).is_some_and(|number| number < self.first);
         let mut count = 0;
         for group in
-            self.store.list(format::LOG)?.iter().take_while(|group| **group < segment_name(self.first))
+            self.store.list(objects::LOG)?.iter().take_while(|group| **group < segment_name(self.first))
         {
             let segments: Vec<_> = self.store.list(group)?.into_iter().filter(is_expired).collect();
             count += segments.len();
             self.store.delete(segments)?;
         }
-        for base in self.store.list(format::BASES)?.into_iter().filter(is_expired) {
+        for base in self.store.list(objects::BASES)?.into_iter().filter(is_expired) {
             let snapshots = self.store.list(&base)?;
             count += snapshots.len();
             self.store.delete(snapshots)?;
         }
         Ok(count)
-    }
-}
-
-impl Catalog {
-    /// Whether no gap lies between this catalog and a later one, and the clock was not set back. All the time that has
-    /// passed has then been covered, and no more.
-    fn leads_steadily_to(&self, later: &Self) -> bool {
-        match (self.newest, later.newest) {
-            (Some(from), Some(to)) => {
-                let passed = (to.time >= from.time).then(|| to.time - from.time);
-                self.gap_count == later.gap_count && passed == to.covered.checked_sub(from.covered)
-            }
-            (_, to) => to.is_none(),
-        }
-    }
-
-    /// Records that the stored log cannot be continued, so that later points need a new base.
-    pub(crate) fn break_log(&mut self) {
-        self.tips.fill(None);
-        self.bases.clear();
     }
 }

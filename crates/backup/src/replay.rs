@@ -1,11 +1,11 @@
 //! Rebuilding shards from a base and the segments after it, and bringing them to a consistent cut.
 
-use crate::format::{Base, Defect, GameRef, Landmark, Limit, Point, Segment, segment_name};
 use crate::store::in_parallel;
 use crate::{Backup, Error, Store};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
-use zonedb_model::log::Batch;
+use zonedb_format::backup::objects::{Base, Defect, GameRef, Landmark, Limit, Point, Segment, segment_name};
+use zonedb_format::log::Batch;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Game;
 use zonedb_model::{Frontier, Grid, ShardId, codec, rare};

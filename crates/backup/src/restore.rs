@@ -1,10 +1,10 @@
 //! Choosing a restore point and rebuilding the world at it. Nothing here changes a cluster.
 
-use crate::format::Landmark;
 use crate::replay::{Attempt, Culprit, Failure};
 use crate::{Backup, Error, Result, show_time};
+use zonedb_format::backup::objects::Landmark;
+use zonedb_format::map::{Map, World};
 use zonedb_model::Timestamp;
-use zonedb_model::map::{Map, World};
 use zonedb_model::schema::Game;
 use zonedb_shard::Shard;
 

@@ -1,11 +1,11 @@
 //! Beginning a timeline in a store, or finding where to continue it.
 
-use crate::format::{self, Catalog, Landmark, Lineage};
 use crate::replay::{Culprit, Failure};
 use crate::store::Folder;
 use crate::{Backup, Error, Inspection, Result, Store};
-use zonedb_model::backup::Survey;
-use zonedb_model::map::Map;
+use zonedb_format::backup::Survey;
+use zonedb_format::backup::objects::{self, Catalog, Landmark, Lineage};
+use zonedb_format::map::Map;
 use zonedb_model::{HistoryId, TimelineId, Timestamp};
 
 /// Where an [`Agent`](crate::Agent) takes up a backup.
@@ -34,20 +34,20 @@ impl Resumption {
         let Some(&Survey { timeline: Some(timeline), ref starts, .. }) = best else { return Ok(None) };
         let store = Folder { root, timeline };
         if Backup::find(root, timeline)?.is_none() {
-            store.create(format::CLUSTER, format::encode(format::CLUSTER, cluster, &()))?;
+            store.create(objects::CLUSTER, objects::encode(objects::CLUSTER, cluster, &()))?;
         }
         let mut backup = Backup::open(root, timeline)?;
         backup.damaged.clone_from(&inspection.damaged);
-        if let Ok(why) = backup.read::<String>(format::DIVERGED)? {
+        if let Ok(why) = backup.read::<String>(objects::DIVERGED)? {
             return Err(Error::diverged(timeline, &why));
         }
-        if backup.read::<Lineage>(format::LINEAGE)?.is_err() {
+        if backup.read::<Lineage>(objects::LINEAGE)?.is_err() {
             if starts.is_empty() {
                 return Ok(None);
             }
             let addresses = map.nodes.values().map(|member| member.address.clone()).collect();
             let lineage = Lineage { starts: starts.clone(), addresses };
-            store.put(format::LINEAGE, format::encode(format::LINEAGE, cluster, &lineage))?;
+            store.put(objects::LINEAGE, objects::encode(objects::LINEAGE, cluster, &lineage))?;
         }
         let (tips, bases, gaps, world) = (Vec::new(), Vec::new(), Vec::new(), map.world.clone());
         let empty = Catalog { world, tips, bases, log_bytes: 0, newest: None, gaps, gap_count: 0, minted: 0 };
@@ -80,8 +80,8 @@ impl Resumption {
 
 /// Fails unless the store is empty or holds a backup of this cluster, and keeps an object from being created twice.
 fn check_store(root: &dyn Store, cluster: HistoryId) -> Result<()> {
-    use format::{BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, RESTORES};
-    let (refuse, object) = (|why: String| Err(Error::Unusable(why)), format::encode(CLUSTER, cluster, &()));
+    use objects::{BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, RESTORES};
+    let (refuse, object) = (|why: String| Err(Error::Unusable(why)), objects::encode(CLUSTER, cluster, &()));
     if Backup::find(root, TimelineId::NONE)?.is_none() {
         // A mistyped location may be public, and the retention may delete whatever is named like a part of a backup.
         let expected = [BASES, CLUSTER, COMMANDS, GAMES, LOG, NEWEST, OLDEST, RESTORES, "lost+found"];

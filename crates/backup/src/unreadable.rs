@@ -3,12 +3,12 @@
 //! A failed read says nothing of an object's contents. So a reader may work around such an object, as it does around a damaged
 //! one, only if it says so. A decision that rests on what the object holds fails instead.
 
-use crate::format::{self, Defect};
 use crate::reader::Found;
 use crate::{Backup, Error, Result, Store};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::MutexGuard;
+use zonedb_format::backup::objects::{self, Defect};
 
 /// How many reads of an object must fail, each followed by one of another object that does not.
 const ATTEMPTS: usize = 3;
@@ -19,7 +19,7 @@ impl Backup<'_> {
     /// An object that has been found unreadable is not tried again, so that all the steps of a search agree on it.
     pub(crate) fn get(&self, name: &str) -> Result<Found<Bytes>> {
         let get = || Ok(self.store.get(name)?.ok_or(Defect::Missing));
-        if ![format::LOG, format::BASES, format::GAMES].iter().any(|folder| name.starts_with(folder)) {
+        if ![objects::LOG, objects::BASES, objects::GAMES].iter().any(|folder| name.starts_with(folder)) {
             return get();
         }
         let mut failures = 0;
@@ -28,7 +28,7 @@ impl Backup<'_> {
                 Err(error @ Error::Store(_)) => error,
                 other => return other,
             };
-            if self.store.get(format::CLUSTER).is_err() {
+            if self.store.get(objects::CLUSTER).is_err() {
                 return Err(error);
             }
             failures += 1;

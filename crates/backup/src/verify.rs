@@ -1,10 +1,10 @@
 //! Proving that every point in a backup can be restored, by restoring them all in one pass for each base.
 
-use crate::format::Landmark;
 use crate::replay::{Attempt, Culprit, Failure};
 use crate::{Backup, Error, Result, show_time};
+use zonedb_format::backup::Gap;
+use zonedb_format::backup::objects::Landmark;
 use zonedb_model::Timestamp;
-use zonedb_model::backup::Gap;
 use zonedb_shard::Shard;
 
 /// What a sound backup holds.

@@ -3,7 +3,7 @@
 use crate::truth::{Conclusion, History, Run, digest};
 use crate::{Event, Transcript};
 use std::collections::BTreeMap;
-use zonedb_model::request::Outcome;
+use zonedb_format::request::Outcome;
 use zonedb_model::{CallId, Key, Moment, RowId, Value};
 use zonedb_protocol::{Answer, At, Call, ClientMessage, ServerMessage};
 

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use smallvec::SmallVec;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use zonedb_model::log::Cause;
+use zonedb_format::log::Cause;
 use zonedb_model::{CallId, FastMap, Frontier, Key, Moment, Place, ShardId, Timestamp};
 
 const NONE: u32 = u32::MAX;

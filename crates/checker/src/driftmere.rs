@@ -3,8 +3,8 @@
 //! For a transaction's cause and the rows that stood before it, [`Driftmere::foresee`] says exactly which
 //! values change and which row message is sent. Where rows then travel is the database's business, not the game's.
 
-use zonedb_model::log::{Cause, Fate, RowMessage};
-use zonedb_model::request::Outcome;
+use zonedb_format::log::{Cause, Fate, RowMessage};
+use zonedb_format::request::Outcome;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, ColumnId, Grid, Key, Point, Row, RowId, TableId, Value};
 

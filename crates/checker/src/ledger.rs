@@ -6,7 +6,7 @@
 use crate::promises::TravellingTimers;
 use serde::{Deserialize, Serialize};
 use std::collections::hash_map::Entry;
-use zonedb_model::log::RowMessageId;
+use zonedb_format::log::RowMessageId;
 use zonedb_model::{FastMap, Key, Position, RowId, Seq, ShardId};
 
 /// How much there is of something that the game conserves.

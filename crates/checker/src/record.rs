@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use std::path::Path;
 use std::time::Duration;
-use zonedb_model::feed::Outline;
-use zonedb_model::log::Batch;
+use zonedb_format::feed::Outline;
+use zonedb_format::log::Batch;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Grid, Moment, Position, Row, ShardId, Timestamp, codec};
 

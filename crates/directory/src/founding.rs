@@ -2,7 +2,7 @@
 
 use crate::{curve, placement};
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_model::map::{Group, Holds, Map, Member, Placement, World};
+use zonedb_format::map::{Group, Holds, Map, Member, Placement, World};
 use zonedb_model::{NodeId, Point, ReplicaId, ShardId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,6 +1,6 @@
 //! The cluster's map, and the plans that change it.
 //!
-//! The directory is one more Raft group, whose state is the [`Map`](zonedb_model::map::Map) and whose log entries
+//! The directory is one more Raft group, whose state is the [`Map`](zonedb_format::map::Map) and whose log entries
 //! are its deltas. Every replica keeps a [`Directory`]. The writer also keeps a [`Planner`], which listens to
 //! reports and proposes the next delta. Nothing that a planner knows is replicated: a new one hears it all again
 //! within a second.

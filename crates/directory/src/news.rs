@@ -4,9 +4,9 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
+use zonedb_format::map::{GatewayReport, Group, Map, Placement};
+use zonedb_format::operator::{Disk, NodeReport, ReplicaReport, Role};
 use zonedb_model::clocks::ClockDoubt;
-use zonedb_model::map::{GatewayReport, Group, Map, Placement};
-use zonedb_model::operator::{Disk, NodeReport, ReplicaReport, Role};
 use zonedb_model::{FastMap, GatewayId, Moment, NodeId, Position, ReplicaId, ShardId};
 
 /// Reports come once a second, so this forgives one that is lost.

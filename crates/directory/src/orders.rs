@@ -6,9 +6,9 @@
 use crate::founding;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use zonedb_model::command::Command;
-use zonedb_model::map::{Edit, Map, Member, Placement};
-use zonedb_model::operator::{DirectoryOrder, Response};
+use zonedb_format::command::Command;
+use zonedb_format::map::{Edit, Map, Member, Placement};
+use zonedb_format::operator::{DirectoryOrder, Response};
 use zonedb_model::schema::Game;
 use zonedb_model::{NodeId, ShardId};
 

@@ -9,11 +9,12 @@ use crate::regions::Surveyor;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::command::Command;
-use zonedb_model::map::{Delta, Edit, GATEWAY_HOLD, GatewayEntry, GatewayReport, LEASE, Map, PARTITION_HOLD};
-use zonedb_model::operator::{DirectoryOrder, GatewayLoad, NodeReport, Overview, Response};
+use zonedb_format::Peer;
+use zonedb_format::command::Command;
+use zonedb_format::map::{Delta, Edit, GATEWAY_HOLD, GatewayEntry, GatewayReport, Map, PARTITION_HOLD};
+use zonedb_format::operator::{DirectoryOrder, GatewayLoad, NodeReport, Overview, Response};
 use zonedb_model::schema::Game;
-use zonedb_model::{GatewayId, Grid, Moment, NodeId, Peer, ShardId, Timestamp, codec, rare};
+use zonedb_model::{GatewayId, Grid, LEASE, Moment, NodeId, ShardId, Timestamp, codec, rare};
 
 const ROUND_EVERY: Duration = Duration::from_millis(500);
 /// A proposal that has not been applied by then is planned again.

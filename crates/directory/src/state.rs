@@ -1,9 +1,9 @@
 //! The replicated state machine.
 
-use zonedb_model::backup::TimelineStart;
+use zonedb_format::backup::TimelineStart;
+use zonedb_format::command::Command;
+use zonedb_format::map::{Delta, Edit, Map};
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::command::Command;
-use zonedb_model::map::{Delta, Edit, Map};
 use zonedb_model::{Stamp, TimelineId};
 
 /// Older commands are forgotten. A backup keeps them all.

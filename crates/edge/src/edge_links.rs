@@ -8,8 +8,8 @@ use crate::link::{Admission, Channel, Down, Open, Received, Route, Turns, Up, fr
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
-use zonedb_model::edge::{ChannelId, EdgeMessage, GatewayList, Packet};
-use zonedb_model::map::{GatewayEntry, Map};
+use zonedb_format::edge::{ChannelId, EdgeMessage, GatewayList, Packet};
+use zonedb_format::map::{GatewayEntry, Map};
 use zonedb_model::schema::Schema;
 use zonedb_model::{EdgeId, FastMap, GatewayId, HistoryId, Moment, prefetch, rare};
 use zonedb_protocol::{ClientMessage, ConnectionId, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};

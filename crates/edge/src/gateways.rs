@@ -5,11 +5,12 @@ use crate::limits::{CHECK_EVERY, Limits, REST_CHECKS, STEADY_AFTER_CHECKS, WARY_
 use crate::link::{Channel, Up};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use zonedb_model::edge::{ChannelId, EdgeMessage, GatewayList};
-use zonedb_model::map::{EDGE_HOLD, GatewayEntry, Share};
+use zonedb_format::Peer;
+use zonedb_format::edge::{ChannelId, EdgeMessage, GatewayList};
+use zonedb_format::map::{EDGE_HOLD, GatewayEntry, Share};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
-use zonedb_model::{EdgeId, GatewayId, HistoryId, Moment, Peer, SessionId};
+use zonedb_model::{EdgeId, GatewayId, HistoryId, Moment, SessionId};
 
 pub struct Gateways {
     edge: EdgeId,

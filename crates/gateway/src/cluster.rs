@@ -8,8 +8,9 @@ use crate::confirmed_time::ConfirmedTime;
 use crate::effects::{Effect, Effects};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::map::{Map, MapUpdate, Placement};
-use zonedb_model::{GatewayId, Message, Moment, NodeId, Peer, ShardId, Timestamp};
+use zonedb_format::map::{Map, MapUpdate, Placement};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{GatewayId, Moment, NodeId, ShardId, Timestamp};
 
 pub const PING_EVERY: Duration = Duration::from_millis(100);
 const SILENT_AFTER_PINGS: u32 = 4;

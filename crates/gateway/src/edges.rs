@@ -2,7 +2,7 @@
 
 use crate::connection::ClientId;
 use std::collections::VecDeque;
-use zonedb_model::map::Share;
+use zonedb_format::map::Share;
 use zonedb_model::{EdgeId, FastMap, GatewayId, SessionId};
 
 #[derive(Default)]

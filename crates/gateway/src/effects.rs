@@ -1,9 +1,10 @@
 //! What a gateway asks of its driver.
 
 use std::sync::Arc;
+use zonedb_format::registry::{Claimant, Fingerprint};
+use zonedb_format::{Message, Peer};
 use zonedb_model::access::Claims;
-use zonedb_model::registry::{Claimant, Fingerprint};
-use zonedb_model::{EdgeId, GatewayId, Key, Message, NodeId, Peer};
+use zonedb_model::{EdgeId, GatewayId, Key, NodeId};
 pub use zonedb_protocol::ConnectionId;
 use zonedb_protocol::{Error, ServerMessage};
 

@@ -11,10 +11,10 @@ use crate::service_calls::ServiceCall;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_edge::{Input, key_unconfirmed};
-use zonedb_model::map::WELCOME_WAIT_MAX;
+use zonedb_format::map::WELCOME_WAIT_MAX;
+use zonedb_format::registry::{Claimant, Fingerprint, RegistryAction, RegistryRequest};
+use zonedb_format::request::{Answer, Ask, Outcome};
 use zonedb_model::planted::Bug;
-use zonedb_model::registry::{Claimant, Fingerprint, RegistryAction, RegistryRequest};
-use zonedb_model::request::{Answer, Ask, Outcome};
 use zonedb_model::{FastMap, Grid, Key, Moment, RowId, ShardId};
 use zonedb_protocol::{Error, ErrorCode, Hello};
 

@@ -8,8 +8,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 use zonedb_edge::CLOCKS_DIFFER_BY;
+use zonedb_format::map::{EDGE_HOLD, GATEWAY_HOLD, PARTITION_HOLD};
 use zonedb_model::access::KickId;
-use zonedb_model::map::{EDGE_HOLD, GATEWAY_HOLD, PARTITION_HOLD};
 use zonedb_model::{FastMap, Key, Moment, Stamp};
 
 /// The old gateway may have been cut off, and have served the client for some time after this one had the kick.

@@ -17,9 +17,10 @@ use crate::effects::ConnectionId;
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use zonedb_model::map::{EDGE_HOLD, GATEWAY_HOLD, LEASE, Map, PARTITION_HOLD, Placement, WELCOME_WAIT_MAX};
-use zonedb_model::request::{NodeClock, Presence, PresenceAck, PresenceReport, Relay, Relayed};
-use zonedb_model::{FastMap, FastSet, Message, Moment, NodeId, RowId, SessionId, Timestamp};
+use zonedb_format::Message;
+use zonedb_format::map::{EDGE_HOLD, GATEWAY_HOLD, Map, PARTITION_HOLD, Placement, WELCOME_WAIT_MAX};
+use zonedb_format::request::{NodeClock, Presence, PresenceAck, PresenceReport, Relay, Relayed};
+use zonedb_model::{FastMap, FastSet, LEASE, Moment, NodeId, RowId, SessionId, Timestamp};
 
 /// Each of these may be tried for seconds, so a shard that is down must not get all its players' at once.
 const RETRIES_AN_UPKEEP: usize = 64;

@@ -28,14 +28,14 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::access::Claims;
-use zonedb_model::leg::CallSite;
-use zonedb_model::log::Receipt;
-use zonedb_model::map::LEASE;
-use zonedb_model::request::{
+use zonedb_format::Message;
+use zonedb_format::leg::CallSite;
+use zonedb_format::log::Receipt;
+use zonedb_format::request::{
     Answer, ArchiveSearch, Ask, Awaited, Call, Chase, Decline, Limit, Outcome, Reply, Request, RowsSent,
 };
-use zonedb_model::{FastMap, FastSet, Grid, Message, Moment, NodeId, Position, RowId, ShardId, rare};
+use zonedb_model::access::Claims;
+use zonedb_model::{FastMap, FastSet, Grid, LEASE, Moment, NodeId, Position, RowId, ShardId, rare};
 use zonedb_protocol::Error;
 
 /// Longer than a failover, and short enough for C8's two seconds.

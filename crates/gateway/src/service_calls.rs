@@ -6,9 +6,9 @@
 use crate::connection::{ClientId, answer_to, check_call, inquire};
 use crate::context::{Context, Services};
 use crate::router::Finished;
+use zonedb_format::registry::Claimant;
+use zonedb_format::request;
 use zonedb_model::access::Claims;
-use zonedb_model::registry::Claimant;
-use zonedb_model::request;
 use zonedb_model::{CallId, Cells, Key, SessionId, Timestamp};
 use zonedb_protocol::{Answer, Call, Error};
 

@@ -7,8 +7,8 @@ use crate::connection::ClientId;
 use crate::context::Context;
 use crate::key_claims::recorded;
 use crate::router::{Finished, Router};
-use zonedb_model::registry::{Fingerprint, RegistryAction, RegistryRequest};
-use zonedb_model::request::Ask;
+use zonedb_format::registry::{Fingerprint, RegistryAction, RegistryRequest};
+use zonedb_format::request::Ask;
 use zonedb_model::{Key, RowId, ShardId};
 
 /// No connection has this slot.

@@ -4,7 +4,7 @@ use crate::Config;
 use crate::context::Context;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::map::{Map, MapUpdate, Placement, World};
+use zonedb_format::map::{Map, MapUpdate, Placement, World};
 use zonedb_model::{GatewayId, Grid, HistoryId, Moment, NodeId, ReplicaId};
 
 /// In a world of one zone, whose replicas are on nodes 1, 2 and 3. The first is its writer.

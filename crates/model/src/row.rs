@@ -1,6 +1,6 @@
 //! A row, and what decides which shard holds it.
 
-use crate::{Cells, Point, RowId};
+use crate::{Cells, Key, Point, RowId, TableId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,4 +22,13 @@ pub enum Place {
     With(RowId),
     /// In its key's home. Such a row has no column 0.
     Home,
+}
+
+/// A row that is to be loaded.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewRow {
+    pub table: TableId,
+    /// `None` mints one.
+    pub key: Option<Key>,
+    pub cells: Cells,
 }

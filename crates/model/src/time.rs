@@ -38,3 +38,6 @@ macro_rules! arithmetic {
 
 arithmetic!(Moment);
 arithmetic!(Timestamp);
+
+/// How long a player stays online without a connection.
+pub const LEASE: Duration = Duration::from_secs(10);

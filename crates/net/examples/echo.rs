@@ -3,7 +3,8 @@
 //! `cargo run --release -p zonedb-net --example echo`
 
 use std::time::{Duration, Instant};
-use zonedb_model::{GatewayId, Message, NodeId, Peer};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{GatewayId, NodeId};
 use zonedb_net::{Config, Encryption, Event, Net, Secret};
 
 #[tokio::main(flavor = "current_thread")]

@@ -5,7 +5,7 @@ use std::fmt;
 use std::net::IpAddr;
 use std::str::FromStr;
 use std::sync::Arc;
-use zonedb_model::Peer;
+use zonedb_format::Peer;
 
 #[derive(Clone, Debug)]
 pub struct Config {

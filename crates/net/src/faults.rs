@@ -6,7 +6,8 @@ use std::pin::Pin;
 use std::task::Context;
 use std::time::Duration;
 use tokio::time::{Instant, Sleep, sleep_until};
-use zonedb_model::{Message, Peer, codec};
+use zonedb_format::{Message, Peer};
+use zonedb_model::codec;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {

@@ -4,9 +4,10 @@
 //! any number of `postcard` messages. An empty frame says only that the sender is listening.
 
 use std::sync::LazyLock;
+use zonedb_format::Message;
+use zonedb_format::edge::EdgeMessage;
+use zonedb_model::EdgeId;
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::edge::EdgeMessage;
-use zonedb_model::{EdgeId, Message};
 
 /// A larger message is dropped by its sender. A node's log cannot store an entry this large either, so a link
 /// carries whatever a log holds. Any lower limit would leave an entry that can never be replicated.

@@ -27,7 +27,8 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use zonedb_model::{HistoryId, NodeId, Peer, codec};
+use zonedb_format::Peer;
+use zonedb_model::{HistoryId, NodeId, codec};
 
 /// Rises whenever servers of two releases could no longer understand each other.
 const VERSION: u16 = 10;

@@ -12,7 +12,8 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use zonedb_model::{HistoryId, Message, Peer};
+use zonedb_format::{Message, Peer};
+use zonedb_model::HistoryId;
 
 /// Messages to a peer that is this far behind are dropped.
 pub const QUEUE_BYTES_MAX: usize = 64 << 20;

@@ -19,9 +19,10 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior};
-use zonedb_model::fencing::Fencing;
-use zonedb_model::map::Map;
-use zonedb_model::{FastMap, FastSet, GatewayId, HistoryId, Message, NodeId, Peer, codec};
+use zonedb_format::fencing::Fencing;
+use zonedb_format::map::Map;
+use zonedb_format::{Message, Peer};
+use zonedb_model::{FastMap, FastSet, GatewayId, HistoryId, NodeId, codec};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(50);
 const REDIAL_REFUSED_AFTER: Duration = Duration::from_secs(1);

@@ -5,7 +5,8 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, timeout};
-use zonedb_model::{GatewayId, HistoryId, Message, NodeId, Peer};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{GatewayId, HistoryId, NodeId};
 use zonedb_net::{Config, Encryption, Event, Fault, Net, QUEUE_BYTES_MAX, Refusal, Secret};
 
 const PATIENCE: Duration = Duration::from_secs(60);

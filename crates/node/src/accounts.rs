@@ -7,7 +7,7 @@
 
 use crate::api::Limits;
 use std::time::Duration;
-use zonedb_model::request::{Decline, Limit};
+use zonedb_format::request::{Decline, Limit};
 use zonedb_model::usage::{Consumer, Cost, Ledger, Usage, WINDOW};
 use zonedb_model::{Key, Moment, ShardId, rare};
 

@@ -1,10 +1,12 @@
 //! What a node is given, and what it asks for in return.
 
-use crate::disk::{CheckpointJob, GroupId, Write};
+use crate::disk::{CheckpointJob, Write};
 use std::time::Duration;
-use zonedb_model::map::Holds;
+use zonedb_format::map::Holds;
+use zonedb_format::replica::GroupId;
+use zonedb_format::{Message, Peer};
 use zonedb_model::ticks::TickCounts;
-use zonedb_model::{Message, NodeId, Peer, ShardId};
+use zonedb_model::{NodeId, ShardId};
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -9,10 +9,11 @@
 //!
 //! A reader whose link is congested is passed over, and takes up nobody's room.
 
-use crate::disk::GroupId;
 use std::collections::VecDeque;
 use std::time::Duration;
-use zonedb_model::{FastSet, Moment, Peer};
+use zonedb_format::Peer;
+use zonedb_format::replica::GroupId;
+use zonedb_model::{FastSet, Moment};
 
 const BEGUN_MAX: usize = 4;
 /// One shard may fill this part of the room for waiting feed snapshots.

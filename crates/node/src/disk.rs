@@ -3,50 +3,9 @@
 //! A node keeps its retained log in memory, so it reads the disk only once, as [`Recovered`].
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
-use zonedb_model::ShardId;
-use zonedb_model::map::Group;
-
-/// A [`Group`] as a number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct GroupId(pub u16);
-
-impl GroupId {
-    pub const DIRECTORY: Self = Self(u16::MAX);
-
-    pub fn shard(self) -> Option<ShardId> {
-        (self != Self::DIRECTORY).then_some(ShardId(self.0))
-    }
-}
-
-impl From<ShardId> for GroupId {
-    fn from(shard: ShardId) -> Self {
-        Self(shard.0)
-    }
-}
-
-impl From<Group> for GroupId {
-    fn from(group: Group) -> Self {
-        match group {
-            Group::Directory => Self::DIRECTORY,
-            Group::Shard(shard) => shard.into(),
-        }
-    }
-}
-
-impl From<GroupId> for Group {
-    fn from(id: GroupId) -> Self {
-        id.shard().map_or(Self::Directory, Self::Shard)
-    }
-}
-
-impl fmt::Display for GroupId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        Group::from(*self).fmt(f)
-    }
-}
+use zonedb_format::replica::GroupId;
 
 /// Rises by one with each write. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

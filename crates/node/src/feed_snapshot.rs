@@ -5,7 +5,7 @@ use crate::log::Log;
 use crate::parcel::{Detail, Digests, OVERHEAD_BYTES, Parcel};
 use std::ops::Range;
 use std::time::Duration;
-use zonedb_model::feed::{Outline, Part, RETENTION_SLACK, Since};
+use zonedb_format::feed::{Outline, Part, RETENTION_SLACK, Since};
 use zonedb_model::{Row, prefetch};
 use zonedb_shard::{Rows, Shard};
 

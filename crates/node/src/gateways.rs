@@ -4,11 +4,11 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use zonedb_format::map::{GATEWAY_TIMEOUT, Map, WELCOME_WAIT_MAX};
+use zonedb_format::request::{NodeClock, PresenceReport};
 use zonedb_model::access::{Kick, KickId};
-use zonedb_model::map::{GATEWAY_TIMEOUT, LEASE, Map, WELCOME_WAIT_MAX};
 use zonedb_model::planted::Bug;
-use zonedb_model::request::{NodeClock, PresenceReport};
-use zonedb_model::{GatewayId, Moment, NodeId, RowId, Timestamp};
+use zonedb_model::{GatewayId, LEASE, Moment, NodeId, RowId, Timestamp};
 use zonedb_shard::Gateways;
 
 /// The directory takes a gateway off the map after a `LEASE` of silence. This is the rest of its `GATEWAY_TIMEOUT`.

@@ -2,9 +2,9 @@
 //!
 //! It stands apart from the replica so that `tests/membership` can model-check this very code.
 
-use crate::members::{GroupMember, Members};
-use crate::wire::RecoveryResponse;
 use std::collections::BTreeMap;
+use zonedb_format::members::{GroupMember, Members};
+use zonedb_format::replication::RecoveryResponse;
 use zonedb_model::NodeId;
 use zonedb_model::planted::Bug;
 
@@ -173,7 +173,7 @@ impl Outlook<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::EntryId;
+    use zonedb_format::replica::EntryId;
     use zonedb_model::ReplicaId;
 
     /// Replica 2 helped to commit its own swap for 5, and was wiped. Only learner 4 has been heard since that ended.
@@ -207,7 +207,7 @@ mod tests {
     #[test]
     fn a_doubted_majority_of_either_side_of_a_swap_waits() {
         let group_member = |id| GroupMember { replica: ReplicaId(id), node: NodeId(id as u32) };
-        let swap = Some(crate::members::Swap { old: group_member(3), new: group_member(4) });
+        let swap = Some(zonedb_format::members::Swap { old: group_member(3), new: group_member(4) });
         let settled =
             Members { index: 4, voters: [1, 2, 3, 4].map(group_member).into(), swap, ..Members::default() };
         let end = EntryId { term: 1, index: 4 };
@@ -291,7 +291,7 @@ mod tests {
         let mut recovery_response = knowing(10, [1, 2, 3], &[]);
         recovery_response.settled.voters.push(group_member(4));
         recovery_response.settled.swap =
-            Some(crate::members::Swap { old: group_member(1), new: group_member(4) });
+            Some(zonedb_format::members::Swap { old: group_member(1), new: group_member(4) });
         recovery_response.proposed.extend(proposed.iter().map(|voters| knowing(11, *voters, &[]).settled));
         recovery_response
     }

@@ -8,7 +8,7 @@
 use crate::disk::{DiskOp, WriteId};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
-use zonedb_model::fencing::{CrashVector, Incarnation};
+use zonedb_format::fencing::{CrashVector, Incarnation};
 use zonedb_model::{FastMap, Moment, NodeId, codec};
 
 /// A disk of format 2 has fewer moves than this, and a process that has taken an id over has more. So it outranks the

@@ -27,7 +27,6 @@ mod node;
 mod parcel;
 mod peers;
 mod quota_violations;
-pub mod record;
 mod replica;
 mod replicas;
 pub mod salvage;
@@ -41,7 +40,6 @@ pub mod wire;
 mod writes;
 
 pub use api::{Config, Effect, Limits, Metrics};
-pub use disk::{CheckpointJob, DiskOp, GroupId, Recovered, RecoveredGroup, Write, WriteId};
-pub use log::EntryId;
+pub use disk::{CheckpointJob, DiskOp, Recovered, RecoveredGroup, Write, WriteId};
 pub use log_view::LogView;
 pub use node::{Fenced, Node};

@@ -3,33 +3,18 @@
 //! It holds entries as soon as they are appended, synced or not. Everything up to `base` is committed, and
 //! covered by a durable checkpoint.
 
-use crate::members::Members;
-use crate::record::{self, Payload};
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
-use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
+use zonedb_format::log::Txn;
+use zonedb_format::members::Members;
+use zonedb_format::record::{self, Payload};
+use zonedb_format::replica::{Base, EntryId};
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::log::Txn;
 use zonedb_model::{Moment, Position, Stamp};
-
-/// Of two logs, the one that ends at the greater is the more up to date.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct EntryId {
-    pub term: u64,
-    pub index: u64,
-}
-
-/// The last entry that was trimmed, and how far the shard had come with it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Base {
-    pub id: EntryId,
-    pub position: Position,
-    pub stamp: Stamp,
-}
 
 pub struct Slot {
     pub term: u64,

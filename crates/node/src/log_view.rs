@@ -1,8 +1,8 @@
 //! A look at a replica's log from outside, for the simulator's checks.
 
-use crate::disk::GroupId;
-use crate::log::{EntryId, Log};
-use crate::members::Members;
+use crate::log::Log;
+use zonedb_format::members::Members;
+use zonedb_format::replica::{EntryId, GroupId};
 use zonedb_model::ReplicaId;
 
 pub struct LogView<'a> {

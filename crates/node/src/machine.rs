@@ -1,9 +1,8 @@
 //! What a group replicates, and its checkpoints.
 
-use crate::disk::{CheckpointJob, GroupId};
-use crate::members::Members;
-use serde::{Deserialize, Serialize};
+use crate::disk::CheckpointJob;
 use zonedb_directory::Directory;
+use zonedb_format::replica::{Cover, GroupId};
 use zonedb_model::Grid;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_shard::Shard;
@@ -12,15 +11,6 @@ pub enum Machine {
     Shard(Box<Shard>),
     /// `None` until its founding entry.
     Directory(Option<Box<Directory>>),
-}
-
-/// What comes before the state in a checkpoint.
-#[derive(Serialize, Deserialize)]
-pub struct Cover {
-    pub group: GroupId,
-    /// The last entry that the state includes.
-    pub index: u64,
-    pub members: Members,
 }
 
 impl Machine {

@@ -1,47 +1,7 @@
-//! Who a group's replicas are.
-//!
-//! A membership is a log record, and is in force from the moment it is appended. It is proposed only once the last,
-//! and an entry of the writer's own term, have committed.
-//!
-//! A replica is replaced in four of them. Its successor becomes a learner, then the nominee, and then a voter in a
-//! *swap*, which is Raft's joint consensus: everything needs a majority of the old voters and one of the new. The
-//! fourth ends the swap, by dropping either of the two.
+//! How a writer changes its group's members, one step at a time. [`zonedb_format::members`] describes the steps.
 
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
-use zonedb_model::codec::Malformed;
-use zonedb_model::{NodeId, ReplicaId, rare};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct GroupMember {
-    pub replica: ReplicaId,
-    pub node: NodeId,
-}
-
-impl From<&(ReplicaId, NodeId)> for GroupMember {
-    fn from(&(replica, node): &(ReplicaId, NodeId)) -> Self {
-        Self { replica, node }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Swap {
-    pub old: GroupMember,
-    pub new: GroupMember,
-}
-
-/// The default, at index 0, stands for knowing none.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Members {
-    /// Where it is in the log.
-    pub index: u64,
-    /// Both of a swap's are among them.
-    pub voters: Vec<GroupMember>,
-    pub learners: Vec<GroupMember>,
-    /// The learner that the next membership may promote. No other can be, so a majority knows of it beforehand.
-    pub nominee: Option<GroupMember>,
-    pub swap: Option<Swap>,
-}
+use zonedb_format::members::{GroupMember, Members, Swap};
+use zonedb_model::rare;
 
 /// What a writer believes of its group's replicas.
 pub struct Beliefs<'a> {
@@ -52,121 +12,42 @@ pub struct Beliefs<'a> {
     pub share_a_machine: &'a dyn Fn(GroupMember, GroupMember) -> bool,
 }
 
-impl Members {
-    pub fn group_members(&self) -> impl Iterator<Item = GroupMember> + Clone {
-        self.voters.iter().chain(&self.learners).copied()
-    }
-
-    pub fn is_voter(&self, replica: ReplicaId) -> bool {
-        self.voters.iter().any(|group_member| group_member.replica == replica)
-    }
-
-    /// For one that was read from a disk or a peer.
-    pub fn checked(self) -> Result<Self, Malformed> {
-        let ids: BTreeSet<ReplicaId> =
-            self.group_members().map(|group_member| group_member.replica).collect();
-        let is_swap =
-            |Swap { old, new }| old != new && self.voters.contains(&old) && self.voters.contains(&new);
-        let is_sound = ids.len() == self.group_members().count()
-            && !ids.contains(&ReplicaId(raft::INVALID_ID))
-            && !self.voters.is_empty()
-            && self.nominee.is_none_or(|nominee| self.learners.contains(&nominee))
-            && self.swap.is_none_or(is_swap);
-        if is_sound || self == Self::default() { Ok(self) } else { Err(Malformed) }
-    }
-
-    /// No replica is on its way in or out.
-    pub fn is_steady(&self) -> bool {
-        self.learners.is_empty() && self.swap.is_none()
-    }
-
-    pub fn has_majority(&self, counts: impl Fn(GroupMember) -> bool) -> bool {
-        self.majorities(counts) == [true; 2]
-    }
-
-    /// Whether those that count could commit this membership or the next without anyone else. The end of a swap is in
-    /// force once it is appended, so it needs a majority of only the voters that it keeps.
-    pub fn could_go_on_with(&self, counts: impl Fn(GroupMember) -> bool) -> bool {
-        self.majorities(counts).contains(&true)
-    }
-
-    /// Whether those that count are a majority of the new voters, and of the old. Only in a swap do the two differ.
-    fn majorities(&self, counts: impl Fn(GroupMember) -> bool) -> [bool; 2] {
-        let without = |absent: Option<GroupMember>| {
-            let voters = self.voters.iter().copied().filter(|group_member| Some(*group_member) != absent);
-            voters.clone().filter(|group_member| counts(*group_member)).count() * 2 > voters.count()
-        };
-        match self.swap {
-            Some(Swap { old, new }) => [without(Some(old)), without(Some(new))],
-            None => [without(None); 2],
+/// The next step from `members` towards `wanted`, if there is one to take now. The caller sets its index.
+pub fn next(members: &Members, wanted: &[GroupMember], beliefs: &Beliefs) -> Option<Members> {
+    let Beliefs { is_following, is_ready, share_a_machine } = *beliefs;
+    if let Some(Swap { old, new }) = members.swap {
+        // It is called off if the map has thought again, or if the newcomer has failed and the other has not.
+        let worth = |group_member: GroupMember| (is_following(group_member), wanted.contains(&group_member));
+        if worth(new) < worth(old) {
+            rare!("node: a swap was called off");
+            return Some(members.without(new));
         }
+        return Some(members.without(old));
     }
-
-    /// `gone` is a learner, or one of a swap's two.
-    pub fn without(&self, gone: GroupMember) -> Self {
-        let mut members = self.clone();
-        members.voters.retain(|group_member| *group_member != gone);
-        members.learners.retain(|group_member| *group_member != gone);
-        members.nominee.take_if(|group_member| *group_member == gone);
-        members.swap.take_if(|swap| [swap.old, swap.new].contains(&gone));
-        members
+    if let Some(unwanted) = members.learners.iter().find(|group_member| !wanted.contains(group_member)) {
+        return Some(members.without(*unwanted));
     }
-
-    pub fn with_learner(&self, group_member: GroupMember) -> Self {
-        let mut members = self.clone();
-        members.learners.push(group_member);
-        members
+    if let Some(missing) =
+        wanted.iter().find(|group_member| members.group_members().all(|member| member != **group_member))
+    {
+        return Some(members.with_learner(*missing));
     }
-
-    pub fn with_nominee(&self, nominee: Option<GroupMember>) -> Self {
-        Self { nominee, ..self.clone() }
-    }
-
-    pub fn with_swap(&self, swap: Swap) -> Self {
-        assert_eq!((self.nominee, self.swap), (Some(swap.new), None), "only the nominee is promoted");
-        let mut members = self.without(swap.new);
-        members.voters.push(swap.new);
-        Self { swap: Some(swap), ..members }
-    }
-
-    /// The next step towards `wanted`, if there is one to take now. The caller sets its index.
-    pub fn next(&self, wanted: &[GroupMember], beliefs: &Beliefs) -> Option<Self> {
-        let Beliefs { is_following, is_ready, share_a_machine } = *beliefs;
-        if let Some(Swap { old, new }) = self.swap {
-            // It is called off if the map has thought again, or if the newcomer has failed and the other has not.
-            let worth =
-                |group_member: GroupMember| (is_following(group_member), wanted.contains(&group_member));
-            if worth(new) < worth(old) {
-                rare!("node: a swap was called off");
-                return Some(self.without(new));
-            }
-            return Some(self.without(old));
+    match members.nominee {
+        // If it has restarted it waits for every voter, and a dead one too, for as long as it is the nominee.
+        Some(nominee) if !is_following(nominee) => {
+            rare!("node: a nomination was withdrawn");
+            Some(members.with_nominee(None))
         }
-        if let Some(unwanted) = self.learners.iter().find(|group_member| !wanted.contains(group_member)) {
-            return Some(self.without(*unwanted));
+        Some(new) if is_ready(new) => {
+            // It replaces a voter on its own machine if there is one, so that no majority counts a machine twice.
+            let leaving =
+                members.voters.iter().copied().filter(|group_member| !wanted.contains(group_member));
+            let old = leaving.min_by_key(|old| (!share_a_machine(*old, new), is_following(*old)))?;
+            Some(members.with_swap(Swap { old, new }))
         }
-        if let Some(missing) =
-            wanted.iter().find(|group_member| self.group_members().all(|member| member != **group_member))
-        {
-            return Some(self.with_learner(*missing));
-        }
-        match self.nominee {
-            // If it has restarted it waits for every voter, and a dead one too, for as long as it is the nominee.
-            Some(nominee) if !is_following(nominee) => {
-                rare!("node: a nomination was withdrawn");
-                Some(self.with_nominee(None))
-            }
-            Some(new) if is_ready(new) => {
-                // It replaces a voter on its own machine if there is one, so that no majority counts a machine twice.
-                let leaving =
-                    self.voters.iter().copied().filter(|group_member| !wanted.contains(group_member));
-                let old = leaving.min_by_key(|old| (!share_a_machine(*old, new), is_following(*old)))?;
-                Some(self.with_swap(Swap { old, new }))
-            }
-            Some(_) => None,
-            None => {
-                self.learners.iter().copied().find(|it| is_ready(*it)).map(|it| self.with_nominee(Some(it)))
-            }
+        Some(_) => None,
+        None => {
+            members.learners.iter().copied().find(|it| is_ready(*it)).map(|it| members.with_nominee(Some(it)))
         }
     }
 }

@@ -3,10 +3,11 @@
 //! Every transaction keeps its place and its position: only the boundaries between batches go.
 
 use crate::log::Slot;
-use crate::record::{BatchRef, Payload};
-use zonedb_model::log::Batch;
-use zonedb_model::sifting::{Digest, Sifted};
-use zonedb_model::{FastMap, FeedFilter, Position};
+use zonedb_format::FeedFilter;
+use zonedb_format::log::Batch;
+use zonedb_format::record::{BatchRef, Payload};
+use zonedb_format::sifting::{Digest, Sifted};
+use zonedb_model::{FastMap, Position};
 
 const FULL_BYTES: usize = 32 << 10;
 /// Blanks take no room here, but its reader gives each a place.

@@ -12,11 +12,13 @@
 //! period on top of both timeouts, so that one stall after another cannot keep its groups electing for ever.
 
 use crate::api::Effect;
-use crate::stamp_clock::{Reading, StampClock};
-use crate::wire::{ClockSignal, Header, Health, Item, Versions};
+use crate::stamp_clock::StampClock;
+use crate::wire::Item;
 use std::time::Duration;
-use zonedb_model::fencing::Incarnation;
-use zonedb_model::{FastMap, HistoryId, Message, Moment, NodeId, Peer, Stamp, codec, rare};
+use zonedb_format::fencing::Incarnation;
+use zonedb_format::replication::{ClockSignal, Header, Health, Reading, Versions};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{FastMap, HistoryId, Moment, NodeId, Stamp, codec, rare};
 
 /// A peer that was sent nothing for this long is sent a heartbeat at the next tick.
 const QUIET_MAX: Duration = Duration::from_millis(10);

@@ -1,9 +1,9 @@
 //! A node's replicas, and which of them have something to do. No poll looks at the others.
 
 use crate::context::NodeContext;
-use crate::disk::GroupId;
 use crate::replica::Replica;
 use std::collections::BTreeSet;
+use zonedb_format::replica::GroupId;
 use zonedb_model::{FastMap, Moment};
 
 struct Hosted {

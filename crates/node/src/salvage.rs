@@ -4,15 +4,16 @@
 //! that whole log. Among a majority of current disks, that log has every committed entry. Its later entries depend only on
 //! what other groups had committed, so applying them too keeps the cut consistent.
 
-use crate::disk::{GroupId, Recovered, RecoveredGroup};
-use crate::log::{Base, Log};
+use crate::disk::{Recovered, RecoveredGroup};
+use crate::log::Log;
 use crate::machine::Machine;
-use crate::record::Payload;
 use crate::replica::Stored;
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_directory::Directory;
+use zonedb_format::map::Map;
+use zonedb_format::record::Payload;
+use zonedb_format::replica::{Base, GroupId};
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::map::Map;
 use zonedb_model::{Grid, Moment, NodeId, ShardId};
 use zonedb_shard::Shard;
 

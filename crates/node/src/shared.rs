@@ -11,9 +11,10 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::BTreeSet;
 use std::time::Duration;
-use zonedb_model::map::{Holds, Placement};
-use zonedb_model::shared::{CopyMessage, Page, PageRequest};
-use zonedb_model::{Message, Moment, NodeId, Peer, Position, rare};
+use zonedb_format::map::{Holds, Placement};
+use zonedb_format::shared::{CopyMessage, Page, PageRequest};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{Moment, NodeId, Position, rare};
 use zonedb_shard::SharedTables;
 
 /// How often a node asks another whether it has a later version, in case it has missed an announcement.

@@ -7,19 +7,11 @@
 //!
 //! The clock is kept only in memory. `node/roll_call.rs` says how a node gets it, and who starts it.
 
-use serde::{Deserialize, Serialize};
+use zonedb_format::replication::Reading;
 use zonedb_model::{Moment, Stamp, TimelineId};
 
 /// No clock gets this far, which is over 290,000 years. A later reading is damaged, and would leave no room to count on.
 const IMPOSSIBLE: Stamp = Stamp(1 << 63);
-
-/// What a running clock reads.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Reading {
-    /// Whoever started the clock drew this.
-    pub timeline: TimelineId,
-    pub stamp: Stamp,
-}
 
 #[derive(Default)]
 pub struct StampClock {

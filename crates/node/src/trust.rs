@@ -8,13 +8,13 @@
 //! or any version since the adopted disk began to run.
 
 use crate::disk::{DiskOp, Recovered, WriteId};
-use crate::wire::{DiskVersion, Versions};
 use crate::writes::Writes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use zonedb_model::fencing::Incarnation;
-use zonedb_model::operator::Doubt;
+use zonedb_format::fencing::Incarnation;
+use zonedb_format::operator::Doubt;
+use zonedb_format::replication::{DiskVersion, Versions};
 use zonedb_model::{Moment, NodeId, Timestamp, codec};
 
 const STORE_EVERY: Duration = Duration::from_secs(1);

@@ -1,10 +1,11 @@
 //! The node's one queue of writes: what all its groups stored between two polls goes to the disk together.
 
-use crate::disk::{DiskOp, GroupId, Write, WriteId};
+use crate::disk::{DiskOp, Write, WriteId};
 use std::collections::VecDeque;
 use std::time::Duration;
+use zonedb_format::operator::Disk;
+use zonedb_format::replica::GroupId;
 use zonedb_model::Moment;
-use zonedb_model::operator::Disk;
 
 /// A disk that takes this long over a write is slow.
 const SLOW: Duration = Duration::from_millis(400);

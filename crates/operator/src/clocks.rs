@@ -3,8 +3,8 @@
 use crate::orders::{ANSWER_WITHIN, failure};
 use crate::{Operator, Result};
 use std::collections::BTreeMap;
+use zonedb_format::operator::{Order, Response};
 use zonedb_model::clocks::ClockDoubt;
-use zonedb_model::operator::{Order, Response};
 use zonedb_model::{NodeId, Timestamp};
 
 /// What the nodes that answered have made of [`Operator::accept_time`].

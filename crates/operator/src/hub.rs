@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout};
-use zonedb_model::map::Map;
-use zonedb_model::operator::{Order, Response};
-use zonedb_model::request::{Answer, Ask, Decline, Request};
-use zonedb_model::{FastMap, Message, NodeId, Peer, ShardId};
+use zonedb_format::map::Map;
+use zonedb_format::operator::{Order, Response};
+use zonedb_format::request::{Answer, Ask, Decline, Request};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{FastMap, NodeId, ShardId};
 use zonedb_net::{Config, Event, Net, Refusal};
 
 /// Askers wait when this many messages are unsent.

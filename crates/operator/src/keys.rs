@@ -2,10 +2,11 @@
 
 use crate::{Error, Operator, Result};
 use std::collections::BTreeMap;
-use zonedb_model::map::Map;
-use zonedb_model::minting::{KeySpan, Source};
-use zonedb_model::operator::{DirectoryOrder, Response};
-use zonedb_model::request::{AroundLoad, Outcome};
+use zonedb_format::map::Map;
+use zonedb_format::minting::KeySpan;
+use zonedb_format::operator::{DirectoryOrder, Response};
+use zonedb_format::request::{AroundLoad, Outcome};
+use zonedb_model::minting::Source;
 use zonedb_model::{Key, ShardId, Value, codec};
 
 /// Those of some rows' keys that a shard of this world would mint.

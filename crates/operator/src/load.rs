@@ -12,9 +12,9 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
-use zonedb_model::map::Map;
-use zonedb_model::request::{AroundLoad, Ask, Load, NewRow, Outcome};
-use zonedb_model::{Key, NodeId, Place, RowId, ShardId, Value, schema};
+use zonedb_format::map::Map;
+use zonedb_format::request::{AroundLoad, Ask, Load, Outcome};
+use zonedb_model::{Key, NewRow, NodeId, Place, RowId, ShardId, Value, schema};
 
 /// A load is one transaction, and its writer runs no call meanwhile.
 const LOAD_ROWS_MAX: usize = 1000;

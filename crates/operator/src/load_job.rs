@@ -11,10 +11,10 @@ use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use zonedb_model::map::Map;
+use zonedb_format::map::Map;
+use zonedb_format::request::{AroundLoad, HeldJob, Load, Outcome};
 use zonedb_model::minting::Source;
-use zonedb_model::request::{AroundLoad, HeldJob, Load, NewRow, Outcome};
-use zonedb_model::{FastSet, Place, RowId, ShardId, Value, codec};
+use zonedb_model::{FastSet, NewRow, Place, RowId, ShardId, Value, codec};
 
 /// A row from a file, with the world that it was exported from if the file names one. An error says why there is no row.
 pub type ParsedRow = std::result::Result<(NewRow, Option<Source>), String>;

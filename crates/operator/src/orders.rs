@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use zonedb_model::backup::{BackupOrder, BackupResponse, BackupStatus, Survey};
-use zonedb_model::command::Command;
-use zonedb_model::map::{Holds, Map, Member};
-use zonedb_model::operator::{DirectoryOrder, Order, Response};
+use zonedb_format::Peer;
+use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, Survey};
+use zonedb_format::command::Command;
+use zonedb_format::map::{Holds, Map, Member};
+use zonedb_format::operator::{DirectoryOrder, Order, Response};
 use zonedb_model::schema::Game;
-use zonedb_model::{FastSet, NodeId, Peer};
+use zonedb_model::{FastSet, NodeId};
 
 /// An order that gets no answer for this long is sent again, perhaps to another node.
 pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(3);
@@ -37,7 +38,7 @@ impl Operator {
                 other => return Err(failure(other)),
             }
         }
-        zonedb_model::map::name_machines(&mut founders);
+        zonedb_format::map::name_machines(&mut founders);
         Ok(founders)
     }
 

@@ -4,11 +4,13 @@ use crate::keys::IncomingKeys;
 use crate::{Error, Operator, PATIENCE, Result, Status};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::map::Holds;
-use zonedb_model::operator::{Order, Response};
-use zonedb_model::request::{Ask, Outcome};
-use zonedb_model::shared::{Contents, PageRequest, Upload};
-use zonedb_model::{Cells, NodeId, Peer, Position, RowId, Value};
+use zonedb_format::Peer;
+use zonedb_format::map::Holds;
+use zonedb_format::operator::{Order, Response};
+use zonedb_format::request::{Ask, Outcome};
+use zonedb_format::shared::{PageRequest, Upload};
+use zonedb_model::shared::Contents;
+use zonedb_model::{Cells, NodeId, Position, RowId, Value};
 
 /// Each part is one transaction, during which its node runs no call.
 const PART_BYTES: usize = 128 << 10;

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use zonedb_model::backup::{BackupOrder, BackupResponse, Piece, StagedPiece};
-use zonedb_model::map::Map;
-use zonedb_model::operator::{Order, Response};
-use zonedb_model::{Peer, Position, ShardId, Stamp};
+use zonedb_format::Peer;
+use zonedb_format::backup::{BackupOrder, BackupResponse, Piece, StagedPiece};
+use zonedb_format::map::Map;
+use zonedb_format::operator::{Order, Response};
+use zonedb_model::{Position, ShardId, Stamp};
 
 const PIECE_BYTES: usize = 256 << 10;
 const REPLICAS_AT_ONCE: usize = 8;

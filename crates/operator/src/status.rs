@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use zonedb_model::backup::BackupReport;
-use zonedb_model::map::{Group, Map};
-use zonedb_model::operator::{
+use zonedb_format::Peer;
+use zonedb_format::backup::BackupReport;
+use zonedb_format::map::{Group, Map};
+use zonedb_format::operator::{
     DirectoryOrder, Disk, NodeReport, Order, Overview, ReplicaReport, Response, Role, Stall, StallCause,
 };
 use zonedb_model::ticks::TickTrouble;
-use zonedb_model::{FastMap, NodeId, Peer, Position, ShardId};
+use zonedb_model::{FastMap, NodeId, Position, ShardId};
 
 /// A node that takes longer counts as silent. A large cluster gets a little more for each node to be dialled.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -318,7 +319,7 @@ impl Operator {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use zonedb_model::map::{Holds, Member, Placement, World};
+    use zonedb_format::map::{Holds, Member, Placement, World};
     use zonedb_model::{Grid, HistoryId, ReplicaId};
 
     /// A cluster of one node, which is ready unless `change` makes its report say otherwise.

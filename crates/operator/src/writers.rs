@@ -3,8 +3,8 @@
 use crate::{Error, Operator, PATIENCE, RETRY_AFTER, Result};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
-use zonedb_model::log::DeadLetter;
-use zonedb_model::request::{Answer, Ask, Decline, Outcome};
+use zonedb_format::log::DeadLetter;
+use zonedb_format::request::{Answer, Ask, Decline, Outcome};
 use zonedb_model::{NodeId, Position, ShardId, Value, codec};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);

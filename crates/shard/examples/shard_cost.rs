@@ -4,8 +4,8 @@
 #![allow(clippy::disallowed_types)]
 
 use std::time::Instant;
+use zonedb_format::request::{Ask, Call, Request};
 use zonedb_model::logic::{Entry, Host, Logic};
-use zonedb_model::request::{Ask, Call, Request};
 use zonedb_model::schema::{CallDef, Schema, Table};
 use zonedb_model::{CallId, Cells, Grid, Key, Point, RowId, SessionId, ShardId, TableId, Timestamp, Value};
 use zonedb_shard::{Context, Limits, Shard};

@@ -16,12 +16,12 @@ use crate::state::SystemChange;
 use crate::stopwatch::Stopwatch;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
+use zonedb_format::map::GATEWAY_HOLD;
+use zonedb_format::request::{Decline, Outcome, Presence};
 use zonedb_model::access::{Kick, KickId};
 use zonedb_model::logic::Entry;
-use zonedb_model::map::{GATEWAY_HOLD, LEASE};
 use zonedb_model::planted::Bug;
-use zonedb_model::request::{Decline, Outcome, Presence};
-use zonedb_model::{Cells, RowId, SessionId, Timestamp, Value, rare};
+use zonedb_model::{Cells, LEASE, RowId, SessionId, Timestamp, Value, rare};
 
 /// A player's latest kick, for as long as it may still have to take effect.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

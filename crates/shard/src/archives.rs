@@ -16,7 +16,7 @@ use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::request::{Answer, ArchiveSearch, Call, Decline};
+use zonedb_format::request::{Answer, ArchiveSearch, Call, Decline};
 use zonedb_model::{CallId, Position, RowId, ShardId, Timestamp, rare};
 
 /// No gateway with a right clock lets a call through that was born this far ahead of a writer's.

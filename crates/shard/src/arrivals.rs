@@ -12,8 +12,8 @@ use crate::moves::Plan;
 use crate::state::State;
 use crate::transaction::Transaction;
 use std::collections::BTreeSet;
-use zonedb_model::log::{Change, RowMessage};
-use zonedb_model::request::RowsSent;
+use zonedb_format::log::{Change, RowMessage};
+use zonedb_format::request::RowsSent;
 use zonedb_model::{Frontier, RowId, ShardId, rare};
 
 impl Transaction<'_> {

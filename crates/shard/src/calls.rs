@@ -14,7 +14,7 @@ use crate::archives::{ArchiveRef, Found};
 use crate::sessions::{Earlier, Ran, Session, Sessions};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use zonedb_model::request::{Answer, Call, Decline, Limit, Outcome};
+use zonedb_format::request::{Answer, Call, Decline, Limit, Outcome};
 use zonedb_model::{CallId, Key, Position, SessionId, ShardId, Timestamp, rare};
 
 /// An outcome of no more bytes than this takes no more than its session does anyway.

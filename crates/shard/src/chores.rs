@@ -15,7 +15,7 @@ use crate::transaction::Transaction;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::log::{Cause, RowMessage};
+use zonedb_format::log::{Cause, RowMessage};
 use zonedb_model::{CallId, RowId, Timestamp, rare};
 
 /// A timer that is more overdue than this takes turns with the messages to its row.

@@ -17,9 +17,9 @@ use crate::limits::LARGE_SEARCH_BYTES;
 use crate::moves::Plan;
 use crate::shard::Context;
 use crate::transaction::Transaction;
+use zonedb_format::leg::Leg;
+use zonedb_format::log::RowMessage;
 use zonedb_model::Value;
-use zonedb_model::leg::Leg;
-use zonedb_model::log::RowMessage;
 use zonedb_model::logic::{Entry, STACK_OVERFLOW};
 use zonedb_model::planted::Bug;
 

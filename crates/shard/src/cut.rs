@@ -7,8 +7,8 @@ use crate::mail::DeferredTask;
 use crate::state::SystemChange;
 use crate::{Envelope, Shard};
 use std::collections::BTreeMap;
-use zonedb_model::log::Batch;
-use zonedb_model::minting::KeySpan;
+use zonedb_format::log::Batch;
+use zonedb_format::minting::KeySpan;
 use zonedb_model::{FastMap, FastSet, Position, Row, Seq, ShardId, Stamp, codec};
 
 /// How far another shard must have come, in any world that contains this shard's present state.

@@ -10,7 +10,7 @@
 use crate::state::State;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::log::{DeadLetter, RowMessage};
+use zonedb_format::log::{DeadLetter, RowMessage};
 use zonedb_model::{Cells, Key, Timestamp};
 
 /// A writer's count of its shard's dead letters.

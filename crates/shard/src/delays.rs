@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::log::{Cause, Fate, RowMessage};
+use zonedb_format::log::{Cause, Fate, RowMessage};
 use zonedb_model::logic::Entry;
 use zonedb_model::{RowId, Timestamp};
 

@@ -6,7 +6,7 @@
 use crate::limits::EVENTS_PER_TRANSACTION;
 use crate::state::State;
 use crate::transaction::Transaction;
-use zonedb_model::log::{Change, RowMessage};
+use zonedb_format::log::{Change, RowMessage};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, Key, Place, Row, RowId, TableId, rare};

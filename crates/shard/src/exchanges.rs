@@ -1,7 +1,7 @@
 //! Requests with replies, and the calls whose answers wait for them (C11).
 //!
 //! A call that asks commits at once with the outcome `Pending`, and its row's record of calls never changes again. The
-//! exchange then runs as ordinary messages (see `zonedb_model::leg`). Its last transaction sends the outcome to the shard
+//! exchange then runs as ordinary messages (see `zonedb_format::leg`). Its last transaction sends the outcome to the shard
 //! in which the call ran, which keeps it under the call's position. A gateway that is told `Pending`, for the first
 //! time or from the record, asks that shard for the outcome. So the outcome has one fixed place, however rows move.
 
@@ -15,11 +15,11 @@ use crate::state::SystemChange;
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use zonedb_model::leg::{CallSite, Leg, OpenRequest, Waiting};
-use zonedb_model::log::{Fate, RowMessage};
+use zonedb_format::leg::{CallSite, Leg, OpenRequest, Waiting};
+use zonedb_format::log::{Fate, RowMessage};
+use zonedb_format::request::{Answer, Call, Decline, Outcome};
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
-use zonedb_model::request::{Answer, Call, Decline, Outcome};
 use zonedb_model::{Cells, Position, Timestamp, Value, rare};
 
 /// What a shard keeps for a call that ran in it and asked.

@@ -4,9 +4,9 @@
 
 use crate::state::State;
 use std::collections::hash_map::IntoIter;
-use zonedb_model::feed::Outline;
-use zonedb_model::log::DeadLetter;
-use zonedb_model::shared::Version;
+use zonedb_format::feed::Outline;
+use zonedb_format::log::DeadLetter;
+use zonedb_format::shared::Version;
 use zonedb_model::{Cells, FastMap, Position, Row, RowId, Seq, Stamp, codec};
 
 #[derive(Clone, Debug, PartialEq)]

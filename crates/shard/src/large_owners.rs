@@ -25,7 +25,7 @@ use crate::state::{State, SystemChange};
 use crate::transaction::Transaction;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use zonedb_model::log::{Cause, Change, Expected};
+use zonedb_format::log::{Cause, Change, Expected};
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 use zonedb_model::{CallId, RowId, Seq, ShardId, TableId, Timestamp, rare};

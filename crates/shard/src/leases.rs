@@ -28,10 +28,10 @@ use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
+use zonedb_format::log::Cause;
+use zonedb_format::map::GATEWAY_TIMEOUT;
 use zonedb_model::access::{Kick, KickId};
-use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
-use zonedb_model::map::GATEWAY_TIMEOUT;
 use zonedb_model::planted::Bug;
 use zonedb_model::{CallId, Cells, GatewayId, Moment, RowId, SessionId, Timestamp, rare};
 

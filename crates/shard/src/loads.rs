@@ -11,9 +11,9 @@ use crate::shard::Held;
 use crate::state::{Loaded, SystemChange};
 use crate::transaction::Transaction;
 use std::sync::Arc;
-use zonedb_model::log::Cause;
+use zonedb_format::log::Cause;
+use zonedb_format::request::{Answer, AroundLoad, Decline, Load, Outcome};
 use zonedb_model::logic::Host;
-use zonedb_model::request::{Answer, AroundLoad, Decline, Load, Outcome};
 use zonedb_model::schema::{self, Schema};
 use zonedb_model::{Key, Position, RowId, Value, codec, rare};
 

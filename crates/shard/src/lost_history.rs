@@ -12,7 +12,7 @@ use crate::shard::Writer;
 use crate::state::{State, SystemChange};
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
-use zonedb_model::log::Cause;
+use zonedb_format::log::Cause;
 use zonedb_model::{Position, Timestamp};
 
 /// Why a zone has stopped.

@@ -12,8 +12,8 @@ use crate::ticks::OldTick;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
-use zonedb_model::leg::CallSite;
-use zonedb_model::log::{RowMessage, Transit};
+use zonedb_format::leg::CallSite;
+use zonedb_format::log::{RowMessage, Transit};
 use zonedb_model::{CallId, Cells, Frontier, Position, Row, RowId, Seq, ShardId, Stamp};
 
 /// One item of the numbered queue from one shard to another. Cheap to clone.

@@ -19,9 +19,9 @@ use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use zonedb_format::leg::Leg;
+use zonedb_format::log::{Fate, RowMessage, RowMessageId};
 use zonedb_model::codec::Malformed;
-use zonedb_model::leg::Leg;
-use zonedb_model::log::{Fate, RowMessage, RowMessageId};
 use zonedb_model::planted::Bug;
 use zonedb_model::{RowId, rare};
 

@@ -7,7 +7,7 @@ use crate::moves::Plan;
 use crate::payers::QuotaViolation;
 use crate::sessions::value_bytes;
 use crate::transaction::Transaction;
-use zonedb_model::request::Call;
+use zonedb_format::request::Call;
 use zonedb_model::{Key, RowId, Value};
 
 /// Of what a session holds on a key that has no row, one part in so many is billed. One such call is then about 40 bytes.

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::log::{Cause, Fate, RowMessage};
+use zonedb_format::log::{Cause, Fate, RowMessage};
 use zonedb_model::{Position, RowId, ShardId, Timestamp, rare};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);

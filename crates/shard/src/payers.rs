@@ -14,7 +14,7 @@ use crate::timers::Timer;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use zonedb_model::log::RowMessage;
+use zonedb_format::log::RowMessage;
 use zonedb_model::usage::{Cost, Ledger, WINDOW};
 use zonedb_model::{Key, Moment, RowId, Timestamp};
 

@@ -9,10 +9,10 @@ use crate::moves::Plan;
 use crate::shard::{Context, Held};
 use crate::state::SystemChange;
 use crate::transaction::Transaction;
-use zonedb_model::log::Cause;
+use zonedb_format::log::Cause;
+use zonedb_format::request::{Answer, Decline, Limit, Outcome, Presence};
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
-use zonedb_model::request::{Answer, Decline, Limit, Outcome, Presence};
 use zonedb_model::{GatewayId, RowId, SessionId, Value, rare};
 
 /// In a game with `onAdmit`, the sessions that find a row full share one more lease at each gateway, under this name.

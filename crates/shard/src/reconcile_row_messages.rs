@@ -11,8 +11,8 @@ use crate::state::SystemState;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
-use zonedb_model::leg::{CallSite, Leg};
-use zonedb_model::log::RowMessage;
+use zonedb_format::leg::{CallSite, Leg};
+use zonedb_format::log::RowMessage;
 use zonedb_model::{FastMap, RowId};
 
 /// Forgets the exchanges that have no message, and sends all ordered messages afresh, each after one that exists.

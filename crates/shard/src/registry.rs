@@ -3,9 +3,9 @@
 use crate::shard::Held;
 use crate::state::SystemChange;
 use crate::transaction::Transaction;
-use zonedb_model::log::Cause;
-use zonedb_model::registry::{Fingerprint, RegistryAction, RegistryRequest};
-use zonedb_model::request::{Answer, Outcome};
+use zonedb_format::log::Cause;
+use zonedb_format::registry::{Fingerprint, RegistryAction, RegistryRequest};
+use zonedb_format::request::{Answer, Outcome};
 use zonedb_model::schema::Schema;
 use zonedb_model::{Key, RowId, Value};
 

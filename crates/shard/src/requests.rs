@@ -14,12 +14,13 @@ use crate::state::SystemChange;
 use crate::timers::Timer;
 use crate::transaction::Transaction;
 use std::time::Duration;
-use zonedb_model::access::Claims;
-use zonedb_model::log::{Cause, Receipt};
-use zonedb_model::logic::Entry;
-use zonedb_model::request::{
-    Answer, AroundLoad, Ask, Awaited, Call, Chase, Decline, INQUIRY, Limit, Outcome, Request,
+use zonedb_format::log::{Cause, Receipt};
+use zonedb_format::request::{
+    Answer, AroundLoad, Ask, Awaited, Call, Chase, Decline, Limit, Outcome, Request,
 };
+use zonedb_model::access::Claims;
+use zonedb_model::logic::Entry;
+use zonedb_model::schema::INQUIRY;
 use zonedb_model::{Key, Position, RowId, Value, codec, rare};
 
 /// A call that has waited for its row runs ahead of the row's timers only while they are less overdue than this.

@@ -15,8 +15,8 @@ use crate::moves::Plan;
 use crate::state::{State, SystemChange};
 use crate::transaction::Transaction;
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_model::leg::CallSite;
-use zonedb_model::log::{Change, RowTransfer};
+use zonedb_format::leg::CallSite;
+use zonedb_format::log::{Change, RowTransfer};
 use zonedb_model::{Frontier, Key, Position, RowId, ShardId, rare};
 
 /// The bytes of the row transfers that have not landed, and of the messages that wait for their steps' rows.

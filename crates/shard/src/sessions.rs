@@ -4,7 +4,7 @@ use crate::Limits;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
-use zonedb_model::request::{Answer, Outcome};
+use zonedb_format::request::{Answer, Outcome};
 use zonedb_model::{Key, Position, SessionId, ShardId, Timestamp, Value, rare};
 
 /// What a session and an outcome count as in the limits, in bytes, beside the outcome's value or reason.

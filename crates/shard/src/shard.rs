@@ -25,16 +25,16 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use zonedb_model::FeedFilter;
+use zonedb_format::FeedFilter;
+use zonedb_format::feed::Outline;
+use zonedb_format::log::{Batch, LoneUpdate};
+use zonedb_format::request::{Answer, Decline, Presence, Request, RowsSent};
+use zonedb_format::shared::Version;
 use zonedb_model::access::Kick;
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::feed::Outline;
-use zonedb_model::log::{Batch, LoneUpdate};
 use zonedb_model::logic::Logic;
 use zonedb_model::planted::Bug;
-use zonedb_model::request::{Answer, Decline, Presence, Request, RowsSent};
 use zonedb_model::schema::Schema;
-use zonedb_model::shared::Version;
 use zonedb_model::ticks::{TickCounts, TickTrouble};
 use zonedb_model::{GatewayId, Grid, Position, RowId, Seq, ShardId, Stamp, Timestamp, prefetch, rare};
 
@@ -287,7 +287,7 @@ impl Shard {
 
     /// Fetches the outcomes that a call's session holds. They are found through what `expect_call` has fetched.
     #[inline]
-    pub fn expect_outcomes(&self, call: &zonedb_model::request::Call) {
+    pub fn expect_outcomes(&self, call: &zonedb_format::request::Call) {
         self.state.system_state.calls.get(&call.row).inspect(|calls| calls.prefetch_outcomes(call.id));
     }
 

@@ -26,18 +26,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::hash::Hash;
 use std::mem::replace;
 use std::sync::Arc;
-use zonedb_model::codec::{self, Malformed};
-use zonedb_model::log::{
+use zonedb_format::FeedFilter;
+use zonedb_format::log::{
     Batch, Change, DeadLetter, Expected, LoneUpdate, Receipt, RowMessage, RowMessageId, RowTransfer, Txn,
 };
-use zonedb_model::minting::KeyHistory;
-use zonedb_model::registry::Fingerprint;
-use zonedb_model::request::Outcome;
-use zonedb_model::shared::{RowEdit, Version};
+use zonedb_format::minting::KeyHistory;
+use zonedb_format::registry::Fingerprint;
+use zonedb_format::request::Outcome;
+use zonedb_format::shared::Version;
+use zonedb_model::codec::{self, Malformed};
+use zonedb_model::shared::RowEdit;
 use zonedb_model::ticks::Interval;
 use zonedb_model::{
-    Cells, FastMap, FeedFilter, Frontier, Grid, Key, Position, RowId, Seq, SessionId, ShardId, Stamp,
-    TableId, Timestamp,
+    Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, SessionId, ShardId, Stamp, TableId, Timestamp,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,9 +7,10 @@ use crate::state::{State, SystemChange, Undo};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::mem::take;
+use zonedb_format::FeedFilter;
+use zonedb_format::log::{Batch, Story, Txn};
 use zonedb_model::access::Kick;
-use zonedb_model::log::{Batch, Story, Txn};
-use zonedb_model::{FeedFilter, Position, ShardId, Stamp, codec};
+use zonedb_model::{Position, ShardId, Stamp, codec};
 
 pub struct Tail {
     committed: (Position, Stamp),

@@ -22,12 +22,12 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::mem::replace;
 use std::time::Duration;
+use zonedb_format::log::Cause;
+use zonedb_format::shared::Version;
 use zonedb_model::codec::Malformed;
-use zonedb_model::log::Cause;
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
-use zonedb_model::shared::Version;
 use zonedb_model::ticks::{Interval, Schedule, TickRun};
 use zonedb_model::{Cells, RowId, TableId, Timestamp, Value, prefetch, rare};
 

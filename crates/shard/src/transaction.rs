@@ -15,11 +15,11 @@ use crate::shard::{Context, Writer};
 use crate::state::{State, SystemChange, Undo, put};
 use crate::timers::Timer;
 use std::sync::Arc;
+use zonedb_format::log::{Cause, Dependency, Receipt, RowMessage, Sent, Story, TimerRequest, Txn};
+use zonedb_format::shared::Version;
 use zonedb_model::access::Claims;
 use zonedb_model::borders::Search;
-use zonedb_model::log::{Cause, Dependency, Receipt, RowMessage, Sent, Story, TimerRequest, Txn};
 use zonedb_model::logic::{Entry, OUT_OF_TIME, without_numbers};
-use zonedb_model::shared::Version;
 use zonedb_model::usage::Cost;
 use zonedb_model::{Cells, Frontier, Position, RowId, Seq, ShardId, Stamp, Timestamp, Value, rare};
 

@@ -6,8 +6,8 @@
 //! and are not taken before the receiver has it too. A request says which game its gateway had.
 
 use crate::shard::Context;
+use zonedb_format::request::{Ask, Call, Presence};
 use zonedb_model::planted::Bug;
-use zonedb_model::request::{Ask, Call, Presence};
 use zonedb_model::schema;
 
 impl Context<'_> {

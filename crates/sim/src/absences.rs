@@ -7,9 +7,8 @@ use crate::dice::millis;
 use crate::game::Edition;
 use crate::sim::{EPOCH, Sim};
 use std::time::Duration;
-use zonedb_model::log::Cause;
-use zonedb_model::map::LEASE;
-use zonedb_model::{FastMap, FastSet, Key, Moment};
+use zonedb_format::log::Cause;
+use zonedb_model::{FastMap, FastSet, Key, LEASE, Moment};
 use zonedb_protocol::ServerMessage;
 
 /// The most that clocks may be wrong by in a run whose transactions' own times are believed.

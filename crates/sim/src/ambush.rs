@@ -8,9 +8,10 @@ use crate::faults::{Fault, HARMS, What, links};
 use crate::network::node_index;
 use crate::sim::{Sim, trace};
 use std::time::Duration;
-use zonedb_node::members::{GroupMember, Members};
-use zonedb_node::record::{self, Payload};
-use zonedb_node::{DiskOp, Effect, GroupId};
+use zonedb_format::members::{GroupMember, Members};
+use zonedb_format::record::{self, Payload};
+use zonedb_format::replica::GroupId;
+use zonedb_node::{DiskOp, Effect};
 
 fn memberships(effects: &[Effect]) -> Vec<(GroupId, Members)> {
     let mut found = Vec::new();

@@ -11,9 +11,10 @@ use crate::sim::Sim;
 use crate::ticking::TickTally;
 use std::collections::BTreeMap;
 use zonedb_checker::{FeedSnapshot, ShardLog};
-use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Part, RENEW_EVERY, Since, Start};
-use zonedb_model::log::{Batch, Cause, Change};
-use zonedb_model::{FeedFilter, Message, Moment, Peer, Position, RowId, ShardId};
+use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, Part, RENEW_EVERY, Since, Start};
+use zonedb_format::log::{Batch, Cause, Change};
+use zonedb_format::{FeedFilter, Message, Peer};
+use zonedb_model::{Moment, Position, RowId, ShardId};
 
 pub const AUDITOR: Peer = Peer::Operator(2);
 

@@ -11,9 +11,10 @@ use std::time::Duration;
 use zonedb_backup::{
     Agent, Backup, Effect, Ending, Error, Inspection, Location, MemoryStore, Resumption, Settings, Upload,
 };
-use zonedb_model::backup::BackupOrder;
-use zonedb_model::operator::Order;
-use zonedb_model::{Message, Moment, Peer, TimelineId, Timestamp};
+use zonedb_format::backup::BackupOrder;
+use zonedb_format::operator::Order;
+use zonedb_format::{Message, Peer};
+use zonedb_model::{Moment, TimelineId, Timestamp};
 
 pub const AGENT: Peer = Peer::Operator(3);
 /// The chance of each of the agent's own faults in each round of a storm.

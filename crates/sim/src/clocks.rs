@@ -14,10 +14,11 @@ use crate::sim::{EPOCH, Phase, Sim, trace};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_checker::Event as Recorded;
+use zonedb_format::Message;
+use zonedb_format::log::Cause;
+use zonedb_format::operator::Order;
 use zonedb_model::clocks::CLOCKS_AGREE_WITHIN;
-use zonedb_model::log::Cause;
-use zonedb_model::operator::Order;
-use zonedb_model::{CallId, Message, Moment, Timestamp};
+use zonedb_model::{CallId, Moment, Timestamp};
 use zonedb_protocol::ClientMessage;
 
 /// Within the fault model, no transaction's time is further than this from the true one.

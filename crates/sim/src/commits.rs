@@ -4,9 +4,10 @@
 //! leader has them all. The auditor would see a breach only if it changed the transactions that a feed shows.
 
 use crate::sim::Sim;
-use zonedb_model::fencing::Incarnation;
+use zonedb_format::fencing::Incarnation;
+use zonedb_format::replica::{EntryId, GroupId};
 use zonedb_model::{FastMap, ReplicaId};
-use zonedb_node::{EntryId, GroupId, LogView};
+use zonedb_node::LogView;
 
 #[derive(Default)]
 pub struct Commits(FastMap<GroupId, History>);

@@ -10,11 +10,12 @@ use crate::servers::Thread;
 use crate::sim::Sim;
 use std::time::Duration;
 use zonedb_checker::ShardLog;
+use zonedb_format::Message;
+use zonedb_format::log::Change;
+use zonedb_format::map::{GATEWAY_HOLD, Map};
 use zonedb_gateway::Gateway;
 use zonedb_model::access::KickId;
-use zonedb_model::log::Change;
-use zonedb_model::map::{GATEWAY_HOLD, Map};
-use zonedb_model::{FastMap, GatewayId, Key, Message, Moment, NodeId, ShardId, Stamp};
+use zonedb_model::{FastMap, GatewayId, Key, Moment, NodeId, ShardId, Stamp};
 use zonedb_protocol::{ErrorCode, ServerMessage};
 
 /// A process or a link counts as healthy once its last fault has been over for this long.

@@ -11,7 +11,8 @@ use crate::network::node_id;
 use crate::servers::Thread;
 use crate::sim::Sim;
 use std::time::Duration;
-use zonedb_model::{FastSet, GatewayId, Message, Moment, Peer, Timestamp};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{FastSet, GatewayId, Moment, Timestamp};
 use zonedb_node::load::{self, LoadControl, watchdog};
 use zonedb_node::{Effect, Node};
 

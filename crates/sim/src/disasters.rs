@@ -10,9 +10,9 @@ use crate::faults::{What, links};
 use crate::network::{node_id, node_index};
 use crate::sim::{Sim, trace};
 use std::time::Duration;
+use zonedb_format::operator::Order;
+use zonedb_format::replica::GroupId;
 use zonedb_model::Moment;
-use zonedb_model::operator::Order;
-use zonedb_node::GroupId;
 use zonedb_node::trust::Trust;
 
 pub struct Disaster {

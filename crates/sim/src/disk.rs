@@ -6,8 +6,9 @@ use crate::dice::Dice;
 use bytes::Bytes;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
+use zonedb_format::replica::GroupId;
 use zonedb_model::Moment;
-use zonedb_node::{CheckpointJob, DiskOp, GroupId, Recovered, Write, WriteId};
+use zonedb_node::{CheckpointJob, DiskOp, Recovered, Write, WriteId};
 
 #[derive(Clone, Default)]
 pub struct Contents {

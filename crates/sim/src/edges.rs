@@ -11,8 +11,9 @@ use crate::sockets::{Downward, Upward};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 use zonedb_edge::{Client, Config, Edge, Effect, Limits};
-use zonedb_model::edge::EdgeMessage;
-use zonedb_model::{EdgeId, GatewayId, Message, Moment, Peer};
+use zonedb_format::edge::EdgeMessage;
+use zonedb_format::{Message, Peer};
+use zonedb_model::{EdgeId, GatewayId, Moment};
 use zonedb_protocol::{ClientMessage, ConnectionId};
 
 /// What a seed decides about edges.

@@ -10,12 +10,13 @@ use crate::sim::Sim;
 use crate::sockets::url;
 use std::time::Duration;
 use zonedb_edge::{Edge, EdgeLinks, Input};
+use zonedb_format::map::GatewayEntry;
+use zonedb_format::registry::{Claimant, Fingerprint};
+use zonedb_format::{Message, Peer};
 use zonedb_gateway::hub::{BACKLOG_BYTES, Hub, News, Output};
 use zonedb_gateway::{Admitted, Config, Gateway, turn};
 use zonedb_model::access::Claims;
-use zonedb_model::map::GatewayEntry;
-use zonedb_model::registry::{Claimant, Fingerprint};
-use zonedb_model::{EdgeId, GatewayId, Key, Message, Moment, NodeId, Peer};
+use zonedb_model::{EdgeId, GatewayId, Key, Moment, NodeId};
 
 /// Half the hubs let a thread fall only this far behind its feeds, so that a short pause is enough to go beyond it.
 const SMALL_BACKLOG_BYTES: usize = 8 << 10;

@@ -2,7 +2,7 @@
 
 use crate::game::Edition;
 use crate::sim::Sim;
-use zonedb_model::log::{Cause, Fate, Story};
+use zonedb_format::log::{Cause, Fate, Story};
 
 /// With this game, a row takes so many small rows along. It may own a few less, which is more than any player does.
 pub const CARRIED_ROWS: usize = 48;

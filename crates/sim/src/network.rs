@@ -7,11 +7,13 @@ use crate::agenda::{Event, Host};
 use crate::nodes::SimNode;
 use crate::sim::Sim;
 use std::time::Duration;
-use zonedb_model::edge::EdgeMessage;
-use zonedb_model::feed::FeedEvent;
-use zonedb_model::{EdgeId, FastMap, GatewayId, Message, Moment, NodeId, Peer, ShardId};
+use zonedb_format::edge::EdgeMessage;
+use zonedb_format::feed::FeedEvent;
+use zonedb_format::replication::ReplicaMessage;
+use zonedb_format::{Message, Peer};
+use zonedb_model::{EdgeId, FastMap, GatewayId, Moment, NodeId, ShardId};
 use zonedb_net::{MESSAGE_BYTES_MAX, QUEUE_BYTES_MAX};
-use zonedb_node::wire::{Item, ReplicaMessage, sift};
+use zonedb_node::wire::{Item, sift};
 use zonedb_shard::{Ack, BorderUpdate};
 
 /// A link carries 10 Gbit/s.

@@ -10,8 +10,9 @@ use crate::scenario::Scenario;
 use crate::sim::{Process, Sim, trace};
 use std::time::Duration;
 use zonedb_directory::Settings;
-use zonedb_model::map::{Holds, Map, Member};
-use zonedb_model::{Message, Moment, Peer};
+use zonedb_format::map::{Holds, Map, Member};
+use zonedb_format::{Message, Peer};
+use zonedb_model::Moment;
 use zonedb_node::load::LoadControl;
 use zonedb_node::{Config, Effect, Node};
 

@@ -10,11 +10,12 @@ use crate::nodes::member;
 use crate::scenario::Scenario;
 use crate::sim::{Phase, Sim};
 use std::collections::{BTreeMap, VecDeque};
-use zonedb_model::map::{Map, World};
-use zonedb_model::operator::{DirectoryOrder, Order, Response};
-use zonedb_model::request::{Answer, Ask, Decline, Load, NewRow, Outcome, Reply, Request};
-use zonedb_model::shared::Upload;
-use zonedb_model::{Cells, HistoryId, Key, Message, Peer, RowId, ShardId, Value};
+use zonedb_format::map::{Map, World};
+use zonedb_format::operator::{DirectoryOrder, Order, Response};
+use zonedb_format::request::{Answer, Ask, Decline, Load, Outcome, Reply, Request};
+use zonedb_format::shared::Upload;
+use zonedb_format::{Message, Peer};
+use zonedb_model::{Cells, HistoryId, Key, NewRow, RowId, ShardId, Value};
 
 pub const OPERATOR: Peer = Peer::Operator(1);
 

@@ -11,9 +11,9 @@ use crate::sim::Sim;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_checker::Outage;
+use zonedb_format::members::Members;
+use zonedb_format::replica::GroupId;
 use zonedb_model::Moment;
-use zonedb_node::GroupId;
-use zonedb_node::members::Members;
 
 /// A writer that does not yet know of a failure may begin a swap that needs the failed nodes. It knows after this long.
 const NOTICED_AFTER: Duration = millis(1_000);
@@ -158,8 +158,8 @@ mod tests {
     use super::*;
     use crate::network::node_id;
     use crate::{Focus, Options};
+    use zonedb_format::members::GroupMember;
     use zonedb_model::{ReplicaId, ShardId};
-    use zonedb_node::members::GroupMember;
 
     fn members(index: u64, nodes: [usize; 3]) -> Members {
         let member = |node| GroupMember { replica: ReplicaId(node as u64 + 1), node: node_id(node) };

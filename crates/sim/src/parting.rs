@@ -6,9 +6,9 @@ use crate::faults::Mishap;
 use crate::game::Edition;
 use crate::sim::{NEVER, Phase, Sim, trace};
 use std::time::Duration;
-use zonedb_model::log::Cause;
-use zonedb_model::map::{LEASE, Map};
-use zonedb_model::{FastSet, Key, Moment, TableId};
+use zonedb_format::log::Cause;
+use zonedb_format::map::Map;
+use zonedb_model::{FastSet, Key, LEASE, Moment, TableId};
 
 /// A lease's ten seconds, the ten for which a dead gateway's report is awaited, and a look or two.
 const SEEN_OFF_WITHIN: Duration = Duration::from_secs(25);

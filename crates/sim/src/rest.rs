@@ -11,10 +11,10 @@ use crate::network::{node_id, node_index};
 use crate::operator::Task;
 use crate::sim::{NEVER, Phase, Sim, trace};
 use std::time::Duration;
+use zonedb_format::map::{Group, Map};
+use zonedb_format::operator::Order;
+use zonedb_format::request::{Ask, Load};
 use zonedb_model::Moment;
-use zonedb_model::map::{Group, Map};
-use zonedb_model::operator::Order;
-use zonedb_model::request::{Ask, Load};
 
 const FOUNDING_LIMIT: Duration = Duration::from_secs(20);
 const HEALING_LIMIT: Duration = Duration::from_secs(28);

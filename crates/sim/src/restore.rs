@@ -18,11 +18,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_backup::{Location, Restored, Target, Verified};
 use zonedb_checker::ShardLog;
-use zonedb_model::backup::{BackupOrder, BackupResponse, Piece, StagedPiece};
-use zonedb_model::log::{Cause, Receipt};
-use zonedb_model::map::{Map, World};
-use zonedb_model::operator::{Order, Response};
-use zonedb_model::{HistoryId, Message, Peer, Seq, ShardId, Timestamp};
+use zonedb_format::backup::{BackupOrder, BackupResponse, Piece, StagedPiece};
+use zonedb_format::log::{Cause, Receipt};
+use zonedb_format::map::{Map, World};
+use zonedb_format::operator::{Order, Response};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{HistoryId, Seq, ShardId, Timestamp};
 
 pub const RESTORER: Peer = Peer::Operator(4);
 /// How many moments of a backup are held against the logs, and how many of those are then run.

@@ -7,9 +7,9 @@ use crate::operator::Task;
 use crate::scenario::Scenario;
 use crate::sim::{Phase, Sim};
 use std::collections::BTreeMap;
-use zonedb_model::log::{Cause, Change, Story, Txn};
-use zonedb_model::request::{Ask, Outcome};
-use zonedb_model::shared::Upload;
+use zonedb_format::log::{Cause, Change, Story, Txn};
+use zonedb_format::request::{Ask, Outcome};
+use zonedb_format::shared::Upload;
 use zonedb_model::{Cells, ColumnId, Key, Position, RowId, ShardId, Value};
 
 const VALUE: ColumnId = ColumnId(1);

@@ -24,7 +24,8 @@ use std::hash::Hash;
 use std::mem::discriminant;
 use std::time::Duration;
 use zonedb_checker::Transcript;
-use zonedb_model::{Message, Moment, Timestamp};
+use zonedb_format::Message;
+use zonedb_model::{Moment, Timestamp};
 
 /// The true wall clock at `Moment(0)`.
 pub const EPOCH: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -68,7 +69,7 @@ pub struct Sim {
     /// A second process with one of the nodes' ids.
     pub twin: Option<Twin>,
     /// When a twin that was awake last led each group. No gateway could reach that writer.
-    pub twin_led_at: zonedb_model::FastMap<zonedb_node::GroupId, Moment>,
+    pub twin_led_at: zonedb_model::FastMap<zonedb_format::replica::GroupId, Moment>,
     pub sent_kicks: crate::continuity::SentKicks,
     pub gateways: Vec<Server>,
     pub edges: Vec<Server>,

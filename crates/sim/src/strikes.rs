@@ -9,8 +9,8 @@ use crate::sim::{NEVER, Phase, Sim, trace};
 use crate::sockets::Upward;
 use std::collections::BTreeSet;
 use zonedb_checker::Event as Recorded;
-use zonedb_model::operator::{DirectoryOrder, Order};
-use zonedb_model::request::Ask;
+use zonedb_format::operator::{DirectoryOrder, Order};
+use zonedb_format::request::Ask;
 use zonedb_model::{Moment, NodeId};
 use zonedb_node::Node;
 

@@ -3,7 +3,7 @@
 use crate::game::Edition;
 use crate::sim::{EPOCH, Sim};
 use std::collections::BTreeMap;
-use zonedb_model::log::{Cause, Story};
+use zonedb_format::log::{Cause, Story};
 use zonedb_model::{Frontier, RowId, ShardId, Timestamp};
 
 /// How many runs of each function change something, for each zone that the world has.

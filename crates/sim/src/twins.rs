@@ -12,9 +12,11 @@ use crate::network::{node_id, node_index};
 use crate::sim::{NEVER, Process, Sim, trace};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use zonedb_model::fencing::Incarnation;
-use zonedb_model::{Message, Moment, Peer};
-use zonedb_node::{Effect, Fenced, GroupId, LogView, Node, WriteId};
+use zonedb_format::fencing::Incarnation;
+use zonedb_format::replica::GroupId;
+use zonedb_format::{Message, Peer};
+use zonedb_model::Moment;
+use zonedb_node::{Effect, Fenced, LogView, Node, WriteId};
 
 /// How often a twin that is awake reads its messages. Its disk syncs in as long.
 const TURN: Duration = millis(4);

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_checker::{Detail, Event, Outage, Promise, Record, Rules, Setting, ShardLog, Transcript, check};
-use zonedb_model::borders::Search;
-use zonedb_model::log::{
+use zonedb_format::leg;
+use zonedb_format::log::{
     Batch, Cause, Change, Fate, RowMessage, RowMessageId, RowTransfer, Sent, Story, TimerRequest, Transit,
     Txn,
 };
+use zonedb_model::borders::Search;
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{Interval, TickRun};
 use zonedb_model::*;

@@ -5,10 +5,12 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
+use zonedb_format::map::{Holds, Map, Member, World};
+use zonedb_format::replica::GroupId;
+use zonedb_format::{Message, Peer};
 use zonedb_gateway::{ConnectionId, Gateway};
-use zonedb_model::map::{Holds, Map, Member, World};
-use zonedb_model::{GatewayId, HistoryId, Message, Moment, NodeId, Peer, Timestamp};
-use zonedb_node::{GroupId, Node, Recovered};
+use zonedb_model::{GatewayId, HistoryId, Moment, NodeId, Timestamp};
+use zonedb_node::{Node, Recovered};
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, ServerMessage};
 
 pub const NODE: NodeId = NodeId(1);

@@ -9,8 +9,9 @@ pub mod work;
 
 use mirror::Mirror;
 use work::Work;
-use zonedb_model::feed::Since;
-use zonedb_model::{FeedFilter, Grid, ShardId};
+use zonedb_format::FeedFilter;
+use zonedb_format::feed::Since;
+use zonedb_model::{Grid, ShardId};
 
 /// The mirrors that streams read.
 pub trait Mirrors {

@@ -12,9 +12,10 @@ use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 use std::cmp::Ordering;
 use std::sync::Arc;
+use zonedb_format::FeedFilter;
 use zonedb_model::query::{self, Operand, QueryDef, Test};
 use zonedb_model::schema::{self, Field, Schema};
-use zonedb_model::{Cells, ColumnSet, FeedFilter, Grid, Key, Point, Rect, RowId, TableId, Value, codec};
+use zonedb_model::{Cells, ColumnSet, Grid, Key, Point, Rect, RowId, TableId, Value, codec};
 use zonedb_protocol::{Error, ErrorCode, Subscription};
 
 #[derive(Clone)]

@@ -6,9 +6,9 @@
 
 use std::cell::Cell;
 use std::time::Duration;
+use zonedb_format::feed::{FeedEvent, Part};
+use zonedb_format::log::Batch;
 use zonedb_model::ShardId;
-use zonedb_model::feed::{FeedEvent, Part};
-use zonedb_model::log::Batch;
 use zonedb_model::usage::Cost;
 
 /// A kind of work. Its value is the price of one, in nanoseconds.

@@ -18,11 +18,13 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
-use zonedb_model::feed::{FeedId, FeedRequest, RENEW_EVERY, Start};
-use zonedb_model::map::{Map, MapUpdate};
-use zonedb_model::request::{Ask, Call, Decline, Request};
-use zonedb_model::{CallId, Cells, GatewayId, Key, Message, NodeId, Peer, Point, RowId, SessionId};
-use zonedb_model::{FeedFilter, ShardId, TableId, Timestamp, Value};
+use zonedb_format::feed::{FeedId, FeedRequest, RENEW_EVERY, Start};
+use zonedb_format::map::{Map, MapUpdate};
+use zonedb_format::request::{Ask, Call, Decline, Request};
+use zonedb_format::{FeedFilter, Message, Peer};
+use zonedb_model::{
+    CallId, Cells, GatewayId, Key, NodeId, Point, RowId, SessionId, ShardId, TableId, Timestamp, Value,
+};
 use zonedb_net::{Config, Event, Net, Secret};
 
 const ZONE: ShardId = ShardId(0);

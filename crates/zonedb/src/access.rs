@@ -4,7 +4,7 @@ use crate::secrets::{Secrets, SecretsFile, or_flag};
 use anyhow::{Context, Result, ensure};
 use ring::hmac;
 use std::net::SocketAddr;
-use zonedb_model::Peer;
+use zonedb_format::Peer;
 use zonedb_net::{Config, Encryption, Secret};
 
 /// A shorter secret could be guessed from one recorded handshake.

@@ -2,10 +2,10 @@
 
 use super::upload::Object;
 use super::{ANSWER_WITHIN, Agent, RETRY_AFTER};
-use crate::format::Base;
 use std::collections::VecDeque;
 use std::time::Duration;
-use zonedb_model::backup::{BackupOrder, SnapshotPage};
+use zonedb_format::backup::objects::Base;
+use zonedb_format::backup::{BackupOrder, SnapshotPage};
 use zonedb_model::{Moment, NodeId, Position, ShardId, rare};
 
 /// How many snapshots are read at once from one node, and from all.

@@ -2,8 +2,8 @@
 
 use super::{ANSWER_WITHIN, Agent, RETRY_AFTER};
 use std::collections::BTreeMap;
-use zonedb_model::backup::{BackupOrder, LogPage, Tip};
-use zonedb_model::log::Batch;
+use zonedb_format::backup::{BackupOrder, LogPage, Tip};
+use zonedb_format::log::Batch;
 use zonedb_model::{Moment, NodeId, ShardId, codec, rare};
 
 /// Where one shard is read from.

@@ -12,7 +12,6 @@ mod upload;
 
 pub use upload::Upload;
 
-use crate::format::{Base, Catalog, GameRef, Landmark, Limit, Point, Segment};
 use crate::{Error, Loss, Resumption};
 use bases::NewBase;
 use bytes::Bytes;
@@ -23,11 +22,13 @@ use std::sync::Arc;
 use std::time::Duration;
 use survey::OpenSurvey;
 use upload::Object;
-use zonedb_model::backup::{BackupOrder, BackupResponse, BackupStatus, Gap, Tip};
-use zonedb_model::command::Command;
-use zonedb_model::map::{Map, MapUpdate};
-use zonedb_model::operator::{Order, Response};
-use zonedb_model::{Message, Moment, NodeId, Peer, ShardId, TimelineId, Timestamp, codec, rare};
+use zonedb_format::backup::objects::{Base, Catalog, GameRef, Landmark, Limit, Point, Segment};
+use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, Gap, Tip};
+use zonedb_format::command::Command;
+use zonedb_format::map::{Map, MapUpdate};
+use zonedb_format::operator::{Order, Response};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{Moment, NodeId, ShardId, TimelineId, Timestamp, codec, rare};
 
 /// A request that has had no answer for this long is made again, to another node if there is one.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);

@@ -8,10 +8,10 @@
 //! on had been committed when the second began, so the second says what the cut may have.
 
 use super::Confirmed;
-use crate::format::{Base, Limit};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::backup::{ReplicaSurvey, Survey, Tip};
+use zonedb_format::backup::objects::{Base, Limit};
+use zonedb_format::backup::{ReplicaSurvey, Survey, Tip};
 use zonedb_model::{Moment, NodeId, ShardId, TimelineId};
 
 /// A survey that is waiting for answers.

@@ -2,8 +2,8 @@
 
 use super::*;
 use crate::{Inspection, MemoryStore};
-use zonedb_model::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, TimelineStart};
-use zonedb_model::map::{Holds, Member, Placement, World};
+use zonedb_format::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, TimelineStart};
+use zonedb_format::map::{Holds, Member, Placement, World};
 use zonedb_model::{Grid, HistoryId, Position, ReplicaId, Stamp};
 
 const WRITER: NodeId = NodeId(1);

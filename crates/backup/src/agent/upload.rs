@@ -1,12 +1,12 @@
 //! An object on its way to the store. The driver encodes and stores it away from the agent's thread.
 
-use crate::format::{self, Base, GameRef, Segment};
 use crate::reader::first_unexpired;
 use crate::store::Folder;
 use crate::{Error, Result, Store};
 use bytes::Bytes;
 use std::sync::Arc;
-use zonedb_model::command::Command;
+use zonedb_format::backup::objects::{self, Base, GameRef, Segment};
+use zonedb_format::command::Command;
 use zonedb_model::schema::Game;
 use zonedb_model::{HistoryId, ShardId, TimelineId};
 
@@ -58,20 +58,20 @@ impl Upload {
         match &self.object {
             Object::Snapshot(base, shard, image) => {
                 let name = base.snapshot_name(*shard);
-                put(&name, format::encode(&name, self.cluster, image))
+                put(&name, objects::encode(&name, self.cluster, image))
             }
-            Object::Game(name, game) => put(&name.name(), format::encode(&name.name(), self.cluster, game)),
+            Object::Game(name, game) => put(&name.name(), objects::encode(&name.name(), self.cluster, game)),
             Object::Diverged(why) => {
-                put(format::DIVERGED, format::encode(format::DIVERGED, self.cluster, why))
+                put(objects::DIVERGED, objects::encode(objects::DIVERGED, self.cluster, why))
             }
             Object::Commands(commands) => {
                 let [first, last] = [0, commands.len() - 1].map(|index| &commands[index]);
-                let name = format!("{}/{:020}-{:020}", format::COMMANDS, first.time.0, last.time.0);
-                put(&name, format::encode(&name, self.cluster, commands))
+                let name = format!("{}/{:020}-{:020}", objects::COMMANDS, first.time.0, last.time.0);
+                put(&name, objects::encode(&name, self.cluster, commands))
             }
             Object::Segment(number, segment) => {
-                let name = format::segment_name(*number);
-                let bytes = format::encode(&name, self.cluster, segment);
+                let name = objects::segment_name(*number);
+                let bytes = objects::encode(&name, self.cluster, segment);
                 // An earlier attempt may have succeeded without saying so.
                 if !store.create(&name, bytes.clone())? && store.get(&name)?.as_ref() != Some(&bytes) {
                     return Err(Error::Superseded);
@@ -80,7 +80,7 @@ impl Upload {
                 if *number < first_unexpired(store, self.cluster)? {
                     return Err(Error::Superseded);
                 }
-                put(format::NEWEST, format::encode(format::NEWEST, self.cluster, number))?;
+                put(objects::NEWEST, objects::encode(objects::NEWEST, self.cluster, number))?;
                 Ok(bytes.len())
             }
         }

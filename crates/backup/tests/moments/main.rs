@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use zonedb_backup::{
     Backup, Ending, Error, Inspection, Location, MemoryStore, Restored, Store, Target, show_time,
 };
-use zonedb_model::backup::Gap;
+use zonedb_format::backup::Gap;
 use zonedb_model::{Key, ShardId, TimelineId, Timestamp};
 use zonedb_shard::Shard;
 

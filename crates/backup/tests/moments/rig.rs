@@ -6,18 +6,19 @@ use zonedb_backup::{
     Agent, Backup, Effect, Ending, Error, Inspection, Location, MemoryStore, Restored, Resumption, Settings,
     Store, Target, Upload, Verified,
 };
-use zonedb_model::backup::{
+use zonedb_format::backup::{
     BackupOrder, BackupResponse, LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, TimelineStart, Tip,
 };
-use zonedb_model::log::Batch;
+use zonedb_format::log::Batch;
+use zonedb_format::map::{Holds, Map, MapUpdate, Member, Placement, World};
+use zonedb_format::operator::{Order, Response};
+use zonedb_format::request::{Ask, Call, Load, Request};
+use zonedb_format::{Message, Peer};
 use zonedb_model::logic::{Entry, Host, Logic};
-use zonedb_model::map::{Holds, Map, MapUpdate, Member, Placement, World};
-use zonedb_model::operator::{Order, Response};
-use zonedb_model::request::{Ask, Call, Load, NewRow, Request};
 use zonedb_model::schema::{CallDef, Field, Game, Schema, Table, Type};
 use zonedb_model::{
-    CallId, Cells, ColumnId, Grid, HistoryId, Key, Message, Moment, NodeId, Peer, Point, Position, ReplicaId,
-    RowId, Seq, SessionId, ShardId, Stamp, TableId, TimelineId, Timestamp, Value, codec,
+    CallId, Cells, ColumnId, Grid, HistoryId, Key, Moment, NewRow, NodeId, Point, Position, ReplicaId, RowId,
+    Seq, SessionId, ShardId, Stamp, TableId, TimelineId, Timestamp, Value, codec,
 };
 use zonedb_shard::{Context, Limits, Shard};
 

@@ -1,11 +1,11 @@
 //! Bugs backup-11 and backup-1220: each start of a world has a timeline, and so has each copy of the world.
 
 use super::*;
-use zonedb_model::backup::TimelineStart;
+use zonedb_format::backup::TimelineStart;
 
 /// What a copy of the world's folders has: how long each log is, and the directory's starts.
 #[derive(Clone)]
-struct Folders(Vec<Vec<zonedb_model::log::Batch>>, Vec<TimelineStart>);
+struct Folders(Vec<Vec<zonedb_format::log::Batch>>, Vec<TimelineStart>);
 
 fn copy(rig: &Rig) -> Folders {
     Folders(rig.shards.iter().map(|(_, log)| log.clone()).collect(), rig.starts.clone())

@@ -15,7 +15,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::map::Map;
+use zonedb_format::map::Map;
 use zonedb_model::{Moment, NodeId};
 use zonedb_operator::{Operator, Status};
 

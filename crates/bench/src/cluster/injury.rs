@@ -12,7 +12,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_checker::Outage;
-use zonedb_model::map::{Group, Map};
+use zonedb_format::map::{Group, Map};
 use zonedb_model::{GatewayId, Moment, NodeId, SessionId, ShardId};
 
 /// A switch takes a moment to reach its server, so an outage is certain only this long after.

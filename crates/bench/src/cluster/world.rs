@@ -6,7 +6,7 @@ use crate::plan::Plan;
 use crate::workload::seconds;
 use anyhow::{Context, Result};
 use std::time::Duration;
-use zonedb_model::map::World;
+use zonedb_format::map::World;
 use zonedb_model::{HistoryId, Key};
 use zonedb_operator::Operator;
 

@@ -8,7 +8,7 @@ use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 use zonedb_checker::ShardLog;
-use zonedb_model::log::Batch;
+use zonedb_format::log::Batch;
 use zonedb_model::{FastMap, ShardId};
 
 /// A log is put away in pieces of about this size.

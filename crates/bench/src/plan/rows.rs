@@ -5,8 +5,7 @@ use crate::game::Driftmere;
 use crate::workload::{Kind, Rows};
 use rand::Rng;
 use rand::rngs::SmallRng;
-use zonedb_model::request::NewRow;
-use zonedb_model::{Cells, Key, RowId, Value};
+use zonedb_model::{Cells, Key, NewRow, RowId, Value};
 
 /// The format gives a size only to the payloads of `[[rows]]`. Carried items take its default.
 const CARRIED_ITEM_BYTES: u32 = 32;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 use zonedb_bench::diary::Ending;
 use zonedb_checker::Event;
-use zonedb_model::log::Change;
+use zonedb_format::log::Change;
 use zonedb_model::{Cells, ColumnId, Place, Point, Row, ShardId, Value};
 use zonedb_protocol::{ClientMessage, Subscription};
 

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use zonedb_bench::Recording;
 use zonedb_bench::diary::Diary;
 use zonedb_checker::{Event, Transcript};
-use zonedb_model::log::{Change, Story, Txn};
+use zonedb_format::log::{Change, Story, Txn};
 use zonedb_model::{Cells, Moment, Point, RowId, Value};
 use zonedb_protocol::{Call, ClientMessage};
 
@@ -141,7 +141,7 @@ impl Run {
 
     /// The rows of a kind that were there before time 0, by key.
     pub fn loaded(&self, kind: &str) -> Vec<(RowId, Cells)> {
-        let loads = self.transactions().filter(|(_, story)| story.cause == zonedb_model::log::Cause::Load);
+        let loads = self.transactions().filter(|(_, story)| story.cause == zonedb_format::log::Cause::Load);
         let made = loads.flat_map(|(txn, _)| txn.changes).filter_map(|change| match change {
             Change::Insert(row) => Some((row.id, row.cells)),
             Change::Depart { transit, old: None } => Some((transit.row.id, transit.row.cells)),

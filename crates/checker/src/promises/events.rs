@@ -2,7 +2,7 @@
 
 use super::logs::Transaction;
 use crate::{Promise, Verdict};
-use zonedb_model::log::{Cause, Change, Fate};
+use zonedb_format::log::{Cause, Change, Fate};
 use zonedb_model::{Place, Row};
 
 /// S8. An event is logged in the zone of its position, or where its owner is, or in the home of an owner that does not

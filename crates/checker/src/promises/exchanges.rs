@@ -7,10 +7,10 @@ use super::logs::{Transaction, new_row_messages};
 use crate::calls::CallStory;
 use crate::truth::History;
 use crate::{Promise, Verdict};
+use zonedb_format::leg::{CallSite, Leg, OpenRequest, Waiting};
+use zonedb_format::log::{Cause, Fate, RowMessage};
+use zonedb_format::request::Outcome;
 use zonedb_model::Value;
-use zonedb_model::leg::{CallSite, Leg, OpenRequest, Waiting};
-use zonedb_model::log::{Cause, Fate, RowMessage};
-use zonedb_model::request::Outcome;
 use zonedb_protocol::At;
 
 /// C11, for one transaction. If it had to answer somebody, it has either asked on their behalf or sent them a result.

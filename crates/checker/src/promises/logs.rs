@@ -3,9 +3,9 @@
 use crate::driftmere::{Driftmere, Effect, REJECTIONS};
 use crate::truth::{History, Kind, Timeline, digest};
 use crate::{FeedSnapshot, Promise, Verdict, Violation};
-use zonedb_model::leg::Leg;
-use zonedb_model::log::{Cause, Change, Fate, RowMessage, Story, Transit, Txn};
-use zonedb_model::request::Outcome;
+use zonedb_format::leg::Leg;
+use zonedb_format::log::{Cause, Change, Fate, RowMessage, Story, Transit, Txn};
+use zonedb_format::request::Outcome;
 use zonedb_model::{Cells, ColumnSet, FastMap, Place, Position, Row, RowId};
 
 pub struct Transaction<'a> {

@@ -7,7 +7,7 @@ use crate::driftmere::Driftmere;
 use crate::ledger::{Balance, Consignment, Content};
 use crate::truth::{Held, History, Timeline, digest};
 use crate::{Promise, Verdict};
-use zonedb_model::log::{Cause, Change, Fate, Receipt, RowMessage, RowMessageId};
+use zonedb_format::log::{Cause, Change, Fate, Receipt, RowMessage, RowMessageId};
 use zonedb_model::{Cells, FastSet, Frontier, Position, RowId, Seq, ShardId, Timestamp};
 use zonedb_protocol::At;
 
@@ -244,7 +244,7 @@ pub fn c7_all_is_accounted_for(verdict: &mut Verdict) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use zonedb_model::leg::{Leg, Waiting};
+    use zonedb_format::leg::{Leg, Waiting};
 
     #[test]
     fn a_message_that_has_waited_for_a_row_transfer_gains_no_step_beyond_what_its_shard_needs() {

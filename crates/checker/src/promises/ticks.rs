@@ -6,7 +6,7 @@
 use super::logs::Transaction;
 use crate::{Promise, Verdict};
 use std::ops::Range;
-use zonedb_model::log::Cause;
+use zonedb_format::log::Cause;
 use zonedb_model::ticks::{Interval, TickRun};
 use zonedb_model::{FastMap, FastSet, RowId, Timestamp};
 

@@ -11,7 +11,7 @@ use crate::{Promise, Verdict};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use zonedb_model::log::{Cause, Change, TimerRequest};
+use zonedb_format::log::{Cause, Change, TimerRequest};
 use zonedb_model::{Position, RowId, ShardId, Stamp, Timestamp};
 use zonedb_protocol::At;
 

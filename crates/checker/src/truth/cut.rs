@@ -2,7 +2,7 @@
 //! of its shards to another whose arrival is not in it.
 
 use super::{History, Timeline, Version};
-use zonedb_model::log::Receipt;
+use zonedb_format::log::Receipt;
 use zonedb_model::{Frontier, Place, Point, Position, Rect, RowId, Stamp, TableId};
 use zonedb_protocol::At;
 

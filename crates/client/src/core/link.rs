@@ -8,8 +8,7 @@ use super::{Config, Effect, SocketId};
 use rand::rngs::SmallRng;
 use std::collections::VecDeque;
 use std::time::Duration;
-use zonedb_model::map::LEASE;
-use zonedb_model::{Moment, rare};
+use zonedb_model::{LEASE, Moment, rare};
 use zonedb_protocol::{PING_EVERY, SLOWEST_LINK_BYTES_A_SECOND, Token};
 
 pub(super) const NEVER: Moment = Moment(u64::MAX);

@@ -7,7 +7,7 @@ use super::replicas::MOVES_AT_ONCE;
 use super::{Layout, Slot};
 use crate::news::Health;
 use std::collections::BTreeMap;
-use zonedb_model::map::Group;
+use zonedb_format::map::Group;
 use zonedb_model::{NodeId, rare};
 
 /// A follower runs no calls and feeds no gateways.

@@ -13,7 +13,7 @@ use crate::Settings;
 use crate::news::{Health, News};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use zonedb_model::map::{Edit, Group, Map, Member, Placement};
+use zonedb_format::map::{Edit, Group, Map, Member, Placement};
 use zonedb_model::{FastMap, Moment, NodeId, ReplicaId};
 
 /// A writer that was moved to spread the load stays for this long, whatever the load does.

@@ -3,7 +3,7 @@
 use super::{Layout, Slot};
 use crate::news::Health;
 use std::cmp::Reverse;
-use zonedb_model::map::{Group, Holds};
+use zonedb_format::map::{Group, Holds};
 use zonedb_model::{NodeId, ReplicaId, ShardId, rare};
 
 /// The pace of repair: a node sends or takes this many replicas at a time. The planner hears that one is done only

@@ -6,7 +6,7 @@
 use super::{Layout, Slot};
 use crate::news::Health;
 use std::collections::BTreeMap;
-use zonedb_model::map::Group;
+use zonedb_format::map::Group;
 use zonedb_model::{NodeId, rare};
 
 /// What an idle shard counts for, in transactions a second. It makes idle writers spread evenly.

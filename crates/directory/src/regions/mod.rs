@@ -10,7 +10,7 @@ use crate::news::{News, SILENT_AFTER};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use territory::Territory;
-use zonedb_model::map::{Edit, GatewayReport, Map};
+use zonedb_format::map::{Edit, GatewayReport, Map};
 use zonedb_model::{GatewayId, Moment, rare};
 
 /// How closely the gateways are evened out. All but the first are parts of the mean load.

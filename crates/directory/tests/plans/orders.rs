@@ -3,10 +3,11 @@
 use crate::stage::{Stage, member};
 use std::sync::Arc;
 use zonedb_directory::Effect;
-use zonedb_model::map::{Atlas, Edit, Group, Map, MapUpdate};
-use zonedb_model::operator::{DirectoryOrder, Response};
+use zonedb_format::Peer;
+use zonedb_format::map::{Atlas, Edit, Group, Map, MapUpdate};
+use zonedb_format::operator::{DirectoryOrder, Response};
 use zonedb_model::schema::{Extension, Game};
-use zonedb_model::{Peer, ShardId, TableId};
+use zonedb_model::{ShardId, TableId};
 
 fn publish(program: &'static str, replacing: u64) -> DirectoryOrder {
     DirectoryOrder::Publish { game: Arc::new(Game { program: program.into(), ..Game::default() }), replacing }
@@ -153,7 +154,7 @@ fn the_shared_shard_is_not_placed_on_the_first_nodes_to_report() {
 #[test]
 fn a_snapshot_keeps_the_commands_and_the_latest_starts_and_may_end_in_retired_marks() {
     use zonedb_directory::Directory;
-    use zonedb_model::command::Command;
+    use zonedb_format::command::Command;
     use zonedb_model::{Stamp, TimelineId, codec};
     let mut stage = Stage::new(1, 1, 3);
     stage.run(5);

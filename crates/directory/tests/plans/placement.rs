@@ -3,8 +3,8 @@
 use crate::stage::{Stage, check, member, world};
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_directory::{FoundingError, found};
-use zonedb_model::map::{Edit, Holds, Map, Placement};
-use zonedb_model::operator::{DirectoryOrder, Disk, Response};
+use zonedb_format::map::{Edit, Holds, Map, Placement};
+use zonedb_format::operator::{DirectoryOrder, Disk, Response};
 use zonedb_model::{NodeId, ShardId};
 
 fn each_node(map: &Map, count: impl Fn(NodeId, &Placement) -> bool) -> BTreeMap<NodeId, usize> {

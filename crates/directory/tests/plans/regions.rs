@@ -2,7 +2,7 @@
 
 use crate::stage::Stage;
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_model::map::Edit;
+use zonedb_format::map::Edit;
 use zonedb_model::{GatewayId, Rect, ShardId};
 
 /// `clients` stand in zones drawn with a mild skew towards the first.

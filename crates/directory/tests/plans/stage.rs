@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_directory::{Directory, Effect, Planner, Settings, found};
-use zonedb_model::map::{Delta, Edit, GatewayReport, Group, Holds, Map, Member, World};
-use zonedb_model::operator::{DirectoryOrder, Disk, NodeReport, ReplicaReport, Response, Role};
-use zonedb_model::{GatewayId, Grid, HistoryId, Moment, NodeId, Peer, Position, SessionId, ShardId};
+use zonedb_format::Peer;
+use zonedb_format::map::{Delta, Edit, GatewayReport, Group, Holds, Map, Member, World};
+use zonedb_format::operator::{DirectoryOrder, Disk, NodeReport, ReplicaReport, Response, Role};
+use zonedb_model::{GatewayId, Grid, HistoryId, Moment, NodeId, Position, SessionId, ShardId};
 
 const STEP: Duration = Duration::from_millis(250);
 

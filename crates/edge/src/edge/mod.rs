@@ -16,11 +16,12 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use table::{Slot, Table};
-use zonedb_model::edge::EdgeMessage;
-use zonedb_model::map::GatewayEntry;
+use zonedb_format::Peer;
+use zonedb_format::edge::EdgeMessage;
+use zonedb_format::map::GatewayEntry;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
-use zonedb_model::{EdgeId, FastSet, GatewayId, Moment, Peer, rare};
+use zonedb_model::{EdgeId, FastSet, GatewayId, Moment, rare};
 use zonedb_protocol::{
     ClientMessage, ConnectionId, Error, ErrorCode, HEARTBEAT_EVERY, Hello, PING_EVERY, ServerMessage,
 };

@@ -8,7 +8,7 @@ use super::table::Slot;
 use crate::limits::{ASK_AGAIN_AFTER, CHECK_EVERY, LAST_CHANCE, REFUSALS_WAIT_MAX, RETURNS_MAX};
 use crate::link::Up;
 use crate::session::{another_world, key_unconfirmed};
-use zonedb_model::map::WELCOME_WAIT_MAX;
+use zonedb_format::map::WELCOME_WAIT_MAX;
 use zonedb_model::planted::Bug;
 use zonedb_model::{GatewayId, rare};
 use zonedb_protocol::{Error, ServerMessage};

@@ -487,7 +487,7 @@ fn turned_away_unadmitted() -> (Rig, Answer) {
     let schema = Arc::new(Schema { presence: Some(TableId(0)), extensions, ..Schema::default() });
     (0..2).for_each(|id| rig.edge.gateways.get(GatewayId(id)).unwrap().schema = schema.clone());
     rig.call(1, Cells::default());
-    rig.run(zonedb_model::map::WELCOME_WAIT_MAX);
+    rig.run(zonedb_format::map::WELCOME_WAIT_MAX);
     let ((gateway, id, _), answer) =
         (rig.hellos[0], Answer::Refused(unavailable("the player's zone has stopped")));
     rig.links[gateway].tell(id, ServerMessage::Answer { number: 1, answer: answer.clone() });
@@ -508,7 +508,7 @@ fn refusals_do_not_wait_while_a_second_gateway_tries_to_run_on_admit() {
 fn refusals_do_not_wait_while_a_second_gateway_tries_to_claim_the_key() {
     let (mut rig, error) = (Rig::new(2), crate::key_unconfirmed());
     rig.call(1, Cells::default());
-    rig.run(zonedb_model::map::WELCOME_WAIT_MAX);
+    rig.run(zonedb_format::map::WELCOME_WAIT_MAX);
     let ((gateway, id, _), answer) = (rig.hellos[0], Answer::Refused(error.clone()));
     rig.links[gateway].tell(id, ServerMessage::Answer { number: 1, answer: answer.clone() });
     rig.hand_over(Err(error));
@@ -565,7 +565,7 @@ fn a_player_is_not_moved_off_a_gateway_that_is_about_to_refuse_its_calls() {
         let (name, args, born) = Default::default();
         let call = zonedb_protocol::Call { number: 1, name, args, settled_below: 1, born };
         rig.edge.on_client(rig.now, CLIENT, ClientMessage::Call(call));
-        rig.run(zonedb_model::map::WELCOME_WAIT_MAX + Duration::from_millis(80));
+        rig.run(zonedb_format::map::WELCOME_WAIT_MAX + Duration::from_millis(80));
         let answer = Answer::Refused(unavailable("the player's zone has stopped"));
         rig.links[gateway].tell(rig.hellos[1].1, ServerMessage::Answer { number: 1, answer: answer.clone() });
         rig.run(Duration::from_millis(5));
@@ -734,7 +734,7 @@ fn a_new_client_goes_back_to_a_gateway_that_has_turned_it_away_if_that_one_welco
         rig.links[first].set_may_delay(may_delay);
         rig.links[1 - first].set_may_delay(true);
         rig.hand_over(Err(unavailable("it has yet to hear of the game")));
-        rig.run(zonedb_model::map::WELCOME_WAIT_MAX);
+        rig.run(zonedb_format::map::WELCOME_WAIT_MAX);
         let (last, _) = rig.hand_over(Err(unavailable("it cannot confirm the player")));
         assert_eq!((last == first, rig.closed.is_none()), (!may_delay, !may_delay));
     }

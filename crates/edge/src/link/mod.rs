@@ -21,7 +21,7 @@ pub use sender::Sender;
 
 use crate::limits::{BYTES_A_UNIT, GATEWAY_SILENT_CHECKS, Limits, UNITS_A_TURN};
 use std::collections::VecDeque;
-use zonedb_model::edge::{ChannelId, Packet};
+use zonedb_format::edge::{ChannelId, Packet};
 
 /// The first byte of each item in a packet.
 mod tag {

@@ -4,9 +4,9 @@ use super::records::{self, Record, Route};
 use super::{Gap, tag};
 use bytes::Bytes;
 use std::collections::VecDeque;
+use zonedb_format::edge::Packet;
 use zonedb_model::FastMap;
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::edge::Packet;
 
 /// Takes packets apart again. A long record comes out only when it is whole.
 #[derive(Default)]

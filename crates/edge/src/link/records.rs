@@ -6,8 +6,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::net::IpAddr;
 use std::sync::Arc;
+use zonedb_format::edge::GatewayList;
 use zonedb_model::codec::{self, Malformed, put_varint, take_varint};
-use zonedb_model::edge::GatewayList;
 use zonedb_model::schema::Schema;
 use zonedb_model::{GatewayId, HistoryId, Stamp, TableId, Timestamp};
 use zonedb_protocol::{

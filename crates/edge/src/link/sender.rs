@@ -5,7 +5,7 @@ use super::{Receiver, tag, units};
 use crate::limits::{BACKED_UP_CHECKS, BACKED_UP_RECORDS, Limits};
 use bytes::Bytes;
 use std::collections::VecDeque;
-use zonedb_model::edge::{ChannelId, Packet};
+use zonedb_format::edge::{ChannelId, Packet};
 use zonedb_model::{FastMap, codec, rare};
 use zonedb_protocol::{Frame, ServerMessage};
 

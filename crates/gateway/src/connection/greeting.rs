@@ -10,7 +10,7 @@
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
 use std::time::Duration;
-use zonedb_model::map::{GATEWAY_HOLD, WELCOME_WAIT_MAX};
+use zonedb_format::map::{GATEWAY_HOLD, WELCOME_WAIT_MAX};
 use zonedb_model::{Moment, RowId, rare};
 use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, ServerMessage, Token, Welcome};
 use zonedb_views::Mirrors;

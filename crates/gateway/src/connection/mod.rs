@@ -15,7 +15,7 @@ pub use greeting::EarlyBytes;
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId};
 use smallvec::SmallVec;
-use zonedb_model::request::{Ask, Presence};
+use zonedb_format::request::{Ask, Presence};
 use zonedb_model::{EdgeId, Frontier, GatewayId, Key, Moment, RowId, SessionId, ShardId, TableId, Timestamp};
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, ForeignIds, Hello};
 use zonedb_views::stream::Stream;

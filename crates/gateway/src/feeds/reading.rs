@@ -5,9 +5,10 @@
 
 use crate::context::Context;
 use std::time::Duration;
-use zonedb_model::feed::{Ending, FeedId, FeedRequest, Part, Since, Start};
-use zonedb_model::log::Batch;
-use zonedb_model::{FeedFilter, Message, Moment, NodeId, Position, ShardId, Stamp, rare};
+use zonedb_format::feed::{Ending, FeedId, FeedRequest, Part, Since, Start};
+use zonedb_format::log::Batch;
+use zonedb_format::{FeedFilter, Message};
+use zonedb_model::{Moment, NodeId, Position, ShardId, Stamp, rare};
 use zonedb_views::mirror::{FeedSnapshot, Mirror, Replay};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);

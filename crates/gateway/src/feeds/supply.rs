@@ -7,8 +7,9 @@
 use super::reading::Reading;
 use crate::context::Context;
 use std::time::Duration;
-use zonedb_model::feed::{FeedId, RENEW_EVERY, RETENTION_SLACK, Since};
-use zonedb_model::{FeedFilter, Moment, NodeId, Position, ShardId, Stamp, rare};
+use zonedb_format::FeedFilter;
+use zonedb_format::feed::{FeedId, RENEW_EVERY, RETENTION_SLACK, Since};
+use zonedb_model::{Moment, NodeId, Position, ShardId, Stamp, rare};
 use zonedb_views::mirror::{Litter, Mirror};
 
 /// The most by which slow snapshots may hold a mirror's history beyond the retention.

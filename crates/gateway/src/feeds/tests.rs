@@ -2,9 +2,10 @@
 
 use super::*;
 use crate::effects::Effect;
-use zonedb_model::feed::{Ending, Outline, Part, Start};
-use zonedb_model::log::{Batch, Change, Txn};
-use zonedb_model::{Cells, Key, Peer, Point, Rect, RowId, Stamp, TableId, Value, codec};
+use zonedb_format::Peer;
+use zonedb_format::feed::{Ending, Outline, Part, Start};
+use zonedb_format::log::{Batch, Change, Txn};
+use zonedb_model::{Cells, Key, Point, Rect, RowId, Stamp, TableId, Value, codec};
 
 const ZONE: ShardId = ShardId(0);
 const NODE: NodeId = NodeId(1);

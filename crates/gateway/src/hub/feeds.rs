@@ -9,10 +9,11 @@
 
 use super::{News, Output, Outputs};
 use std::collections::BTreeMap;
-use zonedb_model::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, FeedRequest, Part, Start};
-use zonedb_model::log::Batch;
-use zonedb_model::sifting::{Digest, Sifted};
-use zonedb_model::{FeedFilter, Message, Moment, NodeId, Peer, Position, ShardId, Stamp, rare};
+use zonedb_format::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, FeedRequest, Part, Start};
+use zonedb_format::log::Batch;
+use zonedb_format::sifting::{Digest, Sifted};
+use zonedb_format::{FeedFilter, Message, Peer};
+use zonedb_model::{Moment, NodeId, Position, ShardId, Stamp, rare};
 
 pub struct Feeds {
     /// No list is empty.

@@ -18,8 +18,9 @@ mod tests;
 use feeds::Feeds;
 use pings::Pings;
 use std::time::Duration;
-use zonedb_model::map::{Atlas, Map};
-use zonedb_model::{FastMap, Message, Moment, NodeId, Peer};
+use zonedb_format::map::{Atlas, Map};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{FastMap, Moment, NodeId};
 
 /// The most threads that a gateway process may have. Each reads a zone on two tracks at most, and a link has 256.
 pub const THREADS_MAX: usize = 128;

@@ -2,14 +2,12 @@
 
 use super::{BACKLOG_BYTES, Hub, News, Output};
 use std::time::Duration;
-use zonedb_model::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, FeedRequest, Outline, Part, Start};
-use zonedb_model::log::{Batch, Change, Txn};
-use zonedb_model::request::{Ask, Decline, Reply, Request};
-use zonedb_model::sifting::{Step, steps};
-use zonedb_model::{
-    Cells, FeedFilter, Key, Message, Moment, NodeId, Peer, Position, RowId, ShardId, Stamp, TableId, Value,
-    codec,
-};
+use zonedb_format::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, FeedRequest, Outline, Part, Start};
+use zonedb_format::log::{Batch, Change, Txn};
+use zonedb_format::request::{Ask, Decline, Reply, Request};
+use zonedb_format::sifting::{Step, steps};
+use zonedb_format::{FeedFilter, Message, Peer};
+use zonedb_model::{Cells, Key, Moment, NodeId, Position, RowId, ShardId, Stamp, TableId, Value, codec};
 
 const NODE: NodeId = NodeId(1);
 /// Each thread numbers its own feeds, so they all use the same id.

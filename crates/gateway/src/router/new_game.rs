@@ -5,8 +5,8 @@
 
 use super::Dispatch;
 use crate::context::Context;
+use zonedb_format::request::{Ask, Presence};
 use zonedb_model::access::Claims;
-use zonedb_model::request::{Ask, Presence};
 
 impl Dispatch {
     /// Comes before each attempt.

@@ -9,8 +9,9 @@ use super::{Dispatch, Router};
 use crate::connection::ClientId;
 use crate::context::Context;
 use std::time::Duration;
+use zonedb_format::Message;
 use zonedb_model::planted::Bug;
-use zonedb_model::{FastSet, Message, Moment, RowId, ShardId, rare};
+use zonedb_model::{FastSet, Moment, RowId, ShardId, rare};
 
 /// Most failovers are over by then, and a call still has a second left before it is refused.
 const SEARCH_AFTER: Duration = Duration::from_millis(500);

@@ -3,8 +3,8 @@
 use super::*;
 use crate::effects::Effect;
 use std::collections::BTreeSet;
-use zonedb_model::map::{Holds, Map, MapUpdate, Member};
-use zonedb_model::request::Call;
+use zonedb_format::map::{Holds, Map, MapUpdate, Member};
+use zonedb_format::request::Call;
 use zonedb_model::{CallId, Cells, Key, SessionId, TableId, Timestamp};
 
 /// Its first attempt has just been sent.

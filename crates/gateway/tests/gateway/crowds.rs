@@ -4,10 +4,11 @@
 use crate::isolation::row;
 use crate::rig::Rig;
 use std::time::Duration;
+use zonedb_format::Message;
+use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
+use zonedb_format::log::{Batch, Change, Txn};
+use zonedb_format::request::{Answer, Ask, Outcome, Reply, RowsSent};
 use zonedb_gateway::{ConnectionId, Effect};
-use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
-use zonedb_model::log::{Batch, Change, Txn};
-use zonedb_model::request::{Answer, Ask, Outcome, Reply, RowsSent};
 use zonedb_model::*;
 use zonedb_protocol::{Call, ClientMessage, ServerMessage, Subscription, SubscriptionId};
 use zonedb_script::Sources;

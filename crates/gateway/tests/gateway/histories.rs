@@ -2,8 +2,8 @@
 
 use crate::rig::Rig;
 use std::time::Duration;
+use zonedb_format::request::Decline;
 use zonedb_model::query::QueryDef;
-use zonedb_model::request::Decline;
 use zonedb_model::schema::{CallDef, Field, Schema, Type};
 use zonedb_model::{Cells, ColumnId, Frontier, HistoryId, TableId, Timestamp, Value};
 use zonedb_protocol::{

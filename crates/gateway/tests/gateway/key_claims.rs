@@ -3,8 +3,8 @@
 use crate::rig::{Rig, goodbye};
 use std::time::Duration;
 use zonedb_edge::Input;
-use zonedb_model::registry::{Claimant, Fingerprint, RegistryAction, RegistryRequest};
-use zonedb_model::request::{Answer, Ask, Decline, Outcome};
+use zonedb_format::registry::{Claimant, Fingerprint, RegistryAction, RegistryRequest};
+use zonedb_format::request::{Answer, Ask, Decline, Outcome};
 use zonedb_model::schema::Schema;
 use zonedb_model::{Key, Position, ShardId, Value};
 use zonedb_protocol::{ErrorCode, ServerMessage};

@@ -3,7 +3,7 @@
 use crate::logs::{World, at, text};
 use crate::resuming::{EAST, GAME, WEST, middle};
 use std::collections::BTreeSet;
-use zonedb_model::log::Expected;
+use zonedb_format::log::Expected;
 use zonedb_model::{Frontier, Row};
 use zonedb_protocol::Op;
 

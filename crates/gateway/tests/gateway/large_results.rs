@@ -2,10 +2,11 @@
 
 use crate::rig::Rig;
 use std::time::Duration;
+use zonedb_format::Message;
+use zonedb_format::feed::{FeedEvent, FeedRequest, Outline, Part};
+use zonedb_format::request::Decline;
 use zonedb_gateway::ConnectionId;
-use zonedb_model::feed::{FeedEvent, FeedRequest, Outline, Part};
-use zonedb_model::request::Decline;
-use zonedb_model::{Cells, Key, Message, Point, Row, RowId, TableId, Value};
+use zonedb_model::{Cells, Key, Point, Row, RowId, TableId, Value};
 use zonedb_protocol::{ClientMessage, ErrorCode, Frame, ServerMessage, Subscription, SubscriptionId};
 use zonedb_script::{DRIFTMERE, Sources};
 

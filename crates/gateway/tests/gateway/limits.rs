@@ -2,9 +2,10 @@
 
 use crate::rig::Rig;
 use std::time::Duration;
-use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
-use zonedb_model::log::{Batch, Change, Txn};
-use zonedb_model::request::{Answer, Outcome};
+use zonedb_format::Message;
+use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
+use zonedb_format::log::{Batch, Change, Txn};
+use zonedb_format::request::{Answer, Outcome};
 use zonedb_model::*;
 use zonedb_protocol::{ClientMessage, Op, ServerMessage, Subscription, SubscriptionId};
 use zonedb_script::Sources;

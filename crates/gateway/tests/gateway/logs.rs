@@ -3,12 +3,13 @@
 use crate::rig::Rig;
 use std::collections::BTreeMap;
 use std::time::Duration;
+use zonedb_format::feed::{Ending, FeedEvent, FeedId, FeedRequest, Outline, Part, Since, Start};
+use zonedb_format::log::{Batch, Change, Dependency, Expected, Receipt, RowTransfer, Transit, Txn};
+use zonedb_format::request::{Answer, Ask, Decline, Outcome};
+use zonedb_format::sifting::{Digest, Sifted};
+use zonedb_format::{FeedFilter, Message};
 use zonedb_gateway::{Config, ConnectionId};
-use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest, Outline, Part, Since, Start};
-use zonedb_model::log::{Batch, Change, Dependency, Expected, Receipt, RowTransfer, Transit, Txn};
-use zonedb_model::request::{Answer, Ask, Decline, Outcome};
 use zonedb_model::schema::Schema;
-use zonedb_model::sifting::{Digest, Sifted};
 use zonedb_model::*;
 use zonedb_protocol::{ClientMessage, Frame, Op, ServerMessage, Subscription, SubscriptionId, Token};
 use zonedb_script::Sources;

@@ -3,9 +3,10 @@
 
 use crate::isolation::{World, row, sections};
 use std::time::Duration;
+use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
+use zonedb_format::log::{Batch, Change, Dependency, Receipt, Transit, Txn};
+use zonedb_format::{FeedFilter, Message};
 use zonedb_gateway::ConnectionId;
-use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
-use zonedb_model::log::{Batch, Change, Dependency, Receipt, Transit, Txn};
 use zonedb_model::*;
 use zonedb_protocol::{Op, Reset, ServerMessage, Subscription, SubscriptionId, Token};
 use zonedb_script::Sources;

@@ -2,8 +2,8 @@
 
 use crate::logs::{World, at, text};
 use crate::resuming::*;
-use zonedb_model::log::{RowTransfer, Transit};
-use zonedb_model::request::RowsSent;
+use zonedb_format::log::{RowTransfer, Transit};
+use zonedb_format::request::RowsSent;
 use zonedb_model::{Cells, Frontier, ShardId, Timestamp};
 use zonedb_protocol::{Call, ClientMessage, Reset, ServerMessage, SubscriptionId, Token};
 

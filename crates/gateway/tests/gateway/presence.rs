@@ -4,14 +4,15 @@ use crate::rig::{Rig, goodbye};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_edge::Input;
+use zonedb_format::map::MapUpdate;
+use zonedb_format::request::{Answer, Ask, Decline, Outcome, Presence, PresenceAck, Relay, Relayed};
+use zonedb_format::{Message, Peer};
 use zonedb_gateway::ConnectionId;
 use zonedb_model::access::{Kick, KickId, Rules};
-use zonedb_model::map::{LEASE, MapUpdate};
-use zonedb_model::request::{Answer, Ask, Decline, Outcome, Presence, PresenceAck, Relay, Relayed};
 use zonedb_model::schema::{CallDef, Extension, Schema};
 use zonedb_model::{
-    Cells, GatewayId, Key, Message, NodeId, Peer, Position, RowId, SessionId, ShardId, Stamp, TableId,
-    Timestamp, Value,
+    Cells, GatewayId, Key, LEASE, NodeId, Position, RowId, SessionId, ShardId, Stamp, TableId, Timestamp,
+    Value,
 };
 use zonedb_protocol::{Call, ClientMessage, ErrorCode, ServerMessage};
 

@@ -3,10 +3,10 @@
 use crate::logs::{World, at, text};
 use crate::rig::Rig;
 use std::time::Duration;
+use zonedb_format::request::{Ask, Decline};
 use zonedb_gateway::Config;
 use zonedb_model::access::{Claims, Rules};
 use zonedb_model::query::{Operand, Scope, Select};
-use zonedb_model::request::{Ask, Decline};
 use zonedb_model::schema::{CallDef, Extension, Schema, Type};
 use zonedb_model::{Cells, Frontier, ShardId, TableId, Timestamp, Value};
 use zonedb_protocol::{Call, ClientMessage, ServerMessage, Subscription, SubscriptionId, Token};

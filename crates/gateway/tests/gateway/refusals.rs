@@ -2,10 +2,10 @@
 
 use crate::rig::{Rig, goodbye};
 use std::time::Duration;
+use zonedb_format::request::{self, Ask, Decline, Outcome};
 use zonedb_gateway::Effect;
 use zonedb_model::access::{Requirement, Rules};
-use zonedb_model::request::{self, Ask, Decline, INQUIRY, Outcome};
-use zonedb_model::schema::{CallDef, Extension, Schema};
+use zonedb_model::schema::{CallDef, Extension, INQUIRY, Schema};
 use zonedb_model::{Cells, Position, ShardId, TableId, Timestamp, Value};
 use zonedb_protocol::{Answer, Call, ClientMessage, ErrorCode, ServerMessage};
 
@@ -143,7 +143,7 @@ fn pongs_that_have_waited_through_a_gateway_s_pause_do_not_put_its_time_back() {
     let time = Some(Timestamp(rig.now.0));
     rig.now = rig.now + Duration::from_secs(40);
     rig.gateway.poll(rig.now);
-    rig.hear(zonedb_model::Message::Pong { map_version: 1, time });
+    rig.hear(zonedb_format::Message::Pong { map_version: 1, time });
     rig.clock_error = None;
     assert_eq!(goodbye(&rig.pass(Duration::from_millis(300), |_| Ok(request::Answer::Unknown))), None);
 }

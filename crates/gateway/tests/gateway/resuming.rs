@@ -2,7 +2,7 @@
 
 use crate::logs::{World, ZONES, at, text};
 use std::time::Duration;
-use zonedb_model::request::RowsSent;
+use zonedb_format::request::RowsSent;
 use zonedb_model::{Cells, Frontier, Key, Position, ShardId, Timestamp, Value};
 use zonedb_protocol::{Call, ClientMessage, Reset, ServerMessage, SubscriptionId};
 

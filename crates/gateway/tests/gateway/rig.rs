@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use zonedb_gateway::{Admitted, Config, ConnectionId, Effect, Gateway};
-use zonedb_model::feed::{FeedEvent, FeedRequest};
-use zonedb_model::map::{
+use zonedb_format::feed::{FeedEvent, FeedRequest};
+use zonedb_format::map::{
     GatewayEntry, GatewayReport, Holds, Map, MapUpdate, Member, Placement, Share, World,
 };
-use zonedb_model::request::{Answer, Ask, Decline, PresenceAck, PresenceReport, Reply};
+use zonedb_format::request::{Answer, Ask, Decline, PresenceAck, PresenceReport, Reply};
+use zonedb_format::{Message, Peer, request};
+use zonedb_gateway::{Admitted, Config, ConnectionId, Effect, Gateway};
 use zonedb_model::schema::{Game, Schema};
 use zonedb_model::*;
 use zonedb_protocol::{ErrorCode, Hello, Known, ServerMessage, Token};
@@ -36,7 +37,7 @@ pub struct Rig {
     pub are_redirected: bool,
     /// Whether players are guests.
     pub are_guests: bool,
-    pub claimant: Option<zonedb_model::registry::Claimant>,
+    pub claimant: Option<zonedb_format::registry::Claimant>,
     /// What players' credentials say.
     pub claims: std::sync::Arc<access::Claims>,
     /// What the next client to connect resumes with.

@@ -4,11 +4,12 @@ use crate::logs::{World, at, text};
 use crate::resuming::{EAST, GAME, WEST, found, key_at_home_in, middle};
 use crate::rig::Rig;
 use std::time::Duration;
+use zonedb_format::Message;
+use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part, Start};
+use zonedb_format::log::{Batch, Change, Txn};
+use zonedb_format::request::{Answer, Decline, Outcome};
 use zonedb_gateway::{ConnectionId, Effect};
-use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part, Start};
-use zonedb_model::log::{Batch, Change, Txn};
-use zonedb_model::request::{Answer, Decline, Outcome};
-use zonedb_model::{Cells, Key, Message, Point, Position, Row, RowId, ShardId, Stamp, TableId, Value, codec};
+use zonedb_model::{Cells, Key, Point, Position, Row, RowId, ShardId, Stamp, TableId, Value, codec};
 use zonedb_protocol::{ClientMessage, ServerMessage, Subscription, SubscriptionId};
 use zonedb_script::{DRIFTMERE, Sources};
 

@@ -13,9 +13,10 @@ use super::round_robin::{QUANTUM, Queue, RoundRobin};
 use slab::Slab;
 use std::collections::VecDeque;
 use std::time::Duration;
-use zonedb_model::request::{AroundLoad, Ask, Request};
-use zonedb_model::shared::edit_bytes;
-use zonedb_model::{Key, Peer, RowId, SessionId, ShardId};
+use zonedb_format::Peer;
+use zonedb_format::request::{AroundLoad, Ask, Request};
+use zonedb_format::shared::edit_bytes;
+use zonedb_model::{Key, RowId, SessionId, ShardId};
 
 /// How long one turn may spend on requests.
 pub const SLICE: Duration = Duration::from_millis(5);

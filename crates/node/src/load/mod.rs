@@ -14,8 +14,9 @@ use backlog::{Backlog, Verdict};
 use outgoing::Outgoing;
 use pace::Pace;
 use std::time::Duration;
+use zonedb_format::{Message, Peer};
 use zonedb_model::planted::Bug;
-use zonedb_model::{Message, Moment, Peer, Timestamp, rare};
+use zonedb_model::{Moment, Timestamp, rare};
 
 /// The node prefetches the rows of this many requests at a time.
 const REQUESTS_EXPECTED: usize = 16;

@@ -4,7 +4,8 @@
 //! different moments, would spend its core on packets. So each write earns a pause before the next, of a round at most.
 
 use std::time::Duration;
-use zonedb_model::{Message, Moment, Peer};
+use zonedb_format::{Message, Peer};
+use zonedb_model::Moment;
 
 /// So many writes at once earn no pause, and this many more earn a whole round.
 const WRITES_FREE: u32 = 12;

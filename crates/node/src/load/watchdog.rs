@@ -1,7 +1,7 @@
 //! When a node's watchdog sends heartbeats in place of its loop.
 //!
 //! Peers elect other leaders after 200 ms of silence, and one run of a script may hold the loop for 250 ms. So a
-//! second thread checks on the loop, and sends [`Message::Busy`](zonedb_model::Message::Busy) during a long turn. A
+//! second thread checks on the loop, and sends [`Message::Busy`](zonedb_format::Message::Busy) during a long turn. A
 //! machine that has lost power, or a process that is paused, has no watchdog either. A loop that is stuck loses its
 //! watchdog's support after [`LONGEST_TURN`].
 

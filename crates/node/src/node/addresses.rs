@@ -12,8 +12,9 @@ use super::identity::witnesses;
 use crate::context::NodeContext;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::fencing::{Fencing, Incarnation};
-use zonedb_model::{Message, Moment, NodeId, Peer};
+use zonedb_format::fencing::{Fencing, Incarnation};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{Moment, NodeId};
 
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(300);
 /// An address that nobody has repeated for this long is forgotten.

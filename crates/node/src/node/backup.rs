@@ -1,14 +1,14 @@
 //! The node's answers to the backup agent.
 
 use super::Node;
-use crate::disk::GroupId;
 use crate::replica::Replica;
-use zonedb_model::Moment;
-use zonedb_model::backup::{
+use zonedb_format::backup::{
     BackupOrder, BackupReport, BackupResponse, BackupStatus, LogPage, SnapshotPage, Survey,
 };
-use zonedb_model::command::Command;
-use zonedb_model::operator::Response;
+use zonedb_format::command::Command;
+use zonedb_format::operator::Response;
+use zonedb_format::replica::GroupId;
+use zonedb_model::Moment;
 
 /// An answer holds at most this many times `Limits::piece_bytes`, or one batch if that is more.
 const PIECES_AN_ANSWER: usize = 4;

@@ -5,7 +5,7 @@
 
 use super::Node;
 use crate::context::Loaded;
-use crate::disk::{CheckpointJob, DiskOp, GroupId, RecoveredGroup, WriteId};
+use crate::disk::{CheckpointJob, DiskOp, RecoveredGroup, WriteId};
 use crate::replica::{Origin, Replica};
 use crate::scheduler::Scheduler;
 use crate::time::Time;
@@ -15,12 +15,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
-use zonedb_model::fencing::Fencing;
+use zonedb_format::fencing::Fencing;
+use zonedb_format::map::{GatewayReport, Holds, Map, MapUpdate, Member};
+use zonedb_format::operator::{DirectoryOrder, NodeReport, Order, REPORT_EVERY, Response};
+use zonedb_format::replica::GroupId;
+use zonedb_format::{Message, Peer};
 use zonedb_model::logic::{BeginLoading, LoadLogic, Loading, Logic};
-use zonedb_model::map::{GatewayReport, Holds, Map, MapUpdate, Member};
-use zonedb_model::operator::{DirectoryOrder, NodeReport, Order, REPORT_EVERY, Response};
 use zonedb_model::schema::Game;
-use zonedb_model::{Message, Moment, NodeId, Peer, codec, rare};
+use zonedb_model::{Moment, NodeId, codec, rare};
 
 /// How often a node asks for a map that it lacks.
 const ASK_EVERY: Duration = Duration::from_millis(50);
@@ -447,7 +449,7 @@ impl Node {
         let host = config
             .kernel
             .clone()
-            .map(|kernel| zonedb_model::map::Host { name: config.machine.clone(), kernel });
+            .map(|kernel| zonedb_format::map::Host { name: config.machine.clone(), kernel });
         Member { host: host.map(Box::new), ..Member::new(&config.address, &config.machine, config.holds) }
     }
 

@@ -10,18 +10,19 @@
 
 use super::Node;
 use crate::context::NodeContext;
-use crate::disk::GroupId;
 use crate::incarnations::MOVES_OF_A_TAKEOVER;
-use crate::members::GroupMember;
 use crate::replica::Replica;
-use crate::wire::{ReplicaMessage, Versions};
 use rand::Rng;
 use std::cmp::Ordering;
 use std::time::Duration;
-use zonedb_model::fencing::{Fencing, Incarnation};
-use zonedb_model::operator::{DirectoryOrder, Doubt, Order};
+use zonedb_format::fencing::{Fencing, Incarnation};
+use zonedb_format::members::GroupMember;
+use zonedb_format::operator::{DirectoryOrder, Doubt, Order};
+use zonedb_format::replica::GroupId;
+use zonedb_format::replication::{ReplicaMessage, Versions};
+use zonedb_format::{Message, Peer};
 use zonedb_model::planted::Bug;
-use zonedb_model::{FastMap, FastSet, Message, Moment, NodeId, Peer, ReplicaId, rare};
+use zonedb_model::{FastMap, FastSet, Moment, NodeId, ReplicaId, rare};
 
 /// How long a process probes before it takes an id over, counted from the first probe that is answered.
 const PROBE_FOR: Duration = Duration::from_secs(2);

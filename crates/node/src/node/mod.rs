@@ -14,25 +14,26 @@ pub use identity::Fenced;
 
 use crate::api::{Config, Effect, Metrics};
 use crate::context::NodeContext;
-use crate::disk::{CheckpointJob, DiskOp, GroupId, Recovered, WriteId};
+use crate::disk::{CheckpointJob, DiskOp, Recovered, WriteId};
 use crate::incarnations::Incarnations;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
 use crate::trust::Trust;
-use crate::wire::Health;
 use bytes::Bytes;
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;
-use zonedb_model::feed::Outline;
+use zonedb_format::feed::Outline;
+use zonedb_format::map::{Atlas, Map};
+use zonedb_format::operator::{Disk, Role, Stall};
+use zonedb_format::replica::GroupId;
+use zonedb_format::replication::Health;
+use zonedb_format::request::{Ask, Decline, Request};
+use zonedb_format::{FeedFilter, Message, Peer};
 use zonedb_model::logic::LoadLogic;
-use zonedb_model::map::{Atlas, Map};
-use zonedb_model::operator::{Disk, Role, Stall};
-use zonedb_model::request::{Ask, Decline, Request};
 use zonedb_model::usage::Cost;
 use zonedb_model::{
-    FastMap, FastSet, FeedFilter, GatewayId, Message, Moment, Peer, Position, ShardId, Timestamp, codec,
-    prefetch, rare,
+    FastMap, FastSet, GatewayId, Moment, Position, ShardId, Timestamp, codec, prefetch, rare,
 };
 use zonedb_shard::Rows;
 

@@ -4,13 +4,14 @@
 
 use super::Node;
 use crate::context::NodeContext;
-use crate::disk::GroupId;
 use crate::gateways::Detour;
 use crate::replica::Replica;
+use zonedb_format::replica::GroupId;
+use zonedb_format::request::{Ask, Decline, Presence, PresenceAck, PresenceReport, Relay, Relayed, Request};
+use zonedb_format::{Message, Peer};
 use zonedb_model::access::Kick;
 use zonedb_model::planted::Bug;
-use zonedb_model::request::{Ask, Decline, Presence, PresenceAck, PresenceReport, Relay, Relayed, Request};
-use zonedb_model::{Message, NodeId, Peer, ShardId, rare};
+use zonedb_model::{NodeId, ShardId, rare};
 use zonedb_shard::Shard;
 
 impl Node {

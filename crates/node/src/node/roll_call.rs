@@ -12,13 +12,14 @@
 //! first, with the highest stamp in all the logs, so that a backup can tell which earlier timelines this one continues.
 
 use super::Node;
-use crate::disk::GroupId;
 use crate::replica::Replica;
-use crate::stamp_clock::{Reading, StampClock};
-use crate::wire::{ClockMessage, Item};
+use crate::stamp_clock::StampClock;
+use crate::wire::Item;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_model::backup::TimelineStart;
+use zonedb_format::backup::TimelineStart;
+use zonedb_format::replica::GroupId;
+use zonedb_format::replication::{ClockMessage, Reading};
 use zonedb_model::{NodeId, Stamp, TimelineId, rare};
 
 /// What a node keeps while it lacks the clock.

@@ -2,15 +2,17 @@
 
 use super::Node;
 use crate::accounts::REQUEST_OVERHEAD;
-use crate::disk::GroupId;
-use crate::members::GroupMember;
 use crate::parcel::Detail;
 use crate::replica::{Replica, Versions};
-use crate::wire::{Header, Item, Relayed, ReplicaMessage};
-use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest};
-use zonedb_model::request::{Ask, Decline, Reply, Request};
+use crate::wire::Item;
+use zonedb_format::feed::{Ending, FeedEvent, FeedId, FeedRequest};
+use zonedb_format::members::GroupMember;
+use zonedb_format::replica::GroupId;
+use zonedb_format::replication::{Header, Relayed, ReplicaMessage};
+use zonedb_format::request::{Ask, Decline, Reply, Request};
+use zonedb_format::{Message, Peer};
 use zonedb_model::usage::Cost;
-use zonedb_model::{Message, NodeId, Peer, Position, ReplicaId, ShardId, codec, rare};
+use zonedb_model::{NodeId, Position, ReplicaId, ShardId, codec, rare};
 use zonedb_shard::Envelope;
 
 impl Node {

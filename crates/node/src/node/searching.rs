@@ -1,7 +1,8 @@
 //! The node's part in finding rows without the homes of their keys: asking other nodes, and answering.
 
 use super::Node;
-use zonedb_model::{Message, NodeId, Peer, RowId, ShardId};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{NodeId, RowId, ShardId};
 
 impl Node {
     /// Tells every writer here which shards to send no messages through.

@@ -9,14 +9,15 @@
 //! A restart forgets who was overtaken, so the node then takes nothing from a restore until that has claimed it again.
 
 use super::Node;
-use crate::disk::{CheckpointJob, DiskOp, GroupId, RecoveredGroup, WriteId};
+use crate::disk::{CheckpointJob, DiskOp, RecoveredGroup, WriteId};
 use crate::replica::{Origin, Replica};
 use bytes::Bytes;
 use std::collections::BTreeMap;
+use zonedb_format::backup::{BackupResponse, StagedPiece};
+use zonedb_format::map::Map;
+use zonedb_format::operator::Response;
+use zonedb_format::replica::GroupId;
 use zonedb_model::HistoryId;
-use zonedb_model::backup::{BackupResponse, StagedPiece};
-use zonedb_model::map::Map;
-use zonedb_model::operator::Response;
 
 #[derive(Default)]
 pub struct Staging {

@@ -6,10 +6,10 @@
 use super::Replica;
 use crate::context::NodeContext;
 use crate::machine::Machine;
-use crate::record::Payload;
 use std::time::Duration;
 use zonedb_directory::Directory;
-use zonedb_model::map::MapUpdate;
+use zonedb_format::map::MapUpdate;
+use zonedb_format::record::Payload;
 use zonedb_model::{Moment, prefetch};
 
 /// A node that had more to apply than one poll allows says that it is busy for this long.

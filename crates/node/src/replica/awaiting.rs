@@ -2,7 +2,8 @@
 //!
 //! This only spares them from polling. It is lost with the writer, and a gateway asks again every second or two.
 
-use zonedb_model::{FastMap, Peer, Position};
+use zonedb_format::Peer;
+use zonedb_model::{FastMap, Position};
 
 /// A call is awaited by one gateway, or by a few while its client changes gateways. Older attempts are dropped.
 const ATTEMPTS_KEPT: usize = 4;

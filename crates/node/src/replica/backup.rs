@@ -4,17 +4,17 @@
 
 use super::Replica;
 use crate::context::NodeContext;
-use crate::disk::{GroupId, RecoveredGroup};
-use crate::log::{Base, EntryId};
-use crate::machine::{Cover, Machine};
-use crate::members::{GroupMember, Members};
-use crate::record::{BatchRef, Payload};
-use crate::wire::Health;
+use crate::disk::RecoveredGroup;
+use crate::machine::Machine;
 use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use zonedb_model::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Tip};
+use zonedb_format::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Tip};
+use zonedb_format::members::{GroupMember, Members};
+use zonedb_format::record::{BatchRef, Payload};
+use zonedb_format::replica::{Base, Cover, EntryId, GroupId};
+use zonedb_format::replication::Health;
 use zonedb_model::codec::{self, Malformed, put_varint};
 use zonedb_model::{HistoryId, Moment, NodeId, Position, ReplicaId};
 

@@ -7,9 +7,10 @@ use super::Replica;
 use crate::accounts::REQUEST_OVERHEAD;
 use crate::context::NodeContext;
 use std::time::Duration;
-use zonedb_model::request::{Ask, Awaited, Chase, Decline, Reply, Request};
+use zonedb_format::request::{Ask, Awaited, Chase, Decline, Reply, Request};
+use zonedb_format::{Message, Peer};
 use zonedb_model::usage::Cost;
-use zonedb_model::{Message, Moment, Peer, rare};
+use zonedb_model::{Moment, rare};
 use zonedb_shard::Envelope;
 
 /// A gateway sends a request again after twice as long.

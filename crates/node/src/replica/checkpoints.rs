@@ -7,12 +7,12 @@ use super::{Replica, UPKEEP_EVERY};
 use crate::api::Effect;
 use crate::context::NodeContext;
 use crate::disk::{CheckpointJob, DiskOp};
-use crate::machine::Cover;
 use bytes::Bytes;
 use rand::Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
-use zonedb_model::feed::RETENTION_SLACK;
+use zonedb_format::feed::RETENTION_SLACK;
+use zonedb_format::replica::Cover;
 use zonedb_model::{Moment, rare};
 
 /// The most routine checkpoints that a node has under way. Each holds a frozen copy of a shard.

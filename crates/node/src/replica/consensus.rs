@@ -6,14 +6,15 @@
 use super::{RETRY_AFTER, Replica};
 use crate::context::NodeContext;
 use crate::disk::DiskOp;
-use crate::log::{EntryId, Log};
-use crate::members::{GroupMember, Swap};
-use crate::record::{self, Payload};
-use crate::wire::ReplicaMessage;
+use crate::log::Log;
 use bytes::Bytes;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, Entry, Message, MessageType};
 use raft::{Changer, Progress, Raft, StateRole};
-use zonedb_model::feed::RETENTION_SLACK;
+use zonedb_format::feed::RETENTION_SLACK;
+use zonedb_format::members::{GroupMember, Swap};
+use zonedb_format::record::{self, Payload};
+use zonedb_format::replica::EntryId;
+use zonedb_format::replication::ReplicaMessage;
 use zonedb_model::{Moment, ReplicaId, rare};
 
 /// Together these bound what a follower has been sent and has not acknowledged.
@@ -323,7 +324,7 @@ fn record_of(entry: &Entry) -> Bytes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::members::Members;
+    use zonedb_format::members::Members;
     use zonedb_model::NodeId;
 
     #[test]

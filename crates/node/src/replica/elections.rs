@@ -5,12 +5,12 @@
 
 use super::Replica;
 use crate::context::NodeContext;
-use crate::log::EntryId;
-use crate::members::GroupMember;
-use crate::wire::Health;
 use raft::eraftpb::MessageType;
 use raft::{CAMPAIGN_PRE_ELECTION, CAMPAIGN_TRANSFER, INVALID_ID, StateRole};
 use std::time::Duration;
+use zonedb_format::members::GroupMember;
+use zonedb_format::replica::EntryId;
+use zonedb_format::replication::Health;
 use zonedb_model::{Moment, rare};
 
 /// The survivors of a group campaign in turn, this far apart. Trials are repeated about as often.

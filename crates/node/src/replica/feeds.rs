@@ -10,11 +10,12 @@ use crate::context::NodeContext;
 use crate::feed_snapshot::{FeedSnapshot, start_of_past};
 use crate::log::Log;
 use crate::parcel::{Detail, Digests, Parcel};
-use crate::wire::Health;
 use std::time::Duration;
-use zonedb_model::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, Part, Since, Start};
+use zonedb_format::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, Part, Since, Start};
+use zonedb_format::replication::Health;
+use zonedb_format::{Message, Peer};
 use zonedb_model::planted::Bug;
-use zonedb_model::{Message, Moment, Peer, Position, Stamp, rare};
+use zonedb_model::{Moment, Position, Stamp, rare};
 
 /// A replica that has had no leader for this long sends its readers elsewhere.
 const LEADERLESS_MAX: Duration = Duration::from_millis(600);

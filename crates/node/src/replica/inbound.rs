@@ -9,9 +9,9 @@ use crate::context::NodeContext;
 use crate::scheduler::Work;
 use rand::Rng;
 use std::collections::VecDeque;
+use zonedb_format::request::Decline;
+use zonedb_format::shared::Version;
 use zonedb_model::planted::Bug;
-use zonedb_model::request::Decline;
-use zonedb_model::shared::Version;
 use zonedb_model::{Moment, Stamp, rare};
 use zonedb_shard::{Envelope, Reception};
 

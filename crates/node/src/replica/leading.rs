@@ -5,12 +5,12 @@
 
 use super::{RETRY_AFTER, Replica};
 use crate::context::NodeContext;
-use crate::log::EntryId;
-use crate::members::GroupMember;
-use crate::wire::ReplicaMessage;
 use raft::eraftpb::MessageType;
 use raft::{ProgressState, StateRole};
 use std::time::Duration;
+use zonedb_format::members::GroupMember;
+use zonedb_format::replica::EntryId;
+use zonedb_format::replication::ReplicaMessage;
 use zonedb_model::{Moment, rare};
 
 /// A handover that takes longer is given up, and none is tried for as long again.

@@ -31,17 +31,18 @@ pub use shared::Extraction;
 pub use storage::Stored;
 
 use crate::context::NodeContext;
-use crate::disk::GroupId;
 use crate::log::Log;
 use crate::log_view::LogView;
 use crate::machine::Machine;
-use crate::members::GroupMember;
-use crate::wire::{Health, Item, ReplicaMessage};
+use crate::wire::Item;
 use raft::Raft;
 use std::collections::VecDeque;
 use std::time::Duration;
 use zonedb_directory::Planner;
-use zonedb_model::operator::{ReplicaReport, Role};
+use zonedb_format::members::GroupMember;
+use zonedb_format::operator::{ReplicaReport, Role};
+use zonedb_format::replica::GroupId;
+use zonedb_format::replication::{Health, ReplicaMessage};
 use zonedb_model::{Moment, NodeId, Position, ReplicaId, Stamp};
 
 /// How often a replica looks at what is outstanding.

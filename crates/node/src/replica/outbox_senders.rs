@@ -10,7 +10,7 @@ use crate::context::NodeContext;
 use crate::wire::Item;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
-use zonedb_model::request::Decline;
+use zonedb_format::request::Decline;
 use zonedb_model::{FastMap, Moment, NodeId, Seq, ShardId, rare};
 use zonedb_shard::Ack;
 

@@ -3,12 +3,13 @@
 use super::Replica;
 use crate::context::NodeContext;
 use crate::machine::Machine;
-use crate::record::Payload;
 use zonedb_directory::{Directory, Effect, Planner};
-use zonedb_model::backup::TimelineStart;
-use zonedb_model::command::Command;
-use zonedb_model::operator::{DirectoryOrder, Response};
-use zonedb_model::{Message, Moment, Stamp, TimelineId};
+use zonedb_format::Message;
+use zonedb_format::backup::TimelineStart;
+use zonedb_format::command::Command;
+use zonedb_format::operator::{DirectoryOrder, Response};
+use zonedb_format::record::Payload;
+use zonedb_model::{Moment, Stamp, TimelineId};
 
 impl Replica {
     pub(super) fn start_planning(&mut self, node: &mut NodeContext) {
@@ -86,7 +87,7 @@ impl Replica {
             match effect {
                 Effect::Propose(command) => self.propose(node, &Payload::Command(&command)),
                 // A node learns that it has joined from the map.
-                Effect::Respond { to, .. } if to == zonedb_model::Peer::Node(node.me()) => {}
+                Effect::Respond { to, .. } if to == zonedb_format::Peer::Node(node.me()) => {}
                 Effect::Respond { to, ticket, response } => {
                     node.send(to, Message::Response { ticket, response })
                 }

@@ -14,8 +14,8 @@ use super::Replica;
 use crate::context::NodeContext;
 use crate::machine::Machine;
 use std::time::Duration;
-use zonedb_model::operator::{Stall, StallCause};
-use zonedb_model::request::Decline;
+use zonedb_format::operator::{Stall, StallCause};
+use zonedb_format::request::Decline;
 use zonedb_model::{Moment, Position};
 
 /// Longer than any election or handover that succeeds.

@@ -3,10 +3,11 @@
 
 use super::Replica;
 use crate::context::NodeContext;
-use crate::members::{Beliefs, GroupMember, Members};
-use crate::record::Payload;
-use crate::wire::Health;
+use crate::members::Beliefs;
 use std::time::Duration;
+use zonedb_format::members::{GroupMember, Members};
+use zonedb_format::record::Payload;
+use zonedb_format::replication::Health;
 use zonedb_model::rare;
 
 /// A follower is level enough to be promoted, or to take over, if it lacks no more committed entries than this,
@@ -138,6 +139,6 @@ impl Replica {
             is_ready: &|group_member| self.is_fit(node, group_member) && has_members(group_member),
             share_a_machine: &|one, other| machine(one) == machine(other),
         };
-        members.next(wanted, &beliefs)
+        crate::members::next(members, wanted, &beliefs)
     }
 }

@@ -30,15 +30,15 @@
 use super::{RETRY_AFTER, Replica};
 use crate::context::NodeContext;
 use crate::hearing::{Hearing, Outlook};
-use crate::log::EntryId;
-use crate::members::{GroupMember, Members};
-use crate::record::{self, Payload};
-use crate::wire::{RecoveryResponse, ReplicaMessage};
 use raft::eraftpb::Entry;
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::operator::{Doubt, StallCause};
+use zonedb_format::members::{GroupMember, Members};
+use zonedb_format::operator::{Doubt, StallCause};
+use zonedb_format::record::{self, Payload};
+use zonedb_format::replica::EntryId;
+use zonedb_format::replication::{RecoveryResponse, ReplicaMessage};
 use zonedb_model::{Moment, NodeId, rare};
 
 /// A vote for no replica, which uses up a term's.

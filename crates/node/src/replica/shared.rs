@@ -2,9 +2,9 @@
 
 use super::Replica;
 use crate::context::NodeContext;
-use crate::record::Payload;
-use zonedb_model::log::{Batch, Change};
-use zonedb_model::shared::Version;
+use zonedb_format::log::{Batch, Change};
+use zonedb_format::record::Payload;
+use zonedb_format::shared::Version;
 use zonedb_model::{Position, ShardId, rare};
 use zonedb_shard::{Rows, Shard, SharedTables};
 

@@ -11,12 +11,13 @@ use super::checkpoints::GRACE;
 use super::{RETRY_AFTER, Replica, consensus};
 use crate::context::NodeContext;
 use crate::disk::{CheckpointJob, DiskOp};
-use crate::log::{Base, EntryId, Log};
-use crate::machine::{Cover, Machine};
-use crate::members::GroupMember;
-use crate::wire::{Piece, ReplicaMessage, SnapshotId};
+use crate::log::Log;
+use crate::machine::Machine;
 use bytes::Bytes;
 use std::time::Duration;
+use zonedb_format::members::GroupMember;
+use zonedb_format::replica::{Base, Cover, EntryId};
+use zonedb_format::replication::{Piece, ReplicaMessage, SnapshotId};
 use zonedb_model::{Moment, rare};
 
 /// The most snapshots that a node fetches at once. They share as many pieces on their way.

@@ -6,16 +6,17 @@
 use super::{Replica, UPKEEP_EVERY, consensus};
 use crate::api::Effect;
 use crate::context::NodeContext;
-use crate::disk::{DiskOp, GroupId, RecoveredGroup, WriteId};
-use crate::log::{Allowance, Base, EntryId, Log};
+use crate::disk::{DiskOp, RecoveredGroup, WriteId};
+use crate::log::{Allowance, Log};
 use crate::machine::Machine;
-use crate::members::{GroupMember, Members};
-use crate::wire::ReplicaMessage;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use zonedb_format::members::{GroupMember, Members};
+use zonedb_format::operator::Doubt;
+use zonedb_format::replica::{Base, EntryId, GroupId};
+use zonedb_format::replication::ReplicaMessage;
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::operator::Doubt;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Grid, Moment, ReplicaId, rare};
 

@@ -11,11 +11,11 @@ use super::Replica;
 use super::consensus::{APPEND_BYTES, entries_after};
 use super::restart::INQUIRE_AGAIN;
 use crate::context::NodeContext;
-use crate::log::EntryId;
-use crate::members::GroupMember;
-use crate::record::{self, Payload};
-use crate::wire::{Health, ReplicaMessage};
 use bytes::Bytes;
+use zonedb_format::members::GroupMember;
+use zonedb_format::record::{self, Payload};
+use zonedb_format::replica::EntryId;
+use zonedb_format::replication::{Health, ReplicaMessage};
 use zonedb_model::rare;
 
 impl Replica {

@@ -13,15 +13,16 @@ use crate::accounts::{LITTLE_BYTES, tick_rate};
 use crate::api::Effect;
 use crate::context::NodeContext;
 use crate::machine::Machine;
-use crate::record::{BatchRef, Payload};
 use crate::scheduler::Work;
 use rand::Rng;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
-use zonedb_model::request::{Ask, Decline, Presence, Reply, Request};
+use zonedb_format::record::{BatchRef, Payload};
+use zonedb_format::request::{Ask, Decline, Presence, Reply, Request};
+use zonedb_format::{Message, Peer};
 use zonedb_model::ticks::TickTrouble;
 use zonedb_model::usage::{Cost, Usage};
-use zonedb_model::{Key, Message, Moment, Peer, Position, RowId, ShardId, Stamp, rare};
+use zonedb_model::{Key, Moment, Position, RowId, ShardId, Stamp, rare};
 use zonedb_shard::{Bill, QuotaViolation, Shard};
 
 /// A writer whose oldest entry has been uncommitted for this long cannot reach a majority's disks.

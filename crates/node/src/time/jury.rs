@@ -1,8 +1,8 @@
 //! Which machines' clocks judge a node's.
 
 use std::collections::BTreeSet;
+use zonedb_format::map::Map;
 use zonedb_model::NodeId;
-use zonedb_model::map::Map;
 
 /// A jury is filled up to so many machines, if there are as many. Those that share a group with the node all sit.
 const GROUP_MEMBERS: usize = 9;

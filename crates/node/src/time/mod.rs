@@ -21,10 +21,12 @@ use jury::{Juror, sits};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
+use zonedb_format::Peer;
+use zonedb_format::map::Map;
+use zonedb_format::replication::ClockSignal;
 use zonedb_model::clocks::{CLOCKS_AGREE_WITHIN, ClockDoubt, Offset};
-use zonedb_model::map::Map;
 use zonedb_model::planted::Bug;
-use zonedb_model::{FastMap, Moment, NodeId, Peer, Timestamp, rare};
+use zonedb_model::{FastMap, Moment, NodeId, Timestamp, rare};
 
 /// A node starts as stepped if its clock is further than this beyond its last confirmed time.
 const DOWNTIME_MAX: Duration = Duration::from_secs(86_400);
@@ -38,16 +40,6 @@ const AHEAD_FOR: Duration = Duration::from_secs(3);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// Discarded readings are replaced within a few heartbeats. Only a longer doubt moves writers or is reported.
 const LASTING_AFTER: Duration = Duration::from_millis(500);
-
-/// What a node says of its clock in every header.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct ClockSignal {
-    pub wall: Timestamp,
-    pub has_stepped: bool,
-    pub is_confirmed: bool,
-    /// When the header was sent, in milliseconds by a steady clock that only the sender can interpret.
-    pub sent: u32,
-}
 
 /// The last that is known of another node's clock.
 #[derive(Clone, Copy)]

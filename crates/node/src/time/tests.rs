@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
-use zonedb_model::map::{Holds, Member, World};
+use zonedb_format::map::{Holds, Member, World};
 use zonedb_model::{Grid, HistoryId};
 
 const SECOND: i64 = 1_000_000;

@@ -5,7 +5,7 @@
 
 use crate::rosters::{Set, Who};
 use std::sync::Arc;
-use zonedb_node::EntryId;
+use zonedb_format::replica::EntryId;
 use zonedb_node::hearing::Hearing;
 
 pub const REPLICAS_MAX: usize = 5;

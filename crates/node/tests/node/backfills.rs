@@ -2,9 +2,10 @@
 
 use crate::rig::{Rig, Shape, TEST, ZONE, ms};
 use std::collections::BTreeSet;
-use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest, Part, Start};
-use zonedb_model::request::{Ask, Load, NewRow, Request};
-use zonedb_model::{Cells, FeedFilter, GatewayId, Message, Peer, Point, Position, ShardId, Value};
+use zonedb_format::feed::{Ending, FeedEvent, FeedId, FeedRequest, Part, Start};
+use zonedb_format::request::{Ask, Load, Request};
+use zonedb_format::{FeedFilter, Message, Peer};
+use zonedb_model::{Cells, GatewayId, NewRow, Point, Position, ShardId, Value};
 use zonedb_node::Limits;
 
 const ZONES: u16 = 12;

@@ -1,10 +1,10 @@
 //! Disks that fail, fill up, hang or are slow.
 
 use crate::rig::{Rig, Shape, ZONE, ms};
+use zonedb_format::map::Group;
+use zonedb_format::operator::{Disk, Order, Response, Role};
+use zonedb_format::replication::ReplicaMessage;
 use zonedb_model::NodeId;
-use zonedb_model::map::Group;
-use zonedb_model::operator::{Disk, Order, Response, Role};
-use zonedb_node::wire::ReplicaMessage;
 
 fn one_zone() -> Rig {
     Rig::new(Shape { columns: 1, ..Shape::default() })
@@ -97,11 +97,11 @@ fn a_busy_shard_on_slowish_disks_is_repaired() {
     rig.hosts[dead].crash();
     // An entry every millisecond, whatever has committed.
     for id in 0..30_000 {
-        use zonedb_model::request::{Ask, Load, Request};
+        use zonedb_format::request::{Ask, Load, Request};
         let ask = Ask::Load(Load { id, rows: Vec::new() });
         rig.ask(
             writer,
-            zonedb_model::Message::Request(Request { ticket: id, shard: ZONE, awaiting: None, ask }),
+            zonedb_format::Message::Request(Request { ticket: id, shard: ZONE, awaiting: None, ask }),
         );
         rig.run(ms(1));
     }

@@ -2,8 +2,9 @@
 
 use crate::rig::{GATEWAY, ms};
 use crate::slow_scripts::World;
-use zonedb_model::log::Receipt;
-use zonedb_model::request::{Answer, Ask, Awaited, Chase, Decline, Outcome, Request};
+use zonedb_format::Message;
+use zonedb_format::log::Receipt;
+use zonedb_format::request::{Answer, Ask, Awaited, Chase, Decline, Outcome, Request};
 use zonedb_model::*;
 
 const A: ShardId = ShardId(0);

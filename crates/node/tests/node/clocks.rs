@@ -2,11 +2,12 @@
 
 use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
 use std::time::Duration;
+use zonedb_format::Message;
+use zonedb_format::map::Group;
+use zonedb_format::operator::{Order, Response, Role, StallCause};
+use zonedb_format::request::{Answer, Ask, Call, Decline, Request};
 use zonedb_model::clocks::ClockDoubt;
-use zonedb_model::map::Group;
-use zonedb_model::operator::{Order, Response, Role, StallCause};
-use zonedb_model::request::{Answer, Ask, Call, Decline, Request};
-use zonedb_model::{CallId, Cells, Key, Message, NodeId, RowId, SessionId, TableId, Timestamp};
+use zonedb_model::{CallId, Cells, Key, NodeId, RowId, SessionId, TableId, Timestamp};
 
 const NOBODY: [usize; 0] = [];
 const HOUR: Duration = Duration::from_secs(3600);

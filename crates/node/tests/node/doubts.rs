@@ -4,11 +4,13 @@ use crate::fencing::{core, one_zone};
 use crate::rig::{Rig, Shape, ZONE, ms};
 use std::cell::Cell;
 use std::rc::Rc;
-use zonedb_model::map::{Group, MapUpdate};
-use zonedb_model::operator::{Doubt, Order, Role, StallCause};
-use zonedb_model::{Message, NodeId, Peer};
-use zonedb_node::wire::ReplicaMessage;
-use zonedb_node::{GroupId, Recovered, trust};
+use zonedb_format::map::{Group, MapUpdate};
+use zonedb_format::operator::{Doubt, Order, Role, StallCause};
+use zonedb_format::replica::GroupId;
+use zonedb_format::replication::ReplicaMessage;
+use zonedb_format::{Message, Peer};
+use zonedb_model::NodeId;
+use zonedb_node::{Recovered, trust};
 
 /// Only the two nodes that it returns have the latest calls, and both are down. Their disks come with them.
 fn with_two_away_and_the_third_behind() -> (Rig, [(usize, Recovered); 2]) {

@@ -1,10 +1,12 @@
 //! A writer's node dies, stalls, is cut off, loses its disk's service or is told to stop.
 
 use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
-use zonedb_model::map::GatewayReport;
-use zonedb_model::operator::Role;
-use zonedb_model::request::{Ask, Call, Decline, INQUIRY, Request};
-use zonedb_model::{CallId, Cells, Key, Message, Peer, RowId, SessionId, TableId, Timestamp};
+use zonedb_format::map::GatewayReport;
+use zonedb_format::operator::Role;
+use zonedb_format::request::{Ask, Call, Decline, Request};
+use zonedb_format::{Message, Peer};
+use zonedb_model::schema::INQUIRY;
+use zonedb_model::{CallId, Cells, Key, RowId, SessionId, TableId, Timestamp};
 
 fn many_zones(seed: u64) -> Rig {
     Rig::new(Shape { seed, columns: 30, ..Shape::default() })

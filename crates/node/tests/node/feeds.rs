@@ -1,12 +1,13 @@
 //! What a reader is sent.
 
 use crate::rig::{Rig, Shape, TEST, ZONE, ms, open};
-use zonedb_model::feed::{Ending, FeedEvent, FeedId, Part, Since, Start};
-use zonedb_model::log::Batch;
-use zonedb_model::operator::{DirectoryOrder, Order, Role};
-use zonedb_model::{Message, NodeId, Position, ShardId, Stamp};
+use zonedb_format::Message;
+use zonedb_format::feed::{Ending, FeedEvent, FeedId, Part, Since, Start};
+use zonedb_format::log::Batch;
+use zonedb_format::operator::{DirectoryOrder, Order, Role};
+use zonedb_format::replication::ReplicaMessage;
+use zonedb_model::{NodeId, Position, ShardId, Stamp};
 use zonedb_node::Recovered;
-use zonedb_node::wire::ReplicaMessage;
 
 fn read(rig: &mut Rig, node: usize, start: Start) -> Vec<FeedEvent> {
     rig.received.clear();

@@ -6,10 +6,11 @@ use crate::promotions::{NEW, carries, drain, promotes};
 use crate::rig::{Rig, Shape, ZONE, ms};
 use std::cell::Cell;
 use std::rc::Rc;
-use zonedb_model::fencing::{Fencing, Incarnation};
-use zonedb_model::operator::Role;
-use zonedb_model::{Message, NodeId, Peer};
-use zonedb_node::wire::ReplicaMessage;
+use zonedb_format::fencing::{Fencing, Incarnation};
+use zonedb_format::operator::Role;
+use zonedb_format::replication::ReplicaMessage;
+use zonedb_format::{Message, Peer};
+use zonedb_model::NodeId;
 use zonedb_node::{Fenced, Node, Recovered};
 
 pub fn one_zone() -> Rig {

@@ -4,10 +4,11 @@
 use crate::rig::{GATEWAY, ZONE, ms};
 use crate::slow_scripts::World;
 use std::collections::BTreeMap;
-use zonedb_model::operator::{Order, Response};
-use zonedb_model::request::{Decline, Limit, Reply};
+use zonedb_format::Message;
+use zonedb_format::operator::{Order, Response};
+use zonedb_format::request::{Decline, Limit, Reply};
 use zonedb_model::usage::Account;
-use zonedb_model::{Key, Message, ShardId, Value};
+use zonedb_model::{Key, ShardId, Value};
 use zonedb_node::load::LoadControl;
 
 const PICKY: &str =

@@ -3,10 +3,11 @@
 use crate::rig::{GATEWAY, Rig, Shape, TEST, ZONE, ms};
 use crate::slow_scripts::World;
 use std::time::Duration;
-use zonedb_model::map::{GatewayReport, WELCOME_WAIT_MAX};
-use zonedb_model::operator::{DirectoryOrder, Order};
-use zonedb_model::request::{Ask, Decline, Presence, PresenceAck, PresenceReport, Relay, Relayed, Request};
-use zonedb_model::{GatewayId, Key, Message, NodeId, Peer, RowId, SessionId, ShardId, TableId, Timestamp};
+use zonedb_format::map::{GatewayReport, WELCOME_WAIT_MAX};
+use zonedb_format::operator::{DirectoryOrder, Order};
+use zonedb_format::request::{Ask, Decline, Presence, PresenceAck, PresenceReport, Relay, Relayed, Request};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{GatewayId, Key, NodeId, RowId, SessionId, ShardId, TableId, Timestamp};
 
 fn row_of(player: u64) -> RowId {
     RowId::new(TableId(0), Key(player))

@@ -4,7 +4,8 @@
 use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use zonedb_model::request::{Answer, Ask, Call, Decline, Limit, Outcome, Reply, Request};
+use zonedb_format::Message;
+use zonedb_format::request::{Answer, Ask, Call, Decline, Limit, Outcome, Reply, Request};
 use zonedb_model::*;
 use zonedb_node::Limits;
 use zonedb_script::{DRIFTMERE, Sources};

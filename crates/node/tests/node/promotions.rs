@@ -3,12 +3,12 @@
 use crate::rig::{Rig, Shape, ZONE, ms};
 use std::cell::Cell;
 use std::rc::Rc;
+use zonedb_format::members::Members;
+use zonedb_format::operator::{DirectoryOrder, Order, Role, StallCause};
+use zonedb_format::record::{self, Payload};
+use zonedb_format::replication::ReplicaMessage;
 use zonedb_model::NodeId;
-use zonedb_model::operator::{DirectoryOrder, Order, Role, StallCause};
 use zonedb_node::Recovered;
-use zonedb_node::members::Members;
-use zonedb_node::record::{self, Payload};
-use zonedb_node::wire::ReplicaMessage;
 
 /// The node that `Rig::add_node` adds to three.
 pub const NEW: usize = 3;

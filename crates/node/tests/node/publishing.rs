@@ -2,10 +2,11 @@
 
 use crate::rig::{Rig, Shape, ms, open};
 use std::sync::Arc;
-use zonedb_model::feed::{FeedEvent, FeedId, Start};
-use zonedb_model::map::Map;
-use zonedb_model::operator::{DirectoryOrder, Order, Response, Role};
-use zonedb_model::request::{Answer, Ask, Call, Outcome, Reply, Request};
+use zonedb_format::Message;
+use zonedb_format::feed::{FeedEvent, FeedId, Start};
+use zonedb_format::map::Map;
+use zonedb_format::operator::{DirectoryOrder, Order, Response, Role};
+use zonedb_format::request::{Answer, Ask, Call, Outcome, Reply, Request};
 use zonedb_model::*;
 use zonedb_script::{DRIFTMERE, Sources};
 
@@ -224,7 +225,7 @@ fn a_node_takes_no_copy_of_the_shared_tables_that_a_later_game_may_have_written(
     rig.hosts[laggard].gets_no_maps = true;
     publish(&mut rig, NEWS);
 
-    let upload = shared::Upload {
+    let upload = zonedb_format::shared::Upload {
         job: 1,
         base: Position(0),
         tables: Vec::new(),

@@ -1,8 +1,8 @@
 //! Rejections that come late, for which raft-rs 0.7 lacks its fix #557.
 
 use crate::rig::{Rig, Shape, ZONE, ms};
-use zonedb_node::EntryId;
-use zonedb_node::wire::ReplicaMessage;
+use zonedb_format::replica::EntryId;
+use zonedb_format::replication::ReplicaMessage;
 
 fn end_of_log(rig: &Rig, node: usize) -> EntryId {
     rig.hosts[node].node.as_ref().unwrap().logs().find(|log| log.group == ZONE.into()).unwrap().end()

@@ -1,7 +1,8 @@
 //! Replicas follow the map: to a new node, and away from one that is gone.
 
 use crate::rig::{Rig, Shape, ms};
-use zonedb_model::{Message, NodeId, Peer};
+use zonedb_format::{Message, Peer};
+use zonedb_model::NodeId;
 
 fn is_rid_of(rig: &Rig, witness: usize, node: usize) -> bool {
     let map = rig.hosts[witness].node.as_ref().unwrap().map().unwrap();
@@ -209,7 +210,7 @@ fn a_snapshot_that_is_read_more_slowly_than_its_shard_writes_is_finished() {
 
 #[test]
 fn a_snapshot_does_not_take_a_round_trip_for_each_piece() {
-    use zonedb_node::wire::ReplicaMessage;
+    use zonedb_format::replication::ReplicaMessage;
     let mut rig = Rig::new(Shape { columns: 1, retention: ms(500), ..Shape::default() });
     rig.run(ms(6000));
     let [writer, wiped, _] = rig.cast();
@@ -230,9 +231,9 @@ fn a_snapshot_does_not_take_a_round_trip_for_each_piece() {
 }
 
 fn finish_a_slow_snapshot(megabytes: u64, pieces: usize, log_bytes: usize) {
-    use zonedb_model::request::{Ask, Load, NewRow, Request};
-    use zonedb_model::{Cells, Point, Value};
-    use zonedb_node::wire::ReplicaMessage;
+    use zonedb_format::replication::ReplicaMessage;
+    use zonedb_format::request::{Ask, Load, Request};
+    use zonedb_model::{Cells, NewRow, Point, Value};
     let mut rig = Rig::new(Shape { columns: 1, retention: ms(500), ..Shape::default() });
     for id in 1..=megabytes {
         rig.run(ms(1000));
@@ -265,7 +266,7 @@ fn finish_a_slow_snapshot(megabytes: u64, pieces: usize, log_bytes: usize) {
 
 #[test]
 fn a_shared_shard_that_was_placed_on_a_dead_node_is_placed_afresh() {
-    use zonedb_model::operator::{DirectoryOrder, Order};
+    use zonedb_format::operator::{DirectoryOrder, Order};
     let mut rig = Rig::new(Shape { nodes: 4, columns: 1, repair_after: ms(4000), ..Shape::default() });
     rig.run(ms(6000));
     let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
@@ -291,7 +292,7 @@ fn a_shared_shard_that_was_placed_on_a_dead_node_is_placed_afresh() {
 #[test]
 fn a_refilled_replica_is_no_follower_until_its_disk_has_what_it_lost() {
     use crate::rig::ZONE;
-    use zonedb_model::operator::Role;
+    use zonedb_format::operator::Role;
     for sync_time in [ms(50), ms(300), ms(1000)] {
         let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
         let [writer, wiped, _] = rig.cast();

@@ -3,10 +3,11 @@
 use crate::rig::{Rig, Shape, ZONE, ms};
 use std::cell::Cell;
 use std::rc::Rc;
+use zonedb_format::operator::{Order, Role};
+use zonedb_format::replica::EntryId;
+use zonedb_format::replication::ReplicaMessage;
 use zonedb_model::NodeId;
-use zonedb_model::operator::{Order, Role};
-use zonedb_node::wire::ReplicaMessage;
-use zonedb_node::{EntryId, Recovered};
+use zonedb_node::Recovered;
 
 fn short_retention() -> Rig {
     let mut rig = Rig::new(Shape { retention: ms(500), ..Shape::default() });

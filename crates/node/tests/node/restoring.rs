@@ -2,9 +2,9 @@
 
 use crate::rig::{Rig, Shape, ZONE, ms};
 use bytes::Bytes;
-use zonedb_model::backup::{BackupOrder, BackupResponse, LogPage, Piece, StagedPiece, Tip};
-use zonedb_model::map::Map;
-use zonedb_model::operator::{Order, Response, Role};
+use zonedb_format::backup::{BackupOrder, BackupResponse, LogPage, Piece, StagedPiece, Tip};
+use zonedb_format::map::Map;
+use zonedb_format::operator::{Order, Response, Role};
 use zonedb_model::{HistoryId, Position, ShardId, Stamp, Timestamp, codec};
 use zonedb_node::{CheckpointJob, Recovered};
 use zonedb_shard::Shard;
@@ -21,7 +21,7 @@ struct Scene {
 fn image_of(job: CheckpointJob) -> Bytes {
     let checkpoint = job.encode();
     let mut image = &checkpoint[..];
-    zonedb_model::codec::take::<(u16, u64, zonedb_node::members::Members)>(&mut image).unwrap();
+    zonedb_model::codec::take::<(u16, u64, zonedb_format::members::Members)>(&mut image).unwrap();
     checkpoint.slice_ref(image)
 }
 

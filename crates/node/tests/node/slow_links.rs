@@ -3,12 +3,13 @@
 use crate::rig::{Rig, Shape, ZONE, ms};
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::operator::{DirectoryOrder, Order, Response};
-use zonedb_model::request::{Ask, Load, NewRow, Request};
-use zonedb_model::shared::Upload;
-use zonedb_model::{Cells, ColumnId, Key, Message, Point, Position, RowId, ShardId, Value};
+use zonedb_format::Message;
+use zonedb_format::operator::{DirectoryOrder, Order, Response};
+use zonedb_format::replication::{Piece, ReplicaMessage, SnapshotId};
+use zonedb_format::request::{Ask, Load, Request};
+use zonedb_format::shared::Upload;
+use zonedb_model::{Cells, ColumnId, Key, NewRow, Point, Position, RowId, ShardId, Value};
 use zonedb_node::Limits;
-use zonedb_node::wire::{Piece, ReplicaMessage, SnapshotId};
 
 /// An idle world of Driftmere and `more`, whose pieces have their real size.
 fn idle_world(columns: u16, more: &str) -> Rig {

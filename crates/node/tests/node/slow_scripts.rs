@@ -4,7 +4,8 @@
 use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::request::{Answer, Ask, Call, Decline, Outcome, Presence, Reply, Request};
+use zonedb_format::request::{Answer, Ask, Call, Decline, Outcome, Presence, Reply, Request};
+use zonedb_format::{Message, operator};
 use zonedb_model::*;
 use zonedb_script::{DRIFTMERE, Sources};
 

@@ -1,9 +1,9 @@
 //! A group that has work and does not commit it is reported, whatever the cause, and no other is.
 
 use crate::rig::{Rig, Shape, ZONE, ms};
+use zonedb_format::operator::{Role, StallCause};
+use zonedb_format::replication::ReplicaMessage;
 use zonedb_model::NodeId;
-use zonedb_model::operator::{Role, StallCause};
-use zonedb_node::wire::ReplicaMessage;
 
 fn causes(rig: &mut Rig) -> Vec<StallCause> {
     let replicas: Vec<_> = (0..rig.hosts.len()).flat_map(|node| rig.replicas(node)).collect();
@@ -68,7 +68,7 @@ fn a_writer_that_would_decline_every_call_is_reported_though_nobody_calls() {
 /// The core sees nothing wrong with the writer here. It is the driver that turns each request away.
 #[test]
 fn requests_that_are_never_answered_are_reported_without_a_known_cause() {
-    use zonedb_model::request::{Ask, Request};
+    use zonedb_format::request::{Ask, Request};
     let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
     rig.players.active = false;
     rig.run(ms(1000));

@@ -1,9 +1,10 @@
 //! Logical timestamps order the transactions of different nodes, whatever the wall clocks say.
 
 use crate::rig::{Rig, Shape, ZONE, ms};
-use zonedb_model::map::Group;
-use zonedb_model::operator::{NodeReport, Order, Response, Role, StallCause};
-use zonedb_model::request::{Ask, Call, Request};
+use zonedb_format::Message;
+use zonedb_format::map::Group;
+use zonedb_format::operator::{NodeReport, Order, Response, Role, StallCause};
+use zonedb_format::request::{Ask, Call, Request};
 use zonedb_model::*;
 
 const ZONES: u16 = 3;

@@ -2,9 +2,10 @@
 
 use crate::rig::{Rig, Shape, ms};
 use std::sync::Arc;
-use zonedb_model::map::{Map, Placement};
-use zonedb_model::operator::{DirectoryOrder, Order};
-use zonedb_model::request::{Answer, Ask, Call, Decline, Outcome, Reply, Request};
+use zonedb_format::Message;
+use zonedb_format::map::{Map, Placement};
+use zonedb_format::operator::{DirectoryOrder, Order};
+use zonedb_format::request::{Answer, Ask, Call, Decline, Outcome, Reply, Request};
 use zonedb_model::*;
 use zonedb_script::{DRIFTMERE, Sources};
 
@@ -241,7 +242,7 @@ fn a_row_leaves_a_zone_that_has_used_the_shared_tables_while_no_node_has_a_copy(
         export const browse = call(player, { id: t.key() }, (ctx, { id }) => { ctx.get(price, id); });"#,
     );
     let shard = story.map.shared_shard().unwrap();
-    let ask = Ask::Upload(shared::Upload::parts(1, Position(0), &[], Vec::new(), 1).remove(0));
+    let ask = Ask::Upload(zonedb_format::shared::Upload::parts(1, Position(0), &[], Vec::new(), 1).remove(0));
     let upload = Message::Request(Request { ticket: 0, shard, awaiting: None, ask });
     story.rig.ask(story.map.placement(shard).writer.0 as usize, upload);
     story.rig.run(ms(2000));

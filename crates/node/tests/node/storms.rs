@@ -2,7 +2,7 @@
 
 use crate::rig::{Rig, Shape, ms};
 use rand::Rng;
-use zonedb_model::operator::Role;
+use zonedb_format::operator::Role;
 use zonedb_node::Recovered;
 
 fn heal(rig: &mut Rig, node: usize) {

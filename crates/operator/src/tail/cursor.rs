@@ -3,8 +3,8 @@
 use super::{TailFrom, Tailed};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use zonedb_model::feed::{Part, Start};
-use zonedb_model::log::{Batch, Story, Txn};
+use zonedb_format::feed::{Part, Start};
+use zonedb_format::log::{Batch, Story, Txn};
 use zonedb_model::{Position, Row, ShardId, Stamp, codec};
 
 /// Something was lost or garbled, so the feed must be opened again.
@@ -100,9 +100,9 @@ fn skip<T: DeserializeOwned>(section: &mut Bytes, count: u64) -> Result<(), Trou
 #[cfg(test)]
 mod tests {
     use super::*;
+    use zonedb_format::feed::Outline;
+    use zonedb_format::log::Cause;
     use zonedb_model::Timestamp;
-    use zonedb_model::feed::Outline;
-    use zonedb_model::log::Cause;
 
     const SHARD: ShardId = ShardId(3);
 

@@ -12,10 +12,11 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior};
-use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest, Outline, RENEW_EVERY};
-use zonedb_model::log::Batch;
-use zonedb_model::map::Map;
-use zonedb_model::{FastMap, Message, NodeId, Peer, Position, Row, ShardId};
+use zonedb_format::feed::{Ending, FeedEvent, FeedId, FeedRequest, Outline, RENEW_EVERY};
+use zonedb_format::log::Batch;
+use zonedb_format::map::Map;
+use zonedb_format::{Message, Peer};
+use zonedb_model::{FastMap, NodeId, Position, Row, ShardId};
 use zonedb_net::{Config, Event, Net, Refusal};
 
 /// A node that answers no renewal for this long is left.
@@ -191,7 +192,7 @@ impl Task {
                     feed: id,
                     start,
                     stories: true,
-                    feed_filter: zonedb_model::FeedFilter::ALL,
+                    feed_filter: zonedb_format::FeedFilter::ALL,
                 }),
             );
         }

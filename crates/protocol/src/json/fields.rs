@@ -4,9 +4,8 @@ use super::field_value_to_json;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde_json::{Map, Value as Json, json};
-use zonedb_model::request::NewRow;
 use zonedb_model::schema::{self, Enum, Field, Schema, Type};
-use zonedb_model::{Cells, Key, Point, Row, RowId, Value};
+use zonedb_model::{Cells, Key, NewRow, Point, Row, RowId, Value};
 
 /// From an object with a member for each argument, or null for none. The error is a sentence for a person.
 pub fn arguments(schema: &Schema, params: &[Field], given: &Json) -> Result<Cells, String> {

@@ -8,8 +8,7 @@ use crate::{
 use serde::Deserialize;
 use serde_json::Value as Json;
 use std::collections::BTreeMap;
-use zonedb_model::request::INQUIRY;
-use zonedb_model::schema::{Field, Schema};
+use zonedb_model::schema::{Field, INQUIRY, Schema};
 use zonedb_model::{Cells, Frontier, HistoryId, Position, SessionId, ShardId, Timestamp};
 
 #[derive(Deserialize)]

@@ -18,7 +18,7 @@ pub use outbound::BorderUpdate;
 use crate::state::State;
 use copies::{Copies, RowCopy, Slot};
 use outbound::Outbound;
-use zonedb_model::log::{Change, Receipt, Transit, Txn};
+use zonedb_format::log::{Change, Receipt, Transit, Txn};
 use zonedb_model::schema::Schema;
 use zonedb_model::{FastMap, Position, Rect, RowId, Seq, ShardId, TableId, rare};
 

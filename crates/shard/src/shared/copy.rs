@@ -6,9 +6,9 @@
 use crate::index::{SortKey, rows_in_order};
 use imbl::{OrdMap, OrdSet};
 use std::ops::{Bound, RangeInclusive};
+use zonedb_format::shared::{Page, PageRequest, Version, edit_bytes};
 use zonedb_model::logic::Paging;
 use zonedb_model::schema::{Field, Schema};
-use zonedb_model::shared::{Page, PageRequest, Version, edit_bytes};
 use zonedb_model::{Cells, Position, Row, RowId, TableId};
 
 /// Deleted rows are remembered until there are this many more of them than of other rows.

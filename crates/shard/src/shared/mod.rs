@@ -22,8 +22,8 @@ pub use upload::{TableChanges, UploadProgress};
 use crate::draft::Draft;
 use crate::state::{State, SystemChange};
 use crate::transaction::Transaction;
+use zonedb_format::shared::Version;
 use zonedb_model::planted::Bug;
-use zonedb_model::shared::Version;
 use zonedb_model::{Key, ShardId, TableId};
 
 impl State {

@@ -11,10 +11,11 @@ use crate::state::{State, SystemChange};
 use crate::transaction::Transaction;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use zonedb_model::log::{Cause, Change};
-use zonedb_model::request::{Answer, Decline, Outcome};
+use zonedb_format::log::{Cause, Change};
+use zonedb_format::request::{Answer, Decline, Outcome};
+use zonedb_format::shared::Upload;
 use zonedb_model::schema::{self, Schema};
-use zonedb_model::shared::{RowEdit, Upload};
+use zonedb_model::shared::RowEdit;
 use zonedb_model::{Cells, FastMap, Key, Position, RowId, TableId, Value, rare};
 
 /// The latest upload that the shard has heard of.

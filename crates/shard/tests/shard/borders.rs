@@ -46,7 +46,7 @@ fn exchange(world: &mut World) {
 
 /// Makes a call in one shard, and neither commits it nor lets anything follow from it.
 fn run(world: &mut World, shard: ShardId, key: u64, name: &str, args: &[Value]) -> Value {
-    use zonedb_model::request::{Answer, Ask, Outcome, Request};
+    use zonedb_format::request::{Answer, Ask, Outcome, Request};
     let ask = Ask::Call(world.new_call(key, name, args));
     match world.request(&Request { ticket: 0, shard, awaiting: None, ask }).result {
         Ok(Answer::Done { outcome: Outcome::Committed(value), .. }) => value,

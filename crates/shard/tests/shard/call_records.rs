@@ -5,8 +5,9 @@ use crate::world::{SHARDS, World, key_at, middle};
 use proptest::prelude::*;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_model::log::Cause;
-use zonedb_model::request::{Answer, ArchiveSearch, Ask, Call, Decline, INQUIRY, Limit, Request};
+use zonedb_format::log::Cause;
+use zonedb_format::request::{Answer, ArchiveSearch, Ask, Call, Decline, Limit, Request};
+use zonedb_model::schema::INQUIRY;
 use zonedb_model::{CallId, Key, SessionId, ShardId, Value};
 use zonedb_shard::Limits;
 

@@ -3,7 +3,7 @@
 use crate::game::{MARKS, int, player};
 use crate::world::{SHARDS, World, key_at, middle};
 use std::time::Duration;
-use zonedb_model::request::{Answer, Ask, Call, Decline, Presence};
+use zonedb_format::request::{Answer, Ask, Call, Decline, Presence};
 use zonedb_model::{CallId, GatewayId, SessionId, ShardId, Value};
 use zonedb_shard::Limits;
 

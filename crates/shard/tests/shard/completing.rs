@@ -6,10 +6,11 @@ use crate::world::{SHARDS, World, key_at, middle};
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
-use zonedb_model::log::{Change, Expected};
+use zonedb_format::FeedFilter;
+use zonedb_format::log::{Change, Expected};
+use zonedb_format::request::{Answer, Ask, Decline, Outcome, Request};
 use zonedb_model::logic::{Entry, Host, Logic};
-use zonedb_model::request::{Answer, Ask, Decline, Outcome, Request};
-use zonedb_model::{Cells, ColumnId, FeedFilter, Position, ShardId, TableId, Value};
+use zonedb_model::{Cells, ColumnId, Position, ShardId, TableId, Value};
 use zonedb_shard::Limits;
 
 const A: ShardId = SHARDS[0];

@@ -3,9 +3,9 @@
 use crate::game::{GOLD, MARKS, STARTING_GOLD, int, player};
 use crate::world::{SHARDS, World, key_at, middle};
 use std::time::Duration;
-use zonedb_model::leg::CallSite;
-use zonedb_model::log::Change;
-use zonedb_model::request::{Answer, Ask, Call, Decline, Outcome};
+use zonedb_format::leg::CallSite;
+use zonedb_format::log::Change;
+use zonedb_format::request::{Answer, Ask, Call, Decline, Outcome};
 use zonedb_model::{ShardId, Value};
 use zonedb_shard::Limits;
 
@@ -161,7 +161,7 @@ fn the_transaction_of_an_answer_needs_every_step_of_nested_requests() {
     world.settle();
     assert_eq!(outcome_of(&mut world, &begun), Ok(Some(Outcome::Committed(Value::Null))));
     let rung = world.history(C).iter().rposition(|(txn, _)| !txn.changes.is_empty()).unwrap() as u64 + 1;
-    let (outline, ..) = world.zone(A).writer.feed_snapshot(zonedb_model::FeedFilter::ALL);
+    let (outline, ..) = world.zone(A).writer.feed_snapshot(zonedb_format::FeedFilter::ALL);
     assert_eq!(outline.dependencies.get(C), Some(zonedb_model::Position(rung)));
 }
 
@@ -196,7 +196,7 @@ pub fn settle_among(world: &mut World, shards: &[ShardId]) {
 fn assert_answer_needs_arrival(world: &mut World, begun: &(Call, Answer), zone: ShardId) {
     assert_eq!(outcome_of(world, begun), Ok(Some(Outcome::Committed(Value::Null))));
     let arrived = world.history(zone).iter().rposition(|(txn, _)| !txn.changes.is_empty());
-    let (outline, ..) = world.zone(A).writer.feed_snapshot(zonedb_model::FeedFilter::ALL);
+    let (outline, ..) = world.zone(A).writer.feed_snapshot(zonedb_format::FeedFilter::ALL);
     let (needed, arrived) = (outline.dependencies.get(zone).map(|it| it.0), arrived.map(|it| it as u64 + 1));
     assert!(arrived.is_some() && needed >= arrived, "a snapshot may lack the row");
 }
@@ -247,6 +247,6 @@ fn the_transaction_of_an_answer_needs_the_departure_of_a_row_that_a_request_has_
     let paid = begin(&mut world, A, payer, "pay", &[number(payee), Value::Int(30)]);
     world.settle();
     assert!(matches!(outcome_of(&mut world, &paid), Ok(Some(Outcome::Committed(_)))));
-    let (outline, ..) = world.zone(A).writer.feed_snapshot(zonedb_model::FeedFilter::ALL);
+    let (outline, ..) = world.zone(A).writer.feed_snapshot(zonedb_format::FeedFilter::ALL);
     assert_eq!(outline.dependencies.get(C), Some(zonedb_model::Position(left as u64 + 1)));
 }

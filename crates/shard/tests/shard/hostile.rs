@@ -2,7 +2,7 @@
 
 use crate::game::player;
 use crate::world::{SHARDS, World};
-use zonedb_model::request::Ask;
+use zonedb_format::request::Ask;
 
 #[test]
 fn a_game_that_does_anything_at_random_stops_no_writer() {

@@ -3,9 +3,9 @@
 use crate::game::{MARKS, int, player};
 use crate::world::{SHARDS, World, key_at, middle};
 use std::time::Duration;
-use zonedb_model::log::Receipt;
-use zonedb_model::map::GATEWAY_TIMEOUT;
-use zonedb_model::request::{Answer, Ask, Awaited, Call, Chase, Decline, Outcome, Presence, Request};
+use zonedb_format::log::Receipt;
+use zonedb_format::map::GATEWAY_TIMEOUT;
+use zonedb_format::request::{Answer, Ask, Awaited, Call, Chase, Decline, Outcome, Presence, Request};
 use zonedb_model::{GatewayId, Seq, SessionId, ShardId, Stamp, Value};
 
 const A: ShardId = SHARDS[0];

@@ -2,8 +2,8 @@
 
 use crate::game::{ITEM, PLAYER, player};
 use crate::world::{SHARDS, World, key_at, middle};
-use zonedb_model::request::{Answer, Ask, Load, NewRow, Outcome};
-use zonedb_model::{Cells, Key, Position, RowId, ShardId, Value};
+use zonedb_format::request::{Answer, Ask, Load, Outcome};
+use zonedb_model::{Cells, Key, NewRow, Position, RowId, ShardId, Value};
 use zonedb_shard::Limits;
 
 const A: ShardId = SHARDS[0];
@@ -31,7 +31,7 @@ fn a_minted_key_that_is_loaded_again_arrives_after_the_deletion_of_its_earlier_r
     let key = world.join(C, C);
     load(&mut world, [item(0, Value::Row(player(key)))]);
     world.call(key, "quit", &[]).unwrap();
-    let is_deletion = |change: &_| matches!(change, zonedb_model::log::Change::Delete(_));
+    let is_deletion = |change: &_| matches!(change, zonedb_format::log::Change::Delete(_));
     let deleted = world.history(C).iter().position(|(txn, _)| txn.changes.iter().any(is_deletion)).unwrap();
     world.fail_over(A);
     world.fail_over(A);

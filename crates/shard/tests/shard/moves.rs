@@ -3,8 +3,8 @@
 use crate::game::{GOLD, ITEM, MARKS, STARTING_GOLD, int, player};
 use crate::world::{GRID, SHARDS, World, key_at, middle};
 use std::time::Duration;
-use zonedb_model::log::{Cause, Change, Fate, Receipt};
-use zonedb_model::request::{Answer, Ask, Decline, Outcome, Request, RowsSent};
+use zonedb_format::log::{Cause, Change, Fate, Receipt};
+use zonedb_format::request::{Answer, Ask, Decline, Outcome, Request, RowsSent};
 use zonedb_model::{Key, Position, RowId, Seq, ShardId, Value};
 use zonedb_shard::{Limits, Shard};
 
@@ -322,7 +322,7 @@ fn messages_to_thousands_of_absent_keys_keep_no_other_caller_s_from_going_round_
     world.zone(A).writer.set_stopped([D].into());
     for absent in (1_000_000..).filter(|&key| GRID.home(Key(key)) == D).take(4096) {
         let call = world.new_call(spammer, "give", &[Value::Int(absent as i64), Value::Int(0)]);
-        let call = zonedb_model::request::Call { settled_below: call.id.number, ..call };
+        let call = zonedb_format::request::Call { settled_below: call.id.number, ..call };
         world.request(&Request { ticket: 0, shard: A, awaiting: None, ask: Ask::Call(call) }).result.unwrap();
     }
     let row_transfer = world.new_call(giver, "give", &[Value::Int(taker as i64), Value::Int(1)]);
@@ -377,7 +377,7 @@ fn a_home_logs_the_deletions_that_it_hears_of() {
     let key = world.join(A, B);
     world.call(key, "quit", &[]).unwrap();
     world.settle();
-    assert!(world.last_txn(A).changes.contains(&zonedb_model::log::Change::Tombstone(player(key))));
+    assert!(world.last_txn(A).changes.contains(&zonedb_format::log::Change::Tombstone(player(key))));
 }
 
 /// One caller sends `rounds` messages to each of so many rows that no search finds, and after a pause one to a row in a healthy zone.
@@ -388,7 +388,7 @@ fn send_past_lost_rows(rows: usize, rounds: usize, pause_seconds: usize) {
     let lost = Vec::from_iter((1_000_000..).filter(|&key| GRID.home(Key(key)) == D).take(rows));
     let give = |world: &mut World, to: u64, amount| {
         let call = world.new_call(giver, "give", &[Value::Int(to as i64), Value::Int(amount)]);
-        let call = zonedb_model::request::Call { settled_below: call.id.number, ..call };
+        let call = zonedb_format::request::Call { settled_below: call.id.number, ..call };
         world.request(&Request { ticket: 0, shard: A, awaiting: None, ask: Ask::Call(call) }).result
     };
     // These touch the stopped zone, so they may be refused.
@@ -425,7 +425,7 @@ fn a_row_that_every_search_finds_keeps_its_place_among_many_that_none_does() {
     world.zone(A).writer.set_stopped([D].into());
     let give = |world: &mut World, to: u64, amount| {
         let call = world.new_call(giver, "give", &[Value::Int(to as i64), Value::Int(amount)]);
-        let call = zonedb_model::request::Call { settled_below: call.id.number, ..call };
+        let call = zonedb_format::request::Call { settled_below: call.id.number, ..call };
         world.ask(A, Ask::Call(call)).unwrap();
     };
     let lost = (1_000_000..).filter(|&key| GRID.home(Key(key)) == D).take(2500);

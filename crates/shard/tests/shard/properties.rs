@@ -6,8 +6,8 @@ use crate::world::{GRID, SHARDS, World, key_at, middle, point};
 use proptest::prelude::*;
 use std::collections::BTreeSet;
 use std::time::Duration;
-use zonedb_model::log::{Batch, Cause};
-use zonedb_model::request::{Answer, Ask, Call, Outcome, Request};
+use zonedb_format::log::{Batch, Cause};
+use zonedb_format::request::{Answer, Ask, Call, Outcome, Request};
 use zonedb_model::{Cells, ColumnId, Place, Point, SessionId, ShardId, Value, codec};
 use zonedb_shard::{Envelope, Limits, Shard};
 

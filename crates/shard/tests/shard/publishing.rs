@@ -2,7 +2,7 @@
 
 use crate::game::player;
 use crate::world::{SHARDS, World, key_at, middle, point};
-use zonedb_model::request::{Answer, Ask, Call, Decline, Outcome, Presence};
+use zonedb_format::request::{Answer, Ask, Call, Decline, Outcome, Presence};
 use zonedb_model::schema::{Extension, Game};
 use zonedb_model::ticks::{Interval, Schedule};
 use zonedb_model::{ColumnId, GatewayId, SessionId, ShardId, Value};

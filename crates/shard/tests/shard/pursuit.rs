@@ -4,8 +4,8 @@ use crate::game::{int, player};
 use crate::world::{SHARDS, World, middle};
 use std::sync::Arc;
 use std::time::Duration;
-use zonedb_model::log::{Change, Receipt};
-use zonedb_model::request::{Answer, Ask, Awaited, Chase, Decline, Outcome, Request};
+use zonedb_format::log::{Change, Receipt};
+use zonedb_format::request::{Answer, Ask, Awaited, Chase, Decline, Outcome, Request};
 use zonedb_model::{ColumnId, Position, Seq, ShardId, Value};
 
 const A: ShardId = SHARDS[0];

@@ -5,9 +5,9 @@ use crate::world::{SHARDS, World, key_at, middle, reloaded};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use zonedb_model::leg::CallSite;
-use zonedb_model::request::{Answer, Ask, Decline};
-use zonedb_model::shared::Version;
+use zonedb_format::leg::CallSite;
+use zonedb_format::request::{Answer, Ask, Decline};
+use zonedb_format::shared::Version;
 use zonedb_model::{ColumnId, Position, Seq, ShardId, Stamp, Timestamp, Value};
 use zonedb_shard::{Ack, Limits, Reception, Shard};
 

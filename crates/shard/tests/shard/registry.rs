@@ -1,10 +1,10 @@
 //! Claims of keys.
 
 use crate::world::{SHARDS, World, key_at, reloaded};
+use zonedb_format::registry::RegistryAction::{self, Claim, ClaimUnused, Read};
+use zonedb_format::registry::{Fingerprint, RegistryRequest};
+use zonedb_format::request::{Answer, Ask, Outcome, Request};
 use zonedb_model::Key;
-use zonedb_model::registry::RegistryAction::{Claim, ClaimUnused, Read};
-use zonedb_model::registry::{Fingerprint, RegistryAction, RegistryRequest};
-use zonedb_model::request::{Answer, Ask, Outcome, Request};
 
 const FIRST: Fingerprint = Fingerprint([1; 16]);
 const SECOND: Fingerprint = Fingerprint([2; 16]);

@@ -4,8 +4,8 @@ use crate::exchanges::{begin, outcome_of, settle_among};
 use crate::game::player;
 use crate::world::{GRID, SHARDS, World, key_at, middle};
 use std::time::Duration;
-use zonedb_model::log::{Change, RowTransfer};
-use zonedb_model::request::{Answer, Ask, Decline, Limit, Outcome};
+use zonedb_format::log::{Change, RowTransfer};
+use zonedb_format::request::{Answer, Ask, Decline, Limit, Outcome};
 use zonedb_model::{Key, Place, Position, RowId, SessionId, ShardId, Value};
 use zonedb_shard::{Limits, QuotaViolation};
 

@@ -4,7 +4,7 @@ use crate::game::{ITEM, player};
 use crate::world::{SHARDS, World, middle, point};
 use nix::time::ClockId;
 use std::time::Duration;
-use zonedb_model::request::{Answer, Ask, Call, Decline, Limit, Outcome};
+use zonedb_format::request::{Answer, Ask, Call, Decline, Limit, Outcome};
 use zonedb_model::{Key, Position, RowId, ShardId, Value};
 use zonedb_shard::Limits;
 
@@ -79,7 +79,7 @@ fn no_transaction_grows_with_what_row_transfers_have_made_a_row_own() {
     for (txn, story) in [A, B].into_iter().flat_map(|zone| world.history(zone)) {
         // A deletion names all the rows at once, as its deferred tasks do, but has none of their values.
         // The record of a row transfer has none either.
-        use zonedb_model::log::Change::{Condemn, Give};
+        use zonedb_format::log::Change::{Condemn, Give};
         let count = txn.changes.iter().filter(|it| !matches!(it, Condemn(_) | Give(_))).count();
         assert!(count <= 10, "{:?} made {count} changes", story.cause);
         assert!(zonedb_model::codec::encode(&txn).len() <= 2 * 16_000, "{:?} is too large", story.cause);

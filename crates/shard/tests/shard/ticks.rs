@@ -3,8 +3,8 @@
 use crate::game::{int, player};
 use crate::world::{GRID, SHARDS, World, key_at, middle};
 use std::time::Duration;
-use zonedb_model::log::{Cause, Fate};
-use zonedb_model::request::Ask;
+use zonedb_format::log::{Cause, Fate};
+use zonedb_format::request::Ask;
 use zonedb_model::ticks::Interval;
 use zonedb_model::{ColumnId, Position, ShardId, Timestamp, Value, codec};
 use zonedb_shard::Shard;
@@ -259,7 +259,7 @@ fn a_start_hook_runs_and_its_event_crosses_a_border_although_the_first_table_is_
     assert_eq!(world.rows().len(), SHARDS.len());
     let changes = world.history(A).into_iter().flat_map(|(txn, _)| txn.changes);
     assert_eq!(
-        changes.filter(|change| matches!(change, zonedb_model::log::Change::Emit(_))).count(),
+        changes.filter(|change| matches!(change, zonedb_format::log::Change::Emit(_))).count(),
         SHARDS.len()
     );
 }

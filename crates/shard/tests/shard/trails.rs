@@ -2,7 +2,7 @@
 
 use crate::game::{self, Game, player};
 use crate::world::{Reports, point};
-use zonedb_model::request::{Answer, Ask, Call, Outcome, Request};
+use zonedb_format::request::{Answer, Ask, Call, Outcome, Request};
 use zonedb_model::{CallId, Cells, Grid, Key, Seq, SessionId, ShardId, Timestamp, Value};
 use zonedb_shard::{Context, Limits, Shard};
 

@@ -2,9 +2,9 @@
 
 use crate::game::{ITEM, MARKS, PLAYER, player};
 use crate::world::{GRID, SHARDS, World, key_at, middle, point};
-use zonedb_model::log::Change;
-use zonedb_model::request::{Answer, Ask, Load, NewRow, Outcome, Request};
-use zonedb_model::{Cells, Key, ShardId, Value};
+use zonedb_format::log::Change;
+use zonedb_format::request::{Answer, Ask, Load, Outcome, Request};
+use zonedb_model::{Cells, Key, NewRow, ShardId, Value};
 use zonedb_shard::Shard;
 
 const A: ShardId = SHARDS[0];

@@ -2,8 +2,8 @@
 
 use crate::game::{int, player};
 use crate::world::{SHARDS, World, key_at, middle};
-use zonedb_model::request::{Ask, Decline, Presence};
-use zonedb_model::shared::Version;
+use zonedb_format::request::{Ask, Decline, Presence};
+use zonedb_format::shared::Version;
 use zonedb_model::{Cells, ColumnId, Key, Position, RowId, ShardId, Stamp, Value};
 use zonedb_shard::SharedTables;
 

@@ -1,8 +1,8 @@
 //! Uploads to the shared shard that race with other changes.
 
 use crate::world::{GRID, Reports, World};
-use zonedb_model::request::{Answer, Ask, Decline, Outcome, Request};
-use zonedb_model::shared::Upload;
+use zonedb_format::request::{Answer, Ask, Decline, Outcome, Request};
+use zonedb_format::shared::Upload;
 use zonedb_model::{Cells, Key, Position, RowId, TableId, Value};
 use zonedb_shard::{Context, Limits, Shard};
 

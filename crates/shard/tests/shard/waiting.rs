@@ -8,9 +8,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
+use zonedb_format::request::{Ask, Decline, Limit, Outcome, Presence};
 use zonedb_model::access::Claims;
 use zonedb_model::logic::{Entry, Host, Logic};
-use zonedb_model::request::{Ask, Decline, Limit, Outcome, Presence};
 use zonedb_model::{Cells, GatewayId, Position, SessionId, ShardId, Value};
 use zonedb_shard::Limits;
 

@@ -2,13 +2,13 @@
 
 use crate::game::{self, Game, player};
 use std::time::Duration;
-use zonedb_model::log::{Batch, Story, Txn};
+use zonedb_format::FeedFilter;
+use zonedb_format::log::{Batch, Story, Txn};
+use zonedb_format::request::{Answer, ArchiveSearch, Ask, Call, Decline, Limit, Outcome, Presence, Request};
 use zonedb_model::logic::Logic;
-use zonedb_model::request::{Answer, ArchiveSearch, Ask, Call, Decline, Limit, Outcome, Presence, Request};
 use zonedb_model::schema::Schema;
 use zonedb_model::{
-    CallId, Cells, FeedFilter, GatewayId, Grid, Key, Point, Position, RowId, Seq, SessionId, ShardId,
-    Timestamp, Value,
+    CallId, Cells, GatewayId, Grid, Key, Point, Position, RowId, Seq, SessionId, ShardId, Timestamp, Value,
 };
 use zonedb_shard::{Context, Gateways, Held, Limits, Shard};
 

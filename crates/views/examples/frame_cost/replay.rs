@@ -3,7 +3,8 @@
 use crate::scenes::Scene;
 use crate::world::Recording;
 use std::time::{Duration, Instant};
-use zonedb_model::feed::Part;
+use zonedb_format::FeedFilter;
+use zonedb_format::feed::Part;
 use zonedb_model::*;
 use zonedb_protocol::{Frame, Op, Subscription, SubscriptionId, binary};
 use zonedb_views::mirror::{FeedSnapshot, Litter, Mirror};

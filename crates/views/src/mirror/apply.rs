@@ -1,9 +1,9 @@
 //! Takes a shard's transactions into its mirror.
 
 use super::{Buckets, Event, Kind, Mirror, NEVER, Packed, Version, class_of, key_of, owner_of};
+use zonedb_format::log::{Batch, Change, LoneUpdate, Receipt, Transit, Txn};
+use zonedb_format::sifting::take_blanks;
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::log::{Batch, Change, LoneUpdate, Receipt, Transit, Txn};
-use zonedb_model::sifting::take_blanks;
 use zonedb_model::{CellsRef, ColumnSet, Moment, Place, Position, RowId, Stamp, TableId, prefetch, rare};
 use zonedb_protocol::{At, Op};
 

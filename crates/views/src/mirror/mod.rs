@@ -31,9 +31,10 @@ use history::Sought;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use timeline::Timeline;
-use zonedb_model::log::{Expected, Transit};
+use zonedb_format::FeedFilter;
+use zonedb_format::log::{Expected, Transit};
 use zonedb_model::{
-    Cells, FastMap, FastSet, FeedFilter, Place, Point, Position, Rect, RowId, Seq, ShardId, Stamp, TableId,
+    Cells, FastMap, FastSet, Place, Point, Position, Rect, RowId, Seq, ShardId, Stamp, TableId,
 };
 use zonedb_protocol::At;
 

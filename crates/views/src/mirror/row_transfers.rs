@@ -1,7 +1,7 @@
 //! The row transfers that clients have made in a shard, and when each landed.
 
 use std::collections::{BTreeSet, VecDeque};
-use zonedb_model::log::RowTransfer;
+use zonedb_format::log::RowTransfer;
 use zonedb_model::{Key, Position, RowId, SessionId, ShardId};
 
 #[derive(Default)]

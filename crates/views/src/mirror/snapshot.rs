@@ -9,14 +9,13 @@ use crate::work::time_to_apply;
 use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
+use zonedb_format::FeedFilter;
+use zonedb_format::feed::{Outline, Part};
+use zonedb_format::log::{Batch, Change};
+use zonedb_format::sifting::{Step, steps};
 use zonedb_model::codec::Malformed;
-use zonedb_model::feed::{Outline, Part};
-use zonedb_model::log::{Batch, Change};
 use zonedb_model::planted::Bug;
-use zonedb_model::sifting::{Step, steps};
-use zonedb_model::{
-    Cells, FastMap, FeedFilter, Frontier, Moment, Position, Rect, RowId, Seq, ShardId, Stamp,
-};
+use zonedb_model::{Cells, FastMap, Frontier, Moment, Position, Rect, RowId, Seq, ShardId, Stamp};
 
 /// Stands for any position before a mirror's history.
 const BEFORE: Position = Position(0);

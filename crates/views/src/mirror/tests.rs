@@ -1,6 +1,6 @@
 use super::*;
 use std::cell::Cell;
-use zonedb_model::log::{Change, Txn};
+use zonedb_format::log::{Change, Txn};
 use zonedb_model::{Key, Moment, Row, Value};
 
 const ZONE: Rect = Rect { min: Point { x: 0, y: 0 }, max: Point { x: 1000, y: 1000 } };

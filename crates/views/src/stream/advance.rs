@@ -9,7 +9,7 @@ use super::{Query, Sealer, Stream, Workbench};
 use crate::work::Step;
 use crate::{Limits, Mirrors, Want};
 use std::time::Duration;
-use zonedb_model::feed::Since;
+use zonedb_format::feed::Since;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, rare};
 use zonedb_protocol::{Frame, Ops, Section, SubscriptionId};

@@ -4,8 +4,9 @@ use super::cut::Cut;
 use crate::mirror::Found;
 use crate::plan::{Scope, Selection};
 use crate::work::Step;
-use zonedb_model::log::Transit;
-use zonedb_model::{FeedFilter, Grid, Point, Rect, RowId, ShardId};
+use zonedb_format::FeedFilter;
+use zonedb_format::log::Transit;
+use zonedb_model::{Grid, Point, Rect, RowId, ShardId};
 
 /// A view is worth a window if this many of it would fit in a zone.
 const WINDOWS_A_ZONE: i64 = 16;

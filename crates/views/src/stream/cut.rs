@@ -7,8 +7,9 @@ use crate::mirror::{Clue, Event, History, Mark, Mirror};
 use crate::work::{Step, Work};
 use smallvec::SmallVec;
 use std::time::Duration;
-use zonedb_model::log::Transit;
-use zonedb_model::{FeedFilter, Frontier, Point, Position, RowId, ShardId, Stamp};
+use zonedb_format::FeedFilter;
+use zonedb_format::log::Transit;
+use zonedb_model::{Frontier, Point, Position, RowId, ShardId, Stamp};
 
 /// Among this many shards, checking every pair is quicker than finding out which pairs need it.
 const FEW_SHARDS: usize = 4;

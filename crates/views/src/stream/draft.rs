@@ -13,8 +13,9 @@ use super::wants::{Reads, merge};
 use super::{Request, Search, Stream, Wait, Workbench};
 use crate::work::Step;
 use crate::{Mirrors, Want};
-use zonedb_model::feed::Since;
-use zonedb_model::{FeedFilter, Frontier, Position, RowId, ShardId, Stamp, rare};
+use zonedb_format::FeedFilter;
+use zonedb_format::feed::Since;
+use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, rare};
 use zonedb_protocol::SubscriptionId;
 
 /// A frame takes no further snapshot once it has this many bytes of them. The driver copies a frame in one go.

@@ -3,7 +3,7 @@
 use super::cut::Cut;
 use crate::mirror::{Event, Kind, Mirror};
 use std::collections::BTreeMap;
-use zonedb_model::feed::Since;
+use zonedb_format::feed::Since;
 use zonedb_model::planted::Bug;
 use zonedb_model::{
     Cells, FastMap, FastSet, Frontier, Grid, Place, Point, Position, RowId, Seq, ShardId, Stamp,

@@ -10,7 +10,7 @@ use super::follow::point_of;
 use super::{Request, Stream, Workbench};
 use crate::Mirrors;
 use crate::plan::Selection;
-use zonedb_model::log::Transit;
+use zonedb_format::log::Transit;
 use zonedb_model::{Grid, Place, ShardId, rare};
 use zonedb_protocol::Frame;
 

@@ -9,8 +9,9 @@ use super::reader::{Reader, Time};
 use super::{Search, Wait};
 use crate::mirror::{Clue, Kind};
 use crate::work::Step;
-use zonedb_model::feed::Since;
-use zonedb_model::{Cells, FeedFilter, Position, RowId, ShardId, rare};
+use zonedb_format::FeedFilter;
+use zonedb_format::feed::Since;
+use zonedb_model::{Cells, Position, RowId, ShardId, rare};
 
 pub enum Located {
     At(Anchor),

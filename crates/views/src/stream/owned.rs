@@ -9,7 +9,7 @@ use crate::plan::Selection;
 use crate::work::Step;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::RangeBounds;
-use zonedb_model::log::Transit;
+use zonedb_format::log::Transit;
 use zonedb_model::{Cells, Frontier, RowId, ShardId, TableId};
 
 pub struct Owner<'s> {

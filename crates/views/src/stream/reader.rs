@@ -5,8 +5,9 @@ use super::follow::Trace;
 use super::{Request, Stream, Wait};
 use crate::Want;
 use crate::mirror::{Event, Mirror};
-use zonedb_model::feed::Since;
-use zonedb_model::{FeedFilter, Frontier, Position, RowId, ShardId, Stamp, rare};
+use zonedb_format::FeedFilter;
+use zonedb_format::feed::Since;
+use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, rare};
 
 /// A place in the order of a frame's transactions: by logical timestamp, and then by shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -11,9 +11,10 @@ use super::wants::Reads;
 use crate::Want;
 use crate::work::Step;
 use smallvec::SmallVec;
-use zonedb_model::log::Transit;
+use zonedb_format::FeedFilter;
+use zonedb_format::log::Transit;
 use zonedb_model::planted::Bug;
-use zonedb_model::{FeedFilter, Frontier, Grid, Place, ShardId, rare};
+use zonedb_model::{Frontier, Grid, Place, ShardId, rare};
 
 /// Where the stream will be after a frame.
 pub struct Resolution {

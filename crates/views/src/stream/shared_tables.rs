@@ -10,8 +10,9 @@ use super::{Query, Stream, Wait};
 use crate::plan::{Scope, Selection};
 use crate::work::Step;
 use crate::{Mirrors, Want};
-use zonedb_model::feed::Since;
-use zonedb_model::{Cells, FeedFilter, Frontier, Grid, RowId, ShardId, TableId};
+use zonedb_format::FeedFilter;
+use zonedb_format::feed::Since;
+use zonedb_model::{Cells, Frontier, Grid, RowId, ShardId, TableId};
 
 impl Selection {
     /// For a selection of shared tables: whether its keys include this row, or it has none.

@@ -15,9 +15,10 @@ use crate::mirror::Mirror;
 use crate::work::Step;
 use crate::{Mirrors, Want};
 use std::sync::Arc;
-use zonedb_model::log::Transit;
-use zonedb_model::request::RowsSent;
-use zonedb_model::{FeedFilter, Frontier, Grid, Position, ShardId, rare};
+use zonedb_format::FeedFilter;
+use zonedb_format::log::Transit;
+use zonedb_format::request::RowsSent;
+use zonedb_model::{Frontier, Grid, Position, ShardId, rare};
 
 /// No further source is forgotten at a time once this many of their dependencies have been noted. A forged `Hello` may name every
 /// zone, and each may need every other.

@@ -9,8 +9,9 @@ use crate::mirror::Clue;
 use crate::plan::Selection;
 use crate::{Mirrors, Want};
 use smallvec::SmallVec;
-use zonedb_model::feed::Since;
-use zonedb_model::{FeedFilter, Frontier, Grid, Position, Rect, RowId, ShardId};
+use zonedb_format::FeedFilter;
+use zonedb_format::feed::Since;
+use zonedb_model::{Frontier, Grid, Position, Rect, RowId, ShardId};
 
 impl Stream {
     /// Each shard of its frontier, with its position and the feed filter that it needs there.

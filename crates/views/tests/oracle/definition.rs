@@ -5,7 +5,7 @@ use crate::queries::{Centre, Scope, Select};
 use crate::truth::{Rows, Step, Time, Truth};
 use crate::world::GRID;
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_model::log::Change;
+use zonedb_format::log::Change;
 use zonedb_model::*;
 
 #[derive(Clone, Debug, PartialEq)]

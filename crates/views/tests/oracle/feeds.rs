@@ -2,10 +2,11 @@
 
 use crate::world::{SHARDS, World};
 use std::collections::VecDeque;
-use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part, Since, Start};
-use zonedb_model::log::Batch;
-use zonedb_model::sifting::{Digest, Sifted};
-use zonedb_model::{FeedFilter, Position, Stamp};
+use zonedb_format::FeedFilter;
+use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part, Since, Start};
+use zonedb_format::log::Batch;
+use zonedb_format::sifting::{Digest, Sifted};
+use zonedb_model::{Position, Stamp};
 
 #[derive(Default)]
 pub struct Feeds {

@@ -5,7 +5,7 @@ use crate::play::{Play, Received};
 use crate::queries::{Centre, Scope, Select};
 use crate::truth::{Rows, Truth};
 use crate::world::GRID;
-use zonedb_model::log::Change;
+use zonedb_format::log::Change;
 use zonedb_model::{Frontier, Position};
 use zonedb_protocol::{At, Op, SubscriptionId};
 

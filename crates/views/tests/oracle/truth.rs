@@ -3,7 +3,8 @@
 use crate::queries::{Centre, Keys, Order, Scope, Select};
 use crate::world::{GRID, World};
 use std::collections::BTreeMap;
-use zonedb_model::log::{Change, Transit};
+use zonedb_format::log;
+use zonedb_format::log::{Change, Transit};
 use zonedb_model::schema::Schema;
 use zonedb_model::*;
 

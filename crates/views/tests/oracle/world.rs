@@ -3,9 +3,9 @@
 use crate::no_players::NoPlayers;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use zonedb_model::log::{Batch, Receipt};
+use zonedb_format::log::{Batch, Receipt};
+use zonedb_format::request::{Answer, Ask, Call, Decline, Request};
 use zonedb_model::logic::Logic;
-use zonedb_model::request::{Answer, Ask, Call, Decline, Request};
 use zonedb_model::schema::{Game, Schema};
 use zonedb_model::*;
 use zonedb_shard::{Context, Limits, Shard};

@@ -9,8 +9,8 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 use zonedb_backup::{Agent, Effect, Error, Result, Resumption, Settings, Store, Upload};
-use zonedb_model::Peer;
-use zonedb_model::map::Map;
+use zonedb_format::Peer;
+use zonedb_format::map::Map;
 use zonedb_net::{Event, Net};
 
 /// How long the nodes have to say which timeline they are in, and what it means if none does.

@@ -13,7 +13,7 @@ pub use run::publish_status;
 use anyhow::{Context, Result, ensure};
 use std::time::UNIX_EPOCH;
 use zonedb_backup::{Location, Store, Target};
-use zonedb_model::command::Command;
+use zonedb_format::command::Command;
 use zonedb_model::{HistoryId, TimelineId, Timestamp};
 
 const LOCATIONS: &str = "\

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_backup::{Restored, Store, show_time};
-use zonedb_model::map::World;
+use zonedb_format::map::World;
 use zonedb_model::{HistoryId, Key, Position, ShardId};
 use zonedb_operator::ShardImage;
 

@@ -15,9 +15,9 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 use zonedb_backup::{Backup, Ending, Error, Inspection, Legacy, Location, Loss, Resumption, Settings, Store};
+use zonedb_format::backup::BackupStatus;
+use zonedb_format::map::Map;
 use zonedb_model::TimelineId;
-use zonedb_model::backup::BackupStatus;
-use zonedb_model::map::Map;
 use zonedb_operator::Operator;
 
 const AGE: &str = "backup_age_seconds";
@@ -108,7 +108,7 @@ async fn keep_going(args: &Args, store: Arc<dyn Store>, monitor: &Monitor) -> Re
                 continue;
             }
         };
-        let retention = map.world.retention + zonedb_model::feed::RETENTION_SLACK;
+        let retention = map.world.retention + zonedb_format::feed::RETENTION_SLACK;
         ensure!(
             (Duration::from_millis(10)..=retention / 2).contains(&args.interval),
             "--interval must be from 10 ms to {:?}, which is half of the time for which nodes keep their logs",

@@ -21,7 +21,7 @@ use settings::Settings;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use zonedb_model::map::{Holds, Member, World};
+use zonedb_format::map::{Holds, Member, World};
 use zonedb_model::{Grid, HistoryId, Key, NodeId};
 use zonedb_operator::{Error, Operator};
 

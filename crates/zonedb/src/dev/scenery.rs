@@ -1,8 +1,7 @@
 //! What a new Driftmere world begins with, so that there is something to see, fight and pick up.
 
-use zonedb_model::map::Map;
-use zonedb_model::request::NewRow;
-use zonedb_model::{Cells, ColumnId, Point, Value};
+use zonedb_format::map::Map;
+use zonedb_model::{Cells, ColumnId, NewRow, Point, Value};
 use zonedb_net::random;
 
 const IN_EACH_ZONE: [(&str, usize); 3] = [("npc", 4), ("prop", 10), ("item", 5)];

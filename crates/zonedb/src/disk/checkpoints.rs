@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
-use zonedb_node::{GroupId, Recovered};
+use zonedb_format::replica::GroupId;
+use zonedb_node::Recovered;
 
 pub const FOLDER: &str = "checkpoints";
 

@@ -19,8 +19,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 use std::{fs, io};
+use zonedb_format::replica::GroupId;
 use zonedb_model::codec;
-use zonedb_node::{DiskOp, GroupId, Recovered, RecoveredGroup};
+use zonedb_node::{DiskOp, Recovered, RecoveredGroup};
 
 pub const FOLDER: &str = "log";
 /// The file that an idle node syncs. Nothing reads it.

@@ -58,7 +58,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use zonedb_node::{CheckpointJob, DiskOp, GroupId, Recovered, Write, WriteId};
+use zonedb_format::replica::GroupId;
+use zonedb_node::{CheckpointJob, DiskOp, Recovered, Write, WriteId};
 
 /// A disk that falls this far behind counts as failed. It bounds the queue of writes; that of
 /// checkpoints is bounded by the core, to one a group.

@@ -11,7 +11,7 @@ use super::medium::if_found;
 use super::{Medium, log, rewrite, tail};
 use std::path::Path;
 use std::{fs, io};
-use zonedb_node::GroupId;
+use zonedb_format::replica::GroupId;
 
 /// `from` is `None` for format 2.
 pub fn relabel(data: &Path, from: Option<Owner>, to: Owner) -> io::Result<()> {

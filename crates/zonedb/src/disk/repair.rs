@@ -12,7 +12,8 @@ use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use zonedb_node::{CheckpointJob, DiskOp, GroupId, Recovered};
+use zonedb_format::replica::GroupId;
+use zonedb_node::{CheckpointJob, DiskOp, Recovered};
 
 /// A log that cannot be read in this many attempts may have a bad sector, so a new one is written beside it.
 const UNREADABLE_ATTEMPTS: u32 = 8;

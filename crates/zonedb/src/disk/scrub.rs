@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak, mpsc};
 use std::time::Duration;
-use zonedb_node::GroupId;
+use zonedb_format::replica::GroupId;
 
 const BYTES_A_SECOND: u32 = 4 << 20;
 const CHECK_PRESENCE_EVERY: Duration = Duration::from_secs(1);

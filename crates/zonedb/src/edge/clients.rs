@@ -6,8 +6,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_edge::{Client, Edge, Effect, Metrics};
+use zonedb_format::Peer;
 use zonedb_model::schema::Game;
-use zonedb_model::{Moment, Peer, Timestamp};
+use zonedb_model::{Moment, Timestamp};
 use zonedb_protocol::{ErrorCode, ServerMessage};
 
 const CHECK_SOCKETS_EVERY: Duration = Duration::from_millis(100);

@@ -24,7 +24,8 @@ use network::{EdgeSecret, Network};
 use std::io::Write;
 use std::net::SocketAddr;
 use zonedb_edge::{Config, Edge, Limits};
-use zonedb_model::{EdgeId, Peer};
+use zonedb_format::Peer;
+use zonedb_model::EdgeId;
 use zonedb_net::{EdgeLinks, Encryption, Secret};
 
 #[derive(clap::Args)]

@@ -9,8 +9,9 @@ use anyhow::{Result, ensure};
 use std::net::SocketAddr;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
-use zonedb_model::edge::EdgeMessage;
-use zonedb_model::{EdgeId, FastMap, GatewayId, Message, Peer};
+use zonedb_format::edge::EdgeMessage;
+use zonedb_format::{Message, Peer};
+use zonedb_model::{EdgeId, FastMap, GatewayId};
 use zonedb_net::{Config, EdgeLinks, Encryption, Event, Net, Secret};
 
 /// A write costs far more than the bytes in it, and a machine can send only so many packets. So writes wait until

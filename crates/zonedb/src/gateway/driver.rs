@@ -19,11 +19,12 @@ use anyhow::Result;
 use std::net::IpAddr;
 use std::time::Duration;
 use zonedb_edge::{EdgeLinks, Input};
+use zonedb_format::edge::EdgeMessage;
+use zonedb_format::feed::FeedEvent;
+use zonedb_format::{Message, Peer};
 use zonedb_gateway::hub::News;
 use zonedb_gateway::{Admitted, ConnectionId, Gateway, turn};
-use zonedb_model::edge::EdgeMessage;
-use zonedb_model::feed::FeedEvent;
-use zonedb_model::{EdgeId, GatewayId, Message, Moment, Peer, Timestamp};
+use zonedb_model::{EdgeId, GatewayId, Moment, Timestamp};
 use zonedb_protocol::{Error, ErrorCode, Hello, ServerMessage};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);

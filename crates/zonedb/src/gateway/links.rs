@@ -12,9 +12,10 @@ use futures_util::FutureExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::mpsc;
+use zonedb_format::{Message, Peer};
 use zonedb_gateway::ConnectionId;
 use zonedb_gateway::hub::{BACKLOG_BYTES, Hub, News, Output};
-use zonedb_model::{Message, Moment, NodeId, Peer, ShardId};
+use zonedb_model::{Moment, NodeId, ShardId};
 use zonedb_net::{Event, Net};
 
 /// Workers send their figures every 100 ms, each at its own time.

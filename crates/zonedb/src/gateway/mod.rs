@@ -33,9 +33,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 use tokio::net::TcpListener;
 use zonedb_edge::{Edge, EdgeLinks};
+use zonedb_format::Peer;
+use zonedb_format::map::GatewayEntry;
 use zonedb_gateway::{Config, Gateway};
-use zonedb_model::map::GatewayEntry;
-use zonedb_model::{EdgeId, GatewayId, Peer};
+use zonedb_model::{EdgeId, GatewayId};
 use zonedb_net::{Net, Secret};
 
 #[derive(clap::Args)]

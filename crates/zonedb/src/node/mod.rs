@@ -22,8 +22,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket};
-use zonedb_model::map::Holds;
-use zonedb_model::{NodeId, Peer};
+use zonedb_format::Peer;
+use zonedb_format::map::Holds;
+use zonedb_model::NodeId;
 use zonedb_net::Net;
 use zonedb_node::{Config, Limits};
 

@@ -10,7 +10,8 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
-use zonedb_model::{Message, Moment};
+use zonedb_format::Message;
+use zonedb_model::Moment;
 use zonedb_net::{Event, Net};
 use zonedb_node::load::watchdog::{CHECK_EVERY, should_send};
 
@@ -80,7 +81,8 @@ fn watch(shared: &Weak<Shared>, clock: Clock) {
 mod tests {
     use super::*;
     use tokio::net::TcpListener;
-    use zonedb_model::{NodeId, Peer};
+    use zonedb_format::Peer;
+    use zonedb_model::NodeId;
     use zonedb_net::{Config, Encryption, Secret};
     use zonedb_node::load::watchdog::LONGEST_TURN;
 

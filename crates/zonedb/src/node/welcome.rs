@@ -5,7 +5,8 @@
 
 use anyhow::{Result, bail};
 use std::time::Duration;
-use zonedb_model::{Message, Moment, Peer};
+use zonedb_format::{Message, Peer};
+use zonedb_model::Moment;
 use zonedb_net::{Event, Net, Refusal};
 
 const PATIENCE: Duration = Duration::from_secs(2);

@@ -4,7 +4,7 @@ use crate::access::Access;
 use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use zonedb_model::map::World;
+use zonedb_format::map::World;
 use zonedb_model::{Grid, HistoryId, Key, Point};
 
 const READY_WITHIN: Duration = Duration::from_secs(120);

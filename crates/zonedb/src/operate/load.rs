@@ -10,10 +10,9 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::time::Duration;
-use zonedb_model::HistoryId;
 use zonedb_model::minting::Source;
-use zonedb_model::request::NewRow;
 use zonedb_model::schema::Schema;
+use zonedb_model::{HistoryId, NewRow};
 use zonedb_operator::{Error, ParsedRow};
 use zonedb_protocol::json;
 

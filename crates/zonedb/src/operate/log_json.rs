@@ -1,11 +1,11 @@
 //! A shard's log for people and scripts: tables and columns by name, and points in metres.
 
 use serde_json::{Value as Json, json};
+use zonedb_format::feed::Outline;
+use zonedb_format::leg::Leg;
+use zonedb_format::log::{Batch, Cause, Change, DeadLetter, Fate, RowMessage, Story, Transit, Txn};
+use zonedb_format::request::Outcome;
 use zonedb_model::codec::Malformed;
-use zonedb_model::feed::Outline;
-use zonedb_model::leg::Leg;
-use zonedb_model::log::{Batch, Cause, Change, DeadLetter, Fate, RowMessage, Story, Transit, Txn};
-use zonedb_model::request::Outcome;
 use zonedb_model::schema::{Field, Schema};
 use zonedb_model::{Cells, ColumnId, Row, RowId, ShardId};
 use zonedb_protocol::json::{field_value_to_json, table_name, value_to_json};

@@ -21,8 +21,9 @@ use crate::secrets::Uses;
 use anyhow::{Result, bail, ensure};
 use std::time::Duration;
 use tokio::time::timeout;
-use zonedb_model::map::Map;
-use zonedb_model::{NodeId, Peer};
+use zonedb_format::Peer;
+use zonedb_format::map::Map;
+use zonedb_model::NodeId;
 use zonedb_operator::Operator;
 
 const SAY_AFTER: Duration = Duration::from_secs(1);

@@ -2,8 +2,8 @@
 
 use serde::Serialize;
 use zonedb_backup::show_time;
+use zonedb_format::backup::{BackupReport, Gap};
 use zonedb_model::HistoryId;
-use zonedb_model::backup::{BackupReport, Gap};
 
 /// How the backup stands.
 #[derive(Serialize)]

@@ -3,8 +3,8 @@
 use crate::access::Access;
 use anyhow::{Result, bail};
 use std::time::Duration;
+use zonedb_format::operator::StallCause;
 use zonedb_model::NodeId;
-use zonedb_model::operator::StallCause;
 use zonedb_operator::Status;
 
 /// A group that has no writer this long after the order waits for something else.

@@ -15,7 +15,8 @@ use std::fmt::Display;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use zonedb_model::{ColumnSet, Peer, ShardId};
+use zonedb_format::Peer;
+use zonedb_model::{ColumnSet, ShardId};
 use zonedb_operator::{Operator, TailFrom, Tailed};
 use zonedb_protocol::json::row_to_json;
 

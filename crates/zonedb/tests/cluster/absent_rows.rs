@@ -5,7 +5,7 @@ use crate::harness::Player;
 use crate::harness::stage::*;
 use std::time::Duration;
 use zonedb_client::Event;
-use zonedb_model::log::Change;
+use zonedb_format::log::Change;
 use zonedb_model::{Key, Place, RowId, ShardId, TableId, Value};
 use zonedb_protocol::Answer;
 

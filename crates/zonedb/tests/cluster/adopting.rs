@@ -9,8 +9,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use zonedb_format::map::Group;
 use zonedb_model::ShardId;
-use zonedb_model::map::Group;
 use zonedb_operator::Operator;
 
 const SHARD: ShardId = ShardId(0);

@@ -7,7 +7,7 @@ use serde_json::{Value as Json, json};
 use std::path::Path;
 use std::time::Duration;
 use zonedb_checker::ShardLog;
-use zonedb_model::log::{Cause, Change, Fate};
+use zonedb_format::log::{Cause, Change, Fate};
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, Grid, Key, RowId};
 use zonedb_protocol::{Answer, SubscriptionId};

@@ -4,8 +4,8 @@ use crate::harness::{Cluster, Crowd, Process, Shape, Tally, eventually, node_ind
 use std::collections::HashSet;
 use std::time::Duration;
 use zonedb_client::{Disconnect, Error, Event, json};
-use zonedb_model::log::Cause;
-use zonedb_model::map::Group;
+use zonedb_format::log::Cause;
+use zonedb_format::map::Group;
 use zonedb_model::{Key, ShardId};
 
 #[tokio::test]

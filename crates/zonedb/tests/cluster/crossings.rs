@@ -5,7 +5,7 @@ use crate::harness::relay::Hold;
 use crate::harness::stage::*;
 use crate::harness::{Player, eventually};
 use zonedb_client::Event;
-use zonedb_model::log::Change;
+use zonedb_format::log::Change;
 use zonedb_model::{Place, Row, RowId, ShardId};
 use zonedb_protocol::Answer;
 

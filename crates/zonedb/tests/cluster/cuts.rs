@@ -5,7 +5,7 @@ use crate::harness::stage::*;
 use crate::harness::{Player, node_index};
 use std::time::Duration;
 use zonedb_client::Event;
-use zonedb_model::feed::RETENTION_SLACK;
+use zonedb_format::feed::RETENTION_SLACK;
 use zonedb_protocol::{Answer, At, Reset};
 use zonedb_script::Sources;
 

@@ -6,8 +6,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use zonedb_client::json;
-use zonedb_model::log::Cause;
-use zonedb_model::operator::Role;
+use zonedb_format::log::Cause;
+use zonedb_format::operator::Role;
 use zonedb_model::{Grid, Key, ShardId};
 
 const SHARD: ShardId = ShardId(0);

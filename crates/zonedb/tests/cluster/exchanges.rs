@@ -5,7 +5,7 @@ use crate::harness::stage::{A, B, Stage, at, inventory, key, request, teleport};
 use crate::harness::{Cluster, GOLD, Player, Shape, eventually};
 use crate::http_calls::{headers, post};
 use zonedb_client::{Error, json};
-use zonedb_model::log::Change;
+use zonedb_format::log::Change;
 use zonedb_model::{ColumnId, Key, Value};
 use zonedb_protocol::Answer;
 use zonedb_script::{DRIFTMERE, Sources};

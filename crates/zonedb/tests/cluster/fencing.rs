@@ -9,9 +9,9 @@ use crate::harness::{
 use std::fs;
 use std::time::Duration;
 use zonedb_client::{Client, json};
-use zonedb_model::log::Cause;
-use zonedb_model::map::{Group, Map};
-use zonedb_model::operator::Role;
+use zonedb_format::log::Cause;
+use zonedb_format::map::{Group, Map};
+use zonedb_format::operator::Role;
 use zonedb_model::{Grid, Key, Position, ShardId};
 use zonedb_operator::Operator;
 

@@ -6,7 +6,7 @@ use crate::http_calls::{headers, post};
 use serde_json::json;
 use std::time::Duration;
 use zonedb_client::{Client, sign_jwt_with};
-use zonedb_model::map::Map;
+use zonedb_format::map::Map;
 use zonedb_model::{Key, Value};
 use zonedb_protocol::ErrorCode;
 

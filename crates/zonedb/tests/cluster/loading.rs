@@ -6,9 +6,8 @@ use serde_json::{Value as Json, json};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Output, Stdio};
 use tokio::io::AsyncWriteExt;
-use zonedb_model::log::Cause;
-use zonedb_model::request::NewRow;
-use zonedb_model::{Cells, Grid, Key, ShardId, Value};
+use zonedb_format::log::Cause;
+use zonedb_model::{Cells, Grid, Key, NewRow, ShardId, Value};
 use zonedb_operator::Error;
 use zonedb_script::Sources;
 

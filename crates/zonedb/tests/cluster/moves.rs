@@ -5,8 +5,8 @@
 
 use crate::harness::{Cluster, Shape, eventually, node_id, patiently};
 use zonedb_client::{Client, Error, json};
-use zonedb_model::log::Change;
-use zonedb_model::map::Map;
+use zonedb_format::log::Change;
+use zonedb_format::map::Map;
 use zonedb_model::{Grid, Key, ShardId};
 
 const PLAYER: Key = Key(1);

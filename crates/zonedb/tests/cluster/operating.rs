@@ -6,9 +6,8 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::process::Stdio;
 use tokio::io::{AsyncBufReadExt, BufReader};
-use zonedb_model::request::NewRow;
 use zonedb_model::schema::Game;
-use zonedb_model::{Cells, Key, Position, ShardId, Value};
+use zonedb_model::{Cells, Key, NewRow, Position, ShardId, Value};
 use zonedb_operator::{TailFrom, Tailed};
 use zonedb_script::{DRIFTMERE, Sources};
 

@@ -10,14 +10,15 @@ use proptest::sample::Index;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::TestRunner;
 use zonedb_client::json;
-use zonedb_model::feed::{FeedEvent, FeedId, FeedRequest, Part, Since, Start};
-use zonedb_model::log::Receipt;
-use zonedb_model::map::GatewayReport;
-use zonedb_model::operator::{DirectoryOrder, Order};
-use zonedb_model::request::{Ask, Call, Presence, Request};
+use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, Part, Since, Start};
+use zonedb_format::log::Receipt;
+use zonedb_format::map::GatewayReport;
+use zonedb_format::operator::{DirectoryOrder, Order};
+use zonedb_format::request::{Ask, Call, Presence, Request};
+use zonedb_format::{FeedFilter, Message, Peer};
 use zonedb_model::{
-    CallId, Cells, FeedFilter, GatewayId, Key, Message, Peer, Point, Position, RowId, Seq, SessionId,
-    ShardId, Stamp, Timestamp, Value, codec,
+    CallId, Cells, GatewayId, Key, Point, Position, RowId, Seq, SessionId, ShardId, Stamp, Timestamp, Value,
+    codec,
 };
 use zonedb_net::{Config, Event, Net, Secret};
 

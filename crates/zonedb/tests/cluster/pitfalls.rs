@@ -5,8 +5,8 @@ use crate::crossings::walker;
 use crate::harness::relay::Hold;
 use crate::harness::stage::*;
 use crate::harness::{eventually, node_id};
+use zonedb_format::log::Change;
 use zonedb_model::Place;
-use zonedb_model::log::Change;
 use zonedb_protocol::Answer;
 
 /// Vitess #7402 and MongoDB SERVER-95461: a moved row was missing while its shards' streams were skewed.

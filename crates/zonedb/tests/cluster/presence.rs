@@ -3,7 +3,7 @@
 use crate::harness::relay::Hold;
 use crate::harness::stage::*;
 use crate::harness::{Player, eventually};
-use zonedb_model::log::Cause;
+use zonedb_format::log::Cause;
 
 const HOOKS: &str = r#"
 import { onConnect, onDisconnect } from "zonedb";

@@ -2,8 +2,8 @@
 
 use crate::harness::{Cluster, Crowd, PATIENCE, Process, Shape, Tally, node_id, node_index, patiently};
 use zonedb_client::{Event, json};
-use zonedb_model::map::{Group, Holds, Map};
-use zonedb_model::operator::Role;
+use zonedb_format::map::{Group, Holds, Map};
+use zonedb_format::operator::Role;
 use zonedb_model::{Grid, Key, NodeId, ShardId};
 use zonedb_operator::Status;
 

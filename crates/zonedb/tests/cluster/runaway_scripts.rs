@@ -4,7 +4,7 @@ use crate::harness::{Cluster, Shape, eventually};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use zonedb_client::{Client, Error, json};
-use zonedb_model::log::{Cause, Fate};
+use zonedb_format::log::{Cause, Fate};
 use zonedb_model::{Key, ShardId};
 use zonedb_protocol::ErrorCode;
 use zonedb_script::Sources;

@@ -154,7 +154,7 @@ async fn a_node_that_loses_power_while_it_is_founded_can_be_founded_again() {
     cluster.nodes[0].wait_for_log("listening on").await;
     let (grid, retention) = (cluster.shape.grid, cluster.shape.retention);
     let world =
-        zonedb_model::map::World { history: zonedb_model::HistoryId(1), grid, replicas: 1, retention };
+        zonedb_format::map::World { history: zonedb_model::HistoryId(1), grid, replicas: 1, retention };
     let map = zonedb_directory::found(world, cluster.operator.founders().await.unwrap()).unwrap();
     // The first map never reaches the disk.
     cluster.nodes[0].switch_now("disk_full on").await;

@@ -3,7 +3,7 @@
 use crate::harness::{Cluster, Crowd, Shape, eventually, node_id};
 use crate::lost_files::{check, wait_for_complaint};
 use zonedb_client::json;
-use zonedb_model::map::Group;
+use zonedb_format::map::Group;
 use zonedb_model::{Grid, Key, ShardId};
 
 const SHARD: ShardId = ShardId(0);

@@ -4,8 +4,9 @@ use crate::harness::relay::{Relayed, Relays};
 use crate::harness::{Cluster, Crowd, Shape, Tally, eventually, patiently};
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_client::json;
-use zonedb_model::feed::FeedEvent;
-use zonedb_model::{Key, Message};
+use zonedb_format::Message;
+use zonedb_format::feed::FeedEvent;
+use zonedb_model::Key;
 
 const THREADS: usize = 4;
 

@@ -2,8 +2,8 @@
 
 use crate::harness::{Cluster, Shape, eventually, node_id};
 use zonedb_client::json;
-use zonedb_model::log::{Cause, Story};
-use zonedb_model::map::Map;
+use zonedb_format::log::{Cause, Story};
+use zonedb_format::map::Map;
 use zonedb_model::{Key, ShardId, Value};
 use zonedb_script::Sources;
 

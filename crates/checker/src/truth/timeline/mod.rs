@@ -5,7 +5,7 @@ mod replay;
 use super::plots::Plots;
 use crate::ShardLog;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use zonedb_model::log::{Receipt, RowMessageId, Story, Txn};
+use zonedb_format::log::{Receipt, RowMessageId, Story, Txn};
 use zonedb_model::{
     CallId, Cells, ColumnSet, FastMap, Place, Point, Position, RowId, Seq, ShardId, Stamp, Timestamp, codec,
 };

@@ -5,9 +5,9 @@ use super::{
 };
 use crate::ShardLog;
 use std::collections::BTreeSet;
-use zonedb_model::leg::Leg;
-use zonedb_model::log::{Cause, Change, Fate, Receipt, RowTransfer, Sent, Story, Transit, Txn};
-use zonedb_model::request::Outcome;
+use zonedb_format::leg::Leg;
+use zonedb_format::log::{Cause, Change, Fate, Receipt, RowTransfer, Sent, Story, Transit, Txn};
+use zonedb_format::request::Outcome;
 use zonedb_model::{Cells, ColumnSet, FastMap, Frontier, Grid, Place, Position, Row, RowId, Seq, ShardId};
 
 const NEVER: Position = Position(u64::MAX);

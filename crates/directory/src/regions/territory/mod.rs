@@ -6,7 +6,7 @@ mod borders;
 
 use crate::curve;
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_model::map::{Edit, Map, Share};
+use zonedb_format::map::{Edit, Map, Share};
 use zonedb_model::{GatewayId, Grid, ShardId};
 
 /// What an empty zone counts for, so that an empty world is cut by area.

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::limits::{CONGESTED_BYTES, LADEN_BYTES, UNREAD_BYTES_MAX};
-use zonedb_model::edge::{ChannelId, Packet};
+use zonedb_format::edge::{ChannelId, Packet};
 use zonedb_protocol::{Ops, Section};
 
 impl Rig {

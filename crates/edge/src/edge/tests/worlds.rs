@@ -1,7 +1,7 @@
 //! An edge that reaches the gateways of two worlds, as it may during a restore.
 
 use super::*;
-use zonedb_model::map::{Map, Placement, World};
+use zonedb_format::map::{Map, Placement, World};
 use zonedb_model::{NodeId, ReplicaId};
 
 /// Each gateway is of a world of its own, and gateway 1 has the newest game. No client is connected.

@@ -1,7 +1,7 @@
 //! The backlog's shares and refusals, counted in requests and slices.
 
 use super::*;
-use zonedb_model::request::Call;
+use zonedb_format::request::Call;
 use zonedb_model::{CallId, Cells, GatewayId, Timestamp, Value};
 
 const GATEWAY: Peer = Peer::Gateway(GatewayId(1));

@@ -1,8 +1,9 @@
 //! Reads every shard from every node, through cuts and all, and insists on one history.
 
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_model::feed::{Ending, FeedEvent, FeedId, FeedRequest, Start};
-use zonedb_model::log::{Batch, Cause};
+use zonedb_format::Message;
+use zonedb_format::feed::{Ending, FeedEvent, FeedId, FeedRequest, Start};
+use zonedb_format::log::{Batch, Cause};
 use zonedb_model::*;
 
 #[derive(Default)]

@@ -5,10 +5,12 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
+use zonedb_format::replica::GroupId;
+use zonedb_format::{Message, Peer};
 use zonedb_model::logic::{self, Entry, Logic};
-use zonedb_model::{Cells, Message, Moment, Peer, Timestamp, Value};
+use zonedb_model::{Cells, Moment, Timestamp, Value};
 use zonedb_node::load::{self, LoadControl, watchdog};
-use zonedb_node::{CheckpointJob, Config, Effect, GroupId, Node, Recovered, Write};
+use zonedb_node::{CheckpointJob, Config, Effect, Node, Recovered, Write};
 
 pub struct Host {
     pub config: Config,

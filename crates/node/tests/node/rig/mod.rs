@@ -12,13 +12,15 @@ use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
-use zonedb_model::feed::{FeedId, FeedRequest, Start};
-use zonedb_model::fencing::Incarnation;
-use zonedb_model::map::{Holds, Map, Member, World};
-use zonedb_model::operator::{Order, ReplicaReport, Response, Role};
+use zonedb_format::feed::{FeedId, FeedRequest, Start};
+use zonedb_format::fencing::Incarnation;
+use zonedb_format::map::{Holds, Map, Member, World};
+use zonedb_format::operator::{Order, ReplicaReport, Response, Role};
+use zonedb_format::replication::{Header, Health, ReplicaMessage};
+use zonedb_format::{FeedFilter, Message, Peer};
 use zonedb_model::schema::Game;
 use zonedb_model::*;
-use zonedb_node::wire::{self, Header, Health, Item, ReplicaMessage};
+use zonedb_node::wire::{self, Item};
 use zonedb_node::{Config, Limits, Metrics};
 
 pub const ZONE: ShardId = ShardId(0);
@@ -215,7 +217,7 @@ impl Rig {
         let mut packet = vec![0; Header::BYTES];
         Header {
             versions: Default::default(),
-            time: wire::ClockSignal::default(),
+            time: zonedb_format::replication::ClockSignal::default(),
             history,
             incarnation,
             map_version: 1,

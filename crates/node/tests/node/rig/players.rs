@@ -3,8 +3,9 @@
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::time::Duration;
-use zonedb_model::log::Receipt;
-use zonedb_model::request::{Answer, Ask, Call, Decline, Outcome, Reply, Request};
+use zonedb_format::Message;
+use zonedb_format::log::Receipt;
+use zonedb_format::request::{Answer, Ask, Call, Decline, Outcome, Reply, Request};
 use zonedb_model::*;
 
 const RESEND_AFTER: Duration = Duration::from_millis(150);

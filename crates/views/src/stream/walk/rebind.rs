@@ -14,9 +14,10 @@ use crate::work::Step;
 use smallvec::SmallVec;
 use std::cell::OnceCell;
 use std::sync::Arc;
+use zonedb_format::FeedFilter;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Field;
-use zonedb_model::{FeedFilter, Point, Rect, RowId, rare};
+use zonedb_model::{Point, Rect, RowId, rare};
 
 /// A row that decides what a selection is about.
 pub struct BindingRow {

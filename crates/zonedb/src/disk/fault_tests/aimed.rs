@@ -10,8 +10,9 @@ use nix::errno::Errno;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
+use zonedb_format::replica::GroupId;
 use zonedb_model::NodeId;
-use zonedb_node::{DiskOp, GroupId, Recovered};
+use zonedb_node::{DiskOp, Recovered};
 
 fn started() -> StandIn {
     let mut node = StandIn::aged();

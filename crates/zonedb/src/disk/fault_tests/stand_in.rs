@@ -10,8 +10,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::path::PathBuf;
 use std::sync::LazyLock;
+use zonedb_format::replica::GroupId;
 use zonedb_model::{HistoryId, NodeId};
-use zonedb_node::{CheckpointJob, DiskOp, GroupId, Recovered, Write, WriteId};
+use zonedb_node::{CheckpointJob, DiskOp, Recovered, Write, WriteId};
 
 /// A log file takes 128 KiB, and a log is purged once it has 768 KiB.
 const HALVINGS: u32 = 7;

@@ -24,9 +24,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 use zonedb_edge::household;
+use zonedb_format::registry::{Claimant, Fingerprint};
 use zonedb_gateway::{Admitted, ConnectionId, SigningVerdict};
 use zonedb_model::access::Claims;
-use zonedb_model::registry::{Claimant, Fingerprint};
 use zonedb_model::{EdgeId, FastMap, Key, Moment, SessionId, Timestamp};
 use zonedb_protocol::{Error, ErrorCode, Hello};
 

@@ -15,9 +15,8 @@ use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
 use zonedb_checker::{FeedSnapshot, Record, Rules, Setting, ShardLog, Verdict};
 use zonedb_client::{Client, Event, json};
-use zonedb_model::log::{Batch, Change};
-use zonedb_model::request::NewRow;
-use zonedb_model::{Cells, Grid, Key, Moment, Point, Position, RowId, ShardId, Timestamp, Value};
+use zonedb_format::log::{Batch, Change};
+use zonedb_model::{Cells, Grid, Key, Moment, NewRow, Point, Position, RowId, ShardId, Timestamp, Value};
 use zonedb_operator::{TailFrom, Tailed};
 use zonedb_protocol::Reset;
 

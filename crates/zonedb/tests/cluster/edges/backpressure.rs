@@ -4,8 +4,7 @@ use super::{shape, total, until_edges_use};
 use crate::harness::stage::{Stage, at, request, say, view_of, walk};
 use crate::harness::{Cluster, Shape, eventually};
 use zonedb_client::Event;
-use zonedb_model::request::NewRow;
-use zonedb_model::{Cells, Value};
+use zonedb_model::{Cells, NewRow, Value};
 
 #[tokio::test]
 async fn a_client_that_does_not_read_costs_its_edge_and_its_link_a_bounded_amount() {

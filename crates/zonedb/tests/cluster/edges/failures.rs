@@ -6,7 +6,7 @@ use crate::harness::stage::{Stage, view, walk};
 use crate::harness::{Cluster, Crowd, Player, Shape, eventually};
 use serde_json::json;
 use zonedb_client::Event;
-use zonedb_model::log::Cause;
+use zonedb_format::log::Cause;
 use zonedb_model::{Cells, Key, Timestamp};
 use zonedb_protocol::{Answer, Call, ClientMessage, ServerMessage, binary};
 

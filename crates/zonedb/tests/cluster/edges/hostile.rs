@@ -6,11 +6,10 @@ use crate::harness::{Cluster, EDGE_SECRET, Shape, eventually, patiently};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use serde_json::json;
 use tokio_websockets::Message as WebSocketMessage;
-use zonedb_model::edge::{ChannelId, EdgeMessage, GatewayList, Packet};
-use zonedb_model::map::GatewayEntry;
-use zonedb_model::{
-    Cells, EdgeId, Frontier, GatewayId, Key, Message, Peer, Position, ShardId, Timestamp, Value, codec,
-};
+use zonedb_format::edge::{ChannelId, EdgeMessage, GatewayList, Packet};
+use zonedb_format::map::GatewayEntry;
+use zonedb_format::{Message, Peer};
+use zonedb_model::{Cells, EdgeId, Frontier, GatewayId, Key, Position, ShardId, Timestamp, Value, codec};
 use zonedb_net::{Config, Event, Net, Refusal, Secret};
 use zonedb_protocol::{
     Answer, Call, ClientMessage, ErrorCode, Hello, Known, ServerMessage, Subscription, SubscriptionId, Token,

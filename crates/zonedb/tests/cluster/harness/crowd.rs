@@ -9,8 +9,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::task::JoinHandle;
 use zonedb_client::{Builder, Client, Committed, Error, Event, Subscription, json};
-use zonedb_model::log::Cause;
-use zonedb_model::request::Outcome;
+use zonedb_format::log::Cause;
+use zonedb_format::request::Outcome;
 use zonedb_model::{Grid, Key, Position, ShardId, Value};
 use zonedb_net::random;
 

@@ -23,12 +23,13 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use zonedb_client::{Builder, Client};
-use zonedb_model::feed::Outline;
-use zonedb_model::log::{Story, Txn};
-use zonedb_model::map::{Group, Holds, Map, Member, World};
-use zonedb_model::request::NewRow;
+use zonedb_format::feed::Outline;
+use zonedb_format::log::{Story, Txn};
+use zonedb_format::map::{Group, Holds, Map, Member, World};
 use zonedb_model::schema::Game;
-use zonedb_model::{Cells, ColumnId, Grid, HistoryId, Key, NodeId, Point, Position, Row, ShardId, Value};
+use zonedb_model::{
+    Cells, ColumnId, Grid, HistoryId, Key, NewRow, NodeId, Point, Position, Row, ShardId, Value,
+};
 use zonedb_operator::{Operator, Status, TailFrom, Tailed};
 
 /// How long a test waits for what must happen.

@@ -10,9 +10,10 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use zonedb_model::feed::FeedEvent;
-use zonedb_model::request::{Ask, Presence, Request};
-use zonedb_model::{GatewayId, Message, NodeId, Peer, ShardId, codec};
+use zonedb_format::feed::FeedEvent;
+use zonedb_format::request::{Ask, Presence, Request};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{GatewayId, NodeId, ShardId, codec};
 use zonedb_node::wire::{self, Item};
 
 #[derive(Clone, Copy, Debug, PartialEq)]

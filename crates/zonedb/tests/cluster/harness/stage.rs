@@ -16,11 +16,11 @@ use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 use zonedb_checker::{Counts, FeedSnapshot, Promise, Record, Rules, Setting, ShardLog, Verdict};
-use zonedb_model::log::Change;
-use zonedb_model::map::Map;
-use zonedb_model::request::NewRow;
+use zonedb_format::log::Change;
+use zonedb_format::map::Map;
 use zonedb_model::{
-    Cells, Frontier, Grid, Key, Moment, Place, Point, Position, RowId, ShardId, TableId, Timestamp, Value,
+    Cells, Frontier, Grid, Key, Moment, NewRow, Place, Point, Position, RowId, ShardId, TableId, Timestamp,
+    Value,
 };
 use zonedb_operator::{Tail, TailFrom, Tailed};
 use zonedb_protocol::SubscriptionId;

@@ -3,8 +3,8 @@
 use super::*;
 use std::time::Duration;
 use zonedb_checker::Outage;
-use zonedb_model::log::{Cause, Change};
-use zonedb_model::request::Outcome;
+use zonedb_format::log::{Cause, Change};
+use zonedb_format::request::Outcome;
 use zonedb_model::{ColumnId, ShardId, Stamp};
 use zonedb_protocol::{Answer, Error, ErrorCode};
 
@@ -172,7 +172,7 @@ fn c7_a_row_message_that_took_effect_twice() {
             + 1;
         let (txn, _) =
             forgery.repeat(B, |txn, cause| matches!(cause, Cause::Message { .. }) && !txn.changes.is_empty());
-        txn.received = Some(zonedb_model::log::Receipt { from: A, seq: zonedb_model::Seq(next as u64) });
+        txn.received = Some(zonedb_format::log::Receipt { from: A, seq: zonedb_model::Seq(next as u64) });
     });
     assert!(verdict.violations.iter().any(|violation| violation.what.contains("more often")), "{verdict}");
 }

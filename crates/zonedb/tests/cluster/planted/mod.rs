@@ -11,9 +11,8 @@ use crate::harness::stage::*;
 use std::borrow::Cow;
 use std::sync::LazyLock;
 use zonedb_checker::{Detail, Event, Promise, Record, Transcript, Verdict, check};
-use zonedb_model::log::{Batch, Story, Txn};
-use zonedb_model::request::NewRow;
-use zonedb_model::{Cells, ColumnSet, Key, Moment, Position, RowId, TableId, Value, codec};
+use zonedb_format::log::{Batch, Story, Txn};
+use zonedb_model::{Cells, ColumnSet, Key, Moment, NewRow, Position, RowId, TableId, Value, codec};
 use zonedb_protocol::{Frame, Op, Ops, ServerMessage};
 
 /// The record's clients, in order.

@@ -2,8 +2,8 @@
 
 use super::*;
 use zonedb_checker::{History, Setting};
+use zonedb_format::log::Change;
 use zonedb_model::ShardId;
-use zonedb_model::log::Change;
 
 #[test]
 fn a_saved_record_gets_the_same_verdict() {
@@ -49,7 +49,7 @@ fn an_item_lost_between_two_parts_is_missed() {
 #[test]
 fn a_call_that_is_missing_from_a_log_in_another_part_is_missed() {
     let mut forgery = Forgery::new();
-    let is_call = |story: &Story| matches!(story.cause, zonedb_model::log::Cause::Call { .. });
+    let is_call = |story: &Story| matches!(story.cause, zonedb_format::log::Cause::Call { .. });
     let last_call = forgery.log(A).iter().rposition(|(_, story)| is_call(story)).unwrap();
     forgery.log(A).truncate(last_call);
     let check = |record: &Record| {

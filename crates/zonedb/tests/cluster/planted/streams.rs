@@ -3,7 +3,7 @@
 use super::*;
 use std::time::Duration;
 use zonedb_checker::Outage;
-use zonedb_model::log::Change;
+use zonedb_format::log::Change;
 use zonedb_protocol::{At, ClientMessage, Error, ErrorCode, Reset};
 
 impl Forgery {

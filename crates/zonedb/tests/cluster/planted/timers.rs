@@ -1,7 +1,7 @@
 //! Faults in timers. The record's one line of chat has faded.
 
 use super::*;
-use zonedb_model::log::{Cause, Change, TimerRequest};
+use zonedb_format::log::{Cause, Change, TimerRequest};
 use zonedb_model::{ShardId, Stamp, Timestamp};
 
 impl Forgery {

@@ -2,11 +2,11 @@
 
 use super::{GatewayEntry, Group, Map, Member, Placement, Share};
 use crate::command::Command;
-use crate::schema::Game;
-use crate::{GatewayId, HistoryId, NodeId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use zonedb_model::schema::Game;
+use zonedb_model::{GatewayId, HistoryId, NodeId, ShardId, Timestamp};
 
 /// An atlas keeps deltas until they hold this many edits in all. More would be dearer than a whole map.
 const EDITS_KEPT_MAX: usize = 4096;

@@ -1,6 +1,5 @@
 //! Everything that servers say to each other. Any message may be lost or late.
 
-use crate::access::{Kick, KickId};
 use crate::edge::EdgeMessage;
 use crate::feed::{FeedEvent, FeedRequest};
 use crate::fencing::Fencing;
@@ -8,9 +7,10 @@ use crate::map::{GatewayReport, MapUpdate};
 use crate::operator::{NodeReport, Order, Response};
 use crate::request::{PresenceAck, PresenceReport, Relay, Reply, Request};
 use crate::shared::CopyMessage;
-use crate::{EdgeId, GatewayId, Key, NodeId, RowId, SessionId, ShardId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zonedb_model::access::{Kick, KickId};
+use zonedb_model::{EdgeId, GatewayId, Key, NodeId, RowId, SessionId, ShardId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Peer {
@@ -36,11 +36,11 @@ pub enum Message {
     /// Between nodes, in the node crate's own format.
     Replication(Bytes),
     /// To a node, which answers `Pong`. A gateway adds the time that pongs have told it, by which a node learns of a pause.
-    Ping(Option<crate::Timestamp>),
+    Ping(Option<zonedb_model::Timestamp>),
     Pong {
         map_version: u64,
         /// The node's wall clock, if that is confirmed.
-        time: Option<crate::Timestamp>,
+        time: Option<zonedb_model::Timestamp>,
     },
     /// To a node, which answers `Map` if it has a later version. 0 means none.
     MapWanted {

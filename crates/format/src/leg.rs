@@ -6,8 +6,8 @@
 
 use crate::log::RowMessageId;
 use crate::request::Outcome;
-use crate::{Cells, Frontier, Position, RowId, ShardId, Value};
 use serde::{Deserialize, Serialize};
+use zonedb_model::{Cells, Frontier, Position, RowId, ShardId, Value};
 
 /// Which way a message is going, and why. The first two variants are encoded as the flag that logs once had here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -140,7 +140,7 @@ pub struct OpenRequest {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::codec;
+    use zonedb_model::codec;
 
     #[test]
     fn those_who_wait_are_stored_as_they_were_before_exchanges_kept_their_steps() {

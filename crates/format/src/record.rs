@@ -2,10 +2,10 @@
 //!
 //! A batch is packed by hand so that its sections can be shared with feeds without a copy.
 
+use crate::log::Batch;
 use crate::members::Members;
 use bytes::Bytes;
 use zonedb_model::codec::{self, Malformed, put_varint, take_bytes, take_varint};
-use zonedb_model::log::Batch;
 use zonedb_model::{Position, Stamp, TimelineId};
 
 #[derive(Clone, Debug, PartialEq)]

@@ -3,18 +3,18 @@
 //! A writer queues nothing and forwards nothing for an asker: it runs a request now, or declines it
 //! and says why. The asker keeps the order and tries again.
 
-use crate::access::{Claims, Kick, KickId};
 use crate::leg::CallSite;
 use crate::log::Receipt;
 use crate::registry::RegistryRequest;
 use crate::shared::Upload;
-use crate::{
-    CallId, Cells, Frontier, GatewayId, Key, Moment, NodeId, Position, RowId, SessionId, ShardId, Stamp,
-    TableId, Timestamp, Value,
-};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use std::sync::Arc;
+use zonedb_model::access::{Claims, Kick, KickId};
+use zonedb_model::{
+    CallId, Cells, Frontier, GatewayId, Key, Moment, NewRow, NodeId, Position, RowId, SessionId, ShardId,
+    Stamp, Timestamp, Value,
+};
 
 /// One attempt. The network may lose or delay it, but like TCP it never delivers it twice.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -147,10 +147,6 @@ pub struct Call {
     /// The gateway's game, against which it was checked, and for which `claims` were chosen.
     pub game_version: u64,
 }
-
-/// A call whose name has this in front is an *inquiry*. It gets the first answer of the call that has its id, and never
-/// runs. No game can export such a name.
-pub const INQUIRY: &str = "?:";
 
 /// Looks for a call in the records that a shard archived when the call's row left it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -306,14 +302,6 @@ pub struct HeldJob {
     pub id: u64,
     /// A hash of all its parts.
     pub digest: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct NewRow {
-    pub table: TableId,
-    /// `None` mints one.
-    pub key: Option<Key>,
-    pub cells: Cells,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,9 +1,9 @@
 //! The messages between edges and gateways. The crate `zonedb-edge` gives them their meaning.
 
 use crate::map::GatewayEntry;
-use crate::{EdgeId, GatewayId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zonedb_model::{EdgeId, GatewayId};
 
 /// One message between a thread of an edge and a thread of a gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

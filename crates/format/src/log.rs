@@ -3,18 +3,18 @@
 //! Every effect has its old value beside the new one, so the log can be read in both directions.
 //! That is how a deposed writer drops its tail, and how a gateway learns a zone's past from its present.
 
-use crate::borders::Search;
-use crate::codec::{self, Malformed, take_bytes, take_varint};
 use crate::leg::Leg;
 use crate::request::Outcome;
-use crate::ticks::TickRun;
-use crate::{
-    CallId, Cells, CellsRef, Frontier, Key, Position, Row, RowId, Seq, SessionId, ShardId, Stamp, Timestamp,
-};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
+use zonedb_model::borders::Search;
+use zonedb_model::codec::{self, Malformed, take_bytes, take_varint};
+use zonedb_model::ticks::TickRun;
+use zonedb_model::{
+    CallId, Cells, CellsRef, Frontier, Key, Position, Row, RowId, Seq, SessionId, ShardId, Stamp, Timestamp,
+};
 
 /// Consecutive transactions: one Raft entry. It has three sections, so that each reader is sent and
 /// decodes only what it needs.
@@ -412,7 +412,7 @@ pub enum Fate {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{TableId, Value};
+    use zonedb_model::{TableId, Value};
 
     #[test]
     fn stories_with_timers_are_read_among_stories_in_the_first_format() {

@@ -7,9 +7,9 @@
 //! A table may also be wanted only within a *window*. An update does not say where its row is, so the feed carries all
 //! of that table's changes, and only the feed snapshot is smaller. That serves until a row that the feed snapshot left out moves in.
 
-use crate::{CellsRef, Place, Rect, RowId, TableId};
 use serde::{Deserialize, Serialize};
 use std::ops::BitOr;
+use zonedb_model::{CellsRef, Place, Rect, RowId, TableId};
 
 /// A row passes if its table's bit is set, or its own. Rows share bits, so a few more pass than were asked
 /// for, and in return a feed filter has a fixed size and two can be joined. Tables whose ids differ by a multiple of 64 share one too.
@@ -125,7 +125,7 @@ impl BitOr for FeedFilter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Key, Point};
+    use zonedb_model::{Key, Point};
 
     fn window(table: u16, x: i32, radius: i32) -> FeedFilter {
         FeedFilter::of_window([TableId(table)], Rect::around(Point { x, y: 0 }, radius))

@@ -3,8 +3,8 @@
 //! A key is too short to tell all subjects apart, so its home records the fingerprint of the first one that asks for it.
 //! That claim never moves and never changes, so whoever has learnt of one may rely on it for the rest of the history.
 
-use crate::{HistoryId, Key, ShardId, Value};
 use serde::{Deserialize, Serialize};
+use zonedb_model::{HistoryId, Key, ShardId, Value};
 
 /// Stands for a whole subject, or for one new guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -5,9 +5,10 @@
 //! that it could have had. That is safe because stamps only order changes and bound frames, and a blank has no
 //! change and no need. The last transaction of a batch always has its own stamp.
 
-use crate::codec::{self, Malformed, put_varint, take_varint};
+use crate::FeedFilter;
 use crate::log::{Change, LoneUpdate, Txn};
-use crate::{FeedFilter, RowId, Stamp};
+use zonedb_model::codec::{self, Malformed, put_varint, take_varint};
+use zonedb_model::{RowId, Stamp};
 
 /// A run begins with this, where a transaction would have its stamp, which is never 0.
 const RUN: u8 = 0;
@@ -164,7 +165,7 @@ impl Sifted {
 mod tests {
     use super::*;
     use crate::log::Dependency;
-    use crate::{Cells, Key, Position, ShardId, TableId, Value};
+    use zonedb_model::{Cells, Key, Position, ShardId, TableId, Value};
 
     fn update(stamp: u64, table: u16) -> Txn {
         let (id, new) = (RowId::new(TableId(table as _), Key(7)), Cells::numbered([Value::Int(9)]));

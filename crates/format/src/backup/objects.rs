@@ -31,15 +31,15 @@
 //! body      an LZ4 block of postcard data
 //! ```
 //!
-//! Any change to the types in this file needs a new set of files in `tests/golden`, and the earlier sets must still be read.
+//! Any change to the types in this file needs a new set of files in `crates/backup/tests/golden`, and the earlier sets must still be read.
 //! It also needs a new [`VERSION`] if a release has written the present one.
 
+use crate::backup::{Gap, TimelineStart, Tip};
+use crate::map::World;
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use zonedb_model::backup::{Gap, TimelineStart, Tip};
-use zonedb_model::map::World;
 use zonedb_model::{HistoryId, Position, ShardId, Stamp, Timestamp, codec};
 
 /// The version of the format that this release writes. It reads the earlier ones too.
@@ -125,6 +125,26 @@ pub struct Catalog {
     pub gap_count: u64,
     /// The most keys that any shard is known to have minted.
     pub minted: u64,
+}
+
+impl Catalog {
+    /// Whether no gap lies between this catalog and a later one, and the clock was not set back. All the time that has
+    /// passed has then been covered, and no more.
+    pub fn leads_steadily_to(&self, later: &Self) -> bool {
+        match (self.newest, later.newest) {
+            (Some(from), Some(to)) => {
+                let passed = (to.time >= from.time).then(|| to.time - from.time);
+                self.gap_count == later.gap_count && passed == to.covered.checked_sub(from.covered)
+            }
+            (_, to) => to.is_none(),
+        }
+    }
+
+    /// Records that the stored log cannot be continued, so that later points need a new base.
+    pub fn break_log(&mut self) {
+        self.tips.fill(None);
+        self.bases.clear();
+    }
 }
 
 /// A snapshot of every shard. They were taken at different times.
@@ -283,8 +303,8 @@ mod tests {
     /// A change to the types that still reads the old files, but writes other bytes, is a new format too.
     #[test]
     fn segments_are_written_as_in_the_golden_files() {
-        let folder =
-            std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/golden/format-{VERSION}"));
+        let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join(format!("../backup/tests/golden/format-{VERSION}"));
         let timelines = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
         let folder = timelines.filter(|path| path.is_dir()).max().unwrap();
         for name in (0..5).map(segment_name) {

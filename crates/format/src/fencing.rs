@@ -1,9 +1,9 @@
 //! What nodes say to each other so that only one process at a time acts under each node id.
 
-use crate::NodeId;
 use crate::map::Member;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+use zonedb_model::NodeId;
 
 /// One start of a process under a node id. Of two incarnations of a node, the greater supersedes the lesser.
 ///

@@ -3,10 +3,11 @@
 //! Any of these messages may be lost, repeated or late. Batches carry their positions, so the reader
 //! skips what it has and opens the feed again at a gap. `Renew` and `Sent` find a gap at the very end.
 
+use crate::FeedFilter;
 use crate::log::{Batch, Expected, RowTransfer, Transit};
-use crate::{FeedFilter, Frontier, NodeId, Position, Row, Seq, ShardId, Stamp};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+use zonedb_model::{Frontier, NodeId, Position, Row, Seq, ShardId, Stamp};
 
 /// Readers renew their feeds this often.
 pub const RENEW_EVERY: Duration = Duration::from_millis(500);

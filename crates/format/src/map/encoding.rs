@@ -4,10 +4,10 @@
 //! `ticks_from` follows the version.
 
 use super::Map;
-use crate::Timestamp;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
+use zonedb_model::Timestamp;
 
 const HAS_TICKS_FROM: u64 = 0;
 

@@ -1,4 +1,4 @@
-//! The directory's feed snapshot of the cluster. Every server keeps a copy, and carries on with an old one.
+//! The directory's picture of the cluster. Every server keeps a copy, and carries on with an old one.
 
 mod changes;
 mod encoding;
@@ -7,13 +7,13 @@ mod member;
 pub use changes::{Atlas, Delta, Edit, MapUpdate};
 pub use member::{Host, Member, name_machines};
 
-use crate::schema::Game;
-use crate::{GatewayId, Grid, HistoryId, NodeId, ReplicaId, SessionId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
+use zonedb_model::schema::Game;
+use zonedb_model::{GatewayId, Grid, HistoryId, LEASE, NodeId, ReplicaId, SessionId, ShardId, Timestamp};
 
 /// `encoding.rs` writes its first two fields, and then those that are derived here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +55,16 @@ impl Map {
             Group::Directory => Some(&self.directory),
             Group::Shard(shard) => self.placements.get(usize::from(shard.0)),
         }
+    }
+
+    /// The shared shard, if the world has one.
+    pub fn shared_shard(&self) -> Option<ShardId> {
+        (self.placements.len() > self.world.grid.zone_count()).then(|| self.world.grid.shared_shard())
+    }
+
+    /// Every zone's shard, and then the shared shard if there is one.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.placements.len() as u16).map(ShardId)
     }
 
     /// The directory, and then every shard.
@@ -234,11 +244,9 @@ pub struct GatewayReport {
     /// How many of its clients stand in each zone.
     pub crowds: Vec<(ShardId, u32)>,
     /// The identities and the zones that have lately cost it the most.
-    pub heaviest: Vec<crate::usage::Consumer>,
+    pub heaviest: Vec<zonedb_model::usage::Consumer>,
 }
 
-/// How long a player stays online without a connection.
-pub const LEASE: Duration = Duration::from_secs(10);
 /// In a game with hooks, a gateway serves a player for at most this long after sending the last message that the
 /// cluster has confirmed.
 pub const GATEWAY_HOLD: Duration = Duration::from_secs(3);

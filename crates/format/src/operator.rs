@@ -3,18 +3,18 @@
 //! Every order may be sent again safely.
 
 use crate::backup::{BackupOrder, BackupReport, BackupResponse};
-use crate::clocks::ClockDoubt;
 use crate::command::Command;
 use crate::map::{Group, Map, Member};
-use crate::schema::Game;
 use crate::shared::{Page, PageRequest};
-use crate::ticks::TickTrouble;
-use crate::usage::Consumer;
-use crate::{GatewayId, NodeId, Position, ReplicaId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
+use zonedb_model::clocks::ClockDoubt;
+use zonedb_model::schema::Game;
+use zonedb_model::ticks::TickTrouble;
+use zonedb_model::usage::Consumer;
+use zonedb_model::{GatewayId, NodeId, Position, ReplicaId, ShardId, Timestamp};
 
 /// Each node reports to the directory's writer this often.
 pub const REPORT_EVERY: Duration = Duration::from_secs(1);

@@ -2,10 +2,12 @@
 //!
 //! The agent pulls. A node keeps no queue for it and never waits for it, so a slow store cannot delay a call.
 
-use crate::{HistoryId, NodeId, Position, ReplicaId, ShardId, Stamp, TimelineId, Timestamp};
+pub mod objects;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+use zonedb_model::{HistoryId, NodeId, Position, ReplicaId, ShardId, Stamp, TimelineId, Timestamp};
 
 /// One request. Each may be sent again safely. A node has nothing to give to a read of another timeline than its own.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! The record of what operators have done to a cluster, which the directory keeps.
 
-use crate::Timestamp;
 use serde::{Deserialize, Serialize};
+use zonedb_model::Timestamp;
 
 /// One publish, or one other command that changed the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

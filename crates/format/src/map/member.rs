@@ -1,9 +1,9 @@
 //! A node as the map lists it, and which nodes count as one machine.
 
 use super::Holds;
-use crate::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use zonedb_model::NodeId;
 
 /// Joins a member's host to its machine's name in stored data. No argument and no host's name can contain it.
 const SEPARATOR: char = '\0';
@@ -91,7 +91,7 @@ impl From<StoredMember> for Member {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::codec;
+    use zonedb_model::codec;
 
     fn on(name: &str, kernel: &str) -> Member {
         Member {

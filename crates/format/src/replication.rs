@@ -1,0 +1,326 @@
+//! What nodes say to each other inside `Message::Replication`: a header, and items for any number of groups.
+//!
+//! Raft's own messages never cross the network, so protobuf never reads from it. Any packet may be lost,
+//! repeated or late.
+
+use crate::fencing::Incarnation;
+use crate::members::Members;
+use crate::operator::Doubt;
+use crate::replica::{Base, EntryId};
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use zonedb_model::codec::Malformed;
+use zonedb_model::{HistoryId, Moment, NodeId, Stamp, TimelineId, Timestamp};
+
+/// How fit a node is to be a writer, best first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    Well,
+    /// It has just started, or is catching up.
+    #[default]
+    Busy,
+    /// Its disk is slow or has failed, or it is shutting down, or the map lacks its address. It hands its writers over.
+    Unwell,
+    /// It takes no more part.
+    Gone,
+}
+
+/// Every packet is a heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Header {
+    pub history: HistoryId,
+    /// The sender's.
+    pub incarnation: Incarnation,
+    pub versions: Versions,
+    pub map_version: u64,
+    pub time: ClockSignal,
+    /// The last `ClockSignal::sent` that the sender had from the receiver. So `time` is no older than that.
+    pub echo: u32,
+    /// How long the sender has not heard from the receiver. It is how a one-way cut is seen from both ends.
+    pub silence: Duration,
+    pub health: Health,
+    /// The sender shares a group with the receiver, or keeps time with it, and expects heartbeats.
+    pub shares: bool,
+    /// The sender's disk is full or has hung, so it will acknowledge no new entry.
+    pub is_blocked: bool,
+    /// The reading of the sender's clock for logical timestamps, if that runs.
+    pub clock: Option<Reading>,
+}
+
+impl Header {
+    /// It has a fixed size, so that it can be filled in after the items.
+    pub const BYTES: usize = 72 + Versions::BYTES;
+
+    pub fn write(&self, mut out: &mut [u8]) {
+        out.put_u64_le(self.history.0);
+        out.put_u32_le(self.incarnation.moves);
+        out.put_u64_le(self.incarnation.start);
+        out.put_u32_le(self.incarnation.address);
+        out.put_u32_le(self.incarnation.nonce);
+        self.versions.write(&mut out);
+        out.put_u64_le(self.map_version);
+        out.put_u64_le(self.clock.map_or(0, |it| it.timeline.0));
+        out.put_u64_le(self.clock.map_or(0, |it| it.stamp.0));
+        out.put_u64_le(self.time.wall.0);
+        out.put_u32_le(self.time.sent);
+        out.put_u32_le(self.echo);
+        out.put_u16_le(self.silence.as_millis().try_into().unwrap_or(u16::MAX));
+        out.put_u8(self.health as u8);
+        let of_clock = u8::from(self.time.has_stepped) << 2 | u8::from(self.time.is_confirmed) << 3;
+        out.put_u8(u8::from(self.shares) | u8::from(self.is_blocked) << 1 | of_clock);
+    }
+
+    /// Returns the items too.
+    pub fn read(packet: &[u8]) -> Result<(Self, &[u8]), Malformed> {
+        let (mut head, items) = packet.split_at_checked(Self::BYTES).ok_or(Malformed)?;
+        let flags = head[Self::BYTES - 1];
+        let healths = [Health::Well, Health::Busy, Health::Unwell, Health::Gone];
+        let header = Self {
+            history: HistoryId(head.get_u64_le()),
+            incarnation: Incarnation {
+                moves: head.get_u32_le(),
+                start: head.get_u64_le(),
+                address: head.get_u32_le(),
+                nonce: head.get_u32_le(),
+            },
+            versions: Versions::read(&mut head),
+            map_version: head.get_u64_le(),
+            clock: Some(Reading { timeline: TimelineId(head.get_u64_le()), stamp: Stamp(head.get_u64_le()) })
+                .filter(|it| it.timeline != TimelineId::NONE),
+            time: ClockSignal {
+                wall: Timestamp(head.get_u64_le()),
+                sent: head.get_u32_le(),
+                has_stepped: flags & 4 != 0,
+                is_confirmed: flags & 8 != 0,
+            },
+            echo: head.get_u32_le(),
+            silence: Duration::from_millis(head.get_u16_le().into()),
+            health: *healths.get(usize::from(head.get_u8())).ok_or(Malformed)?,
+            shares: flags & 1 != 0,
+            is_blocked: flags & 2 != 0,
+        };
+        Ok((header, items))
+    }
+}
+
+/// How far a disk has come: the incarnation that last wrote it, and a count that rises once a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DiskVersion {
+    pub moves: u32,
+    pub start: u64,
+    pub count: u32,
+}
+
+/// What two nodes tell each other of their disks, so that each can notice that its own has gone back.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Versions {
+    /// A version that the sender has synced, or the default one.
+    pub own: DiskVersion,
+    /// The greatest that the sender has heard of the receiver's disk. `None` until it has had a header from the receiver.
+    pub heard: Option<DiskVersion>,
+}
+
+impl Versions {
+    const BYTES: usize = 33;
+
+    fn write(self, out: &mut impl BufMut) {
+        for DiskVersion { moves, start, count } in [self.own, self.heard.unwrap_or_default()] {
+            out.put_u32_le(moves);
+            out.put_u64_le(start);
+            out.put_u32_le(count);
+        }
+        out.put_u8(self.heard.is_some().into());
+    }
+
+    fn read(head: &mut impl Buf) -> Self {
+        let mut version =
+            || DiskVersion { moves: head.get_u32_le(), start: head.get_u64_le(), count: head.get_u32_le() };
+        let (own, heard) = (version(), version());
+        Self { own, heard: (head.get_u8() != 0).then_some(heard) }
+    }
+}
+
+/// What a node says of its clock in every header.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct ClockSignal {
+    pub wall: Timestamp,
+    pub has_stepped: bool,
+    pub is_confirmed: bool,
+    /// When the header was sent, in milliseconds by a steady clock that only the sender can interpret.
+    pub sent: u32,
+}
+
+/// What a running clock reads.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    /// Whoever started the clock drew this.
+    pub timeline: TimelineId,
+    pub stamp: Stamp,
+}
+
+/// A question about the logical clock, or an answer that repeats its `nonce`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClockMessage {
+    /// The sender lacks the clock. A receiver that lacks it too answers only a roll call.
+    Wanted {
+        nonce: u64,
+        is_roll_call: bool,
+    },
+    Running {
+        nonce: u64,
+        reading: Reading,
+    },
+    /// The sender has lacked the clock throughout this `life`. No stamp in its logs is above `logged`.
+    Lacking {
+        nonce: u64,
+        life: u64,
+        logged: Stamp,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relayed {
+    pub origin: NodeId,
+    pub incarnation: Incarnation,
+    pub target: NodeId,
+    /// An encoded `Item`.
+    pub item: Bytes,
+}
+
+/// From one replica of a group to another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ReplicaMessage {
+    Append {
+        term: u64,
+        after: EntryId,
+        commit: u64,
+        records: Vec<Bytes>,
+    },
+    /// A follower that is `watched` has feeds, so it is told of commits at once.
+    Appended {
+        term: u64,
+        index: u64,
+        watched: bool,
+    },
+    Rejected {
+        term: u64,
+        index: u64,
+        hint: EntryId,
+    },
+    /// It needs no answer.
+    Commit {
+        term: u64,
+        commit: EntryId,
+    },
+    /// From a follower that has waited too long for a commit, has taken a snapshot, or has been canvassed.
+    Nudge {
+        term: u64,
+        end: u64,
+    },
+    /// Answers a nudge in `term`.
+    NotLeading {
+        term: u64,
+    },
+
+    /// A `trial` is Raft's pre-vote. `life` differs with each start of the candidate, which may stand twice in a term
+    /// if its disk has gone back.
+    VoteRequest {
+        term: u64,
+        trial: bool,
+        end: EntryId,
+        life: u64,
+    },
+    /// `life` is the canvass's.
+    Ballot {
+        term: u64,
+        trial: bool,
+        granted: bool,
+        life: u64,
+    },
+    /// The writer has stopped, and the receiver has its whole log.
+    TakeOver {
+        term: u64,
+    },
+
+    /// The sender's `doubt` is only for operators, who may be unable to reach it.
+    Inquiry {
+        nonce: u64,
+        doubt: Option<Doubt>,
+    },
+    RecoveryResponse {
+        nonce: u64,
+        recovery_response: Box<RecoveryResponse>,
+    },
+
+    /// The entries that the receiver needs were trimmed: the writer's log begins after `base`.
+    Offer {
+        term: u64,
+        base: EntryId,
+    },
+    /// The default `snapshot` stands for any that is no older than what the asker has `applied`.
+    Fetch {
+        snapshot: SnapshotId,
+        offset: u64,
+        applied: u64,
+        /// How many pieces to send.
+        count: u8,
+    },
+    Piece(Box<Piece>),
+
+    /// Asks a replica that has stopped for the entries after this one, which the sender has.
+    TailWanted {
+        after: EntryId,
+    },
+    /// `after` is that entry, or else the last that the two logs may share. The sender's log goes on to `end`.
+    Tail {
+        after: EntryId,
+        records: Vec<Bytes>,
+        end: EntryId,
+    },
+
+    /// Pieces of the snapshot `index` have not come. The answer queues behind them, so it shows whether they were lost.
+    PiecesLate {
+        index: u64,
+        /// Names the `Fetch`.
+        asked: Moment,
+    },
+    PiecesSent {
+        asked: Moment,
+    },
+}
+
+/// What a replica tells one that has restarted. The default is "nothing".
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RecoveryResponse {
+    pub term: u64,
+    /// Unsynced entries included.
+    pub end: EntryId,
+    pub settled: Members,
+    pub proposed: Vec<Members>,
+    /// It has ended its own inquiry and is not doubted, so it has all that its node ever acknowledged in this group.
+    pub is_sound: bool,
+}
+
+/// Names a snapshot's bytes. The index alone does not, since the same state can be encoded with its rows in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotId {
+    pub index: u64,
+    pub checksum: u32,
+}
+
+impl SnapshotId {
+    pub fn of(index: u64, whole: &[u8]) -> Self {
+        Self { index, checksum: crc32fast::hash(whole) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Piece {
+    pub snapshot: SnapshotId,
+    /// Where the receiver's log is to begin. It is older than the snapshot, so that it has a past to serve.
+    pub base: Base,
+    pub total: u64,
+    pub offset: u64,
+    pub bytes: Bytes,
+}
