@@ -1,6 +1,7 @@
 //! Every bound of a shard, and what happens at it.
 
 use std::time::Duration;
+use zonedb_model::Stamp;
 
 /// The bounds that a simulation makes small. Only writers read them, so replicas may differ.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -67,77 +68,37 @@ impl Limits {
     }
 }
 
-const RUNAWAY_QUEUE_FACTOR: usize = 64;
-
-/// An operator is given dead letters until there are this many bytes of them.
-pub const DEAD_LETTER_PAGE_BYTES: usize = 128 << 10;
+// Transactions
 
 /// A transaction that goes beyond one of these is rejected.
 pub const WRITES_PER_TRANSACTION: usize = 50_000;
+
 pub const BYTES_PER_TRANSACTION: usize = 8 << 20;
+
 pub const ROW_MESSAGES_PER_TRANSACTION: usize = 4096;
+
 pub const TIMERS_PER_ROW: usize = 64;
+
 pub const HANDLER_NAME_BYTES: usize = 128;
+
 pub const RESULT_BYTES: usize = 16 << 10;
-/// So many requests of one exchange may wait for a reply at once. Each message carries the arguments of them all.
-pub const OPEN_REQUESTS_PER_EXCHANGE: usize = 8;
-/// Sending fails once so many ordered messages from one row to another are unacknowledged. That bounds what the
-/// receiver may have to hold.
-pub const UNACKNOWLEDGED_ORDERED_MESSAGES: usize = 4096;
 
 /// No transaction may add more than this to the log, whatever one row has come to own. A node whose disk is 512 MiB
 /// behind takes that disk for failed.
 pub const TRANSACTION_BYTES_MAX: usize = 384 << 20;
-/// What an owned row counts as in `Limits::owned_bytes`, beside its cells and timers.
-pub const OWNED_ROW_OVERHEAD_BYTES: usize = 128;
-/// And the least that it counts as without its timers. Deleting or moving an owner takes time for each of its rows,
-/// however small they are.
-pub const OWNED_ROW_BYTES_MIN: usize = 512;
-/// One transaction takes this fraction of `Limits::carried_bytes` of the rows that follow a large owner.
-pub const FOLLOWING_STEPS: usize = 32;
-/// A caller's moves that each add this much to a shard's log are declined beyond the rate, once the burst is used up.
-pub const LARGE_MOVE_BYTES: usize = 16 << 10;
-pub const MOVE_BYTES_A_SECOND: usize = 1 << 20;
-pub const MOVE_BURST_BYTES: usize = 64 << 20;
 
-/// Once a row owns this many times `Limits::carried_bytes`, every zone refuses to give it more.
-pub const ROW_TRANSFERS_FACTOR: usize = 4;
-/// What the record of a row transfer counts as against its caller, until it has landed.
-pub const ROW_TRANSFER_BYTES: usize = 128;
-/// A caller may have this much waiting for rows to arrive, however much others have.
-pub const LEAST_UNDER_WAY_BYTES: usize = 16 << 10;
-/// A payer whose messages and timers have lately taken this long gives way to others when the node is short of time.
-pub const HEAVY_TIME: Duration = Duration::from_millis(5);
-/// Of room that all share, one payer may take this part of what is still free.
-pub const ROOM_DIVISOR: usize = 64;
+pub const MOVE_BYTES_A_SECOND: usize = 1 << 20;
+
+pub const MOVE_BURST_BYTES: usize = 64 << 20;
 
 /// A search is large if its rows come to this much, each counted as an owned row is. That is 1,024 small rows.
 pub const LARGE_SEARCH_BYTES: usize = 512 << 10;
 
 /// A rejection's text, or a line of the game's log, is cut here.
 pub const TEXT_BYTES: usize = 2048;
-/// Further lines of the game's log are dropped until these have been taken, unless more failures than this may be logged.
-pub const LINES_WAITING: usize = 256;
-/// So many open, and so many closed. A further open one waits for a place,
-/// and a closed one takes the oldest's.
-pub const LEASES_PER_ROW: usize = 16;
-/// Messages to further rows are parked only for callers who have few. Others wait in the queue to the shard that has stopped.
-pub const PARKED_ROWS: usize = 4096;
-/// A load that is sent again after this many other jobs of loading runs again, unless its job is held.
-pub const LOADS_REMEMBERED: usize = 1024;
+
 /// A batch is sealed at the first transaction that takes it past this.
 pub const BATCH_BYTES: usize = 128 << 10;
-/// One tick runs this many chores of each kind, so that calls get their turn.
-pub const CHORES_PER_TICK: usize = 128;
-/// A start hook that has failed is tried again after this long.
-pub const START_RETRY: Duration = Duration::from_secs(5);
-/// One pruning may drop this many pointers, and as many of each kind of record.
-pub const ROWS_PER_PRUNING: usize = 16_384;
-
-/// How many of so many pointers or records one pruning may drop. It keeps up, however fast they are made.
-pub fn rows_per_pruning(count: usize) -> usize {
-    (count / 16).max(ROWS_PER_PRUNING)
-}
 
 pub fn shorten(mut text: String) -> String {
     text.truncate(text.floor_char_boundary(TEXT_BYTES));
@@ -146,3 +107,189 @@ pub fn shorten(mut text: String) -> String {
 
 /// The most events that one transaction logs. Those for other zones count as its messages.
 pub const EVENTS_PER_TRANSACTION: usize = 4096;
+
+// Owners and moves
+
+/// What an owned row counts as in `Limits::owned_bytes`, beside its cells and timers.
+pub const OWNED_ROW_OVERHEAD_BYTES: usize = 128;
+
+/// And the least that it counts as without its timers. Deleting or moving an owner takes time for each of its rows,
+/// however small they are.
+pub const OWNED_ROW_BYTES_MIN: usize = 512;
+
+/// One transaction takes this fraction of `Limits::carried_bytes` of the rows that follow a large owner.
+pub const FOLLOWING_STEPS: usize = 32;
+
+/// A caller's moves that each add this much to a shard's log are declined beyond the rate, once the burst is used up.
+pub const LARGE_MOVE_BYTES: usize = 16 << 10;
+
+/// Once a row owns this many times `Limits::carried_bytes`, every zone refuses to give it more.
+pub const ROW_TRANSFERS_FACTOR: usize = 4;
+
+/// What the record of a row transfer counts as against its caller, until it has landed.
+pub const ROW_TRANSFER_BYTES: usize = 128;
+
+/// A caller may have this much waiting for rows to arrive, however much others have.
+pub const LEAST_UNDER_WAY_BYTES: usize = 16 << 10;
+
+// Payers
+
+/// A payer whose messages and timers have lately taken this long gives way to others when the node is short of time.
+pub const HEAVY_TIME: Duration = Duration::from_millis(5);
+
+/// Of room that all share, one payer may take this part of what is still free.
+pub const ROOM_DIVISOR: usize = 64;
+
+// Records of calls
+
+/// One pruning may drop this many pointers, and as many of each kind of record.
+pub const ROWS_PER_PRUNING: usize = 16_384;
+
+/// How many of so many pointers or records one pruning may drop. It keeps up, however fast they are made.
+pub fn rows_per_pruning(count: usize) -> usize {
+    (count / 16).max(ROWS_PER_PRUNING)
+}
+
+/// No step of the clock adds more to the age of a call's record. So records age slowly in a quiet shard, which has few.
+pub const AGE_STEP_MAX: Duration = Duration::from_secs(1);
+
+/// No gateway with a right clock lets a call through that was born this far ahead of a writer's.
+pub const MISDATED_BEYOND: Duration = Duration::from_secs(60);
+
+/// One transaction sends this much of such sessions, beyond `Limits::carried_call_bytes`. It archives the rest.
+pub const MISDATED_BYTES: usize = 1 << 20;
+
+/// An outcome of no more bytes than this takes no more than its session does anyway.
+pub const TINY_OUTCOME_BYTES: usize = 128;
+
+/// Of what a session holds on a key that has no row, one part in so many is billed. One such call is then about 40 bytes.
+pub const ABSENT_DIVISOR: usize = 4;
+
+// Messages
+
+const RUNAWAY_QUEUE_FACTOR: usize = 64;
+
+/// An operator is given dead letters until there are this many bytes of them.
+pub const DEAD_LETTER_PAGE_BYTES: usize = 128 << 10;
+
+/// So many requests of one exchange may wait for a reply at once. Each message carries the arguments of them all.
+pub const OPEN_REQUESTS_PER_EXCHANGE: usize = 8;
+
+/// Sending fails once so many ordered messages from one row to another are unacknowledged. That bounds what the
+/// receiver may have to hold.
+pub const UNACKNOWLEDGED_ORDERED_MESSAGES: usize = 4096;
+
+/// Messages to further rows are parked only for callers who have few. Others wait in the queue to the shard that has stopped.
+pub const PARKED_ROWS: usize = 4096;
+
+/// While a shard is full of dead letters, each caller's allowance is renewed this often.
+pub const DEAD_LETTER_PERIOD: Duration = Duration::from_secs(2);
+
+/// In each `DEAD_LETTER_PERIOD`, one caller may take this part of the room that is left.
+pub const DEAD_LETTER_ROOM_DIVISOR: usize = 1024;
+
+/// The room for other callers' dead letters is at least this much, however small the limit is.
+pub const DEAD_LETTER_ROOM_BYTES_MIN: usize = 1 << 20;
+
+/// How soon a writer looks again at the messages and timers that it has set aside, when none could run.
+pub const DELAYED_RETRY: Duration = Duration::from_millis(5);
+
+/// An older pointer may be the start of a long walk, so the key's home is the better first guess.
+pub const POINTER_FRESH_FOR: Duration = Duration::from_secs(5);
+
+/// How often a writer looks for a way to send on its parked messages.
+pub const PARKED_REVIEW_EVERY: Duration = Duration::from_millis(500);
+
+/// A swamped run has used a whole budget, so its row's messages are tried this seldom.
+pub const REST_WHEN_SWAMPED: Duration = Duration::from_secs(30);
+
+/// While room is scarce, a row that so many reviews have asked for in vain gives up its place, and its messages join the
+/// queue to the stopped shard. That is 30 s, in which a node can ask for 19,200 rows.
+pub const SEARCHES_IN_VAIN: usize = 60;
+
+/// A caller and handler whose parked messages take no more than this have their rows searched for first.
+pub const FEW_PARKED_BYTES: usize = 4 << 10;
+
+// Leases
+
+/// So many open, and so many closed. A further open one waits for a place,
+/// and a closed one takes the oldest's.
+pub const LEASES_PER_ROW: usize = 16;
+
+pub const LEASE_CHECK_EVERY: Duration = Duration::from_secs(1);
+
+/// A lease that has lapsed is kept this long, in case the news of its opening comes after that of its closing.
+pub const LAPSED_LINGERS: Duration = Duration::from_secs(1);
+
+// Timers
+
+/// A timer that is more overdue than this takes turns with the messages to its row.
+pub const TIMER_DELAY_MAX: Duration = Duration::from_millis(250);
+
+/// A timer that sets itself again must let the clock move, or it would never give way.
+pub const SHORTEST_DELAY: Duration = Duration::from_millis(1);
+
+pub const LONGEST_DELAY: Duration = Duration::from_micros(u64::MAX);
+
+/// A call that has waited for its row runs ahead of the row's timers only while they are less overdue than this.
+pub const OVERTAKEN_TIMER_DELAY_MAX: Duration = Duration::from_secs(1);
+
+/// How far clocks may differ before one of them counts as wrong.
+pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
+
+/// A timer whose row is withheld or whose run is blocked is tried again after this long.
+pub const TIMER_RETRY: Duration = Duration::from_millis(500);
+
+/// A shorter gap in a repeating timer's times is not remembered. If the clock comes back to it, the timer waits for that long.
+pub const TIMER_GAP_MIN: Duration = Duration::from_secs(10);
+
+/// Beyond this many spans of a timer's unfired times, the shortest is forgotten.
+pub const TIMER_SPANS_MAX: usize = 8;
+
+// Ticks
+
+/// A start hook that has failed is tried again after this long.
+pub const START_RETRY: Duration = Duration::from_secs(5);
+
+/// A pass whose run was unserved tries it again after this long.
+pub const TICK_RETRY: Duration = Duration::from_millis(500);
+
+/// A run is late if it begins this long after it was due, or a whole interval if that is less.
+pub const LATE_AFTER: Duration = Duration::from_secs(1);
+
+/// A function's trouble is logged at once, and then at most this often.
+pub const TROUBLE_LOGGED_EVERY: Duration = Duration::from_secs(5);
+
+/// So many different errors of one function are logged at once, however soon they follow each other.
+pub const ERRORS_LOGGED_AT_ONCE: usize = 8;
+
+/// Operators are shown a function's trouble until there has been none for this long and one interval.
+pub const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(30);
+
+/// A tick that has to wait looks again after this long at most, since its rate may have changed.
+pub const TICK_REST_MAX: Duration = Duration::from_millis(250);
+
+/// A row keeps its `TickTurn` while one of the periods is this near, so that only that row skips the period if the clock goes
+/// back a little.
+pub const TICK_TURN_KEPT_WITHIN: Duration = Duration::from_secs(10);
+
+/// A departing row takes along this many spans of each tick's periods.
+pub const TICK_TURN_SPANS_MAX: usize = 8;
+
+// Inputs
+
+/// Further lines of the game's log are dropped until these have been taken, unless more failures than this may be logged.
+pub const LINES_WAITING: usize = 256;
+
+/// A load that is sent again after this many other jobs of loading runs again, unless its job is held.
+pub const LOADS_REMEMBERED: usize = 1024;
+
+/// One tick runs this many chores of each kind, so that calls get their turn.
+pub const CHORES_PER_TICK: usize = 128;
+
+/// A follower prefetches this many rows. More would push each other out of the cache.
+pub const EXPECTED_MAX: usize = 256;
+
+/// A later logical timestamp from another shard is damaged, and could leave no room to count on. This is far above any
+/// reading that a node's clock takes up, so that no timestamp which follows such a reading is refused.
+pub const STAMP_MAX: Stamp = Stamp(3 << 62);

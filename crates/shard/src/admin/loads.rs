@@ -1,0 +1,133 @@
+//! Rows that an operator loads, without running the game.
+//!
+//! A shard remembers the last part of each recent job, and for good that of each job that it holds. That record commits
+//! with the rows, so a job that is sent again makes only the rows that are missing.
+
+use crate::limits::{LOADS_REMEMBERED, shorten};
+use crate::outputs::Held;
+use crate::records::row_metadata::Trail;
+use crate::records::system_change::{Loaded, SystemChange};
+use crate::txn::draft::Draft;
+use crate::txn::effects::Scene;
+use crate::txn::plan::Plan;
+use crate::txn::transaction::Transaction;
+use std::sync::Arc;
+use zonedb_format::log::Cause;
+use zonedb_format::request::{Answer, AroundLoad, Decline, Load, Outcome};
+use zonedb_model::logic::Host;
+use zonedb_model::schema::{self, Schema};
+use zonedb_model::{Key, Position, RowId, Value, codec, rare};
+
+pub fn serve_load(mut tx: Transaction, schema: &Schema, load: &Load) -> Held {
+    let done = Outcome::Committed(Value::Int(load.rows.len() as i64));
+    if let Some(position) = made_by(&tx, load) {
+        rare!("shard: load sent again");
+        let shard = tx.state.id;
+        return tx.reply(Ok(Answer::Done { shard, position, outcome: done }));
+    }
+    let outcome = match plan_load(&mut tx, schema, load) {
+        Ok(plan) if tx.overloads(&plan) => return tx.reply(Err(Decline::Overloaded)),
+        Ok(plan) => {
+            revive_trails(&mut tx, load);
+            tx.carry_out(plan, schema);
+            done
+        }
+        Err(reason) => Outcome::Rejected(shorten(reason)),
+    };
+    let system_state = &tx.state.system_state;
+    let is_free = |loaded: &Loaded| !system_state.jobs.contains_key(&Load::job_of(loaded.id));
+    let is_full = system_state.loads.len() >= LOADS_REMEMBERED + system_state.jobs.len();
+    let oldest_free = || system_state.loads.iter().position(is_free).filter(|_| is_full);
+    if let Some(index) = last_part(&tx, load).or_else(oldest_free) {
+        tx.note(SystemChange::LoadSuperseded(index));
+    }
+    tx.note(SystemChange::Loaded(Loaded { id: load.id, position: tx.position(), outcome: outcome.clone() }));
+    tx.answer(Cause::Load, outcome)
+}
+
+pub fn around_load(mut tx: Transaction, schema: &Schema, step: &AroundLoad) -> Held {
+    let system_state = &tx.state.system_state;
+    let outcome = match *step {
+        AroundLoad::Try(ref load) if made_by(&tx, load).is_some() => Ok(Value::Int(0)),
+        AroundLoad::Try(ref load) => {
+            plan_load(&mut tx, schema, load).map(|_| Value::Int(load.rows.len() as i64))
+        }
+        AroundLoad::CheckJob(job) => {
+            Ok(Value::Bool(system_state.jobs.get(&job.id).is_none_or(|it| *it == job.digest)))
+        }
+        AroundLoad::HoldJob(job) => {
+            let held = system_state.jobs.get(&job.id).copied();
+            if held.is_none() {
+                tx.note(SystemChange::Job(job.id, Some(job.digest)));
+            }
+            Ok(Value::Bool(held.is_none_or(|digest| digest == job.digest)))
+        }
+        AroundLoad::SkipKey(key) => {
+            let spans = codec::encode(&system_state.key_history.spans(system_state.minted));
+            let skipped = system_state.minted..key.map_or(0, |key| count_after(&tx, key));
+            if !skipped.is_empty() {
+                tx.note(SystemChange::KeyHistory(system_state.key_history.skipping(skipped.clone())));
+                tx.note(SystemChange::Minted(skipped.end));
+            }
+            Ok(Value::Bytes(spans))
+        }
+    };
+    tx.answer(Cause::Upkeep, outcome.map_or_else(|why| Outcome::Rejected(shorten(why)), Outcome::Committed))
+}
+
+/// Where this shard's counter must be, if it is never to mint this key.
+fn count_after(tx: &Transaction, key: Key) -> u64 {
+    key.minted_count(tx.state.id).filter(|_| key.0 < Key::LOADED_LIMIT).map_or(0, |count| count + 1)
+}
+
+/// Where the last part of this load's job is among those that are remembered.
+fn last_part(tx: &Transaction, load: &Load) -> Option<usize> {
+    tx.state.system_state.loads.iter().rposition(|loaded| Load::job_of(loaded.id) == Load::job_of(load.id))
+}
+
+/// A position by which this part's rows had been made, if they have been.
+fn made_by(tx: &Transaction, load: &Load) -> Option<Position> {
+    let last = &tx.state.system_state.loads[last_part(tx, load)?];
+    // A part that was rejected changed nothing, and what stood in its way may be gone by now.
+    let is_made = last.id > load.id || last.id == load.id && matches!(last.outcome, Outcome::Committed(_));
+    is_made.then_some(last.position)
+}
+
+/// A loaded key may have had a row here before, whose trail was dropped. The new row must come after that one
+/// wherever it goes, so it is given a trail that covers those of all deleted rows.
+fn revive_trails(tx: &mut Transaction, load: &Load) {
+    let (id, minted) = (tx.state.id, tx.state.system_state.minted);
+    let departures = tx.state.trails_of_deleted();
+    if departures.is_empty() {
+        return;
+    }
+    // Old news of the earlier row must not count as later. No row makes a journey every microsecond.
+    let trail = Arc::new(Trail { departures, hops: tx.txn.stamp.0 });
+    let may_be_old = |key: &Key| key.is_minted() && key.minted_count(id).is_none_or(|count| count < minted);
+    for row in load.rows.iter().filter_map(|row| Some(RowId::new(row.table, row.key.filter(may_be_old)?))) {
+        tx.note(SystemChange::Trail(row, Some(trail.clone())));
+    }
+}
+
+fn plan_load(tx: &mut Transaction, schema: &Schema, load: &Load) -> Result<Plan, String> {
+    // A row without a key must not be given that of a later row.
+    let beyond = load.rows.iter().filter_map(|row| row.key).map(|key| count_after(tx, key)).max();
+    let skipped = beyond.unwrap_or_default().saturating_sub(tx.state.system_state.minted);
+    let mut draft = Draft::new(tx.state, tx.writer, schema, tx.wall, Scene::default());
+    draft.effects.minted = skipped;
+    for row in &load.rows {
+        let table = draft.table(row.table)?;
+        if table.is_event() {
+            return Err(format!("`{}` is an event, so it has no rows to load", table.name));
+        }
+        schema::check(&table.columns, &row.cells)
+            .map_err(|error| format!("a row of {}: {error}", table.name))?;
+        match row.key {
+            Some(key) if key.is_minted() => draft.insert_exported(row.table, key, row.cells.clone())?,
+            key => _ = draft.insert(row.table, key, row.cells.clone())?,
+        }
+    }
+    let effects = draft.effects;
+    // They may be row transfers that took their owner past what it may own, and any number of rows may wait for them.
+    tx.plan(effects, None, true)
+}

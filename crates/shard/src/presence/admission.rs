@@ -1,0 +1,51 @@
+//! The game's `onAdmit` hook, and kicks.
+//!
+//! Every admission of a connection and every kick is a transaction on the player's row, so they have one order.
+//! A connection is either admitted before a kick, which then ends it, or after, when the hook sees whatever the
+//! kicking transaction wrote.
+//!
+//! A kick is kept with the row's leases, and so moves with the row and survives a failover. The writer repeats it
+//! every second until every gateway has acknowledged it. It goes to all gateways, and not only to those that hold
+//! a lease, because a gateway may serve a player whose arrival has yet to be recorded.
+
+use crate::records::leases::{OTHER_SESSIONS, PendingKick};
+use crate::txn::context::Context;
+use crate::txn::effects::Scene;
+use crate::txn::transaction::Transaction;
+use zonedb_format::request::{Decline, Outcome, Presence};
+use zonedb_model::logic::Entry;
+use zonedb_model::{Cells, Value, rare};
+
+/// What becomes of an arrival that it concerns.
+fn verdict_on(pending: &PendingKick, news: &Presence) -> Option<Result<Outcome, Decline>> {
+    let is_kicked = match news.admitted {
+        Some(admitted) => admitted <= pending.kick.id.stamp,
+        None => news.needs_admission && pending.sessions.contains(&news.session),
+    };
+    if is_kicked {
+        rare!("shard: a kicked session tried to resume");
+        return Some(Ok(Outcome::Rejected(pending.kick.reason.clone())));
+    }
+    // Not all the sessions that it found have been recorded, so any newcomer may be one of them.
+    let may_be_kicked =
+        news.needs_admission && news.admitted.is_none() && pending.sessions.contains(&OTHER_SESSIONS);
+    may_be_kicked.then_some(Err(Decline::Early))
+}
+
+/// Decides whether a connection may go on, and changes nothing. The outcome is what its gateway is told.
+pub fn admit(tx: &mut Transaction, context: &mut Context, news: &Presence) -> Result<Outcome, Decline> {
+    let pending = tx.state.system_state.leases.get(&news.row).and_then(|leases| leases.kick.as_ref());
+    if let Some(verdict) = pending.and_then(|pending| verdict_on(pending, news)) {
+        return verdict;
+    }
+    if !news.needs_admission {
+        return Ok(Outcome::Committed(Value::Null));
+    }
+    let scene = Scene { row: news.row, caller: Some(news.row.key()), ..Scene::default() };
+    if context.schema.presence == Some(news.row.table())
+        && let Err(reason) = tx.run(context, Entry::Admit, &Cells::default(), scene)
+    {
+        return if tx.is_unserved { Err(Decline::Early) } else { Ok(Outcome::Rejected(reason)) };
+    }
+    Ok(Outcome::Committed(Value::Int(tx.txn.stamp.0 as i64)))
+}

@@ -1,0 +1,183 @@
+//! Who is online, and the game's connect and disconnect hooks.
+//!
+//! A row is online while any session has a lease on it, and the hooks strictly alternate. An open lease lasts
+//! while its gateway runs, so keeping thousands up costs no transaction. A gateway closes it only once the client
+//! has stayed away, so a resume or a hand-over fires no hook. `news` takes that news.
+//!
+//! One rule keeps a player who has come back from being taken for gone: a row goes offline only when every
+//! gateway has just said, after the lease lapsed, that it has no connection of that player which the shard has not
+//! confirmed. So it does not matter where that news is delayed, or why. All the times that the rule needs are in
+//! the lease, which moves with its row, so a new writer and a new zone carry on where the last one stopped.
+//!
+//! A player may still come back just after such a report. So the gateways are first warned of the player, and the hook
+//! runs only while each of them is known to hold back that player's `Welcome`.
+//!
+//! A disconnect hook that is swamped (see `completing`) rests, and is then tried again. Its row keeps a lease meanwhile.
+//! A connect hook cannot wait so. Its player's claims would go stale, and the disconnect hook would wait behind it.
+//! So its arrival is declined, and no lease opens.
+
+use crate::limits::{CHORES_PER_TICK, LAPSED_LINGERS, LEASE_CHECK_EVERY};
+use crate::presence::gateways::{Gateways, Review};
+use crate::presence::kicks;
+use crate::records::leases::{Lease, Leases, Status};
+use crate::records::stopwatch::{Reading, Stopwatch};
+use crate::records::system_change::SystemChange;
+use crate::state::State;
+use crate::txn::context::Context;
+use crate::txn::effects::Scene;
+use crate::txn::plan::Plan;
+use crate::txn::transaction::Transaction;
+use crate::writer::Writer;
+use zonedb_format::log::Cause;
+use zonedb_format::map::GATEWAY_TIMEOUT;
+use zonedb_model::logic::Entry;
+use zonedb_model::planted::Bug;
+use zonedb_model::{CallId, Cells, Moment, RowId, SessionId, Timestamp, rare};
+
+fn needs_review(leases: &Leases, row: RowId, review: Review) -> bool {
+    leases.kick.as_ref().is_some_and(|kick| kicks::needs_review(kick, review))
+        || reviewed(leases, row, review).is_some()
+}
+
+/// Keeps the gateways warned for as long as the player seems to have gone. Returns whether some have yet to be.
+fn tend_warning(leases: &Leases, row: RowId, review: Review) -> bool {
+    let has_gone = leases.online && leases.held.iter().all(|lease| updated(lease, review).has_lapsed());
+    if has_gone && !review.is_resting && !review.gateways.is_unconfirmed(row) {
+        return !review.gateways.warn_of_leaving(row);
+    }
+    review.gateways.withdraw_warning(row);
+    false
+}
+
+/// The leases that are left now, if they are not the same as these.
+fn reviewed(leases: &Leases, row: RowId, review: Review) -> Option<Vec<Lease>> {
+    let awaits_warning = tend_warning(leases, row, review);
+    let is_over = |lease: &Lease| !awaits_warning && is_over(lease, review);
+    if leases.held.iter().all(|lease| *lease == updated(lease, review) && !is_over(lease)) {
+        return None;
+    }
+    let current = leases.held.iter().map(|lease| updated(lease, review));
+    let (mut over, mut left): (Vec<_>, Vec<_>) = current.partition(is_over);
+    if left.iter().all(Lease::has_lapsed) && review.gateways.is_unconfirmed(row) {
+        rare!("shard: lease renewed for an unconfirmed connection");
+        left.extend(over.pop().map(|lease| renewed(lease, review.wall)));
+    }
+    if left.is_empty() && leases.online && review.is_resting {
+        left.extend(over.pop());
+        return (left != leases.held).then_some(left);
+    }
+    Some(left)
+}
+
+/// This lease with its status brought up to date. The clock that dated it may have been hours ahead.
+fn updated(lease: &Lease, Review { wall, steady, gateways, .. }: Review) -> Lease {
+    let status = match lease.status {
+        Status::Closed(since) => Status::Closed(since.min(wall)),
+        _ if gateways.is_heard(lease.gateway) => Status::Open,
+        Status::Open | Status::Unheard(_) => {
+            Status::Silent(Stopwatch::default().running(steady, GATEWAY_TIMEOUT))
+        }
+        Status::Silent(silence)
+            if silence.read(steady) < GATEWAY_TIMEOUT || gateways.may_be_running(lease.gateway) =>
+        {
+            Status::Silent(silence.running(steady, GATEWAY_TIMEOUT))
+        }
+        Status::Silent(_) => Status::Orphaned(wall),
+        Status::Orphaned(since) => Status::Orphaned(since.min(wall)),
+    };
+    Lease { status, ..*lease }
+}
+
+fn is_over(lease: &Lease, Review { wall, gateways, .. }: Review) -> bool {
+    let (Status::Closed(since) | Status::Orphaned(since)) = lease.status else { return false };
+    wall - since >= LAPSED_LINGERS && gateways.have_all_reported_since(since)
+}
+
+/// A lease that is over, as if it had lapsed only at `wall`.
+fn renewed(lease: Lease, wall: Timestamp) -> Lease {
+    Lease { status: if lease.is_closed() { Status::Closed(wall) } else { Status::Orphaned(wall) }, ..lease }
+}
+
+/// Runs a hook, and returns what to carry out once the leases have changed. Returns `None` if it cannot run now.
+pub fn plan_hook(tx: &mut Transaction, context: &mut Context, entry: Entry, row: RowId) -> Option<Plan> {
+    if context.schema.presence != Some(row.table()) {
+        return Some(Plan::default());
+    }
+    // What it sends has the player as its caller. No call has the number 0.
+    let origin = Some(CallId { caller: row.key(), session: SessionId(0), number: 0 });
+    let scene = Scene { row, caller: Some(row.key()), sender: None, origin };
+    match tx.run(context, entry, &Cells::default(), scene) {
+        _ if tx.is_blocked => None,
+        Ok((_, plan)) => Some(plan),
+        Err(reason) if tx.is_swamped && entry == Entry::Connect => {
+            tx.log_failure(entry, row, &format!("{reason}. Its player is turned away"));
+            tx.writer.lease_watch.turned_away.insert(row, (tx.wall, context.game_version));
+            None
+        }
+        Err(reason) if tx.is_swamped => {
+            tx.log_failure(entry, row, &format!("{reason}. It will be tried again"));
+            tx.writer.lease_watch.resting.insert(row, tx.wall);
+            None
+        }
+        Err(reason) => {
+            tx.log_failure(entry, row, &reason);
+            Some(Plan::default())
+        }
+    }
+}
+
+/// Makes no transaction if nothing has changed, if the row has moved on, or if its hook has to wait.
+fn review_leases(mut tx: Transaction, context: &mut Context, row: RowId, review: Review) {
+    let leases = tx.state.system_state.leases.get(&row);
+    let Some(leases) = leases.filter(|it| needs_review(it, row, review)) else { return };
+    let held = reviewed(leases, row, review).unwrap_or_else(|| leases.held.clone());
+    let kick = leases.kick.as_deref().cloned().and_then(|kick| kicks::reviewed(kick, review));
+    if let Some(pending) = kick.as_ref().filter(|kick| kicks::is_undelivered(kick, review.gateways)) {
+        rare!("shard: a kick is repeated");
+        // A dead gateway may be awaited for half a minute, and the log need not hear of each attempt.
+        let is_committed = tx.state.position == tx.writer.tail.committed();
+        if is_committed && kick == leases.kick && held == leases.held && !(leases.online && held.is_empty()) {
+            return tx.writer.lease_watch.repeated.push(pending.kick.clone());
+        }
+        tx.writer.tail.announce_kick(pending.kick.clone());
+    }
+    let (online, disconnects) = (leases.online && !held.is_empty(), leases.online && held.is_empty());
+    let is_kept = !held.is_empty() || kick.is_some();
+    let hook = if disconnects { plan_hook(&mut tx, context, Entry::Disconnect, row) } else { None };
+    if disconnects && hook.is_none() {
+        return;
+    }
+    tx.note(SystemChange::Leases(row, is_kept.then_some(Leases { online, held, kick })));
+    if let Some(plan) = hook {
+        rare!("shard: last lease expired");
+        review.gateways.withdraw_warning(row);
+        tx.carry_out(plan, context.schema);
+    }
+    tx.finish(if disconnects { Cause::Disconnect(row) } else { Cause::Upkeep });
+}
+
+/// Reviews a bounded number of the rows whose leases are due for it.
+pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Context, gateways: &dyn Gateways) {
+    let (wall, watch) = (context.wall, &mut writer.lease_watch);
+    let now = if Bug::TimeSilenceByWallClock.is_planted() { Moment(wall.0) } else { gateways.now() };
+    let review = Review { wall, steady: Reading { now, ..watch.looked_at.0 }, gateways, is_resting: false };
+    watch.looked_at = (review.steady, wall);
+    if wall >= watch.next_scan || watch.next_scan - wall > LEASE_CHECK_EVERY {
+        watch.next_scan = wall + LEASE_CHECK_EVERY;
+        watch.end_a_rest(wall);
+        let changed = state
+            .system_state
+            .leases
+            .iter()
+            .filter(|(row, it)| needs_review(it, **row, review.for_row(**row, watch)));
+        watch.due = changed.map(|(&row, _)| row).collect();
+    }
+    for _ in 0..CHORES_PER_TICK {
+        let may_run = |_: &mut RowId| !context.must_wait(state, Entry::Disconnect);
+        let Some(row) = writer.lease_watch.due.pop_front_if(may_run) else { break };
+        if !state.is_withheld(row) {
+            let review = review.for_row(row, &writer.lease_watch);
+            review_leases(Transaction::new(state, writer, wall), context, row, review);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The updates by which a writer tells a neighbouring zone of the rows near their border.
+
+use serde::{Deserialize, Serialize};
+use zonedb_model::{Cells, Place, Point, Position, Rect, RowId, Seq, ShardId, TableId};
+
+/// Names a row as its shard holds it, or as it is in one envelope from that shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Slot {
+    pub id: RowId,
+    /// The destination and the number of the envelope.
+    pub transit: Option<(ShardId, Seq)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RowCopy {
+    /// Empty if the row is out of reach. Such a copy only hides older ones.
+    pub cells: Cells,
+    /// How many journeys between shards its key has begun.
+    pub hops: u64,
+}
+
+/// How far each table is visible across borders, in millimetres.
+pub type Reaches = Vec<(TableId, i32)>;
+
+/// A row's new value, or `None` if the neighbour is to keep nothing of it.
+pub type Edit = (Slot, Option<RowCopy>);
+
+/// Brings one zone's copies of another's rows to a committed position. It may be lost, repeated or late.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BorderUpdate {
+    /// The shard whose rows these are.
+    pub from: ShardId,
+    /// The shard that keeps the copies.
+    pub to: ShardId,
+    /// None of the rows was written by a later game.
+    pub(crate) game_version: u64,
+    pub(crate) reaches: Reaches,
+    /// The position that the copies must be at, or `None` for a snapshot, which replaces them.
+    pub(crate) after: Option<Position>,
+    pub(crate) position: Position,
+    pub(crate) rows: Vec<Edit>,
+    /// The envelopes by which rows have arrived, each as its source and its number.
+    pub(crate) received: Vec<(ShardId, Seq)>,
+}
+
+impl RowCopy {
+    pub fn point(&self) -> Option<Point> {
+        if let Place::At(point) = self.cells.place() { Some(point) } else { None }
+    }
+
+    /// What a zone that sees this area keeps of it. A row that has made no journey has no older copy to hide.
+    pub fn seen_from(&self, area: Rect) -> Option<Self> {
+        if self.point().is_some_and(|point| area.contains(point)) {
+            return Some(self.clone());
+        }
+        (self.hops > 0).then(|| Self { cells: Cells::default(), hops: self.hops })
+    }
+}
+
+impl BorderUpdate {
+    /// About how many bytes of rows it has, if it is a snapshot.
+    pub fn snapshot_bytes(&self) -> Option<usize> {
+        let copies = self.rows.iter().filter_map(|(_, copy)| copy.as_ref());
+        self.after
+            .is_none()
+            .then(|| copies.map(|copy| size_of::<Slot>() + copy.cells.view().bytes().len()).sum())
+    }
+}

@@ -1,0 +1,65 @@
+//! The messages that have been set aside, in one queue for each payer.
+
+use crate::records::parked::weight;
+use crate::records::payers::Payer;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use zonedb_format::log::RowMessage;
+
+type RowMessages = VecDeque<Arc<RowMessage>>;
+
+/// The messages that have been set aside.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Delayed {
+    /// Each payer's, oldest first, with their bytes. No queue is empty.
+    pub queues: BTreeMap<Payer, (RowMessages, usize)>,
+    pub bytes: usize,
+}
+
+impl Delayed {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn bytes_of(&self, payer: Payer) -> usize {
+        self.queues.get(&payer).map_or(0, |(_, bytes)| *bytes)
+    }
+
+    pub fn payers(&self) -> impl Iterator<Item = Payer> {
+        self.queues.keys().copied()
+    }
+
+    pub fn row_messages(&self) -> impl Iterator<Item = &Arc<RowMessage>> {
+        self.queues.values().flat_map(|(row_messages, _)| row_messages)
+    }
+
+    /// Adds a message at one end of its payer's queue.
+    pub fn put(&mut self, row_message: Arc<RowMessage>, push: fn(&mut RowMessages, Arc<RowMessage>)) {
+        let (row_messages, bytes) = self.queues.entry(Payer::of_row_message(&row_message)).or_default();
+        *bytes += weight(&row_message);
+        self.bytes += weight(&row_message);
+        push(row_messages, row_message);
+    }
+
+    /// Takes the message from one end of a payer's queue.
+    pub fn take(
+        &mut self,
+        payer: Payer,
+        pop: fn(&mut RowMessages) -> Option<Arc<RowMessage>>,
+    ) -> Option<Arc<RowMessage>> {
+        let (row_messages, bytes) = self.queues.get_mut(&payer)?;
+        let row_message = pop(row_messages)?;
+        *bytes -= weight(&row_message);
+        self.bytes -= weight(&row_message);
+        if row_messages.is_empty() {
+            self.queues.remove(&payer);
+        }
+        Some(row_message)
+    }
+
+    pub fn retain(&mut self, mut keep: impl FnMut(&RowMessage) -> bool) {
+        let all = std::mem::take(self).queues.into_values().flat_map(|(row_messages, _)| row_messages);
+        all.filter(|row_message| keep(row_message))
+            .for_each(|row_message| self.put(row_message, VecDeque::push_back));
+    }
+}

@@ -1,0 +1,21 @@
+//! The values that a shard stores in its log and checkpoints, or sends to other shards.
+//!
+//! These modules import nothing from the rest of the crate.
+
+pub mod archives;
+pub mod borders;
+pub mod calls;
+pub mod delayed;
+pub mod leases;
+pub mod mail;
+pub mod order;
+pub mod parked;
+pub mod payers;
+pub mod queue;
+pub mod row_metadata;
+pub mod sessions;
+pub mod stopwatch;
+pub mod system_change;
+pub mod tick_past;
+pub mod ticks;
+pub mod timers;

@@ -1,0 +1,40 @@
+//! The entries that keep a row's ordered messages, and its ticks, in order across moves.
+
+use crate::records::ticks::TickTurn;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use zonedb_format::log::{RowMessage, RowMessageId};
+use zonedb_model::RowId;
+
+/// A row's state for ordered messages. Most rows have none.
+pub type Order = BTreeMap<Slot, OrderEntry>;
+
+/// The key of an [`OrderEntry`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Slot {
+    /// For `OrderEntry::Sent` to this row.
+    To(RowId),
+    /// For `OrderEntry::Taken` from this row.
+    From(RowId),
+    /// For the `OrderEntry::Early` that waits for this message.
+    After(RowMessageId),
+    /// For `OrderEntry::Turns`.
+    Turns,
+}
+
+/// One fact about a row's ordered messages.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OrderEntry {
+    Sent {
+        last: RowMessageId,
+        unacknowledged: usize,
+    },
+    Taken {
+        last: RowMessageId,
+    },
+    /// The log shows it as a message that the shard has sent to itself. It does not travel with its row.
+    Early(Arc<RowMessage>),
+    /// This one orders ticks and not messages: see `tick_turns`.
+    Turns(Vec<TickTurn>),
+}

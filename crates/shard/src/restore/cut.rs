@@ -1,0 +1,146 @@
+//! What a shard's state assumes about other shards, so that a restore can find states that agree.
+//!
+//! This is stricter than a frontier that is consistent for clients. A sender forgets an envelope once it is
+//! acknowledged, and logs no dependency for that, so both ends of each queue are compared here.
+
+use crate::records::mail::{DeferredTask, Envelope};
+use crate::records::system_change::SystemChange;
+use crate::shard::Shard;
+use std::collections::BTreeMap;
+use zonedb_format::log::Batch;
+use zonedb_format::minting::KeySpan;
+use zonedb_model::{FastMap, FastSet, Position, Row, Seq, ShardId, Stamp, codec};
+
+/// How far another shard must have come, in any world that contains this shard's present state.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Prerequisite {
+    /// It has made this many transactions.
+    Reached(Position),
+    /// It has sent this envelope, which the dependent shard has taken. Otherwise it would reuse the number.
+    Sent(Seq),
+    /// It has taken this envelope, which the dependent shard has forgotten. Otherwise the contents would be lost.
+    Received(Seq),
+    /// The same, for an envelope whose logical timestamp is known too. That tells it from a lost one of the same number.
+    Taken(Seq, Stamp),
+}
+
+impl Prerequisite {
+    /// Whether a shard that has applied this batch of its log meets the dependency that `dependent` has on it.
+    pub fn is_met_by(self, dependent: ShardId, batch: &Batch) -> bool {
+        match self {
+            Self::Reached(position) => batch.last() >= position,
+            Self::Sent(seq) => codec::each(&batch.system_state)
+                .any(|system_change| matches!(system_change, Ok(SystemChange::Posted(it)) if it.to == dependent && it.seq >= seq)),
+            Self::Received(seq) => {
+                let mut receipts = batch.txns().flatten().filter_map(|txn| txn.received);
+                receipts.any(|it| it.from == dependent && it.seq >= seq)
+            }
+            Self::Taken(seq, stamp) => {
+                let later = batch.txns().flatten().filter(|txn| txn.stamp > stamp);
+                later.filter_map(|txn| txn.received).any(|it| it.from == dependent && it.seq >= seq)
+            }
+        }
+    }
+}
+
+impl Shard {
+    /// Every dependency of the present state, with the shard that must meet it.
+    pub fn dependencies(&self) -> Vec<(ShardId, Prerequisite)> {
+        let state = self.state();
+        let others = state.dependencies.iter().filter(|(shard, _)| *shard != state.id);
+        let reached = others.map(|(shard, position)| (shard, Prerequisite::Reached(position)));
+        let sent = state.inbox.iter().map(|(from, ack)| (*from, Prerequisite::Sent(ack.seq)));
+        let outbox = state.system_state.outbox.iter();
+        let received = outbox.map(|(to, queue)| (*to, Prerequisite::Received(queue.last_removed())));
+        let shared = Some(self.shared_version()).filter(|version| *version > Position(0));
+        let shared = shared.map(|version| (state.grid.shared_shard(), Prerequisite::Reached(version)));
+        reached.chain(shared).chain(sent).chain(received).collect()
+    }
+
+    /// The dependencies that this shard gains by forgetting envelopes in its next batch. Its state does not show them later.
+    pub fn forgotten_in(&self, batch: &Batch) -> Vec<(ShardId, Prerequisite)> {
+        let (outbox, mut posted) = (&self.state().system_state.outbox, FastMap::default());
+        let mut last = BTreeMap::<ShardId, Seq>::new();
+        for system_change in codec::each(&batch.system_state).map_while(Result::ok) {
+            match system_change {
+                SystemChange::Posted(it) => _ = posted.insert((it.to, it.seq), it.stamp),
+                SystemChange::Delivered(to) => {
+                    last.entry(to).or_insert(outbox.get(&to).map_or(Seq(0), |it| it.last_removed())).0 += 1
+                }
+                _ => {}
+            }
+        }
+        let taken = |(to, seq)| {
+            let queued = outbox.get(&to).and_then(|queue| queue.get(seq)).map(|it| it.stamp);
+            Some((to, Prerequisite::Taken(seq, queued.or(posted.get(&(to, seq)).copied())?)))
+        };
+        last.into_iter().filter_map(taken).collect()
+    }
+
+    /// Whether this shard meets a dependency that `dependent` has on it. Once it does, it always will, unless
+    /// `dependent` loses transactions.
+    pub fn meets(&self, dependent: ShardId, dependency: Prerequisite) -> bool {
+        let state = self.state();
+        match dependency {
+            Prerequisite::Reached(position) => state.position >= position,
+            Prerequisite::Sent(seq) => {
+                state.system_state.outbox.get(&dependent).is_some_and(|it| it.next_seq() > seq)
+            }
+            Prerequisite::Received(seq) => state.received(dependent) >= seq,
+            Prerequisite::Taken(seq, stamp) => {
+                state.inbox.get(&dependent).is_some_and(|it| it.covers(seq, stamp))
+            }
+        }
+    }
+
+    /// Every row of a world, once. `shards` must be all its shards, in order, at a consistent cut. A row that is on its
+    /// way between two of them has the value with which it departed.
+    pub fn rows_at_cut(shards: &[Self]) -> impl Iterator<Item = Row> {
+        let deferred_tasks =
+            shards.iter().flat_map(|shard| shard.state().system_state.deferred_tasks.after(Seq(0)));
+        let deleted: FastSet<_> = deferred_tasks
+            .flat_map(|deferred_task| match &**deferred_task {
+                DeferredTask::Purge { rows, .. } | DeferredTask::Delete { rows, .. } => &rows[..],
+                _ => &[],
+            })
+            .collect();
+        Self::stored_at_cut(shards).filter(move |row| !deleted.contains(&row.id))
+    }
+
+    /// The same, and the rows of large owners that are deleted but still stored.
+    pub(crate) fn stored_at_cut(shards: &[Self]) -> impl Iterator<Item = Row> {
+        shards.iter().map(Self::state).flat_map(|state| {
+            let under_way = state.system_state.outbox.iter().flat_map(|(to, queue)| {
+                queue.after(shards.get(usize::from(to.0)).map_or(Seq(0), |to| to.state().received(state.id)))
+            });
+            let moving = under_way.flat_map(Envelope::transits).map(|transit| transit.row);
+            // The shared shard may be half way through a change, which it would finish before anyone saw its rows.
+            let parts = state.system_state.staged.values().filter(|_| state.is_applying_upload());
+            let edits: FastMap<_, _> = parts.flat_map(|part| part.iter().cloned()).collect();
+            let edited: Vec<_> =
+                edits.iter().filter_map(|(&id, cells)| Some(Row { id, cells: cells.clone()? })).collect();
+            let kept = state.rows.iter().filter(move |(id, _)| !edits.contains_key(id));
+            kept.map(|(&id, cells)| Row { id, cells: cells.clone() }).chain(edited).chain(moving)
+        })
+    }
+
+    /// The logical timestamp of the last transaction.
+    pub fn stamp(&self) -> Stamp {
+        self.state().stamp
+    }
+
+    /// Where the counts end that [`Shard::give_keys`] gave it, if it did. It does not stop minting there.
+    pub fn key_limit(&self) -> Option<u64> {
+        self.state().system_state.key_limit
+    }
+
+    /// The counts that this shard has used for keys.
+    pub fn key_spans(&self) -> Vec<KeySpan> {
+        self.state().system_state.key_history.spans(self.minted())
+    }
+
+    /// How many keys this shard has minted or skipped.
+    pub fn minted(&self) -> u64 {
+        self.state().system_state.minted
+    }
+}

@@ -1,0 +1,35 @@
+//! Finds and edits the envelopes that have been sent and not taken.
+
+use crate::records::mail::{Content, Envelope};
+use crate::shard::Shard;
+use zonedb_model::{Seq, ShardId};
+
+fn taken(shards: &[Shard], from: ShardId, to: ShardId) -> Seq {
+    shards.get(usize::from(to.0)).map_or(Seq(0), |it| it.state().received(from))
+}
+
+/// The envelopes that have been sent and not taken.
+pub fn under_way(shards: &[Shard]) -> impl Iterator<Item = &Envelope> {
+    shards.iter().map(Shard::state).flat_map(move |state| {
+        state
+            .system_state
+            .outbox
+            .iter()
+            .flat_map(move |(to, queue)| queue.after(taken(shards, state.id, *to)))
+    })
+}
+
+pub(crate) fn edit_under_way(shards: &mut [Shard], mut edit: impl FnMut(&mut Envelope)) {
+    for from in 0..shards.len() {
+        for to in shards[from].destinations() {
+            let taken = taken(shards, shards[from].id(), to);
+            let queue = shards[from].state_to_restore().system_state.outbox.get_mut(&to);
+            queue.into_iter().flat_map(|it| it.iter_mut()).filter(|it| it.seq > taken).for_each(&mut edit);
+        }
+    }
+}
+
+/// The envelope keeps its place in its queue, and has no effect.
+pub(crate) fn empty(envelope: &mut Envelope) {
+    envelope.content = Content::Notices(Vec::new()).into();
+}

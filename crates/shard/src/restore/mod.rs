@@ -1,0 +1,6 @@
+//! What a restore does with all the shards of a world at once.
+
+pub mod cut;
+mod in_transit;
+mod reconcile;
+mod row_messages;

@@ -1,0 +1,631 @@
+//! A shard as its node sees it. The writer's methods panic on a follower, and `apply` on a writer.
+
+mod chores;
+mod delays;
+mod envelopes;
+mod lost_history;
+mod requests;
+
+use crate::limits::{EXPECTED_MAX, Limits, STAMP_MAX};
+use crate::outputs::{Held, News, Reception};
+use crate::presence::gateways::Gateways;
+use crate::presence::news;
+use crate::records::borders::BorderUpdate;
+use crate::records::calls::Calls;
+use crate::records::mail::{Ack, Envelope};
+use crate::records::payers::QuotaViolation;
+use crate::records::system_change::SystemChange;
+use crate::state::State;
+use crate::state::image::{Image, Rows};
+use crate::state::shared_tables::SharedTables;
+use crate::timers::ticks::{Ticks, run_start_hooks};
+use crate::txn::context::Context;
+use crate::txn::transaction::Transaction;
+use crate::txn::turns::Turn;
+use crate::txn::versions::needs_game;
+use crate::writer::Writer;
+use crate::writer::age::Age;
+use crate::writer::agenda::Agenda;
+use crate::writer::borders::{BorderReception, Borders};
+use crate::writer::dead_letters::DeadLetterCounts;
+use crate::writer::detours::Detours;
+use crate::writer::index::Indexes;
+use crate::writer::lease_watch::LeaseWatch;
+use crate::writer::lines::Lines;
+use crate::writer::move_budgets::MoveBudgets;
+use crate::writer::payers::{Bill, Payers};
+use crate::writer::table_changes::TableChanges;
+use crate::writer::tail::Tail;
+use crate::writer::tick_health::TickHealth;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use zonedb_format::FeedFilter;
+use zonedb_format::feed::Outline;
+use zonedb_format::log::{Batch, LoneUpdate};
+use zonedb_format::request::{Decline, Presence, Request};
+use zonedb_format::shared::Version;
+use zonedb_model::access::Kick;
+use zonedb_model::codec::{self, Malformed};
+use zonedb_model::planted::Bug;
+use zonedb_model::schema::Schema;
+use zonedb_model::ticks::{TickCounts, TickTrouble};
+use zonedb_model::{GatewayId, Grid, Position, RowId, Seq, ShardId, Stamp, Timestamp, prefetch, rare};
+
+pub struct Shard {
+    state: State,
+    writer: Option<Box<Writer>>,
+    /// The writer's schedule of ticks and start hooks. A follower's is empty.
+    ticks: Ticks,
+}
+
+impl Shard {
+    /// An empty follower at position 0.
+    pub fn new(id: ShardId, grid: Grid) -> Self {
+        Self { state: State::new(id, grid), writer: None, ticks: Ticks::default() }
+    }
+
+    /// A follower, from `Image::encode`. The caller checks the checksum.
+    pub fn restore(id: ShardId, grid: Grid, mut checkpoint: &[u8]) -> Result<Self, Malformed> {
+        let mut state: State = codec::take(&mut checkpoint)?;
+        if !checkpoint.is_empty() {
+            state.system_state.game_version = codec::take(&mut checkpoint)?;
+        }
+        if !checkpoint.is_empty() {
+            state.system_state.parked = codec::take(&mut checkpoint)?;
+        }
+        if !checkpoint.is_empty() {
+            state.system_state.archives = codec::take(&mut checkpoint)?;
+        }
+        for system_change in codec::each(checkpoint) {
+            state.system_state.take(system_change?)?;
+        }
+        if state.id == id && state.grid == grid {
+            Ok(Self { state, writer: None, ticks: Ticks::default() })
+        } else {
+            Err(Malformed)
+        }
+    }
+
+    pub(crate) fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// For a restore, which changes a state that no log has yet been begun from.
+    pub(crate) fn state_to_restore(&mut self) -> &mut State {
+        assert!(!self.is_writer(), "a writer logs every change");
+        &mut self.state
+    }
+
+    /// Gives a restored follower the counts of keys that no other world with the same past has been given.
+    pub fn give_keys(&mut self, counts: std::ops::Range<u64>) {
+        let system_state = &mut self.state_to_restore().system_state;
+        let next = system_state.minted.max(counts.start);
+        system_state.key_history = system_state.key_history.skipping(system_state.minted..next);
+        (system_state.minted, system_state.key_limit) = (next, Some(counts.end));
+    }
+
+    /// Records in a restored follower that the keys which it has minted so far are those of `cluster`.
+    pub fn inherit_keys(&mut self, cluster: zonedb_model::HistoryId) {
+        let system_state = &mut self.state_to_restore().system_state;
+        system_state.key_history = system_state.key_history.inherited(system_state.minted, cluster);
+    }
+
+    pub fn dead_letter_count(&self) -> usize {
+        self.state.system_state.dead_letters.len()
+    }
+
+    /// The latest game that it has met. No earlier one may act on its rows, row messages or timers.
+    pub fn game_version(&self) -> u64 {
+        self.state.system_state.game_version
+    }
+
+    /// The latest version of the shared tables that this zone has used, committed or not. In the shared shard it is the
+    /// latest that there is.
+    pub fn shared_version(&self) -> Position {
+        self.state.system_state.shared_version.position
+    }
+
+    /// The same, with its logical timestamp.
+    pub fn stamped_shared_version(&self) -> Version {
+        self.state.system_state.shared_version
+    }
+
+    /// Whether a start hook has read shared tables without a copy, so that nothing can run until there is one.
+    pub fn cannot_start_without_shared(&self) -> bool {
+        self.ticks.is_start_unserved
+    }
+
+    /// Whether this is a zone that lacks a later copy of the shared tables, or the first that its game needs.
+    #[inline]
+    pub fn outruns(&self, copy: Option<&SharedTables>, schema: &Schema) -> bool {
+        let is_behind = match copy {
+            Some(_) if Bug::WriteWithOlderSharedTables.is_planted() => false,
+            Some(copy) => copy.version().position < self.shared_version(),
+            None => self.shared_version() > Position(0) || !schema.shared_tables().is_empty(),
+        };
+        is_behind && !self.state.is_shared()
+    }
+
+    pub fn id(&self) -> ShardId {
+        self.state.id
+    }
+
+    /// The last transaction made or applied, committed or not.
+    pub fn position(&self) -> Position {
+        self.state.position
+    }
+
+    pub fn committed(&self) -> Position {
+        self.writer.as_ref().map_or(self.state.position, |writer| writer.tail.committed())
+    }
+
+    /// Whether the row is here, or is in transit from here to a shard that has not stopped, or has this home and does
+    /// not exist. It counts transactions that have not committed, so it is good only as a hint.
+    pub fn leads_to(&self, row: RowId) -> bool {
+        let state = &self.state;
+        // A shard that has stopped may have sent the row on without acknowledging it.
+        let is_stopped = |to| self.writer.as_ref().is_some_and(|writer| writer.detours.is_stopped(to));
+        state.rows.contains_key(&row)
+            || state.envelope_with(row).is_some_and(|envelope| !is_stopped(envelope.to))
+            || state.is_home_of(row) && !state.system_state.pointers.contains_key(&row) && !state.is_shared()
+    }
+
+    /// Whether this news would close a lease that is here.
+    pub fn has_lease_for(&self, closing: &Presence) -> bool {
+        self.state
+            .system_state
+            .leases
+            .get(&closing.row)
+            .is_some_and(|leases| news::is_changed_by(leases, closing))
+    }
+
+    /// The other gateways that may have a connection of this arrival's session.
+    pub fn other_gateways(&self, arrival: &Presence) -> impl Iterator<Item = GatewayId> {
+        self.state
+            .system_state
+            .leases
+            .get(&arrival.row)
+            .into_iter()
+            .flat_map(|leases| news::other_gateways(leases, arrival))
+    }
+
+    pub fn is_writer(&self) -> bool {
+        self.writer.is_some()
+    }
+
+    /// The state at `committed()`, also on a writer with an uncommitted tail.
+    pub fn image(&self) -> Image {
+        let mut state = self.state.clone();
+        if let Some(writer) = &self.writer {
+            writer.tail.rewind(&mut state);
+        }
+        Image(state)
+    }
+
+    /// The same as `image`, without a copy.
+    pub fn into_image(mut self) -> Image {
+        self.step_down();
+        Image(self.state)
+    }
+
+    /// What a reader with this feed filter sees at `committed()`. It copies far less than an image. The last part is the rows
+    /// that are condemned, which it would see only in the past.
+    pub fn feed_snapshot(&self, feed_filter: FeedFilter) -> (Outline, Rows, Rows) {
+        let mut state = self.state.visible(feed_filter);
+        if let Some(writer) = &self.writer {
+            writer.tail.rewind_visible(&mut state, feed_filter);
+        }
+        let image = Image(state);
+        let (outline, [rows, condemned]) = (image.outline(), image.into_snapshotted_rows());
+        (outline, rows, condemned)
+    }
+
+    /// Fetches from memory what a call on `row` will read. It has no effect but on speed.
+    #[inline]
+    pub fn expect_call(&self, row: RowId) {
+        self.state.rows.get(&row).inspect(|cells| prefetch(cells.view().bytes()));
+        self.state.system_state.calls.get(&row).inspect(|calls| prefetch::<Calls>(calls));
+    }
+
+    /// Fetches the outcomes that a call's session holds. They are found through what `expect_call` has fetched.
+    #[inline]
+    pub fn expect_outcomes(&self, call: &zonedb_format::request::Call) {
+        self.state.system_state.calls.get(&call.row).inspect(|calls| calls.prefetch_outcomes(call.id));
+    }
+
+    /// The same for the `txns` of batches that are about to be applied, as far as they are easily read.
+    pub fn expect_txns<'a>(&self, batches: impl Iterator<Item = &'a [u8]>) {
+        let updates = batches.flat_map(|mut txns| std::iter::from_fn(move || LoneUpdate::take(&mut txns)));
+        // Lookups wait for memory together only if nothing comes between them.
+        let rows: Vec<_> = updates.map(|update| update.id).take(EXPECTED_MAX).collect();
+        rows.into_iter().for_each(|row| self.expect_call(row));
+    }
+
+    /// Follower: takes the next committed batch. After an error the shard must be thrown away.
+    pub fn apply(&mut self, batch: &Batch) -> Result<(), Malformed> {
+        assert!(!self.is_writer(), "a writer applies only its own transactions");
+        self.state.apply(batch)
+    }
+
+    /// Becomes the writer, once every batch of earlier writers has been applied.
+    pub fn lead(&mut self, limits: Limits, seed: u64) {
+        assert!(!self.is_writer(), "shard {} is the writer already", self.id());
+        self.writer = Some(Box::new(Writer {
+            limits,
+            clock: None,
+            tail: Tail::new(&self.state),
+            indexes: Indexes::default(),
+            agenda: Agenda::of(&self.state),
+            timers_go_first: false,
+            ticks_go_first: false,
+            followed_game: 0,
+            tick_health: TickHealth::default(),
+            borders: None,
+            lease_watch: LeaseWatch::new(&self.state),
+            detours: Detours::of(&self.state),
+            table_changes: TableChanges::of(&self.state),
+            senders_shared_version: Version::default(),
+            has_been_unserved: false,
+            last_pruned: Timestamp(0),
+            age: Age::default(),
+            move_budgets: MoveBudgets::default(),
+            dead_letters: DeadLetterCounts::of(&self.state),
+            ended_exchanges: Vec::new(),
+            payers: Payers::default(),
+            lines_aside: Lines::of(&self.state),
+            random: SmallRng::seed_from_u64(seed),
+            lines: Vec::new(),
+            details_logged: (0, 0),
+        }));
+    }
+
+    /// Undoes everything after `committed()`, and becomes a follower. What does commit later goes to `apply`.
+    pub fn step_down(&mut self) {
+        let Some(writer) = self.writer.take() else { return };
+        self.ticks = Ticks::default();
+        if self.state.position > writer.tail.committed() {
+            rare!("shard: uncommitted tail undone");
+        }
+        writer.tail.rewind(&mut self.state);
+    }
+
+    /// Writer: lets what waits for the shared tables run, once there is a copy and they have been filled.
+    #[inline]
+    pub fn follow_shared(&mut self, copy: Option<&SharedTables>) {
+        self.ticks.follow_shared(copy);
+        let (state, writer) = self.writing();
+        if writer.has_been_unserved
+            && copy.is_some_and(|it| it.version() >= state.system_state.shared_version)
+        {
+            writer.has_been_unserved = false;
+            writer.detours.end_rests();
+        }
+    }
+
+    /// Writer: the next envelopes come from a shard that has used this version of the shared tables.
+    pub fn set_senders_shared_version(&mut self, version: Version) {
+        self.writing().1.senders_shared_version = version;
+    }
+
+    /// Writer: takes up what this game has its zones do by themselves, which is to tick and to watch their borders.
+    /// It is cheap unless the game has changed.
+    #[inline]
+    pub fn follow_game(&mut self, game_version: u64, schema: &Schema) {
+        let (state, writer, ticks) = self.ticking();
+        if std::mem::replace(&mut writer.followed_game, game_version) != game_version {
+            ticks.reschedule(state, schema);
+            writer.tick_health.forget();
+            writer.borders = Borders::for_game(writer.borders.take(), state, schema);
+        }
+    }
+
+    /// Writer: the transactions of the next input get this logical timestamp, or later ones.
+    #[inline]
+    pub fn set_clock(&mut self, reading: Stamp) {
+        self.writing().1.clock = Some(reading);
+    }
+
+    pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {
+        if self.is_stopped() {
+            return Held::new(Position(0), Err(Decline::Early));
+        }
+        if needs_game(&request.ask) && (!self.enter_game(context) || context.is_out_of_step(&request.ask)) {
+            rare!("shard: a request waits for a game or a start hook");
+            return Held::new(Position(0), Err(Decline::Early));
+        }
+        let (state, writer) = self.writing();
+        requests::serve(Transaction::new(state, writer, context.wall), context, request)
+    }
+
+    /// `previous` is what [`Shard::stamp_before`] gave for the envelope, and `game_version` is that of its shard.
+    pub fn receive(
+        &mut self,
+        context: &mut Context,
+        previous: Option<Stamp>,
+        envelope: &Envelope,
+        game_version: u64,
+    ) -> Reception {
+        if self.is_stopped() || envelope.stamp.max(self.writing().1.senders_shared_version.stamp) > STAMP_MAX
+        {
+            return Reception::Gap;
+        }
+        if context.is_behind(game_version.max(self.game_version())) {
+            rare!("shard: an envelope waits for a later game");
+            return Reception::Later;
+        }
+        let has_started = self.enter_game(context);
+        let (state, writer) = self.writing();
+        let is_taken = |seq, stamp| state.inbox.get(&envelope.from).is_some_and(|it| it.covers(seq, stamp));
+        let is_early = previous.is_some_and(|stamp| !is_taken(Seq(envelope.seq.0.saturating_sub(1)), stamp));
+        if envelope.to != state.id || is_early {
+            rare!("shard: envelope after a gap");
+            return Reception::Gap;
+        }
+        if is_taken(envelope.seq, envelope.stamp) {
+            rare!("shard: envelope repeated");
+            return Reception::Repeat;
+        }
+        if let Some(sign) = lost_history::sign_in(state, writer, envelope) {
+            // In a sound world, only a deposed writer comes here.
+            rare!("shard: envelope from a deposed writer's future");
+            lost_history::stop(state, writer, context.wall, sign);
+            return Reception::Gap;
+        }
+        let turn = match envelope.row_message() {
+            Some(_) if !has_started => Turn::Later,
+            Some(row_message) => writer.turn_of_row_message(state, context, row_message),
+            None => Turn::Now,
+        };
+        if state.is_deleting() || turn == Turn::Later {
+            return Reception::Later;
+        }
+        if let (Some(row_message), Turn::Now) = (envelope.row_message(), turn) {
+            chores::fire_timer_before(state, writer, context, row_message);
+        }
+        envelopes::open(Transaction::new(state, writer, context.wall), context, envelope, turn);
+        Reception::Taken
+    }
+
+    /// See `lost_history`.
+    #[inline]
+    fn is_stopped(&self) -> bool {
+        self.state.system_state.lost_history.is_some()
+    }
+
+    /// Releases what the acknowledgement covers. Old and repeated ones do nothing.
+    pub fn acknowledge(&mut self, wall: Timestamp, ack: Ack) {
+        let (state, writer) = self.writing();
+        if ack.to == state.id && ack.stamp <= STAMP_MAX {
+            envelopes::acknowledge(state, writer, wall, ack);
+        }
+    }
+
+    /// Runs a bounded number of due timers, ticks, local messages and lease expiries. Returns false if they must
+    /// wait for a later game, or the zone has stopped.
+    pub fn tick(&mut self, context: &mut Context, gateways: &dyn Gateways) -> bool {
+        if self.is_stopped() {
+            return false;
+        }
+        if context.is_behind(self.game_version()) {
+            rare!("shard: chores wait for a later game");
+            return false;
+        }
+        if self.enter_game(context) {
+            let (state, writer, ticks) = self.ticking();
+            chores::tick(state, writer, ticks, context, gateways);
+        }
+        true
+    }
+
+    /// Writer: the committed kicks that `tick` has found some gateway to lack.
+    pub fn take_repeated_kicks(&mut self) -> Vec<Kick> {
+        std::mem::take(&mut self.writing().1.lease_watch.repeated)
+    }
+
+    /// Writer: limits what each tick adds to the log, or lifts the limit.
+    pub fn set_tick_rate(&mut self, bytes_a_second: Option<usize>) {
+        self.ticks.set_rate(bytes_a_second);
+    }
+
+    /// From now on, a message whose next hop is one of these shards is parked until its row has been found
+    /// or that shard is back. They are in ascending order.
+    pub fn set_stopped(&mut self, stopped: Arc<[ShardId]>) {
+        self.writing().1.detours.stopped = stopped;
+    }
+
+    /// The rows that parked messages are waiting for. Those that are not found are listed again later.
+    pub fn take_wanted_rows(&mut self) -> Vec<RowId> {
+        std::mem::take(&mut self.writing().1.detours.wanted)
+    }
+
+    /// Those of them that should not wait for the rest, since their callers are waiting for few.
+    pub fn take_rows_wanted_first(&mut self) -> Vec<RowId> {
+        std::mem::take(&mut self.writing().1.detours.wanted_first)
+    }
+
+    /// Takes hints of where rows are. Returns whether any messages are parked, so that `tick` may have work.
+    pub fn on_rows_found(&mut self, found: &[(RowId, ShardId)]) -> bool {
+        let (state, writer) = self.writing();
+        writer.detours.on_found(&state.system_state.parked, found);
+        !state.system_state.parked.is_empty()
+    }
+
+    /// When `tick` next has work, by the wall clock. It may be in the past, and any input may change it. Cheap.
+    pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
+        chores::next_deadline(&self.state, self.writer.as_ref()?, &self.ticks, wall)
+    }
+
+    /// The next batch to replicate. Call it until it gives `None`: a batch is cut at about 128 KiB.
+    pub fn seal(&mut self) -> Option<Batch> {
+        self.writer.as_mut()?.tail.seal(&self.state)
+    }
+
+    /// Writer: its own batches have committed up to `position`, the last of one of them.
+    pub fn commit(&mut self, position: Position) -> News {
+        self.writing().1.tail.commit(position)
+    }
+
+    /// The size of all batches after `committed()`, sealed or not.
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.writer.as_ref().map_or(0, |writer| writer.tail.bytes())
+    }
+
+    /// The size of the largest of those that have been closed.
+    pub fn largest_uncommitted_batch(&self) -> usize {
+        self.writer.as_ref().map_or(0, |writer| writer.tail.largest_batch())
+    }
+
+    /// The lines that the game has logged since they were last taken. Bounded.
+    pub fn take_lines(&mut self) -> Vec<String> {
+        self.writer.as_mut().map(|writer| std::mem::take(&mut writer.lines)).unwrap_or_default()
+    }
+
+    /// Writer: the counts of the runs of ticks, repeating timers and start hooks since they were last taken, and those
+    /// of their troubles that it is time to log.
+    pub fn take_tick_news(&mut self, wall: Timestamp) -> (TickCounts, Vec<TickTrouble>) {
+        self.writing().1.tick_health.take_news(wall)
+    }
+
+    /// The ticks, repeating timers and start hooks that have lately failed or been late. A follower has none.
+    pub fn tick_troubles(&self) -> Vec<TickTrouble> {
+        self.writer.as_ref().map(|writer| writer.tick_health.troubles()).unwrap_or_default()
+    }
+
+    /// Writer: what callers have cost since this was last called, beside the runs of their calls.
+    pub fn take_bill(&mut self) -> Bill {
+        std::mem::take(&mut self.writing().1.payers.bill)
+    }
+
+    /// Writer: from now on, a payer that has lately added more bytes than this to the log has its messages and timers wait.
+    pub fn set_log_share(&mut self, bytes: usize) {
+        self.writing().1.payers.log_share = bytes;
+    }
+
+    /// Writer: from now on it refuses what would add to these quota violations, whichever shards have them.
+    #[inline]
+    pub fn set_quota_violations(&mut self, quota_violations: &Arc<BTreeSet<QuotaViolation>>) {
+        let known = &mut self.writing().1.payers.quota_violations;
+        if !Arc::ptr_eq(known, quota_violations) {
+            *known = quota_violations.clone();
+        }
+    }
+
+    /// The quota violations of its own that other shards should know of. A follower has none.
+    pub fn quota_violations(&mut self) -> Vec<QuotaViolation> {
+        self.writer.as_mut().map(|writer| writer.quota_violations(&self.state)).unwrap_or_default()
+    }
+
+    /// The exchanges that have ended since this was last called. Each has its call's position, and the reply for the
+    /// attempts that were declined with `Decline::NotConcluded`.
+    pub fn take_ended_exchanges(&mut self) -> Vec<(Position, Held)> {
+        std::mem::take(&mut self.writing().1.ended_exchanges)
+    }
+
+    /// Whether it is a writer whose game has a table that is visible across borders.
+    pub fn sees_over_borders(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.borders.is_some())
+    }
+
+    /// The adjacent zones, if it `sees_over_borders`.
+    pub fn neighbours(&self) -> Vec<ShardId> {
+        let borders = self.writer.iter().filter_map(|writer| writer.borders.as_ref());
+        borders.flat_map(|borders| borders.neighbours()).collect()
+    }
+
+    /// Writer: makes the next update for this neighbour a snapshot. A neighbour gets no updates before its first.
+    pub fn send_border_snapshot(&mut self, to: ShardId) {
+        let (state, writer) = self.writing();
+        writer.borders.iter_mut().for_each(|borders| borders.send_snapshot(to, state));
+    }
+
+    /// Writer: whether a neighbour is being sent updates, so that it will notice any gap itself.
+    pub fn is_updating_neighbour(&mut self, to: ShardId) -> bool {
+        self.writing().1.borders.as_ref().is_some_and(|borders| borders.is_updating(to))
+    }
+
+    /// Writer: what has committed near its borders since the last updates. Heartbeats are taken `even_if_empty`.
+    #[inline]
+    pub fn take_border_updates(&mut self, even_if_empty: bool) -> Vec<BorderUpdate> {
+        let (state, writer) = self.writing();
+        let Some(borders) = &mut writer.borders else { return Vec::new() };
+        borders.take_updates(state, writer.tail.committed(), even_if_empty)
+    }
+
+    /// Writer: brings its copies of a neighbour's rows up to date.
+    pub fn receive_border_update(&mut self, update: BorderUpdate) -> BorderReception {
+        let Writer { borders, followed_game, .. } = self.writing().1;
+        borders.as_mut().map_or(BorderReception::Ignored, |borders| borders.receive(update, *followed_game))
+    }
+
+    /// Writer: hides its copies of a neighbour's rows, which have grown too old, until an update comes.
+    pub fn forget_neighbour(&mut self, neighbour: ShardId) {
+        self.writing().1.borders.iter_mut().for_each(|borders| borders.forget(neighbour));
+    }
+
+    /// The shards for which there are unacknowledged envelopes. A new writer starts its outbox senders from this.
+    pub fn destinations(&self) -> Vec<ShardId> {
+        let waiting = self.state.system_state.outbox.iter().filter(|(_, queue)| queue.front().is_some());
+        waiting.map(|(&to, _)| to).collect()
+    }
+
+    /// The committed, unacknowledged envelopes for `to` that are numbered above `after`, in order.
+    pub fn envelopes(&self, to: ShardId, after: Seq) -> impl Iterator<Item = &Envelope> {
+        let committed = self.committed();
+        let queued =
+            self.state.system_state.outbox.get(&to).into_iter().flat_map(move |queue| queue.after(after));
+        queued.take_while(move |envelope| envelope.position <= committed)
+    }
+
+    /// The logical timestamp of the envelope before this one in its queue, unless that has been acknowledged.
+    pub fn stamp_before(&self, envelope: &Envelope) -> Option<Stamp> {
+        Some(self.state.system_state.outbox.get(&envelope.to)?.get(Seq(envelope.seq.0 - 1))?.stamp)
+    }
+
+    /// The acknowledgement for `source`, unless it has yet to commit, in which case `commit` yields it.
+    pub fn ack(&self, source: ShardId) -> Option<Ack> {
+        self.state.inbox.get(&source).copied().filter(|ack| ack.position <= self.committed())
+    }
+
+    /// Comes before every input that may run the game's logic, so that a zone's start hooks are the first to run,
+    /// and that nothing runs on a row which has yet to reach its owner.
+    /// Returns false if that logic must wait: for a later game, or for a start hook to have its turn.
+    #[inline]
+    fn enter_game(&mut self, context: &mut Context) -> bool {
+        if context.is_behind(self.game_version()) {
+            return false;
+        }
+        if self.outruns(context.shared, context.schema) {
+            context.shared = None;
+        }
+        self.meet_game(context.game_version);
+        self.follow_game(context.game_version, context.schema);
+        let (state, writer, ticks) = self.ticking();
+        chores::chase_strays(state, writer, context);
+        !ticks.is_starting(context.wall) || run_start_hooks(state, writer, ticks, context)
+    }
+
+    /// The note commits with the next transaction, which is the first that can need it.
+    fn meet_game(&mut self, version: u64) {
+        if version > self.game_version() {
+            let (state, writer) = self.writing();
+            writer.tail.note(state, SystemChange::GameVersion(version));
+        }
+    }
+
+    fn writing(&mut self) -> (&mut State, &mut Writer) {
+        let (state, writer, _) = self.ticking();
+        (state, writer)
+    }
+
+    fn ticking(&mut self) -> (&mut State, &mut Writer, &mut Ticks) {
+        (&mut self.state, self.writer.as_mut().expect("only a writer takes inputs"), &mut self.ticks)
+    }
+
+    /// What has shown this zone that transactions were lost, once its stop has committed.
+    pub fn lost_history(&self) -> Option<&str> {
+        let lost = self.state().system_state.lost_history.as_ref();
+        lost.filter(|it| it.position <= self.committed()).map(|it| &*it.sign)
+    }
+}

@@ -1,0 +1,229 @@
+//! All that a shard's replicas agree on, and the only ways to change it.
+//!
+//! A `Txn` changes what queries see, and a `SystemChange` changes the rest. Neither reads what the other writes, so
+//! a follower takes a batch's transactions and then its notes, in whatever order the writer mixed them.
+
+pub mod image;
+mod queries;
+pub mod shared_tables;
+pub mod sizes;
+pub mod sort_key;
+pub mod system_state;
+
+use crate::records::mail::Ack;
+use crate::records::order::OrderEntry;
+use crate::records::queue::Queue;
+use crate::state::system_state::{SystemState, Undo, put};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use zonedb_format::FeedFilter;
+use zonedb_format::log::{Batch, Change, LoneUpdate, Receipt, RowMessageId, Txn};
+use zonedb_model::codec::{self, Malformed};
+use zonedb_model::{Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, ShardId, Stamp};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    pub id: ShardId,
+    pub grid: Grid,
+    pub position: Position,
+    pub stamp: Stamp,
+    pub rows: FastMap<RowId, Cells>,
+    pub dependencies: Frontier,
+    /// By source: the last envelope taken.
+    pub inbox: FastMap<ShardId, Ack>,
+    pub system_state: SystemState,
+}
+
+impl State {
+    pub fn new(id: ShardId, grid: Grid) -> Self {
+        Self {
+            id,
+            grid,
+            position: Position(0),
+            stamp: Stamp(0),
+            rows: FastMap::default(),
+            dependencies: Frontier::default(),
+            inbox: FastMap::default(),
+            system_state: SystemState::default(),
+        }
+    }
+
+    /// A copy of just what a reader with this feed filter sees. Of the system state, that is the rows in transit, the expected
+    /// owners, the row transfers, and the deferred tasks, which say which rows are condemned.
+    pub fn visible(&self, feed_filter: FeedFilter) -> Self {
+        let passing = self
+            .rows
+            .iter()
+            .filter(|(id, cells)| feed_filter.passes(**id) || feed_filter.has_in_window(**id, cells.view()));
+        let passing = || passing.map(|(id, cells)| (*id, cells.clone())).collect();
+        Self {
+            rows: if feed_filter == FeedFilter::ALL { self.rows.clone() } else { passing() },
+            dependencies: self.dependencies.clone(),
+            inbox: self.inbox.clone(),
+            system_state: SystemState {
+                outbox: self.system_state.outbox.clone(),
+                deferred_tasks: self.system_state.deferred_tasks.clone(),
+                expected: self.system_state.expected.clone(),
+                row_transfers: self.system_state.row_transfers.clone(),
+                ..SystemState::default()
+            },
+            ..*self
+        }
+    }
+
+    pub fn received(&self, source: ShardId) -> Seq {
+        self.inbox.get(&source).map_or(Seq(0), |ack| ack.seq)
+    }
+
+    pub fn is_home_of(&self, row: RowId) -> bool {
+        self.home(row.key()) == self.id
+    }
+
+    /// Where to ask next for a row. `None` if this shard speaks for it: it is here, or it does not exist
+    /// and this is its home.
+    pub fn route(&self, row: RowId) -> Option<ShardId> {
+        if self.rows.contains_key(&row) {
+            return None;
+        }
+        let next = self.system_state.pointers.get(&row).map_or(self.home(row.key()), |pointer| pointer.to);
+        (next != self.id).then_some(next)
+    }
+
+    /// The id of a message that the next transaction sends.
+    pub fn row_message_id(&self, index: u16) -> RowMessageId {
+        RowMessageId { shard: self.id, position: self.position.next(), index }
+    }
+
+    /// The bytes waiting for `to`, which may be this shard.
+    pub fn queued_bytes(&self, to: ShardId) -> usize {
+        if to == self.id {
+            self.system_state.deferred_tasks.bytes()
+        } else {
+            self.system_state.outbox.get(&to).map_or(0, Queue::bytes)
+        }
+    }
+
+    pub fn apply(&mut self, batch: &Batch) -> Result<(), Malformed> {
+        let start = self.position;
+        if batch.first != start.next() {
+            return Err(Malformed);
+        }
+        let mut txns = &batch.txns[..];
+        while !txns.is_empty() {
+            match LoneUpdate::take(&mut txns) {
+                Some(LoneUpdate { stamp, id, old, new }) => {
+                    (self.position, self.stamp) = (self.position.next(), stamp);
+                    self.rows.get_mut(&id).ok_or(Malformed)?.replace(old.columns(), new);
+                }
+                None => self.apply_txn(codec::take(&mut txns)?)?,
+            }
+        }
+        for system_change in codec::each(&batch.system_state) {
+            self.system_state.take(system_change?)?;
+        }
+        let whole = self.position.0 - start.0 == u64::from(batch.count) && self.stamp == batch.stamp;
+        if whole { Ok(()) } else { Err(Malformed) }
+    }
+
+    fn apply_txn(&mut self, txn: Txn) -> Result<(), Malformed> {
+        self.position = self.position.next();
+        self.stamp = txn.stamp;
+        for dependency in txn.dependencies {
+            self.dependencies.set(dependency.shard, dependency.now);
+        }
+        if let Some(receipt) = txn.received {
+            self.take_receipt(receipt);
+        }
+        for change in txn.changes {
+            let fitted = match change {
+                Change::Update { id, old, new } => {
+                    self.rows.get_mut(&id).ok_or(Malformed)?.replace(old.view().columns(), new.view());
+                    true
+                }
+                Change::Insert(row) | Change::Arrive(row) => self.rows.insert(row.id, row.cells).is_none(),
+                Change::Delete(row) | Change::Purge(row) => self.rows.remove(&row.id).is_some(),
+                Change::Depart { transit, old } => self.rows.remove(&transit.row.id) == old,
+                Change::Condemn(id) => self.rows.contains_key(&id),
+                Change::Expect(_) | Change::Complete(_) | Change::Give(_) | Change::Land(_) => true,
+                Change::Release(_) | Change::Emit(_) | Change::Tombstone(_) => true,
+            };
+            if !fitted {
+                return Err(Malformed);
+            }
+        }
+        Ok(())
+    }
+
+    /// Records that the transaction at the current position took an envelope.
+    pub fn take_receipt(&mut self, Receipt { from, seq }: Receipt) -> Undo {
+        let ack = Ack { from: self.id, to: from, seq, position: self.position, stamp: self.stamp };
+        Undo::Inbox(from, self.inbox.insert(from, ack))
+    }
+
+    pub fn undo(&mut self, undo: Undo) {
+        let system_state = &mut self.system_state;
+        match undo {
+            Undo::Row(id, cells) => _ = put(&mut self.rows, id, cells),
+            Undo::Dependency(shard, Position(0)) => self.dependencies.retain(|other| other != shard),
+            Undo::Dependency(shard, was) => self.dependencies.set(shard, was),
+            Undo::Inbox(source, ack) => _ = put(&mut self.inbox, source, ack),
+            Undo::SystemChange(system_change) => {
+                _ = system_state.take(system_change).expect("replacing a value cannot fail")
+            }
+            Undo::Session { row, caller, id, was } => {
+                Arc::make_mut(system_state.calls.get_mut(&row).expect("the call was recorded"))
+                    .revert(caller, id, was);
+            }
+            Undo::Posted(to) => {
+                let queue = system_state.outbox.get_mut(&to).expect("an envelope was posted");
+                queue.undo_push();
+                if queue.next_seq() == Seq(1) {
+                    system_state.outbox.remove(&to);
+                }
+            }
+            Undo::Delivered(envelope) => {
+                system_state.outbox.entry(envelope.to).or_default().undo_pop(envelope)
+            }
+            Undo::DeferredTaskAdded => system_state.deferred_tasks.undo_push(),
+            Undo::DeferredTaskAddedFirst => system_state.deferred_tasks.undo_push_first(),
+            Undo::DeferredTaskDone(deferred_task) => system_state.deferred_tasks.undo_pop(deferred_task),
+            Undo::EarlyReleased(row, slot, row_message) => {
+                system_state.deferred_tasks.undo_push();
+                system_state.put_order(row, slot, Some(OrderEntry::Early(row_message)));
+            }
+            Undo::Loaded => _ = system_state.loads.pop_back(),
+            Undo::LoadForgotten(index, loaded) => system_state.loads.insert(index, loaded),
+            Undo::Parked(row) => _ = system_state.parked.take(row, VecDeque::pop_back),
+            Undo::Unparked(row_message, index) => {
+                system_state.parked.put(row_message, |queue, it| queue.insert(index, it))
+            }
+            Undo::Delayed(payer) => _ = system_state.delayed.take(payer, VecDeque::pop_back),
+            Undo::Resumed(row_message) => system_state.delayed.put(row_message, VecDeque::push_front),
+            Undo::ZoneStarted => _ = system_state.started.pop(),
+            Undo::FirstTickRun => _ = system_state.ticks.pop(),
+            Undo::Dead => _ = system_state.dead_letters.pop_back(),
+            Undo::DeadCleared(row_message) => system_state.dead_letters.push_front(row_message),
+            Undo::CallsArchived(row) => {
+                let archive =
+                    system_state.pop_archive(row, VecDeque::pop_back).expect("a record was archived");
+                system_state.calls.insert(row, archive.calls);
+            }
+            Undo::ArchiveExpired(row, archive) => {
+                system_state.archives.entry(row).or_default().push_front(archive)
+            }
+        }
+    }
+
+    /// Whether this is the shared shard, and not a zone.
+    #[inline]
+    pub fn is_shared(&self) -> bool {
+        self.id == self.grid.shared_shard()
+    }
+
+    /// The home of a key whose row is in this shard. The shared shard is the home of all its rows.
+    #[inline]
+    pub fn home(&self, key: Key) -> ShardId {
+        if self.is_shared() { self.id } else { self.grid.home(key) }
+    }
+}

@@ -1,0 +1,52 @@
+//! The order of an index on a column.
+
+use std::ops::RangeInclusive;
+use zonedb_model::logic::Paging;
+use zonedb_model::{RowId, Value};
+
+/// Orders numbers by value, and text and bytes by their bytes. Other values are only equal or not.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SortKey {
+    Null,
+    Bool(bool),
+    Number(i64),
+    Bytes(Box<[u8]>),
+}
+
+/// The rows of an index whose keys are in `range`, in order, from about the cursor. `entries_from` reads the index.
+///
+/// The rows of one key are in order as they are, so those that the caller does not take cost nothing.
+pub fn rows_in_order<'a, K: Ord + 'a, I: Iterator<Item = &'a (K, RowId)>>(
+    entries_from: impl FnOnce((K, RowId)) -> I,
+    range: RangeInclusive<K>,
+    paging: Paging,
+) -> impl Iterator<Item = RowId> {
+    let (min, max) = range.into_inner();
+    let is_one_key = min == max;
+    let entries = entries_from((min, paging.start())).take_while(move |(key, _)| *key <= max);
+    let mut rows = entries.map(|(_, id)| *id);
+    let mut sorted: Vec<_> = if is_one_key { Vec::new() } else { rows.by_ref().collect() };
+    sorted.sort_unstable();
+    sorted.into_iter().chain(is_one_key.then_some(rows).into_iter().flatten())
+}
+
+impl SortKey {
+    pub fn of(value: &Value) -> Self {
+        if let Some(number) = value.as_number() {
+            // Adding zero makes the two zeros one. Negative floats sort backwards unless their bits are flipped.
+            let bits = (number + 0.0).to_bits() as i64;
+            return Self::Number(if bits < 0 { bits ^ i64::MAX } else { bits });
+        }
+        match value {
+            Value::Null => Self::Null,
+            Value::Bool(flag) => Self::Bool(*flag),
+            Value::Text(text) => Self::Bytes(text.as_bytes().into()),
+            Value::Bytes(bytes) => Self::Bytes(bytes[..].into()),
+            other => {
+                let mut packed = Vec::new();
+                other.pack(&mut packed);
+                Self::Bytes(packed.into())
+            }
+        }
+    }
+}

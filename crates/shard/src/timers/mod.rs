@@ -1,0 +1,6 @@
+//! The logic that runs by the clock: timers on rows, ticks and start hooks.
+
+pub mod firing;
+mod gaps;
+mod tick_pace;
+pub mod ticks;

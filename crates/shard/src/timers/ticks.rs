@@ -1,0 +1,397 @@
+//! The functions that a zone runs by the clock: start hooks, ticks of the zone, and ticks of each row of a table.
+//!
+//! The schedule follows from the clock and the game, so a run that fails or a writer that dies cannot end it. A run that
+//! changes nothing makes no transaction. One that does change something also records its period and its row, which is
+//! how the next writer avoids running them again and finishes a pass over a table that was cut short.
+//!
+//! A tick of each row makes a transaction for each. One row's exception therefore holds up no other row, and calls are
+//! served in the middle of a pass.
+//!
+//! A run belongs to the period in which it is made. If a pass goes on into a later period, the next pass begins as soon as
+//! it ends, and leaves out the rows that have had their turn in that period.
+
+use crate::limits::{CHORES_PER_TICK, START_RETRY, TICK_RETRY};
+use crate::records::system_change::SystemChange;
+use crate::records::ticks::LastRun;
+use crate::state::State;
+use crate::state::shared_tables::SharedTables;
+use crate::timers::tick_pace::Pace;
+use crate::txn::context::Context;
+use crate::txn::effects::Scene;
+use crate::txn::transaction::Transaction;
+use crate::writer::Writer;
+use std::collections::VecDeque;
+use std::mem::replace;
+use std::time::Duration;
+use zonedb_format::log::Cause;
+use zonedb_format::shared::Version;
+use zonedb_model::logic::Entry;
+use zonedb_model::planted::Bug;
+use zonedb_model::schema::Schema;
+use zonedb_model::ticks::{Interval, Schedule, TickRun};
+use zonedb_model::{Cells, RowId, TableId, Timestamp, Value, prefetch, rare};
+
+/// A pass fetches this many rows from memory at once, so that it waits for them together.
+const ROWS_PREFETCHED: usize = 32;
+
+/// A writer's schedule for the functions of the game that it runs.
+#[derive(Default)]
+pub struct Ticks {
+    /// The start hooks that have not yet succeeded in this zone, in the order declared.
+    starts: VecDeque<String>,
+    /// When the first of those may next be tried.
+    start_at: Timestamp,
+    /// That hook has failed under this writer, so the zone's other logic no longer waits for it.
+    has_failed: bool,
+    /// That hook has read shared tables that have never been filled, and is tried again as soon as they are.
+    awaits_shared: bool,
+    /// That hook's first try was unserved, so the whole zone waits for a copy of the shared tables.
+    pub is_start_unserved: bool,
+    ticks: Vec<Tick>,
+}
+
+struct Tick {
+    name: String,
+    interval: Interval,
+    /// The table over whose rows it passes, unless it runs once for the zone.
+    table: Option<TableId>,
+    /// The start of the last period in which this writer began or continued a pass.
+    period: Option<Timestamp>,
+    pass: Pass,
+    pace: Pace,
+    /// When a run was last unserved, or waited for `Context::ticks_from`. The pass goes on from that row.
+    unserved_at: Option<Timestamp>,
+}
+
+/// One round of a tick over its rows.
+#[derive(Default)]
+struct Pass {
+    /// The rows that have yet to run, in descending order.
+    rows: Vec<RowId>,
+    /// The periods in which it has run its rows.
+    turns: Turns,
+    /// The same, for the previous pass.
+    previous: Turns,
+    /// The time since the period of the last row's previous turn, and the same as the function's argument.
+    elapsed: (Duration, Cells),
+    /// When it last made progress.
+    advanced: Timestamp,
+    /// Its index in `SystemState::ticks`, once one of its runs in this period has changed something.
+    record: Option<usize>,
+}
+
+/// Each period of a pass, with the row from which on the pass was in it. In ascending order.
+type Turns = Vec<(RowId, Timestamp)>;
+
+impl Ticks {
+    /// Makes the schedule for a game. The ticks that it has kept from the last one carry on.
+    pub fn reschedule(&mut self, state: &State, schema: &Schema) {
+        let mut before = std::mem::take(&mut self.ticks);
+        (self.starts, self.start_at, self.has_failed, self.is_start_unserved) = Default::default();
+        let is_zone = usize::from(state.id.0) < state.grid.zone_count();
+        for declared in schema.ticks().filter(|_| is_zone) {
+            let name = declared.name.clone();
+            let (interval, table) = match declared.schedule {
+                Schedule::ZoneStart => {
+                    let has_run =
+                        state.system_state.started.contains(&name) && !Bug::StartZoneAgain.is_planted();
+                    self.starts.extend((!has_run).then_some(name));
+                    continue;
+                }
+                Schedule::EveryZone(interval) => (interval, None),
+                Schedule::EveryRow(interval, table) => (interval, Some(table)),
+            };
+            let is_same = |it: &Tick| (&it.name, it.interval, it.table) == (&name, interval, table);
+            let kept = before.iter().position(is_same).map(|index| before.swap_remove(index));
+            self.ticks.push(kept.unwrap_or(Tick {
+                name,
+                interval,
+                table,
+                period: None,
+                pass: Pass::default(),
+                pace: Pace::default(),
+                unserved_at: None,
+            }));
+        }
+    }
+
+    /// Limits what each tick adds to the log, or lifts the limit.
+    pub fn set_rate(&mut self, bytes_a_second: Option<usize>) {
+        self.ticks.iter_mut().for_each(|tick| tick.pace.set_rate(bytes_a_second));
+    }
+
+    /// Whether a start hook is due, and must therefore run before any other logic.
+    #[inline]
+    pub fn is_starting(&self, wall: Timestamp) -> bool {
+        // A clock that has been set back must not put off the next try.
+        !self.starts.is_empty() && (self.start_at <= wall || self.start_at > wall + START_RETRY)
+    }
+
+    /// Takes note of the node's copy of the shared tables.
+    #[inline]
+    pub fn follow_shared(&mut self, copy: Option<&SharedTables>) {
+        if self.awaits_shared && copy.is_some_and(|copy| copy.version() != Version::default()) {
+            (self.awaits_shared, self.start_at, self.has_failed) = Default::default();
+        }
+    }
+
+    pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
+        let start = self.starts.front().map(|_| if self.is_starting(wall) { wall } else { self.start_at });
+        self.ticks.iter().map(|tick| tick.due(wall)).chain(start).min()
+    }
+}
+
+/// Whether the period `ran` rules out a run in the period `current`. A period that is further ahead than the next one
+/// came from a clock that has since been corrected, and the tick does not wait for it.
+pub fn covers(ran: Timestamp, current: Timestamp, interval: Interval) -> bool {
+    (current..=current + interval.duration()).contains(&ran)
+}
+
+impl Tick {
+    fn due(&self, wall: Timestamp) -> Timestamp {
+        if let Some(until) = self.pace.resting_until(wall) {
+            return until;
+        }
+        if let Some(at) = self.unserved_at.filter(|at| (*at..*at + TICK_RETRY).contains(&wall)) {
+            return at + TICK_RETRY;
+        }
+        let next = |ran| ran + self.interval.duration();
+        match self.period {
+            _ if !self.pass.rows.is_empty() => self.pass.advanced.min(wall),
+            // The pass went on into this period, and its first rows have yet to have their turn in it.
+            _ if self.pass.turns.len() > 1 => wall,
+            Some(ran) if ran <= next(self.interval.period_at(wall)) => next(ran),
+            _ => wall,
+        }
+    }
+
+    /// Lists the rows to run in the period that contains `wall`, but for those that an earlier writer has run. An earlier
+    /// release may have run any row in a period that began before `ticks_from`.
+    fn begin_pass(&mut self, state: &State, writer: &mut Writer, wall: Timestamp, ticks_from: Timestamp) {
+        let (mut period, interval) = (self.interval.period_at(wall), self.interval.duration());
+        if self.pass.turns.len() > 1 {
+            // A clock that has gone back a little must not start this pass in a period that the last one has left.
+            period = self.period.filter(|ran| covers(*ran, period, self.interval)).unwrap_or(period);
+        }
+        let previous = std::mem::take(&mut self.pass.turns);
+        if let Some(&(_, began)) = previous.first().filter(|(_, began)| *began < period) {
+            writer.tick_health.on_begun(&self.name, wall - (began + interval), interval, wall);
+        }
+        let mut rows = match self.table {
+            Some(_) if period < ticks_from => {
+                if ticks_from > wall + interval {
+                    let why =
+                        "it waits, because the clock has gone back to before the world's upgrade".into();
+                    writer.tick_health.on_ended::<()>(&self.name, Err(why), interval, wall);
+                }
+                Vec::new()
+            }
+            Some(table) => writer.indexes.of_table(state, table).iter().copied().collect(),
+            None => vec![RowId::of_zone(state.id)],
+        };
+        if self.period.replace(period) != Some(period)
+            && let Some(last) = self.last_row_run(state, period)
+        {
+            rare!("shard: a tick's period was begun by an earlier writer");
+            rows.retain(|row| *row > last);
+            if state
+                .system_state
+                .ticks
+                .iter()
+                .any(|last| last.name == self.name && last.period > period + interval)
+            {
+                let why = "it waits, because the clock has gone back to periods in which it has run".into();
+                writer.tick_health.on_ended::<()>(&self.name, Err(why), interval, wall);
+            }
+        }
+        rows.reverse();
+        let turns = vec![(RowId::default(), period)];
+        self.pass = Pass { rows, turns, previous, advanced: wall, ..Pass::default() };
+    }
+
+    /// If the tick has taken effect in this period: the row up to which it must not run again.
+    fn last_row_run(&self, state: &State, period: Timestamp) -> Option<RowId> {
+        let index = state.system_state.ticks.iter().position(|last| last.name == self.name)?;
+        let (last, past) = (&state.system_state.ticks[index], state.system_state.tick_pasts.get(&index));
+        if Bug::RepeatTickAfterFailover.is_planted() {
+            return None;
+        }
+        if past.is_some_and(|past| past.has(period, self.interval)) && !Bug::ForgetEarlierPeriods.is_planted()
+        {
+            return Some(RowId::LAST);
+        }
+        let row = if last.period == period { last.row } else { RowId::LAST };
+        covers(last.period, period, self.interval).then_some(row)
+    }
+
+    /// Takes the pass's next row, and works out the time that its run stands for.
+    fn next_row(&mut self, state: &State, wall: Timestamp) -> Option<RowId> {
+        let (row, mut period) = (self.pass.rows.pop()?, self.period?);
+        if wall >= period + self.interval.duration() {
+            rare!("shard: a pass went on into a later period");
+            period = self.interval.period_at(wall);
+            (self.period, self.pass.record) = (Some(period), None);
+            if self.last_row_run(state, period).is_some() {
+                self.pass = Pass { turns: vec![(RowId::default(), period)], ..Pass::default() };
+                return None;
+            }
+            self.pass.turns.push((row, period));
+        }
+        let pass = &mut self.pass;
+        let before = pass.previous[..pass.previous.partition_point(|(from, _)| *from <= row)].last();
+        let elapsed = match before {
+            Some(&(_, before)) if before == period && !Bug::TickAgainAfterLatePass.is_planted() => {
+                pass.rows.clear();
+                return None;
+            }
+            Some(&(_, before)) if before < period => period - before,
+            _ => self.interval.duration(),
+        };
+        if pass.elapsed.0 != elapsed {
+            pass.elapsed = (elapsed, Cells::numbered([Value::Int(elapsed.as_millis() as i64)]));
+        }
+        Some(row)
+    }
+
+    /// Makes a bounded number of the runs that are due. Returns how many.
+    fn advance(&mut self, state: &mut State, writer: &mut Writer, context: &mut Context) -> usize {
+        for count in 0..CHORES_PER_TICK {
+            if self.due(context.wall) > context.wall || context.must_wait(state, Entry::Tick(&self.name)) {
+                return count;
+            }
+            if self.table.is_some() && context.ticks_from.is_none() {
+                self.unserved_at = Some(context.wall);
+                return count;
+            }
+            if self.pass.rows.is_empty() {
+                self.begin_pass(state, writer, context.wall, context.ticks_from.unwrap_or_default());
+            }
+            self.pass.advanced = context.wall;
+            if count % ROWS_PREFETCHED == 0 {
+                let upcoming = self.pass.rows.iter().rev().take(ROWS_PREFETCHED);
+                upcoming
+                    .filter_map(|row| state.rows.get(row))
+                    .for_each(|cells| prefetch(cells.view().bytes()));
+            }
+            let is_here =
+                |row: &RowId| row.is_zone() || state.rows.contains_key(row) && !state.is_withheld(*row);
+            if let Some(row) = self.next_row(state, context.wall).filter(is_here) {
+                // The clock may have been set back since the pass began, and no run comes before its period.
+                let wall = self.period.map_or(context.wall, |period| period.max(context.wall));
+                if !state.had_turn_elsewhere(row, &self.name, self.interval, wall) {
+                    let before = writer.tail.bytes();
+                    run_tick(Transaction::new(state, writer, wall), context, self, row);
+                    self.pace.charge(writer.tail.bytes() - before, context.wall);
+                }
+            }
+        }
+        CHORES_PER_TICK
+    }
+}
+
+/// Runs the start hooks that are due, in order. One that fails is tried again later, and those after it wait for it.
+/// Returns false if one has yet to have its first try, for which all other logic of the zone waits. That try therefore
+/// waits only for the node's next turn, whatever the hook owes from an earlier writer's.
+pub fn run_start_hooks(
+    state: &mut State,
+    writer: &mut Writer,
+    ticks: &mut Ticks,
+    context: &mut Context,
+) -> bool {
+    while ticks.is_starting(context.wall) && !state.is_deleting() {
+        let name = ticks.starts[0].clone();
+        if context.logic.must_yield() || ticks.has_failed && context.logic.must_wait(Entry::Tick(&name)) {
+            rare!("shard: a start hook waits for its turn");
+            return ticks.has_failed;
+        }
+        let Some(has_run) =
+            run_start_hook(Transaction::new(state, writer, context.wall), ticks, context, name)
+        else {
+            return false;
+        };
+        ticks.has_failed = !has_run;
+        if ticks.has_failed {
+            ticks.start_at = context.wall + START_RETRY;
+        } else {
+            ticks.starts.pop_front();
+        }
+    }
+    true
+}
+
+/// Makes a bounded number of each tick's runs that are due. Returns how many in all.
+pub fn run_ticks(state: &mut State, writer: &mut Writer, ticks: &mut Ticks, context: &mut Context) -> usize {
+    let ticks = &mut ticks.ticks;
+    let counts: Vec<_> = ticks.iter_mut().map(|tick| tick.advance(state, writer, context)).collect();
+    // If a tick has used up the time for scripts, those that it kept waiting go first next time.
+    let is_waiting = |(tick, count): (&Tick, &usize)| *count == 0 && tick.due(context.wall) <= context.wall;
+    let first = ticks.iter().zip(&counts).position(is_waiting);
+    ticks.rotate_left(first.unwrap_or(0));
+    counts.into_iter().sum()
+}
+
+/// Returns whether the hook succeeded, or `None` if it has yet to have its first try.
+fn run_start_hook(
+    mut tx: Transaction,
+    ticks: &mut Ticks,
+    context: &mut Context,
+    name: String,
+) -> Option<bool> {
+    let scene = Scene { row: RowId::of_zone(tx.state.id), ..Scene::default() };
+    let mut result = tx.run(context, Entry::Tick(&name), &Cells::default(), scene);
+    ticks.is_start_unserved = tx.is_unserved && !ticks.has_failed;
+    if ticks.is_start_unserved {
+        return None;
+    }
+    // A game is published before its shared tables can be filled, and a hook has only one chance to see them.
+    if tx.shared_version == Some(Version::default()) {
+        if !replace(&mut ticks.awaits_shared, true) {
+            return Some(false);
+        }
+        result = Err("it reads shared tables, which have never been filled: run `zonedb share`".into());
+    }
+    let Some((_, plan)) = tx.writer.tick_health.on_ended(&name, result, START_RETRY, tx.wall) else {
+        return Some(false);
+    };
+    tx.note(SystemChange::ZoneStarted(name.clone()));
+    tx.carry_out(plan, context.schema);
+    tx.finish(Cause::ZoneStart { name });
+    Some(true)
+}
+
+fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: RowId) {
+    let Tick { name, interval, pass, .. } = tick;
+    let result = tx.run(context, Entry::Tick(name), &pass.elapsed.1, Scene { row, ..Scene::default() });
+    if tx.is_unserved {
+        pass.rows.push(row);
+        return tick.unserved_at = Some(context.wall);
+    }
+    let plan =
+        tx.writer.tick_health.on_ended(name, result, interval.duration(), tx.wall).map(|(_, plan)| plan);
+    if plan.is_none() && Bug::EndTickAtException.is_planted() {
+        *interval = Interval(1 << 40);
+    }
+    let Some(plan) = plan.filter(|plan| !plan.changes_nothing(tx.state, &tx.writer.agenda)) else {
+        return;
+    };
+    let period = tick.period.expect("a pass has a period");
+    if let Some(index) = pass.record {
+        tx.note(SystemChange::TickContinued(index, row));
+    } else {
+        let is_over = |last: &LastRun| last.name == *name && (last.period != period || last.row >= row);
+        if let Some(index) = tx.state.system_state.ticks.iter().position(is_over) {
+            tx.note(SystemChange::TickPeriodOver(index, *interval));
+        }
+        tx.note(SystemChange::TickRan(LastRun { name: name.clone(), period, row }));
+        pass.record = tx.state.system_state.tick_index(name);
+        if let Some(at) = pass.record.zip(tick.table)
+            && tx.state.system_state.tick_tables.get(&at) != Some(interval)
+        {
+            tx.note(SystemChange::TickTable(at, Some(*interval)));
+        }
+    }
+    tx.take_turn(row, name, period);
+    tx.carry_out(plan, context.schema);
+    let delay_micros = tx.wall.0 - period.0;
+    tx.finish(Cause::Tick(TickRun { name: name.clone(), row, interval: *interval, delay_micros }));
+}

@@ -1,0 +1,649 @@
+//! What the game's logic sees of its shard: the state, with the transaction's own writes laid over it.
+//!
+//! Logic never touches the state itself. So a run that fails leaves nothing to undo, and a row that is
+//! written many times makes one change.
+
+use crate::limits::{
+    BYTES_PER_TRANSACTION, HANDLER_NAME_BYTES, LONGEST_DELAY, ROW_MESSAGES_PER_TRANSACTION, SHORTEST_DELAY,
+    TIMERS_PER_ROW, WRITES_PER_TRANSACTION, shorten,
+};
+use crate::records::payers::Payer;
+use crate::records::timers::{Timer, insert_timer};
+use crate::state::State;
+use crate::state::shared_tables::SharedTables;
+use crate::state::sizes::{owned_bytes, owner_of};
+use crate::state::sort_key::SortKey;
+use crate::txn::effects::{Effects, Scene};
+use crate::txn::events;
+use crate::writer::{Writer, dead_letters};
+use rand::RngCore;
+use std::cell::Cell;
+use std::time::Duration;
+use zonedb_format::leg::Leg;
+use zonedb_format::log::{RowMessage, TimerRequest};
+use zonedb_model::access::Claims;
+use zonedb_model::borders::Search;
+use zonedb_model::logic::{Host, Paging};
+use zonedb_model::planted::Bug;
+use zonedb_model::schema::{Schema, Table};
+use zonedb_model::{
+    Cells, ColumnId, ColumnSet, Frontier, Grid, Key, Place, Point, Rect, Row, RowId, ShardId, TableId,
+    Timestamp, Value,
+};
+
+pub struct Draft<'a> {
+    pub state: &'a State,
+    writer: &'a mut Writer,
+    pub schema: &'a Schema,
+    wall: Timestamp,
+    scene: Scene,
+    bytes: usize,
+    /// How many of the writes only delete a row along with its owner. They do not count towards the limit.
+    cascaded: usize,
+    /// What the owners that it has deleted along with their rows had owned.
+    cascaded_bytes: usize,
+    /// Whether the run completes what an earlier transaction has begun. See `completing`.
+    pub is_completing: bool,
+    /// Whether the run has met an obstacle that will pass, so that it had better be made later.
+    pub is_blocked: bool,
+    /// For a completing step: the most that one of its searches has found in this shard.
+    pub largest_search_bytes: Cell<usize>,
+    pub claims: Option<&'a Claims>,
+    /// The position of each neighbour whose rows the logic has searched.
+    pub neighbours_read: Frontier,
+    /// The node's copy of the shared tables, and whether the run has read it.
+    pub shared: Option<&'a SharedTables>,
+    pub has_read_shared: Cell<bool>,
+    pub searches: Vec<Search>,
+    pub effects: Effects,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(
+        state: &'a State,
+        writer: &'a mut Writer,
+        schema: &'a Schema,
+        wall: Timestamp,
+        scene: Scene,
+    ) -> Self {
+        Self {
+            state,
+            writer,
+            schema,
+            wall,
+            scene,
+            bytes: 0,
+            cascaded: 0,
+            cascaded_bytes: 0,
+            is_completing: false,
+            is_blocked: false,
+            largest_search_bytes: Cell::new(0),
+            claims: None,
+            neighbours_read: Frontier::default(),
+            shared: None,
+            has_read_shared: Cell::new(false),
+            searches: Vec::new(),
+            effects: Effects::default(),
+        }
+    }
+
+    pub fn table(&self, id: TableId) -> Result<&'a Table, String> {
+        self.schema.table(id).ok_or_else(|| format!("there is no table number {id}"))
+    }
+
+    fn cells(&self, id: RowId) -> Option<&Cells> {
+        self.effects.writes.get(&id).map_or_else(|| self.unwritten(id), Option::as_ref)
+    }
+
+    /// A row as it was before this run, unless the run has deleted its owner or the row is withheld.
+    fn unwritten(&self, id: RowId) -> Option<&Cells> {
+        let emptied = &self.effects.emptied;
+        let is_deleted = |cells| owner_of(cells).is_some_and(|owner| emptied.contains(&owner));
+        let cells = self.state.rows.get(&id).filter(|_| !self.state.is_withheld(id));
+        cells.filter(|cells| emptied.is_empty() || !is_deleted(cells))
+    }
+
+    fn existing(&self, id: RowId) -> Result<&Cells, String> {
+        self.cells(id).ok_or_else(|| {
+            if let Err(why) = self.check_writable(id.table()) {
+                return why;
+            }
+            let may_be_copy = self.writer.borders.as_ref().is_some_and(|it| it.reach(id.table()).is_some());
+            let remedy = if may_be_copy { ": send it a message if `ctx.get` does not find it" } else { "" };
+            format!("{} is not in this shard{remedy}", self.name(id))
+        })
+    }
+
+    fn name(&self, id: RowId) -> String {
+        if id.is_zone() {
+            return "the zone".into();
+        }
+        format!("{} {}", self.schema.table(id.table()).map_or("row", |table| &table.name), id.key())
+    }
+
+    /// The rows that pass `test`, of those that an index has named, in order, and those that have been written.
+    fn select(
+        &self,
+        named: impl IntoIterator<Item = RowId>,
+        paging: Paging,
+        test: impl Fn(RowId, &Cells) -> bool,
+    ) -> Vec<Row> {
+        let passing = |id, cells: &Cells| test(id, cells).then(|| Row { id, cells: cells.clone() });
+        let writes = &self.effects.writes;
+        let unwritten = named.into_iter().filter(|id| paging.is_past_cursor(*id) && !writes.contains_key(id));
+        let mut rows = paging.select(unwritten.filter_map(|id| passing(id, self.unwritten(id)?)));
+        let written = writes.iter().filter(|(id, _)| paging.is_past_cursor(**id));
+        rows.extend(written.filter_map(|(id, cells)| passing(*id, cells.as_ref()?)));
+        rows.sort_unstable_by_key(|row| row.id);
+        rows.truncate(paging.limit);
+        rows
+    }
+
+    fn in_circle(&self, table: TableId, centre: Point, radius_mm: i32, paging: Paging) -> Vec<Row> {
+        let Ok(radius) = u64::try_from(radius_mm) else { return Vec::new() };
+        let corner = |by: i32| Point { x: centre.x.saturating_add(by), y: centre.y.saturating_add(by) };
+        let area = Rect { min: corner(-radius_mm), max: corner(radius_mm) };
+        self.select(self.writer.indexes.around(self.state, table, area), paging, |id, cells| {
+            id.table() == table
+                && matches!(cells.place(), Place::At(point) if point.distance_squared(centre) <= radius * radius)
+        })
+    }
+
+    /// Notes the size of a search's result, by which a completing step counts as swamped.
+    fn found(&self, rows: Vec<Row>) -> Vec<Row> {
+        if self.is_completing {
+            let bytes = rows.iter().map(|row| owned_bytes(&row.cells, &[])).sum();
+            self.largest_search_bytes.update(|largest| largest.max(bytes));
+        }
+        rows
+    }
+
+    fn write(&mut self, id: RowId, cells: Cells) -> Result<(), String> {
+        self.check_place(cells.place())?;
+        self.spend(&cells, "a row")?;
+        if self.effects.writes.len() - self.cascaded >= WRITES_PER_TRANSACTION {
+            return Err(format!("a transaction may write at most {WRITES_PER_TRANSACTION} rows"));
+        }
+        let cells = match self.state.rows.get(&id) {
+            Some(old) => self.table(id.table())?.keeping_equal_cells(old, cells),
+            None => cells,
+        };
+        self.effects.writes.insert(id, Some(cells));
+        Ok(())
+    }
+
+    fn check_place(&self, place: Place) -> Result<(), String> {
+        match place {
+            Place::At(point) if !self.state.grid.world().contains(point) => {
+                let ((x, y), (width, height)) = (point.metres(), self.state.grid.world().max.metres());
+                Err(format!("({x}, {y}) is outside the world, which is {width} by {height} metres"))
+            }
+            Place::With(owner) if self.table(owner.table())?.owner().is_some() => {
+                Err(format!("{} cannot own rows, because it can be owned itself", self.name(owner)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn spend(&mut self, cells: &Cells, what: &str) -> Result<(), String> {
+        let bytes = cells.view().bytes().len();
+        if bytes > Row::LIMIT_BYTES {
+            return Err(format!("{what} may take at most {} bytes, not {bytes}", Row::LIMIT_BYTES));
+        }
+        if self.bytes + bytes > BYTES_PER_TRANSACTION {
+            return Err(format!("a transaction may write at most {BYTES_PER_TRANSACTION} bytes"));
+        }
+        self.bytes += bytes;
+        Ok(())
+    }
+
+    fn spend_on_handler(&mut self, handler: &str, args: &Cells) -> Result<(), String> {
+        if handler.len() > HANDLER_NAME_BYTES {
+            return Err(format!("a handler's name may take at most {HANDLER_NAME_BYTES} bytes"));
+        }
+        self.spend(args, "a handler's arguments")
+    }
+
+    /// For a load: creates a row with a key that some world has minted. The load must move the counter past it.
+    pub fn insert_exported(&mut self, table: TableId, key: Key, cells: Cells) -> Result<(), String> {
+        if key.0 >= Key::LOADED_LIMIT {
+            return Err(format!("the key {key} is too large"));
+        }
+        let id = RowId::new(table, key);
+        self.check_chosen(id)?;
+        self.write(id, cells)
+    }
+
+    /// Only one shard at a time may create a row under a chosen key: the shard in which calls to that row run.
+    /// It is the shard that held the row when this transaction began or, if there was no row, the key's home.
+    fn check_chosen(&mut self, id: RowId) -> Result<(), String> {
+        if self.state.is_withheld(id) {
+            self.is_blocked = true;
+            return Err(format!("{} is still being moved or deleted", self.name(id)));
+        }
+        let is_elsewhere = self.state.route(id).is_some()
+            || Bug::RespawnOnlyAtHome.is_planted() && !self.state.is_home_of(id);
+        if self.cells(id).is_some() || is_elsewhere && self.state.is_home_of(id) {
+            return Err(format!("{} exists already", self.name(id)));
+        }
+        if is_elsewhere {
+            let (table, addressee) = (&self.table(id.table())?.name, self.name(self.scene.row));
+            return Err(format!(
+                "{} cannot be created by a run that is addressed to {addressee}, because this zone cannot tell \
+                 whether that key is taken. Create it in a `call({table}, ...)` that is addressed to that key, \
+                 or leave the key out",
+                self.name(id)
+            ));
+        }
+        Ok(())
+    }
+
+    fn timers(&mut self, on: RowId) -> &mut Vec<Timer> {
+        let before = || self.writer.agenda.timers(self.state, on).to_vec();
+        self.effects.timers.entry(on).or_insert_with(before)
+    }
+
+    /// Replaces the row's timer for the same handler, if it has one.
+    fn add_timer(&mut self, on: RowId, timer: Timer) -> Result<(), String> {
+        self.existing(on)?;
+        self.spend_on_handler(&timer.handler, &timer.args)?;
+        let timers = self.timers(on);
+        timers.retain(|other| other.handler != timer.handler);
+        if timers.len() >= TIMERS_PER_ROW {
+            return Err(format!("a row may have at most {TIMERS_PER_ROW} timers"));
+        }
+        insert_timer(timers, timer);
+        Ok(())
+    }
+
+    fn record_timer_request(&mut self, on: RowId, request: TimerRequest) {
+        let requests = self.effects.timer_requests.entry(on).or_default();
+        requests.retain(|earlier| earlier.handler() != request.handler());
+        requests.push(request);
+    }
+
+    fn post(&mut self, to: RowId, handler: &str, args: Cells, leg: Leg) -> Result<(), String> {
+        // An event goes to a zone, whose row only borrows a table's number.
+        if !handler.starts_with(RowMessage::EVENT_PREFIX) {
+            self.check_addressee(to.table())?;
+        }
+        let index = self.effects.row_messages.len();
+        if index >= ROW_MESSAGES_PER_TRANSACTION {
+            return Err(format!("a transaction may send at most {ROW_MESSAGES_PER_TRANSACTION} messages"));
+        }
+        match self.check_room(to, handler, &args, &leg) {
+            Err(_) if self.is_completing => self.is_blocked = true,
+            result => result?,
+        }
+        self.spend_on_handler(handler, &args)?;
+        self.effects.row_messages.push(RowMessage {
+            id: self.state.row_message_id(index as u16),
+            from: self.scene.row,
+            to,
+            handler: handler.to_owned(),
+            args,
+            origin: self.scene.origin,
+            leg,
+        });
+        Ok(())
+    }
+
+    /// Fails while earlier messages stand in this one's way.
+    fn check_room(&mut self, to: RowId, handler: &str, args: &Cells, leg: &Leg) -> Result<(), String> {
+        if let Leg::Ordered { .. } = leg {
+            self.state.check_ordered(self.scene.row, to)?;
+        }
+        let queued = self.state.queued_bytes(self.state.first_hop(to, self.wall));
+        let runaway = self.writer.limits.runaway_bytes();
+        if queued >= runaway {
+            return Err(format!(
+                "{queued} bytes of messages are waiting already on the way to {}",
+                self.name(to)
+            ));
+        }
+        let caller = self.scene.origin.map(|call| call.caller);
+        let payer = caller.map_or(Payer::Row(self.scene.row), Payer::Caller);
+        if self.state.system_state.delayed.bytes_of(payer) >= runaway / 2 {
+            return Err("too many earlier messages with the same cause are waiting in this zone".into());
+        }
+        let (bytes, limit) = (dead_letters::bytes_for(handler, args), self.writer.limits.dead_letter_bytes);
+        self.writer.dead_letters.observe(self.wall);
+        if !self.writer.dead_letters.admit((caller, handler), bytes, limit) {
+            return Err(format!(
+                "this zone is full of dead letters, among them `{handler}` messages like this one: \
+                 an operator must clear them with `zonedb dead-letters --clear`"
+            ));
+        }
+        Ok(())
+    }
+
+    fn erase(&mut self, id: RowId) {
+        self.effects.timer_requests.remove(&id);
+        self.effects.writes.insert(id, None);
+        self.effects.timers.insert(id, Vec::new());
+    }
+
+    /// The copy to read this table from, if it is shared and this is a zone.
+    #[inline]
+    pub(crate) fn copy_of(&self, table: TableId) -> Option<&'a SharedTables> {
+        if !self.schema.is_shared(table) || self.state.is_shared() {
+            return None;
+        }
+        self.has_read_shared.set(true);
+        self.shared
+    }
+
+    /// Fails unless this shard may change rows of this table.
+    #[inline]
+    pub(crate) fn check_writable(&self, table: TableId) -> Result<(), String> {
+        let name = || self.table(table).map(|table| &table.name);
+        match (self.schema.is_shared(table), self.state.is_shared()) {
+            (true, false) => Err(format!(
+                "`{0}` is a shared table, which a zone can only read: change it in a \
+                 `call({0}, ...).requires(role)`, or with `zonedb share`",
+                name()?
+            )),
+            (false, true) => Err(format!(
+                "a run on a shared table can change only shared tables, and `{}` is not one",
+                name()?
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if a message would go to or from the shared shard, which would make streams depend on it.
+    #[inline]
+    pub(crate) fn check_addressee(&self, table: TableId) -> Result<(), String> {
+        if self.state.is_shared() {
+            return Err(
+                "a run on a shared table cannot send messages or events: have the zones read the table in a tick"
+                    .into(),
+            );
+        }
+        self.check_writable(table)
+    }
+}
+
+impl Host for Draft<'_> {
+    fn caller(&self) -> Option<Key> {
+        self.scene.caller
+    }
+
+    fn row(&self) -> RowId {
+        self.scene.row
+    }
+
+    fn sender(&self) -> Option<RowId> {
+        self.scene.sender
+    }
+
+    fn is_completing(&self) -> bool {
+        self.is_completing
+    }
+
+    fn claims(&self) -> &Claims {
+        self.claims.unwrap_or(Claims::NONE)
+    }
+
+    fn kick(&mut self, reason: &str) -> Result<(), String> {
+        let Some(table) = self.schema.presence.filter(|_| self.schema.access().has_admit_hook) else {
+            return Err(
+                "ctx.kick needs an `onAdmit` hook, which decides whether the player may come back".into()
+            );
+        };
+        if table != self.scene.row.table() {
+            let table = &self.table(table)?.name;
+            return Err(format!(
+                "ctx.kick works only in a run that is addressed to a `{table}`: send that row a message"
+            ));
+        }
+        self.effects.kick = Some((self.scene.row, shorten(reason.to_owned())));
+        Ok(())
+    }
+
+    fn now(&self) -> Timestamp {
+        self.wall
+    }
+
+    fn random(&mut self) -> u64 {
+        self.writer.random.next_u64()
+    }
+
+    fn zone(&self) -> (Grid, ShardId) {
+        (self.state.grid, self.state.id)
+    }
+
+    fn get(&self, id: RowId) -> Option<Cells> {
+        self.cells(id).or_else(|| self.copy_of(id.table())?.get(id)).cloned()
+    }
+
+    fn all(&self, table: TableId, paging: Paging) -> Vec<Row> {
+        if let Some(copy) = self.copy_of(table) {
+            let rows = copy.all_from(table, paging.start());
+            return self.found(paging.select(rows.map(|(id, cells)| Row { id, cells: cells.clone() })));
+        }
+        let index = self.writer.indexes.of_table(self.state, table);
+        self.found(self.select(index.range(paging.start()..).copied(), paging, |id, _| id.table() == table))
+    }
+
+    fn owned_by(&self, table: TableId, owner: RowId, paging: Paging) -> Vec<Row> {
+        let is_hidden = self.effects.emptied.contains(&owner) || self.state.is_withheld(owner);
+        let key = (owner, table);
+        let named =
+            (!is_hidden).then(|| self.writer.indexes.by_owner(self.state).in_order(key..=key, paging));
+        self.found(self.select(named.into_iter().flatten(), paging, |id, cells| {
+            id.table() == table && owner_of(cells) == Some(owner)
+        }))
+    }
+
+    fn within(&self, table: TableId, centre: Point, radius_mm: i32, paging: Paging) -> Vec<Row> {
+        self.found(self.in_circle(table, centre, radius_mm, paging))
+    }
+
+    fn nearby(
+        &mut self,
+        table: TableId,
+        centre: Point,
+        radius_mm: i32,
+        limit: usize,
+    ) -> Result<Vec<Row>, String> {
+        let Some((borders, reach_mm)) =
+            self.writer.borders.as_ref().and_then(|it| Some((it, it.reach(table)?)))
+        else {
+            let name = &self.table(table)?.name;
+            return Err(format!(
+                "ctx.nearby needs a table that is declared with .visibleAcross(metres), and `{name}` is not"
+            ));
+        };
+        if radius_mm > reach_mm {
+            return Err(format!(
+                "the radius may be at most {} metres: raise the table's .visibleAcross(metres), up to a zone's width",
+                f64::from(reach_mm) / 1000.0
+            ));
+        }
+        let circle = (table, centre, radius_mm);
+        let copies = borders.search(self.state, circle, &mut self.neighbours_read, &mut self.searches);
+        let mut rows = self.in_circle(table, centre, radius_mm, Paging::ALL);
+        rows.extend(copies.into_iter().filter(|copy| !self.effects.writes.contains_key(&copy.id)));
+        rows.sort_by_cached_key(|row| {
+            let distance =
+                if let Place::At(at) = row.cells.place() { at.distance_squared(centre) } else { 0 };
+            (distance, row.id)
+        });
+        rows.truncate(limit);
+        Ok(self.found(rows))
+    }
+
+    fn between(
+        &self,
+        table: TableId,
+        column: ColumnId,
+        min: &Value,
+        max: &Value,
+        paging: Paging,
+    ) -> Result<Vec<Row>, String> {
+        let declared = self.table(table)?;
+        let field = declared.column(column).filter(|_| declared.indexes.contains(&column));
+        let field = field.ok_or_else(|| format!("{} has no index on that column", declared.name))?;
+        let range = SortKey::of(min)..=SortKey::of(max);
+        if let Some(copy) = self.copy_of(table) {
+            return Ok(self.found(copy.between(table, field, range, paging)));
+        }
+        let index = self.writer.indexes.by_column(self.state, table, field);
+        Ok(self.found(self.select(index.in_order(range.clone(), paging), paging, |id, cells| {
+            id.table() == table && range.contains(&SortKey::of(&field.read(cells)))
+        })))
+    }
+
+    fn insert(&mut self, table: TableId, key: Option<Key>, mut cells: Cells) -> Result<Key, String> {
+        let declared = self.table(table)?;
+        self.check_writable(table)?;
+        let Some(key) = key else {
+            let count = self.state.system_state.minted + self.effects.minted;
+            if count >= Key::MINTED_MAX {
+                return Err("this zone has no keys left for new rows: choose the row's key".into());
+            }
+            let key = Key::minted(self.state.id, count);
+            self.write(RowId::new(table, key), cells)?;
+            self.effects.minted += 1;
+            return Ok(key);
+        };
+        let id = RowId::new(table, key);
+        // A minted key is never used for a second row. To put back a row that this run has deleted is only an update.
+        if key.is_minted() && !self.state.rows.contains_key(&id) {
+            return Err(format!("a chosen key must be below {}", Key::FIRST_MINTED));
+        }
+        self.check_chosen(id)?;
+        if let Some(deleted) = self.state.rows.get(&id) {
+            // The net change is an update, and an update never takes a column away.
+            let lacking = deleted.view().columns() & !cells.view().columns();
+            let lacking = declared.columns.iter().filter(|field| lacking.contains(field.id));
+            cells =
+                cells.view().patch(Cells::new(lacking.map(|field| (field.id, field.read(&cells)))).view());
+        }
+        self.write(id, cells)?;
+        if self.state.rows.contains_key(&id) {
+            self.effects.timers.insert(id, Vec::new());
+            self.record_timer_request(id, TimerRequest::CancelAll);
+        }
+        Ok(key)
+    }
+
+    fn update(&mut self, id: RowId, patch: &Cells) -> Result<(), String> {
+        let old = self.existing(id)?;
+        let added = patch.view().columns() & !old.view().columns();
+        let mut wanted = patch.view().columns();
+        if !added.is_empty() {
+            // An absent cell stands for its default, so to write the default there changes nothing.
+            let fields = self.table(id.table())?.columns.iter().filter(|field| added.contains(field.id));
+            for field in fields.filter(|field| field.reads_same(old, patch)) {
+                wanted = wanted & !ColumnSet::of(field.id);
+            }
+        }
+        let new = if wanted == patch.view().columns() {
+            old.view().patch(patch.view())
+        } else {
+            old.view().patch(patch.view().only(wanted).view())
+        };
+        self.write(id, new)
+    }
+
+    fn delete(&mut self, id: RowId) -> Result<(), String> {
+        self.existing(id)?;
+        if self.effects.writes.len() - self.cascaded >= WRITES_PER_TRANSACTION {
+            return Err(format!("a transaction may write at most {WRITES_PER_TRANSACTION} rows"));
+        }
+        if !self.writer.takes_rows_along(self.state, id, self.is_completing, &mut self.cascaded_bytes) {
+            self.effects.emptied.insert(id);
+        }
+        let (schema, written) = (self.schema, self.effects.writes.len());
+        // Each search goes through the run's writes, so all are made before any row is erased.
+        let tables = schema.tables.iter().filter(|table| table.owner() == Some(id.table()));
+        let owned: Vec<_> = tables.flat_map(|table| self.owned_by(table.id, id, Paging::ALL)).collect();
+        owned.into_iter().for_each(|owned| self.erase(owned.id));
+        self.cascaded += self.effects.writes.len() - written;
+        self.erase(id);
+        Ok(())
+    }
+
+    fn emit(&mut self, event: TableId, cells: Cells) -> Result<(), String> {
+        self.check_addressee(event)?;
+        self.check_place(cells.place())?;
+        if let Some(to) = self.state.addressee_of_event(cells.place()) {
+            return self.send(to, &[RowMessage::EVENT_PREFIX, &self.table(event)?.name].concat(), cells);
+        }
+        self.spend(&cells, "an event")?;
+        events::add(&mut self.effects.events, event, cells)
+    }
+
+    fn send(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String> {
+        self.post(to, handler, args, Leg::Sent)
+    }
+
+    fn send_in_order(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String> {
+        self.post(to, handler, args, Leg::Ordered { after: None })
+    }
+
+    fn ask(&mut self, to: RowId, request: &str, args: Cells) -> Result<(), String> {
+        if self.effects.has_asked() {
+            return Err("a run may ask only once: ask again from the first request's .replied()".into());
+        }
+        self.post(to, request, args, Leg::Request(Box::default()))
+    }
+
+    fn set_timer(&mut self, on: RowId, handler: &str, delay: Duration, args: Cells) -> Result<(), String> {
+        let delay_micros = delay.min(LONGEST_DELAY).as_micros() as u64;
+        let payer = self.scene.origin.map(|call| call.caller);
+        let due = self.wall + delay.clamp(SHORTEST_DELAY, LONGEST_DELAY);
+        self.add_timer(
+            on,
+            Timer { handler: handler.to_owned(), due, args, repeat_micros: None, unfired: Vec::new(), payer },
+        )?;
+        self.record_timer_request(on, TimerRequest::Set { handler: handler.to_owned(), delay_micros });
+        Ok(())
+    }
+
+    fn set_interval(
+        &mut self,
+        on: RowId,
+        handler: &str,
+        interval: Duration,
+        args: Cells,
+    ) -> Result<(), String> {
+        let interval = interval.clamp(SHORTEST_DELAY, LONGEST_DELAY);
+        let (due, interval_micros) = (self.wall + interval, interval.as_micros() as u64);
+        self.add_timer(
+            on,
+            Timer {
+                handler: handler.to_owned(),
+                due,
+                args,
+                repeat_micros: Some(interval_micros),
+                unfired: Vec::new(),
+                payer: None,
+            },
+        )?;
+        self.record_timer_request(on, TimerRequest::Repeat { handler: handler.to_owned(), interval_micros });
+        Ok(())
+    }
+
+    fn cancel_timer(&mut self, on: RowId, handler: &str) -> Result<(), String> {
+        self.check_writable(on.table())?;
+        if self.cells(on).is_some() {
+            self.timers(on).retain(|timer| timer.handler != handler);
+            self.record_timer_request(on, TimerRequest::Cancel { handler: handler.to_owned() });
+        } else if self.state.route(on).is_some() || self.state.is_withheld(on) {
+            let remedy = "send it a message whose handler cancels the timer";
+            return Err(format!("{} is not in this shard, and nor are its timers: {remedy}", self.name(on)));
+        }
+        Ok(())
+    }
+
+    fn log(&mut self, line: &str) {
+        self.writer.log(line.to_owned());
+    }
+
+    fn log_details(&mut self, details: &str) {
+        self.writer.log_details(self.wall, details);
+    }
+}

@@ -1,0 +1,48 @@
+//! The ways in which a transaction ends: appended to the log, or dropped with a reply.
+
+use crate::outputs::Held;
+use crate::txn::transaction::Transaction;
+use zonedb_format::log::{Cause, Change, Story};
+use zonedb_format::request::{Answer, Decline, Outcome, RowsSent};
+use zonedb_model::Position;
+use zonedb_model::usage::Cost;
+
+impl<'a> Transaction<'a> {
+    pub fn finish(mut self, cause: Cause) -> Position {
+        self.prune_if_due();
+        self.settle_shared();
+        let Self { state, writer, wall, txn, sent, timer_requests: timers, reads, searches, payer, .. } =
+            self;
+        (state.position, state.stamp) = (state.position.next(), txn.stamp);
+        if let Some(receipt) = txn.received {
+            writer.tail.keep(state.take_receipt(receipt));
+            writer.tail.announce_ack(state.inbox[&receipt.from]);
+        }
+        if let Some(borders) = &mut writer.borders {
+            borders.observe(state, &txn);
+        }
+        writer.tail.append(state, &txn, &Story { time: wall, cause, sent, timers, reads, searches });
+        if let Some((payer, before)) = payer {
+            let bytes = writer.tail.bytes().saturating_sub(before) as u64;
+            writer.payers.charge(payer, Cost { bytes, ..Cost::default() }, wall);
+        }
+        state.position
+    }
+
+    pub fn answer(self, cause: Cause, outcome: Outcome) -> Held {
+        let (shard, sent) = (self.state.id, self.rows_sent());
+        let position = self.finish(cause);
+        Held { until: position, result: Ok(Answer::Done { shard, position, outcome }), sent }
+    }
+
+    /// A reply that makes no transaction. An answer may rest on any that has been made.
+    pub fn reply(self, result: Result<Answer, Decline>) -> Held {
+        Held::new(if result.is_ok() { self.state.position } else { Position(0) }, result)
+    }
+
+    /// What this transaction has sent so far.
+    pub fn rows_sent(&self) -> RowsSent {
+        let has_sent = self.txn.changes.iter().any(|change| matches!(change, Change::Depart { .. }));
+        if has_sent { RowsSent::Any } else { RowsSent::Nothing(self.left.clone()) }
+    }
+}

@@ -1,0 +1,160 @@
+//! One transaction being made: the steps that every kind is put together from.
+//!
+//! Each step changes the state at once, and leaves in the tail its record and its undoing. So once a step
+//! has been taken the transaction must be finished. `run` takes none, and may be walked away from.
+
+use crate::records::mail::{Content, Envelope};
+use crate::records::payers::Payer;
+use crate::records::system_change::SystemChange;
+use crate::records::timers::Timer;
+use crate::state::State;
+use crate::state::system_state::{Undo, put};
+use crate::writer::Writer;
+use std::sync::Arc;
+use zonedb_format::log::{Dependency, Receipt, Sent, TimerRequest, Txn};
+use zonedb_format::shared::Version;
+use zonedb_model::access::Claims;
+use zonedb_model::borders::Search;
+use zonedb_model::logic::Entry;
+use zonedb_model::{Cells, Frontier, Position, RowId, Seq, ShardId, Stamp, Timestamp};
+
+pub struct Transaction<'a> {
+    pub state: &'a mut State,
+    pub writer: &'a mut Writer,
+    pub wall: Timestamp,
+    pub txn: Txn,
+    /// How much of call records it has sent along with rows.
+    pub carried_call_bytes: usize,
+    /// Those of the caller whose request it serves.
+    pub claims: Option<Arc<Claims>>,
+    pub sent: Vec<Sent>,
+    /// For the story.
+    pub timer_requests: Vec<(RowId, TimerRequest)>,
+    /// For the story: the positions of the other shards that it has read.
+    pub reads: Frontier,
+    /// For a call or a step of its exchange: where the rows that it writes have left other shards.
+    pub left: Frontier,
+    pub searches: Vec<Search>,
+    /// The version of the shared tables that it has used or made.
+    pub shared_version: Option<Version>,
+    /// For a message or a timer: who pays for it, and the size of the tail before it.
+    pub payer: Option<(Payer, usize)>,
+    /// Its run has met an obstacle that will pass. A completing step then waits, whatever the run's result.
+    pub is_blocked: bool,
+    /// Its run was a completing step, and went beyond the limits of a run after a large search.
+    pub is_swamped: bool,
+    /// Its run has read a shared table, of which the zone has no copy. It is blocked too, and any kind of run then waits.
+    pub is_unserved: bool,
+}
+
+impl<'a> Transaction<'a> {
+    pub fn new(state: &'a mut State, writer: &'a mut Writer, wall: Timestamp) -> Self {
+        let stamp = writer.clock.unwrap_or(Stamp(wall.0)).max(Stamp(state.stamp.0 + 1));
+        let txn = Txn { stamp, ..Txn::default() };
+        Self {
+            state,
+            writer,
+            wall,
+            txn,
+            carried_call_bytes: 0,
+            claims: None,
+            sent: Vec::new(),
+            timer_requests: Vec::new(),
+            reads: Frontier::default(),
+            left: Frontier::default(),
+            searches: Vec::new(),
+            shared_version: None,
+            payer: None,
+            is_blocked: false,
+            is_swamped: false,
+            is_unserved: false,
+        }
+    }
+
+    pub fn position(&self) -> Position {
+        self.state.position.next()
+    }
+
+    pub fn charge_to(&mut self, payer: Payer) {
+        self.payer = Some((payer, self.writer.tail.bytes()));
+    }
+
+    /// Puts this transaction after one of another shard. It must come before any envelope is posted.
+    pub fn follow(&mut self, stamp: Stamp) {
+        self.txn.stamp = self.txn.stamp.max(Stamp(stamp.0 + 1));
+    }
+
+    pub fn log_failure(&mut self, entry: Entry, row: RowId, reason: &str) {
+        self.writer.log_details(self.wall, &format!("{entry:?} failed on key {}: {reason}", row.key()));
+    }
+
+    pub fn note(&mut self, system_change: SystemChange) {
+        self.writer.tail.note(self.state, system_change);
+    }
+
+    /// Sets or removes a row, and returns its old value. The caller adds the `Change`.
+    pub fn put_row(&mut self, id: RowId, new: Option<Cells>) -> Option<Cells> {
+        let old = put(&mut self.state.rows, id, new.clone());
+        self.writer.indexes.update(self.state, id, old.as_ref(), new.as_ref());
+        self.writer.tail.keep(Undo::Row(id, old.clone()));
+        old
+    }
+
+    /// `timers` are in the order that they are due.
+    pub fn set_timers(&mut self, row: RowId, timers: Vec<Timer>) {
+        let old = self.state.system_state.timers.get(&row).map_or(&[][..], Vec::as_slice);
+        if old != timers {
+            self.writer.indexes.update_timers(self.state, row, old, &timers);
+            self.writer.agenda.replace(self.state, row, &timers);
+            self.writer.agenda.watch(row, &timers, self.wall);
+            self.note(SystemChange::Timers(row, Some(timers).filter(|timers| !timers.is_empty())));
+        }
+    }
+
+    pub fn need(&mut self, shard: ShardId, now: Position) {
+        if shard != self.state.id {
+            self.raise_dependency(shard, now);
+        }
+    }
+
+    /// Says that no frontier may end at this transaction.
+    pub fn need_next(&mut self) {
+        self.raise_dependency(self.state.id, self.position().next());
+    }
+
+    fn raise_dependency(&mut self, shard: ShardId, now: Position) {
+        let was = self.state.dependencies.get(shard).unwrap_or_default();
+        if now <= was {
+            return;
+        }
+        self.state.dependencies.set(shard, now);
+        self.writer.tail.keep(Undo::Dependency(shard, was));
+        match self.txn.dependencies.iter_mut().find(|dependency| dependency.shard == shard) {
+            Some(dependency) => dependency.now = now,
+            None => self.txn.dependencies.push(Dependency { shard, was, now }),
+        }
+    }
+
+    pub fn take(&mut self, envelope: &Envelope) {
+        self.follow(envelope.stamp);
+        self.txn.received = Some(Receipt { from: envelope.from, seq: envelope.seq });
+    }
+
+    pub fn next_seq(&self, to: ShardId) -> Seq {
+        self.state.system_state.outbox.get(&to).map_or(Seq(1), |queue| queue.next_seq())
+    }
+
+    pub fn post(&mut self, to: ShardId, content: Content) {
+        assert_ne!(to, self.state.id, "a shard runs errands instead of writing to itself");
+        self.writer.tail.announce_envelope(to);
+        self.note(SystemChange::Posted(Envelope {
+            from: self.state.id,
+            to,
+            seq: self.next_seq(to),
+            position: self.position(),
+            stamp: self.txn.stamp,
+            bytes: content.envelope_bytes(),
+            content: Arc::new(content),
+        }));
+    }
+}

@@ -1,0 +1,235 @@
+//! Seeing over borders: a writer's copies of the rows that are near its zone, and the updates that keep them fresh.
+//!
+//! Each writer sends each adjacent zone's writer the committed changes to its rows within reach of that zone. A copy is
+//! therefore exactly the neighbour's rows at one committed position. Logic reads whatever copies there are, and never
+//! waits. Nothing here is durable or replicated, because followers copy a transaction's effects and do not run it.
+//!
+//! Rows in transit count as their source's until they are released, so a row that crosses a border does not vanish
+//! meanwhile. It can then be in two copies for a moment, and the one that has made more journeys is the newer.
+//! The newer version may be out of reach, so of every other row that has made a journey a neighbour is told just that count.
+//! Updates also say which envelopes have arrived, since the row may since have been deleted, or have gone further.
+
+mod copies;
+mod outbound;
+mod search;
+
+use crate::records::borders::{BorderUpdate, Reaches, RowCopy, Slot};
+use crate::state::State;
+use crate::writer::borders::copies::Copies;
+use crate::writer::borders::outbound::Outbound;
+use zonedb_format::log::{Change, Receipt, Transit, Txn};
+use zonedb_model::schema::Schema;
+use zonedb_model::{FastMap, Position, Rect, RowId, Seq, ShardId, TableId, rare};
+
+/// What became of a [`BorderUpdate`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BorderReception {
+    /// The copies are now at its position.
+    Taken,
+    /// It is older than the copies, or was made for another game.
+    Ignored,
+    /// It does not follow on from the copies. Ask its sender for a snapshot.
+    Gap,
+}
+
+/// Only the writers of a game that has a table visible across borders have this.
+pub struct Borders {
+    reaches: Reaches,
+    neighbours: Vec<Neighbour>,
+    /// This shard's rows that some neighbour has a copy of, committed or not.
+    shown: FastMap<Slot, RowCopy>,
+    /// This shard's rows in transit, as it sees them itself.
+    departed: Copies,
+}
+
+struct Neighbour {
+    id: ShardId,
+    area: Rect,
+    /// Its rows, and the position of its log that they are from.
+    copies: Option<(Position, Copies)>,
+    /// The copies that have grown too old to be read. An update that was only late follows on from them.
+    lapsed: Option<(Position, Copies)>,
+    outbound: Outbound,
+}
+
+impl Borders {
+    /// Returns what a writer needs for this game. It keeps `before` if the game's reaches have not changed.
+    pub fn for_game(before: Option<Box<Self>>, state: &State, schema: &Schema) -> Option<Box<Self>> {
+        let (grid, is_zone) = (state.grid, usize::from(state.id.0) < state.grid.zone_count());
+        let reaches: Reaches = schema.reaches().map(|(table, mm)| (table, mm.min(grid.zone_mm))).collect();
+        if reaches.is_empty() || !is_zone || before.as_ref().is_some_and(|it| it.reaches == reaches) {
+            return before.filter(|it| it.reaches == reaches);
+        }
+        let adjacent = grid.shards_in(grid.area(state.id).grown(1)).filter(|id| *id != state.id);
+        let neighbour = |id| Neighbour {
+            id,
+            area: grid.area(id),
+            copies: None,
+            lapsed: None,
+            outbound: Outbound::default(),
+        };
+        let neighbours = adjacent.map(neighbour).collect();
+        let mut borders =
+            Self { reaches, neighbours, shown: FastMap::default(), departed: Copies::default() };
+        for &id in state.rows.keys() {
+            borders.show_resident(state, id);
+        }
+        for envelope in state.system_state.outbox.values().flat_map(|queue| queue.after(Seq(0))) {
+            for (transit, hops) in envelope.transits().zip(envelope.hops()) {
+                borders.show_transit(state, &transit, Some(hops));
+            }
+        }
+        Some(Box::new(borders))
+    }
+
+    /// The adjacent zones.
+    pub fn neighbours(&self) -> impl Iterator<Item = ShardId> {
+        self.neighbours.iter().map(|neighbour| neighbour.id)
+    }
+
+    /// Follows the transaction that has just brought `state` to its position.
+    pub fn observe(&mut self, state: &State, Txn { changes, received, .. }: &Txn) {
+        let is_visible =
+            |change: &Change| matches!(change, Change::Arrive(row) if self.reach(row.id.table()).is_some());
+        if let Some(Receipt { from, seq }) = received.filter(|_| changes.iter().any(is_visible)) {
+            self.neighbours.iter_mut().for_each(|it| it.outbound.push_receipt(state.position, from, seq));
+        }
+        for change in changes {
+            match change {
+                Change::Depart { transit, .. } => {
+                    let id = transit.row.id;
+                    self.show_resident(state, id);
+                    self.show_transit(state, transit, Some(state.system_state.pointers[&id].hops));
+                }
+                Change::Release(transit) => self.show_transit(state, transit, None),
+                // It is still stored. An owned row is within nobody's reach, so any reach will do.
+                Change::Condemn(id) if self.reach(id.table()).is_some() => {
+                    self.show(state.position, Slot { id: *id, transit: None }, None, 1)
+                }
+                Change::Tombstone(_) | Change::Give(_) | Change::Land(_) => {}
+                _ => self.show_resident(state, change.row()),
+            }
+        }
+    }
+
+    /// Shows a row as the shard now holds it, or as gone.
+    fn show_resident(&mut self, state: &State, id: RowId) {
+        let Some(reach) = reach_of(&self.reaches, id.table()) else { return };
+        let hops = || state.system_state.trails.get(&id).map_or(0, |trail| trail.hops);
+        let copy = state.rows.get(&id).map(|cells| RowCopy { cells: cells.clone(), hops: hops() });
+        self.show(state.position, Slot { id, transit: None }, copy, reach);
+    }
+
+    /// Shows a row as in transit after so many journeys, or without `hops` as released.
+    fn show_transit(&mut self, state: &State, Transit { row, to, seq }: &Transit, hops: Option<u64>) {
+        let Some(reach) = reach_of(&self.reaches, row.id.table()) else { return };
+        let slot = Slot { id: row.id, transit: Some((*to, *seq)) };
+        let copy = hops.map(|hops| RowCopy { cells: row.cells.clone(), hops });
+        let own_reach = state.grid.area(state.id).grown(reach);
+        self.departed.set(slot, copy.as_ref().and_then(|copy| copy.seen_from(own_reach)), reach);
+        self.show(state.position, slot, copy, reach);
+    }
+
+    fn show(&mut self, position: Position, slot: Slot, copy: Option<RowCopy>, reach: i32) {
+        let old = self.shown.remove(&slot);
+        let [before, after] =
+            [&old, &copy].map(|it| it.as_ref().map_or((None, 0), |it| (it.point(), it.hops)));
+        let mut is_shown = after.1 > 0;
+        for neighbour in &mut self.neighbours {
+            let strip = neighbour.area.grown(reach);
+            let [was_in, is_in] =
+                [before.0, after.0].map(|point| point.is_some_and(|point| strip.contains(point)));
+            if was_in || is_in || before.1 != after.1 {
+                neighbour.outbound.push(position, slot, copy.as_ref().and_then(|copy| copy.seen_from(strip)));
+                is_shown |= is_in;
+            }
+        }
+        self.shown.extend(copy.filter(|_| is_shown).map(|copy| (slot, copy)));
+    }
+
+    /// Makes the next update for this neighbour a snapshot. A neighbour is sent nothing before its first.
+    pub fn send_snapshot(&mut self, to: ShardId, state: &State) {
+        let Some(neighbour) = self.neighbours.iter_mut().find(|it| it.id == to) else { return };
+        let rows = self.shown.iter().filter_map(|(slot, copy)| {
+            let strip = neighbour.area.grown(reach_of(&self.reaches, slot.id.table())?);
+            Some((*slot, copy.seen_from(strip)?))
+        });
+        neighbour.outbound = Outbound::from_snapshot(state.position, rows);
+        for from in state.grid.shards_in(neighbour.area.grown(1)) {
+            neighbour.outbound.push_receipt(state.position, from, state.received(from));
+        }
+    }
+
+    /// Whether this neighbour is being sent updates.
+    pub fn is_updating(&self, to: ShardId) -> bool {
+        self.neighbours.iter().any(|it| it.id == to && !it.outbound.is_idle())
+    }
+
+    /// The updates that have committed. With `even_if_empty`, each neighbour that has had its snapshot gets one.
+    pub fn take_updates(
+        &mut self,
+        state: &State,
+        committed: Position,
+        even_if_empty: bool,
+    ) -> Vec<BorderUpdate> {
+        let (from, game_version) = (state.id, state.system_state.game_version);
+        let update = |neighbour: &mut Neighbour| {
+            let (after, rows) = neighbour.outbound.take(committed, even_if_empty)?;
+            let (reaches, received) = (self.reaches.clone(), neighbour.outbound.take_receipts(committed));
+            Some(BorderUpdate {
+                from,
+                to: neighbour.id,
+                game_version,
+                reaches,
+                after,
+                position: committed,
+                rows,
+                received,
+            })
+        };
+        self.neighbours.iter_mut().filter_map(update).collect()
+    }
+
+    /// `game_version` is that of the game which will read the copies.
+    pub fn receive(&mut self, update: BorderUpdate, game_version: u64) -> BorderReception {
+        let is_readable = update.reaches == self.reaches && update.game_version <= game_version;
+        let neighbour = self.neighbours.iter_mut().find(|it| it.id == update.from);
+        let Some(Neighbour { copies, lapsed, .. }) = neighbour.filter(|_| is_readable) else {
+            return BorderReception::Ignored;
+        };
+        if let Some(old) = lapsed.take().filter(|(position, _)| update.after == Some(*position)) {
+            *copies = Some(old);
+        }
+        // What is at a committed position never changes, so it does not matter which writer sent the last update.
+        let have = copies.as_ref().map(|(position, _)| *position);
+        if have > Some(update.position) {
+            return BorderReception::Ignored;
+        }
+        if update.after.is_none() {
+            *copies = None;
+        } else if update.after != have {
+            rare!("shard: a gap in a neighbour's updates");
+            return BorderReception::Gap;
+        }
+        let (position, copies) = copies.get_or_insert_default();
+        *position = update.position;
+        copies.received.extend(update.received);
+        for (slot, copy) in update.rows {
+            if let Some(reach) = reach_of(&self.reaches, slot.id.table()) {
+                copies.set(slot, copy, reach);
+            }
+        }
+        BorderReception::Taken
+    }
+
+    /// Stops reading the copies of a neighbour's rows.
+    pub fn forget(&mut self, from: ShardId) {
+        for neighbour in self.neighbours.iter_mut().filter(|it| it.id == from && it.copies.is_some()) {
+            neighbour.lapsed = neighbour.copies.take();
+        }
+    }
+}
+
+pub fn reach_of(reaches: &Reaches, table: TableId) -> Option<i32> {
+    reaches.iter().find(|(other, _)| *other == table).map(|(_, reach_mm)| *reach_mm)
+}

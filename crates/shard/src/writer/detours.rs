@@ -1,0 +1,153 @@
+//! A writer's index of its parked messages, and its hints of which can go on.
+
+use crate::limits::{FEW_PARKED_BYTES, PARKED_REVIEW_EVERY, ROW_TRANSFER_BYTES};
+use crate::records::parked::{Parked, weight};
+use crate::state::State;
+use crate::writer::dead_letters::{Source, source};
+use crate::writer::under_way::UnderWay;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use zonedb_format::log::RowMessage;
+use zonedb_model::{Position, RowId, ShardId, Timestamp};
+
+/// What a writer knows of the ways round stopped shards.
+#[derive(Default)]
+pub struct Detours {
+    /// In ascending order.
+    pub stopped: Arc<[ShardId]>,
+    /// The rows that the node has yet to be asked to find.
+    pub wanted: Vec<RowId>,
+    /// Those of them that a caller and handler with few parked messages wait for.
+    pub wanted_first: Vec<RowId>,
+    /// The rows whose messages can go on, each with the shard in which it was found, if it was.
+    pub ready: BTreeMap<RowId, Option<ShardId>>,
+    pub last_review: Timestamp,
+    /// While room is scarce: how many reviews have had each row searched for since it was last found.
+    pub searches: BTreeMap<RowId, usize>,
+    /// The rows for which a run has lately been swamped or unserved, and when.
+    pub resting: BTreeMap<RowId, Timestamp>,
+    /// The bytes of the parked messages.
+    pub by_source: BTreeMap<Source, usize>,
+    /// The addressees of the messages that wait for rows to arrive, with how many each has.
+    behind_rows: BTreeMap<RowId, usize>,
+    /// The bytes of those messages. They take none of the room that the others share.
+    pub bytes_behind_rows: usize,
+    /// The addressees of the same messages, by the positions of the steps that sent them.
+    steps: BTreeMap<Position, RowId>,
+    /// What those messages, and the row transfers that have not landed, take for each caller.
+    pub under_way: UnderWay,
+}
+
+impl Detours {
+    pub fn of(state: &State) -> Self {
+        let mut detours = Self::default();
+        state
+            .system_state
+            .parked
+            .row_messages
+            .values()
+            .flatten()
+            .for_each(|row_message| detours.count(row_message));
+        state
+            .system_state
+            .row_transfers
+            .values()
+            .for_each(|row_transfer| detours.under_way.add(Some(row_transfer.caller), ROW_TRANSFER_BYTES));
+        detours
+    }
+
+    pub fn count(&mut self, row_message: &RowMessage) {
+        *self.by_source.entry(source(row_message)).or_default() += weight(row_message);
+        if !rows_to(row_message).is_empty() {
+            *self.behind_rows.entry(row_message.addressee()).or_default() += 1;
+            self.bytes_behind_rows += weight(row_message);
+            self.under_way.add(row_message.origin.map(|call| call.caller), weight(row_message));
+            self.steps.insert(row_message.id.position, row_message.addressee());
+        }
+    }
+
+    pub fn uncount(&mut self, row_message: &RowMessage) {
+        let source = source(row_message);
+        let bytes = self.by_source.remove(&source).expect("the letter was counted") - weight(row_message);
+        self.by_source.extend((bytes > 0).then_some((source, bytes)));
+        if !rows_to(row_message).is_empty() {
+            self.bytes_behind_rows -= weight(row_message);
+            self.under_way.remove(row_message.origin.map(|call| call.caller), weight(row_message));
+            let (rows, row) = (&mut self.behind_rows, row_message.addressee());
+            let count = rows.remove(&row).expect("the letter was counted") - 1;
+            rows.extend((count > 0).then_some((row, count)));
+            self.steps.remove(&row_message.id.position);
+        }
+    }
+
+    /// The bytes of the parked messages that have this one's caller and handler.
+    pub fn bytes_like(&self, row_message: &RowMessage) -> usize {
+        self.by_source.get(&source(row_message)).copied().unwrap_or(0)
+    }
+
+    /// How many rows have parked messages, and none that waits for rows to arrive.
+    pub fn rows_in_shared_room(&self, parked: &Parked) -> usize {
+        parked.row_messages.len() - self.behind_rows.len()
+    }
+
+    pub fn want(&mut self, row_message: &RowMessage) {
+        self.wanted.push(row_message.addressee());
+        self.wanted_first
+            .extend((self.bytes_like(row_message) <= FEW_PARKED_BYTES).then(|| row_message.addressee()));
+    }
+
+    pub fn is_stopped(&self, shard: ShardId) -> bool {
+        self.stopped.binary_search(&shard).is_ok()
+    }
+
+    /// Whether a row's messages can go on without a search.
+    pub fn has_way(&self, state: &State, row: RowId) -> bool {
+        match state.route(row) {
+            Some(via) => !self.is_stopped(via),
+            None => !state.is_withheld(row) && !self.resting.contains_key(&row),
+        }
+    }
+
+    /// Has the message looked at again that waits for the rows of the step at `position`. Returns whether there is one.
+    pub fn on_arrived(&mut self, state: &State, position: Position) -> bool {
+        let Some(&row) = self.steps.get(&position) else { return false };
+        if !state.has_row_transfer_from(position) && self.has_way(state, row) {
+            self.ready.entry(row).or_default();
+        }
+        true
+    }
+
+    /// Has every parked message looked at again at once.
+    pub fn review_soon(&mut self) {
+        self.last_review = Timestamp(0);
+    }
+
+    /// The same, and those of the rows that rest.
+    pub fn end_rests(&mut self) {
+        self.resting.clear();
+        self.review_soon();
+    }
+
+    /// Takes the answer to a search.
+    pub fn on_found(&mut self, parked: &Parked, found: &[(RowId, ShardId)]) {
+        let awaited = found.iter().filter(|(row, _)| parked.row_messages.contains_key(row));
+        for &(row, shard) in awaited {
+            self.ready.insert(row, Some(shard));
+            self.searches.remove(&row);
+        }
+    }
+
+    /// When there is next something to do for parked messages. It is at once if the clock has been set back.
+    pub fn next_deadline(&self, wall: Timestamp) -> Timestamp {
+        if self.ready.is_empty() && self.last_review <= wall {
+            self.last_review + PARKED_REVIEW_EVERY
+        } else {
+            wall
+        }
+    }
+}
+
+/// The shards to which the transaction that parked this message has sent rows, if it is to wait for them.
+pub fn rows_to(row_message: &RowMessage) -> &[ShardId] {
+    row_message.leg.waiting().map_or(&[], |waiting| &waiting.rows_to)
+}

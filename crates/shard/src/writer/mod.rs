@@ -1,0 +1,95 @@
+//! What a writer keeps in memory beside the replicated state: its uncommitted tail, indexes, schedules and accounts.
+//!
+//! A new writer rebuilds all that it needs from the state. Nothing here makes a transaction.
+
+pub mod age;
+pub mod agenda;
+pub mod borders;
+pub mod dead_letters;
+pub mod detours;
+pub mod index;
+pub mod lease_watch;
+pub mod lines;
+pub mod move_budgets;
+pub mod payers;
+mod quotas;
+pub mod table_changes;
+pub mod tail;
+pub mod tick_health;
+pub mod under_way;
+
+use crate::limits::{LINES_WAITING, Limits, shorten};
+use crate::outputs::Held;
+use crate::writer::age::Age;
+use crate::writer::agenda::Agenda;
+use crate::writer::borders::Borders;
+use crate::writer::dead_letters::DeadLetterCounts;
+use crate::writer::detours::Detours;
+use crate::writer::index::Indexes;
+use crate::writer::lease_watch::LeaseWatch;
+use crate::writer::lines::Lines;
+use crate::writer::move_budgets::MoveBudgets;
+use crate::writer::payers::Payers;
+use crate::writer::table_changes::TableChanges;
+use crate::writer::tail::Tail;
+use crate::writer::tick_health::TickHealth;
+use rand::rngs::SmallRng;
+use zonedb_format::shared::Version;
+use zonedb_model::{Position, Stamp, Timestamp};
+
+/// What only a writer has. None of it is needed by the next.
+pub struct Writer {
+    pub limits: Limits,
+    /// What logical timestamps go by. Without it they go by the wall clock.
+    pub clock: Option<Stamp>,
+    pub tail: Tail,
+    pub indexes: Indexes,
+    pub agenda: Agenda,
+    /// Local messages have lately left no time for timers, so the next tick begins with those.
+    pub timers_go_first: bool,
+    /// The same, for the game's ticks.
+    pub ticks_go_first: bool,
+    /// The version of the game that `borders` and the schedule of ticks were made for.
+    pub followed_game: u64,
+    pub tick_health: TickHealth,
+    pub borders: Option<Box<Borders>>,
+    pub lease_watch: LeaseWatch,
+    pub detours: Detours,
+    pub table_changes: TableChanges,
+    /// The latest version of the shared tables that the sender of the next envelopes has used.
+    pub senders_shared_version: Version,
+    /// Whether a run has been unserved since the zone last had a copy of them.
+    pub has_been_unserved: bool,
+    pub last_pruned: Timestamp,
+    pub age: Age,
+    pub move_budgets: MoveBudgets,
+    pub dead_letters: DeadLetterCounts,
+    /// The exchanges that have ended since the node last asked, by their calls' positions.
+    pub ended_exchanges: Vec<(Position, Held)>,
+    pub payers: Payers,
+    pub lines_aside: Lines,
+    pub random: SmallRng,
+    pub lines: Vec<String>,
+    /// A second of the wall clock, and how many failed calls have had details to log in it.
+    pub details_logged: (u64, usize),
+}
+
+impl Writer {
+    /// Logs a failed call's details, unless this shard has logged its share for this second.
+    pub fn log_details(&mut self, wall: Timestamp, details: &str) {
+        let second = wall.0 / 1_000_000;
+        let count = if self.details_logged.0 == second { self.details_logged.1 + 1 } else { 1 };
+        self.details_logged = (second, count);
+        if count <= self.limits.failures_logged_a_second {
+            self.log(details.to_owned());
+        } else if count - 1 == self.limits.failures_logged_a_second {
+            self.log("more calls failed in this second, and their details are not logged".into());
+        }
+    }
+
+    pub fn log(&mut self, line: String) {
+        if self.lines.len() < LINES_WAITING.max(self.limits.failures_logged_a_second) {
+            self.lines.push(shorten(line));
+        }
+    }
+}

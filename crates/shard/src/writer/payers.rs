@@ -1,0 +1,74 @@
+//! Who pays for the work that no request asks for, and whom a limit therefore slows or refuses.
+//!
+//! A message is paid for by the caller whose call led to it, or else by the row that sent it. A timer is paid for by the
+//! caller who set it. One that repeats, or that no caller set, is paid for by its row's owner, or else by its row.
+//!
+//! What a payer has lately taken decides whether its next message or timer is set aside (see `delays`). What it has made a
+//! server keep can make it a [`QuotaViolation`], and every zone then refuses the calls that would add to that.
+
+use crate::limits::HEAVY_TIME;
+use crate::records::payers::{Payer, QuotaViolation};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use zonedb_model::usage::{Cost, Ledger, WINDOW};
+use zonedb_model::{Key, Moment, RowId, Timestamp};
+
+/// What callers have cost a shard beside the runs of their calls.
+#[derive(Debug, Default)]
+pub struct Bill {
+    /// For their messages and timers.
+    pub work: Vec<(Key, Cost)>,
+    /// The bytes of outcomes that are now kept for them, or that no longer are. See `outcomes`.
+    pub kept: Vec<(Key, isize)>,
+}
+
+/// A writer's accounts.
+pub struct Payers {
+    ledger: Ledger<Payer>,
+    /// The ledger's time, and what the wall clock read then.
+    clock: (Moment, Timestamp),
+    /// How many bytes a payer may lately have added to the log.
+    pub log_share: usize,
+    /// All that the node knows of.
+    pub quota_violations: Arc<BTreeSet<QuotaViolation>>,
+    /// The rows that have been given too much here.
+    pub full_owners: BTreeSet<RowId>,
+    pub bill: Bill,
+}
+
+impl Default for Payers {
+    fn default() -> Self {
+        let (ledger, clock, quota_violations, full_owners, bill) = Default::default();
+        Self { ledger, clock, log_share: usize::MAX, quota_violations, full_owners, bill }
+    }
+}
+
+impl Payers {
+    /// A clock that has been set back counts as time that has passed, or a payer would wait for it to catch up.
+    fn now(&self, wall: Timestamp) -> Moment {
+        let (now, then) = self.clock;
+        now + (wall - then).max(then - wall).min(16 * WINDOW)
+    }
+
+    pub fn charge(&mut self, payer: Payer, cost: Cost, wall: Timestamp) {
+        self.clock = (self.now(wall), wall);
+        self.ledger.charge(self.clock.0, payer, cost);
+        if let Payer::Caller(caller) = payer {
+            self.bill.work.push((caller, cost));
+        }
+    }
+
+    pub fn is_beyond_log_share(&self, payer: Payer, wall: Timestamp) -> bool {
+        let recent_bytes = || self.ledger.usage(self.now(wall), payer).bytes_a_second * WINDOW.as_secs_f64();
+        self.log_share < usize::MAX && recent_bytes() > self.log_share as f64
+    }
+
+    /// Whether its runs have lately taken enough time for others to notice.
+    pub fn is_heavy(&self, payer: Payer, wall: Timestamp) -> bool {
+        self.ledger.usage(self.now(wall), payer).cores > HEAVY_TIME.div_duration_f64(WINDOW)
+    }
+
+    pub fn prune(&mut self, wall: Timestamp) {
+        self.ledger.prune(self.now(wall));
+    }
+}

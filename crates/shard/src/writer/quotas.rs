@@ -1,0 +1,68 @@
+//! Whether a caller or an owner has taken more than its share of a shard's memory.
+
+use crate::limits::{ROOM_DIVISOR, ROW_TRANSFERS_FACTOR};
+use crate::records::payers::{Payer, QuotaViolation};
+use crate::state::State;
+use crate::writer::Writer;
+use zonedb_model::{Key, RowId, TableId};
+
+impl Writer {
+    /// Whether a transaction moves or deletes this owner's rows along with it. `taken` counts the bytes of those that it
+    /// takes along. Too many of them cannot reject a completing step, so they make its further owners count as large.
+    /// So do its rows' trails, which grow with each new zone that it walks through.
+    pub fn takes_rows_along(
+        &self,
+        state: &State,
+        owner: RowId,
+        is_completing: bool,
+        taken: &mut usize,
+    ) -> bool {
+        let mut bytes = self.indexes.bytes_owned_by(state, owner);
+        if (1..=self.limits.carried_bytes).contains(&bytes) {
+            let owned = self.indexes.owned_by(state, owner, TableId(0)..=TableId(u16::MAX));
+            bytes = bytes.max(owned.map(|row| state.trail_bytes(row)).sum());
+        }
+        bytes += if is_completing { *taken } else { 0 };
+        let fits = bytes <= self.limits.carried_bytes;
+        if fits {
+            *taken = bytes;
+        }
+        fits
+    }
+
+    /// Whether this caller's calls may send no messages for now.
+    pub fn has_too_many_messages(&self, state: &State, caller: Key) -> bool {
+        let delayed = &state.system_state.delayed;
+        let room = self.limits.runaway_bytes().saturating_sub(delayed.bytes());
+        delayed.bytes_of(Payer::Caller(caller)) > self.limits.queue_bytes.min(room / ROOM_DIVISOR)
+            || self.has_too_many_row_transfers(caller)
+    }
+
+    /// Whether this caller's calls may make no row transfers here for now.
+    pub fn has_too_many_row_transfers(&self, caller: Key) -> bool {
+        self.detours.under_way.is_too_much_for(caller, &self.limits)
+    }
+
+    pub fn has_been_given_too_much(&self, state: &State, owner: RowId) -> bool {
+        self.indexes.bytes_owned_by(state, owner)
+            > self.limits.carried_bytes.saturating_mul(ROW_TRANSFERS_FACTOR)
+    }
+
+    /// The quota violations that this shard has, apart from outcomes, which its node adds up.
+    pub fn quota_violations(&mut self, state: &State) -> Vec<QuotaViolation> {
+        let mut owners = std::mem::take(&mut self.payers.full_owners);
+        owners.retain(|owner| self.has_been_given_too_much(state, *owner));
+        self.payers.full_owners = owners;
+        let callers = state.system_state.delayed.payers().filter_map(|payer| match payer {
+            Payer::Caller(key) if self.has_too_many_messages(state, key) => {
+                Some(QuotaViolation::Messages(key))
+            }
+            _ => None,
+        });
+        let givers = self.detours.under_way.callers().filter(|key| self.has_too_many_row_transfers(*key));
+        callers
+            .chain(givers.map(QuotaViolation::Messages))
+            .chain(self.payers.full_owners.iter().copied().map(QuotaViolation::Owner))
+            .collect()
+    }
+}
