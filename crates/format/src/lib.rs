@@ -20,6 +20,7 @@ pub mod registry;
 pub mod replica;
 pub mod replication;
 pub mod request;
+pub mod shard;
 pub mod shared;
 pub mod sifting;
 

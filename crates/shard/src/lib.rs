@@ -6,11 +6,11 @@
 //! Nothing leaves a shard before it has committed: replies are [`Held`], and envelopes and acknowledgements
 //! are listed only up to [`Shard::committed`]. So a deposed writer can undo its tail and owe nobody a word.
 //!
-//! The modules are layers, declared below from the bottom up. Each uses only those before it.
+//! The modules are layers, declared below from the bottom up. Each uses only those before it, and the stored types in
+//! `zonedb_format::shard`.
 
 mod limits;
 mod outputs;
-mod records;
 
 // What replicas agree on. A follower needs nothing above this.
 mod state;
@@ -37,9 +37,6 @@ mod restore;
 pub use limits::Limits;
 pub use outputs::{Held, News, Reception};
 pub use presence::gateways::Gateways;
-pub use records::borders::BorderUpdate;
-pub use records::mail::{Ack, Envelope};
-pub use records::payers::QuotaViolation;
 pub use restore::cut::Prerequisite;
 pub use shard::Shard;
 pub use state::image::{Image, Rows};
@@ -47,3 +44,6 @@ pub use state::shared_tables::SharedTables;
 pub use txn::context::Context;
 pub use writer::borders::BorderReception;
 pub use writer::payers::Bill;
+pub use zonedb_format::shard::borders::BorderUpdate;
+pub use zonedb_format::shard::mail::{Ack, Envelope};
+pub use zonedb_format::shard::payers::QuotaViolation;

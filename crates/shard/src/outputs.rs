@@ -1,7 +1,7 @@
 //! What a writer hands back to its node.
 
-use crate::records::mail::Ack;
 use zonedb_format::request::{Answer, Decline, RowsSent};
+use zonedb_format::shard::mail::Ack;
 use zonedb_model::access::Kick;
 use zonedb_model::{Position, ShardId};
 

@@ -5,8 +5,6 @@
 
 use crate::limits::{LOADS_REMEMBERED, shorten};
 use crate::outputs::Held;
-use crate::records::row_metadata::Trail;
-use crate::records::system_change::{Loaded, SystemChange};
 use crate::txn::draft::Draft;
 use crate::txn::effects::Scene;
 use crate::txn::plan::Plan;
@@ -14,6 +12,8 @@ use crate::txn::transaction::Transaction;
 use std::sync::Arc;
 use zonedb_format::log::Cause;
 use zonedb_format::request::{Answer, AroundLoad, Decline, Load, Outcome};
+use zonedb_format::shard::row_metadata::Trail;
+use zonedb_format::shard::system_change::{Loaded, SystemChange};
 use zonedb_model::logic::Host;
 use zonedb_model::schema::{self, Schema};
 use zonedb_model::{Key, Position, RowId, Value, codec, rare};

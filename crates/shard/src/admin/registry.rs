@@ -1,11 +1,11 @@
 //! A shard's part of the registry of keys.
 
 use crate::outputs::Held;
-use crate::records::system_change::SystemChange;
 use crate::txn::transaction::Transaction;
 use zonedb_format::log::Cause;
 use zonedb_format::registry::{Fingerprint, RegistryAction, RegistryRequest};
 use zonedb_format::request::{Answer, Outcome};
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Key, RowId, Value};
 

@@ -5,13 +5,13 @@
 //! whole or not at all, whenever the operator or the writer dies.
 
 use crate::outputs::Held;
-use crate::records::mail::DeferredTask;
-use crate::records::system_change::{SystemChange, UploadProgress};
 use crate::txn::effects::Effects;
 use crate::txn::transaction::Transaction;
 use std::sync::Arc;
 use zonedb_format::log::Cause;
 use zonedb_format::request::{Answer, Decline, Outcome};
+use zonedb_format::shard::mail::DeferredTask;
+use zonedb_format::shard::system_change::{SystemChange, UploadProgress};
 use zonedb_format::shared::Upload;
 use zonedb_model::schema::{self, Schema};
 use zonedb_model::shared::RowEdit;

@@ -5,11 +5,11 @@
 
 use crate::dedup::screening;
 use crate::limits::ABSENT_DIVISOR;
-use crate::records::payers::QuotaViolation;
-use crate::records::sessions::value_bytes;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use zonedb_format::request::Call;
+use zonedb_format::shard::payers::QuotaViolation;
+use zonedb_format::shard::sessions::value_bytes;
 use zonedb_model::{Key, Value};
 
 pub fn bill_kept(tx: &mut Transaction, caller: Key, before: usize, after: usize) {

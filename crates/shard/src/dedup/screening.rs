@@ -1,9 +1,9 @@
 //! Decides from a row's record whether a call runs, is answered as before, or is declined.
 
 use crate::limits::{Limits, TINY_OUTCOME_BYTES};
-use crate::records::archives::Found;
-use crate::records::calls::{Calls, fit};
 use zonedb_format::request::{Answer, Call, Decline, Limit};
+use zonedb_format::shard::archives::Found;
+use zonedb_format::shard::calls::{Calls, fit};
 use zonedb_model::{ShardId, Timestamp, rare};
 
 /// The reply to a call that must not run now, or `None` if it must. `search_here` searches the archives

@@ -2,13 +2,13 @@
 
 use crate::limits::DEAD_LETTER_PAGE_BYTES;
 use crate::outputs::Held;
-use crate::records::mail::Content;
-use crate::records::system_change::SystemChange;
 use crate::txn::transaction::Transaction;
 use std::sync::Arc;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Cause, DeadLetter, Fate, RowMessage};
 use zonedb_format::request::Outcome;
+use zonedb_format::shard::mail::Content;
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::{Position, Value, codec, rare};
 
 pub fn serve_page(mut tx: Transaction, after: Position, clear: bool) -> Held {

@@ -1,14 +1,14 @@
 //! Forwards a message, or hands it to the module for its kind.
 
 use crate::messaging::{exchanges, handlers, holding, ordering};
-use crate::records::payers::Payer;
-use crate::records::system_change::SystemChange;
 use crate::txn::context::Context;
 use crate::txn::transaction::Transaction;
 use crate::txn::turns::Turn;
 use std::sync::Arc;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Cause, Change, Fate, RowMessage};
+use zonedb_format::shard::payers::Payer;
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Key, Row, RowId, rare};
 

@@ -11,13 +11,13 @@
 //! No step goes by a clock, so a zone that stops for any length of time only delays the messages.
 
 use crate::messaging::{handlers, holding};
-use crate::records::order::{OrderEntry, Slot};
-use crate::records::system_change::SystemChange;
 use crate::txn::context::Context;
 use crate::txn::transaction::Transaction;
 use std::sync::Arc;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Fate, RowMessage, RowMessageId};
+use zonedb_format::shard::order::{OrderEntry, Slot};
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::planted::Bug;
 use zonedb_model::rare;
 

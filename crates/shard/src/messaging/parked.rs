@@ -14,7 +14,6 @@
 use crate::limits::{CHORES_PER_TICK, PARKED_REVIEW_EVERY, PARKED_ROWS, REST_WHEN_SWAMPED, SEARCHES_IN_VAIN};
 use crate::messaging::deliveries;
 use crate::moves::large_owners::release_detained;
-use crate::records::system_change::SystemChange;
 use crate::state::State;
 use crate::txn::behind_rows::{after_rows, is_behind_rows, landings_of};
 use crate::txn::context::Context;
@@ -23,6 +22,7 @@ use crate::txn::turns::Turn;
 use crate::writer::Writer;
 use crate::writer::detours::rows_to;
 use zonedb_format::log::{Cause, Fate, RowMessage};
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::ShardId;
 
 /// Sends one of a row's parked messages to the shard in which the row was found, or else the usual way.

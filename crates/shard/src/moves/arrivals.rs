@@ -1,15 +1,15 @@
 //! Takes in the rows that another shard has sent, and sends on those whose owner is elsewhere.
 
 use crate::moves::row_transfers;
-use crate::records::mail::{Content, DeferredTask, Origin};
-use crate::records::row_metadata::{Pointer, RowMetadata};
-use crate::records::system_change::SystemChange;
 use crate::state::sizes::owner_of;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use zonedb_format::log::{Cause, Change};
+use zonedb_format::shard::mail::{Content, DeferredTask, Origin};
+use zonedb_format::shard::row_metadata::{Pointer, RowMetadata};
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Cells, Place, Row, RowId, ShardId, rare};
 

@@ -15,8 +15,6 @@
 //! A row is also withheld if another row's run, or its zone's, has moved it beyond its rate of large moves. To hold that run
 //! back would punish everybody whom it serves. So the row moves, and is *detained* on arrival until its move is paid for.
 
-use crate::records::mail::Content;
-use crate::records::system_change::SystemChange;
 use crate::state::State;
 use crate::txn::context::Context;
 use crate::txn::effects::Effects;
@@ -24,6 +22,8 @@ use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
 use zonedb_format::log::{Cause, Change, Expected};
+use zonedb_format::shard::mail::Content;
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::{CallId, Row, RowId, ShardId, Timestamp};
 
 /// Undoes one `withhold`.

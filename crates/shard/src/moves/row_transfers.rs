@@ -9,14 +9,14 @@
 //! nothing can take a row of it another way.
 
 use crate::limits::ROW_TRANSFER_BYTES;
-use crate::records::mail::{Content, Origin};
-use crate::records::system_change::SystemChange;
 use crate::state::sizes::owner_of;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use std::collections::BTreeSet;
 use zonedb_format::leg::CallSite;
 use zonedb_format::log::{Change, RowTransfer};
+use zonedb_format::shard::mail::{Content, Origin};
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::{Frontier, Position, RowId, rare};
 
 /// Call before a client's plan is carried out.

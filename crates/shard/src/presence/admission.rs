@@ -8,11 +8,11 @@
 //! every second until every gateway has acknowledged it. It goes to all gateways, and not only to those that hold
 //! a lease, because a gateway may serve a player whose arrival has yet to be recorded.
 
-use crate::records::leases::{OTHER_SESSIONS, PendingKick};
 use crate::txn::context::Context;
 use crate::txn::effects::Scene;
 use crate::txn::transaction::Transaction;
 use zonedb_format::request::{Decline, Outcome, Presence};
+use zonedb_format::shard::leases::{OTHER_SESSIONS, PendingKick};
 use zonedb_model::logic::Entry;
 use zonedb_model::{Cells, Value, rare};
 

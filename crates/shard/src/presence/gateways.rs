@@ -1,7 +1,7 @@
 //! What a writer knows of the gateways when it reviews leases and kicks.
 
-use crate::records::stopwatch::Reading;
 use crate::writer::lease_watch::LeaseWatch;
+use zonedb_format::shard::stopwatch::Reading;
 use zonedb_model::access::KickId;
 use zonedb_model::{GatewayId, Moment, RowId, Timestamp};
 

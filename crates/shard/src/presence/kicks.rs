@@ -1,8 +1,8 @@
 //! How long a kick is repeated and remembered.
 
 use crate::presence::gateways::{Gateways, Review};
-use crate::records::leases::PendingKick;
 use zonedb_format::map::GATEWAY_HOLD;
+use zonedb_format::shard::leases::PendingKick;
 use zonedb_model::LEASE;
 use zonedb_model::planted::Bug;
 

@@ -6,13 +6,13 @@
 use crate::limits::LEASES_PER_ROW;
 use crate::outputs::Held;
 use crate::presence::{admission, leases};
-use crate::records::leases::{Lease, Leases, OTHER_SESSIONS, Status};
-use crate::records::system_change::SystemChange;
 use crate::txn::context::Context;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use zonedb_format::log::Cause;
 use zonedb_format::request::{Answer, Decline, Limit, Outcome, Presence};
+use zonedb_format::shard::leases::{Lease, Leases, OTHER_SESSIONS, Status};
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 use zonedb_model::{GatewayId, RowId, SessionId, Value, rare};

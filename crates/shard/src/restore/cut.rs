@@ -3,12 +3,12 @@
 //! This is stricter than a frontier that is consistent for clients. A sender forgets an envelope once it is
 //! acknowledged, and logs no dependency for that, so both ends of each queue are compared here.
 
-use crate::records::mail::{DeferredTask, Envelope};
-use crate::records::system_change::SystemChange;
 use crate::shard::Shard;
 use std::collections::BTreeMap;
 use zonedb_format::log::Batch;
 use zonedb_format::minting::KeySpan;
+use zonedb_format::shard::mail::{DeferredTask, Envelope};
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::{FastMap, FastSet, Position, Row, Seq, ShardId, Stamp, codec};
 
 /// How far another shard must have come, in any world that contains this shard's present state.

@@ -1,7 +1,7 @@
 //! Finds and edits the envelopes that have been sent and not taken.
 
-use crate::records::mail::{Content, Envelope};
 use crate::shard::Shard;
+use zonedb_format::shard::mail::{Content, Envelope};
 use zonedb_model::{Seq, ShardId};
 
 fn taken(shards: &[Shard], from: ShardId, to: ShardId) -> Seq {

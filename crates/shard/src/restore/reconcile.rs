@@ -4,17 +4,17 @@
 //! such a world is consistent. What was lost stays lost, but afterwards every queue moves, no shard waits
 //! for a position that never comes, and every key is in one place to which its home leads.
 
-use crate::records::mail::{Ack, Content, DeferredTask, Envelope, Origin};
-use crate::records::row_metadata::{Pointer, RowMetadata};
 use crate::restore::cut::Prerequisite;
 use crate::restore::in_transit::{edit_under_way, empty, under_way};
 use crate::restore::row_messages;
 use crate::shard::Shard;
 use crate::state::State;
 use crate::state::sizes::owner_of;
-use crate::state::system_state::put;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use zonedb_format::shard::mail::{Ack, Content, DeferredTask, Envelope, Origin};
+use zonedb_format::shard::row_metadata::{Pointer, RowMetadata};
+use zonedb_format::shard::system_state::put;
 use zonedb_model::{Cells, FastMap, FastSet, RowId, Seq, ShardId, Timestamp};
 
 /// So many rows of the greatest size are sent on by one transaction.

@@ -2,17 +2,17 @@
 //!
 //! An ordered message waits for its predecessor, and a call waits for the one message of its exchange.
 
-use crate::records::mail::DeferredTask;
-use crate::records::order::{Order, OrderEntry, Slot};
-use crate::records::system_change::Exchange;
 use crate::restore::in_transit::{edit_under_way, empty};
 use crate::shard::Shard;
-use crate::state::system_state::SystemState;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
 use zonedb_format::leg::{CallSite, Leg};
 use zonedb_format::log::RowMessage;
+use zonedb_format::shard::mail::DeferredTask;
+use zonedb_format::shard::order::{Order, OrderEntry, Slot};
+use zonedb_format::shard::system_change::Exchange;
+use zonedb_format::shard::system_state::SystemState;
 use zonedb_model::{FastMap, RowId};
 
 /// Forgets the exchanges that have no message, and sends all ordered messages afresh, each after one that exists.

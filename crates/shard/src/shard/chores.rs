@@ -6,8 +6,6 @@ use crate::messaging::{deliveries, parked};
 use crate::moves::{arrivals, large_owners};
 use crate::presence::gateways::Gateways;
 use crate::presence::leases::check_leases;
-use crate::records::mail::{Content, DeferredTask};
-use crate::records::system_change::SystemChange;
 use crate::shard::delays;
 use crate::state::State;
 use crate::state::sizes::owner_of;
@@ -20,6 +18,8 @@ use crate::txn::turns::Turn;
 use crate::writer::Writer;
 use std::sync::Arc;
 use zonedb_format::log::{Cause, RowMessage};
+use zonedb_format::shard::mail::{Content, DeferredTask};
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::{CallId, RowId, Timestamp, rare};
 
 pub fn next_deadline(state: &State, writer: &Writer, ticks: &Ticks, wall: Timestamp) -> Option<Timestamp> {

@@ -8,13 +8,13 @@
 
 use crate::limits::CHORES_PER_TICK;
 use crate::messaging::deliveries;
-use crate::records::payers::Payer;
-use crate::records::system_change::SystemChange;
 use crate::state::State;
 use crate::timers::firing;
 use crate::txn::context::Context;
 use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
+use zonedb_format::shard::payers::Payer;
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::logic::Entry;
 
 /// Runs a bounded number of the messages and timers that have been set aside, one for each payer in turn.

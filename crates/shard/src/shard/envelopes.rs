@@ -4,8 +4,6 @@
 
 use crate::messaging::{dead_letters, deliveries, holding};
 use crate::moves::{arrivals, large_owners, row_transfers};
-use crate::records::mail::{Ack, Content, Envelope};
-use crate::records::system_change::SystemChange;
 use crate::state::State;
 use crate::txn::context::Context;
 use crate::txn::transaction::Transaction;
@@ -13,6 +11,8 @@ use crate::txn::turns::Turn;
 use crate::writer::Writer;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Cause, Change, Expected, RowMessage};
+use zonedb_format::shard::mail::{Ack, Content, Envelope};
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::planted::Bug;
 use zonedb_model::{ShardId, Timestamp, rare};
 

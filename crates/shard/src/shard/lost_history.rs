@@ -6,12 +6,12 @@
 //! A deposed writer meets the same signs in a sound world, because it lacks what its successor has committed. So the stop
 //! is a transaction, which such a writer cannot commit.
 
-use crate::records::mail::Envelope;
-use crate::records::system_change::{LostHistory, SystemChange};
 use crate::state::State;
 use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
 use zonedb_format::log::Cause;
+use zonedb_format::shard::mail::Envelope;
+use zonedb_format::shard::system_change::{LostHistory, SystemChange};
 use zonedb_model::Timestamp;
 
 /// Why this envelope cannot be the next of its queue, unless a shard has lost transactions or this writer has been deposed.

@@ -10,17 +10,17 @@ use crate::messaging::{dead_letters, exchanges};
 use crate::moves::row_transfers;
 use crate::outputs::Held;
 use crate::presence::news;
-use crate::records::calls::{Called, Calls};
-use crate::records::payers::QuotaViolation;
-use crate::records::sessions::Ran;
-use crate::records::system_change::SystemChange;
-use crate::records::timers::Timer;
 use crate::txn::context::Context;
 use crate::txn::effects::Scene;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use zonedb_format::log::{Cause, Receipt};
 use zonedb_format::request::{AroundLoad, Ask, Awaited, Call, Chase, Decline, Limit, Outcome, Request};
+use zonedb_format::shard::calls::{Called, Calls};
+use zonedb_format::shard::payers::QuotaViolation;
+use zonedb_format::shard::sessions::Ran;
+use zonedb_format::shard::system_change::SystemChange;
+use zonedb_format::shard::timers::Timer;
 use zonedb_model::access::Claims;
 use zonedb_model::logic::Entry;
 use zonedb_model::schema::INQUIRY;
@@ -92,7 +92,7 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
     let (limits, system_state) = (&tx.writer.limits, &tx.state.system_state);
     let none = Calls::new(system_state.forgotten);
     let calls = system_state.calls.get(&call.row).map_or(&none, |calls| calls);
-    let search_here = || system_state.search_archives(call.row, call.id, call.born);
+    let search_here = || searches::search_archives(system_state, call.row, call.id, call.born);
     if let Some(result) = screening::screen(calls, call, limits, tx.state.id, search_here) {
         return tx.reply(result);
     }

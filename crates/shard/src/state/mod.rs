@@ -8,17 +8,16 @@ mod queries;
 pub mod shared_tables;
 pub mod sizes;
 pub mod sort_key;
-pub mod system_state;
 
-use crate::records::mail::Ack;
-use crate::records::order::OrderEntry;
-use crate::records::queue::Queue;
-use crate::state::system_state::{SystemState, Undo, put};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use zonedb_format::FeedFilter;
 use zonedb_format::log::{Batch, Change, LoneUpdate, Receipt, RowMessageId, Txn};
+use zonedb_format::shard::mail::Ack;
+use zonedb_format::shard::order::OrderEntry;
+use zonedb_format::shard::queue::Queue;
+use zonedb_format::shard::system_state::{SystemState, Undo, put};
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::{Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, ShardId, Stamp};
 

@@ -1,14 +1,14 @@
 //! Questions that the layers above ask of a shard's state. None of them changes it.
 
 use crate::limits::{POINTER_FRESH_FOR, UNACKNOWLEDGED_ORDERED_MESSAGES};
-use crate::records::mail::{DeferredTask, Envelope};
-use crate::records::order::{OrderEntry, Slot};
-use crate::records::payers::Payer;
-use crate::records::row_metadata::Pointer;
-use crate::records::timers::Timer;
 use crate::state::State;
 use crate::state::sizes::{FRAMING_BYTES, encoded_bytes, owner_of, timer_bytes};
 use zonedb_format::log::RowMessageId;
+use zonedb_format::shard::mail::{DeferredTask, Envelope};
+use zonedb_format::shard::order::{OrderEntry, Slot};
+use zonedb_format::shard::payers::Payer;
+use zonedb_format::shard::row_metadata::Pointer;
+use zonedb_format::shard::timers::Timer;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, Place, Position, RowId, Seq, ShardId, Timestamp};
 

@@ -1,8 +1,8 @@
 //! Whose a row is, and how many bytes it counts as in the limits.
 
 use crate::limits::{OWNED_ROW_BYTES_MIN, OWNED_ROW_OVERHEAD_BYTES};
-use crate::records::timers::Timer;
 use serde::Serialize;
+use zonedb_format::shard::timers::Timer;
 use zonedb_model::{Cells, Place, RowId};
 
 /// The most that the log takes for the ids, lengths and positions of one change, one timer or one message, in bytes.

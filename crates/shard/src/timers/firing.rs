@@ -10,7 +10,6 @@
 
 use crate::limits::{CHORES_PER_TICK, REST_WHEN_SWAMPED};
 use crate::messaging::dead_letters;
-use crate::records::timers::{Timer, insert_timer};
 use crate::state::State;
 use crate::timers::gaps;
 use crate::txn::context::Context;
@@ -20,6 +19,7 @@ use crate::writer::{Writer, agenda};
 use std::time::Duration;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Cause, RowMessage, TimerRequest};
+use zonedb_format::shard::timers::{Timer, insert_timer};
 use zonedb_model::logic::{Entry, HandlerName};
 use zonedb_model::planted::Bug;
 use zonedb_model::{RowId, Timestamp, rare};

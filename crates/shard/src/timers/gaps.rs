@@ -4,8 +4,8 @@
 //! comes back, the timer fires for the times of that gap, and then goes on after the last one that it has used.
 
 use crate::limits::{TIMER_GAP_MIN, TIMER_SPANS_MAX};
-use crate::records::timers::{Span, Timer};
 use std::time::Duration;
+use zonedb_format::shard::timers::{Span, Timer};
 use zonedb_model::Timestamp;
 
 const NEVER: Timestamp = Timestamp(u64::MAX);

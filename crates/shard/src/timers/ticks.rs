@@ -11,8 +11,6 @@
 //! it ends, and leaves out the rows that have had their turn in that period.
 
 use crate::limits::{CHORES_PER_TICK, START_RETRY, TICK_RETRY};
-use crate::records::system_change::SystemChange;
-use crate::records::ticks::LastRun;
 use crate::state::State;
 use crate::state::shared_tables::SharedTables;
 use crate::timers::tick_pace::Pace;
@@ -24,6 +22,8 @@ use std::collections::VecDeque;
 use std::mem::replace;
 use std::time::Duration;
 use zonedb_format::log::Cause;
+use zonedb_format::shard::system_change::SystemChange;
+use zonedb_format::shard::ticks::LastRun;
 use zonedb_format::shared::Version;
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;

@@ -1,15 +1,15 @@
 //! Makes a plan take effect.
 
-use crate::records::leases::PendingKick;
-use crate::records::mail::Content;
-use crate::records::row_metadata::{RowMetadata, Trail};
-use crate::records::stopwatch::Stopwatch;
-use crate::records::system_change::SystemChange;
 use crate::txn::effects::Effects;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use std::collections::BTreeMap;
 use zonedb_format::log::Change;
+use zonedb_format::shard::leases::PendingKick;
+use zonedb_format::shard::mail::Content;
+use zonedb_format::shard::row_metadata::{RowMetadata, Trail};
+use zonedb_format::shard::stopwatch::Stopwatch;
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::access::{Kick, KickId};
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, Row, RowId, ShardId, rare};

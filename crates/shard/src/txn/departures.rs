@@ -1,14 +1,14 @@
 //! Takes a row out of the shard, along with its timers, leases, records of calls and order of messages.
 
 use crate::limits::{MISDATED_BEYOND, MISDATED_BYTES};
-use crate::records::calls::Calls;
-use crate::records::order::{Order, OrderEntry, Slot};
-use crate::records::row_metadata::{Extras, Pointer, RowMetadata, Trail};
-use crate::records::sessions::Session;
-use crate::records::system_change::SystemChange;
 use crate::txn::transaction::Transaction;
 use std::sync::Arc;
 use zonedb_format::log::{Change, Transit};
+use zonedb_format::shard::calls::Calls;
+use zonedb_format::shard::order::{Order, OrderEntry, Slot};
+use zonedb_format::shard::row_metadata::{Extras, Pointer, RowMetadata, Trail};
+use zonedb_format::shard::sessions::Session;
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, Row, RowId, ShardId, Timestamp, rare};
 

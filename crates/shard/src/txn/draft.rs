@@ -7,8 +7,6 @@ use crate::limits::{
     BYTES_PER_TRANSACTION, HANDLER_NAME_BYTES, LONGEST_DELAY, ROW_MESSAGES_PER_TRANSACTION, SHORTEST_DELAY,
     TIMERS_PER_ROW, WRITES_PER_TRANSACTION, shorten,
 };
-use crate::records::payers::Payer;
-use crate::records::timers::{Timer, insert_timer};
 use crate::state::State;
 use crate::state::shared_tables::SharedTables;
 use crate::state::sizes::{owned_bytes, owner_of};
@@ -21,6 +19,8 @@ use std::cell::Cell;
 use std::time::Duration;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{RowMessage, TimerRequest};
+use zonedb_format::shard::payers::Payer;
+use zonedb_format::shard::timers::{Timer, insert_timer};
 use zonedb_model::access::Claims;
 use zonedb_model::borders::Search;
 use zonedb_model::logic::{Host, Paging};

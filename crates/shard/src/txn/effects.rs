@@ -1,9 +1,9 @@
 //! The input and the output of one run of the game's logic.
 
-use crate::records::timers::Timer;
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{RowMessage, TimerRequest};
+use zonedb_format::shard::timers::Timer;
 use zonedb_model::{CallId, Cells, Key, Row, RowId};
 
 /// For whom and on what a transaction runs.

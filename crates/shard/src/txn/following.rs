@@ -1,14 +1,14 @@
 //! Leaves the rows of a large owner for later transactions. `moves::large_owners` explains why, and runs those.
 
 use crate::limits::FOLLOWING_STEPS;
-use crate::records::mail::{Content, DeferredTask};
-use crate::records::system_change::SystemChange;
 use crate::state::sizes::{owned_bytes, owner_of};
 use crate::txn::effects::Effects;
 use crate::txn::transaction::Transaction;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use zonedb_format::log::Change;
+use zonedb_format::shard::mail::{Content, DeferredTask};
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::{CallId, RowId, ShardId, rare};
 
 /// A large owner's rows, in groups that one transaction can take.

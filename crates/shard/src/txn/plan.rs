@@ -6,8 +6,6 @@
 //! queue behind them.
 
 use crate::limits::{BATCH_BYTES, CHORES_PER_TICK};
-use crate::records::mail::{DeferredTask, Envelope, Origin};
-use crate::records::parked::weight;
 use crate::state::State;
 use crate::state::sizes::owner_of;
 use crate::txn::effects::Effects;
@@ -15,6 +13,8 @@ use crate::txn::transaction::Transaction;
 use crate::writer::agenda::Agenda;
 use std::collections::BTreeMap;
 use zonedb_format::leg::{Leg, Waiting};
+use zonedb_format::shard::mail::{DeferredTask, Envelope, Origin};
+use zonedb_format::shard::parked::weight;
 use zonedb_model::{CallId, Cells, Place, Row, RowId, Seq, ShardId, TableId};
 
 #[derive(Default)]

@@ -1,10 +1,10 @@
 //! Forgets the pointers and the records of calls that nobody will ask about again.
 
 use crate::limits::rows_per_pruning;
-use crate::records::mail::Content;
-use crate::records::system_change::{Exchange, SystemChange};
 use crate::txn::transaction::Transaction;
 use std::collections::BTreeMap;
+use zonedb_format::shard::mail::Content;
+use zonedb_format::shard::system_change::{Exchange, SystemChange};
 use zonedb_model::{Timestamp, rare};
 
 impl Transaction<'_> {

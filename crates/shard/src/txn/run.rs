@@ -1,7 +1,6 @@
 //! Runs the game's logic on a draft, and turns the result into a plan.
 
 use crate::limits::{LARGE_MOVE_BYTES, RESULT_BYTES, shorten};
-use crate::records::sessions::value_bytes;
 use crate::state::sizes::{length, owner_of, timer_bytes};
 use crate::txn::completing::is_swamped;
 use crate::txn::context::Context;
@@ -10,6 +9,7 @@ use crate::txn::effects::{Effects, Scene};
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::writer::index::is_quickly_indexed;
+use zonedb_format::shard::sessions::value_bytes;
 use zonedb_model::logic::{Entry, OUT_OF_TIME, without_numbers};
 use zonedb_model::usage::Cost;
 use zonedb_model::{Cells, RowId, ShardId, Value, rare};

@@ -1,13 +1,13 @@
 //! Puts a message in the queue to its next shard, or parks it if it cannot go yet.
 
 use crate::limits::{PARKED_ROWS, ROOM_DIVISOR};
-use crate::records::mail::{Content, DeferredTask};
-use crate::records::order::{OrderEntry, Slot};
-use crate::records::system_change::SystemChange;
 use crate::txn::transaction::Transaction;
 use std::sync::Arc;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{RowMessage, Sent};
+use zonedb_format::shard::mail::{Content, DeferredTask};
+use zonedb_format::shard::order::{OrderEntry, Slot};
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::{ShardId, rare};
 
 impl<'a> Transaction<'a> {

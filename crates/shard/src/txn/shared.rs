@@ -13,9 +13,9 @@
 //!
 //! Gateways go by needs. A zone needs the version that it has used, and a step in the middle of an upload needs the next.
 
-use crate::records::system_change::SystemChange;
 use crate::state::shared_tables::SharedTables;
 use crate::txn::transaction::Transaction;
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shared::Version;
 use zonedb_model::planted::Bug;
 

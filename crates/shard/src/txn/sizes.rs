@@ -11,11 +11,11 @@
 //! The first two do not refuse a completing step (see `completing`), and the second does not refuse a run for the whole zone.
 
 use crate::limits::TRANSACTION_BYTES_MAX;
-use crate::records::payers::QuotaViolation;
 use crate::state::sizes::{FRAMING_BYTES, encoded_bytes, length, owned_bytes, owner_of, timer_bytes};
 use crate::txn::effects::Effects;
 use crate::txn::transaction::Transaction;
 use std::collections::BTreeMap;
+use zonedb_format::shard::payers::QuotaViolation;
 use zonedb_model::{Cells, FastMap, Row, RowId, ShardId, rare};
 
 impl Transaction<'_> {

@@ -7,13 +7,13 @@
 //! That goes for every tick that has ever run for the table, since a later game may bring one back within the same period.
 
 use crate::limits::{ROWS_PER_PRUNING, TICK_TURN_KEPT_WITHIN, TICK_TURN_SPANS_MAX};
-use crate::records::order::{Order, OrderEntry, Slot};
-use crate::records::system_change::SystemChange;
-use crate::records::tick_past::Past;
-use crate::records::ticks::TickTurn;
 use crate::state::State;
 use crate::txn::transaction::Transaction;
 use std::collections::BTreeMap;
+use zonedb_format::shard::order::{Order, OrderEntry, Slot};
+use zonedb_format::shard::system_change::SystemChange;
+use zonedb_format::shard::tick_past::Past;
+use zonedb_format::shard::ticks::TickTurn;
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{Interval, Schedule};
 use zonedb_model::{RowId, Timestamp};

@@ -3,15 +3,15 @@
 //! Each step changes the state at once, and leaves in the tail its record and its undoing. So once a step
 //! has been taken the transaction must be finished. `run` takes none, and may be walked away from.
 
-use crate::records::mail::{Content, Envelope};
-use crate::records::payers::Payer;
-use crate::records::system_change::SystemChange;
-use crate::records::timers::Timer;
 use crate::state::State;
-use crate::state::system_state::{Undo, put};
 use crate::writer::Writer;
 use std::sync::Arc;
 use zonedb_format::log::{Dependency, Receipt, Sent, TimerRequest, Txn};
+use zonedb_format::shard::mail::{Content, Envelope};
+use zonedb_format::shard::payers::Payer;
+use zonedb_format::shard::system_change::SystemChange;
+use zonedb_format::shard::system_state::{Undo, put};
+use zonedb_format::shard::timers::Timer;
 use zonedb_format::shared::Version;
 use zonedb_model::access::Claims;
 use zonedb_model::borders::Search;

@@ -1,10 +1,10 @@
 //! Decides whether a message or a timer runs now, is set aside for its payer's turn, or waits.
 
-use crate::records::payers::Payer;
 use crate::state::State;
 use crate::txn::context::Context;
 use crate::writer::Writer;
 use zonedb_format::log::RowMessage;
+use zonedb_format::shard::payers::Payer;
 use zonedb_model::logic::Entry;
 use zonedb_model::{RowId, Timestamp};
 

@@ -1,10 +1,10 @@
 //! The order in which a writer fires its timers.
 
 use crate::limits::{CLOCK_TOLERANCE, TIMER_RETRY};
-use crate::records::timers::Timer;
 use crate::state::State;
 use std::collections::BTreeSet;
 use std::time::Duration;
+use zonedb_format::shard::timers::Timer;
 use zonedb_model::{FastMap, FastSet, RowId, Timestamp, rare};
 
 /// The order in which a writer fires its timers.

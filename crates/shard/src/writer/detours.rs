@@ -1,13 +1,13 @@
 //! A writer's index of its parked messages, and its hints of which can go on.
 
 use crate::limits::{FEW_PARKED_BYTES, PARKED_REVIEW_EVERY, ROW_TRANSFER_BYTES};
-use crate::records::parked::{Parked, weight};
 use crate::state::State;
 use crate::writer::dead_letters::{Source, source};
 use crate::writer::under_way::UnderWay;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use zonedb_format::log::RowMessage;
+use zonedb_format::shard::parked::{Parked, weight};
 use zonedb_model::{Position, RowId, ShardId, Timestamp};
 
 /// What a writer knows of the ways round stopped shards.

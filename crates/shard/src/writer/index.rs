@@ -4,13 +4,13 @@
 //! followers, and games that never ask, pay nothing.
 
 use crate::limits::LARGE_SEARCH_BYTES;
-use crate::records::timers::Timer;
 use crate::state::State;
 use crate::state::sizes::{owned_bytes, owner_of, timer_bytes};
 use crate::state::sort_key::{SortKey, rows_in_order};
 use std::cell::{Cell, OnceCell, RefCell, RefMut};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use zonedb_format::shard::timers::Timer;
 use zonedb_model::logic::Paging;
 use zonedb_model::schema::Field;
 use zonedb_model::{Cells, ColumnId, FastMap, Place, Point, Rect, RowId, TableId};

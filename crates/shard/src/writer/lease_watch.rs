@@ -1,9 +1,9 @@
 //! A writer's schedule for reviewing leases.
 
 use crate::limits::{LEASE_CHECK_EVERY, REST_WHEN_SWAMPED};
-use crate::records::stopwatch::Reading;
 use crate::state::State;
 use std::collections::{BTreeMap, VecDeque};
+use zonedb_format::shard::stopwatch::Reading;
 use zonedb_model::access::Kick;
 use zonedb_model::{Moment, RowId, Timestamp};
 

@@ -1,10 +1,10 @@
 //! The order in which payers are served whose messages or timers have been set aside.
 
 use crate::limits::DELAYED_RETRY;
-use crate::records::payers::Payer;
 use crate::state::State;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
+use zonedb_format::shard::payers::Payer;
 use zonedb_model::{RowId, Timestamp};
 
 /// The payers who have something set aside.

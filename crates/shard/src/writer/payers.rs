@@ -7,9 +7,9 @@
 //! server keep can make it a [`QuotaViolation`], and every zone then refuses the calls that would add to that.
 
 use crate::limits::HEAVY_TIME;
-use crate::records::payers::{Payer, QuotaViolation};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use zonedb_format::shard::payers::{Payer, QuotaViolation};
 use zonedb_model::usage::{Cost, Ledger, WINDOW};
 use zonedb_model::{Key, Moment, RowId, Timestamp};
 

@@ -1,9 +1,9 @@
 //! Whether a caller or an owner has taken more than its share of a shard's memory.
 
 use crate::limits::{ROOM_DIVISOR, ROW_TRANSFERS_FACTOR};
-use crate::records::payers::{Payer, QuotaViolation};
 use crate::state::State;
 use crate::writer::Writer;
+use zonedb_format::shard::payers::{Payer, QuotaViolation};
 use zonedb_model::{Key, RowId, TableId};
 
 impl Writer {

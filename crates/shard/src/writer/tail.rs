@@ -2,15 +2,15 @@
 
 use crate::limits::BATCH_BYTES;
 use crate::outputs::News;
-use crate::records::mail::Ack;
-use crate::records::system_change::SystemChange;
 use crate::state::State;
-use crate::state::system_state::Undo;
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::mem::take;
 use zonedb_format::FeedFilter;
 use zonedb_format::log::{Batch, Story, Txn};
+use zonedb_format::shard::mail::Ack;
+use zonedb_format::shard::system_change::SystemChange;
+use zonedb_format::shard::system_state::Undo;
 use zonedb_model::access::Kick;
 use zonedb_model::{Position, ShardId, Stamp, codec};
 

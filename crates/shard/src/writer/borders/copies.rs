@@ -1,7 +1,7 @@
 //! Copies of one shard's rows, indexed by where they are.
 
-use crate::records::borders::{RowCopy, Slot};
 use std::collections::{BTreeMap, BTreeSet};
+use zonedb_format::shard::borders::{RowCopy, Slot};
 use zonedb_model::{FastMap, Point, Rect, RowId, Seq, ShardId, TableId};
 
 /// A table, and the row and column of a square whose side is that table's reach.

@@ -13,11 +13,11 @@ mod copies;
 mod outbound;
 mod search;
 
-use crate::records::borders::{BorderUpdate, Reaches, RowCopy, Slot};
 use crate::state::State;
 use crate::writer::borders::copies::Copies;
 use crate::writer::borders::outbound::Outbound;
 use zonedb_format::log::{Change, Receipt, Transit, Txn};
+use zonedb_format::shard::borders::{BorderUpdate, Reaches, RowCopy, Slot};
 use zonedb_model::schema::Schema;
 use zonedb_model::{FastMap, Position, Rect, RowId, Seq, ShardId, TableId, rare};
 

@@ -1,7 +1,7 @@
 //! What a writer has yet to tell one neighbour. A change waits here until it has committed.
 
-use crate::records::borders::{Edit, RowCopy, Slot};
 use std::collections::VecDeque;
+use zonedb_format::shard::borders::{Edit, RowCopy, Slot};
 use zonedb_model::planted::Bug;
 use zonedb_model::{Position, Seq, ShardId};
 

@@ -1,10 +1,10 @@
 //! Finds the rows in a circle that a shard does not hold itself.
 
-use crate::records::borders::RowCopy;
 use crate::state::State;
 use crate::writer::borders::copies::Copies;
 use crate::writer::borders::{Borders, reach_of};
 use std::cmp::Reverse;
+use zonedb_format::shard::borders::RowCopy;
 use zonedb_model::borders::{Search, checksum};
 use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, Point, Rect, Row, RowId, ShardId, TableId};

@@ -3,10 +3,10 @@
 //! A key's row metadata is in one place at a time: with its row, in an envelope, or at the key's home while it
 //! has no row. That is what lets a call be recognised, and a key be created again, after any journey.
 
-use crate::records::calls::Calls;
-use crate::records::leases::Leases;
-use crate::records::order::Order;
-use crate::records::timers::Timer;
+use crate::shard::calls::Calls;
+use crate::shard::leases::Leases;
+use crate::shard::order::Order;
+use crate::shard::timers::Timer;
 use serde::{Deserialize, Serialize, Serializer};
 use std::sync::Arc;
 use zonedb_model::{Frontier, RowId, Seq, ShardId, Timestamp};

@@ -1,10 +1,10 @@
 //! The entries that keep a row's ordered messages, and its ticks, in order across moves.
 
-use crate::records::ticks::TickTurn;
+use crate::log::{RowMessage, RowMessageId};
+use crate::shard::ticks::TickTurn;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use zonedb_format::log::{RowMessage, RowMessageId};
 use zonedb_model::RowId;
 
 /// A row's state for ordered messages. Most rows have none.

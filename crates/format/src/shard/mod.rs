@@ -1,6 +1,4 @@
 //! The values that a shard stores in its log and checkpoints, or sends to other shards.
-//!
-//! These modules import nothing from the rest of the crate.
 
 pub mod archives;
 pub mod borders;
@@ -16,6 +14,7 @@ pub mod row_metadata;
 pub mod sessions;
 pub mod stopwatch;
 pub mod system_change;
+pub mod system_state;
 pub mod tick_past;
 pub mod ticks;
 pub mod timers;

@@ -1,21 +1,21 @@
 //! The changes to a shard's system state, which is the part of its state that no query sees.
 
-use crate::records::calls::{Called, Calls};
-use crate::records::leases::Leases;
-use crate::records::mail::{DeferredTask, Envelope};
-use crate::records::order::{OrderEntry, Slot};
-use crate::records::payers::Payer;
-use crate::records::row_metadata::{Pointer, Trail};
-use crate::records::tick_past::Past;
-use crate::records::ticks::{LastRun, OldTick};
-use crate::records::timers::Timer;
+use crate::log::{DeadLetter, Expected, RowMessage, RowTransfer};
+use crate::minting::KeyHistory;
+use crate::registry::Fingerprint;
+use crate::request::{Answer, Outcome};
+use crate::shard::calls::{Called, Calls};
+use crate::shard::leases::Leases;
+use crate::shard::mail::{DeferredTask, Envelope};
+use crate::shard::order::{OrderEntry, Slot};
+use crate::shard::payers::Payer;
+use crate::shard::row_metadata::{Pointer, Trail};
+use crate::shard::tick_past::Past;
+use crate::shard::ticks::{LastRun, OldTick};
+use crate::shard::timers::Timer;
+use crate::shared::Version;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use zonedb_format::log::{DeadLetter, Expected, RowMessage, RowTransfer};
-use zonedb_format::minting::KeyHistory;
-use zonedb_format::registry::Fingerprint;
-use zonedb_format::request::{Answer, Outcome};
-use zonedb_format::shared::Version;
 use zonedb_model::shared::RowEdit;
 use zonedb_model::ticks::Interval;
 use zonedb_model::{Frontier, Key, Position, RowId, ShardId, TableId, Timestamp};

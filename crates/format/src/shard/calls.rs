@@ -9,12 +9,12 @@
 //! soon that is, and a wrong one never causes a second run. A record that grows too large to travel with its row
 //! stays behind: see `archives`.
 
-use crate::records::archives::{ArchiveRef, Found};
-use crate::records::sessions::{Earlier, Ran, Session, Sessions};
+use crate::request::{Call, Outcome};
+use crate::shard::archives::{ArchiveRef, Found};
+use crate::shard::sessions::{Earlier, Ran, Session, Sessions};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::sync::Arc;
-use zonedb_format::request::{Call, Outcome};
 use zonedb_model::{CallId, Key, Position, SessionId, ShardId, Timestamp};
 
 /// A row's record of calls, as it was when the row left. It never changes.

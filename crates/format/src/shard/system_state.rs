@@ -1,29 +1,29 @@
 //! The part of a shard's state that no query sees, how each change applies to it, and how that is undone.
 
-use crate::records::calls::{Archive, Called, Calls};
-use crate::records::delayed::Delayed;
-use crate::records::leases::Leases;
-use crate::records::mail::{Ack, DeferredTask, Envelope};
-use crate::records::order::{Order, OrderEntry, Slot};
-use crate::records::parked::Parked;
-use crate::records::payers::Payer;
-use crate::records::queue::Queue;
-use crate::records::row_metadata::{Pointer, Trail};
-use crate::records::sessions::Earlier;
-use crate::records::system_change::{Exchange, Loaded, LostHistory, SystemChange, UploadProgress};
-use crate::records::tick_past::Past;
-use crate::records::ticks::LastRun;
-use crate::records::timers::Timer;
+use crate::log::{DeadLetter, Expected, RowMessage, RowTransfer};
+use crate::minting::KeyHistory;
+use crate::registry::Fingerprint;
+use crate::shard::calls::{Archive, Called, Calls};
+use crate::shard::delayed::Delayed;
+use crate::shard::leases::Leases;
+use crate::shard::mail::{Ack, DeferredTask, Envelope};
+use crate::shard::order::{Order, OrderEntry, Slot};
+use crate::shard::parked::Parked;
+use crate::shard::payers::Payer;
+use crate::shard::queue::Queue;
+use crate::shard::row_metadata::{Pointer, Trail};
+use crate::shard::sessions::Earlier;
+use crate::shard::system_change::{Exchange, Loaded, LostHistory, SystemChange, UploadProgress};
+use crate::shard::tick_past::Past;
+use crate::shard::ticks::LastRun;
+use crate::shard::timers::Timer;
+use crate::shared::Version;
 use serde::{Deserialize, Serialize};
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::Hash;
 use std::mem::replace;
 use std::sync::Arc;
-use zonedb_format::log::{DeadLetter, Expected, RowMessage, RowTransfer};
-use zonedb_format::minting::KeyHistory;
-use zonedb_format::registry::Fingerprint;
-use zonedb_format::shared::Version;
 use zonedb_model::codec::Malformed;
 use zonedb_model::shared::RowEdit;
 use zonedb_model::ticks::Interval;
@@ -403,7 +403,7 @@ impl SystemState {
         }
     }
 
-    pub(crate) fn take_tick_run(&mut self, run: LastRun) -> Undo {
+    pub fn take_tick_run(&mut self, run: LastRun) -> Undo {
         match self.ticks.iter_mut().find(|last| last.name == run.name) {
             Some(last) => Undo::SystemChange(SystemChange::TickRan(replace(last, run))),
             None => {
@@ -414,12 +414,12 @@ impl SystemState {
     }
 
     /// Where a tick is in `ticks`, if it has ever taken effect here.
-    pub(crate) fn tick_index(&self, name: &str) -> Option<usize> {
+    pub fn tick_index(&self, name: &str) -> Option<usize> {
         self.ticks.iter().position(|last| last.name == name)
     }
 
     /// The periods in which a run of this tick for this row may have taken effect here.
-    pub(crate) fn past_of(&self, name: &str, interval: Interval, row: RowId) -> Past {
+    pub fn past_of(&self, name: &str, interval: Interval, row: RowId) -> Past {
         let Some(index) = self.tick_index(name) else { return Past::default() };
         let (last, mut past) = (&self.ticks[index], self.tick_pasts.get(&index).cloned().unwrap_or_default());
         if row <= last.row {
@@ -428,14 +428,14 @@ impl SystemState {
         past
     }
 
-    pub(crate) fn end_tick_period(&mut self, index: usize, interval: Interval) -> Result<Undo, Malformed> {
+    pub fn end_tick_period(&mut self, index: usize, interval: Interval) -> Result<Undo, Malformed> {
         let (period, before) =
             (self.ticks.get(index).ok_or(Malformed)?.period, self.tick_pasts.get(&index).cloned());
         self.tick_pasts.entry(index).or_default().add(period, interval);
         Ok(Undo::SystemChange(SystemChange::TickPast(index, before)))
     }
 
-    pub(crate) fn continue_tick(&mut self, index: usize, row: RowId) -> Result<Undo, Malformed> {
+    pub fn continue_tick(&mut self, index: usize, row: RowId) -> Result<Undo, Malformed> {
         let last = self.ticks.get_mut(index).ok_or(Malformed)?;
         Ok(Undo::SystemChange(SystemChange::TickContinued(index, replace(&mut last.row, row))))
     }
@@ -455,7 +455,7 @@ impl SystemState {
 
     /// Makes a deferred task of an early message. The log does not repeat the message, since a row that moves may have any
     /// number of them.
-    pub(crate) fn release_early(&mut self, row: RowId, slot: Slot) -> Result<Undo, Malformed> {
+    pub fn release_early(&mut self, row: RowId, slot: Slot) -> Result<Undo, Malformed> {
         let Some(OrderEntry::Early(row_message)) = self.put_order(row, slot, None) else {
             return Err(Malformed);
         };

@@ -1,9 +1,9 @@
 //! The messages that cannot go on yet, in one queue for each addressee.
 
+use crate::log::RowMessage;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use zonedb_format::log::RowMessage;
 use zonedb_model::RowId;
 
 /// The parked messages of a shard.

@@ -33,14 +33,14 @@ pub struct BorderUpdate {
     /// The shard that keeps the copies.
     pub to: ShardId,
     /// None of the rows was written by a later game.
-    pub(crate) game_version: u64,
-    pub(crate) reaches: Reaches,
+    pub game_version: u64,
+    pub reaches: Reaches,
     /// The position that the copies must be at, or `None` for a snapshot, which replaces them.
-    pub(crate) after: Option<Position>,
-    pub(crate) position: Position,
-    pub(crate) rows: Vec<Edit>,
+    pub after: Option<Position>,
+    pub position: Position,
+    pub rows: Vec<Edit>,
     /// The envelopes by which rows have arrived, each as its source and its number.
-    pub(crate) received: Vec<(ShardId, Seq)>,
+    pub received: Vec<(ShardId, Seq)>,
 }
 
 impl RowCopy {

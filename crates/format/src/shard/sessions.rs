@@ -1,9 +1,9 @@
 //! What a row remembers of each session that has called it, and the sorted collection that holds those sessions.
 
+use crate::request::{Answer, Outcome};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
-use zonedb_format::request::{Answer, Outcome};
 use zonedb_model::{Key, Position, SessionId, ShardId, Timestamp, Value, rare};
 
 /// What a session and an outcome count as in the limits, in bytes, beside the outcome's value or reason.
@@ -152,7 +152,7 @@ pub struct Sessions {
 }
 
 impl Sessions {
-    pub fn len(&self) -> usize {
+    pub(super) fn len(&self) -> usize {
         self.list.len() + self.tree.len()
     }
 

@@ -7,13 +7,13 @@
 //! A shard that has lost transactions uses numbers again. So an envelope counts as taken only if it is also older than the
 //! taking. One that is not stops its receiver (see `lost_history`), and its sender keeps it for a restore.
 
-use crate::records::queue::Weighed;
-use crate::records::row_metadata::RowMetadata;
-use crate::records::ticks::OldTick;
+use crate::leg::CallSite;
+use crate::log::{RowMessage, Transit};
+use crate::shard::queue::Weighed;
+use crate::shard::row_metadata::RowMetadata;
+use crate::shard::ticks::OldTick;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use zonedb_format::leg::CallSite;
-use zonedb_format::log::{RowMessage, Transit};
 use zonedb_model::{CallId, Cells, Frontier, Position, Row, RowId, Seq, ShardId, Stamp};
 
 /// One item of the numbered queue from one shard to another. Cheap to clone.
@@ -25,8 +25,8 @@ pub struct Envelope {
     /// Of the transaction that sent it.
     pub position: Position,
     pub stamp: Stamp,
-    pub(crate) bytes: u32,
-    pub(crate) content: Arc<Content>,
+    pub bytes: u32,
+    pub content: Arc<Content>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -95,12 +95,12 @@ impl Envelope {
         self.bytes as usize
     }
 
-    pub(crate) fn row_message(&self) -> Option<&RowMessage> {
+    pub fn row_message(&self) -> Option<&RowMessage> {
         if let Content::RowMessage(row_message) = &*self.content { Some(row_message) } else { None }
     }
 
     /// The latest position at which any row that it carries left `shard`.
-    pub(crate) fn last_left(&self, shard: ShardId) -> Position {
+    pub fn last_left(&self, shard: ShardId) -> Position {
         let Content::Bundle { rows, .. } = &*self.content else { return Position(0) };
         rows.iter()
             .filter_map(|(_, row_metadata)| row_metadata.trail.departures.get(shard))
@@ -109,12 +109,12 @@ impl Envelope {
     }
 
     /// For each of its `transits`: how many journeys that row's key has begun.
-    pub(crate) fn hops(&self) -> impl Iterator<Item = u64> {
+    pub fn hops(&self) -> impl Iterator<Item = u64> {
         let rows = if let Content::Bundle { rows, .. } = &*self.content { &rows[..] } else { &[] };
         rows.iter().map(|(_, row_metadata)| row_metadata.trail.hops)
     }
 
-    pub(crate) fn row_ids(&self) -> impl Iterator<Item = RowId> {
+    pub fn row_ids(&self) -> impl Iterator<Item = RowId> {
         let rows = if let Content::Bundle { rows, .. } = &*self.content { &rows[..] } else { &[] };
         rows.iter().map(|(_, row_metadata)| row_metadata.id)
     }
@@ -151,7 +151,7 @@ pub struct Ack {
 
 impl Ack {
     /// Whether the envelope with this number and logical timestamp is among those.
-    pub(crate) fn covers(&self, seq: Seq, stamp: Stamp) -> bool {
+    pub fn covers(&self, seq: Seq, stamp: Stamp) -> bool {
         seq <= self.seq && stamp < self.stamp
     }
 }

@@ -8,8 +8,8 @@
 //!
 //! A session that a wrong clock has dated far ahead would make that true of every call until its time came. So it travels.
 
+use crate::request::{Answer, Call};
 use serde::{Deserialize, Serialize};
-use zonedb_format::request::{Answer, Call};
 use zonedb_model::{Position, ShardId, Timestamp};
 
 /// A call's first answer or, if that was not found, the highest number that its session is known to have run.

@@ -1,6 +1,6 @@
 //! What is stored of ticks, so that no row is ticked twice in one period.
 
-use crate::records::tick_past::Past;
+use crate::shard::tick_past::Past;
 use serde::{Deserialize, Serialize};
 use zonedb_model::ticks::Interval;
 use zonedb_model::{RowId, TableId, Timestamp};
@@ -8,10 +8,10 @@ use zonedb_model::{RowId, TableId, Timestamp};
 /// The last run of a tick that changed something.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LastRun {
-    pub(crate) name: String,
+    pub name: String,
     /// The start of its period.
-    pub(crate) period: Timestamp,
-    pub(crate) row: RowId,
+    pub period: Timestamp,
+    pub row: RowId,
 }
 
 /// What logs and checkpoints of format 4 say of a tick that release 0.2 ran. It is only decoded, since `Context::ticks_from`

@@ -1,7 +1,7 @@
 //! Who is charged for a message or a timer, and who has gone over a quota.
 
+use crate::log::RowMessage;
 use serde::{Deserialize, Serialize};
-use zonedb_format::log::RowMessage;
 use zonedb_model::{Key, RowId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The leases that keep a player online, and its latest kick, as they are stored with its row.
 
-use crate::records::stopwatch::{Reading, Stopwatch};
+use crate::shard::stopwatch::{Reading, Stopwatch};
 use serde::{Deserialize, Serialize};
 use zonedb_model::access::Kick;
 use zonedb_model::{GatewayId, SessionId, Timestamp};

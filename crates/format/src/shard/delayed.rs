@@ -1,10 +1,10 @@
 //! The messages that have been set aside, in one queue for each payer.
 
-use crate::records::parked::weight;
-use crate::records::payers::Payer;
+use crate::log::RowMessage;
+use crate::shard::parked::weight;
+use crate::shard::payers::Payer;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use zonedb_format::log::RowMessage;
 
 type RowMessages = VecDeque<Arc<RowMessage>>;
 
