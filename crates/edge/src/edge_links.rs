@@ -11,7 +11,7 @@ use std::sync::Arc;
 use zonedb_format::edge::{ChannelId, EdgeMessage, GatewayList, Packet};
 use zonedb_format::map::{GatewayEntry, Map};
 use zonedb_model::schema::Schema;
-use zonedb_model::{EdgeId, FastMap, GatewayId, HistoryId, Moment, prefetch, rare};
+use zonedb_model::{EdgeId, FastMap, GatewayId, HistoryId, Moment, pop_and_rewind, prefetch, rare};
 use zonedb_protocol::{ClientMessage, ConnectionId, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
 
 /// What a gateway learns from its edges. For each connection there is a `Hello`, then any others, then one `Gone`, and
@@ -345,7 +345,13 @@ impl EdgeLinks {
 
     /// The next input. All of them must be taken before the gateway makes another frame.
     pub fn next_input(&mut self) -> Option<Input> {
-        self.inputs.pop_front()
+        pop_and_rewind(&mut self.inputs)
+    }
+
+    /// The senders of the messages among the next `count` inputs.
+    pub fn next_senders(&self, count: usize) -> impl Iterator<Item = ConnectionId> + Clone {
+        let next = self.inputs.iter().take(count);
+        next.filter_map(|input| if let Input::Message(id, _) = input { Some(*id) } else { None })
     }
 
     /// Announces a `tell`, so that the cache misses of many overlap.

@@ -108,6 +108,16 @@ impl Clients {
         self.slots.get_mut(client.slot as usize)?.as_mut().filter(|connection| connection.client == client)
     }
 
+    /// Announces a `named`.
+    pub fn prefetch_named(&self, id: ConnectionId) {
+        self.by_id.get(&id).inspect(|slot| prefetch(&self.slots[**slot]));
+    }
+
+    /// Announces a `get`.
+    pub fn prefetch(&self, client: ClientId) {
+        self.slots.get(client.slot as usize).inspect(|slot| prefetch(*slot));
+    }
+
     pub fn of_session(&mut self, caller: Key, session: SessionId) -> Option<&mut Connection> {
         self.get(*self.by_session.get(&(caller, session))?)
     }

@@ -1,5 +1,7 @@
 //! The gateway's inputs, and the order in which it does its work.
 
+mod prefetching;
+
 use crate::admission_control::{AdmissionControl, Rounds};
 use crate::allowance::Allowance;
 use crate::clients::Clients;

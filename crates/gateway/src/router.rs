@@ -15,6 +15,7 @@
 //! A call that has asked is answered `Pending`. It then leaves its line, and a new dispatch waits for the outcome at the
 //! shard in which the call ran.
 
+mod dispatches;
 mod new_game;
 mod search;
 #[cfg(test)]
@@ -22,6 +23,7 @@ mod tests;
 
 use crate::connection::ClientId;
 use crate::context::Context;
+use dispatches::Dispatches;
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -35,7 +37,9 @@ use zonedb_format::request::{
     Answer, ArchiveSearch, Ask, Awaited, Call, Chase, Decline, Limit, Outcome, Reply, Request, RowsSent,
 };
 use zonedb_model::access::Claims;
-use zonedb_model::{FastMap, FastSet, Grid, LEASE, Moment, NodeId, Position, RowId, ShardId, rare};
+use zonedb_model::{
+    FastMap, FastSet, Grid, LEASE, Moment, NodeId, Position, RowId, ShardId, pop_and_rewind, prefetch, rare,
+};
 use zonedb_protocol::Error;
 
 /// Longer than a failover, and short enough for C8's two seconds.
@@ -66,6 +70,8 @@ const MISSES_BEFORE_A_CHASE: u8 = 3;
 const ATTEMPTS_IN_A_SPRINT: u16 = 6;
 /// How many of the calls that waited behind another are sent when it ends. Any of them may move the row again.
 const BURST: usize = 16;
+/// The room for lines that is never given back.
+const TAILS_KEPT: usize = 512;
 const ROUTES_LAST: Duration = Duration::from_secs(120);
 const ROUTES_LIMIT: usize = 1 << 20;
 /// A ticket is a dispatch's serial number, with the attempt's in these low bits.
@@ -73,7 +79,7 @@ const ATTEMPT_BITS: u32 = 16;
 
 pub struct Router {
     grid: Grid,
-    dispatches: FastMap<u64, Dispatch>,
+    dispatches: Dispatches,
     /// The last dispatch of each line.
     tails: FastMap<(ClientId, RowId), u64>,
     /// The lines of which a node has lately refused a call for overload.
@@ -82,7 +88,6 @@ pub struct Router {
     declined: FastMap<ClientId, Moment>,
     routes: FastMap<RowId, Route>,
     pauses: BinaryHeap<Reverse<(Moment, u64)>>,
-    serial: u64,
     next_forgetting: Moment,
     next_search: Moment,
     /// When each client that has rows to search for last had its turn.
@@ -234,7 +239,6 @@ impl Router {
             declined: FastMap::default(),
             routes,
             pauses,
-            serial: 0,
             next_forgetting: Moment(0),
             next_search: Moment(0),
             search_turns: FastMap::default(),
@@ -244,7 +248,7 @@ impl Router {
     }
 
     pub fn next_finished(&mut self) -> Option<Finished> {
-        self.finished.pop_front()
+        pop_and_rewind(&mut self.finished)
     }
 
     pub fn len(&self) -> usize {
@@ -272,6 +276,27 @@ impl Router {
     pub fn learn(&mut self, now: Moment, row: RowId, shard: ShardId) {
         let answered = self.routes.get(&row).map_or(Moment(0), |route| route.answered);
         self.routes.insert(row, Route { answered, ..Route::new(shard, now) });
+    }
+
+    /// Announces a client's call to a row, or the end of one.
+    pub fn prefetch_line(&self, client: ClientId, row: RowId) {
+        self.routes.get(&row).inspect(|route| prefetch(*route));
+        self.tails.get(&(client, row)).inspect(|tail| prefetch(*tail));
+    }
+
+    /// Announces a few replies, and names the client of each.
+    pub fn prefetch_replies<'a>(
+        &self,
+        replies: impl Iterator<Item = &'a Reply> + Clone,
+        each_client: impl Fn(ClientId),
+    ) {
+        let serials = replies.map(|reply| reply.ticket >> ATTEMPT_BITS);
+        serials.clone().for_each(|serial| self.dispatches.prefetch(serial));
+        for dispatch in serials.filter_map(|serial| self.dispatches.get(serial)) {
+            each_client(dispatch.client);
+            dispatch.claims.as_deref().inspect(|claims| prefetch(*claims));
+            self.prefetch_line(dispatch.client, dispatch.row);
+        }
     }
 
     pub fn start(&mut self, cx: &mut Context, client: ClientId, row: RowId, ask: Ask) {
@@ -317,9 +342,8 @@ impl Router {
         may_have_run: bool,
     ) {
         ask.arrival().inspect(|arrival| cx.lease_holders.count_opening(arrival, cx.now, 1));
-        self.serial += 1;
         self.bytes += weight(&ask);
-        let serial = self.serial;
+        let serial = self.latest() + 1;
         let is_in_line = matches!(ask, Ask::Call(_)) && !may_have_run;
         let previous = is_in_line.then(|| self.tails.insert((client, row), serial)).flatten();
         previous.into_iter().for_each(|previous| self.dispatch(previous).next = Some(serial));
@@ -346,7 +370,7 @@ impl Router {
             flying: None,
             archives_to_search: Vec::new(),
         };
-        self.dispatches.insert(serial, dispatch);
+        self.dispatches.push(dispatch);
         self.resume(cx, serial, 1);
     }
 
@@ -359,10 +383,10 @@ impl Router {
         claims: Option<Arc<Claims>>,
         objection: Option<Box<Error>>,
     ) {
-        let serial = self.serial + 1;
+        let serial = self.latest() + 1;
         self.start_with_claims(cx, client, call.row, Ask::Call(call), claims);
         if objection.is_some()
-            && let Some(dispatch) = self.dispatches.get_mut(&serial)
+            && let Some(dispatch) = self.dispatches.get_mut(serial)
         {
             dispatch.objection = objection;
         }
@@ -370,13 +394,13 @@ impl Router {
 
     /// The serial number of the latest dispatch.
     pub fn latest(&self) -> u64 {
-        self.serial
+        self.dispatches.latest()
     }
 
     /// The calls that were started `after` this dispatch have waited so long for a `Welcome` already (C8).
     pub fn count_wait(&mut self, after: u64, waited: Duration) {
-        for serial in after + 1..=self.serial {
-            if let Some(call) = self.dispatches.get_mut(&serial).filter(|it| matches!(it.ask, Ask::Call(_))) {
+        for serial in after + 1..=self.latest() {
+            if let Some(call) = self.dispatches.get_mut(serial).filter(|it| matches!(it.ask, Ask::Call(_))) {
                 call.waited = waited.min(COUNTED_WAIT_MAX);
             }
         }
@@ -391,11 +415,11 @@ impl Router {
     /// How many calls a line has, or `most` if it has more.
     fn length(&self, line: (ClientId, RowId), most: usize) -> usize {
         let last = self.tails.get(&line).copied();
-        std::iter::successors(last, |serial| self.dispatches[serial].previous).take(most).count()
+        std::iter::successors(last, |&serial| self.dispatches[serial].previous).take(most).count()
     }
 
     fn retry(&mut self, cx: &mut Context, serial: u64) {
-        if self.dispatches.get(&serial).is_some_and(|dispatch| dispatch.previous.is_none()) {
+        if self.dispatches.get(serial).is_some_and(|dispatch| dispatch.previous.is_none()) {
             self.resume(cx, serial, 1);
         }
     }
@@ -405,11 +429,11 @@ impl Router {
         let mut next = Some(first);
         for _ in 0..most {
             let Some(serial) = next else { return };
-            let Some(dispatch) = self.dispatches.get(&serial).filter(|dispatch| dispatch.flying.is_none())
+            let Some(dispatch) = self.dispatches.get(serial).filter(|dispatch| dispatch.flying.is_none())
             else {
                 return;
             };
-            let previous = dispatch.previous.map(|previous| &self.dispatches[&previous]);
+            let previous = dispatch.previous.map(|previous| &self.dispatches[previous]);
             if previous.is_some_and(|previous| previous.flying.is_none()) {
                 return;
             }
@@ -422,11 +446,11 @@ impl Router {
     }
 
     fn send(&mut self, cx: &mut Context, serial: u64, after: Option<u64>) {
-        let dispatch = self.dispatches.get_mut(&serial).expect("the dispatch is under way");
-        let (row, is_shared) = (dispatch.row, cx.schema.is_shared(dispatch.row.table()));
-        let home =
-            Route::new(if is_shared { self.grid.shared_shard() } else { self.grid.home(row.key()) }, cx.now);
-        let route = self.routes.entry(dispatch.row).or_insert(home);
+        let dispatch = self.dispatches.get_mut(serial).expect("the dispatch is under way");
+        let route = self.routes.entry(dispatch.row).or_insert_with_key(|row| {
+            let is_shared = cx.schema.is_shared(row.table());
+            Route::new(if is_shared { self.grid.shared_shard() } else { self.grid.home(row.key()) }, cx.now)
+        });
         route.used = cx.now;
         let archive = dispatch.archives_to_search.last().copied();
         let fixed = archive.map(|(shard, _)| shard).or(dispatch.fixed_shard());
@@ -466,7 +490,7 @@ impl Router {
 
     pub fn on_reply(&mut self, cx: &mut Context, reply: Reply) {
         let (serial, attempt) = (reply.ticket >> ATTEMPT_BITS, reply.ticket as u16);
-        let Some(dispatch) = self.dispatches.get_mut(&serial) else { return };
+        let Some(dispatch) = self.dispatches.get_mut(serial) else { return };
         let decline = match reply.result {
             Ok(answer) => return self.finish_with(cx, serial, Ok(answer), reply.sent),
             Err(decline) => decline,
@@ -536,7 +560,7 @@ impl Router {
             }
         }
         // Upkeep alone might find an attempt under way every time that it looked.
-        let dispatch = &self.dispatches[&serial];
+        let dispatch = &self.dispatches[serial];
         if dispatch.open.is_empty() && (dispatch.is_called_off || self.is_stuck(cx.now, dispatch)) {
             return self.finish(cx, serial, Err(Refusal::Unavailable));
         }
@@ -550,7 +574,7 @@ impl Router {
 
     /// Refuses a dispatch, and the calls that wait behind it, as far as none of them has an open attempt.
     fn on_overloaded(&mut self, cx: &mut Context, serial: u64) {
-        let dispatch = &self.dispatches[&serial];
+        let dispatch = &self.dispatches[serial];
         let (line, is_open) = ((dispatch.client, dispatch.row), !dispatch.open.is_empty());
         if dispatch.is_in_line {
             // The calls that were sent behind a refused one are refused too, and that is no further news.
@@ -563,7 +587,7 @@ impl Router {
             // From the back, so that ending one does not send the next.
             while let last = self.tails[&line]
                 && last != serial
-                && self.dispatches[&last].open.is_empty()
+                && self.dispatches[last].open.is_empty()
             {
                 self.finish(cx, last, Err(Refusal::Overloaded));
             }
@@ -582,12 +606,12 @@ impl Router {
             .dispatches
             .iter()
             .filter(|(_, it)| matches!(it.ask, Ask::Call(_)) && clients.contains(&it.client));
-        let mut serials: Vec<_> = calls.map(|(serial, _)| *serial).collect();
+        let mut serials: Vec<_> = calls.map(|(serial, _)| serial).collect();
         // From the back, so that ending one does not send the next.
         serials.sort_unstable_by_key(|serial| Reverse(*serial));
         for serial in serials {
             self.dispatch(serial).is_called_off = true;
-            if self.dispatches[&serial].open.is_empty() {
+            if self.dispatches[serial].open.is_empty() {
                 self.finish(cx, serial, Err(Refusal::Unavailable));
             }
         }
@@ -630,7 +654,7 @@ impl Router {
         sent: RowsSent,
     ) {
         let Dispatch { client, row, ask, began, previous, next, was_early, is_in_line, open, .. } =
-            self.dispatches.remove(&serial).expect("it is under way");
+            self.dispatches.remove(serial).expect("it is under way");
         if let Some(arrival) = ask.arrival().filter(|_| result.is_err() && !was_early) {
             cx.lease_holders.count_opening(arrival, began, -1);
         }
@@ -666,7 +690,7 @@ impl Router {
         while let Some(Reverse((_, serial))) =
             self.next_pause().filter(|until| *until <= cx.now).and_then(|_| self.pauses.pop())
         {
-            self.dispatches.get_mut(&serial).into_iter().for_each(|dispatch| dispatch.is_paused = false);
+            self.dispatches.get_mut(serial).into_iter().for_each(|dispatch| dispatch.is_paused = false);
             self.retry(cx, serial);
         }
     }
@@ -675,6 +699,8 @@ impl Router {
     pub fn upkeep(&mut self, cx: &mut Context) {
         let now = cx.now;
         self.backoffs.retain(|_, it| now < it.pause_ends + WINDOW_LASTS);
+        // Every call looks here, and a table that a burst has made large would stay out of the cache.
+        self.tails.shrink_to(4 * self.tails.len() + TAILS_KEPT);
         self.declined.retain(|_, due| now - *due < RESEND_AFTER);
         let is_lost = |cx: &Context, dispatch: &Dispatch| {
             dispatch.flying.is_some_and(|(shard, node, sent)| {
@@ -688,7 +714,7 @@ impl Router {
             .dispatches
             .iter()
             .filter(|(_, dispatch)| self.is_stuck(now, dispatch) || is_lost(cx, dispatch));
-        let mut late: Vec<u64> = late.map(|(serial, _)| *serial).collect();
+        let mut late: Vec<u64> = late.map(|(serial, _)| serial).collect();
         late.sort_unstable();
         // From the back, so that ending one dispatch does not send the next, which is just as late.
         for &serial in late.iter().rev() {
@@ -702,7 +728,7 @@ impl Router {
                 dispatch.flying = None;
             }
         }
-        late.retain(|serial| self.dispatches.get(serial).is_some_and(|dispatch| !dispatch.is_paused));
+        late.retain(|&serial| self.dispatches.get(serial).is_some_and(|dispatch| !dispatch.is_paused));
         late.into_iter().for_each(|serial| self.retry(cx, serial));
         if now >= self.next_forgetting || self.routes.len() > ROUTES_LIMIT {
             self.next_forgetting = now + ROUTES_LAST;
@@ -713,6 +739,6 @@ impl Router {
     }
 
     fn dispatch(&mut self, serial: u64) -> &mut Dispatch {
-        self.dispatches.get_mut(&serial).expect("the dispatch is under way")
+        self.dispatches.get_mut(serial).expect("the dispatch is under way")
     }
 }

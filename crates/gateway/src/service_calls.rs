@@ -54,7 +54,7 @@ impl ServiceCalls {
         call: ServiceCall,
     ) -> Result<(), Error> {
         let ServiceCall { caller, claims, session, born, name, args, .. } = call;
-        let mut call = Call { number: 1, name, args, settled_below: 1, born };
+        let mut call = Call { number: 1, name: name.into(), args, settled_below: 1, born };
         let (row, objection) =
             match check_call(cx, services, (caller, &claims, &cx.config.limits), cx.time(), &call) {
                 Ok(row) => (row, None),
@@ -64,7 +64,7 @@ impl ServiceCalls {
         let call = request::Call {
             id: CallId { caller, session, number },
             row,
-            name: name.into(),
+            name,
             args,
             after: None,
             arrival: None,

@@ -3,18 +3,54 @@
 //! A busy server's rows and connections do not fit in its cache, and a miss costs as much as a thousand
 //! instructions. Misses that are announced together are waited for together.
 
+use std::collections::VecDeque;
+
+/// How many items to announce together. The memory of more would not stay in the first-level cache until it is read.
+pub const PREFETCH_BATCH: usize = 16;
 const LINE_BYTES: usize = 64;
 /// Beyond this the processor sees the pattern for itself.
-const BYTES_MAX: usize = 1024;
+const BYTES_MAX: usize = 1280;
 
 /// Does not read `value`, and has no effect but on speed.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<i8>();
-    let skew = start.addr() % LINE_BYTES;
-    for offset in (0..skew + size_of_val(value).min(BYTES_MAX)).step_by(LINE_BYTES) {
-        line(start.wrapping_add(offset));
+    MemoryRange::of(value).prefetch();
+}
+
+/// Where a value was. Nothing can be read through it, so it does no harm once the value has gone.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct MemoryRange {
+    start: usize,
+    end: usize,
+}
+
+impl MemoryRange {
+    /// Does not read `value`.
+    #[inline(always)]
+    pub fn of<T: ?Sized>(value: &T) -> Self {
+        let start = std::ptr::from_ref(value).addr();
+        Self { start: start - start % LINE_BYTES, end: start + size_of_val(value).min(BYTES_MAX) }
     }
+
+    /// Has no effect but on speed.
+    #[inline(always)]
+    pub fn prefetch(self) {
+        let mut address = self.start;
+        while address < self.end {
+            line(std::ptr::without_provenance(address));
+            address += LINE_BYTES;
+        }
+    }
+}
+
+/// Takes the first item of a queue. An empty queue starts again at the front of its buffer, which is still in the
+/// cache. It would otherwise go round all the memory that its largest burst has needed.
+#[inline]
+pub fn pop_and_rewind<T>(queue: &mut VecDeque<T>) -> Option<T> {
+    if queue.is_empty() {
+        queue.clear();
+    }
+    queue.pop_front()
 }
 
 #[cfg(target_arch = "x86_64")]

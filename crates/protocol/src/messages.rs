@@ -130,7 +130,8 @@ pub struct Subscription {
 pub struct Call {
     /// Rises with each call of the session, from 1.
     pub number: u64,
-    pub name: String,
+    /// A short name takes no allocation.
+    pub name: zonedb_model::SmolStr,
     pub args: Cells,
     /// The lowest number of any call to this call's row that the client may still send again: at most `number`.
     pub settled_below: u64,

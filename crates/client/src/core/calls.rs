@@ -127,7 +127,7 @@ impl Calls {
             call.attempts += 1;
             effects.push_back(Effect::Send(ClientMessage::Call(Call {
                 number,
-                name: call.name.clone(),
+                name: call.name.as_str().into(),
                 args: call.args.clone(),
                 settled_below,
                 born: *call.born.get_or_insert(self.last_born),

@@ -5,13 +5,13 @@ use crate::Limits;
 use crate::allowance::Allowance;
 use crate::context::{Context, Services};
 use crate::rates::CALLS_AT_ONCE;
-use crate::router::{Finished, Refusal};
+use crate::router::{Finished, Refusal, Router};
 use std::time::Duration;
 use zonedb_format::request::{self, Ask, Limit, Outcome, RowsSent};
 use zonedb_model::access::Claims;
 use zonedb_model::schema::INQUIRY;
 use zonedb_model::usage::Cost;
-use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, schema};
+use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, prefetch, schema};
 use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
 use zonedb_views::work::Step;
 
@@ -22,6 +22,8 @@ const WAITING_REFUSALS_MAX: usize = 64;
 
 pub struct Calls {
     last_number: u64,
+    /// The row of its latest call, which is most likely that of the next.
+    last_row: Option<RowId>,
     unanswered: usize,
     unanswered_bytes: usize,
     allowance: Allowance,
@@ -36,6 +38,7 @@ impl Calls {
         let allowance = Allowance::new(limits.calls_a_second, limits.unanswered_calls);
         Self {
             last_number: 0,
+            last_row: None,
             unanswered: 0,
             unanswered_bytes: 0,
             allowance,
@@ -53,6 +56,12 @@ impl Connection {
     /// The number of the last call that this connection has taken up, or 0.
     pub fn last_call(&self) -> u64 {
         self.calls.last_number
+    }
+
+    /// Announces a call.
+    pub fn prefetch_call(&self, router: &Router) {
+        prefetch(self.access.claims());
+        self.calls.last_row.inspect(|row| router.prefetch_line(self.client, *row));
     }
 
     /// The connection is closing.
@@ -106,6 +115,7 @@ impl Connection {
 
     /// Counts a call as unanswered, and prepares it for its shard.
     fn take_up(&mut self, cx: &Context, row: RowId, call: Call) -> request::Call {
+        self.calls.last_row = Some(row);
         self.calls.unanswered += 1;
         self.calls.unanswered_bytes += call.args.view().bytes().len();
         let Call { number, name, args, settled_below, born } = call;
@@ -116,7 +126,7 @@ impl Connection {
         request::Call {
             id,
             row,
-            name: name.into(),
+            name,
             args,
             after: None,
             arrival,
@@ -311,7 +321,7 @@ pub fn inquire(
 fn into_inquiry(cx: &Context, caller: Key, call: &mut Call) -> Option<RowId> {
     let name = call.name.strip_prefix(INQUIRY).unwrap_or(&call.name);
     let row = cx.schema.calls_ever().find(|declared| declared.name == name)?.row(caller, &call.args)?;
-    (call.name, call.args) = (format!("{INQUIRY}{name}"), Cells::default());
+    (call.name, call.args) = (format!("{INQUIRY}{name}").into(), Cells::default());
     Some(row)
 }
 

@@ -19,6 +19,7 @@ use feeds::Feeds;
 use pings::Pings;
 use std::time::Duration;
 use zonedb_format::map::{Atlas, Map};
+use zonedb_format::request::Request;
 use zonedb_format::{Message, Peer};
 use zonedb_model::{FastMap, Moment, NodeId};
 
@@ -85,10 +86,7 @@ impl Hub {
     /// Takes an [`Effect::Send`](crate::Effect::Send) of one thread.
     pub fn on_thread(&mut self, now: Moment, thread: usize, to: Peer, mut message: Message) {
         match (&mut message, to) {
-            // Unlike a field of bits, this costs the ticket only as much of its range as there are threads.
-            (Message::Request(request), _) => {
-                request.ticket = request.ticket * self.threads as u64 + thread as u64;
-            }
+            (Message::Request(request), _) => self.mark_request(thread, request),
             (Message::Ping(_), Peer::Node(node)) if !self.link(node).pings.must_send(now, thread) => return,
             _ => {}
         }
@@ -98,6 +96,13 @@ impl Hub {
             }
             (message, _) => self.outputs.0.push(Output::Send(to, message)),
         }
+    }
+
+    /// Makes a request's reply come back to this thread. It is all that `on_thread` does before it outputs a request.
+    #[inline]
+    pub fn mark_request(&self, thread: usize, request: &mut Request) {
+        // Unlike a field of bits, this costs the ticket only as much of its range as there are threads.
+        request.ticket = request.ticket * self.threads as u64 + thread as u64;
     }
 
     /// Takes a message from a link.

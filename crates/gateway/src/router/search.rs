@@ -37,7 +37,8 @@ impl Router {
                 dispatch.client,
             ))
         };
-        let waiting = self.dispatches.values().filter(|it| it.previous.is_none() && is_old(it.began));
+        let waiting =
+            self.dispatches.iter().map(|(_, it)| it).filter(|it| it.previous.is_none() && is_old(it.began));
         let waiting = waiting.filter(|it| it.fixed_shard().is_none() && !cx.schema.is_shared(it.row.table()));
         // Rows take turns. One that was answered lately is most likely in the stopped shard itself, so it waits.
         let mut lost: Vec<_> = waiting.filter_map(lost).collect();

@@ -18,7 +18,7 @@ fn a_call_to_a_shard_with_no_writer_is_refused_in_time_whatever_the_latency() {
         rig.latency = latency;
         let id = rig.connect(1, None);
         let (name, args) = (join.name.clone(), Cells::default());
-        let call = Call { number: 1, name, args, settled_below: 1, born: Timestamp(0) };
+        let call = Call { number: 1, name: name.into(), args, settled_below: 1, born: Timestamp(0) };
         rig.gateway.on_client(rig.now, id, ClientMessage::Call(call));
         let told = rig.pass(Duration::from_secs(2), |_| Err(Decline::NotWriter(None)));
         let is_refusal = |message: &ServerMessage| {

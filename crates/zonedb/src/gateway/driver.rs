@@ -24,7 +24,7 @@ use zonedb_format::feed::FeedEvent;
 use zonedb_format::{Message, Peer};
 use zonedb_gateway::hub::News;
 use zonedb_gateway::{Admitted, ConnectionId, Gateway, turn};
-use zonedb_model::{EdgeId, GatewayId, Moment, Timestamp};
+use zonedb_model::{EdgeId, GatewayId, Moment, PREFETCH_BATCH, Timestamp};
 use zonedb_protocol::{Error, ErrorCode, Hello, ServerMessage};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -86,7 +86,11 @@ impl Driver {
     /// Returns when the next turn is due at the latest.
     fn turn(&mut self, events: &mut Vec<Down>) -> Result<Moment> {
         let (start, wall) = (self.clock.now(), self.clock.wall());
-        events.drain(..).for_each(|event| self.on_event(start, wall, event));
+        let mut events = events.drain(..);
+        while events.len() > 0 {
+            self.core.prefetch_replies(events.as_slice().iter().take(PREFETCH_BATCH).filter_map(Down::reply));
+            events.by_ref().take(PREFETCH_BATCH).for_each(|event| self.on_event(start, wall, event));
+        }
         self.sign_in.take_verdict(self.core.signing_verdict())?;
         let reading = self.clock.now();
         self.own_edge.read(start, wall)?;
@@ -244,7 +248,11 @@ impl turn::Driver for Driver {
     }
 
     fn take_inputs(&mut self, now: Moment) {
-        while let Some(input) = self.edges.next_input() {
+        for taken in 0_usize.. {
+            if taken.is_multiple_of(PREFETCH_BATCH) {
+                self.core.prefetch_callers(self.edges.next_senders(PREFETCH_BATCH));
+            }
+            let Some(input) = self.edges.next_input() else { return };
             if let Input::Gone(id) = input {
                 self.sign_in.forget(id);
             }

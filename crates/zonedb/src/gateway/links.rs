@@ -12,6 +12,7 @@ use futures_util::FutureExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::mpsc;
+use zonedb_format::request::Reply;
 use zonedb_format::{Message, Peer};
 use zonedb_gateway::ConnectionId;
 use zonedb_gateway::hub::{BACKLOG_BYTES, Hub, News, Output};
@@ -52,6 +53,13 @@ pub enum Down {
     ClockAhead(Duration),
     /// A test switch: do nothing ever again, and keep every socket open.
     Freeze,
+}
+
+impl Down {
+    /// The node's reply to a request, if that is what it is.
+    pub fn reply(&self) -> Option<&Reply> {
+        if let Self::Node(_, News::Message(Message::Reply(reply))) = self { Some(reply) } else { None }
+    }
 }
 
 pub struct Links {
@@ -171,7 +179,14 @@ impl workers::Hub for Links {
     type Up = Up;
     type Down = Down;
 
-    fn on_worker(&mut self, worker: usize, message: Up, workers: &mut Outboxes<Down>) {
+    fn on_worker(&mut self, worker: usize, mut message: Up, workers: &mut Outboxes<Down>) {
+        // Nearly all messages are requests, which are encoded where they lie.
+        if let Up::Send(to, message) = &mut message
+            && let Message::Request(request) = message
+        {
+            self.hub.mark_request(worker, request);
+            return self.net.send(*to, message);
+        }
         match message {
             Up::Send(to, message) => self.hub.on_thread(self.clock.now(), worker, to, message),
             Up::Edge(request) => {

@@ -296,7 +296,7 @@ impl Extremes {
                     Cells::numbered(declared.params.iter().map(|it| self.value(&it.kind, it.optional)));
                 let (settled_below, born) =
                     (self.pick(&[0, 1, number]), self.pick(&[time, time, Timestamp(0)]));
-                ClientMessage::Call(Call { number, name: declared.name, args, settled_below, born })
+                ClientMessage::Call(Call { number, name: declared.name.into(), args, settled_below, born })
             }
         }
     }
