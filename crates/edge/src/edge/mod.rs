@@ -176,6 +176,13 @@ impl Edge {
         }
     }
 
+    /// Announces a few messages of clients, so that their cache misses overlap.
+    pub fn prefetch_callers(&self, ids: impl Iterator<Item = ConnectionId> + Clone) {
+        let slots = ids.filter_map(|id| self.sessions.slot_of(id));
+        slots.clone().for_each(|slot| self.sessions.prefetch(slot));
+        slots.for_each(|slot| self.sessions.prefetch_calls(slot));
+    }
+
     /// A client has sent a message. Inputs for a connection that the edge has closed are ignored.
     pub fn on_client(&mut self, now: Moment, id: ConnectionId, message: ClientMessage) {
         self.now = now;
@@ -306,6 +313,11 @@ impl Edge {
                 records.extend(record);
             }
             self.turns.offer(id, &gateway.channel);
+            for record in &records {
+                if let Down::Message(route, ServerMessage::Answer { .. }) = record {
+                    self.sessions.prefetch_calls(route.slot);
+                }
+            }
             records.drain(..).for_each(|record| self.on_record(id, record));
             if is_malformed {
                 self.restart_channels(&[id], false);

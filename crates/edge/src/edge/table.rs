@@ -59,6 +59,11 @@ impl Table {
         self.told.get(slot as usize).inspect(|told| prefetch(*told));
     }
 
+    /// Announces a call or an answer. It reads the session, so `prefetch` should have come a little earlier.
+    pub fn prefetch_calls(&self, slot: Slot) {
+        self.sessions.get(slot as usize).into_iter().flatten().for_each(Session::prefetch_calls);
+    }
+
     pub fn slot_of(&self, id: ConnectionId) -> Option<Slot> {
         self.by_id.get(&id).copied()
     }

@@ -7,12 +7,14 @@
 use crate::limits::{UNANSWERED_BYTES_MAX, UNANSWERED_CALLS_MAX};
 use std::collections::VecDeque;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Frontier, ShardId, rare};
+use zonedb_model::{Frontier, MemoryRange, ShardId, rare};
 use zonedb_protocol::{Answer, Call, Error, ErrorCode};
 
 pub struct Calls {
     /// In the order of their numbers.
     unanswered: VecDeque<Unanswered>,
+    /// Where a call goes when `unanswered` is empty.
+    first_place: MemoryRange,
     bytes: usize,
     last_number: u64,
     /// The present gateway has been sent every unanswered call up to this number.
@@ -31,7 +33,14 @@ struct Unanswered {
 
 impl Calls {
     pub fn new(answered: Frontier) -> Self {
-        Self { unanswered: VecDeque::new(), bytes: 0, last_number: 0, sent_through: 0, answered }
+        Self {
+            unanswered: VecDeque::new(),
+            first_place: MemoryRange::default(),
+            bytes: 0,
+            last_number: 0,
+            sent_through: 0,
+            answered,
+        }
     }
 
     /// A gateway sees only part of a connection, so the edge must check that the numbers rise.
@@ -42,6 +51,11 @@ impl Calls {
         }
         self.last_number = call.number;
         Ok(())
+    }
+
+    /// Fetches the oldest call, or else the place of the next one.
+    pub fn prefetch(&self) {
+        self.unanswered.front().map_or(self.first_place, MemoryRange::of).prefetch();
     }
 
     pub fn is_full(&self) -> bool {
@@ -55,7 +69,15 @@ impl Calls {
 
     pub fn add(&mut self, call: Call) {
         self.bytes += size(&call);
+        let was_empty = self.unanswered.is_empty();
+        if was_empty {
+            // This moves the queue to the front of its buffer.
+            self.unanswered.clear();
+        }
         self.unanswered.push_back(Unanswered { call, may_have_run: false, is_inquired_after: false });
+        if was_empty {
+            self.first_place = MemoryRange::of(&self.unanswered[0]);
+        }
     }
 
     /// The calls that the present gateway has not been sent. They count as sent from now on.

@@ -297,6 +297,11 @@ impl Session {
         self.declined_by.iter().position(|id| *id == gateway).map(|index| self.asked[index])
     }
 
+    /// Announces a call or an answer.
+    pub fn prefetch_calls(&self) {
+        self.calls.prefetch();
+    }
+
     pub fn unanswered_bytes(&self) -> usize {
         self.calls.bytes()
     }

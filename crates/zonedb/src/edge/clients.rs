@@ -8,7 +8,7 @@ use std::time::Duration;
 use zonedb_edge::{Client, Edge, Effect, Metrics};
 use zonedb_format::Peer;
 use zonedb_model::schema::Game;
-use zonedb_model::{Moment, Timestamp};
+use zonedb_model::{Moment, PREFETCH_BATCH, Timestamp};
 use zonedb_protocol::{ErrorCode, ServerMessage};
 
 const CHECK_SOCKETS_EVERY: Duration = Duration::from_millis(100);
@@ -51,7 +51,11 @@ impl Clients {
 
     /// Lets the core do a slice of work, and says when it has more. What it tells clients is written by `write`.
     pub fn poll(&mut self, now: Moment, mut to_hub: impl FnMut(Request)) -> Moment {
-        while let Some(input) = self.sockets.next_input() {
+        for taken in 0_usize.. {
+            if taken.is_multiple_of(PREFETCH_BATCH) {
+                self.core.prefetch_callers(self.sockets.next_senders(PREFETCH_BATCH));
+            }
+            let Some(input) = self.sockets.next_input() else { break };
             self.on_input(now, input);
         }
         let due = self.core.poll(now);

@@ -211,7 +211,13 @@ impl Sockets {
     }
 
     pub fn next_input(&mut self) -> Option<Input> {
-        self.inputs.pop_front()
+        zonedb_model::pop_and_rewind(&mut self.inputs)
+    }
+
+    /// The senders of the messages among the next `count` inputs.
+    pub fn next_senders(&self, count: usize) -> impl Iterator<Item = ConnectionId> + Clone {
+        let next = self.inputs.iter().take(count);
+        next.filter_map(|input| if let Input::Message(id, _) = input { Some(*id) } else { None })
     }
 
     /// Takes new connections and reads one turn's share.

@@ -79,6 +79,11 @@ impl Outbox {
         &mut self.bytes
     }
 
+    /// Announces a `write`.
+    pub fn prefetch(&self) {
+        zonedb_model::prefetch(&self.bytes[self.written..]);
+    }
+
     /// Adds a frame that is transcoded as the socket takes it.
     pub fn push_long_frame(&mut self, frame: LongFrame) {
         let before = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.written));

@@ -27,6 +27,10 @@ impl Sockets {
         while spent < BYTES_A_TURN
             && let Some(id) = self.to_read.pop_front()
         {
+            // The next socket's TLS state arrives during this one's system call.
+            if let Some(next) = self.to_read.front().and_then(|next| self.connections.get(*next)) {
+                next.transport.prefetch_read();
+            }
             let (count, wire_bytes) = self.read_once(id, &mut buffer);
             // One byte may complete a long message, which is then decoded whole.
             let has_read = count + wire_bytes > 0;

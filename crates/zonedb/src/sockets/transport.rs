@@ -34,7 +34,7 @@ pub fn listen(address: SocketAddr, reuse_port: bool) -> io::Result<TcpListener> 
 
 pub struct Transport {
     pub socket: TcpStream,
-    tls: Option<Box<Session>>,
+    tls: Option<Session>,
 }
 
 /// What one read brought.
@@ -49,7 +49,7 @@ pub struct Received {
 
 impl Transport {
     pub fn new(socket: TcpStream, tls: Option<&Arc<ServerConfig>>) -> io::Result<Self> {
-        Ok(Self { socket, tls: tls.map(|config| Session::new(config.clone()).map(Box::new)).transpose()? })
+        Ok(Self { socket, tls: tls.map(|config| Session::new(config.clone())).transpose()? })
     }
 
     pub fn is_handshaking(&self) -> bool {
@@ -63,6 +63,16 @@ impl Transport {
 
     pub fn held_bytes(&self) -> usize {
         self.tls.as_ref().map_or(0, |tls| tls.held_bytes())
+    }
+
+    /// Announces a `read`.
+    pub fn prefetch_read(&self) {
+        self.tls.iter().for_each(Session::prefetch_read);
+    }
+
+    /// Announces a `write`.
+    pub fn prefetch_write(&self) {
+        self.tls.iter().for_each(Session::prefetch_write);
     }
 
     /// Reads the socket at most once, so that the work is bounded. Returns `None` at the end of the stream.

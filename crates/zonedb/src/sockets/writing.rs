@@ -101,7 +101,16 @@ impl Sockets {
             connection.list(id, &mut self.to_write);
         }
         let mut to_write = std::mem::take(&mut self.to_write);
-        to_write.drain(..).for_each(|id| self.write(id));
+        for (index, id) in to_write.iter().enumerate() {
+            // What the next writes need arrives during this one's system call.
+            to_write.get(index + 2).inspect(|id| self.connections.prefetch(**id));
+            if let Some(next) = to_write.get(index + 1).and_then(|next| self.connections.get(*next)) {
+                next.transport.prefetch_write();
+                next.outbox.prefetch();
+            }
+            self.write(*id);
+        }
+        to_write.clear();
         self.to_write = to_write;
     }
 

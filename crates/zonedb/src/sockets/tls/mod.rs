@@ -1,6 +1,7 @@
 //! TLS for clients: the server's configuration, its certificate and session tickets, and each connection's state.
 
 mod certificate;
+mod key_ranges;
 mod session;
 mod tickets;
 
@@ -28,6 +29,7 @@ pub fn config(certificate: Arc<Certificate>, ticket_secret: &[u8]) -> Result<Arc
     // Given P-384, rustls chooses it, which costs most clients a round trip and us over twice the CPU.
     let mut provider = Arc::unwrap_or_clone(crypto_provider());
     provider.kx_groups = vec![X25519, SECP256R1];
+    provider.cipher_suites.clone_from(&key_ranges::CIPHER_SUITES);
     let mut config = ServerConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()

@@ -3,6 +3,7 @@
 //! Records are decrypted and encrypted in one buffer for the whole thread. A session keeps bytes of its own
 //! only when a record has come in part, or the socket has not taken all that was written.
 
+use super::key_ranges::KeyRanges;
 use crate::sockets::rate::{Bucket, Rate};
 use std::cell::RefCell;
 use std::io::{self, ErrorKind, Read, Write};
@@ -13,6 +14,7 @@ use tokio_rustls::rustls::server::{ServerConnectionData, UnbufferedServerConnect
 use tokio_rustls::rustls::unbuffered::{
     ConnectionState, EncodeError, EncodeTlsData, EncryptError, UnbufferedStatus, WriteTraffic,
 };
+use zonedb_model::prefetch;
 
 /// How much is encrypted at once, for one write to the socket.
 const WRITE_BYTES: usize = 16 << 10;
@@ -30,7 +32,8 @@ thread_local! {
 
 /// The TLS state of one connection. Its methods take the socket, which must not block.
 pub struct Session {
-    connection: UnbufferedServerConnection,
+    connection: Box<UnbufferedServerConnection>,
+    keys: KeyRanges,
     /// Bytes from the socket that rustls has seen and still needs.
     unprocessed: Vec<u8>,
     /// Where the first record that has not come whole starts in `unprocessed`.
@@ -47,7 +50,8 @@ pub struct Session {
 impl Session {
     pub fn new(config: Arc<ServerConfig>) -> io::Result<Self> {
         Ok(Self {
-            connection: UnbufferedServerConnection::new(config).map_err(io::Error::other)?,
+            connection: UnbufferedServerConnection::new(config).map_err(io::Error::other)?.into(),
+            keys: KeyRanges::default(),
             unprocessed: Vec::new(),
             next_record: 0,
             unread: Vec::new(),
@@ -75,6 +79,18 @@ impl Session {
         self.unprocessed.capacity() + self.unread.capacity() + self.unsent.capacity()
     }
 
+    /// Announces a `read`.
+    pub fn prefetch_read(&self) {
+        prefetch(&*self.connection);
+        self.keys.decrypting.prefetch();
+    }
+
+    /// Announces a `write`.
+    pub fn prefetch_write(&self) {
+        prefetch(&*self.connection);
+        self.keys.encrypting.prefetch();
+    }
+
     /// Reads the socket at most once. Returns the bytes of plaintext, and the bytes that the socket gave.
     /// Both are 0 at the end of the stream.
     pub fn read(&mut self, socket: &mut (impl Read + Write), into: &mut [u8]) -> io::Result<(usize, usize)> {
@@ -91,8 +107,8 @@ impl Session {
             let kept = self.unprocessed.len();
             let received = socket.read(&mut scratch[kept..kept + into.len().min(UNPROCESSED_BYTES_MAX)])?;
             scratch[..kept].copy_from_slice(&self.unprocessed);
-            let outcome = self.receive(&mut scratch[..kept + received], into);
-            self.failed = outcome.is_err();
+            let (outcome, keys) = self.keys.follow(|| self.receive(&mut scratch[..kept + received], into));
+            (self.failed, self.keys) = (outcome.is_err(), keys);
             // The handshake's answer, or an alert. What does not fit goes at the next `flush`.
             _ = self.flush(socket);
             Ok((outcome?, received))
