@@ -23,7 +23,7 @@ use std::time::Duration;
 use tokio_rustls::rustls::ClientConfig;
 use zonedb_checker::{self as checker, Transcript};
 use zonedb_client::{Config, Core, Effect, Observer, SocketId, Violation, sign_jwt};
-use zonedb_model::{CellsRef, Frontier, Moment};
+use zonedb_model::{CellsRef, Frontier, Moment, prefetch};
 use zonedb_protocol::binary::{self, Pieces};
 use zonedb_protocol::{Op, ServerMessage, SubscriptionId};
 
@@ -114,6 +114,21 @@ impl<'a> Bot<'a> {
             slow: false,
             counted_ready: !group.online,
         }
+    }
+
+    /// Announces a turn of this bot, which has left the processor's cache since its last.
+    pub fn prefetch(&self) {
+        prefetch(&self.core);
+        prefetch(&self.wire);
+        prefetch(&self.line);
+        prefetch(&self.routine);
+        prefetch(&self.diary);
+        prefetch(&self.transcript);
+    }
+
+    /// Announces a read. `prefetch` should have come a little earlier.
+    pub fn prefetch_connection(&self) {
+        self.wire.iter().for_each(Wire::prefetch);
     }
 
     pub fn deadline(&self) -> Moment {

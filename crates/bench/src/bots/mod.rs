@@ -48,6 +48,7 @@ use zonedb_model::{FastMap, Moment, Position};
 pub const DUE_AFTER: Duration = Duration::from_secs(3);
 /// The loop naps when it is idle, rather than waiting on its sockets. On loopback a gateway would pay
 /// for waking it, as it would not for a player. The price, half a nap on average, is in every latency.
+/// It does not wake early for a timer, since naps would then take a quarter of its processor time.
 const NAP: Duration = Duration::from_micros(200);
 /// Where the servers are elsewhere, the machines are likely virtual, and each nap costs two exits to the host.
 /// So the loop takes few, and lets calls be late for them. That too is in every latency.
@@ -250,8 +251,12 @@ impl<'a> Troupe<'a> {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result?,
             }
+            sockets.events.iter().take(2).for_each(|event| self.bots[event.token().0].prefetch());
             let (mut now, mut ready) = (self.fire_timers(TIMERS_A_TURN), 0);
+            let mut upcoming = sockets.events.iter().map(|event| event.token().0).skip(1).peekable();
             for event in &sockets.events {
+                upcoming.next().inspect(|next| self.bots[*next].prefetch_connection());
+                upcoming.peek().inspect(|later| self.bots[**later].prefetch());
                 let index = event.token().0;
                 self.bots[index].on_socket(now, event, &mut self.shared);
                 schedule(&mut self.timers, &mut self.wakes[index], index, self.bots[index].deadline());
@@ -262,8 +267,7 @@ impl<'a> Troupe<'a> {
                 self.shared.tally.turns.record(Some(now - began), 1);
             }
             if ready < BUSY_EVENTS {
-                let next = self.timers.peek().map_or(until, |Reverse((wake, _))| until.min(*wake));
-                std::thread::sleep(if self.shared.job.naps_long { LONG_NAP } else { NAP.min(next - now) });
+                std::thread::sleep(if self.shared.job.naps_long { LONG_NAP } else { NAP });
             }
         }
         Ok(())
@@ -278,6 +282,7 @@ impl<'a> Troupe<'a> {
             && fired < most
         {
             self.timers.pop();
+            self.timers.peek().inspect(|Reverse((_, next))| self.bots[*next].prefetch());
             if self.wakes[index] == wake {
                 self.wakes[index] = NEVER;
                 self.touch(index, |_, _, _| {});

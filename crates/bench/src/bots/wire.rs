@@ -110,6 +110,11 @@ impl Wire {
         self.stream
     }
 
+    /// Announces a read or a write.
+    pub fn prefetch(&self) {
+        self.tls.as_deref().inspect(|session| zonedb_model::prefetch(*session));
+    }
+
     pub fn notice(&mut self, readable: bool, closing: bool) {
         self.closing |= closing;
         self.readable |= readable || closing;

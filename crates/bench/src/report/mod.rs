@@ -46,6 +46,8 @@ pub struct Report {
     parts: usize,
     players: u64,
     players_per_server_core: f64,
+    /// The processor time that each role has used for one second of one player.
+    micros_per_player_second: BTreeMap<&'static str, f64>,
     expectations: Vec<Expectation>,
     violations: Vec<String>,
     latencies: Vec<Spread>,
@@ -228,6 +230,7 @@ impl Report {
             .chain(verdict.violations.iter().map(ToString::to_string))
             .collect();
         let all_met = expectations.iter().all(|expectation| expectation.met);
+        let processes: Vec<_> = outcome.footprints.iter().map(|it| ProcessRow::of(it, &window)).collect();
         Ok(Self {
             workload: workload.name.clone(),
             seed: workload.seed,
@@ -258,11 +261,8 @@ impl Report {
             groups: group_rows(&plan, &outcome, &totals),
             totals,
             by_gateway: GatewayRow::all(&outcome.tally, &window),
-            processes: outcome
-                .footprints
-                .iter()
-                .map(|footprint| ProcessRow::of(footprint, &window))
-                .collect(),
+            micros_per_player_second: micros_per_player_second(&processes, outcome.players),
+            processes,
             bots: [
                 Spread::of("calls made late by", &outcome.tally.lateness),
                 Spread::of("a turn of the bots' loop", &outcome.tally.turns),
@@ -328,6 +328,14 @@ fn clock_error_ms(hosts: &[MachineLoad]) -> f64 {
         hosts.iter().filter(|host| host.kind.ends_with("bots")).map(|it| it.clock_error_ms).collect();
     errors.sort_by(f64::total_cmp);
     errors.iter().rev().take(2).fold(0.0, |sum, error| sum + error)
+}
+
+fn micros_per_player_second(processes: &[ProcessRow], players: u64) -> BTreeMap<&'static str, f64> {
+    let mut roles = BTreeMap::new();
+    for process in processes {
+        *roles.entry(process.role.name()).or_default() += process.cores * 1e6 / players.max(1) as f64;
+    }
+    roles
 }
 
 fn worst_five_seconds(timeline: &[Second], window: &Range<f64>) -> Option<(usize, Amount)> {

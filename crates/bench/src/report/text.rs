@@ -128,6 +128,9 @@ impl Report {
             let (given, used) = (self.players_per_server_core, self.players as f64 / busy);
             writeln!(f, "players a server core: {given:.0} of those given, {used:.0} of those kept busy")?;
         }
+        let costs: Vec<_> =
+            self.micros_per_player_second.iter().map(|(role, it)| format!("{role} {it:.0}")).collect();
+        writeln!(f, "µs of processor time a player-second: {}", costs.join(", "))?;
         let commits =
             self.processes.iter().filter_map(|node| Some(format!("{} {:.2}", node.name, node.commit_ms?)));
         let commits: Vec<_> = commits.take(32).collect();
