@@ -20,6 +20,12 @@ use zonedb_gateway::hub::THREADS_MAX;
 /// A hub's turns are short, and asking for a short time slice lets it interrupt a worker when it wakes.
 const HUB_SLICE: Duration = Duration::from_micros(300);
 
+/// A worker wakes this often at most, on average. Each turn costs a context switch, two polls and a write on each link,
+/// which is several times what one call costs, and the peers then pay to read those writes.
+const WAKE_EVERY: Duration = Duration::from_micros(500);
+/// So many wake-ups in a row are not delayed, so a quiet server answers at once.
+const WAKE_BURST: u32 = 8;
+
 /// The part of a process that its workers share.
 pub trait Hub {
     /// What a worker tells the hub.
@@ -65,7 +71,7 @@ pub async fn run<H: Hub + 'static, W: Send + 'static>(
 ) -> Result<()> {
     if workers.len() == 1 {
         let outboxes = Outboxes { batches: vec![Vec::new()], queues: Vec::new() };
-        return work(workers.remove(0), Port(Route::Inline(Box::new(hub), outboxes))).await;
+        return work(workers.remove(0), Port::new(Route::Inline(Box::new(hub), outboxes))).await;
     }
     let (to_hub, mut running) = (Arc::new(Queue::new()), JoinSet::new());
     let mut outboxes = Outboxes { batches: Vec::new(), queues: Vec::new() };
@@ -75,7 +81,7 @@ pub async fn run<H: Hub + 'static, W: Send + 'static>(
         outboxes.batches.push(Vec::new());
         outboxes.queues.push(inbox.clone());
         let main = move || {
-            let port = Port(Route::Queued { index, batch: Vec::new(), to_hub, inbox });
+            let port = Port::new(Route::Queued { index, batch: Vec::new(), to_hub, inbox });
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             LocalSet::new().block_on(&runtime, work(worker, port))
         };
@@ -115,7 +121,10 @@ async fn serve<H: Hub>(
 }
 
 /// A worker's way to its hub.
-pub struct Port<H: Hub>(Route<H>);
+pub struct Port<H: Hub> {
+    route: Route<H>,
+    wake_ups: WakeUps,
+}
 
 enum Route<H: Hub> {
     Inline(Box<H>, Outboxes<H::Down>),
@@ -128,9 +137,13 @@ enum Route<H: Hub> {
 }
 
 impl<H: Hub> Port<H> {
+    fn new(route: Route<H>) -> Self {
+        Self { route, wake_ups: WakeUps { earned: Instant::now() } }
+    }
+
     /// Queues a message until the next `flush`.
     pub fn send(&mut self, message: H::Up) {
-        match &mut self.0 {
+        match &mut self.route {
             Route::Inline(hub, outboxes) => hub.on_worker(0, message, outboxes),
             Route::Queued { index, batch, .. } => batch.push((*index, message)),
         }
@@ -138,7 +151,7 @@ impl<H: Hub> Port<H> {
 
     /// Sends what is queued. It never waits.
     pub fn flush(&mut self) {
-        match &mut self.0 {
+        match &mut self.route {
             Route::Inline(hub, _) => hub.flush(),
             Route::Queued { batch, to_hub, .. } => to_hub.put(batch),
         }
@@ -153,12 +166,17 @@ impl<H: Hub> Port<H> {
         mut timer: Pin<&mut Sleep>,
         due: Instant,
     ) {
-        let is_busy = due <= Instant::now();
+        let now = Instant::now();
+        let is_busy = due <= now;
         if is_busy {
             // Only so does the runtime look at the sockets.
             tokio::task::yield_now().await;
-        } else if timer.deadline() != due {
-            timer.as_mut().reset(due);
+        } else {
+            // The runtime's timers count whole milliseconds, and each packet would wake its thread meanwhile.
+            std::thread::sleep(self.wake_ups.pause(now).min(due - now));
+            if timer.deadline() != due {
+                timer.as_mut().reset(due);
+            }
         }
         tokio::select! {
             biased;
@@ -171,7 +189,7 @@ impl<H: Hub> Port<H> {
 
     /// Waits until it has added all that the hub has for this worker, at least one message. Cancel safe.
     async fn receive(&mut self, messages: &mut Vec<H::Down>) {
-        match &mut self.0 {
+        match &mut self.route {
             Route::Inline(hub, outboxes) => {
                 while outboxes.batches[0].is_empty() {
                     hub.receive(outboxes).await;
@@ -183,6 +201,21 @@ impl<H: Hub> Port<H> {
                 inbox.take(messages);
             }
         }
+    }
+}
+
+/// Limits the rate of a worker's wake-ups, as interrupt coalescing does for a network card.
+struct WakeUps {
+    /// When all wake-ups so far will have been earned.
+    earned: Instant,
+}
+
+impl WakeUps {
+    /// Counts a wake-up, and returns how long the worker must first sleep.
+    fn pause(&mut self, now: Instant) -> Duration {
+        let burst_ends = now + WAKE_EVERY * WAKE_BURST;
+        self.earned = self.earned.clamp(now, burst_ends) + WAKE_EVERY;
+        self.earned.saturating_duration_since(burst_ends)
     }
 }
 
@@ -262,4 +295,17 @@ impl<T> Queue<T> {
 /// Appends `from` to `to`, without copying if `to` is empty.
 fn shift<T>(from: &mut Vec<T>, to: &mut Vec<T>) {
     if to.is_empty() { std::mem::swap(from, to) } else { to.append(from) }
+}
+
+#[test]
+fn only_a_worker_that_keeps_waking_is_made_to_pause() {
+    let start = Instant::now();
+    let (mut wake_ups, mut now) = (WakeUps { earned: start }, start);
+    for _ in 0..WAKE_BURST + 1000 {
+        now += wake_ups.pause(now);
+    }
+    assert_eq!(now - start, WAKE_EVERY * 1000);
+    assert!((0..100).all(|_| wake_ups.pause(now) == WAKE_EVERY), "pauses that were cut short leave no debt");
+    now += WAKE_EVERY * (WAKE_BURST + 1);
+    assert!((0..WAKE_BURST).all(|_| wake_ups.pause(now).is_zero()));
 }
