@@ -6,6 +6,7 @@ import json
 from . import postcard
 from .postcard import Reader, counted, sized, uint
 
+FRONTIER_TAG_BYTES: int = 8
 RESETS = ["expired", "bad_token", "redefined"]
 OPS = ["insert", "update", "remove", "enter", "leave"]
 CODES = "protocol unauthorized unknown_name bad_arguments limit overloaded unavailable idle clock expired forbidden".split()
@@ -30,6 +31,7 @@ class Binary:
 
     def __init__(self):
         self.history = self.version = None
+        self.seal: bytes = b""
         self.floors, self.frontier, self.held, self.asked, self.failed = {}, {}, {}, {}, set()
         self.pieces, self.has_schema = [], asyncio.Event()
 
@@ -56,11 +58,12 @@ class Binary:
         token = b"\x00"
         if "token" in hello:
             self.history, self.version, self.floors, self.frontier, held, seal = json.loads(hello["token"])
+            self.seal = bytes.fromhex(seal)
             self.held = {id: query for id, *query in held}
             self.asked = dict(self.held)
             subscriptions = counted([subscription(*each) for each in held])
             if held:
-                token = b"\x01" + subscriptions + postcard.frontier(self.frontier) + sized(bytes.fromhex(seal))
+                token = b"\x01" + subscriptions + postcard.frontier(self.frontier) + sized(self.seal)
             else:
                 self.floors, self.frontier = self.floors | self.frontier, {}
         elif "history" in hello:
@@ -134,8 +137,9 @@ class Binary:
         self.held = {id: query for id, query in held.items() if id not in ended and id not in self.failed}
         self.floors = {shard: at for shard, at in (self.floors | self.frontier | left).items() if shard not in frontier}
         self.frontier = frontier
+        self.seal = seal if len(seal) > FRONTIER_TAG_BYTES else self.seal[: len(self.seal) - len(seal)] + seal
         books = [[id, *query] for id, query in sorted(self.held.items())]
-        token = json.dumps([self.history, self.version, self.floors, frontier, books, seal.hex()])
+        token = json.dumps([self.history, self.version, self.floors, frontier, books, self.seal.hex()])
         frame = {"type": "frame", "reset": reset, "frontier": frontier, "left": left}
         return frame | {"sections": sections, "ended": ended, "token": token}
 

@@ -65,7 +65,7 @@ async def forge(urls, credential, random, tried):
     at = random.randrange(len(seal))
     await asyncio.gather(
         present("unaltered", view(1), frontier, seal),
-        present("a later position", view(1), [(shard, position + 1), *rest], seal),
+        present("a later position", view(1), [(shard, position + 2**30), *rest], seal),
         present("an earlier position", view(1), [(shard, position - 1), *rest], seal),
         present("another query", view(2), frontier, seal),
         present("another seal", view(1), frontier, seal[:at] + bytes([seal[at] ^ 1]) + seal[at + 1 :]),

@@ -39,6 +39,8 @@ export interface Saved {
   seal: Uint8Array;
 }
 
+/** A frame's seal of at most this length replaces only the end of the one that is kept. */
+const FRONTIER_TAG_BYTES = 8;
 const NOTHING = { frontier: new Map(), left: new Map(), seal: new Uint8Array() };
 
 export class Stream {
@@ -259,7 +261,15 @@ export class Stream {
       this.floors.delete(shard);
       this.disbelieved.delete(shard);
     }
-    [this.frontier, this.seal, this.isOutdated] = [frontier, seal, false];
+    if (seal.length > FRONTIER_TAG_BYTES) this.seal = seal;
+    else if (seal.length) {
+      // Tokens that have been handed out share the old array.
+      const kept = this.seal.subarray(0, -seal.length);
+      this.seal = new Uint8Array(kept.length + seal.length);
+      this.seal.set(kept);
+      this.seal.set(seal, kept.length);
+    }
+    [this.frontier, this.isOutdated] = [frontier, false];
   }
 
   private reportReady(entry: Entry): void {

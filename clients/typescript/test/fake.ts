@@ -56,7 +56,7 @@ export class FakeServer {
       .varint(0)
       .varint(position)
       .varint(0)
-      .text("seal");
+      .text("a whole seal");
     out.list(sections, ({ id, fresh, key }) => {
       const ops = new Writer();
       if (key) (fresh ? ops.varint(3) : ops.varint(0).varint(position)).varint(key << 9).varint(0);

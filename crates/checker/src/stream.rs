@@ -387,7 +387,13 @@ impl<'h> Stream<'h> {
         (self.frontier, self.cut, self.presented) = (frame.frontier.clone(), to, Presented::Nothing);
         self.was_redefined = false;
         let watches = self.watches.values().map(|(watch, _)| watch.clone()).collect();
-        self.marks.push(Mark { frontier: frame.frontier.clone(), seal: frame.seal.clone(), watches });
+        let mut seal = self.marks.last().map(|mark| mark.seal.clone()).unwrap_or_default();
+        if !frame.seal.is_empty() {
+            let mut kept = seal.to_vec();
+            frame.update_seal(&mut kept);
+            seal = kept.into();
+        }
+        self.marks.push(Mark { frontier: frame.frontier.clone(), seal, watches });
     }
 
     /// How far a frame's debts run. A snapshot stands in for all that happened until it came.

@@ -121,7 +121,7 @@ fn frame_with(
     ops.iter().for_each(|op| op.pack(ColumnSet::ALL, &mut packed));
     let sections = vec![Section { subscription: FIRST, fresh, ops: Ops(packed.into()) }];
     let mut frame =
-        Frame { frontier: positions(frontier), sections, seal: "seal".into(), ..Frame::default() };
+        Frame { frontier: positions(frontier), sections, seal: "a whole seal".into(), ..Frame::default() };
     change(&mut frame);
     ServerMessage::Frame(frame)
 }

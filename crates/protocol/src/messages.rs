@@ -209,11 +209,24 @@ pub struct Frame {
     pub frontier: Frontier,
     /// Where this frame ended in the shards that it read and that are not in `frontier`.
     pub left: Frontier,
-    /// The queries' aim and a signature, for the token. Opaque.
+    /// Opaque, and empty in most frames. See [`Frame::update_seal`].
     pub seal: Bytes,
     /// At most one for each subscription.
     pub sections: Vec<Section>,
     pub ended: Vec<SubscriptionId>,
+}
+
+/// A frame's seal of at most this length replaces only the end of the one that the client keeps.
+pub const FRONTIER_TAG_BYTES: usize = 8;
+
+impl Frame {
+    /// Turns the seal of the token before this frame into that of the token after it.
+    #[inline]
+    pub fn update_seal(&self, kept: &mut Vec<u8>) {
+        let replaced = if self.seal.len() > FRONTIER_TAG_BYTES { kept.len() } else { self.seal.len() };
+        kept.truncate(kept.len().saturating_sub(replaced));
+        kept.extend_from_slice(&self.seal);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

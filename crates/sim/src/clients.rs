@@ -285,8 +285,10 @@ fn visit_another_history(core: &mut Core, caller: Key, scenario: &Scenario) {
 fn forge(token: &mut Token, dice: &mut Dice) {
     match dice.pick_any(token.frontier.iter()) {
         Some((shard, position)) if dice.chance(0.5) => {
-            let other = position.0.saturating_add_signed(dice.pick(&[-1, 1, 1000])).max(1);
-            token.frontier.set(shard, Position(other + u64::from(other == position.0)));
+            // Without a frontier tag, a position near the true one is a valid claim.
+            let unit = if token.seal.first() == Some(&0) { 1 << 30 } else { 1 };
+            let other = position.0.saturating_add_signed(unit * dice.pick(&[-1, 1, 1000]));
+            token.frontier.set(shard, Position(if other == position.0 { unit as u64 } else { other }));
         }
         _ => {
             let mut seal = token.seal.to_vec();

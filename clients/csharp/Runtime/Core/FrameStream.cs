@@ -23,6 +23,9 @@ namespace ZoneDb
     /// </summary>
     internal sealed class FrameStream
     {
+        /// <summary>A frame's seal of at most this length replaces only the end of the one that is kept.</summary>
+        const int FrontierTagBytes = 8;
+
         /// <summary>An unwanted subscription lasts until a frame ends it. The next seal will not cover one that has failed.</summary>
         enum Intent { Wanted, Unwanted, Failed }
 
@@ -279,7 +282,7 @@ namespace ZoneDb
                 disbelieved.Remove(frame.Frontier.ShardAt(i));
             }
             Frontier.Become(frame.Frontier);
-            seal.Clear().Append(frame.Seal);
+            seal.DropLast(frame.Seal.Count > FrontierTagBytes ? seal.Length : frame.Seal.Count).Append(frame.Seal);
             isOutdated = false;
         }
 

@@ -111,6 +111,12 @@ namespace ZoneDb
             return this;
         }
 
+        public Writer DropLast(int count)
+        {
+            Length = Math.Max(0, Length - count);
+            return this;
+        }
+
         public Writer Byte(int value)
         {
             Reserve(1);

@@ -338,8 +338,7 @@ impl Stream {
             self.floors.retain(|shard| !frame.frontier.contains(shard));
         }
         self.frontier.clone_from(&frame.frontier);
-        self.seal.clear();
-        self.seal.extend_from_slice(&frame.seal);
+        frame.update_seal(&mut self.seal);
         self.is_outdated = false;
     }
 

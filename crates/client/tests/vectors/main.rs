@@ -60,7 +60,7 @@ fn section(id: u32, fresh: bool, ops: &[Op]) -> Section {
 }
 
 fn frame(positions: &[(u16, u64)], sections: impl Into<Vec<Section>>) -> Frame {
-    let seal = format!("{positions:?}").into();
+    let seal = format!("at {positions:?}").into();
     Frame { frontier: frontier(positions), seal, sections: sections.into(), ..Frame::default() }
 }
 
@@ -345,6 +345,15 @@ fn slow_starts() -> [Scene; 2] {
     [credential, token]
 }
 
+fn rare_seals() -> Scene {
+    let mut scene = watching("a short seal replaces only the end of the one that is kept");
+    for (position, seal) in (6..).zip(["", "state, tag no 1", "tag no 2", "", "nine long"]) {
+        scene.frame(Frame { seal: seal.into(), ..frame(&[(0, position), (1, 5)], []) });
+        scene.step("closed").reconnect();
+    }
+    scene
+}
+
 fn bad_arguments() -> Scene {
     let mut scene = Scene::connected("arguments of which some part would be lost are not sent", true);
     let good = json!({ "b": true, "i": 0, "f": 0.5, "s": "", "y": "AA==", "k": 1, "p": { "x": 1, "y": 2 }, "l": [] });
@@ -425,7 +434,7 @@ fn the_shared_vectors_are_what_this_client_does() {
         .chain(publishes())
         .chain(stops())
         .chain(slow_starts())
-        .chain([bad_arguments(), settling()])
+        .chain([bad_arguments(), settling(), rare_seals()])
         .chain(failover::scenes())
         .chain(version_2::scenes())
         .chain([ordered::scene()])

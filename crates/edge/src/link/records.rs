@@ -182,6 +182,7 @@ pub fn put_frame(route: Route, frame: &Frame, bytes: usize, recent: &mut RecentO
     let has_only_changes = frame.reset.is_none()
         && frame.left.is_empty()
         && frame.ended.is_empty()
+        && frame.seal.len() <= zonedb_protocol::FRONTIER_TAG_BYTES
         && frame.sections.iter().all(|section| !section.fresh);
     // A seal and a frontier are not counted in the credit, and grow with the rows that a client follows.
     if has_only_changes && bytes + frame.seal.len() + 8 * frame.frontier.len() <= ENCODED_BYTES_MAX {

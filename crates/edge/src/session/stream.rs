@@ -20,8 +20,11 @@ pub struct Stream {
     origin: Origin,
     /// Since the last reset, a gateway has vouched for the token's frontier.
     is_trusted: bool,
-    /// The frontier and the seal, as the head of an encoded frame.
-    head: SmallVec<[u8; 64]>,
+    /// The frontier, and the frontier tag if there has been one since `seal`, as the head of an encoded frame.
+    /// After a seal, either every frame has such a tag or none has.
+    head: SmallVec<[u8; 32]>,
+    /// The seal as of the last frame that `on_frame` saw. It sees all that have a whole one.
+    seal: Vec<u8>,
     floors: Frontier,
 }
 
@@ -61,10 +64,11 @@ impl Stream {
             origin: Origin::Nowhere,
             is_trusted: false,
             head: SmallVec::new(),
+            seal: Vec::new(),
             floors,
         };
         let Some(Token { subscriptions, frontier, seal }) = token else { return Ok(stream) };
-        (stream.origin, stream.head) = (Origin::Client, head_of(frontier, seal));
+        (stream.origin, stream.head, stream.seal) = (Origin::Client, head_of(frontier), seal.to_vec());
         for subscription in subscriptions {
             if stream.has(subscription.id) || !stream.add(subscription, true) {
                 let why = "the token has too many subscriptions, or one of them twice";
@@ -118,11 +122,11 @@ impl Stream {
 
     /// A gateway that is waiting for a shard sends frames that change nothing.
     pub fn is_advanced_by(&self, frame: &Frame) -> bool {
-        !frame.sections.is_empty() || frame.frontier != self.frontier_and_seal().0
+        !frame.sections.is_empty() || frame.frontier != self.frontier_and_tag().0
     }
 
     /// They are empty before the first frame of a client that brought no token.
-    fn frontier_and_seal(&self) -> (Frontier, &[u8]) {
+    fn frontier_and_tag(&self) -> (Frontier, &[u8]) {
         binary::decode_frame_head(&self.head).unwrap_or_default()
     }
 
@@ -139,7 +143,7 @@ impl Stream {
 
     /// Takes note of a frame, and removes from it what shows that the edge has resumed.
     pub fn on_frame(&mut self, frame: &mut Frame) {
-        let mut frontier = self.frontier_and_seal().0;
+        let mut frontier = self.frontier_and_tag().0;
         let is_trusted = frame.reset.is_some() && std::mem::take(&mut self.is_trusted);
         if frame.reset == Some(Reset::BadToken) {
             match (self.origin, is_trusted) {
@@ -174,7 +178,8 @@ impl Stream {
             self.floors.raise(shard, position);
         }
         self.floors.retain(|shard| !frame.frontier.contains(shard));
-        self.head = head_of(frame.frontier.clone(), frame.seal.clone());
+        self.head = head_of(frame.frontier.clone());
+        frame.update_seal(&mut self.seal);
         self.origin = Origin::Frame;
     }
 
@@ -202,7 +207,7 @@ impl Stream {
     pub fn floors(&self) -> Frontier {
         let mut floors = self.floors.clone();
         if self.origin == Origin::Frame || self.is_trusted {
-            self.frontier_and_seal().0.iter().for_each(|(shard, position)| floors.raise(shard, position));
+            self.frontier_and_tag().0.iter().for_each(|(shard, position)| floors.raise(shard, position));
         }
         floors
     }
@@ -211,11 +216,12 @@ impl Stream {
     /// every shard of its frontier.
     pub fn token(&self) -> Option<Token> {
         let sealed = self.subscriptions.values().filter(|entry| entry.has_result);
-        let (frontier, seal) = self.frontier_and_seal();
+        let ((frontier, tag), mut seal) = (self.frontier_and_tag(), self.seal.clone());
+        Frame { seal: Bytes::copy_from_slice(tag), ..Frame::default() }.update_seal(&mut seal);
         (self.origin != Origin::Nowhere).then(|| Token {
             subscriptions: sealed.map(|entry| entry.subscription.clone()).collect(),
             frontier,
-            seal: Bytes::copy_from_slice(seal),
+            seal: seal.into(),
         })
     }
 
@@ -247,9 +253,9 @@ impl Stream {
     }
 }
 
-fn head_of(frontier: Frontier, seal: Bytes) -> SmallVec<[u8; 64]> {
+fn head_of(frontier: Frontier) -> SmallVec<[u8; 32]> {
     let mut bytes = Vec::with_capacity(128);
-    let head_bytes = binary::encode_frame(&Frame { frontier, seal, ..Frame::default() }, &mut bytes);
+    let head_bytes = binary::encode_frame(&Frame { frontier, ..Frame::default() }, &mut bytes);
     bytes[..head_bytes].into()
 }
 
@@ -286,5 +292,18 @@ fn a_gateway_that_cannot_open_the_edges_token_is_still_held_to_its_positions() {
         let mut frame = Frame { reset: Some(Reset::BadToken), ..Frame::default() };
         stream.on_frame(&mut frame);
         assert_eq!(frame.reset, Some(reason));
+    }
+}
+
+#[test]
+fn the_token_has_the_last_whole_seal_with_the_last_frontier_tag() {
+    let frame = |seal: &'static str| Frame { seal: seal.into(), ..Frame::default() };
+    for (later, kept) in [("", "state, tag no 1"), ("tag no 2", "state, tag no 2")] {
+        let mut stream = Stream::new(None, Frontier::default()).unwrap();
+        stream.on_frame(&mut frame("state, tag no 1"));
+        let mut bytes = Vec::new();
+        let head_bytes = binary::encode_frame(&frame(later), &mut bytes);
+        assert!(stream.on_frame_head(&bytes[..head_bytes]));
+        assert_eq!(stream.token().unwrap().seal, kept);
     }
 }

@@ -6,8 +6,8 @@ use crate::effects::Effect;
 use crate::rates::Rates;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use zonedb_model::rare;
 use zonedb_model::schema::Schema;
-use zonedb_model::{Frontier, rare};
 use zonedb_protocol::{Error, ErrorCode, Reset, ServerMessage, Subscription, SubscriptionId, Token};
 use zonedb_views::plan::{Plan, Planner};
 use zonedb_views::stream::{Query, Resumed, Sealer};
@@ -125,11 +125,19 @@ impl Connection {
             .filter(|it| self.take_interrupted(cx, it))
             .map(|it| it.id)
             .collect::<Vec<_>>();
-        if !self.sealer(cx, &frontier, &seal).is_authentic(&frontier, &seal) {
-            self.drop_beyond_rate(cx, &mut subscriptions, &paid_for);
-        }
+        let sealer = |keys| Sealer { keys, history: cx.history(), caller: self.caller };
+        let mut keys = std::iter::once(&cx.token_keys).chain(&cx.other_token_keys);
+        let opened = keys.find_map(|keys| sealer(keys).open(&frontier, &seal));
+        // A made-up token's subscriptions count as new ones, before any is planned.
+        let is_beyond_rate = |it: &mut Subscription| {
+            opened.is_none()
+                && !paid_for.contains(&it.id)
+                && !self.with_rates(cx, |rates| rates.subscriptions.take(cx.now))
+        };
+        let refused = subscriptions.extract_if(.., is_beyond_rate);
+        let mut failed = Vec::from_iter(refused.map(|it| (it.id, Error::new(ErrorCode::Limit, TOO_MANY))));
         // The seal is for all the token's queries, so one whose role is gone is dropped only once that has been opened.
-        let (mut queries, mut failed) = (Vec::new(), Vec::new());
+        let mut queries = Vec::new();
         let ids: Vec<_> = subscriptions.iter().map(|subscription| subscription.id).collect();
         for subscription in subscriptions {
             let (id, allowed) = (subscription.id, self.check_role(cx, &subscription));
@@ -145,22 +153,14 @@ impl Connection {
         let forbidden: Vec<_> = failed.iter().map(|(id, _)| *id).collect();
         let mut stream = std::mem::take(&mut self.stream);
         // Anyone can send a bad token, so its snapshots count like those of new subscriptions.
-        let sealer = self.sealer(cx, &frontier, &seal);
-        let resumed = stream.resume(
-            &sealer,
-            &cx.map().world.grid,
-            (frontier, &seal),
-            &ids,
-            queries,
-            |subscription, plan| {
-                !forbidden.contains(&subscription.id)
-                    && (paid_for.contains(&subscription.id)
-                        || self
-                            .take_rates(cx, plan)
-                            .map_err(|error| failed.push((subscription.id, error)))
-                            .is_ok())
-            },
-        );
+        let resumed = stream.resume(opened, &cx.map().world.grid, &ids, queries, |subscription, plan| {
+            !forbidden.contains(&subscription.id)
+                && (paid_for.contains(&subscription.id)
+                    || self
+                        .take_rates(cx, plan)
+                        .map_err(|error| failed.push((subscription.id, error)))
+                        .is_ok())
+        });
         self.stream = stream;
         self.stream.remove_all(&forbidden);
         failed.into_iter().for_each(|(id, error)| self.fail(cx, id, error));
@@ -171,30 +171,6 @@ impl Connection {
         self.stream.anchors().for_each(|(row, shard)| services.router.learn(cx.now, row, shard));
         self.is_urgent = true;
         Ok(())
-    }
-
-    /// The one that can open this seal, if any can.
-    fn sealer<'a>(&self, cx: &'a Context, frontier: &Frontier, seal: &[u8]) -> Sealer<'a> {
-        let sealer = |keys| Sealer { keys, history: cx.history(), caller: self.caller };
-        let other = cx.other_token_keys.iter().map(sealer).find(|it| it.is_authentic(frontier, seal));
-        other.unwrap_or_else(|| sealer(&cx.token_keys))
-    }
-
-    /// Fails the subscriptions of a made-up token that its identity may not make just now, before any is planned.
-    fn drop_beyond_rate(
-        &self,
-        cx: &mut Context,
-        subscriptions: &mut Vec<Subscription>,
-        paid_for: &[SubscriptionId],
-    ) {
-        subscriptions.retain(|subscription| {
-            let is_allowed = paid_for.contains(&subscription.id)
-                || self.with_rates(cx, |rates| rates.subscriptions.take(cx.now));
-            if !is_allowed {
-                self.fail(cx, subscription.id, Error::new(ErrorCode::Limit, TOO_MANY));
-            }
-            is_allowed
-        });
     }
 
     pub fn on_new_game(&mut self, cx: &mut Context, schema: &Arc<Schema>) {

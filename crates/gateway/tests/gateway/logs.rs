@@ -281,8 +281,7 @@ impl World {
     }
 
     pub fn token(&self) -> Token {
-        let Frame { frontier, seal, .. } = self.frames().last().expect("a frame has come").clone();
-        Token { subscriptions: self.subscriptions.clone(), frontier, seal }
+        token_after(self.frames(), self.subscriptions.clone())
     }
 
     /// The client comes back on a gateway that has no mirrors.
@@ -426,4 +425,11 @@ impl Log {
         ];
         (0..).zip(parts).map(|(index, part)| FeedEvent::Part { feed, index, part, game_version: 1 }).collect()
     }
+}
+
+/// The token of a client that has had these frames, from the first of a connection on.
+pub fn token_after<'a>(frames: impl Iterator<Item = &'a Frame>, subscriptions: Vec<Subscription>) -> Token {
+    let mut seal = Vec::new();
+    let last = frames.inspect(|frame| frame.update_seal(&mut seal)).last().expect("a frame has come");
+    Token { subscriptions, frontier: last.frontier.clone(), seal: seal.into() }
 }

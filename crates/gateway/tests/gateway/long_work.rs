@@ -210,7 +210,7 @@ fn subscription(id: u32, query: &str) -> Subscription {
 fn the_long_past_of_an_old_token_is_mirrored_in_slices() {
     let mut scene = Scene::with_sheep(2000);
     scene.subscribe(1, "pen");
-    let zonedb_protocol::Frame { frontier, seal, .. } = scene.frames().last().unwrap().clone();
+    let Token { frontier, seal, .. } = crate::logs::token_after(scene.frames(), Vec::new());
     scene.world.rig.gateway.on_disconnect(scene.world.rig.now, scene.client);
     while scene.world.rig.gateway.metrics().mirrors > 1 {
         scene.world.rig.gateway.on_client(
@@ -546,7 +546,7 @@ fn the_keys_of_an_old_token_are_looked_for_in_one_pass_over_the_past() {
     let follow = crate::isolation::follow(2, scene.absent_keys(1000).into_iter());
     scene.world.subscribe(scene.client, follow.clone());
     scene.world.play_until_snapshot(2);
-    let zonedb_protocol::Frame { frontier, seal, .. } = scene.frames().last().unwrap().clone();
+    let Token { frontier, seal, .. } = crate::logs::token_after(scene.frames(), Vec::new());
     scene.world.rig.gateway.on_disconnect(scene.world.rig.now, scene.client);
     scene.straggle(3000);
 
@@ -656,7 +656,7 @@ fn a_survey_that_began_with_a_narrower_mirror_misses_no_change() {
         }
         scene.commit(ZONE, [txn([])]);
         scene.world.play(1500);
-        let zonedb_protocol::Frame { frontier, seal, .. } = scene.frames().last().unwrap().clone();
+        let Token { frontier, seal, .. } = crate::logs::token_after(scene.frames(), Vec::new());
         scene.world.rig.gateway.on_disconnect(scene.world.rig.now, scene.client);
 
         let (narrow, feed_filter) = scene.await_opening(Duration::from_millis(20));

@@ -2,8 +2,9 @@
 
 use crate::logs::{World, at, text};
 use crate::resuming::*;
+use std::time::Duration;
 use zonedb_model::Frontier;
-use zonedb_protocol::{ClientMessage, SubscriptionId, Token};
+use zonedb_protocol::{ClientMessage, FRONTIER_TAG_BYTES, Reset, SubscriptionId, Token};
 
 const OLD: [u8; 16] = [0; 16];
 const NEW: [u8; 16] = [1; 16];
@@ -58,4 +59,97 @@ fn it_keeps_a_stopped_zone_from_which_a_row_of_its_results_is_in_transit() {
         world.depart(EAST, WEST, world.row("sign", 7, &[("at", at(256)), ("text", text("on its way"))]));
     });
     assert!(world.frames().all(|frame| frame.frontier.contains(EAST)));
+}
+
+/// Plays a story whose transactions are 100 ms apart, and returns the length of the seal in the frame that follows.
+fn seal_after(world: &mut World, story: impl FnOnce(&mut World)) -> usize {
+    let frames = world.frames().count();
+    world.pace = Duration::from_millis(100);
+    story(world);
+    world.pass(1);
+    world.frames().skip(frames).map(|frame| frame.seal.len()).max().expect("a frame has come")
+}
+
+fn is_refused(world: &mut World, token: Token) -> bool {
+    world.resume(token, Frontier::default());
+    world.pass(2);
+    world.frames().next().expect("a frame has come").reset == Some(Reset::BadToken)
+}
+
+#[test]
+fn a_walker_gets_a_seal_once_a_second_and_when_its_subscriptions_change() {
+    let mut world = watching(WEST, None, &["around"]);
+    let sealed = (1..=25).filter(|steps| seal_after(&mut world, |world| step(world, 256 + steps)) > 0);
+    assert_eq!(Vec::from_iter(sealed), [11, 22]);
+    assert!(seal_after(&mut world, |world| world.subscribe("inbox", [])) > 0);
+    assert!(seal_after(&mut world, |world| world.send(ClientMessage::Unsubscribe(SubscriptionId(2)))) > 0);
+    assert_eq!(seal_after(&mut world, |world| step(world, 256)), 0);
+    world.rig.gateway.set_seal_keys(&[NEW]);
+    assert!(seal_after(&mut world, |world| step(world, 257)) > 0);
+}
+
+#[test]
+fn a_resume_needs_no_history_from_between_its_seal_and_its_frontier() {
+    let mut world = watching(WEST, None, &["around"]);
+    assert_eq!(seal_after(&mut world, |world| step(world, 100)), 0);
+    assert_eq!(seal_after(&mut world, |world| shout(world, 100, "heard already")), 0);
+    world.log(WEST).trimmed = world.head(WEST).1.0 as usize;
+    let heard = missed(world, |world| {
+        shout(world, 256, "where the seal has it");
+        shout(world, 100, "where it is");
+    });
+    assert_eq!(heard, ["where it is"]);
+}
+
+#[test]
+fn a_frontier_that_the_seal_cannot_have_led_to_gets_a_reset() {
+    type Story = fn(&mut World);
+    let stories: [(bool, Story); 4] = [
+        (false, |world| step(world, 100)),
+        (true, |world| (0..11).for_each(|_| shout(world, 256, "beyond the horizon"))),
+        // The view reaches into another zone.
+        (true, |world| step(world, 500)),
+        (true, |world| world.delete(world.row("player", 1, &[]).id)),
+    ];
+    for (index, (is_false, story)) in stories.into_iter().enumerate() {
+        let mut world = watching(WEST, None, &["around"]);
+        let mut token = world.token();
+        seal_after(&mut world, story);
+        token.frontier.set(WEST, world.head(WEST).1);
+        assert_eq!(is_refused(&mut world, token), is_false, "story {index}");
+    }
+}
+
+/// The rows that would leave its result at the expulsion would tell it what has been written since.
+#[test]
+fn a_former_member_cannot_claim_a_later_position_in_its_guilds_zone() {
+    let guild = key_at_home_in(EAST);
+    let write = |world: &mut World, key| {
+        world.insert(
+            EAST,
+            world.row("line", key, &[("of", world.owner("guild", guild)), ("text", text("hi"))]),
+        );
+    };
+    let mut world = watching(WEST, Some(guild), &["lines"]);
+    seal_after(&mut world, |world| write(world, 3));
+    assert_eq!(seal_after(&mut world, |world| write(world, 1)), FRONTIER_TAG_BYTES);
+    let mut token = world.token();
+    join(&mut world, None);
+    write(&mut world, 2);
+    assert!(!is_refused(&mut world, token.clone()));
+    token.frontier.set(EAST, world.head(EAST).1);
+    assert!(is_refused(&mut world, token));
+}
+
+#[test]
+fn a_stopped_zone_is_kept_for_a_view_that_has_reached_it_since_the_seal() {
+    let mut world = watching(WEST, None, &["around"]);
+    world.subscribe("near", [at(middle(MIDDLE))]);
+    world.pass(1);
+    assert_eq!(seal_after(&mut world, |world| step(world, 500)), 0);
+    world.stopped.push(MIDDLE);
+    world.resume(world.token(), Frontier::default());
+    world.send(ClientMessage::Unsubscribe(SubscriptionId(2)));
+    world.pass(5);
+    assert!(world.frames().all(|frame| frame.frontier.contains(MIDDLE)));
 }

@@ -40,6 +40,7 @@ pub struct Translator {
     subscriptions: BTreeMap<SubscriptionId, (Subscription, Begun)>,
     /// The highest position of every shard that any frame has named.
     seen: Frontier,
+    seal: Vec<u8>,
     /// The latest time at which a call has come.
     latest_time: Timestamp,
     /// The client has named its session, and has not said that this is its first connection.
@@ -58,6 +59,7 @@ impl Translator {
             schema: None,
             subscriptions: BTreeMap::new(),
             seen: Frontier::default(),
+            seal: Vec::new(),
             latest_time: Timestamp(0),
             may_resend: false,
             objections: BTreeMap::new(),
@@ -76,12 +78,13 @@ impl Translator {
         for (shard, position) in frame.frontier.iter().chain(frame.left.iter()) {
             self.seen.raise(shard, position);
         }
+        frame.update_seal(&mut self.seal);
         let begun = self.subscriptions.values().filter(|(_, begun)| *begun);
         let subscriptions: Vec<_> = begun.map(|(subscription, _)| subscription.clone()).collect();
         let token = (!subscriptions.is_empty()).then(|| Token {
             subscriptions,
             frontier: frame.frontier.clone(),
-            seal: frame.seal.clone(),
+            seal: self.seal.clone().into(),
         });
         let mut floors = self.seen.clone();
         floors.retain(|shard| token.is_none() || !frame.frontier.contains(shard));

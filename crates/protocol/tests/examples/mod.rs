@@ -115,7 +115,7 @@ pub fn resuming_hello() -> Hello {
         token: Some(Token {
             subscriptions: vec![near()],
             frontier: frontier(&[(4, 9)]),
-            seal: "third".into(),
+            seal: "the third seal".into(),
         }),
         ..first_hello()
     }
@@ -161,7 +161,7 @@ fn frames() -> [Frame; 3] {
     [
         Frame {
             frontier: frontier(&[(3, 999), (4, 7)]),
-            seal: "first".into(),
+            seal: "the first seal".into(),
             sections: section(true, &[Op::Enter { id: hero, cells: here.view() }]),
             ..Frame::default()
         },
@@ -169,14 +169,14 @@ fn frames() -> [Frame; 3] {
             reset: None,
             frontier: frontier(&[(4, 7)]),
             left: frontier(&[(3, 1001)]),
-            seal: "second".into(),
+            seal: Bytes::new(),
             sections: section(false, &changes),
             ended: vec![SubscriptionId(2)],
         },
         Frame {
             reset: Some(Reset::Expired),
             frontier: frontier(&[(4, 9)]),
-            seal: Bytes::from("third"),
+            seal: Bytes::from("the third seal"),
             sections: section(true, &[]),
             ..Frame::default()
         },

@@ -203,7 +203,7 @@ impl Stream {
                 None => {
                     let start = self.readable_frontier(mirrors);
                     *draft = None;
-                    self.verify_token(&start, mirrors)?;
+                    self.verify_token(&start, request)?;
                     if self.awaits_snapshots() && !self.has_snapshots_ready() {
                         return Err(Stop::Wait(Vec::new()));
                     }
@@ -321,6 +321,9 @@ impl Stream {
         let has_snapshots = sections.iter().any(|section| section.fresh);
         // A followed row's step within its zone is not news by itself, since the query may hide its position.
         let is_news = !sections.is_empty() || first_step.is_some() || is_reshaped || anchors_travelled;
+        if has_snapshots || is_reshaped || anchors_travelled {
+            self.outdate_seal();
+        }
         if !is_news {
             self.note_unsent(request.mirrors, &frontier);
         }
@@ -368,6 +371,7 @@ impl Stream {
                 self.live.insert(place, Query { answered: None, ..query });
             }
             for (binding, walk) in self.live[place].bindings.iter_mut().zip(&mut part.walks) {
+                self.sealed_with.take_if(|_| !binding.has_token_state_of(&walk.binding));
                 std::mem::swap(binding, &mut walk.binding);
             }
             if part.is_snapshot || !part.ops.is_empty() {

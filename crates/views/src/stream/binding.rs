@@ -124,6 +124,12 @@ impl Binding {
             .is_some_and(|it| self.matches(selection, &it))
     }
 
+    /// Whether a seal that was made with the other binding is good for this one.
+    #[inline]
+    pub fn has_token_state_of(&self, other: &Self) -> bool {
+        self.cutoff == other.cutoff && self.named == other.named
+    }
+
     /// The area with its whole radius, if the selection is by area.
     pub fn whole_region(&self, selection: &Selection, grid: &Grid) -> Option<Region> {
         matches!(self.target, Target::Area(_)).then(|| self.target.region().reaching(selection, None, grid))

@@ -103,7 +103,10 @@ impl Draft {
             }
         }
         let guards_access = live.clone().chain(starting.clone()).any(|query| query.plan.has_references);
-        let end = Cut::latest(mirrors, &start, &lowest, terms.cap, guards_access)?;
+        // The start may come of a client's claim, so a snapshot that a column aims trusts it no more than a floor.
+        let none = Frontier::default();
+        let known = if starting.clone().any(|query| query.plan.has_references) { &none } else { &start };
+        let end = Cut::latest(mirrors, known, &lowest, terms.cap, guards_access)?;
         stream.check_held_version(&start, &end, shared)?;
         let has_stood_still =
             || start.iter().all(|(shard, position)| end.frontier.get(shard) == Some(position));

@@ -2,6 +2,7 @@
 
 use super::cut::Cut;
 use crate::mirror::{Event, Kind, Mirror};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use zonedb_format::feed::Since;
 use zonedb_model::planted::Bug;
@@ -32,7 +33,7 @@ impl Anchor {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Whereabouts {
     Held(ShardId),
     Moving {

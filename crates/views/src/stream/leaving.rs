@@ -3,13 +3,14 @@
 //! A zone usually leaves the frontier in a frame that reads it. But one that no query touches any more must not hold the
 //! stream up (L3), so it leaves at the position that the client has. That is wrong if the results hold a row that only
 //! this zone knows of: one that is in transit from it, or is apart from its owner. So every seal says which zones are
-//! *entangled* in that way, a bit each.
+//! *entangled* in that way, and a frame that changes which they are has a new seal.
 
 use super::area::Region;
 use super::follow::point_of;
 use super::{Request, Stream, Workbench};
 use crate::Mirrors;
 use crate::plan::Selection;
+use smallvec::SmallVec;
 use zonedb_format::log::Transit;
 use zonedb_model::{Grid, Place, ShardId, rare};
 use zonedb_protocol::Frame;
@@ -27,8 +28,13 @@ impl Stream {
             transits.by_ref().take(TRANSITS_MAX).any(|transit| self.may_show(mirrors, shard, transit))
                 || transits.next().is_some()
         };
-        let entangled = self.frontier.iter().filter(|(shard, position)| is_entangled(*shard, *position));
-        self.entangled = entangled.map(|(shard, _)| shard).collect();
+        let shards =
+            self.frontier.iter().filter(|(it, at)| self.frontier.len() > 1 && is_entangled(*it, *at));
+        let entangled: SmallVec<_> = shards.map(|(shard, _)| shard).collect();
+        if entangled[..] != self.entangled[..] {
+            self.entangled = entangled;
+            self.outdate_seal();
+        }
     }
 
     /// Whether some result may have this row although it has not arrived.
@@ -45,25 +51,9 @@ impl Stream {
         is_seen && !mirrors.mirror(*to).is_some_and(|it| it.has_received_at(position, from, *seq))
     }
 
-    fn areas<'s>(&'s self, grid: &'s Grid) -> impl Iterator<Item = (&'s Selection, Region)> {
+    pub(super) fn areas<'s>(&'s self, grid: &'s Grid) -> impl Iterator<Item = (&'s Selection, Region)> {
         self.bindings()
             .filter_map(|(selection, binding)| Some((selection, binding.whole_region(selection, grid)?)))
-    }
-
-    /// Appends a bit for each shard of the frontier.
-    pub(super) fn append_entangled(&self, out: &mut Vec<u8>) {
-        let start = out.len();
-        out.resize(start + self.frontier.len().div_ceil(8), 0);
-        for (index, _) in self.entangled.iter().filter_map(|shard| self.frontier.index_of(*shard)) {
-            out[start + index / 8] |= 1 << (index % 8);
-        }
-    }
-
-    /// Reads what `append_entangled` wrote.
-    pub(super) fn read_entangled(&mut self, bits: &[u8]) {
-        let is_set = |index: usize| bits.get(index / 8).is_none_or(|byte| byte >> (index % 8) & 1 == 1);
-        let shards = self.frontier.shards().enumerate().filter(|(index, _)| is_set(*index));
-        self.entangled = shards.map(|(_, shard)| shard).collect();
     }
 
     /// Returns a frame that changes no result and drops the stopped zones that nothing needs, if there are any.
@@ -74,6 +64,9 @@ impl Stream {
         workbench: &mut Workbench,
     ) -> Option<Frame> {
         let grid = request.mirrors.grid();
+        if !self.is_unverified || self.reach_searches.is_none() && !self.find_centres(request.mirrors) {
+            return None;
+        }
         let is_needed = |shard| {
             shard == grid.shared_shard()
                 || self.entangled.binary_search(&shard).is_ok()
@@ -83,13 +76,14 @@ impl Stream {
                     .iter()
                     .any(|it| it.whereabouts.shards(it.row, grid).any(|other| other == shard))
         };
-        let mut left = self.is_unverified.then(|| self.frontier.clone())?;
+        let mut left = self.frontier.clone();
         left.retain(|shard| stopped.contains(&shard) && !is_needed(shard));
         if left.is_empty() {
             return None;
         }
         rare!("gateway: a stream leaves a stopped zone without reading it");
         self.discard_work();
+        self.outdate_seal();
         self.frontier.retain(|shard| !left.contains(shard));
         left.iter().for_each(|(shard, position)| self.floors.raise(shard, position));
         let (seal, ended) = (self.seal(request, workbench), std::mem::take(&mut self.ended));

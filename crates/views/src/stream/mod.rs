@@ -83,12 +83,18 @@ pub struct Stream {
     reset: Option<Reset>,
     /// The subscriptions whose results that reset will drop.
     cut: Vec<SubscriptionId>,
-    /// No transaction of the frontier is from later than this, in units of 2^20 microseconds.
-    horizon: u32,
+    /// Its last seal is good for no frontier with a later transaction than this.
+    horizon: Stamp,
+    /// The id of the keys of that seal, unless the token state has changed since.
+    sealed_with: Option<u32>,
+    /// The id of that seal, if it has a frontier tag.
+    tagged_seal: Option<u64>,
     /// The latest timestamp of the transactions that this stream has passed since it last sent a frame.
     unsent_until: Stamp,
     /// It began with a token, which has not yet been held against the mirrors.
     is_unverified: bool,
+    /// Once the mirrors agree with that token: what is left of the searches for each nearest K's last row.
+    reach_searches: Option<Vec<verify::ReachSearch>>,
     /// As of its last seal: the shards of the frontier that it could not leave without reading them.
     entangled: SmallVec<[ShardId; 4]>,
     /// That token has turned out to be of transactions that the logs lack.
@@ -296,6 +302,7 @@ impl Stream {
     /// The next frame says that these have ended. The stream must not have them.
     pub fn report_ended(&mut self, ids: &[SubscriptionId]) {
         self.ended.extend(ids);
+        self.outdate_seal();
         self.owes_frame = true;
     }
 
@@ -327,6 +334,7 @@ impl Stream {
     }
 
     fn drop_unused_anchors(&mut self) {
+        self.outdate_seal();
         let (live, starting) = (anchors_of(&self.live), anchors_of(&self.starting));
         self.anchors.retain(|anchor| live.contains(&anchor.row));
         self.searches.retain(|row, _| starting.contains(row));
@@ -376,7 +384,8 @@ impl Stream {
             self.floors.raise(shard, position);
         }
         self.anchors.clear();
-        self.is_unverified = false;
+        (self.is_unverified, self.reach_searches) = (false, None);
+        self.outdate_seal();
         for query in std::mem::take(&mut self.live) {
             self.cut.push(query.subscription.id);
             self.start(query.subscription, query.plan);

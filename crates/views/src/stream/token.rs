@@ -1,37 +1,42 @@
-//! The part of a resume token that only gateways can read: the *token state*, encrypted and authenticated as a seal.
+//! The part of a resume token that only gateways can read: the *token state*, which AES-GCM-SIV makes into a seal.
 //!
-//! That state holds the queries' fingerprints, their bindings, and the positions of followed rows, which a query may
-//! hide. Its authentication tag also covers the history, the caller and the frontier.
-//! A gateway therefore believes only what
-//! some gateway told this very caller, and a doctored token can neither point a view elsewhere nor crash the code
-//! that trusts it.
+//! The token state is what changes seldom: the queries' fingerprints, the frontier's shards, where followed rows are,
+//! what columns name and where limits end. A frame has a seal only if that has changed, or its horizon has passed.
+//! The positions that a client brings with an older seal are therefore a claim, which `verify` holds against the mirrors.
 //!
-//! The construction is a synthetic IV, as in RFC 5297: the tag of the plaintext is the IV for AES in counter mode,
-//! so gateways need no nonces. The tag is a 64-bit SipHash, because every frame carries one.
+//! A claim is not enough for a stream with a limit, or with a query that a column aims. Its client could name a frontier
+//! at which the column's shard is early and a guild's is late, and read what it has lost access to (R7). Such a seal ends
+//! with a *frontier tag*, a MAC of the positions, and each frame brings a new one.
 
 use super::binding::{Binding, Target};
 use super::follow::{Anchor, Whereabouts};
 use super::{Query, Request, Stream, Workbench};
 use crate::plan::{Plan, Resolved};
-use aes::Aes128;
-use aes::cipher::{InnerIvInit, KeyInit, StreamCipher};
+use aes_gcm_siv::aead::{Aead, KeyInit, Payload};
+use aes_gcm_siv::{Aes128GcmSiv, Nonce};
 use bytes::Bytes;
-use ctr::{Ctr128BE, CtrCore};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::{SipHasher13, SipHasher24};
 use smallvec::SmallVec;
 use std::hash::Hasher;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Frontier, Grid, HistoryId, Key, Point, RowId, Seq, ShardId, Stamp, codec, rare};
-use zonedb_protocol::{Reset, Subscription, SubscriptionId};
+use zonedb_model::{Frontier, Grid, HistoryId, Key, Point, RowId, Stamp, codec, rare};
+use zonedb_protocol::{FRONTIER_TAG_BYTES, Reset, Subscription, SubscriptionId};
+
+/// A seal's horizon is this many microseconds beyond the latest transaction that its gateway has heard of.
+const SEAL_LASTS: u64 = 1_000_000;
+/// No mirror holds this many positions, so a claim of more than this beyond a seal is refused without reading any.
+const CLAIM_MAX: u64 = 1 << 30;
 
 /// The keys that protect tokens. They are the same on every gateway of a cluster.
 pub struct TokenKeys {
     pub secret: [u8; 16],
+    /// Tells these keys from those of another secret.
+    id: u32,
     /// Whether plans' fingerprints are made with that secret.
     has_fingerprints: bool,
-    authentication: [u8; 16],
-    encryption: Aes128,
+    cipher: Aes128GcmSiv,
+    frontier: [u8; 16],
     admission: [u8; 16],
 }
 
@@ -42,12 +47,21 @@ impl TokenKeys {
             |purpose: &[u8]| siphasher::sip128::SipHasher24::new_with_key(secret).hash(purpose).as_bytes();
         Self {
             secret: *secret,
+            id: u128::from_le_bytes(derive(b"id")) as u32,
             has_fingerprints: secret == configured,
             admission: derive(b"admission"),
+            frontier: derive(b"frontier"),
             // The label changes with the layout of the token state, so that no other layout is ever opened.
-            authentication: derive(b"authentication 2"),
-            encryption: Aes128::new(&derive(b"encryption").into()),
+            cipher: Aes128GcmSiv::new(&derive(b"token state 3").into()),
         }
+    }
+
+    /// Authenticates the positions of a frontier as following the seal with this id.
+    fn tag_frontier(&self, seal_id: u64, frontier: &Frontier) -> u64 {
+        let mut hasher = SipHasher24::new_with_key(&self.frontier);
+        hasher.write_u64(seal_id.to_le());
+        frontier.iter().for_each(|(_, position)| hasher.write_u64(position.0.to_le()));
+        hasher.finish()
     }
 
     /// Authenticates what a gateway tells an edge of a client's admission.
@@ -65,67 +79,54 @@ impl TokenKeys {
 }
 
 /// The plaintext of a seal. Whatever a query can hide has a fixed width, so that the length reveals nothing either.
-/// The bits of the entangled shards follow it.
 #[derive(Serialize, Deserialize)]
 struct TokenState {
+    /// That of the sealed frame. A token's has the same shards, and is nowhere earlier.
+    frontier: Frontier,
+    horizon: Stamp,
     anchors: SmallVec<[SealedAnchor; 1]>,
     /// Each query has its own entry, so that the others can go on if one is no longer in the game.
     queries: SmallVec<[SealedQuery; 4]>,
-    horizon: [u8; 4],
+    /// For each shard of the frontier, whether it is entangled.
+    entangled: SmallVec<[bool; 8]>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct SealedQuery {
     id: SubscriptionId,
     fingerprint: [u8; 8],
-    /// What its bindings have beyond what follows from its plan and the anchors.
+    /// What its bindings have beyond what follows from its plan and the mirrors.
     bindings: SmallVec<[u8; 24]>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct SealedAnchor {
     row: RowId,
-    shard: ShardId,
-    /// One byte for a row that is in `shard` or does not exist.
-    state: AnchorState,
+    whereabouts: Whereabouts,
+    /// The row may have moved since. This only tells the next gateway which part of a zone to mirror first.
     point: [[u8; 4]; 2],
-}
-
-#[derive(Serialize, Deserialize)]
-enum AnchorState {
-    Held,
-    Gone,
-    Leaving { to: ShardId, seq: Seq },
 }
 
 /// Stands for a row that has no position. It is outside every world.
 const NO_POINT: Point = Point { x: -1, y: -1 };
 
 impl From<&Anchor> for SealedAnchor {
-    fn from(anchor: &Anchor) -> Self {
-        let (shard, state) = match anchor.whereabouts {
-            Whereabouts::Held(shard) => (shard, AnchorState::Held),
-            Whereabouts::Gone(shard) => (shard, AnchorState::Gone),
-            Whereabouts::Moving { from, to, seq } => (from, AnchorState::Leaving { to, seq }),
-        };
-        let Point { x, y } = anchor.point.unwrap_or(NO_POINT);
-        Self { row: anchor.row, shard, state, point: [x, y].map(i32::to_le_bytes) }
+    fn from(&Anchor { row, whereabouts, point }: &Anchor) -> Self {
+        let Point { x, y } = point.unwrap_or(NO_POINT);
+        Self { row, whereabouts, point: [x, y].map(i32::to_le_bytes) }
     }
 }
 
-impl From<SealedAnchor> for Anchor {
-    fn from(SealedAnchor { row, shard, state, point }: SealedAnchor) -> Self {
-        let whereabouts = match state {
-            AnchorState::Held => Whereabouts::Held(shard),
-            AnchorState::Gone => Whereabouts::Gone(shard),
-            AnchorState::Leaving { to, seq } => Whereabouts::Moving { from: shard, to, seq },
-        };
+impl From<&SealedAnchor> for Anchor {
+    fn from(&SealedAnchor { row, whereabouts, point }: &SealedAnchor) -> Self {
         let [x, y] = point.map(i32::from_le_bytes);
         Self { row, whereabouts, point: Some(Point { x, y }).filter(|point| *point != NO_POINT) }
     }
 }
 
 /// Makes and opens the seals of one caller's tokens.
+///
+/// A seal is a byte that says whether it has a frontier tag, the encrypted token state, and that tag.
 #[derive(Clone, Copy)]
 pub struct Sealer<'a> {
     pub keys: &'a TokenKeys,
@@ -133,69 +134,63 @@ pub struct Sealer<'a> {
     pub caller: Key,
 }
 
-impl Sealer<'_> {
-    fn seal<'s>(&self, stream: &Stream, scratch: &'s mut Vec<u8>) -> &'s [u8] {
-        let queries = stream.live.iter().map(|query| {
-            scratch.clear();
-            append_bindings(query, scratch);
-            let fingerprint = self.keys.fingerprint(&query.plan).to_le_bytes();
-            SealedQuery { id: query.subscription.id, fingerprint, bindings: scratch[..].into() }
-        });
-        let anchors = stream.anchors.iter().map(SealedAnchor::from).collect();
-        let state = TokenState { anchors, queries: queries.collect(), horizon: stream.horizon.to_le_bytes() };
-        scratch.clear();
-        codec::append(&state, scratch);
-        stream.append_entangled(scratch);
-        let tag = self.tag(&stream.frontier, scratch);
-        self.apply_keystream(tag, scratch);
-        scratch.extend_from_slice(&tag.to_le_bytes());
-        scratch
+/// A token whose seal some gateway made for this caller, and whose frontier may follow from that seal.
+pub struct OpenedToken<'a> {
+    state: TokenState,
+    frontier: Frontier,
+    keys: &'a TokenKeys,
+}
+
+/// Half of the cipher's authentication tag, which comes last.
+fn seal_id(ciphertext: &[u8]) -> Option<u64> {
+    ciphertext.last_chunk().copied().map(u64::from_le_bytes)
+}
+
+impl<'a> Sealer<'a> {
+    /// Returns the nonce and the associated data. The cipher lets a nonce be used again, so gateways need no counters.
+    fn context(&self, is_tagged: u8) -> (Nonce, [u8; 8]) {
+        let mut nonce = [is_tagged; 12];
+        nonce[..8].copy_from_slice(&self.caller.0.to_le_bytes());
+        (nonce.into(), self.history.0.to_le_bytes())
     }
 
-    /// Whether some gateway made this seal with these keys, for this caller and this frontier.
-    pub fn is_authentic(&self, frontier: &Frontier, seal: &[u8]) -> bool {
-        self.open(frontier, seal).is_some()
+    fn encrypt(&self, state: &TokenState, is_tagged: bool, out: &mut Vec<u8>) {
+        let (nonce, aad) = self.context(is_tagged.into());
+        out.clear();
+        codec::append(state, out);
+        let ciphertext = self.keys.cipher.encrypt(&nonce, Payload { msg: out, aad: &aad });
+        out.clear();
+        out.push(is_tagged.into());
+        out.extend(ciphertext.expect("a token state is far below the cipher's limit"));
     }
 
-    /// Returns the token state, and what was written after it.
-    fn open(&self, frontier: &Frontier, seal: &[u8]) -> Option<(TokenState, Vec<u8>)> {
-        let (ciphertext, tag) = seal.split_last_chunk()?;
-        let (mut plaintext, tag) = (ciphertext.to_vec(), u64::from_le_bytes(*tag));
-        self.apply_keystream(tag, &mut plaintext);
-        let mut rest = (tag == self.tag(frontier, &plaintext)).then_some(&plaintext[..])?;
-        Some((codec::take(&mut rest).ok()?, rest.to_vec()))
-    }
-
-    fn tag(&self, frontier: &Frontier, plaintext: &[u8]) -> u64 {
-        let mut hasher = SipHasher24::new_with_key(&self.keys.authentication);
-        let entries = frontier.iter().flat_map(|(shard, position)| [shard.0.into(), position.0]);
-        [self.history.0, self.caller.0, frontier.len() as u64]
-            .into_iter()
-            .chain(entries)
-            .for_each(|word| hasher.write_u64(word.to_le()));
-        hasher.write(plaintext);
-        hasher.finish()
-    }
-
-    /// The IV includes the caller, so that equal tags of different callers, which a large world does produce, do
-    /// not share a keystream. A key has 53 bits, which leaves the low 11 to the block counter.
-    fn apply_keystream(&self, tag: u64, bytes: &mut [u8]) {
-        let iv = u128::from(tag) << 64 | u128::from(self.caller.0) << 11;
-        let core = CtrCore::inner_iv_init(&self.keys.encryption, &iv.to_be_bytes().into());
-        Ctr128BE::<&Aes128>::from_core(core).apply_keystream(bytes);
+    pub fn open(&self, frontier: &Frontier, seal: &[u8]) -> Option<OpenedToken<'a>> {
+        let (&is_tagged, mut ciphertext) = seal.split_first()?;
+        if is_tagged != 0 {
+            let tag;
+            (ciphertext, tag) = ciphertext.split_last_chunk::<FRONTIER_TAG_BYTES>()?;
+            if u64::from_le_bytes(*tag) != self.keys.tag_frontier(seal_id(ciphertext)?, frontier) {
+                return None;
+            }
+        }
+        let (nonce, aad) = self.context(is_tagged);
+        let plaintext = self.keys.cipher.decrypt(&nonce, Payload { msg: ciphertext, aad: &aad }).ok()?;
+        let state: TokenState = codec::decode(&plaintext).ok()?;
+        let follows = frontier.shards().eq(state.frontier.shards())
+            && frontier
+                .iter()
+                .zip(state.frontier.iter())
+                .all(|((_, claimed), (_, sealed))| (sealed.0..sealed.0 + CLAIM_MAX).contains(&claimed.0));
+        follows.then(|| OpenedToken { state, frontier: frontier.clone(), keys: self.keys })
     }
 }
 
-/// Appends where a query's nearest K and limits end, and what its columns name.
+/// Appends where a query's limits end, and what its columns name.
 ///
-/// The last two have no fixed width. A cutoff is of a row and a column that the client sees, and the length of the rest
+/// Neither has a fixed width. A cutoff is of a row and a column that the client sees, and the length of the rest
 /// reveals little more than how many keys a column holds.
 fn append_bindings(query: &Query, out: &mut Vec<u8>) {
     for (selection, binding) in query.plan.selections.iter().zip(&query.bindings) {
-        if selection.nearest().is_some() {
-            let reach = binding.target.region().reach();
-            codec::append(&reach.map(|(squared, row)| [squared, row.into()].map(u64::to_le_bytes)), out);
-        }
         selection.limit.iter().for_each(|_| codec::append(&binding.cutoff, out));
         binding.named.iter().for_each(|named| codec::append(&**named, out));
     }
@@ -207,20 +202,15 @@ fn take_bindings(plan: &Plan, mut bytes: &[u8], anchors: &[Anchor], grid: &Grid)
     let anchor =
         |row| anchors.binary_search_by_key(&row, |anchor| anchor.row).ok().map(|index| anchors[index]);
     let bindings = plan.selections.iter().map(|selection| {
-        let (mut reach, mut cutoff, mut named) = (None::<[[u8; 8]; 2]>, None, None::<Resolved>);
-        if selection.nearest().is_some() {
-            reach = codec::take(&mut bytes).ok()?;
-        }
+        let (mut cutoff, mut named) = (None, None::<Resolved>);
         if selection.limit.is_some() {
             cutoff = codec::take(&mut bytes).ok()?;
         }
         if selection.reference.is_some() {
             named = Some(codec::take(&mut bytes).ok()?);
         }
-        let reach =
-            reach.map(|it| it.map(u64::from_le_bytes)).map(|[squared, row]| (squared, RowId::from(row)));
         let keys = named.as_ref().map_or(&[][..], |named| &named.keys);
-        let target = Target::new(selection, |row| anchor(row)?.point, reach, keys, grid);
+        let target = Target::new(selection, |row| anchor(row)?.point, None, keys, grid);
         let binding = Binding { target, cutoff, named: named.map(Into::into) };
         let is_whole = binding.anchors(selection).all(|row| anchor(row).is_some());
         is_whole.then_some(binding)
@@ -229,40 +219,71 @@ fn take_bindings(plan: &Plan, mut bytes: &[u8], anchors: &[Anchor], grid: &Grid)
 }
 
 impl Stream {
-    /// The seal of a frame that ends where the stream now is.
+    /// The `seal` of a frame that ends where the stream now is: nothing, a frontier tag, or a whole seal.
+    #[inline]
     pub(super) fn seal(&mut self, request: &Request, workbench: &mut Workbench) -> Bytes {
-        if !self.is_unverified {
-            self.raise_horizon(request.mirrors);
-            self.find_entangled(request.mirrors);
-        }
+        let (Request { mirrors, sealer, .. }, out) = (request, &mut workbench.scratch);
         self.unsent_until = Stamp(0);
-        workbench.shelf.put(request.sealer.seal(self, &mut workbench.scratch))
+        // It goes by the mirrors' heads, since the frontier may be at a blank, whose timestamp is not known.
+        let heads = self.frontier.shards().filter_map(|shard| mirrors.mirror(shard));
+        let latest = heads.map(|it| it.history.stamp_at(it.head())).max().filter(|_| !self.is_unverified);
+        if latest.is_some() {
+            self.find_entangled(*mirrors);
+        }
+        out.clear();
+        if self.sealed_with != Some(sealer.keys.id) || latest > Some(self.horizon) {
+            self.horizon = latest.map_or(self.horizon, |it| self.horizon.max(Stamp(it.0 + SEAL_LASTS)));
+            let is_tagged = self.bindings().any(|(it, _)| it.reference.is_some() || it.limit.is_some());
+            sealer.encrypt(&self.token_state(sealer.keys, out), is_tagged, out);
+            (self.sealed_with, self.tagged_seal) = (Some(sealer.keys.id), seal_id(out).filter(|_| is_tagged));
+        }
+        if let Some(id) = self.tagged_seal {
+            out.extend(sealer.keys.tag_frontier(id, &self.frontier).to_le_bytes());
+        }
+        if out.is_empty() { Bytes::new() } else { workbench.shelf.put(out) }
     }
 
-    /// Takes up a token. If it is not good for these queries, the stream is reset instead, and says why. It
-    /// then begins only those that `admits` allows. `ids` are all the token's subscriptions, in order, and `queries`
-    /// are those of them that can still be planned.
+    /// Call it when the token state changes. The next frame then has a whole seal.
+    pub(super) fn outdate_seal(&mut self) {
+        self.sealed_with = None;
+    }
+
+    fn token_state(&self, keys: &TokenKeys, scratch: &mut Vec<u8>) -> TokenState {
+        let queries = self.live.iter().map(|query| {
+            scratch.clear();
+            append_bindings(query, scratch);
+            let fingerprint = keys.fingerprint(&query.plan).to_le_bytes();
+            SealedQuery { id: query.subscription.id, fingerprint, bindings: scratch[..].into() }
+        });
+        TokenState {
+            frontier: self.frontier.clone(),
+            horizon: self.horizon,
+            anchors: self.anchors.iter().map(SealedAnchor::from).collect(),
+            queries: queries.collect(),
+            entangled: self.frontier.shards().map(|it| self.entangled.binary_search(&it).is_ok()).collect(),
+        }
+    }
+
+    /// Takes up a token, which is `None` if it could not be opened. If it is not good for these queries, the stream is
+    /// reset instead, and says why. It then begins only those that `admits` allows. `ids` are all the token's
+    /// subscriptions, in order, and `queries` are those of them that can still be planned.
     pub fn resume(
         &mut self,
-        sealer: &Sealer,
+        token: Option<OpenedToken>,
         grid: &Grid,
-        (frontier, seal): (Frontier, &[u8]),
         ids: &[SubscriptionId],
         mut queries: Vec<(Subscription, Plan)>,
         mut admits: impl FnMut(&Subscription, &Plan) -> bool,
     ) -> Resumed {
         queries.sort_by_key(|(subscription, _)| subscription.id);
-        let opened = sealer.open(&frontier, seal);
-        let is_authentic = opened.is_some();
-        if is_authentic {
+        let is_authentic = token.is_some();
+        let taken = token.and_then(|OpenedToken { state, frontier, keys }| {
             self.frontier = frontier;
-        }
-        let taken = opened.and_then(|(state, rest)| {
-            let anchors: SmallVec<[Anchor; 1]> = state.anchors.into_iter().map(Anchor::from).collect();
+            let anchors: SmallVec<[Anchor; 1]> = state.anchors.iter().map(Anchor::from).collect();
             let is_for_these = state.queries.iter().all(|query| ids.contains(&query.id))
                 && queries.is_empty() == state.queries.is_empty();
             let bindings = queries.iter().map(|(subscription, plan)| {
-                let fingerprint = sealer.keys.fingerprint(plan).to_le_bytes();
+                let fingerprint = keys.fingerprint(plan).to_le_bytes();
                 let sealed = state
                     .queries
                     .iter()
@@ -270,9 +291,9 @@ impl Stream {
                 take_bindings(plan, &sealed.bindings, &anchors, grid)
             });
             let bindings = bindings.collect::<Option<Vec<_>>>().filter(|_| is_for_these)?;
-            anchors.is_sorted_by_key(|anchor| anchor.row).then_some((anchors, bindings, state.horizon, rest))
+            anchors.is_sorted_by_key(|anchor| anchor.row).then_some((anchors, bindings, state))
         });
-        let Some((anchors, bindings, horizon, rest)) = taken else {
+        let Some((anchors, bindings, state)) = taken else {
             rare!("gateway: a bad token");
             self.cut.extend(queries.iter().map(|(subscription, _)| subscription.id));
             queries.retain(|(subscription, plan)| admits(subscription, plan));
@@ -280,7 +301,8 @@ impl Stream {
             self.reset(Reset::BadToken);
             return if is_authentic { Resumed::ForOtherQueries } else { Resumed::Forged };
         };
-        self.read_entangled(&rest);
+        let shards = self.frontier.shards().zip(state.entangled);
+        self.entangled = shards.filter_map(|(shard, is_entangled)| is_entangled.then_some(shard)).collect();
         for ((subscription, plan), bindings) in queries.into_iter().zip(bindings) {
             self.live.push(Query { subscription, plan, bindings, answered: None });
         }
@@ -292,7 +314,7 @@ impl Stream {
             self.drop_unused_anchors();
         }
         (self.may_shrink, self.owes_frame) = (true, true);
-        (self.horizon, self.is_unverified) = (u32::from_le_bytes(horizon), true);
+        (self.horizon, self.is_unverified) = (state.horizon, true);
         Resumed::Yes
     }
 }
@@ -301,7 +323,7 @@ impl Stream {
 #[derive(PartialEq)]
 pub enum Resumed {
     Yes,
-    /// A gateway sealed it for this caller, so its positions are true, but the stream is reset.
+    /// A gateway sealed it for this caller, so its positions are those of this history, but the stream is reset.
     ForOtherQueries,
     /// It is corrupt, forged, or of another caller or history. The stream is reset.
     Forged,

@@ -1,20 +1,29 @@
 //! Holds the token that a stream began with against the mirrors.
 //!
-//! An authentic seal shows that some gateway saw what the token says. But a world that has been put back to an earlier
+//! A seal may be a second older than the frontier that the client claims with it. That frontier must be consistent, be
+//! within the seal's horizon, and have the sealed state. The rest of the bindings is then read from the mirrors at that
+//! frontier, so a resume needs no earlier history, and a client that lies sees only what its queries showed there.
+//!
+//! Nor does an authentic seal prove that the logs have what it says. A world that has been put back to an earlier
 //! copy of its folders keeps its history's id and its secret, and then fills the same positions with other transactions.
 //! Until it has, only a shard's writer can tell a position that is ahead of its log from one that is ahead of a mirror.
 
+use super::binding::Target;
 use super::cut::Cut;
 use super::follow::{Anchor, Whereabouts, find_all, point_of};
-use super::{Stream, Wait};
+use super::nearest::Nearest;
+use super::reader::Stop;
+use super::{Request, Stream, Wait};
 use crate::Mirrors;
 use crate::work::Step;
-use zonedb_model::{Cells, Frontier, Position, ShardId, Stamp, rare};
-use zonedb_protocol::Reset;
+use zonedb_model::{Cells, Frontier, Grid, Position, ShardId, Stamp, rare};
+use zonedb_protocol::{Reset, SubscriptionId};
 
-/// A stamp in the units of a horizon, which are about a second.
-fn coarse(stamp: Stamp) -> u32 {
-    (stamp.0 >> 20).try_into().unwrap_or(u32::MAX)
+/// The search for the last row of one selection of a resumed subscription.
+pub struct ReachSearch {
+    subscription: SubscriptionId,
+    selection: usize,
+    search: Nearest,
 }
 
 /// A question to a shard's writer about where its log ends.
@@ -67,19 +76,48 @@ impl Stream {
         true
     }
 
-    /// It goes by the mirrors' heads, since the frontier may be at a blank, whose stamp is not known.
-    pub(super) fn raise_horizon(&mut self, mirrors: &dyn Mirrors) {
-        let mirrors = self.frontier.shards().filter_map(|shard| mirrors.mirror(shard));
-        let stamps = mirrors.map(|mirror| coarse(mirror.history.stamp_at(mirror.head())));
-        self.horizon = stamps.fold(self.horizon, u32::max);
+    /// Completes the bindings that a token has brought. Fails with `Wait::FalseToken` if the logs disagree with it.
+    #[inline]
+    pub(super) fn verify_token(&mut self, start: &Frontier, request: &Request) -> Result<(), Stop> {
+        if self.is_unverified { self.bind_at(start, request) } else { Ok(()) }
     }
 
-    /// Fails with `Wait::FalseToken` if the logs disagree with the token.
-    #[inline]
-    pub(super) fn verify_token(&mut self, start: &Frontier, mirrors: &dyn Mirrors) -> Result<(), Wait> {
-        if !self.is_unverified {
-            return Ok(());
+    fn bind_at(&mut self, start: &Frontier, request: &Request) -> Result<(), Stop> {
+        let (mirrors, grid) = (request.mirrors, request.mirrors.grid());
+        let cut = self.readable_cut(start, mirrors)?;
+        if self.reach_searches.is_none() {
+            if !(self.find_anchors(&cut) && self.find_centres(mirrors) && self.could_be_at(&cut, grid)) {
+                return Err(Wait::FalseToken.into());
+            }
+            let searches = self.live.iter().flat_map(|query| {
+                let selections = query.plan.selections.iter().zip(&query.bindings).enumerate();
+                selections.filter(|(_, (it, _))| it.nearest().is_some()).map(|(selection, (it, binding))| {
+                    let search = Nearest::new(it, binding.target.region(), grid);
+                    ReachSearch { subscription: query.subscription.id, selection, search }
+                })
+            });
+            self.reach_searches = Some(searches.collect());
+            // A view may have moved out of what was mirrored for it.
+            self.readable_cut(start, mirrors)?;
         }
+        let searches = self.reach_searches.get_or_insert_default();
+        while let Some(ReachSearch { subscription, selection: index, search }) = searches.last_mut() {
+            if let Some(query) = self.live.iter_mut().find(|it| it.subscription.id == *subscription) {
+                let selection = &query.plan.selections[*index];
+                while !search.step(selection, &cut, grid, Step::Lookup.within(request.longest_budget)) {
+                    request.check_budget()?;
+                }
+                query.bindings[*index].set_last(selection, search.band().last().flatten().cloned(), grid);
+            }
+            searches.pop();
+            request.check_budget()?;
+        }
+        (self.is_unverified, self.reach_searches) = (false, None);
+        Ok(())
+    }
+
+    /// The cut at `start`, once the mirrors have all that the queries read there.
+    fn readable_cut<'a>(&self, start: &Frontier, mirrors: &'a dyn Mirrors) -> Result<Cut<'a>, Wait> {
         self.check_mirrors(start, mirrors)?;
         let wants: Vec<_> = self.wants(start, mirrors.grid()).collect();
         mirrors.work().add(Step::Lookup, wants.len() + self.anchors.len());
@@ -91,39 +129,67 @@ impl Stream {
         if let Some((shard, _)) = start.iter().find(is_late) {
             return Err(Wait::Progress(shard));
         }
-        let start = Cut::exactly(mirrors, start).expect("every mirror can be read there");
-        if !self.agrees_with(&start) {
-            return Err(Wait::FalseToken);
-        }
-        self.is_unverified = false;
-        Ok(())
+        Ok(Cut::exactly(mirrors, start).expect("every mirror can be read there"))
     }
 
-    fn agrees_with(&self, start: &Cut) -> bool {
+    /// Reads the anchors' points. Returns whether each is where the seal says, and the columns name what it says.
+    fn find_anchors(&mut self, start: &Cut) -> bool {
         let place = |anchor: &Anchor| match anchor.whereabouts {
             Whereabouts::Gone(shard) => (anchor.row, Whereabouts::Held(shard)),
             at => (anchor.row, at),
         };
         let values = find_all(self.anchors.iter().map(place), start);
-        let is_as_sealed = |anchor: &Anchor| match (anchor.whereabouts, values.get(&anchor.row)) {
-            (Whereabouts::Gone(_), cells) => cells.is_none(),
-            (_, cells) => cells.is_some_and(|cells| point_of(Some(cells)) == anchor.point),
-        };
+        self.anchors.iter_mut().for_each(|it| it.point = point_of(values.get(&it.row).copied()));
+        let is_as_sealed =
+            |it: &Anchor| matches!(it.whereabouts, Whereabouts::Gone(_)) != values.contains_key(&it.row);
         let read = |row| -> Result<Option<&Cells>, ()> {
-            self.anchors.binary_search_by_key(&row, |anchor| anchor.row).map_err(|_| ())?;
-            Ok(values.get(&row).copied())
+            self.anchor(row).map(|_| values.get(&row).copied()).ok_or(())
         };
         let mut references =
             self.bindings().filter_map(|(it, binding)| it.reference.as_deref().zip(binding.named.as_deref()));
-        start.iter().all(|(mirror, position)| coarse(mirror.history.stamp_at(position)) <= self.horizon)
-            && self.anchors.iter().all(is_as_sealed)
+        self.anchors.iter().all(is_as_sealed)
             && references.all(|(reference, named)| reference.resolve(read).is_ok_and(|found| found == *named))
+    }
+
+    /// Moves each view that goes with a row to where that row is at the frontier. Returns whether all could be read.
+    /// It needs no mirrors but those of these rows.
+    pub(super) fn find_centres(&mut self, mirrors: &dyn Mirrors) -> bool {
+        let grid = mirrors.grid();
+        let point_of_row = |row| {
+            let index = self.anchors.binary_search_by_key(&row, |anchor| anchor.row).ok()?;
+            let whereabouts = self.anchors[index].whereabouts;
+            if let Whereabouts::Gone(_) = whereabouts {
+                return Some(None);
+            }
+            let shards = whereabouts.shards(row, grid).map(|it| Some((it, self.frontier.get(it)?)));
+            let cut = Cut::exactly(mirrors, &shards.collect::<Option<_>>()?)?;
+            whereabouts.find(row, &cut).map(|cells| point_of(Some(cells)))
+        };
+        let mut bindings =
+            self.live.iter_mut().flat_map(|it| it.plan.selections.iter().zip(&mut it.bindings));
+        bindings.all(|(selection, binding)| {
+            let Some((row, _)) = selection.walks_with() else { return true };
+            let target = point_of_row(row).map(|point| Target::new(selection, |_| point, None, &[], grid));
+            target.map(|target| binding.target = target).is_some()
+        })
+    }
+
+    /// Whether a frame could have ended at `start` without a new seal.
+    fn could_be_at(&self, start: &Cut, grid: &Grid) -> bool {
+        self.areas(grid).flat_map(|(_, area)| area.zones(grid)).all(|zone| start.frontier.contains(zone))
+            && start.iter().all(|(mirror, position)| {
+                start.work.add(Step::Change, mirror.dependencies().len());
+                let is_met = |other| {
+                    start.frontier.get(other).is_none_or(|has| mirror.dependency_at(position, other) <= has)
+                };
+                mirror.history.stamp_at(position) <= self.horizon && mirror.dependencies().all(is_met)
+            })
     }
 
     /// After `Wait::FalseToken`. The token's positions mean nothing here, so the snapshot need not pass them.
     pub fn disown_token(&mut self) {
         rare!("gateway: a token is of transactions that the logs lack");
-        (self.frontier, self.horizon) = (Frontier::default(), 0);
+        (self.frontier, self.horizon) = (Frontier::default(), Stamp(0));
         self.is_disowned = true;
         self.reset(Reset::BadToken);
     }

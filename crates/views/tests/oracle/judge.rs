@@ -7,7 +7,7 @@ use crate::truth::{Rows, Truth};
 use crate::world::GRID;
 use zonedb_format::log::Change;
 use zonedb_model::{Frontier, Position};
-use zonedb_protocol::{At, Op, SubscriptionId};
+use zonedb_protocol::{At, FRONTIER_TAG_BYTES, Op, Reset, SubscriptionId};
 
 /// How much a run has put to the test.
 #[derive(Debug, Default)]
@@ -18,6 +18,10 @@ pub struct Counts {
     pub optional_changes: usize,
     pub entries_between_changes: usize,
     pub joining_shards: usize,
+    pub whole_seals: usize,
+    /// What became of the frontiers that the client made up.
+    pub refused_claims: usize,
+    pub accepted_claims: usize,
 }
 
 fn require(holds: bool, what: impl FnOnce() -> String) -> Result<(), String> {
@@ -34,7 +38,13 @@ pub fn judge(play: &Play, counts: &mut Counts, is_verbose: bool) -> Result<(), S
                 before.token.frontier, before.seen
             )
         };
-        require(received.frame.reset.is_none(), || which(format!("{:?}", received.frame.reset)))?;
+        let is_refused = before.has_lied && received.frame.reset == Some(Reset::BadToken);
+        require(received.frame.reset.is_none() || is_refused, || {
+            which(format!("{:?}", received.frame.reset))
+        })?;
+        counts.refused_claims += usize::from(is_refused);
+        counts.accepted_claims += usize::from(before.has_lied && !is_refused);
+        counts.whole_seals += usize::from(received.frame.seal.len() > FRONTIER_TAG_BYTES);
         let live = before.token.subscriptions.iter().filter(|it| !received.frame.ended.contains(&it.id));
         let live = Vec::from_iter(live.flat_map(|it| play.selects(it.id)));
         ends_at_one_timestamp(&truth, received, &live).map_err(which)?;

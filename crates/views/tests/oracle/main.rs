@@ -38,12 +38,23 @@ fn first_violation(play: &Play) -> Option<Violation> {
 
 #[test]
 fn frames_hold_what_the_definition_says() {
+    try_seeds(false);
+}
+
+/// The checker is left out, since it knows no frontiers but those of frames.
+#[test]
+fn a_made_up_frontier_gets_a_reset_or_just_what_the_queries_show_from_there() {
+    try_seeds(true);
+}
+
+fn try_seeds(lies: bool) {
     let seeds = std::env::var("ORACLE_SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").expect("ORACLE_SEEDS is a range");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     let try_seed = |seed| {
-        let (play, mut counts) = (Play::run(seed), Counts::default());
-        match (judge::judge(&play, &mut counts, seeds.end - seeds.start == 1).err(), first_violation(&play)) {
+        let (play, mut counts) = (Play::run(seed, lies), Counts::default());
+        let violation = if lies { None } else { first_violation(&play) };
+        match (judge::judge(&play, &mut counts, seeds.end - seeds.start == 1).err(), violation) {
             (None, None) => Ok(counts),
             (evaluator, checker) => {
                 Err(format!("The evaluator: {}\n  The checker: {checker:?}", evaluator.unwrap_or_default()))
@@ -62,6 +73,10 @@ fn frames_hold_what_the_definition_says() {
         "{} frames, {changes} changes ({optional} optional), {entries} entries between them, {joins} joins",
         total(|it| it.frames)
     );
+    let (accepted, refused) = (total(|it| it.accepted_claims), total(|it| it.refused_claims));
+    let seals = total(|it| it.whole_seals);
+    println!("{seals} whole seals, {accepted} made-up frontiers accepted, {refused} refused");
     assert_eq!(outcomes.iter().filter(|it| it.is_none()).count(), 0, "some seeds failed");
     assert!(entries > 0 && joins > 0, "the runs tried too little");
+    assert!(seals < total(|it| it.frames) && (!lies || accepted > 0 && refused > 0));
 }

@@ -5,7 +5,7 @@ use crate::queries::{Select, query};
 use crate::rig::Rig;
 use crate::world::{GRID, KEYS, SHARDS, World};
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use std::time::Duration;
 use zonedb_checker::{Detail, Transcript};
@@ -28,6 +28,8 @@ pub struct Held {
     pub token: Token,
     /// The highest position that it has been shown of each shard, or claims to have been.
     pub seen: Frontier,
+    /// It has altered the token's frontier.
+    pub has_lied: bool,
 }
 
 pub struct Received {
@@ -78,13 +80,13 @@ fn gateway(world: &World, random: &mut SmallRng) -> Rig {
 }
 
 impl Play {
-    pub fn run(seed: u64) -> Self {
+    pub fn run(seed: u64, lies: bool) -> Self {
         let mut play = Self::new(seed);
         let (lags, resumes) = (play.random.random_bool(0.7), play.random.random_bool(0.7));
         for _ in 0..ROUNDS {
             match play.random.random_range(0..40) {
                 0..4 if lags => play.is_lagging = play.is_lagging.map(|_| play.random.random_bool(0.3)),
-                4 | 5 if resumes => play.resume(),
+                4 | 5 if resumes => play.resume(lies),
                 6 | 7 => play.subscribe(),
                 8 => play.unsubscribe(),
                 9..12 => play.settle(),
@@ -126,7 +128,7 @@ impl Play {
             subscriptions: Vec::new(),
             wanted: Vec::new(),
             frames: Vec::new(),
-            held: Held { token: no_token(), seen: Frontier::default() },
+            held: Held { token: no_token(), seen: Frontier::default(), has_lied: false },
             feeds: Feeds::default(),
             heard: Frontier::default(),
             heard_by_last_frame: Frontier::default(),
@@ -193,13 +195,18 @@ impl Play {
             other => panic!("the client was told {other:?}"),
         };
         let before = self.held.clone();
-        let Held { token, seen } = &mut self.held;
+        let Held { token, seen, has_lied } = &mut self.held;
+        if std::mem::take(has_lied) && frame.reset.is_some() {
+            seen.retain(|shard| !token.frontier.contains(shard));
+        }
         let started = frame.sections.iter().filter(|it| it.fresh).map(|it| it.subscription.0 as usize);
         token.subscriptions.extend(started.map(|id| self.subscriptions[id - 1].clone()));
         token.subscriptions.retain(|it| !frame.ended.contains(&it.id));
         token.subscriptions.sort_by_key(|it| it.id);
         token.subscriptions.dedup();
-        (token.frontier, token.seal) = (frame.frontier.clone(), frame.seal.clone());
+        let mut seal = token.seal.to_vec();
+        frame.update_seal(&mut seal);
+        (token.frontier, token.seal) = (frame.frontier.clone(), seal.into());
         frame
             .frontier
             .iter()
@@ -231,8 +238,8 @@ impl Play {
     }
 
     /// The client is away for a while. It may come back to a gateway that has no mirrors, with an older token, and with
-    /// the floor of a shard that it has never read so far.
-    fn resume(&mut self) {
+    /// the floor of a shard that it has never read so far. One that `lies` also alters a position of its frontier.
+    fn resume(&mut self, lies: bool) {
         self.rig.gateway.on_disconnect(self.rig.now, self.connection);
         // The rig would hand on what the gateway had yet to tell the old connection.
         self.rig.pass(Duration::from_millis(1), |_| Err(request::Decline::NotArrived));
@@ -247,6 +254,13 @@ impl Play {
         if let Some(earlier) = earlier.filter(|it| it.before.token.frontier != self.held.token.frontier) {
             self.held = earlier.before.clone();
         }
+        if lies && let Some((shard, position)) = self.held.token.frontier.iter().choose(&mut self.random) {
+            let claimed = Position(position.0.saturating_add_signed(self.random.random_range(-2..12)));
+            let claimed = claimed.min(self.world.heads().get(shard).unwrap());
+            self.held.token.frontier.set(shard, claimed);
+            self.held.seen.set(shard, claimed);
+            self.held.has_lied |= claimed != position;
+        }
         let shard = ShardId(self.random.random_range(0..GRID.columns));
         if !self.held.token.frontier.contains(shard) && self.random.random_bool(0.5) {
             self.held.seen.raise(shard, heads.get(shard).unwrap());
@@ -258,7 +272,7 @@ impl Play {
         if self.held.token.subscriptions.is_empty() {
             self.held.token = no_token();
         }
-        let Held { token, seen: mut floors } = self.held.clone();
+        let Held { token, seen: mut floors, .. } = self.held.clone();
         floors.retain(|shard| !token.frontier.contains(shard));
         let had = Vec::from_iter(token.subscriptions.iter().map(|it| it.id));
         let token = (!had.is_empty()).then_some(token);

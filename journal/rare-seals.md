@@ -1,0 +1,33 @@
+# A seal once a second
+
+## The problem
+
+Every frame carried a seal: 69 of its 198 bytes in `world.toml`, and about a fifth of its cost. Its cipher was our own construction, from AES in counter mode and a 64-bit SipHash.
+
+## The options
+
+| Option | Bytes in an ordinary frame | What decided |
+|---|--:|---|
+| Replay in silence from the seal to the client's frontier | 0 | Not built. It needs the history between the two. A client that leaves a zone which then falls quiet has missed nothing, and would be reset once that second had expired, against S4. A frame also ends at one timestamp, and a client's frontier need not |
+| Seal only what changes seldom, and read the rest from the mirrors at the client's frontier | 0 | Chosen. It needs no history before that frontier |
+| The same, with a MAC of the frontier in every frame | 8 | No client can lie, but it costs 1.1 kbit/s of a budget of 14. Chosen for the streams that need it |
+
+## The design
+
+The token state has the frontier of the sealed frame, a horizon, the queries' fingerprints, the whereabouts of followed rows, what columns name, the cutoffs of limits, and which shards are entangled.
+A frame has a whole seal if any of that but the positions has changed, if the signing secret has, or if a mirror has passed the horizon, which is a second of logical time beyond the last seal. So the engine needs no clock.
+
+A resuming gateway believes a frontier that has the seal's shards, is nowhere before the seal or beyond its horizon, meets its own dependencies, has each followed row where the seal says, and has every zone that a view overlaps.
+It then reads the views' centres there, and searches for the last row of each nearest K. That search is what a resume costs more than before.
+
+**Who may not make claims.** A former member could keep its column's shard just before the expulsion, and move the guild's shard a second on. The rows that then left its result would tell it what had been written since (R7).
+A feed that lags gives an honest client just such a frontier, so no rule on frontiers alone can refuse it. A stale cutoff could likewise show a row beyond a limit. These streams therefore get the MAC.
+A stream can subscribe to such a query after a claim, so that snapshot treats the stream's positions like floors, which take every shard along.
+
+The cipher is AES-128-GCM-SIV, from the crate `aes-gcm-siv`. It tolerates repeated nonces, so the nonce is the caller's key and gateways share no counter.
+
+## What was found
+
+- A stream that leaves a stopped zone does so before its token is verified. It went by the sealed centre, which may since have moved into reach of that zone. It now reads the centres first.
+- The same frame echoed a forged position, in 1 of 150 simulator seeds. A claim of 2^30 positions or more is now refused at once. A smaller false one can still be echoed there, to the client that made it.
+- The oracle has a run in which the client alters a position at every resume. In 800 seeds the gateway refused 3,758 such frontiers and accepted 170. Most of its queries have a limit or a column.
