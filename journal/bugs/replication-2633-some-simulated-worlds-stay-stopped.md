@@ -1,6 +1,6 @@
 # replication-2633: Some simulated worlds stay stopped
 
-**Status:** open
+**Status:** partly fixed
 
 ## How it showed
 
@@ -9,10 +9,20 @@ Each of the first nine has a disaster, in which two disks go bad at once. The ot
 
 In seeds 7400204 and 7400334 the world was never loaded. The first has faults during its founding, among them a step of one clock.
 
-## Cause
+## Causes
 
-It has not been traced, and there may be several. Some may be [replication-2630](replication-2630-absent-founder-counts-as-a-lost-disk.md), and some a step of the runbook that the simulator's operator does not take.
+A failed run's trace now ends with every replica's state, which showed four causes.
+
+1. **An adoption was lost under a clock that was behind** (four seeds, fixed). The adopted folder's process began with an earlier start than its replacement had. It took the replacement's version for one since the adoption, and doubted itself.
+   Now the first process after an adoption dates the adoption anew for as long as no peer has accepted it. Two processes that followed the same start under such a clock also both took the next microsecond, so their disks' versions
+   had one name. The step is now drawn from the nonce.
+2. **The simulator's operator waited for a replica that had left its group** (four seeds). The directory was stopped, so its map still named that replica. The operator now goes by the group's own writer. It thus puts folders back in more cases than before, and the checks are unchanged.
+3. **The simulator's operator corrected no clock during the founding** (two seeds). It now follows the same runbook there as after the storm.
+4. **Old evidence doubts a replica again** (7402953, open). A node keeps the version from before its lost disk until all its replicas have started. After a restart, a peer that has heard nothing since makes it doubt them all, also those that had caught up.
+   This was inferred from the seed's end, and then reproduced in the test below. To end it, each replica would have to store the start in which it last caught up.
+
+The seeds of the two foci pass too, and were not traced.
 
 ## Test
 
-Two tests in `crates/sim/tests/seeds.rs` name this bug, and are expected to fail.
+`a_replica_that_has_caught_up_is_not_doubted_again_for_the_same_lost_disk` in `crates/node/tests/node/doubts.rs` is expected to fail. The test before it covers the first cause.

@@ -39,3 +39,13 @@ impl LogView<'_> {
         self.log.settled_members()
     }
 }
+
+impl std::fmt::Display for LogView<'_> {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { group, replica, term, committed, .. } = self;
+        write!(out, "{group:?} {replica:?}: term {term}, committed {committed} of {}", self.end().index)?;
+        let states =
+            [(self.is_leader, "leader"), (self.is_doubted, "doubted"), (!self.has_started, "starting")];
+        states.iter().filter(|(holds, _)| *holds).try_for_each(|(_, state)| write!(out, ", {state}"))
+    }
+}

@@ -39,6 +39,10 @@ pub struct Trust {
     pub confirmed_time: Option<Timestamp>,
     #[serde(skip)]
     pub check: Check,
+    /// This process is the first since the adoption, and no peer has accepted it yet. If its clock is behind, it may still
+    /// have to outdo a process that ran before the adoption.
+    #[serde(skip)]
+    is_first_after_adoption: bool,
     #[serde(skip)]
     store_at: Moment,
     /// The last write of this record, and a version that is durable.
@@ -90,10 +94,16 @@ impl Trust {
     /// at once from when its adoption counts. A snapshot of that wait could not otherwise tell that it has gone back.
     pub(crate) fn hold(&mut self, me: Incarnation, writes: &mut Writes) {
         self.check = Check::default();
-        if self.has_unused_adoption() || self.is_adopted() && self.adopted_as.moves != me.moves {
+        self.is_first_after_adoption |= self.has_unused_adoption();
+        if self.is_adopted() && (self.is_first_after_adoption || self.adopted_as.moves != me.moves) {
             self.adopted_as = DiskVersion { moves: me.moves, start: me.start, count: 0 };
             self.store(writes);
         }
+    }
+
+    /// A peer knows this process as its node's latest, so any greater one has begun since.
+    pub(crate) fn on_accepted(&mut self) {
+        self.is_first_after_adoption = false;
     }
 
     /// Whether it is adopted, and no process has held the node's id on it since.
@@ -158,7 +168,7 @@ impl Trust {
     fn judge(&self, heard: DiskVersion) -> Option<Doubt> {
         match self.versions.iter().find(|own| (own.moves, own.start) == (heard.moves, heard.start)) {
             Some(own) => (heard.count > own.count).then_some(Doubt::RolledBack),
-            None if self.has_unused_adoption() => None,
+            None if self.has_unused_adoption() || self.is_adopted() && self.is_first_after_adoption => None,
             // It has yet to take the id back from a replacement that has made more moves.
             None if self.is_adopted() && heard.moves != self.adopted_as.moves => None,
             None => {

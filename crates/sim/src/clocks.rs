@@ -10,7 +10,7 @@ use crate::faults::What;
 use crate::network::node_index;
 use crate::operator::OPERATOR;
 use crate::scenario::Scenario;
-use crate::sim::{EPOCH, Phase, Sim, trace};
+use crate::sim::{EPOCH, Sim, trace};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_checker::Event as Recorded;
@@ -164,7 +164,7 @@ impl Sim {
             if node.process.pause.is_none()
                 && node.core.as_ref().is_some_and(|core| !core.is_time_confirmed())
             {
-                if matches!(self.phase, Phase::Healed { since } if self.now - since >= CORRECT_AFTER) {
+                if self.calm_since().is_some_and(|since| self.now >= since + CORRECT_AFTER) {
                     self.correct_disputed_clock(index);
                 }
                 // It is given at once, so that it cannot arrive after the next step.

@@ -13,6 +13,7 @@ use std::time::Duration;
 use zonedb_format::operator::Order;
 use zonedb_format::replica::GroupId;
 use zonedb_model::Moment;
+use zonedb_node::LogView;
 use zonedb_node::trust::Trust;
 
 pub struct Disaster {
@@ -101,10 +102,18 @@ impl Sim {
             logs.any(|log| log.group == group && log.has_started && !log.is_doubted)
         };
         let can_spare = |group: GroupId| {
+            // A stopped directory's map still names a replica that has left, so the group's own word comes first.
+            let logs = self.nodes.iter().flat_map(|node| &node.core).flat_map(|core| core.logs());
+            let writer = logs.filter(|log| log.group == group && log.is_leader).max_by_key(|log| log.term);
+            let has_left = |node: usize| {
+                let is_idle = |log: &&LogView| log.committed == log.end().index;
+                let members = writer.as_ref().filter(is_idle).map(LogView::settled_members);
+                members.is_some_and(|it| it.group_members().all(|member| member.node != node_id(node)))
+            };
             let placed = map.groups().filter(|(it, _)| GroupId::from(*it) == group);
-            placed
-                .flat_map(|(_, placement)| placement.nodes().map(node_index))
-                .all(|node| !disaster.nodes.contains(&node) || is_kept(node) || is_sound(node, group))
+            placed.flat_map(|(_, placement)| placement.nodes().map(node_index)).all(|node| {
+                !disaster.nodes.contains(&node) || is_kept(node) || is_sound(node, group) || has_left(node)
+            })
         };
         disaster.kept.iter().all(|(node, _)| {
             let core = self.nodes[*node].core.as_deref();

@@ -45,6 +45,15 @@ impl Sim {
         }
     }
 
+    /// When the faults ended or will end, in a phase that waits for the world to come to rest.
+    pub fn calm_since(&self) -> Option<Moment> {
+        match self.phase {
+            Phase::Founding => Some(self.began + self.scenario.stormy_founding),
+            Phase::Healed { since } => Some(since),
+            Phase::Stormy { .. } | Phase::Parting | Phase::Over => None,
+        }
+    }
+
     fn begin_storm(&mut self) {
         trace!(self, "the storm begins");
         self.phase = Phase::Stormy { until: self.now + self.scenario.stormy_for };

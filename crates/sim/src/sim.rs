@@ -371,5 +371,23 @@ impl Sim {
         let why = format!("at {} ms, {why}", self.now.0 / 1000);
         self.failure.get_or_insert(why);
         self.phase = Phase::Over;
+        self.trace_replicas();
+    }
+
+    /// Ends a trace with what each node waits for.
+    fn trace_replicas(&self) {
+        let cores =
+            self.nodes.iter().enumerate().filter_map(|(index, node)| Some((index, node.core.as_ref()?)));
+        for (index, core) in cores {
+            let (is_ready, has_time) = (core.is_ready(), core.is_time_confirmed());
+            trace!(
+                self,
+                "End: Node({index}) ready {is_ready}, time confirmed {has_time}, stalls {:?}",
+                core.stalls()
+            );
+            for log in core.logs() {
+                trace!(self, "End: Node({index}) {log}");
+            }
+        }
     }
 }

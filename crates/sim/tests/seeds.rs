@@ -617,17 +617,3 @@ fn the_operator_keeps_a_replacement_until_its_shards_can_spare_it() {
 fn a_change_that_has_the_timestamp_of_a_centres_crossing_is_sent() {
     all_pass(&[7_402_639, 7_407_804]);
 }
-
-/// Bug replication-2633, which is open.
-#[test]
-#[should_panic(expected = "is not ready (L1)")]
-fn a_world_comes_to_rest_once_two_bad_disks_have_been_put_right() {
-    all_pass(&[7_400_965]);
-}
-
-/// The other form of replication-2633.
-#[test]
-#[should_panic(expected = "the world was never loaded")]
-fn a_world_that_is_founded_under_faults_can_be_loaded() {
-    all_pass(&[7_400_204]);
-}

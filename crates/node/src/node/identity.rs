@@ -199,12 +199,13 @@ impl Node {
     /// Becomes an incarnation greater than `after`. Every replica is at the start of its inquiry.
     fn take_id(&mut self, after: Incarnation, moves: u32) {
         let (address, node) = (self.address_hash(), &mut self.context);
-        let incarnation = Incarnation {
-            moves: after.moves.saturating_add(moves),
-            start: after.start.saturating_add(1).max(node.wall.0),
-            address,
-            nonce: node.random.random(),
-        };
+        let moves = after.moves.saturating_add(moves);
+        let mut incarnation = Incarnation { moves, start: node.wall.0, address, nonce: node.random.random() };
+        if incarnation.start <= after.start {
+            // A disk's versions are named by the start, so two processes that follow the same one must not share theirs.
+            incarnation.start =
+                after.start.saturating_add((incarnation.nonce as u16).into()).saturating_add(1);
+        }
         node.incarnations.learn(node.config.id, incarnation, node.writes.next_id());
         node.peers.badge.incarnation = incarnation;
         node.map_reshaped = true;
@@ -485,6 +486,7 @@ impl Node {
         if theirs == mine {
             self.identity.accepted_by.insert(from);
             self.identity.is_established = true;
+            self.context.trust.on_accepted();
         }
         if theirs <= mine || Bug::HeedSupersededProcess.is_planted() {
             return;

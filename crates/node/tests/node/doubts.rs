@@ -475,6 +475,40 @@ fn a_former_folder_can_be_adopted_at_its_former_address() {
 }
 
 #[test]
+fn a_former_folder_can_be_adopted_although_the_clock_is_behind_its_replacements_start() {
+    let mut rig = Rig::new(Shape { nodes: 5, columns: 10, ..Shape::default() });
+    let [one, other, _] = rig.cast();
+    [one, other].into_iter().for_each(|node| rig.hosts[node].crash());
+    let folder = rig.hosts[one].disk.clone();
+    rig.hosts[one].clock_error = ms(3_600_000);
+    [one, other].into_iter().for_each(|node| start_in_place(&mut rig, node, Recovered::default()));
+    rig.run(ms(5000));
+    assert_eq!(rig.nodes_that_are(Role::Writer), [0; 0]);
+    rig.hosts[one].crash();
+    rig.hosts[one].clock_error = ms(0);
+    start_adopted(&mut rig, one, folder);
+    rig.finish();
+}
+
+/// Bug replication-2633. A peer that was away throughout still knows only the disk that `refilled` has lost.
+#[test]
+#[should_panic(expected = "the zone has a writer")]
+fn a_replica_that_has_caught_up_is_not_doubted_again_for_the_same_lost_disk() {
+    let mut rig = Rig::new(Shape { nodes: 5, columns: 10, ..Shape::default() });
+    let cast @ [refilled, empty, _] = rig.cast();
+    let others = Vec::from_iter((0..5).filter(|node| !cast.contains(node)));
+    rig.run(ms(2500));
+    others.iter().for_each(|node| rig.hosts[*node].crash());
+    start_in_place(&mut rig, refilled, Recovered::default());
+    rig.run(ms(5000));
+    assert!(matches!(rig.role(refilled), Some(Role::Follower | Role::Writer)));
+    others.iter().chain([&refilled]).for_each(|node| rig.restart(*node));
+    start_in_place(&mut rig, empty, Recovered::default());
+    rig.run(ms(2000));
+    rig.until("the zone has a writer", ms(10_000), |rig| !rig.nodes_that_are(Role::Writer).is_empty());
+}
+
+#[test]
 fn an_adoption_holds_for_one_address_and_for_no_copy() {
     let (mut rig, [(one, mut folder), (other, _)]) = with_two_away_and_the_third_behind();
     start_in_place(&mut rig, other, Recovered::default());
