@@ -247,9 +247,8 @@ class Link:
                 while time.monotonic() < self.client.deaf_until:
                     await asyncio.sleep(0.1)
                 async with asyncio.timeout(self.client.silence_s):
-                    text = self.encoding.decode(await websocket.recv())
-                if not text:
-                    continue
-                self.client.tape.write(self.name, "got", text)
-                if not self.over.done():
-                    self.client.hear(json.loads(text))
+                    texts = self.encoding.decode(await websocket.recv())
+                for text in texts:
+                    self.client.tape.write(self.name, "got", text)
+                    if not self.over.done():
+                        self.client.hear(json.loads(text))

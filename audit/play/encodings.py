@@ -11,6 +11,10 @@ RESETS = ["expired", "bad_token", "redefined"]
 OPS = ["insert", "update", "remove", "enter", "leave"]
 CODES = "protocol unauthorized unknown_name bad_arguments limit overloaded unavailable idle clock expired forbidden".split()
 PIECE = 9
+FEATURES = 1
+NAMING_UPDATE, SKIP = 0x30, 0x38
+# A short update's tag, the bits of that tag, the bits of each half of its step, and whether cells follow.
+FORMS = [(0b1, 1, 6, False), (0b010, 3, 9, False), (0b110, 3, 13, False), (0b00100, 5, 0, True), (0b01100, 5, 12, True)]
 schemas = {}  # By version, for all the clients of a process.
 
 
@@ -20,8 +24,8 @@ class Json:
     async def encode(self, text):
         return text
 
-    def decode(self, text):
-        return text
+    def decode(self, text: str) -> list[str]:
+        return [text]
 
 
 class Binary:
@@ -34,6 +38,12 @@ class Binary:
         self.seal: bytes = b""
         self.floors, self.frontier, self.held, self.asked, self.failed = {}, {}, {}, {}, set()
         self.pieces, self.has_schema = [], asyncio.Event()
+        self.last_call: dict | None = None
+        self.last_answer = {"number": 0, "shard": 0, "position": 0}
+        self.last_frontier: dict[str, int] = {}
+        # By subscription and handle, and by subscription, table and key.
+        self.names: dict[tuple[int, int], tuple[int, int, int, int]] = {}
+        self.points: dict[tuple[int, int, int], dict] = {}
 
     async def encode(self, text):
         message = json.loads(text)
@@ -51,6 +61,11 @@ class Binary:
             self.asked[id] = name, postcard.cells(schema.queries[name].params, message["args"]).hex()
             return uint(2) + subscription(id, *self.asked[id])
         args = postcard.cells(schema.calls.get(message["name"], []), message["args"])
+        last, self.last_call = self.last_call, message
+        later, unsettled = message["born"] - (last or message)["born"], message["number"] - message["settled_below"]
+        if last and message["number"] == last["number"] + 1 and min(later, unsettled) >= 0:
+            name = "" if message["name"] == last["name"] else message["name"]
+            return uint(5) + sized(name.encode()) + sized(args) + uint(unsettled) + uint(later)
         call = uint(message["number"]) + sized(message["name"].encode()) + sized(args)
         return uint(1) + call + uint(message["settled_below"]) + uint(message["born"])
 
@@ -73,28 +88,41 @@ class Binary:
         known = b"\x01" + uint(self.history) + uint(self.version) if self.version else b"\x00"
         start = sized(hello["credential"].encode()) + uint(hello["session"]) + uint(hello["connection"])
         positions = postcard.frontier(self.floors) + postcard.frontier(hello["answered"])
-        return start + bytes([hello["redirected"]]) + known + positions + token
+        return start + bytes([hello["redirected"]]) + known + positions + token + uint(FEATURES)
 
-    def decode(self, data):
-        """None for a piece that is not the last. A message that cannot be read is recorded as such."""
+    def decode(self, data: bytes) -> list[str]:
+        """The whole messages that a WebSocket message brings. One that cannot be read is recorded as such."""
+        messages = []
         try:
-            if data[0] != PIECE:
-                return json.dumps(self.message(data))
-            reader = Reader(data[1:])
-            self.pieces.append(reader.bytes())
-            if reader.byte():
-                pieces, self.pieces = self.pieces, []
-                return json.dumps(self.message(b"".join(pieces)) | {"pieces": len(pieces)})
+            rest = data
+            while rest and rest[0] >= 0x80:
+                reader, last = Reader(rest), self.last_answer
+                last["number"] += 1
+                last["position"] += reader.byte() - 0x80 + 128 * reader.uint()
+                messages.append({"type": "answer", "outcome": "committed", "value": None} | last)
+                rest = reader.read()
+            if rest[:1] == bytes([PIECE]):
+                reader = Reader(rest[1:])
+                self.pieces.append(reader.bytes())
+                if reader.byte():
+                    pieces, self.pieces = self.pieces, []
+                    messages.append(self.message(b"".join(pieces)) | {"pieces": len(pieces)})
+            elif rest or not messages:
+                messages.append(self.message(rest))
         except (LookupError, ValueError, TypeError) as error:
-            return json.dumps({"type": "garbled", "why": repr(error), "bytes": data[:200].hex()})
+            messages.append({"type": "garbled", "why": repr(error), "bytes": data[:200].hex()})
+        return [json.dumps(message) for message in messages]
 
     def message(self, data):
         reader = Reader(data, schemas.get(self.version))
         match reader.uint():
             case 0:
                 message = self.frame(reader)
+            case first if 0x20 <= first < 0x40:
+                message = self.next_frame(first, reader)
             case 1:
                 message = answer(reader)
+                self.last_answer = {key: message.get(key, old) for key, old in self.last_answer.items()}
             case 2:
                 message = {"type": "heartbeat"}
             case 3:
@@ -132,42 +160,79 @@ class Binary:
     def frame(self, reader):
         reset = reader.maybe(lambda: RESETS[reader.uint()])
         frontier, left, seal = reader.frontier(), reader.frontier(), reader.bytes()
-        sections, ended = reader.list(lambda: self.section(reader)), reader.list(reader.uint)
+        sections = reader.list(lambda: self.section(reader.uint(), bool(reader.byte()), reader.bytes()))
+        return self.keep_books(reset, frontier, left, seal, sections, reader.list(reader.uint))
+
+    def next_frame(self, first: int, reader: Reader) -> dict:
+        frontier = {shard: at + reader.uint() for shard, at in self.last_frontier.items()}
+        seal = reader.bytes() if first & 0x10 else b""
+        reads = [reader.bytes if following else reader.read for following in reversed(range(first & 0x0F))]
+        return self.keep_books(None, frontier, {}, seal, [self.section(reader.uint(), False, read()) for read in reads], [])
+
+    def keep_books(self, reset: str | None, frontier: dict, left: dict, seal: bytes, sections: list, ended: list) -> dict:
         held = ({} if reset else self.held) | {s["subscription"]: self.asked[s["subscription"]] for s in sections}
         self.held = {id: query for id, query in held.items() if id not in ended and id not in self.failed}
         self.floors = {shard: at for shard, at in (self.floors | self.frontier | left).items() if shard not in frontier}
-        self.frontier = frontier
+        self.frontier = self.last_frontier = frontier
         self.seal = seal if len(seal) > FRONTIER_TAG_BYTES else self.seal[: len(self.seal) - len(seal)] + seal
         books = [[id, *query] for id, query in sorted(self.held.items())]
         token = json.dumps([self.history, self.version, self.floors, frontier, books, self.seal.hex()])
         frame = {"type": "frame", "reset": reset, "frontier": frontier, "left": left}
         return frame | {"sections": sections, "ended": ended, "token": token}
 
-    def section(self, reader):
-        id, fresh, ops = reader.uint(), bool(reader.byte()), []
-        reader, shown = Reader(reader.bytes(), reader.schema), reader.schema.queries[self.asked[id][0]].shown
+    def section(self, id: int, fresh: bool, data: bytes) -> dict:
+        reader, ops = Reader(data, schemas[self.version]), []
+        least = {int(shard): at + 1 for shard, at in self.frontier.items()}
         while not reader.is_at_end():
-            ops.append(op(reader, shown))
+            first = reader.byte()
+            if first == SKIP:
+                op = self.short_update(id, reader.uint(), reader.byte(), reader, least)
+            else:
+                op = self.short_update(id, 0, first, reader, least) if first % 8 else self.full_op(id, first, reader)
+            if "shard" in op:
+                least[op["shard"]] = op["position"]
+            ops.append(op)
         return {"subscription": id, "fresh": fresh, "ops": ops}
+
+    def full_op(self, subscription: int, first: int, reader: Reader) -> dict:
+        name = int.from_bytes(reader.read(2), "little") if first == NAMING_UPDATE else None
+        kind = OPS[first // 8] if name is None else "update"
+        op = {"op": kind} | ({} if kind in ("enter", "leave") else {"shard": reader.uint(), "position": reader.uint()})
+        id, key = reader.row()
+        table, shown = reader.schema.tables[id], reader.schema.queries[self.asked[subscription][0]].shown
+        op |= {"table": table.name, "key": key}
+        if kind in ("insert", "enter"):
+            defaults = {column.name: column.default for column in table.columns.values() if shown[id] >> column.id & 1}
+            op["row"] = {table.key: key} | defaults | reader.cells(table)
+        elif kind == "update":
+            op["row"] = {table.key: key} | reader.cells(table)
+        if 0 in table.columns and table.columns[0].name in op.get("row", {}):
+            self.points[subscription, id, key] = op["row"][table.columns[0].name]
+        if name is not None:
+            self.names[subscription, name % 2**13] = id, key, op["shard"], name >> 13
+        return op
+
+    def short_update(self, subscription: int, skipped: int, first: int, reader: Reader, least: dict[int, int]) -> dict:
+        [(tag_bits, bits, has_cells)] = [form for tag, *form in FORMS if first % 2 ** form[0] == tag]
+        word = int.from_bytes(bytes([first]) + reader.read((tag_bits + 19 + 2 * bits) // 8 - 1), "little") >> tag_bits
+        id, key, shard, unit = self.names[subscription, (word >> 6) % 2**13]
+        table, start = reader.schema.tables[id], least.get(shard, 1)
+        row = {table.key: key}
+        if bits:
+            old, millimetres = self.points[subscription, id, key], {1: 1, 2: 10, 3: 100, 4: 1000}[unit]
+            steps = {"x": signed(word >> 19, bits), "y": signed(word >> 19 + bits, bits)}
+            new = {axis: (round(old[axis] * 1000) + step * millimetres) / 1000 for axis, step in steps.items()}
+            row[table.columns[0].name] = self.points[subscription, id, key] = new
+        op = {"op": "update", "shard": shard, "position": start + (word - start) % 64 + 64 * skipped}
+        return op | {"table": table.name, "key": key, "row": row | (reader.cells(table) if has_cells else {})}
+
+
+def signed(word: int, bits: int) -> int:
+    return (word + 2 ** (bits - 1)) % 2**bits - 2 ** (bits - 1)
 
 
 def subscription(id, name, args_in_hex):
     return uint(id) + sized(name.encode()) + sized(bytes.fromhex(args_in_hex))
-
-
-def op(reader, shown):
-    head = reader.uint()
-    kind = OPS[head & 7]
-    op = {"op": kind} | ({"shard": head >> 3, "position": reader.uint()} if head & 7 < 3 else {})
-    id, key = reader.row()
-    table = reader.schema.tables[id]
-    op |= {"table": table.name, "key": key}
-    if kind in ("insert", "enter"):
-        defaults = {column.name: column.default for column in table.columns.values() if shown[id] >> column.id & 1}
-        op["row"] = {table.key: key} | defaults | reader.cells(table)
-    elif kind == "update":
-        op["row"] = {table.key: key} | reader.cells(table)
-    return op
 
 
 def answer(reader):

@@ -30,7 +30,7 @@ async def first_frame(urls, credential, random, token=b"\x00", then=()):
         asyncio.timeout(3),
         connect(random.choice(urls), subprotocols=["zonedb.v3.binary"], proxy=None) as socket,
     ):
-        for message in (hello, *then):
+        for message in (hello + uint(0), *then):
             await socket.send(message)
         pieces = b""
         while True:

@@ -78,6 +78,12 @@ namespace ZoneDb
             for (int left = reader.Count(); left > 0; left--) Raise(reader.Int(), reader.Long());
         }
 
+        /// <summary>Reads how far each shard has advanced.</summary>
+        internal void Advance(ref Reader reader)
+        {
+            for (int i = 0; i < Count; i++) positions[i] += reader.Long();
+        }
+
         internal void Write(Writer writer)
         {
             writer.Long(Count);

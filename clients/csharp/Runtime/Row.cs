@@ -12,7 +12,13 @@ namespace ZoneDb
         readonly Value[] cells;
 
         /// <summary>Lays packed cells over the row as it was before, or over the defaults if it is new.</summary>
-        internal Row(Table table, long key, Row before, ref Reader reader)
+        internal Row(Table table, long key, Row before, ref Reader reader) : this(table, key, before)
+        {
+            ReadCells(ref reader);
+        }
+
+        /// <summary>A copy, which may be changed until it is handed out.</summary>
+        internal Row(Table table, long key, Row before)
         {
             Table = table;
             Key = key;
@@ -21,13 +27,24 @@ namespace ZoneDb
             else
                 for (int i = 0; i < cells.Length; i++)
                     cells[i] = before == null ? table.Columns[i].Default : before[table.Columns[i].Name];
+        }
 
+        /// <summary>Moves its position by so many millimetres.</summary>
+        internal void Move(int x, int y)
+        {
+            int index = Table.IndexOf(0);
+            if (index < 0 || cells[index].Kind != ValueKind.Point) throw new ViolationException();
+            cells[index] = Value.AtMillimetres(cells[index].XMillimetres + x, cells[index].YMillimetres + y);
+        }
+
+        internal void ReadCells(ref Reader reader)
+        {
             int id = 0;
             for (ulong present = reader.Unsigned(); present != 0; present >>= 1, id++)
             {
                 if ((present & 1) == 0) continue;
-                int index = table.IndexOf(id);
-                var value = Packing.ReadValue(ref reader, index < 0 ? null : table.Columns[index].Type);
+                int index = Table.IndexOf(id);
+                var value = Packing.ReadValue(ref reader, index < 0 ? null : Table.Columns[index].Type);
                 if (index >= 0) cells[index] = value;
             }
         }

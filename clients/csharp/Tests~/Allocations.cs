@@ -10,6 +10,8 @@ namespace ZoneDb.Tests
         static object kept;
 
         readonly Writer ops = new Writer(), frame = new Writer(), piece = new Writer();
+        /// <summary>The heroes below this key have their keys as handles.</summary>
+        int named;
         readonly Client client;
         ArraySegment<byte>? next;
         long position = 1, updates, sum;
@@ -89,10 +91,16 @@ namespace ZoneDb.Tests
             ops.Clear();
             for (long key = 0; key < rows; key++)
             {
-                if (isFresh) ops.Byte(3);
-                else ops.Byte(1).Long(position);
+                if (isFresh) ops.Byte(0x18);
+                else if (position % 2 == 1 && key < named)
+                {
+                    ops.Int32((int)(1 | position % 64 << 1 | key << 7 | 1 << 20));
+                    continue;
+                }
+                else ops.Byte(0x30).Byte((int)key).Byte(0x20 | (int)key >> 8).Byte(0).Long(position);
                 ops.Long(key << 9).Byte(1).Byte(7).Int32((int)position).Int32(0);
             }
+            if (!isFresh) named = Math.Max(named, rows);
             frame.Clear().Byte(0).Bool(false).Long(1).Long(0).Long(position).Long(0).Long(4).Int32((int)position);
             return frame.Long(1).Long(1).Bool(isFresh).Bytes(ops.Written).Long(0).Written;
         }

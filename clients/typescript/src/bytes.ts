@@ -26,6 +26,17 @@ export class Reader {
     return this.source.subarray(this.at);
   }
 
+  /** The same, which then counts as read. */
+  takeRest(): Uint8Array {
+    return this.source.subarray(this.skip(this.source.length - this.at));
+  }
+
+  /** The next byte, which stays unread. */
+  peek(): number {
+    if (this.done) throw new Malformed();
+    return this.source[this.at];
+  }
+
   private skip(count: number): number {
     if (this.at + count > this.source.length) throw new Malformed();
     return (this.at += count) - count;

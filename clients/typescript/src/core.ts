@@ -3,24 +3,16 @@
 // It behaves as the Rust client's core does, byte for byte: both replay clients/vectors.json.
 // After each input a driver carries out every effect. It says nothing more of a socket once that is closed.
 
-import { Malformed } from "./bytes.js";
+import { Malformed, Reader } from "./bytes.js";
 import { Calls } from "./calls.js";
+import { Decoder } from "./codec.js";
 import type { Config, Disconnect, Effect, Event } from "./events.js";
 import { Link } from "./link.js";
-import {
-  type ClientMessage,
-  decode,
-  type Frame,
-  Refusal,
-  type ServerMessage,
-  type Welcome,
-} from "./messages.js";
+import { type ClientMessage, type Frame, Refusal, type ServerMessage, type Welcome } from "./messages.js";
 import { renumbering } from "./renumber.js";
 import { Violation } from "./rows.js";
 import type { Schema } from "./schema.js";
 import { Stream } from "./stream.js";
-
-const MESSAGE_LIMIT_BYTES = 2 ** 30;
 
 export class Core {
   readonly effects: Effect[] = [];
@@ -41,7 +33,7 @@ export class Core {
   private offeredCredential = "";
   /** Why the client went offline for good, until it goes online again. */
   private stopped?: Refusal;
-  private pieces = { parts: [] as Uint8Array[], length: 0 };
+  private decoder = new Decoder();
 
   constructor(readonly config: Config) {
     this.link = new Link(config, this.effects);
@@ -126,9 +118,16 @@ export class Core {
   onBytes(now: number, bytes: Uint8Array): void {
     if (!this.link.isOpen) return;
     this.link.heard(now);
+    const reader = new Reader(bytes);
+    do this.takeMessage(now, reader);
+    while (!reader.done && this.link.isOpen);
+  }
+
+  private takeMessage(now: number, reader: Reader): void {
     const told = this.events.length;
     try {
-      this.onMessage(now, decode(bytes));
+      const message = this.decoder.next(reader);
+      if (message) this.onMessage(now, message);
     } catch (error) {
       if (!(error instanceof Violation || error instanceof Malformed)) throw error;
       // The results can no longer be trusted, so they are fetched afresh.
@@ -180,8 +179,6 @@ export class Core {
         return this.onRedirect(now, message.url);
       case "goodbye":
         return this.onGoodbye(now, message.error);
-      case "piece":
-        return this.onPiece(now, message.bytes, message.last);
     }
   }
 
@@ -264,18 +261,6 @@ export class Core {
     if (this.stream.onFailed(id)) this.events.push({ type: "failed", id, error });
   }
 
-  private onPiece(now: number, bytes: Uint8Array, last: boolean): void {
-    this.pieces.parts.push(bytes);
-    if ((this.pieces.length += bytes.length) > MESSAGE_LIMIT_BYTES) throw new Malformed();
-    if (!last) return;
-    const whole = new Uint8Array(this.pieces.length);
-    this.pieces.parts.reduce((at, part) => (whole.set(part, at), at + part.length), 0);
-    this.pieces = { parts: [], length: 0 };
-    const message = decode(whole);
-    if (message.type === "piece") throw new Malformed();
-    this.onMessage(now, message);
-  }
-
   private send(message: ClientMessage): void {
     if (this.link.isOpen) this.effects.push({ type: "send", message });
   }
@@ -330,7 +315,7 @@ export class Core {
     this.effects.push({ type: "close", socket: this.link.connection.socket });
     this.link.connection = undefined;
     this.calls.onDisconnect();
-    this.pieces = { parts: [], length: 0 };
+    this.decoder = new Decoder();
     // An application that hears of no disconnection must be told that the stall is over.
     if (this.stalled.length && this.link.isMoving) this.events.push({ type: "stalled", shards: [] });
     this.stalled = [];

@@ -1,8 +1,9 @@
 // Gives a core WebSockets and a timer.
 
+import { Encoder } from "./codec.js";
 import type { Core } from "./core.js";
 import type { Effect, Event } from "./events.js";
-import { encode, SUBPROTOCOL } from "./messages.js";
+import { SUBPROTOCOL } from "./messages.js";
 
 /** The browser's `WebSocket`, or one like it, such as the `ws` package's. */
 export type WebSocketClass = new (url: string, protocols: string[]) => unknown;
@@ -19,6 +20,7 @@ export class Driver {
   private connection?: WebSocket;
   private timer?: { at: number; id: ReturnType<typeof setTimeout> };
   private asking?: ReturnType<typeof setInterval>;
+  private readonly encoder = new Encoder();
   private telling = false;
   /** The last timer was late, and the gateway was not blamed for the silence. */
   private excused = false;
@@ -51,7 +53,7 @@ export class Driver {
   }
 
   private perform(effect: Effect): void {
-    if (effect.type === "send") return this.connection?.send(encode(effect.message));
+    if (effect.type === "send") return this.connection?.send(this.encoder.encode(effect.message));
     if (effect.type === "connect") return void this.open(effect.socket, effect.url);
     const socket = this.sockets.get(effect.socket);
     this.sockets.delete(effect.socket);

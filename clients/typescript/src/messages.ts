@@ -5,6 +5,8 @@ import { readSchema, type Schema } from "./schema.js";
 import { type Key, readValue, type Value } from "./values.js";
 
 export const SUBPROTOCOL = "zonedb.v3.binary";
+/** The additions that this client reads: short forms. */
+const FEATURES = 1;
 
 /** A position in the log of each of some shards. */
 export type Frontier = ReadonlyMap<number, number>;
@@ -136,6 +138,7 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
       out.list(token.subscriptions, request);
       frontier(token.frontier).bytes(token.seal);
     });
+    out.varint(FEATURES);
   } else if (message.type === "call") {
     out.varint(message.number).text(message.name).bytes(message.args);
     out.varint(message.settledBelow).varint(message.born);
@@ -149,10 +152,13 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
 
 export function decode(bytes: Uint8Array): ServerMessage {
   const reader = new Reader(bytes);
-  const message = reader.oneOf(SERVER_MESSAGES)(reader);
+  const message = readMessage(reader);
   if (!reader.done) throw new Malformed();
   return message;
 }
+
+/** Reads a message in its full form. */
+export const readMessage = (reader: Reader): ServerMessage => reader.oneOf(SERVER_MESSAGES)(reader);
 
 /** In the order of their numbers. */
 const SERVER_MESSAGES: ((reader: Reader) => ServerMessage)[] = [

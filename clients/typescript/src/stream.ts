@@ -13,7 +13,7 @@ import {
   type Token,
 } from "./messages.js";
 import type { Renumber } from "./renumber.js";
-import { applySection, shownBy, tableIn, Violation } from "./rows.js";
+import { applySection, type Names, shownBy, tableIn, Violation } from "./rows.js";
 import type { Sorting } from "./order.js";
 import type { Schema } from "./schema.js";
 import type { Key } from "./values.js";
@@ -25,6 +25,7 @@ interface Entry {
   /** Whether the application has been told "ready" at least once. */
   wasReady?: boolean;
   result?: Result;
+  names?: Names;
   /** As of the result's snapshot. A later game may order by a column that the result lacks until its reset. */
   sortings?: Sorting[];
 }
@@ -207,7 +208,14 @@ export class Stream {
           throw new Violation("S6: a snapshot came without a reset, or changes without a snapshot");
         }
         const shown = shownBy(schema, entry.request.query);
-        applySection((entry.result ??= {}), section, { from: this.frontier, frame }, shown, changes);
+        applySection(
+          (entry.result ??= {}),
+          (entry.names ??= new Map()),
+          section,
+          { from: this.frontier, frame },
+          shown,
+          changes,
+        );
       }
     } catch (error) {
       this.undo(changes);

@@ -59,7 +59,7 @@ export class FakeServer {
       .text("a whole seal");
     out.list(sections, ({ id, fresh, key }) => {
       const ops = new Writer();
-      if (key) (fresh ? ops.varint(3) : ops.varint(0).varint(position)).varint(key << 9).varint(0);
+      if (key) (fresh ? ops.byte(0x18) : ops.byte(0).varint(0).varint(position)).varint(key << 9).varint(0);
       out.varint(id).byte(fresh).bytes(ops.finish());
     });
     this.send(out.varint(0).finish());

@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { Core } from "../src/core.js";
 import { DEFAULTS, type Effect, type Event } from "../src/events.js";
-import { encode } from "../src/messages.js";
+import { Encoder } from "../src/codec.js";
 import { sortRows } from "../src/order.js";
 import type { Saved } from "../src/stream.js";
 import { packArguments } from "../src/values.js";
@@ -34,8 +34,10 @@ function asJson(value: unknown): unknown {
 /** A client chooses among equal addresses at random, so the vectors name them in the order in which it first dials them. */
 const ADDRESSES = ["ws://first", "ws://second", "ws://third"];
 
+const encoder = new Encoder();
+
 function describeEffect(effect: Effect): string {
-  if (effect.type === "send") return `send ${Buffer.from(encode(effect.message)).toString("hex")}`;
+  if (effect.type === "send") return `send ${Buffer.from(encoder.encode(effect.message)).toString("hex")}`;
   return effect.type === "connect" ? `connect ${effect.socket} ${effect.url}` : `close ${effect.socket}`;
 }
 

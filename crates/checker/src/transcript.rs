@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::time::Duration;
 use zonedb_model::{Key, Moment, Row, SessionId, Value, codec};
-use zonedb_protocol::{Answer, ClientMessage, Frame, Op, Ops, Section, ServerMessage, SubscriptionId};
+use zonedb_protocol::{
+    Answer, ClientMessage, Expander, Frame, Ops, Section, ServerMessage, SubscriptionId, WireOp,
+};
 
 /// How much of a session is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -98,14 +100,22 @@ impl Transcript {
         codec::append(&(now, event), &mut self.packed);
     }
 
+    /// Frames come with all their ops in full.
     pub fn events(&self) -> impl Iterator<Item = (Moment, Event<'static>)> + '_ {
-        codec::each(&self.packed).map(|event| event.expect("a transcript holds only what `push` wrote"))
+        let mut expander = Expander::default();
+        codec::each(&self.packed).map(move |event| {
+            let (at, mut event) = event.expect("a transcript holds only what `push` wrote");
+            if let Event::Received(Cow::Owned(ServerMessage::Frame(frame))) = &mut event {
+                expander.expand(frame);
+            }
+            (at, event)
+        })
     }
 }
 
 fn skim(frame: &Frame) -> Event<'static> {
-    let is_change = |op: &Op| !matches!(op, Op::Enter { .. } | Op::Leave { .. });
-    let changes = |section: &Section| section.ops.iter().flatten().filter(is_change).count() as u32;
+    let changes =
+        |section: &Section| section.ops.as_sent().flatten().filter(WireOp::has_transaction).count() as u32;
     let emptied = |section: &Section| Section { ops: Ops::default(), ..*section };
     let outline = Frame {
         reset: frame.reset,

@@ -17,6 +17,7 @@ use zonedb_format::map::{GATEWAY_HOLD, Map};
 use zonedb_format::request::NodeClock;
 use zonedb_model::schema::Schema;
 use zonedb_model::{FastMap, Moment, NodeId, ShardId, Timestamp};
+use zonedb_protocol::SectionBuffers;
 use zonedb_views::Want;
 use zonedb_views::mirror::Litter;
 use zonedb_views::stream::{TokenKeys, Workbench};
@@ -43,6 +44,7 @@ pub struct Context {
     pub metrics: Metrics,
     pub feed_openings: u64,
     pub litter: Litter,
+    pub section_buffers: SectionBuffers,
 }
 
 /// Every gateway can mirror a world this small, and clients that arrive at random are spread evenly.
@@ -68,6 +70,7 @@ impl Context {
             metrics: Metrics::default(),
             feed_openings: 0,
             litter: Litter::new(),
+            section_buffers: SectionBuffers::default(),
         }
     }
 

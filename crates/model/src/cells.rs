@@ -4,8 +4,8 @@
 //! Rows are kept, logged and sent in this one form, so passing a row on is a copy and no more.
 
 use crate::codec::{Malformed, put_varint, take_varint};
-use crate::value::take_packed;
-use crate::{ColumnId, Place, Value};
+use crate::value::{POINT, take_packed};
+use crate::{ColumnId, Place, Point, Value};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
 use std::ops::{BitAnd, BitOr, Not};
@@ -122,6 +122,21 @@ impl<'a> CellsRef<'a> {
             Some(Value::Row(owner)) => Place::With(owner),
             _ => Place::Home,
         }
+    }
+
+    /// The place, if that is a point.
+    #[inline(always)]
+    pub fn point(self) -> Option<Point> {
+        let xy = u64::from_le_bytes(*self.0.get(self.point_offset()?..)?.first_chunk()?);
+        Some(Point { x: xy as i32, y: (xy >> 32) as i32 })
+    }
+
+    /// Where the coordinates of such a point begin.
+    #[inline(always)]
+    fn point_offset(self) -> Option<usize> {
+        let mut rest = self.0;
+        let has_place = ColumnSet(take_varint(&mut rest).ok()?).contains(ColumnId::PLACE);
+        (has_place && rest.first() == Some(&POINT)).then(|| self.0.len() - rest.len() + 1)
     }
 
     /// Appends the packed form of just these columns.
@@ -302,6 +317,23 @@ impl CellsBuf {
         CellsRef(&self.0)
     }
 
+    /// Cells that have only a place.
+    #[inline(always)]
+    pub fn of_point(point: Point) -> Self {
+        let mut bytes = [0; 48];
+        bytes[..2].copy_from_slice(&[ColumnSet::of(ColumnId::PLACE).0 as u8, POINT]);
+        put_point(point, &mut bytes[2..]);
+        Self(smallvec::SmallVec::from_buf_and_len(bytes, 10))
+    }
+
+    /// Replaces a place that is a point, and returns the new one. Returns `None` if it is no point, or if `change` does.
+    #[inline(always)]
+    pub fn move_point(&mut self, change: impl FnOnce(Point) -> Option<Point>) -> Option<Point> {
+        let (offset, point) = (self.view().point_offset()?, change(self.view().point()?)?);
+        put_point(point, &mut self.0[offset..]);
+        Some(point)
+    }
+
     /// Lays `patch` over these cells.
     #[inline(always)]
     pub fn patch(&mut self, patch: CellsRef) {
@@ -340,6 +372,11 @@ impl CellsBuf {
         }
         Some(())
     }
+}
+
+#[inline(always)]
+fn put_point(point: Point, bytes: &mut [u8]) {
+    bytes[..8].copy_from_slice([point.x.to_le_bytes(), point.y.to_le_bytes()].as_flattened());
 }
 
 impl From<CellsRef<'_>> for CellsBuf {

@@ -56,6 +56,11 @@ impl Frontier {
         self.iter().map(|(shard, _)| shard)
     }
 
+    #[inline]
+    pub fn positions_mut(&mut self) -> impl Iterator<Item = &mut Position> {
+        self.0.iter_mut().map(|(_, position)| position)
+    }
+
     /// The entry of the highest shard.
     #[inline]
     pub fn last(&self) -> Option<(ShardId, Position)> {

@@ -8,5 +8,5 @@ mod subprotocol;
 pub mod websocket;
 
 pub use messages::*;
-pub use ops::{At, Op, Ops};
+pub use ops::*;
 pub use subprotocol::Subprotocol;

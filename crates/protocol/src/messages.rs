@@ -70,6 +70,23 @@ pub struct Hello {
     #[serde(deserialize_with = "short_list::<HELLO_LIST_LIMIT, _, _, _>")]
     pub answered: Frontier,
     pub token: Option<Token>,
+    pub features: Features,
+}
+
+/// The additions to the binary encoding that a client can read, one bit for each. A server ignores those that it lacks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Features(pub u64);
+
+impl Features {
+    /// Handles, short updates, `NextFrame` and `NextCommit`.
+    pub const SHORT_FORMS: Self = Self(1);
+    pub const ALL: Self = Self::SHORT_FORMS;
+
+    #[inline]
+    pub fn has(self, feature: Self) -> bool {
+        self.0 & feature.0 != 0
+    }
 }
 
 /// Reads a list of a `Hello`. That is decoded before its sender is known, and millions of tiny entries would take

@@ -15,6 +15,7 @@ fn hello_with(subscriptions: Vec<Subscription>) -> Hello {
         floors: none(),
         answered: none(),
         token: Some(Token { subscriptions, frontier: none(), seal: Default::default() }),
+        features: Default::default(),
     }
 }
 

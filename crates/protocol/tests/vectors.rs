@@ -5,9 +5,9 @@ mod examples;
 
 use serde_json::{Value, json};
 use zonedb_model::codec;
-use zonedb_protocol::binary::{self, Pieces};
+use zonedb_protocol::binary::{self, ClientCodec};
 use zonedb_protocol::json::Translator;
-use zonedb_protocol::{ClientMessage, ServerMessage};
+use zonedb_protocol::{ClientMessage, Features, ServerMessage};
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/vectors.json");
 
@@ -15,9 +15,12 @@ fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-fn client_vector(translator: &mut Translator, text: &Value, message: ClientMessage) -> Value {
+fn client_vector(translator: &mut Translator, text: &Value, mut message: ClientMessage) -> Value {
     let decoded = translator.decode(text.to_string().as_bytes(), Some(&examples::schema()), examples::TIME);
     assert_eq!(decoded.as_ref(), Ok(&message));
+    if let ClientMessage::Hello(hello) = &mut message {
+        hello.features = Features::ALL;
+    }
     let bytes = codec::encode(&message);
     assert_eq!(binary::decode_client(&bytes), Ok(message));
     json!({ "from": "client", "binary": hex(&bytes), "json": text })
@@ -66,13 +69,13 @@ fn a_conversation_is_encoded_as_published() {
     }
     let published: Value = serde_json::from_slice(&std::fs::read(PATH).unwrap()).unwrap();
     assert_eq!(Value::Array(vectors), published);
-    assert!(text.contains("19e807800c02e3"), "the op that docs/protocol.md spells out");
+    assert!(text.contains("0803e807800c02e3"), "the op that docs/protocol.md spells out");
 }
 
 #[test]
 fn pieces_make_the_message_again() {
     for message in examples::from_gateway() {
-        let (whole, mut pieces) = (codec::encode(&message), Pieces::default());
+        let (whole, mut pieces) = (codec::encode(&message), ClientCodec::default());
         let count = whole.chunks(7).len();
         for (index, chunk) in whole.chunks(7).enumerate() {
             let mut piece = Vec::new();
@@ -80,7 +83,7 @@ fn pieces_make_the_message_again() {
             let Ok(ServerMessage::Piece { bytes, last }) = binary::decode_server(&piece.into()) else {
                 panic!()
             };
-            assert_eq!(pieces.add(&bytes, last).unwrap(), last.then(|| message.clone()));
+            assert_eq!(pieces.on_piece(&bytes, last).unwrap(), last.then(|| message.clone()));
         }
     }
 }

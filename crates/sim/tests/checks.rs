@@ -111,8 +111,17 @@ impl Scene {
     fn connect_with_floors(&mut self, now: Moment, token: Option<Token>, floors: Frontier) {
         let (credential, answered) = Default::default();
         let (session, known) = (SessionId(ME.0), None);
-        let hello =
-            Hello { credential, session, connection: 0, redirected: false, known, floors, answered, token };
+        let hello = Hello {
+            credential,
+            session,
+            connection: 0,
+            redirected: false,
+            known,
+            floors,
+            answered,
+            token,
+            features: Default::default(),
+        };
         self.send(now, ClientMessage::Hello(Box::new(hello)));
         let (history, time) = (HistoryId(1), EPOCH);
         let welcome = Welcome {

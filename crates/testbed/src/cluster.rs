@@ -2,7 +2,7 @@
 
 use crate::Setup;
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 use zonedb_format::map::{Holds, Map, Member, World};
@@ -11,6 +11,7 @@ use zonedb_format::{Message, Peer};
 use zonedb_gateway::{ConnectionId, Gateway};
 use zonedb_model::{GatewayId, HistoryId, Moment, NodeId, Timestamp};
 use zonedb_node::{Node, Recovered};
+use zonedb_protocol::binary::ServerCodec;
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, ServerMessage};
 
 pub const NODE: NodeId = NodeId(1);
@@ -32,6 +33,7 @@ pub struct Cluster {
     due: Moment,
     disk: Recovered,
     random_seed: u64,
+    pub codecs: BTreeMap<ConnectionId, ServerCodec>,
     /// What clients have yet to read. A `Goodbye` is a connection's last message.
     pub to_clients: VecDeque<(ConnectionId, ServerMessage)>,
     pub to_operator: Vec<Message>,
@@ -58,6 +60,7 @@ impl Cluster {
             due: now,
             disk,
             random_seed: seed,
+            codecs: BTreeMap::new(),
             to_clients: VecDeque::new(),
             to_operator: Vec::new(),
             log: Vec::new(),
@@ -113,6 +116,7 @@ impl Cluster {
     }
 
     pub fn on_disconnect(&mut self, id: ConnectionId) {
+        self.codecs.remove(&id);
         self.gateway.on_disconnect(self.now, id);
         self.due = self.now;
     }

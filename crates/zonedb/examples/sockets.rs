@@ -98,8 +98,7 @@ fn play(address: SocketAddr, tls: Option<Arc<ClientConfig>>, count: usize) -> Re
     let (floors, answered) = (Frontier::default(), Frontier::default());
     #[rustfmt::skip]
     let hello = ClientMessage::Hello(Box::new(Hello {
-        credential: String::new(), session: SessionId(1), connection: 1, redirected: false, known: None, floors, answered, token: None,
-    }));
+        credential: String::new(), session: SessionId(1), connection: 1, redirected: false, known: None, floors, answered, token: None, features: Default::default() }));
     let mut clients = Vec::new();
     for _ in 0..count {
         let client = clients.push_mut(Client::connect(address, tls.as_ref())?);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use zonedb_client::{Builder, Client, Event, Traffic, sign_jwt_with};
 use zonedb_model::schema::Schema;
-use zonedb_protocol::{Frame, ServerMessage, json};
+use zonedb_protocol::{Expander, Frame, ServerMessage, json};
 
 /// How long to try for a gateway.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -110,7 +110,12 @@ pub async fn call(CallArgs { name, args, player }: CallArgs) -> Result<()> {
 pub async fn subscribe(SubscribeArgs { query, args, once, player }: SubscribeArgs) -> Result<()> {
     let args = parse_arguments(&args)?;
     let (end, mut ended) = mpsc::channel(1);
-    let mut printer = Printer { query: query.clone(), schema: Default::default(), end: end.clone() };
+    let mut printer = Printer {
+        query: query.clone(),
+        schema: Default::default(),
+        expander: Expander::default(),
+        end: end.clone(),
+    };
     let prepare = |builder: Builder| match once {
         true => builder,
         false => builder.tap(move |traffic| printer.see(traffic)).on_event(move |event| comment(event, &end)),
@@ -143,6 +148,7 @@ fn judge_write(error: std::io::Error) -> Result<()> {
 struct Printer {
     query: String,
     schema: std::sync::Arc<Schema>,
+    expander: Expander,
     end: mpsc::Sender<Result<()>>,
 }
 
@@ -154,7 +160,9 @@ impl Printer {
             }
             Traffic::Received(ServerMessage::Game { schema, .. }) => self.schema = schema.clone(),
             Traffic::Received(ServerMessage::Frame(frame)) => {
-                if let Err(error) = self.print(frame) {
+                let mut frame = frame.clone();
+                self.expander.expand(&mut frame);
+                if let Err(error) = self.print(&frame) {
                     let _ = self.end.try_send(judge_write(error));
                 }
             }

@@ -39,6 +39,7 @@ namespace ZoneDb
         long oldest = 1, newest;
         /// <summary>The calls up to this number have been sent on the present connection.</summary>
         long sentThrough;
+        CallEncoder encoder;
         long lastBorn, latestUnknownBorn;
         /// <summary>The last birth that a gateway has refused. New calls wait for those that have it, or each would pass it on to the next.</summary>
         long refusedBorn;
@@ -78,7 +79,7 @@ namespace ZoneDb
                 long settledBelow = call.Row == UnknownRow ? oldest : Math.Min(OldestIn(call.Row), OldestIn(UnknownRow));
                 sentThrough = number;
                 call.Attempts++;
-                effects.Add(Effect.Send(ClientMessage.Call(number, call.Name, call.Arguments, settledBelow, call.Born)));
+                effects.Add(Effect.Send(encoder.Encode(number, call.Name, call.Arguments, settledBelow, call.Born)));
             }
         }
 
@@ -95,6 +96,7 @@ namespace ZoneDb
         public void OnDisconnect()
         {
             sentThrough = 0;
+            encoder = new CallEncoder();
             while (!options.Resend && unanswered.Count > 0 && unanswered[oldest].Attempts > 0) End(oldest, Answer.Unknown);
         }
 

@@ -128,10 +128,17 @@ namespace ZoneDb
         {
             if (!Link.IsOpen) return;
             Link.OnHeard(now);
+            var reader = new Reader(bytes);
+            do TakeMessage(now, ref reader);
+            while (!reader.IsDone && Link.IsOpen);
+        }
+
+        void TakeMessage(double now, ref Reader reader)
+        {
             int earlierEvents = Events.Count;
             try
             {
-                message.Decode(bytes);
+                message.DecodeNext(ref reader);
                 OnMessage(now);
             }
             catch (ViolationException error)
@@ -352,6 +359,7 @@ namespace ZoneDb
             Effects.Add(Effect.Close(Link.Connection.Socket));
             Link.Connection = null;
             Calls.OnDisconnect();
+            message.BeginConnection();
             pieces.Clear();
             // An application that hears of no disconnection must be told that the stall is over.
             if (Stalled.Length > 0 && Link.IsMoving) Tell(EventKind.Stalled, NoShards);

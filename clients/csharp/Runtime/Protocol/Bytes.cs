@@ -29,6 +29,14 @@ namespace ZoneDb
         /// <summary>What has not been read.</summary>
         public ArraySegment<byte> Rest => new ArraySegment<byte>(source, at, end - at);
 
+        /// <summary>The same, which then counts as read.</summary>
+        public ArraySegment<byte> TakeRest()
+        {
+            var rest = Rest;
+            at = end;
+            return rest;
+        }
+
         public byte Byte() => source[Skip(1)];
         public bool Bool() => Byte() != 0;
         public int Int32() => Byte() | Byte() << 8 | Byte() << 16 | Byte() << 24;

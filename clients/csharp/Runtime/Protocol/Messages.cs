@@ -53,6 +53,9 @@ namespace ZoneDb
 
     internal static class ClientMessage
     {
+        /// <summary>The additions that this client reads: short forms.</summary>
+        const int Features = 1;
+
         public static readonly byte[] Ping = { 4 };
 
         public static byte[] Hello(
@@ -63,11 +66,11 @@ namespace ZoneDb
             floors.Write(writer);
             answered.Write(writer);
             writer.Bool(token != null);
-            if (token == null) return writer.ToArray();
+            if (token == null) return writer.Long(Features).ToArray();
             writer.Long(token.Subscriptions.Count);
             foreach (var request in token.Subscriptions) request.Write(writer);
             token.Frontier.Write(writer);
-            return writer.Bytes(token.Seal).ToArray();
+            return writer.Bytes(token.Seal).Long(Features).ToArray();
         }
 
         public static byte[] Call(long number, string name, byte[] arguments, long settledBelow, long born) =>
@@ -75,6 +78,25 @@ namespace ZoneDb
 
         public static byte[] Subscribe(Request request) => request.Write(new Writer().Byte(2)).ToArray();
         public static byte[] Unsubscribe(int id) => new Writer().Byte(3).Long(id).ToArray();
+    }
+
+    /// <summary>Encodes one connection's calls, each by how it differs from the last if it can.</summary>
+    internal struct CallEncoder
+    {
+        const int RepeatedNameBytesMax = 64;
+
+        long lastNumber, lastBorn;
+        string lastName;
+
+        public byte[] Encode(long number, string name, byte[] arguments, long settledBelow, long born)
+        {
+            bool isNext = lastName != null && number == lastNumber + 1 && born >= lastBorn && name != "";
+            bool isRepeated = name == lastName && System.Text.Encoding.UTF8.GetByteCount(name) <= RepeatedNameBytesMax;
+            long later = born - lastBorn;
+            this = new CallEncoder { lastNumber = number, lastName = name, lastBorn = born };
+            if (!isNext) return ClientMessage.Call(number, name, arguments, settledBelow, born);
+            return new Writer().Byte(5).Text(isRepeated ? "" : name).Bytes(arguments).Long(number - settledBelow).Long(later).ToArray();
+        }
     }
 
     internal struct Section
@@ -107,6 +129,19 @@ namespace ZoneDb
             Ended.Clear();
             for (int left = reader.Count(); left > 0; left--) Ended.Add(reader.Int());
         }
+
+        /// <summary>Reads the short form of the frame that follows this one.</summary>
+        public void ReadNext(bool isSealed, int sections, ref Reader reader)
+        {
+            Reset = null;
+            Frontier.Advance(ref reader);
+            Left.Clear();
+            Seal = isSealed ? reader.Bytes() : reader.Rest.Slice(0, 0);
+            Sections.Clear();
+            for (int left = sections; left > 0; left--)
+                Sections.Add(new Section { Subscription = reader.Int(), Ops = left > 1 ? reader.Bytes() : reader.TakeRest() });
+            Ended.Clear();
+        }
     }
 
     /// <summary>In the order of their numbers in the protocol.</summary>
@@ -118,6 +153,8 @@ namespace ZoneDb
     /// </summary>
     internal sealed class ServerMessage
     {
+        const int NextFrame = 0x20, Sealed = 0x10, SectionsMax = 0x0f, NextCommit = 0x80;
+
         public ServerMessageKind Kind;
         public readonly Frame Frame = new Frame();
         public long CallNumber;
@@ -132,10 +169,49 @@ namespace ZoneDb
         public ArraySegment<byte> Piece;
         public bool IsLastPiece;
 
+        /// <summary>The last transaction that an answer has named.</summary>
+        int answeredShard;
+        long answeredPosition;
+
+        /// <summary>Short forms follow earlier messages of their connection, so each connection begins with this.</summary>
+        public void BeginConnection()
+        {
+            Frame.Frontier.Clear();
+            CallNumber = answeredPosition = answeredShard = 0;
+        }
+
+        /// <summary>Takes the next message of a WebSocket message, which may begin with any number of short answers.</summary>
+        public void DecodeNext(ref Reader reader)
+        {
+            var ahead = reader;
+            if (ahead.Byte() < NextCommit)
+            {
+                Decode(reader.TakeRest());
+                return;
+            }
+            answeredPosition += reader.Byte() - NextCommit + (reader.Long() << 7);
+            Kind = ServerMessageKind.Answer;
+            CallNumber++;
+            Answer = new Answer { Outcome = Outcome.Committed, Shard = answeredShard, Position = answeredPosition, Value = Value.Null };
+        }
+
         public void Decode(ArraySegment<byte> bytes)
         {
             var reader = new Reader(bytes);
-            Kind = (ServerMessageKind)reader.Choice(10);
+            int first = reader.Byte();
+            if ((first & ~(Sealed | SectionsMax)) == NextFrame)
+            {
+                Kind = ServerMessageKind.Frame;
+                Frame.ReadNext((first & Sealed) != 0, first & SectionsMax, ref reader);
+            }
+            else ReadFull((ServerMessageKind)first, ref reader);
+            if (!reader.IsDone) throw new ViolationException();
+        }
+
+        void ReadFull(ServerMessageKind kind, ref Reader reader)
+        {
+            if (kind > ServerMessageKind.Piece) throw new ViolationException();
+            Kind = kind;
             switch (Kind)
             {
                 case ServerMessageKind.Frame:
@@ -144,6 +220,9 @@ namespace ZoneDb
                 case ServerMessageKind.Answer:
                     CallNumber = reader.Long();
                     Answer = ReadAnswer(ref reader);
+                    if (Answer.Outcome == Outcome.Refused || Answer.Outcome == Outcome.Unknown) break;
+                    answeredShard = Answer.Shard;
+                    answeredPosition = Answer.Position;
                     break;
                 case ServerMessageKind.Welcome:
                     Welcome = ReadWelcome(ref reader);
@@ -171,7 +250,6 @@ namespace ZoneDb
                     IsLastPiece = reader.Bool();
                     break;
             }
-            if (!reader.IsDone) throw new ViolationException();
         }
 
         static Welcome ReadWelcome(ref Reader reader) => new Welcome

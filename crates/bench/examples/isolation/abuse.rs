@@ -140,6 +140,7 @@ impl Abuse {
                 floors: Frontier::default(),
                 answered: Frontier::default(),
                 token: (self == Self::ForgedTokens).then_some(token),
+                features: Default::default(),
             };
             let subscribes = subscriptions.iter().filter(|_| self != Self::ForgedTokens).cloned();
             let mut out = websocket::request(&address, binary::SUBPROTOCOL, [0; 16]).into_bytes();

@@ -23,8 +23,9 @@ use std::time::Duration;
 use tokio_rustls::rustls::ClientConfig;
 use zonedb_checker::{self as checker, Transcript};
 use zonedb_client::{Config, Core, Effect, Observer, SocketId, Violation, sign_jwt};
+use zonedb_model::codec::Malformed;
 use zonedb_model::{CellsRef, Frontier, Moment, prefetch};
-use zonedb_protocol::binary::{self, Pieces};
+use zonedb_protocol::binary::ClientCodec;
 use zonedb_protocol::{Op, ServerMessage, SubscriptionId};
 
 /// Longer than any run.
@@ -50,7 +51,7 @@ pub struct Bot<'a> {
     pub(super) tls: Option<Arc<ClientConfig>>,
     /// Since it started, or was last offline on purpose.
     pub(super) has_dialled: bool,
-    pieces: Pieces,
+    codec: ClientCodec,
     /// Where its latest connection was to.
     pub(super) address: Option<SocketAddr>,
     /// Its gateway, from the welcome until the connection ends.
@@ -103,7 +104,7 @@ impl<'a> Bot<'a> {
             suspected: Moment(0),
             tls: shared.tls.as_ref().map(tls::for_one_bot),
             has_dialled: false,
-            pieces: Pieces::default(),
+            codec: ClientCodec::default(),
             address: None,
             gateway: None,
             last_heard: Moment(0),
@@ -195,9 +196,10 @@ impl<'a> Bot<'a> {
             self.core.on_activity(now);
         }
         let mut open = true;
-        for message in heard.drain(..) {
-            if open {
-                now = self.on_bytes(now, &message, &mut traffic, shared);
+        for bytes in heard.drain(..) {
+            self.codec.receive(bytes);
+            while open && let Some(message) = self.codec.next_message().transpose() {
+                now = self.on_message(now, message, &mut traffic, shared);
                 open = self.carry_out(now, shared);
             }
         }
@@ -211,19 +213,17 @@ impl<'a> Bot<'a> {
     }
 
     /// Returns the time after the message was applied, which is what latencies end at.
-    fn on_bytes(&mut self, now: Moment, bytes: &Bytes, traffic: &mut Traffic, shared: &mut Shared) -> Moment {
-        let whole = binary::decode_server(bytes).and_then(|message| match message {
-            ServerMessage::Piece { bytes, last } => self.pieces.add(&bytes, last),
-            message => Ok(Some(message)),
-        });
-        let message = match whole {
-            Ok(Some(message)) => message,
-            Ok(None) => return now,
-            Err(_) => {
-                self.violated(Violation::Malformed, shared);
-                self.core.on_closed(now, self.socket);
-                return now;
-            }
+    fn on_message(
+        &mut self,
+        now: Moment,
+        message: Result<ServerMessage, Malformed>,
+        traffic: &mut Traffic,
+        shared: &mut Shared,
+    ) -> Moment {
+        let Ok(message) = message else {
+            self.violated(Violation::Malformed, shared);
+            self.core.on_closed(now, self.socket);
+            return now;
         };
         let mut changes = ChangeCount(0);
         match &message {
@@ -268,11 +268,11 @@ impl<'a> Bot<'a> {
                 Effect::Send(message) => {
                     self.transcript.sent(now, &message);
                     shared.encoded.clear();
-                    binary::encode(&message, &mut shared.encoded);
+                    self.codec.encode(&message, &mut shared.encoded);
                     self.wire.iter_mut().for_each(|wire| wire.send(&shared.encoded));
                 }
                 Effect::Close(socket) if socket == self.socket => {
-                    (self.wire, self.pieces, open) = (None, Pieces::default(), false)
+                    (self.wire, self.codec, open) = (None, ClientCodec::default(), false)
                 }
                 Effect::Close(socket) => {
                     self.attempts.retain(|attempt| attempt.socket != socket);
@@ -291,8 +291,8 @@ impl<'a> Bot<'a> {
 
     /// Makes this the connection, and closes the one before it.
     pub(super) fn switch_to(&mut self, socket: SocketId, wire: Option<Wire>, address: SocketAddr) {
-        (self.socket, self.wire, self.address, self.pieces) =
-            (socket, wire, Some(address), Pieces::default());
+        (self.socket, self.wire, self.address, self.codec) =
+            (socket, wire, Some(address), ClientCodec::default());
     }
 }
 

@@ -168,6 +168,7 @@ impl Bot<'_> {
             Violation::OutOfOrder { row, .. } => (Promise::S1, Some(row)),
             Violation::ShardDropped(_) | Violation::Malformed => (Promise::S2, None),
             Violation::RowHeld(row) | Violation::RowLacked(row) => (Promise::S3, Some(row)),
+            Violation::UnknownHandle => (Promise::S3, None),
             Violation::BadSection(_) => (Promise::S6, None),
         };
         self.report(promise, row, format!("the client's own check failed: {violation}"), shared);

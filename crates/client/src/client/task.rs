@@ -16,7 +16,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::watch;
 use zonedb_model::codec::Malformed;
-use zonedb_protocol::binary::{self, Pieces, SERVER_MESSAGE_LIMIT_BYTES};
+use zonedb_protocol::binary::{ClientCodec, SERVER_MESSAGE_LIMIT_BYTES};
 use zonedb_protocol::websocket::{Opcode, Reader, Sender, put_frame};
 use zonedb_protocol::{ErrorCode, ServerMessage, SubscriptionId};
 
@@ -43,7 +43,7 @@ struct Connection {
     incoming: Option<ReadHalf<Box<dyn Stream>>>,
     outgoing: Option<WriteHalf<Box<dyn Stream>>>,
     reader: Reader,
-    pieces: Pieces,
+    codec: ClientCodec,
     /// Bounded by the core's limit on unanswered calls.
     unsent: Vec<u8>,
     /// How much of that has in fact been sent. Removing it after each write would take quadratic time.
@@ -224,11 +224,8 @@ impl Task {
     }
 
     fn on_binary(&mut self, payload: &Bytes) -> Result<(), Malformed> {
-        let message = match binary::decode_server(payload)? {
-            ServerMessage::Piece { bytes, last } => self.connection.pieces.add(&bytes, last)?,
-            whole => Some(whole),
-        };
-        if let Some(message) = message {
+        self.connection.codec.receive(payload.clone());
+        while let Some(message) = self.connection.codec.next_message()? {
             self.on_message(message);
             self.settle();
         }
@@ -293,7 +290,9 @@ impl Task {
             }
             Effect::Send(message) => {
                 (self.hooks.tap)(Traffic::Sent(&message));
-                self.connection.send(Opcode::Binary, &zonedb_model::codec::encode(&message));
+                let mut payload = Vec::new();
+                self.connection.codec.encode(&message, &mut payload);
+                self.connection.send(Opcode::Binary, &payload);
             }
             Effect::Close(socket) if self.connection.socket == Some(socket) => {
                 self.connection = Connection::default()

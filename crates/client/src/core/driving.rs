@@ -7,9 +7,9 @@ use bytes::Bytes;
 use std::sync::Arc;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Moment, rare};
-use zonedb_protocol::binary::{self, Pieces};
+use zonedb_protocol::binary::ClientCodec;
 use zonedb_protocol::{
-    ClientMessage, Error, ErrorCode, Frame, Hello, Known, ServerMessage, SubscriptionId, Welcome,
+    ClientMessage, Error, ErrorCode, Features, Frame, Hello, Known, ServerMessage, SubscriptionId, Welcome,
 };
 
 impl Core {
@@ -40,6 +40,7 @@ impl Core {
             floors: self.stream.floors().clone(),
             answered: self.calls.answered().clone(),
             token,
+            features: Features::ALL,
         };
         self.has_offered_token = hello.token.is_some();
         self.resuming = self.has_offered_token && !self.link.is_moving;
@@ -80,12 +81,20 @@ impl Core {
         self.link.restart_clocks(now, &self.config);
     }
 
+    /// Appends the message of an `Effect::Send` in its shortest form. Use it for all of a connection's messages, or for none.
+    pub fn encode(&mut self, message: &ClientMessage, out: &mut Vec<u8>) {
+        self.codec.encode(message, out);
+    }
+
     /// One binary WebSocket message.
     pub fn on_bytes(&mut self, now: Moment, bytes: &[u8], observer: &mut impl Observer) {
-        match binary::decode_server(&Bytes::copy_from_slice(bytes)) {
-            Ok(message) => self.on_message(now, message, observer),
-            Err(_) if self.link.is_open() => self.violated(now, Violation::Malformed, observer),
-            Err(_) => {}
+        self.codec.receive(Bytes::copy_from_slice(bytes));
+        while self.link.is_open() {
+            match self.codec.next_message() {
+                Ok(Some(message)) => self.on_message(now, message, observer),
+                Ok(None) => return,
+                Err(_) => self.violated(now, Violation::Malformed, observer),
+            }
         }
     }
 
@@ -110,7 +119,7 @@ impl Core {
             }
             ServerMessage::Redirect { url } => self.on_redirect(now, url),
             ServerMessage::Goodbye(error) => self.on_goodbye(now, error),
-            ServerMessage::Piece { bytes, last } => match self.pieces.add(&bytes, last) {
+            ServerMessage::Piece { bytes, last } => match self.codec.on_piece(&bytes, last) {
                 Ok(Some(whole)) => self.on_message(now, whole, observer),
                 Ok(None) => {}
                 Err(_) => self.violated(now, Violation::Malformed, observer),
@@ -321,7 +330,7 @@ impl Core {
     fn close(&mut self) -> Option<String> {
         let url = self.link.close(&mut self.effects)?;
         self.calls.on_disconnect(self.config.resend, &mut self.events);
-        self.pieces = Pieces::default();
+        self.codec = ClientCodec::default();
         // An application that hears of no disconnection must be told that the stall is over.
         if !std::mem::take(&mut self.stalled).is_empty() && self.link.is_moving {
             self.events.push_back(Event::Stalled(Vec::new()));

@@ -26,7 +26,7 @@ use std::sync::Arc;
 use stream::Stream;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, Frontier, Grid, Key, Moment, SessionId, ShardId};
-use zonedb_protocol::binary::Pieces;
+use zonedb_protocol::binary::ClientCodec;
 use zonedb_protocol::{ClientMessage, Error, Known, Subscription, SubscriptionId, Token};
 
 pub struct Core {
@@ -35,7 +35,7 @@ pub struct Core {
     link: Link,
     stream: Stream,
     calls: Calls,
-    pieces: Pieces,
+    codec: ClientCodec,
     world: Option<World>,
     stalled: Vec<ShardId>,
     /// This connection began with a token, and has had no frame yet.
@@ -71,7 +71,7 @@ impl Core {
             link: Link::new(random),
             stream: Stream::default(),
             calls: Calls::default(),
-            pieces: Pieces::default(),
+            codec: ClientCodec::default(),
             world: None,
             stalled: Vec::new(),
             resuming: false,

@@ -131,6 +131,8 @@ pub enum Violation {
     RowHeld(RowId),
     #[error("S3: {0:?} changed or left while the client lacked it")]
     RowLacked(RowId),
+    #[error("S3: a change has a handle that stands for no row of the result")]
+    UnknownHandle,
     #[error("S6: {0:?} got a snapshot without a reset, or changes without a snapshot")]
     BadSection(SubscriptionId),
 }
@@ -145,6 +147,8 @@ pub struct TooManyCalls;
 pub trait Observer {
     /// Set this to have `result`, `row` and `event` called.
     const ROWS: bool = false;
+    /// Clear this if `op` need not be called for updates.
+    const OPS: bool = true;
 
     /// Each frame, before it is checked or applied.
     fn frame(&mut self, _frame: &Frame) {}
@@ -170,4 +174,6 @@ pub trait Observer {
     fn event(&mut self, _subscription: SubscriptionId, _id: RowId, _cells: CellsRef) {}
 }
 
-impl Observer for () {}
+impl Observer for () {
+    const OPS: bool = false;
+}

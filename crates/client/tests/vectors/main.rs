@@ -7,6 +7,7 @@ mod histories;
 mod misfits;
 mod ordered;
 mod recorder;
+mod short_forms;
 mod version_2;
 
 use recorder::Scene;
@@ -439,6 +440,7 @@ fn the_shared_vectors_are_what_this_client_does() {
         .chain(version_2::scenes())
         .chain([ordered::scene()])
         .chain(histories::scenes())
+        .chain(short_forms::scenes())
         .chain(misfits::scenes());
     let scenes: Vec<_> = scenes.map(|scene| scene.finish()).collect();
     let text = format!("[\n{}\n]\n", scenes.join(",\n"));

@@ -68,6 +68,10 @@ fn show(schema: &Schema, query: &str, id: RowId, cells: CellsRef) -> Json {
 fn hex(message: &impl serde::Serialize) -> String {
     let mut bytes = Vec::new();
     binary::encode(message, &mut bytes);
+    hex_of(&bytes)
+}
+
+fn hex_of(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
@@ -145,15 +149,12 @@ impl Scene {
         serde_json::from_str(self.steps.last().unwrap()).unwrap()
     }
 
-    /// A call's name and arguments, as a message has them.
+    /// A call's arguments, as a message has them.
     pub fn packed_call(&self, name: &str, args: &Json) -> String {
-        hex(&(
-            name,
-            json::arguments(&self.schema, &self.schema.call_named(name).unwrap().params, args).unwrap(),
-        ))
+        hex(&json::arguments(&self.schema, &self.schema.call_named(name).unwrap().params, args).unwrap())
     }
 
-    /// The same for a query.
+    /// A query's name and arguments, as a message has them.
     pub fn packed_query(&self, name: &str, args: &Json) -> String {
         hex(&(
             name,
@@ -244,6 +245,11 @@ impl Scene {
         self.record(input)
     }
 
+    pub fn receive_bytes(&mut self, bytes: &[u8]) -> &mut Self {
+        self.core.on_bytes(self.now, bytes, &mut self.told);
+        self.record(json!(["receive", hex_of(bytes)]))
+    }
+
     pub fn frame(&mut self, frame: Frame) -> &mut Self {
         self.receive(ServerMessage::Frame(frame))
     }
@@ -295,7 +301,8 @@ impl Scene {
             self.rows(),
             "the observer missed a change at {input}"
         );
-        let effects = std::iter::from_fn(|| self.core.next_effect()).map(|effect| match effect {
+        let effects = Vec::from_iter(std::iter::from_fn(|| self.core.next_effect()));
+        let effects = effects.into_iter().map(|effect| match effect {
             Effect::Connect(SocketId(socket), mut url) => {
                 if self.config.gateways.contains(&url) {
                     self.dialled.extend((!self.dialled.contains(&url)).then(|| url.clone()));
@@ -303,7 +310,11 @@ impl Scene {
                 }
                 format!("connect {socket} {url}")
             }
-            Effect::Send(message) => format!("send {}", hex(&message)),
+            Effect::Send(message) => {
+                let mut bytes = Vec::new();
+                self.core.encode(&message, &mut bytes);
+                format!("send {}", hex_of(&bytes))
+            }
             Effect::Close(SocketId(socket)) => format!("close {socket}"),
         });
         let effects: Vec<_> = effects.collect();

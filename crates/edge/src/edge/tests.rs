@@ -96,6 +96,7 @@ impl Rig {
             floors: Frontier::default(),
             answered: Frontier::default(),
             token,
+            features: Default::default(),
         };
         let client = Client { address: Ipv4Addr::LOCALHOST.into(), always_needs_schema: false };
         self.edge.on_connect(self.now, CLIENT, client, hello);
@@ -701,8 +702,17 @@ fn the_new_guests_of_one_address_all_go_to_one_gateway_whatever_sessions_they_ch
     for number in 2..40 {
         let (credential, floors, answered) = Default::default();
         let (session, known, token) = (SessionId(number), None, None);
-        let hello =
-            Hello { credential, session, connection: 1, redirected: false, known, floors, answered, token };
+        let hello = Hello {
+            credential,
+            session,
+            connection: 1,
+            redirected: false,
+            known,
+            floors,
+            answered,
+            token,
+            features: Default::default(),
+        };
         let address = format!("2001:db8::{number}").parse().unwrap();
         let client = Client { address, always_needs_schema: false };
         rig.edge.on_connect(rig.now, ConnectionId(number), client, hello);

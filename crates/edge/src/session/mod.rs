@@ -21,8 +21,8 @@ use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::{GatewayId, HistoryId, Moment, SessionId, ShardId, Timestamp, rare};
 use zonedb_protocol::{
-    Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, ClientMessage, ConnectionId, Error, ErrorCode, ForeignIds,
-    Hello, Known, ServerMessage, Subscription, SubscriptionId, Welcome, binary,
+    Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, ClientMessage, ConnectionId, Error, ErrorCode, Features,
+    ForeignIds, Hello, Known, ServerMessage, Subscription, SubscriptionId, Welcome, binary,
 };
 
 /// Gateways order a session's connections by number. The low bits count the edge's moves, so that every move is
@@ -99,6 +99,7 @@ pub struct Session {
     /// The history for which the edge's driver packs a JSON client's arguments until the `Welcome`.
     packed_for: Option<HistoryId>,
     credential: String,
+    features: Features,
     connection: u64,
     moves: u64,
     was_redirected: bool,
@@ -169,7 +170,8 @@ impl Session {
         hello: Hello,
         packed_for: Option<HistoryId>,
     ) -> Result<Self, Error> {
-        let Hello { credential, session, connection, redirected, known, floors, answered, token } = hello;
+        let Hello { credential, session, connection, redirected, known, floors, answered, token, features } =
+            hello;
         // It is kept, and sent again in every move. Only a token may make a `Hello` large.
         if credential.len() > CLIENT_MESSAGE_LIMIT_BYTES {
             return Err(Error::new(ErrorCode::Unauthorized, "the credential is too long"));
@@ -196,6 +198,7 @@ impl Session {
             client,
             packed_for: packed_for.filter(|_| client.always_needs_schema),
             credential,
+            features,
             // A number with no room for the moves is treated like 0, which says that connections are not counted.
             connection: if connection.leading_zeros() >= MOVE_BITS { connection } else { 0 },
             moves: 0,
@@ -340,6 +343,7 @@ impl Session {
             floors: self.stream.floors(),
             answered: self.calls.answered().clone(),
             token: self.stream.token(),
+            features: self.features,
         };
         if self.moves > 1 {
             plant_bugs(&mut hello);

@@ -326,7 +326,8 @@ impl Connection {
         } else if self.pace.waiting.is_some() {
             self.pace.waiting = self.pace.waiting.filter(|_| self.stream.has_snapshots_ready());
         }
-        let Some(frame) = frame else { return };
+        let Some(mut frame) = frame else { return };
+        self.handles.abbreviate(&mut frame, &mut cx.section_buffers);
         self.pace.beat = cx.now;
         self.steering.note_frame(&frame);
         let has_snapshot = frame.sections.iter().any(|section| section.fresh);

@@ -17,7 +17,7 @@ use crate::effects::{Admitted, ConnectionId};
 use smallvec::SmallVec;
 use zonedb_format::request::{Ask, Presence};
 use zonedb_model::{EdgeId, Frontier, GatewayId, Key, Moment, RowId, SessionId, ShardId, TableId, Timestamp};
-use zonedb_protocol::{ClientMessage, Error, ErrorCode, ForeignIds, Hello};
+use zonedb_protocol::{ClientMessage, Error, ErrorCode, ForeignIds, Handles, Hello};
 use zonedb_views::stream::Stream;
 use zonedb_views::work::Step;
 
@@ -76,6 +76,7 @@ pub struct Connection {
     /// When it last added one. An earlier connection's lease in that table may have been closed at any time until then.
     leased_at: Moment,
     stream: Stream,
+    handles: Handles,
     connected: (Moment, Timestamp),
     calls: calls::Calls,
     pace: frames::Pace,
@@ -118,6 +119,7 @@ impl Connection {
                 trusted(&hello.floors),
                 trusted(&hello.answered),
             ),
+            handles: Handles::new(hello.features),
             connected: (cx.now, cx.time()),
             calls: calls::Calls::new(limits),
             pace: frames::Pace::new(cx.now),

@@ -259,7 +259,8 @@ impl Connection {
         Err(Error::new(ErrorCode::Limit, format!("{whose} queries together may {limit}")))
     }
 
-    pub(super) fn fail(&self, cx: &mut Context, id: SubscriptionId, error: Error) {
+    pub(super) fn fail(&mut self, cx: &mut Context, id: SubscriptionId, error: Error) {
+        self.handles.forget(id);
         cx.effects.tell(self.id, ServerMessage::SubscriptionFailed { id, error });
     }
 }

@@ -171,6 +171,7 @@ impl Rig {
             floors: std::mem::take(&mut self.floors),
             answered: std::mem::take(&mut self.answered),
             token: self.token.take(),
+            features: Default::default(),
         };
         self.gateway.on_connect(self.now, id, admitted, hello);
         id

@@ -133,6 +133,7 @@ impl Translator {
             floors,
             answered,
             token,
+            features: Default::default(),
         })
     }
 }

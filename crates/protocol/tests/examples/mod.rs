@@ -100,6 +100,7 @@ pub fn first_hello() -> Hello {
         floors: Frontier::default(),
         answered: Frontier::default(),
         token: None,
+        features: Default::default(),
     }
 }
 

@@ -5,7 +5,7 @@ use zonedb_format::log::{Batch, Change, LoneUpdate, Receipt, Transit, Txn};
 use zonedb_format::sifting::take_blanks;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::{CellsRef, ColumnSet, Moment, Place, Position, RowId, Stamp, TableId, prefetch, rare};
-use zonedb_protocol::{At, Op};
+use zonedb_protocol::{At, prepare_update};
 
 impl Mirror {
     /// Takes what is new in a batch, which begins no later than just after the head.
@@ -116,7 +116,7 @@ impl Mirror {
         let Some(row) = self.rows.get(&id) else { return self.pass_over(id, patch) };
         let (at, new) = (self.next_at(), row.cells.view().patch(patch));
         self.scratch.clear();
-        Op::Update { at, id, cells: patch }.pack(ColumnSet::ALL, &mut self.scratch);
+        prepare_update(at, id, row.cells.view(), patch, &mut self.scratch);
         let (changed, update) = (patch.columns(), Packed::new(&self.scratch));
         let old = self.set(id, Some(Version { cells: new.clone(), since: at.position }));
         self.history.push_event(Event {

@@ -15,7 +15,7 @@ use std::ops::Range;
 use zonedb_model::{
     Cells, ColumnSet, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Stamp, TableId,
 };
-use zonedb_protocol::At;
+use zonedb_protocol::{At, PREPARED_BYTES};
 
 /// A read at an old position looks through this many of the changes that follow. For the values that were lost later it
 /// has an index, which therefore need not have those that lasted for fewer changes: nearly all, in a quiet zone.
@@ -53,26 +53,23 @@ pub struct Event {
     pub new: Option<Cells>,
 }
 
-/// An op that is short enough to be kept in place.
+/// A prepared update of the usual size.
 #[derive(Clone, Copy)]
-pub struct Packed {
-    bytes: [u8; 31],
-    length: NonZeroU8,
-}
+#[repr(C)]
+pub struct Packed(NonZeroU8, [u8; PREPARED_BYTES - 1]);
 
 impl Packed {
+    #[inline]
     pub fn new(op: &[u8]) -> Option<Self> {
-        let mut bytes = [0; 31];
-        bytes.get_mut(..op.len())?.copy_from_slice(op);
-        Some(Self { bytes, length: NonZeroU8::new(op.len() as u8)? })
+        let (first, rest) = op.split_first()?;
+        Some(Self(NonZeroU8::new(*first)?, rest.try_into().ok()?))
     }
 
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
-        // A copy of a fixed size is two instructions, and one of a variable size is a call.
-        let end = out.len() + usize::from(self.length.get());
-        out.extend_from_slice(&self.bytes);
-        out.truncate(end);
+        let mut op = [self.0.get(); PREPARED_BYTES];
+        op[1..].copy_from_slice(&self.1);
+        out.extend_from_slice(&op);
     }
 }
 

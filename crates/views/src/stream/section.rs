@@ -10,7 +10,7 @@ use crate::mirror::{Event, Kind};
 use crate::plan::Selection;
 use std::collections::BTreeMap;
 use zonedb_model::{Cells, ColumnSet, RowId};
-use zonedb_protocol::Op;
+use zonedb_protocol::{Op, prepare_update};
 
 /// A section's ops so far.
 #[derive(Default)]
@@ -172,7 +172,10 @@ impl Section<'_> {
         let cells = || event.new.as_ref().expect("a row that matches exists").view();
         match (was, is, &event.update) {
             (true, true, Some(update)) if changed == event.changed => update.write(out),
-            (true, true, _) => Op::Update { at, id, cells: cells() }.pack(changed, out),
+            (true, true, _) => match event.old() {
+                Some(old) => prepare_update(at, id, old.view(), cells().only(changed).view(), out),
+                None => Op::Update { at, id, cells: cells() }.pack(changed, out),
+            },
             (true, false, _) => Op::Remove { at, id }.pack(columns, out),
             _ if event.kind == Kind::Emit => Op::Event { at, id, cells: cells() }.pack(columns, out),
             _ => Op::Insert { at, id, cells: cells() }.pack(columns, out),

@@ -282,8 +282,17 @@ impl Play {
         self.rig.connect_as(self.connection, CALLER, CALLER, Some(1));
         let (credential, answered, known) = Default::default();
         let (session, connection) = (SessionId(CALLER), self.connection.0);
-        let hello =
-            Hello { credential, session, connection, redirected: false, known, floors, answered, token };
+        let hello = Hello {
+            credential,
+            session,
+            connection,
+            redirected: false,
+            known,
+            floors,
+            answered,
+            token,
+            features: Default::default(),
+        };
         self.transcript.sent(self.rig.now, &ClientMessage::Hello(Box::new(hello)));
         for subscription in self.subscriptions.clone() {
             match (had.contains(&subscription.id), self.wanted.contains(&subscription.id)) {

@@ -48,6 +48,7 @@ use transport::Transport;
 use zonedb_gateway::ConnectionId;
 use zonedb_model::schema::Game;
 use zonedb_model::{Key, Moment, SessionId, Timestamp};
+use zonedb_protocol::binary::ServerCodec;
 use zonedb_protocol::json::Translator;
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, Hello, SLOWEST_LINK_BYTES_A_SECOND, websocket};
 
@@ -135,6 +136,7 @@ struct Connection {
     in_to_write: bool,
     in_to_transcode: bool,
     json: Option<Box<Translator>>,
+    binary: ServerCodec,
     /// It has asked for a subprotocol that servers no longer speak.
     is_outdated: bool,
     _load: Load,
@@ -356,6 +358,7 @@ impl Connection {
             in_to_write: false,
             in_to_transcode: false,
             json: None,
+            binary: ServerCodec::default(),
             is_outdated: false,
             _load: load,
         }

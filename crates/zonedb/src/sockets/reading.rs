@@ -8,7 +8,7 @@ use zonedb_model::{Moment, Timestamp};
 use zonedb_protocol::websocket::{Opcode, Sender};
 use zonedb_protocol::{
     CLIENT_MESSAGE_LIMIT_BYTES, ClientMessage, Error, ErrorCode, HELLO_LIMIT_BYTES, ServerMessage,
-    Subprotocol, binary,
+    Subprotocol,
 };
 
 pub const BYTES_A_READ: usize = 16 << 10;
@@ -122,7 +122,7 @@ impl Sockets {
                 Err(Box::new(ServerMessage::Goodbye(Subprotocol::demand_to_upgrade())))
             }
             (Opcode::Binary, None) => {
-                binary::decode_client(payload).map_err(|_| broke("a message is malformed"))
+                connection.binary.decode(payload).map_err(|_| broke("a message is malformed"))
             }
             (Opcode::Text, Some(json)) => json.decode(payload, schema, wall),
             (Opcode::Ping, _) => return self.send_control(id, Opcode::Pong, payload),

@@ -5,15 +5,13 @@ use bytes::Bytes;
 use zonedb_gateway::ConnectionId;
 use zonedb_model::Moment;
 use zonedb_model::schema::Schema;
-use zonedb_protocol::binary::{self, PIECE_BYTES};
+use zonedb_protocol::binary;
 use zonedb_protocol::websocket::{Opcode, put_frame};
 use zonedb_protocol::{Error, ServerMessage};
 
 /// A client that lets this much pile up behind a blocked socket is dropped.
 const PILED_BYTES_MAX: usize = 16 << 20;
 const KEPT_ENCODED_BYTES_MAX: usize = 1 << 20;
-/// At most this much is added to a piece by its own framing and the WebSocket's.
-const PIECE_HEADER_BYTES: usize = 8;
 const NORMAL_CLOSURE: u16 = 1000;
 const POLICY_VIOLATION: u16 = 1008;
 const CLOSE_REASON_BYTES_MAX: usize = 123;
@@ -41,8 +39,7 @@ impl Sockets {
             json.encode(message, self.game.as_ref().map_or(&Schema::default(), |game| &game.schema), encoded);
             put_frame(Opcode::Text, None, encoded, out);
         } else {
-            binary::encode(message, encoded);
-            put_in_pieces(encoded, out);
+            connection.binary.put(message, encoded, out);
         }
         if connection.pulse.ask() {
             put_frame(Opcode::Ping, None, &[], out);
@@ -70,7 +67,7 @@ impl Sockets {
         connection.list(id, &mut self.to_write);
         let out = connection.outbox.buffer(&mut self.pool);
         let before = out.len();
-        put_in_pieces(frame, out);
+        connection.binary.put_encoded_frame(frame, &mut self.encoded, out);
         if connection.pulse.ask() {
             put_frame(Opcode::Ping, None, &[], out);
         }
@@ -121,7 +118,9 @@ impl Sockets {
     pub(super) fn send_raw(&mut self, id: ConnectionId, append: impl FnOnce(&mut Vec<u8>)) {
         if let Some(connection) = self.connections.get(id) {
             connection.list(id, &mut self.to_write);
-            append(connection.outbox.buffer(&mut self.pool));
+            let out = connection.outbox.buffer(&mut self.pool);
+            connection.binary.flush(out);
+            append(out);
         }
     }
 
@@ -140,6 +139,9 @@ impl Sockets {
     fn write(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get(id) else { return };
         connection.in_to_write = false;
+        if connection.binary.holds_answers() {
+            connection.binary.flush(connection.outbox.buffer(&mut self.pool));
+        }
         let was_blocked = connection.outbox.is_blocked();
         let Ok(count) = connection.outbox.write(&mut connection.transport, &mut self.pool) else {
             return self.drop_connection(id);
@@ -168,20 +170,5 @@ impl Sockets {
             connection.reading = Reading::Queued;
             self.to_read.push_back(id);
         }
-    }
-}
-
-#[inline]
-fn put_in_pieces(message: &[u8], out: &mut Vec<u8>) {
-    if message.len() <= PIECE_BYTES {
-        return put_frame(Opcode::Binary, None, message, out);
-    }
-    out.reserve(message.len() + message.len() / 256 + PIECE_HEADER_BYTES);
-    let count = message.len().div_ceil(PIECE_BYTES);
-    let mut piece = Vec::with_capacity(PIECE_BYTES + PIECE_HEADER_BYTES);
-    for (index, bytes) in message.chunks(PIECE_BYTES).enumerate() {
-        piece.clear();
-        binary::encode_piece(bytes, index + 1 == count, &mut piece);
-        put_frame(Opcode::Binary, None, &piece, out);
     }
 }

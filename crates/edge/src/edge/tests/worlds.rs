@@ -50,6 +50,7 @@ fn resume_in_json(rig: &mut Rig, session: u64, token: Option<Token>) {
         floors,
         answered,
         token,
+        features: Default::default(),
     };
     let address = Ipv4Addr::LOCALHOST.into();
     rig.edge.on_connect(rig.now, CLIENT, Client { address, always_needs_schema: true }, hello);

@@ -126,6 +126,7 @@ pub fn hello(credential: impl Into<String>) -> Hello {
         floors: Frontier::default(),
         answered: Frontier::default(),
         token: None,
+        features: Default::default(),
     }
 }
 

@@ -13,7 +13,7 @@ use tokio_rustls::rustls::{ClientConfig, ClientConnection, StreamOwned};
 use zonedb_checker::{self as checker, Detail, Transcript};
 use zonedb_client::{Config, Core, Effect, Event};
 use zonedb_model::{Cells, Frontier, Key, Moment, Row, RowId};
-use zonedb_protocol::binary::{self, Pieces};
+use zonedb_protocol::binary::{self, ClientCodec};
 use zonedb_protocol::websocket::{self, Opcode};
 use zonedb_protocol::{Answer, At, ClientMessage, Hello, ServerMessage, SubscriptionId};
 
@@ -66,7 +66,7 @@ struct Line {
     unsent: Vec<u8>,
     unread: Vec<u8>,
     is_upgraded: bool,
-    pieces: Pieces,
+    codec: ClientCodec,
 }
 
 impl Player {
@@ -345,7 +345,7 @@ impl State {
         self.transcript.sent(self.now(), &message);
         if let Some(line) = &mut self.line {
             let mut payload = Vec::new();
-            binary::encode(&message, &mut payload);
+            line.codec.encode(&message, &mut payload);
             websocket::put_frame(Opcode::Binary, Some([1, 2, 3, 4]), &payload, &mut line.unsent);
         }
     }
@@ -366,7 +366,7 @@ impl Line {
             None => Box::new(socket),
         };
         let unsent = websocket::request(&gateway.to_string(), binary::SUBPROTOCOL, [7; 16]).into_bytes();
-        Ok(Self { socket, unsent, unread: Vec::new(), is_upgraded: false, pieces: Pieces::default() })
+        Ok(Self { socket, unsent, unread: Vec::new(), is_upgraded: false, codec: ClientCodec::default() })
     }
 
     /// Writes and reads what it can. Returns whether the connection is still open.
@@ -382,20 +382,16 @@ impl Line {
 
     fn next_message(&mut self) -> Option<ServerMessage> {
         loop {
+            if let Some(message) = self.codec.next_message().unwrap() {
+                return Some(message);
+            }
             let mut rest = &self.unread[..];
             self.is_upgraded = self.is_upgraded || websocket::take_response(&mut rest).unwrap_or(false);
             let frame = if self.is_upgraded { websocket::take_frame(&mut rest).unwrap() } else { None };
             let frame = frame.map(|(header, payload)| (header.opcode, payload.to_vec()));
             self.unread.drain(..self.unread.len() - rest.len());
             let (Opcode::Binary, payload) = frame? else { continue };
-            match binary::decode_server(&payload.into()).unwrap() {
-                ServerMessage::Piece { bytes, last } => {
-                    if let Some(whole) = self.pieces.add(&bytes, last).unwrap() {
-                        return Some(whole);
-                    }
-                }
-                message => return Some(message),
-            }
+            self.codec.receive(payload.into());
         }
     }
 }

@@ -1,0 +1,183 @@
+//! Turns the sections that a gateway has made into those that one client is sent.
+//!
+//! Two rows may have the same handle, so an update is short only if the handle last named its row for this client. Otherwise it
+//! goes in full, and names the row. That choice depends only on what the client has been sent, so it reveals nothing. A new
+//! connection names each row again, and so no token needs to hold a handle.
+
+use super::prepared::Prepared;
+use super::short::{Handle, HandleMap, POSITION_SPAN, Unit};
+use super::{NAMING_UPDATE, Op, Ops, SKIP};
+use crate::{Features, Frame, SubscriptionId};
+use bytes::{Bytes, BytesMut};
+use smallvec::SmallVec;
+use zonedb_model::codec::{Malformed, put_varint};
+use zonedb_model::{ColumnSet, Frontier, Position, ShardId};
+
+/// Short sections share buffers of this size, so that each needs no allocation of its own.
+const ARENA_BYTES: usize = 16 << 10;
+
+/// What a gateway has told one connection of handles.
+pub struct Handles {
+    is_enabled: bool,
+    results: Vec<(SubscriptionId, HandleMap<Named>)>,
+    /// That of the last frame.
+    frontier: Frontier,
+}
+
+/// With its handle it takes 16 bytes.
+#[derive(Clone, Copy)]
+#[repr(Rust, packed(4))]
+struct Named {
+    row: u64,
+    shard: ShardId,
+    unit: Unit,
+}
+
+/// Memory that all of a thread's connections share.
+#[derive(Default)]
+pub struct SectionBuffers {
+    written: Vec<u8>,
+    arena: BytesMut,
+    /// The last section that was written from a shared one.
+    shared: Bytes,
+}
+
+impl Handles {
+    pub fn new(features: Features) -> Self {
+        Self {
+            is_enabled: features.has(Features::SHORT_FORMS),
+            results: Vec::new(),
+            frontier: Frontier::default(),
+        }
+    }
+
+    /// Replaces each prepared update by a short or a full one. It must see every frame that the client is sent, in order.
+    pub fn abbreviate(&mut self, frame: &mut Frame, buffers: &mut SectionBuffers) {
+        if frame.reset.is_some() {
+            self.results.clear();
+        }
+        for section in &mut frame.sections {
+            if section.fresh {
+                self.forget(section.subscription);
+                continue;
+            }
+            buffers.written.clear();
+            self.write(section.subscription, &section.ops.0, &mut buffers.written)
+                .expect("this gateway has packed these ops");
+            section.ops = buffers.finish(!section.ops.0.is_unique());
+        }
+        frame.ended.iter().for_each(|id| self.forget(*id));
+        self.frontier.clone_from(&frame.frontier);
+    }
+
+    /// The subscription has lost its result.
+    pub fn forget(&mut self, id: SubscriptionId) {
+        self.results.retain(|(other, _)| *other != id);
+    }
+
+    fn write(&mut self, id: SubscriptionId, mut ops: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
+        let index = self.results.iter().position(|(other, _)| *other == id).unwrap_or_else(|| {
+            self.results.push((id, HandleMap::default()));
+            self.results.len() - 1
+        });
+        let (names, mut cursors) = (&mut self.results[index].1, Cursors::after(&self.frontier));
+        while let Some(&first) = ops.first() {
+            if !Prepared::begins_with(first) {
+                copy_full(&mut ops, names, &mut cursors, out)?;
+            } else if self.is_enabled {
+                put_update(&Prepared::take(&mut ops)?, names, &mut cursors, out)?;
+            } else {
+                Prepared::take(&mut ops)?.to_op()?.pack(ColumnSet::ALL, out);
+            }
+        }
+        Ok(())
+    }
+}
+
+#[inline(always)]
+fn put_update(
+    update: &Prepared,
+    names: &mut HandleMap<Named>,
+    cursors: &mut Cursors,
+    out: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    let &Prepared { row, name, position, .. } = update;
+    let gap = position.0.checked_sub(std::mem::replace(cursors.of(name.shard), position).0);
+    let is_named = names.get(&name.handle).is_some_and(|named| {
+        (named.row == row)
+            & (named.shard == name.shard)
+            & ((named.unit == name.unit) | (name.unit == Unit::NONE))
+    });
+    let Some(gap) = gap.filter(|_| is_named) else {
+        names.insert(name.handle, Named { row, shard: name.shard, unit: name.unit });
+        out.push(NAMING_UPDATE);
+        out.extend_from_slice(&name.to_bytes());
+        update.to_op()?.pack_fields(ColumnSet::ALL, out);
+        return Ok(());
+    };
+    if gap >= POSITION_SPAN {
+        out.push(SKIP);
+        put_varint(gap / POSITION_SPAN, out);
+    }
+    update.put_short(out)
+}
+
+fn copy_full(
+    ops: &mut &[u8],
+    names: &mut HandleMap<Named>,
+    cursors: &mut Cursors,
+    out: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    let (start, op) = (*ops, Op::take(ops)?);
+    out.extend_from_slice(&start[..start.len() - ops.len()]);
+    if let Some(at) = op.at() {
+        *cursors.of(at.shard) = at.position;
+    }
+    if let Op::Remove { id, .. } | Op::Leave { id } = op
+        && names.get(&Handle::of(id)).is_some_and(|named| { named.row } == u64::from(id))
+    {
+        names.remove(&Handle::of(id));
+    }
+    Ok(())
+}
+
+impl SectionBuffers {
+    /// In a crowd many clients are given the very same section, and a link to an edge then carries it once. They keep
+    /// sharing one buffer for as long as their handles agree.
+    fn finish(&mut self, may_be_shared: bool) -> Ops {
+        if self.shared == self.written {
+            return Ops(self.shared.clone());
+        }
+        if self.written.len() > 4 * ARENA_BYTES {
+            return Ops(std::mem::take(&mut self.written).into());
+        }
+        if self.arena.capacity() < self.written.len() {
+            self.arena.reserve(ARENA_BYTES.max(self.written.len()));
+        }
+        self.arena.extend_from_slice(&self.written);
+        let ops = self.arena.split().freeze();
+        if may_be_shared {
+            self.shared = ops.clone();
+        }
+        Ops(ops)
+    }
+}
+
+/// For each shard, the least position that a section's next change may have. They are sorted by shard.
+pub(super) struct Cursors(SmallVec<[(ShardId, Position); 8]>);
+
+impl Cursors {
+    #[inline]
+    pub fn after(start: &Frontier) -> Self {
+        Self(start.iter().map(|(shard, position)| (shard, Position(position.0.saturating_add(1)))).collect())
+    }
+
+    #[inline(always)]
+    pub fn of(&mut self, shard: ShardId) -> &mut Position {
+        let index = self.0.binary_search_by_key(&shard, |(other, _)| *other).unwrap_or_else(|index| {
+            self.0.insert(index, (shard, Position(1)));
+            index
+        });
+        &mut self.0[index].1
+    }
+}
