@@ -2,7 +2,7 @@
 
 use zonedb_format::backup::TimelineStart;
 use zonedb_format::command::Command;
-use zonedb_format::map::{Delta, Edit, Map};
+use zonedb_format::map::{Delta, Edit, Map, checkpoint};
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::{Stamp, TimelineId};
 
@@ -20,35 +20,18 @@ pub struct Directory {
     starts: Vec<TimelineStart>,
 }
 
-/// In a snapshot, a command of this name ends the commands, and the starts follow. A recorded command has a map version.
-const STARTS: &str = "starts";
-
 impl Directory {
     pub fn new(founding: Map) -> Self {
         Self { map: founding, commands: Vec::new(), starts: Vec::new() }
     }
 
-    pub fn restore(mut snapshot: &[u8]) -> Result<Self, Malformed> {
-        let mut directory = Self::new(codec::take(&mut snapshot)?);
-        while !snapshot.is_empty() {
-            let command: Command = codec::take(&mut snapshot)?;
-            if command.map_version == 0 {
-                // Format 4 has the retired marks of backups here, after a command without a name.
-                if command.name == STARTS {
-                    directory.starts = codec::decode(snapshot)?;
-                }
-                break;
-            }
-            directory.commands.push(command);
-        }
-        Ok(directory)
+    pub fn restore(snapshot: &[u8]) -> Result<Self, Malformed> {
+        let (map, commands, starts) = checkpoint::decode(snapshot)?;
+        Ok(Self { map, commands, starts })
     }
 
     pub fn snapshot(&self) -> Vec<u8> {
-        let mut snapshot = codec::encode(&self.map);
-        self.commands.iter().for_each(|command| codec::append(command, &mut snapshot));
-        codec::append(&(Command::new(0, STARTS, ""), &self.starts), &mut snapshot);
-        snapshot
+        checkpoint::encode(&self.map, &self.commands, &self.starts)
     }
 
     /// The recent starts of the logical clock, oldest first. Each is the parent of the next.

@@ -5,6 +5,7 @@
 //! and exactly one of its messages is under way at a time. So an exchange survives whatever a message survives.
 
 use crate::log::RowMessageId;
+use crate::migrations::log::StoredWaiting;
 use crate::request::Outcome;
 use serde::{Deserialize, Serialize};
 use zonedb_model::{Cells, Frontier, Position, RowId, ShardId, Value};
@@ -85,40 +86,6 @@ pub struct Waiting {
     /// If there is a call: the shards to which the step that sent this message has sent rows. The message stays where
     /// that step ran until they have arrived, and their arrivals then join `steps`.
     pub rows_to: Vec<ShardId>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct StoredWaiting(StoredCall, Vec<OpenRequest>);
-
-/// The first two variants are encoded as the `Option` that logs had here before exchanges kept their steps.
-#[derive(Serialize, Deserialize)]
-enum StoredCall {
-    None,
-    Some(CallSite),
-    WithSteps(CallSite, Frontier, Vec<ShardId>),
-}
-
-impl From<Waiting> for StoredWaiting {
-    fn from(Waiting { call, requests, steps, rows_to }: Waiting) -> Self {
-        let call = match call {
-            None => StoredCall::None,
-            Some(site) if steps.is_empty() && rows_to.is_empty() => StoredCall::Some(site),
-            Some(site) => StoredCall::WithSteps(site, steps, rows_to),
-        };
-        Self(call, requests)
-    }
-}
-
-impl From<StoredWaiting> for Waiting {
-    fn from(StoredWaiting(call, requests): StoredWaiting) -> Self {
-        match call {
-            StoredCall::None => Self { requests, ..Self::default() },
-            StoredCall::Some(site) => Self { call: Some(site), requests, ..Self::default() },
-            StoredCall::WithSteps(site, steps, rows_to) => {
-                Self { call: Some(site), requests, steps, rows_to }
-            }
-        }
-    }
 }
 
 /// The transaction in which a call ran. It names the call's exchange.

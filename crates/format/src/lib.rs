@@ -1,6 +1,16 @@
 //! Everything that is stored, or sent between servers.
 //!
 //! Only data lives here, with the few pure functions that every reader must compute alike.
+//!
+//! | What | Where to begin |
+//! |---|---|
+//! | A replica's log | [`record`], whose batches are in [`log`] and whose commands for the directory are in [`map`] |
+//! | The rest of a data folder | [`label`], [`replica`], [`map::checkpoint`], [`trust`], [`fencing::IncarnationTable`] |
+//! | A backup | [`backup::objects`] |
+//! | The messages between servers | [`Message`], and [`replication`] for those between nodes |
+//!
+//! Values are encoded by position, so a stored enum gains variants only at its end, and a stored struct needs a
+//! [migration](migrations) to gain a field. [`versions`] numbers the formats, and `tests/golden` pins their bytes.
 
 pub mod backup;
 pub mod command;
@@ -8,11 +18,13 @@ pub mod edge;
 pub mod feed;
 mod feed_filter;
 pub mod fencing;
+pub mod label;
 pub mod leg;
 pub mod log;
 pub mod map;
 pub mod members;
 mod message;
+pub mod migrations;
 pub mod minting;
 pub mod operator;
 pub mod record;
@@ -23,6 +35,8 @@ pub mod request;
 pub mod shard;
 pub mod shared;
 pub mod sifting;
+pub mod trust;
+pub mod versions;
 
 pub use feed_filter::FeedFilter;
 pub use message::{Message, Peer};

@@ -6,7 +6,7 @@
 use crate::leg::Leg;
 use crate::request::Outcome;
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 use zonedb_model::borders::Search;
@@ -239,58 +239,6 @@ impl TimerRequest {
             | Self::Rewind { handler } => Some(handler),
             Self::CancelAll => None,
         }
-    }
-}
-
-/// A story is encoded as its time, cause and messages, as it was before stories had timers. One that has timers is
-/// preceded by this value, which is no time that a writer's clock shows, and by the timers.
-const TIMERS_FOLLOW: Timestamp = Timestamp(0);
-/// In the same way, a story that has reads is preceded by this value, its reads, its searches and its timers.
-const READS_FOLLOW: Timestamp = Timestamp(1);
-
-impl Serialize for Story {
-    #[inline]
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { time, cause, sent, timers, reads, searches } = self;
-        if !reads.is_empty() || *time == READS_FOLLOW {
-            (READS_FOLLOW, (reads, searches, timers), time, cause, sent).serialize(serializer)
-        } else if timers.is_empty() && *time != TIMERS_FOLLOW {
-            (time, cause, sent).serialize(serializer)
-        } else {
-            (TIMERS_FOLLOW, timers, time, cause, sent).serialize(serializer)
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Story {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(5, StoryVisitor)
-    }
-}
-
-struct StoryVisitor;
-
-impl<'de> de::Visitor<'de> for StoryVisitor {
-    type Value = Story;
-
-    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str("a story")
-    }
-
-    fn visit_seq<A: de::SeqAccess<'de>>(self, mut fields: A) -> Result<Story, A::Error> {
-        let short = || de::Error::custom("a story is cut short");
-        let ((reads, searches, timers), time) = match fields.next_element()?.ok_or_else(short)? {
-            TIMERS_FOLLOW => {
-                let timers = fields.next_element()?.ok_or_else(short)?;
-                ((Frontier::default(), Vec::new(), timers), fields.next_element()?.ok_or_else(short)?)
-            }
-            READS_FOLLOW => {
-                (fields.next_element()?.ok_or_else(short)?, fields.next_element()?.ok_or_else(short)?)
-            }
-            time => (Default::default(), time),
-        };
-        let cause = fields.next_element()?.ok_or_else(short)?;
-        Ok(Story { time, cause, sent: fields.next_element()?.ok_or_else(short)?, timers, reads, searches })
     }
 }
 

@@ -1,10 +1,11 @@
 //! What a node stores for each replica, beside the [records](crate::record) of its log.
 
 use crate::map::Group;
-use crate::members::Members;
+use crate::members::{GroupMember, Members, NO_REPLICA};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::fmt;
-use zonedb_model::{Position, ShardId, Stamp};
+use zonedb_model::{HistoryId, NodeId, Position, ReplicaId, ShardId, Stamp, codec};
 
 /// A [`Group`] as a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -61,10 +62,64 @@ pub struct Base {
 }
 
 /// What comes before the state in a checkpoint.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Cover {
     pub group: GroupId,
     /// The last entry that the state includes.
     pub index: u64,
     pub members: Members,
+}
+
+/// A group's one small value. The replica's doubt follows it, if it has one.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Saved {
+    pub id: ReplicaId,
+    pub term: u64,
+    pub vote: u64,
+    /// It is saved at each upkeep, so it may be a second old.
+    pub commit: u64,
+    pub base: Base,
+    pub members: Members,
+}
+
+/// How the log of a restored shard begins. It is the same on all the founders.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The cluster that it was restored for.
+    pub history: HistoryId,
+    pub base: Base,
+    pub members: Members,
+}
+
+impl Origin {
+    pub fn new(
+        history: HistoryId,
+        replicas: &[(ReplicaId, NodeId)],
+        position: Position,
+        stamp: Stamp,
+    ) -> Self {
+        let members = Members {
+            index: 1,
+            voters: replicas.iter().map(GroupMember::from).collect(),
+            ..Members::default()
+        };
+        Self { history, base: Base { id: EntryId { term: 1, index: 1 }, position, stamp }, members }
+    }
+
+    /// What stands in for the replica's saved state until its cluster is founded. It begins with no replica's id.
+    pub fn mark(&self) -> Bytes {
+        codec::encode(&(NO_REPLICA, self)).into()
+    }
+
+    /// That of a state which a restore has stored, and which has not yet become a replica.
+    pub fn of(state: Option<&[u8]>) -> Option<Self> {
+        let (id, origin): (ReplicaId, Self) = codec::decode(state?).ok()?;
+        (id == NO_REPLICA).then_some(origin)
+    }
+
+    /// The checkpoint of a replica whose state is `image`.
+    pub fn checkpoint(&self, group: GroupId, image: &[u8]) -> Bytes {
+        let cover = Cover { group, index: self.base.id.index, members: self.members.clone() };
+        [&codec::encode(&cover), image].concat().into()
+    }
 }

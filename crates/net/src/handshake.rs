@@ -27,11 +27,9 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use zonedb_format::Peer;
+use zonedb_format::{Peer, versions};
 use zonedb_model::{HistoryId, NodeId, codec};
 
-/// Rises whenever servers of two releases could no longer understand each other.
-const VERSION: u16 = 10;
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 const GREET_WITHIN: Duration = Duration::from_secs(5);
 /// Not `tls::FIRST_BYTE`.
@@ -260,7 +258,13 @@ impl Identity {
 
     fn hello(&self) -> Hello {
         let Self { history, process, .. } = *self;
-        Hello { version: VERSION, peer: self.config.me, history, process, nonce: [random(), random()] }
+        Hello {
+            version: versions::MESSAGES,
+            peer: self.config.me,
+            history,
+            process,
+            nonce: [random(), random()],
+        }
     }
 }
 

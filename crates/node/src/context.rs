@@ -185,7 +185,7 @@ impl NodeContext {
     pub fn review_time(&mut self) {
         if let Some(map) = self.atlas.map() {
             self.time.tick(map, self.config.id, &self.config.machine, self.trust.waived());
-            self.trust.confirmed_time = self.time.confirmed().or(self.trust.confirmed_time);
+            self.trust.record.confirmed_time = self.time.confirmed().or(self.trust.record.confirmed_time);
             self.peers.badge.time = self.time.signal();
             self.time.witnesses().for_each(|node| self.peers.keep_time_with(node));
         }

@@ -6,14 +6,9 @@
 //! `journal/fencing.md` has the whole argument.
 
 use crate::disk::{DiskOp, WriteId};
-use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
-use zonedb_format::fencing::{CrashVector, Incarnation};
-use zonedb_model::{FastMap, Moment, NodeId, codec};
-
-/// A disk of format 2 has fewer moves than this, and a process that has taken an id over has more. So it outranks the
-/// machine that it replaces, even if no witness has an incarnation of that one.
-pub const MOVES_OF_A_TAKEOVER: u32 = 1 << 31;
+use zonedb_format::fencing::{CrashVector, Incarnation, IncarnationTable};
+use zonedb_model::{FastMap, Moment, NodeId};
 
 struct Known {
     incarnation: Incarnation,
@@ -23,21 +18,13 @@ struct Known {
     heard: Option<Moment>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Stored {
-    vector: CrashVector,
-    vacated: Vec<(NodeId, String)>,
-    /// Retired. Earlier releases told copies of a cluster apart by it.
-    branch: (u32, u32),
-}
-
 #[derive(Default)]
 pub struct Incarnations {
     known: FastMap<NodeId, Known>,
     /// The addresses that the map still lists, though the whole cluster has left them. If the cluster is in fact
     /// a copy, its original may be there.
     vacated: Vec<(NodeId, String)>,
-    /// Those of them that other nodes of this cluster have moved to. They are stored after the rest.
+    /// Those of them that other nodes of this cluster have moved to.
     reused: Vec<String>,
     is_unsaved: bool,
 }
@@ -45,16 +32,8 @@ pub struct Incarnations {
 impl Incarnations {
     /// A table that is missing or unreadable is an empty one. Other nodes supply what it held.
     pub fn restore(bytes: Option<&[u8]>) -> Self {
-        let mut bytes = bytes.unwrap_or_default();
-        let Ok(Stored { mut vector, vacated, .. }) = codec::take(&mut bytes) else {
-            return Self::default();
-        };
-        if bytes.is_empty() && vector.len() > 1 {
-            // Release 0.2.0 wrote it, and counted takeovers from 0. Every node raises all counts alike, so they keep their order.
-            // One that had met no other node is left out: it may have been replaced by a process that knew nothing of its count.
-            vector.iter_mut().for_each(|(_, it)| it.moves = it.moves.saturating_add(MOVES_OF_A_TAKEOVER));
-        }
-        let reused = codec::decode(bytes).unwrap_or_default();
+        let IncarnationTable { vector, vacated, reused } =
+            IncarnationTable::decode(bytes.unwrap_or_default()).unwrap_or_default();
         let known =
             |(node, incarnation)| (node, Known { incarnation, write: WriteId::default(), heard: None });
         Self { known: vector.into_iter().map(known).collect(), vacated, reused, is_unsaved: false }
@@ -117,9 +96,7 @@ impl Incarnations {
     }
 
     pub fn transcribe(&self) -> DiskOp {
-        let stored = Stored { vector: self.vector(), vacated: self.vacated.clone(), branch: (0, 0) };
-        let mut bytes = codec::encode(&stored);
-        codec::append(&self.reused, &mut bytes);
-        DiskOp::Incarnations(bytes.into())
+        let (vector, vacated, reused) = (self.vector(), self.vacated.clone(), self.reused.clone());
+        DiskOp::Incarnations(IncarnationTable { vector, vacated, reused }.encode().into())
     }
 }

@@ -9,44 +9,25 @@
 
 use crate::disk::{DiskOp, Recovered, WriteId};
 use crate::writes::Writes;
-use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::fencing::Incarnation;
 use zonedb_format::operator::Doubt;
 use zonedb_format::replication::{DiskVersion, Versions};
-use zonedb_model::{Moment, NodeId, Timestamp, codec};
+use zonedb_format::trust::TrustRecord;
+use zonedb_model::{Moment, NodeId, codec};
 
 const STORE_EVERY: Duration = Duration::from_secs(1);
 
-/// The record that a node stores once a second.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Trust {
-    /// The last version that every replica has checked with its voters, and then the last of each later process. A peer
-    /// that was away throughout those processes can thus still show that one in between is missing.
-    versions: Vec<DiskVersion>,
-    /// The disk is a copy or has moved, and its replicas have yet to store that.
-    pub has_moved: bool,
-    /// The hash of the address for which an operator has adopted the disk, until a replica has taken part.
-    adopted_at: Option<u32>,
-    /// The first version after the last adoption. Those of other disks before it are no evidence, and later ones are.
-    /// It is the default until a process holds the node's id on the adopted disk.
-    adopted_as: DiskVersion,
-    /// The greatest version that each peer has said it has synced.
-    heard: BTreeMap<NodeId, DiskVersion>,
-    waived: BTreeSet<NodeId>,
-    /// The last time that other clocks confirmed.
-    pub confirmed_time: Option<Timestamp>,
-    #[serde(skip)]
+    pub record: TrustRecord,
     pub check: Check,
     /// This process is the first since the adoption, and no peer has accepted it yet. If its clock is behind, it may still
     /// have to outdo a process that ran before the adoption.
-    #[serde(skip)]
     is_first_after_adoption: bool,
-    #[serde(skip)]
     store_at: Moment,
     /// The last write of this record, and a version that is durable.
-    #[serde(skip)]
     stored: (WriteId, DiskVersion),
 }
 
@@ -68,26 +49,30 @@ pub fn adopt(disk: &Recovered, address: &str) -> DiskOp {
 /// The same for each of a world's disks, if they all start together and may have been copied one by one while it ran. No
 /// disk then testifies against another, and each group goes on from the latest of its logs.
 pub fn adopt_with_all(disk: &Recovered, address: &str) -> DiskOp {
-    Trust { heard: BTreeMap::new(), ..Trust::adopted(disk, address) }.transcribe()
+    let mut trust = Trust::adopted(disk, address);
+    trust.record.heard.clear();
+    trust.transcribe()
 }
 
 impl Trust {
-    /// A disk of format 4 or earlier has no record.
     pub fn restore(disk: &Recovered) -> Self {
-        let trust: Self = disk.trust.as_deref().and_then(|it| codec::decode(it).ok()).unwrap_or_default();
-        let adopted_at = trust.adopted_at.filter(|_| !disk.is_copy);
-        Self { has_moved: trust.has_moved || disk.is_copy, adopted_at, ..trust }
+        let mut record: TrustRecord =
+            disk.trust.as_deref().and_then(|it| codec::decode(it).ok()).unwrap_or_default();
+        record.adopted_at.take_if(|_| disk.is_copy);
+        record.has_moved |= disk.is_copy;
+        Self { record, ..Self::default() }
     }
 
     fn adopted(disk: &Recovered, address: &str) -> Self {
         let (adopted_at, adopted_as) = (Some(Incarnation::hash(address)), DiskVersion::default());
-        Self { has_moved: false, adopted_at, adopted_as, ..Self::restore(disk) }
+        let record = TrustRecord { has_moved: false, adopted_at, adopted_as, ..Self::restore(disk).record };
+        Self { record, ..Self::default() }
     }
 
     /// The process starts at the address with the hash `here`, and its disk last ran at `last`.
     pub fn start_at(&mut self, here: u32, last: Option<u32>) {
-        self.has_moved |= self.adopted_at.or(last).is_some_and(|expected| expected != here);
-        self.adopted_at.take_if(|_| self.has_moved);
+        self.record.has_moved |= self.record.adopted_at.or(last).is_some_and(|expected| expected != here);
+        self.record.adopted_at.take_if(|_| self.record.has_moved);
     }
 
     /// The process now holds the node's id as `me`. An adopted disk may wait long before it takes part, so it stores
@@ -95,8 +80,8 @@ impl Trust {
     pub(crate) fn hold(&mut self, me: Incarnation, writes: &mut Writes) {
         self.check = Check::default();
         self.is_first_after_adoption |= self.has_unused_adoption();
-        if self.is_adopted() && (self.is_first_after_adoption || self.adopted_as.moves != me.moves) {
-            self.adopted_as = DiskVersion { moves: me.moves, start: me.start, count: 0 };
+        if self.is_adopted() && (self.is_first_after_adoption || self.record.adopted_as.moves != me.moves) {
+            self.record.adopted_as = DiskVersion { moves: me.moves, start: me.start, count: 0 };
             self.store(writes);
         }
     }
@@ -108,34 +93,34 @@ impl Trust {
 
     /// Whether it is adopted, and no process has held the node's id on it since.
     pub fn has_unused_adoption(&self) -> bool {
-        self.is_adopted() && self.adopted_as == DiskVersion::default()
+        self.is_adopted() && self.record.adopted_as == DiskVersion::default()
     }
 
     /// The version that it last stored.
     pub fn version(&self) -> DiskVersion {
-        self.versions.last().copied().unwrap_or_default()
+        self.record.versions.last().copied().unwrap_or_default()
     }
 
     /// The greatest version that it has heard of a peer's disk.
     pub fn heard_of(&self, node: NodeId) -> DiskVersion {
-        self.heard.get(&node).copied().unwrap_or_default()
+        self.record.heard.get(&node).copied().unwrap_or_default()
     }
 
     pub fn is_adopted(&self) -> bool {
-        self.adopted_at.is_some()
+        self.record.adopted_at.is_some()
     }
 
     /// Whether `zonedb stop-waiting` has named this node, and nothing has come from it since.
     pub fn is_waived(&self, node: NodeId) -> bool {
-        self.waived.contains(&node)
+        self.record.waived.contains(&node)
     }
 
     pub fn waived(&self) -> &BTreeSet<NodeId> {
-        &self.waived
+        &self.record.waived
     }
 
     pub fn waive(&mut self, nodes: &[NodeId]) {
-        self.waived.extend(nodes);
+        self.record.waived.extend(nodes);
     }
 
     /// Takes the versions in a peer's header. Returns those to send back, and a new doubt for the replicas to store now.
@@ -145,8 +130,8 @@ impl Trust {
         theirs: Versions,
         writes: &mut Writes,
     ) -> (Versions, Option<Doubt>) {
-        self.waived.remove(&from);
-        let heard = self.heard.entry(from).or_default();
+        self.record.waived.remove(&from);
+        let heard = self.record.heard.entry(from).or_default();
         *heard = theirs.own.max(*heard);
         let mut answer = Versions { own: DiskVersion::default(), heard: Some(*heard) };
         let Some(heard_of_mine) = theirs.heard else { return (answer, None) };
@@ -155,7 +140,7 @@ impl Trust {
         if doubt.is_some() {
             (self.check.found, self.check.write) = (doubt, writes.next_id());
             // The adoption would lift that doubt at the next start.
-            self.adopted_at.take_if(|_| doubt == Some(Doubt::Moved));
+            self.record.adopted_at.take_if(|_| doubt == Some(Doubt::Moved));
             self.store(writes);
         }
         // A new version replaces the peer's evidence, so it is held back until a crash cannot undo the doubt.
@@ -166,14 +151,14 @@ impl Trust {
     }
 
     fn judge(&self, heard: DiskVersion) -> Option<Doubt> {
-        match self.versions.iter().find(|own| (own.moves, own.start) == (heard.moves, heard.start)) {
+        match self.record.versions.iter().find(|own| (own.moves, own.start) == (heard.moves, heard.start)) {
             Some(own) => (heard.count > own.count).then_some(Doubt::RolledBack),
             None if self.has_unused_adoption() || self.is_adopted() && self.is_first_after_adoption => None,
             // It has yet to take the id back from a replacement that has made more moves.
-            None if self.is_adopted() && heard.moves != self.adopted_as.moves => None,
+            None if self.is_adopted() && heard.moves != self.record.adopted_as.moves => None,
             None => {
-                let checked = self.versions.first().copied().unwrap_or_default();
-                (heard > checked.max(self.adopted_as)).then_some(Doubt::Moved)
+                let checked = self.record.versions.first().copied().unwrap_or_default();
+                (heard > checked.max(self.record.adopted_as)).then_some(Doubt::Moved)
             }
         }
     }
@@ -194,7 +179,7 @@ impl Trust {
         let first = DiskVersion { moves: me.moves, start: me.start, count: 0 };
         let is_counting = self.version() >= first;
         let is_due = now >= self.store_at && !writes.is_cramped;
-        if !writes.is_synced(self.stored.0) || is_counting && !is_due && self.versions.len() == 1 {
+        if !writes.is_synced(self.stored.0) || is_counting && !is_due && self.record.versions.len() == 1 {
             return;
         }
         let (any, all) = started.fold((false, true), |(any, all), it| (any || it, all && it));
@@ -205,15 +190,15 @@ impl Trust {
         let durable = self.synced_version(writes);
         if any && !is_counting {
             // The default version stands for a disk that has never taken part.
-            self.versions.extend(self.versions.is_empty().then(DiskVersion::default));
-            self.versions.push(first);
-            if self.adopted_at.take().is_some() {
-                self.adopted_as = first;
+            self.record.versions.extend(self.record.versions.is_empty().then(DiskVersion::default));
+            self.record.versions.push(first);
+            if self.record.adopted_at.take().is_some() {
+                self.record.adopted_as = first;
             }
         }
-        self.versions.last_mut().into_iter().for_each(|version| version.count += u32::from(any));
+        self.record.versions.last_mut().into_iter().for_each(|version| version.count += u32::from(any));
         if any && all {
-            self.versions.drain(..self.versions.len() - 1);
+            self.record.versions.drain(..self.record.versions.len() - 1);
         }
         (self.store_at, self.stored) = (now + STORE_EVERY, (writes.next_id(), durable));
         self.store(writes);
@@ -224,6 +209,6 @@ impl Trust {
     }
 
     pub fn transcribe(&self) -> DiskOp {
-        DiskOp::Trust(codec::encode(self).into())
+        DiskOp::Trust(codec::encode(&self.record).into())
     }
 }

@@ -7,7 +7,7 @@
 //! ID/lineage                 the timelines from which it descends, and its nodes' addresses
 //! ID/log/GROUP/NUMBER        segments, numbered from 0 without holes, a thousand to a group
 //! ID/bases/SEGMENT-ID/SHARD  a snapshot of each shard, which the segments from SEGMENT on continue
-//! ID/games/VERSION-CHECKSUM  each game that a restore point may need
+//! ID/games/BACKUP.current-CHECKSUM  each game that a restore point may need
 //! ID/commands/TIME-TIME      the publishes and other commands of that period, which may overlap with other periods
 //! ID/newest                  the number of a segment that was stored, so that the loss of the last ones is noticed
 //! ID/oldest                  the first segment that the retention has kept, so that the loss of later ones is noticed
@@ -32,18 +32,18 @@
 //! ```
 //!
 //! Any change to the types in this file needs a new set of files in `crates/backup/tests/golden`, and the earlier sets must still be read.
-//! It also needs a new [`VERSION`] if a release has written the present one.
+//! It also needs a new [version](BACKUP) if a release has written the present one.
 
 use crate::backup::{Gap, TimelineStart, Tip};
 use crate::map::World;
+use crate::migrations;
+use crate::versions::BACKUP;
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use zonedb_model::{HistoryId, Position, ShardId, Stamp, Timestamp, codec};
 
-/// The version of the format that this release writes. It reads the earlier ones too.
-pub const VERSION: u32 = 3;
 const MAGIC: &[u8] = b"ZDBK";
 const FRAME_BYTES: usize = 28;
 /// LZ4 cannot compress by more than this factor.
@@ -229,7 +229,7 @@ pub enum Defect {
     Unreadable,
     #[error("is of another cluster ({0})")]
     Foreign(HistoryId),
-    #[error("is in format {0}, and this release reads only up to format {VERSION}: use a newer zonedb")]
+    #[error("is in format {0}, and this release reads only up to format {newest}: use a newer zonedb", newest = BACKUP.current)]
     Newer(u32),
 }
 
@@ -243,7 +243,8 @@ fn checksum(name: &str, rest: &[u8]) -> u32 {
 /// The object that stores `value` under `name`.
 pub fn encode(name: &str, cluster: HistoryId, value: &impl Serialize) -> Bytes {
     let body = codec::encode(value);
-    let numbers = [&VERSION.to_le_bytes()[..], &cluster.0.to_le_bytes(), &(body.len() as u64).to_le_bytes()];
+    let numbers =
+        [&BACKUP.current.to_le_bytes()[..], &cluster.0.to_le_bytes(), &(body.len() as u64).to_le_bytes()];
     let mut object = [MAGIC, &[0; 4], &numbers.concat(), &lz4_flex::compress(&body)].concat();
     let checksum = checksum(name, &object[8..]);
     object[4..8].copy_from_slice(&checksum.to_le_bytes());
@@ -264,23 +265,14 @@ pub fn unframe(name: &str, object: &[u8]) -> Result<(HistoryId, Vec<u8>), Defect
         return Err(Defect::Damaged);
     }
     let (version, cluster, length) = (rest.get_u32_le(), HistoryId(rest.get_u64_le()), rest.get_u64_le());
-    if !(1..=VERSION).contains(&version) {
+    if !BACKUP.reads(version) {
         return Err(Defect::Newer(version));
     }
     if length > rest.len() as u64 * COMPRESSION_MAX {
         return Err(Defect::Damaged);
     }
-    let mut body = lz4_flex::decompress(rest, length as usize).map_err(|_| Defect::Damaged)?;
-    if version == 1 && name.starts_with(LOG) {
-        codec::append(&Vec::<Limit>::new(), &mut body);
-    }
-    if version < 3 && name.starts_with(LOG) {
-        // A segment of format 2 may have a retired field in the place of `ticks_from`.
-        type Fields = (Catalog, Option<Point>, Vec<(ShardId, Bytes)>, Vec<Limit>);
-        let fields: Fields = codec::take(&mut &body[..]).map_err(|_| Defect::Damaged)?;
-        body = codec::encode(&(fields, None::<Timestamp>));
-    }
-    Ok((cluster, body))
+    let body = lz4_flex::decompress(rest, length as usize).map_err(|_| Defect::Damaged)?;
+    Ok((cluster, migrations::backup::upgrade(version, name, body).map_err(|_| Defect::Damaged)?))
 }
 
 #[cfg(test)]
@@ -304,7 +296,7 @@ mod tests {
     #[test]
     fn segments_are_written_as_in_the_golden_files() {
         let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR"))
-            .join(format!("../backup/tests/golden/format-{VERSION}"));
+            .join(format!("../backup/tests/golden/format-{}", BACKUP.current));
         let timelines = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
         let folder = timelines.filter(|path| path.is_dir()).max().unwrap();
         for name in (0..5).map(segment_name) {
@@ -319,9 +311,9 @@ mod tests {
     #[test]
     fn a_later_format_is_told_from_damage() {
         let mut object = encode("a", HistoryId(7), &()).to_vec();
-        object[8] = VERSION as u8 + 1;
+        object[8] = BACKUP.current as u8 + 1;
         let sum = checksum("a", &object[8..]);
         object[4..8].copy_from_slice(&sum.to_le_bytes());
-        assert_eq!(decode::<()>("a", &object), Err(Defect::Newer(VERSION + 1)));
+        assert_eq!(decode::<()>("a", &object), Err(Defect::Newer(BACKUP.current + 1)));
     }
 }

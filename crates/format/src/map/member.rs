@@ -1,12 +1,10 @@
 //! A node as the map lists it, and which nodes count as one machine.
 
 use super::Holds;
+use crate::migrations::map::StoredMember;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use zonedb_model::NodeId;
-
-/// Joins a member's host to its machine's name in stored data. No argument and no host's name can contain it.
-const SEPARATOR: char = '\0';
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(from = "StoredMember", into = "StoredMember")]
@@ -60,31 +58,6 @@ pub fn name_machines(nodes: &mut BTreeMap<NodeId, Member>) {
         if let Some(host) = &member.host {
             member.machine.clone_from(&names[&host.kernel]);
         }
-    }
-}
-
-/// The format from before members had hosts.
-#[derive(Serialize, Deserialize)]
-struct StoredMember {
-    address: String,
-    machine: String,
-    holds: Holds,
-    draining: bool,
-}
-
-impl From<Member> for StoredMember {
-    fn from(Member { address, mut machine, host, holds, draining }: Member) -> Self {
-        machine.extend(host.map(|host| format!("{SEPARATOR}{}{SEPARATOR}{}", host.name, host.kernel)));
-        Self { address, machine, holds, draining }
-    }
-}
-
-impl From<StoredMember> for Member {
-    fn from(StoredMember { address, machine, holds, draining }: StoredMember) -> Self {
-        let mut parts = machine.split(SEPARATOR).map(String::from);
-        let machine = parts.next().unwrap_or_default();
-        let host = parts.next().zip(parts.next()).map(|(name, kernel)| Host { name, kernel }.into());
-        Self { address, machine, host, holds, draining }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The directory's picture of the cluster. Every server keeps a copy, and carries on with an old one.
 
 mod changes;
-mod encoding;
+pub mod checkpoint;
 mod member;
 
 pub use changes::{Atlas, Delta, Edit, MapUpdate};
@@ -15,7 +15,7 @@ use std::time::Duration;
 use zonedb_model::schema::Game;
 use zonedb_model::{GatewayId, Grid, HistoryId, LEASE, NodeId, ReplicaId, SessionId, ShardId, Timestamp};
 
-/// `encoding.rs` writes its first two fields, and then those that are derived here.
+/// `migrations/map.rs` writes its first two fields, and then those that are derived here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Map {
@@ -137,8 +137,6 @@ impl Holds {
 }
 
 /// Where a gateway is reached.
-///
-/// It is stored as one string, with a space between the two parts, because directories of release 0.1 hold just a URL.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "String", into = "String")]
 pub struct GatewayEntry {
@@ -146,19 +144,6 @@ pub struct GatewayEntry {
     pub url: String,
     /// Where edges connect, as `HOST:PORT`.
     pub edge_address: String,
-}
-
-impl From<String> for GatewayEntry {
-    fn from(text: String) -> Self {
-        let (url, edge_address) = text.rsplit_once(' ').unwrap_or((&text, ""));
-        Self { url: url.to_owned(), edge_address: edge_address.to_owned() }
-    }
-}
-
-impl From<GatewayEntry> for String {
-    fn from(entry: GatewayEntry) -> Self {
-        format!("{} {}", entry.url, entry.edge_address)
-    }
 }
 
 /// A gateway's part of one zone's clients.

@@ -6,7 +6,7 @@
 use super::Node;
 use crate::context::Loaded;
 use crate::disk::{CheckpointJob, DiskOp, RecoveredGroup, WriteId};
-use crate::replica::{Origin, Replica};
+use crate::replica::Replica;
 use crate::scheduler::Scheduler;
 use crate::time::Time;
 use crate::wire::Item;
@@ -18,7 +18,7 @@ use std::time::Duration;
 use zonedb_format::fencing::Fencing;
 use zonedb_format::map::{GatewayReport, Holds, Map, MapUpdate, Member};
 use zonedb_format::operator::{DirectoryOrder, NodeReport, Order, REPORT_EVERY, Response};
-use zonedb_format::replica::GroupId;
+use zonedb_format::replica::{GroupId, Origin};
 use zonedb_format::{Message, Peer};
 use zonedb_model::logic::{BeginLoading, LoadLogic, Loading, Logic};
 use zonedb_model::schema::Game;
@@ -299,7 +299,7 @@ impl Node {
         let mut damaged = Vec::new();
         for (group, disk) in std::mem::take(&mut self.cluster.unclaimed) {
             let was_erased = disk.state.is_none() && disk.records.is_empty() && !disk.corrupt;
-            let origin = Origin::of(&disk);
+            let origin = Origin::of(disk.state.as_deref());
             let is_foreign = origin.as_ref().is_some_and(|it| it.history != self.context.map().world.history);
             let on_map = self.context.map().placement_of(group.into()).is_some();
             let recover = || match origin {

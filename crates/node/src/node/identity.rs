@@ -10,13 +10,13 @@
 
 use super::Node;
 use crate::context::NodeContext;
-use crate::incarnations::MOVES_OF_A_TAKEOVER;
 use crate::replica::Replica;
 use rand::Rng;
 use std::cmp::Ordering;
 use std::time::Duration;
-use zonedb_format::fencing::{Fencing, Incarnation};
+use zonedb_format::fencing::{Fencing, Incarnation, MOVES_OF_A_TAKEOVER};
 use zonedb_format::members::GroupMember;
+use zonedb_format::migrations::folder::uncounted_moves;
 use zonedb_format::operator::{DirectoryOrder, Doubt, Order};
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{ReplicaMessage, Versions};
@@ -183,9 +183,7 @@ impl Node {
         let last_address = stored.map(|it| it.address).or(self.listed_address_hash());
         self.context.trust.start_at(self.address_hash(), last_address);
         self.identity.is_established = is_from_disk;
-        // A disk of format 2 has counted no moves. But a node that moved has a later map than any copy that it left behind.
-        let version = self.context.atlas.version().min(u64::from(MOVES_OF_A_TAKEOVER) - 1);
-        let moves = if is_from_disk { version as u32 } else { 0 };
+        let moves = if is_from_disk { uncounted_moves(self.context.atlas.version()) } else { 0 };
         let last = stored.unwrap_or(Incarnation { moves, ..Incarnation::default() });
         if last_address.is_none_or(|last| last == self.address_hash()) {
             self.take_id(last, 0);
@@ -287,7 +285,7 @@ impl Node {
 
     /// Call it once the replicas have been recovered. The doubt is stored in the same write as the new address.
     pub(super) fn doubt_moved_disk(&mut self) {
-        if std::mem::take(&mut self.context.trust.has_moved) {
+        if std::mem::take(&mut self.context.trust.record.has_moved) {
             self.doubt_disk(Doubt::Moved);
             self.context.trust.store(&mut self.context.writes);
         }

@@ -85,7 +85,7 @@ impl Node {
         context.busy_until = now + WARM_UP;
         context.incarnations = Incarnations::restore(recovered.incarnations.as_deref());
         context.trust = Trust::restore(&recovered);
-        let confirmed_time = context.trust.confirmed_time;
+        let confirmed_time = context.trust.record.confirmed_time;
         context.with_time(|time| time.recall(confirmed_time));
         let identity = identity::Identity::new(context.random.random());
         let cluster = cluster::Cluster::new(load, context.atlas.version(), recovered.groups);

@@ -10,13 +10,13 @@
 
 use super::Node;
 use crate::disk::{CheckpointJob, DiskOp, RecoveredGroup, WriteId};
-use crate::replica::{Origin, Replica};
+use crate::replica::Replica;
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use zonedb_format::backup::{BackupResponse, StagedPiece};
 use zonedb_format::map::Map;
 use zonedb_format::operator::Response;
-use zonedb_format::replica::GroupId;
+use zonedb_format::replica::{GroupId, Origin};
 use zonedb_model::HistoryId;
 
 #[derive(Default)]
@@ -38,7 +38,7 @@ enum Arriving {
 }
 
 fn is_staged_for(history: HistoryId, disk: &RecoveredGroup) -> bool {
-    Origin::of(disk).is_some_and(|origin| origin.history == history)
+    Origin::of(disk.state.as_deref()).is_some_and(|origin| origin.history == history)
         && disk.checkpoint.is_some()
         && !disk.corrupt
 }
@@ -88,7 +88,8 @@ impl Node {
 
     fn erase_staged_but_for(&mut self, history: HistoryId) {
         let is_stale = |_: &GroupId, disk: &mut RecoveredGroup| {
-            (disk.state.is_none() || Origin::of(disk).is_some()) && !is_staged_for(history, disk)
+            (disk.state.is_none() || Origin::of(disk.state.as_deref()).is_some())
+                && !is_staged_for(history, disk)
         };
         let stored = self.cluster.unclaimed.extract_if(.., is_stale).map(|(group, _)| group);
         for group in stored.chain(std::mem::take(&mut self.staging.arriving).into_keys()) {

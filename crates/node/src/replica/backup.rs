@@ -8,15 +8,14 @@ use crate::disk::RecoveredGroup;
 use crate::machine::Machine;
 use bytes::Bytes;
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use zonedb_format::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Tip};
-use zonedb_format::members::{GroupMember, Members};
+use zonedb_format::members::Members;
 use zonedb_format::record::{BatchRef, Payload};
-use zonedb_format::replica::{Base, Cover, EntryId, GroupId};
+use zonedb_format::replica::{Base, Cover, GroupId, Origin};
 use zonedb_format::replication::Health;
 use zonedb_model::codec::{self, Malformed, put_varint};
-use zonedb_model::{HistoryId, Moment, NodeId, Position, ReplicaId};
+use zonedb_model::{Moment, NodeId, Position};
 
 /// A snapshot that nobody has read for this long is dropped. It is kept for longer until it has been read to its end,
 /// because the agent's link may be busy.
@@ -159,48 +158,6 @@ impl Replica {
         }
         replica.save(node);
         Ok(replica)
-    }
-}
-
-/// How the log of a restored shard begins. It is the same on all the founders.
-#[derive(PartialEq, Serialize, Deserialize)]
-pub struct Origin {
-    /// The cluster that it was restored for.
-    pub history: HistoryId,
-    base: Base,
-    members: Members,
-}
-
-impl Origin {
-    pub fn new(
-        history: HistoryId,
-        replicas: &[(ReplicaId, NodeId)],
-        position: Position,
-        stamp: zonedb_model::Stamp,
-    ) -> Self {
-        let members = Members {
-            index: 1,
-            voters: replicas.iter().map(GroupMember::from).collect(),
-            ..Members::default()
-        };
-        Self { history, base: Base { id: EntryId { term: 1, index: 1 }, position, stamp }, members }
-    }
-
-    /// What stands in for the replica's saved state until its cluster is founded. It begins with no replica's id.
-    pub fn mark(&self) -> Bytes {
-        codec::encode(&(ReplicaId(raft::INVALID_ID), self)).into()
-    }
-
-    /// That of a state which a restore has stored, and which has not yet become a replica.
-    pub fn of(disk: &RecoveredGroup) -> Option<Self> {
-        let (id, origin): (ReplicaId, Self) = codec::decode(disk.state.as_ref()?).ok()?;
-        (id.0 == raft::INVALID_ID).then_some(origin)
-    }
-
-    /// The checkpoint of a replica whose state is `image`.
-    pub fn checkpoint(&self, group: GroupId, image: &[u8]) -> Bytes {
-        let cover = Cover { group, index: self.base.id.index, members: self.members.clone() };
-        [&codec::encode(&cover), image].concat().into()
     }
 }
 

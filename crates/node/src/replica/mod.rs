@@ -25,7 +25,6 @@ mod storage;
 mod tails;
 mod writer;
 
-pub use backup::Origin;
 pub use inbound::Versions;
 pub use shared::Extraction;
 pub use storage::Stored;

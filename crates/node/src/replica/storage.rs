@@ -10,11 +10,10 @@ use crate::disk::{DiskOp, RecoveredGroup, WriteId};
 use crate::log::{Allowance, Log};
 use crate::machine::Machine;
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use zonedb_format::members::{GroupMember, Members};
 use zonedb_format::operator::Doubt;
-use zonedb_format::replica::{Base, EntryId, GroupId};
+use zonedb_format::replica::{Base, EntryId, GroupId, Saved};
 use zonedb_format::replication::ReplicaMessage;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::planted::Bug;
@@ -22,18 +21,6 @@ use zonedb_model::{Grid, Moment, ReplicaId, rare};
 
 /// The most notes that wait for a sync. Later ones are dropped, as the network might have done.
 const HELD_MAX: usize = 1024;
-
-/// A group's one small value. The replica's doubt follows it, if it has one.
-#[derive(Default, Serialize, Deserialize)]
-struct Saved {
-    id: ReplicaId,
-    term: u64,
-    vote: u64,
-    /// It is saved at each upkeep, so it may be a second old.
-    commit: u64,
-    base: Base,
-    members: Members,
-}
 
 /// A replica as its disk has it.
 pub struct Stored {

@@ -2,7 +2,6 @@
 
 use super::Medium;
 use super::folder::place_aside;
-use super::label::{LABEL_BYTES, Label};
 use super::manifest::damage;
 use super::medium::{if_found, make_folder};
 use bytes::Bytes;
@@ -10,6 +9,7 @@ use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
+use zonedb_format::label::{LABEL_BYTES, Label};
 use zonedb_format::replica::GroupId;
 use zonedb_node::Recovered;
 

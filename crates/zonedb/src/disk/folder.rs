@@ -10,7 +10,6 @@
 //! corrupt/       what failed its checks, kept for an operator to look at and delete
 //! ```
 
-use super::label::Owner;
 use super::medium::{if_found, make_folder, sync_ancestors, sync_folder};
 use super::relabel::relabel;
 use super::sums::file_id;
@@ -22,17 +21,14 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
+use zonedb_format::label::Owner;
+use zonedb_format::migrations::folder::{IdentityOfFormat2, UNLABELLED};
+use zonedb_format::versions::FOLDER;
 use zonedb_model::{HistoryId, NodeId};
 
-/// Rises whenever an earlier release would misread what this one stores.
-const FORMAT: u32 = 5;
-/// A folder of this format is converted when it is first opened. Its files have no labels.
-const OLDEST_FORMAT: u32 = 2;
 pub(super) const IDENTITY: &str = "identity.toml";
 pub(super) const LOCK: &str = "lock";
 const CORRUPT: &str = "corrupt";
-/// The disk number that stands for the files of format 2.
-const UNLABELLED: u64 = 0;
 
 pub struct Folder {
     path: PathBuf,
@@ -57,16 +53,6 @@ struct Identity {
     /// The fingerprints of the secrets that the folder left behind when it moved. Their worlds may still be running.
     #[serde(default)]
     left_secrets: Vec<u32>,
-}
-
-/// Unknown fields are refused because one flipped bit turns a 3 into a 2.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct IdentityOfFormat2 {
-    #[serde(rename = "format")]
-    _format: u32,
-    node: NodeId,
-    cluster: Option<HistoryId>,
 }
 
 /// All that can be expected of another release's identity.
@@ -128,9 +114,9 @@ impl Folder {
             sync_ancestors(&self.path)?;
         }
         // An earlier release must refuse the folder before this one writes a record that it would take for damage.
-        if !is_stored || self.identity.format < FORMAT {
+        if !is_stored || self.identity.format < FOLDER.current {
             room::make(&self.path, &Medium::of(self.identity.owner()));
-            self.store(Identity { format: FORMAT, ..self.identity.clone() })?;
+            self.store(Identity { format: FOLDER.current, ..self.identity.clone() })?;
         }
         self.finish_relabelling()?;
         if self.identity.address != address {
@@ -266,7 +252,7 @@ impl Folder {
 impl Identity {
     fn new(Owner { node, disk, cluster }: Owner, address: &str) -> Self {
         Self {
-            format: FORMAT,
+            format: FOLDER.current,
             node,
             cluster,
             disk,
@@ -397,19 +383,20 @@ fn parse_identity(folder: &Path, bytes: Vec<u8>) -> Result<Identity> {
     }
     let Format { format } = toml::from_str(&text).with_context(damaged)?;
     ensure!(
-        format <= FORMAT,
-        "{} is in format {format}, and this release reads only up to {FORMAT}: upgrade zonedb, or choose \
+        format <= FOLDER.current,
+        "{} is in format {format}, and this release reads only up to {}: upgrade zonedb, or choose \
          another --data",
-        folder.display()
+        folder.display(),
+        FOLDER.current
     );
     // Replicas that it could not read would be taken for damaged ones, and erased.
     ensure!(
-        format >= OLDEST_FORMAT,
+        format >= FOLDER.oldest,
         "{} is in format {format}, which this release no longer reads: run the release that wrote it, or choose \
          another --data",
         folder.display()
     );
-    if format == OLDEST_FORMAT {
+    if format == IdentityOfFormat2::FORMAT {
         let IdentityOfFormat2 { node, cluster, .. } = toml::from_str(&text).with_context(damaged)?;
         // No node has this address, so the folder is given a disk number and labels like one that has moved.
         return Ok(Identity::new(Owner { node, disk: UNLABELLED, cluster }, ""));

@@ -3,7 +3,6 @@
 //! raft-engine would cut its newest files at the first batch that it cannot read. So [`super::tail`] decides beforehand
 //! where they end, and raft-engine is allowed to cut nothing.
 
-use super::label::LABEL_BYTES;
 use super::log_files::LogFiles;
 use super::manifest::{self, Lengths};
 use super::medium::{make_folder, sync_folder};
@@ -19,6 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 use std::{fs, io};
+use zonedb_format::label::LABEL_BYTES;
 use zonedb_format::replica::GroupId;
 use zonedb_model::codec;
 use zonedb_node::{DiskOp, Recovered, RecoveredGroup};

@@ -3,7 +3,6 @@
 //! It puts a label before each file, which raft-engine does not see. It keeps the manifest in step with the files that
 //! are made and deleted. And it refuses a write that would take the room which the log needs in order to shrink again.
 
-use super::label::{LABEL_BYTES, Owner};
 use super::log::FILE_BYTES;
 use super::manifest::{self, APPENDED, COPIED, Lengths, MANIFEST, Manifest};
 use super::medium::{self, if_found, sync_folder};
@@ -16,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
+use zonedb_format::label::{LABEL_BYTES, Owner};
 
 /// The room on the disk is measured each time that this much has been written to the log.
 pub const MEASURE_EVERY_BYTES: usize = 1 << 20;

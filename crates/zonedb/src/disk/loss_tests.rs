@@ -45,7 +45,7 @@ fn turn_into_format_2(folder: &Path) {
     fs::write(folder.join("identity.toml"), "format = 2\nnode = 1\ncluster = 7\n").unwrap();
     fs::remove_file(folder.join("log/manifest")).unwrap();
     for name in manifest::log_files(&folder.join("log")).unwrap() {
-        edit(&folder.join("log").join(name), |bytes| drop(bytes.drain(..label::LABEL_BYTES)));
+        edit(&folder.join("log").join(name), |bytes| drop(bytes.drain(..zonedb_format::label::LABEL_BYTES)));
     }
     let checksum = crc32fast::hash(b"\0\0rows").to_le_bytes();
     fs::write(folder.join("checkpoints/0"), [&checksum[..], b"rows"].concat()).unwrap();
@@ -97,7 +97,9 @@ fn a_log_of_format_2_is_converted_and_a_hole_that_it_had_is_found() {
     let old = stored(1, 40);
     turn_into_format_2(old.path());
     let (cut, gapped) = (copy_of(&old), copy_of(&old));
-    edit(&log_files(cut.path())[1], |bytes| bytes.truncate(log::HEADER_BYTES - label::LABEL_BYTES));
+    edit(&log_files(cut.path())[1], |bytes| {
+        bytes.truncate(log::HEADER_BYTES - zonedb_format::label::LABEL_BYTES)
+    });
     fs::remove_file(&log_files(gapped.path())[1]).unwrap();
     let found = [&old, &old, &cut, &gapped].map(|folder| recover(folder.path(), "here"));
     assert_eq!(found, [(40, true), (40, true), (0, false), (0, false)]);

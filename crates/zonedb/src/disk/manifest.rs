@@ -9,7 +9,6 @@
 
 use super::Medium;
 use super::folder::place_aside;
-use super::label::{LABEL_BYTES, Owner};
 use super::log::HEADER_BYTES;
 use super::medium::{if_found, sync_folder};
 use super::tail::Seal;
@@ -17,6 +16,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
+use zonedb_format::label::{LABEL_BYTES, Owner};
 use zonedb_model::codec;
 
 /// The manifest's name in the log's folder.

@@ -8,11 +8,11 @@
 //! folder at another address, which may have been made of a running node, and have a later mark than log.
 
 use super::Medium;
-use super::label::Owner;
 use super::medium::if_found;
 use super::tail::Seal;
 use std::path::Path;
 use std::{fs, io};
+use zonedb_format::label::Owner;
 use zonedb_model::codec;
 
 const MARK: &str = "synced";

@@ -8,7 +8,6 @@
 //! its memory is then the only good copy.
 
 use super::checkpoints::Inventory;
-use super::label::Owner;
 use super::sums::{FileId, Sum, file_id};
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use std::collections::HashMap;
@@ -18,6 +17,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak};
 use std::time::{Duration, Instant};
+use zonedb_format::label::Owner;
 
 const ROOM_BYTES_MIN: u64 = 8 << 20;
 

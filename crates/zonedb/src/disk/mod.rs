@@ -15,7 +15,6 @@ mod checkpoints;
 #[cfg(all(test, target_os = "linux", target_env = "gnu"))]
 mod fault_tests;
 mod folder;
-mod label;
 mod log;
 mod log_files;
 #[cfg(test)]

@@ -5,13 +5,13 @@
 //! after a crash. A file that was damaged or foreign before is left alone too, for the start to find.
 
 use super::checkpoints::Checkpoints;
-use super::label::{LABEL_BYTES, Owner};
 use super::manifest::{self, APPENDED, COPIED, Lengths, MANIFEST, Manifest};
 use super::medium::if_found;
 use super::{Medium, log, rewrite, tail};
 use std::path::Path;
 use std::{fs, io};
-use zonedb_format::replica::GroupId;
+use zonedb_format::label::{LABEL_BYTES, Owner};
+use zonedb_format::migrations::folder::unseal_format_2;
 
 /// `from` is `None` for format 2.
 pub fn relabel(data: &Path, from: Option<Owner>, to: Owner) -> io::Result<()> {
@@ -77,13 +77,4 @@ fn infer_lengths(folder: &Path, names: &[String]) -> io::Result<Lengths> {
         }
     }
     Ok(lengths)
-}
-
-/// In format 2 a checkpoint followed a CRC-32 of its group's number and itself.
-fn unseal_format_2(group: GroupId, file: &[u8]) -> Option<&[u8]> {
-    let (stored, checkpoint) = file.split_first_chunk()?;
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&group.0.to_le_bytes());
-    hasher.update(checkpoint);
-    (*stored == hasher.finalize().to_le_bytes()).then_some(checkpoint)
 }

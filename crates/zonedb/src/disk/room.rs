@@ -8,10 +8,11 @@ use super::log::{FILE_BYTES, FOLDER, Log};
 use super::log_files::LogFiles;
 use super::manifest::{self, APPENDED, COPIED, Lengths};
 use super::medium::sync_folder;
-use super::{Medium, label::LABEL_BYTES, tail};
+use super::{Medium, tail};
 use anyhow::Result;
 use std::fs;
 use std::path::Path;
+use zonedb_format::label::LABEL_BYTES;
 
 /// Does nothing unless the disk is full. What goes wrong is left for the start to find.
 pub fn make(data: &Path, medium: &Medium) {

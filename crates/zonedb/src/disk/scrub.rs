@@ -5,7 +5,6 @@
 //! cheap. Another reads them all again, slowly. They only look. What to do is up to the driver.
 
 use super::checkpoints::Checkpoints;
-use super::label::Label;
 use super::medium::forget_cached;
 use super::sums::{Sum, file_id};
 use super::{Medium, folder};
@@ -15,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak, mpsc};
 use std::time::Duration;
+use zonedb_format::label::Label;
 use zonedb_format::replica::GroupId;
 
 const BYTES_A_SECOND: u32 = 4 << 20;

@@ -17,11 +17,11 @@
 //! ```
 
 use super::Medium;
-use super::label::LABEL_BYTES;
 use super::log::HEADER_BYTES;
 use super::manifest::{APPENDED, damage, number_of};
 use std::path::Path;
 use std::{fs, io};
+use zonedb_format::label::LABEL_BYTES;
 
 const MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5";
 const FRAME_BYTES: usize = 16;

@@ -325,7 +325,7 @@ fn a_file_whose_header_was_lost_keeps_what_is_written_to_it_afterwards() {
     let folder = tempfile::tempdir().unwrap();
     drop(Log::open(folder.path(), &Medium::default()).unwrap());
     let file = fs::File::options().write(true).open(&log_files(folder.path())[0]).unwrap();
-    file.set_len(label::LABEL_BYTES as u64).unwrap();
+    file.set_len(zonedb_format::label::LABEL_BYTES as u64).unwrap();
 
     let written = carry_out(vec![vec![(9, 0, 0, vec![7; 10])]], folder.path(), &mut Recovered::default());
     assert_eq!(contents(&read(folder.path())), written[1]);
@@ -337,7 +337,12 @@ fn a_file_of_copies_whose_header_was_lost_keeps_what_is_copied_to_it_afterwards(
     let (folder, mut model) = (tempfile::tempdir().unwrap(), Recovered::default());
     drop(Log::open(folder.path(), &Medium::default()).unwrap());
     let [copies] = &files_of_kind(folder.path(), manifest::COPIED)[..] else { panic!("a new log has one") };
-    fs::File::options().write(true).open(copies).unwrap().set_len(label::LABEL_BYTES as u64).unwrap();
+    fs::File::options()
+        .write(true)
+        .open(copies)
+        .unwrap()
+        .set_len(zonedb_format::label::LABEL_BYTES as u64)
+        .unwrap();
 
     let (mut log, _) = Log::open(folder.path(), &Medium::default()).unwrap();
     let (mut purger, first_file) = (log.purger(), log_files(folder.path()).remove(0));

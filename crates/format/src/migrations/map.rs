@@ -3,7 +3,7 @@
 //! In folders of formats 2 to 4 a map begins with its version, which is never 0. A map now begins with a 0, which says that
 //! `ticks_from` follows the version.
 
-use super::Map;
+use crate::map::{GatewayEntry, Holds, Host, Map, Member};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
@@ -56,5 +56,47 @@ impl<'de> Visitor<'de> for Parts {
             };
         let Rest::<Map>(rest) = parts.next_element()?.ok_or_else(cut_short)?;
         Ok(Map { version, ticks_from, ..rest })
+    }
+}
+
+/// Joins a member's host to its machine's name in stored data. No argument and no host's name can contain it.
+const SEPARATOR: char = '\0';
+
+/// The format from before members had hosts.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredMember {
+    address: String,
+    machine: String,
+    holds: Holds,
+    draining: bool,
+}
+
+impl From<Member> for StoredMember {
+    fn from(Member { address, mut machine, host, holds, draining }: Member) -> Self {
+        machine.extend(host.map(|host| format!("{SEPARATOR}{}{SEPARATOR}{}", host.name, host.kernel)));
+        Self { address, machine, holds, draining }
+    }
+}
+
+impl From<StoredMember> for Member {
+    fn from(StoredMember { address, machine, holds, draining }: StoredMember) -> Self {
+        let mut parts = machine.split(SEPARATOR).map(String::from);
+        let machine = parts.next().unwrap_or_default();
+        let host = parts.next().zip(parts.next()).map(|(name, kernel)| Host { name, kernel }.into());
+        Self { address, machine, host, holds, draining }
+    }
+}
+
+/// An entry is one string, with a space between its two parts, because directories of release 0.1 hold just a URL.
+impl From<String> for GatewayEntry {
+    fn from(text: String) -> Self {
+        let (url, edge_address) = text.rsplit_once(' ').unwrap_or((&text, ""));
+        Self { url: url.to_owned(), edge_address: edge_address.to_owned() }
+    }
+}
+
+impl From<GatewayEntry> for String {
+    fn from(entry: GatewayEntry) -> Self {
+        format!("{} {}", entry.url, entry.edge_address)
     }
 }

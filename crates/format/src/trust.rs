@@ -1,0 +1,26 @@
+//! The record by which a node tells whether its disk is its latest.
+
+use crate::replication::DiskVersion;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use zonedb_model::{NodeId, Timestamp};
+
+/// A node stores this once a second. A disk of format 4 or earlier has none.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct TrustRecord {
+    /// The last version that every replica has checked with its voters, and then the last of each later process. A peer
+    /// that was away throughout those processes can thus still show that one in between is missing.
+    pub versions: Vec<DiskVersion>,
+    /// The disk is a copy or has moved, and its replicas have yet to store that.
+    pub has_moved: bool,
+    /// The hash of the address for which an operator has adopted the disk, until a replica has taken part.
+    pub adopted_at: Option<u32>,
+    /// The first version after the last adoption. Those of other disks before it are no evidence, and later ones are.
+    /// It is the default until a process holds the node's id on the adopted disk.
+    pub adopted_as: DiskVersion,
+    /// The greatest version that each peer has said it has synced.
+    pub heard: BTreeMap<NodeId, DiskVersion>,
+    pub waived: BTreeSet<NodeId>,
+    /// The last time that other clocks confirmed.
+    pub confirmed_time: Option<Timestamp>,
+}
