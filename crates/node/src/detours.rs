@@ -5,9 +5,8 @@
 //! Its questions go by the direct link too, since the detour may break in its turn. An answer there ends the detour.
 
 use crate::context::NodeContext;
-use crate::wire::Item;
 use std::time::Duration;
-use zonedb_format::replication::Relayed;
+use zonedb_format::replication::{Item, Relayed};
 use zonedb_model::{FastMap, Moment, NodeId, codec};
 
 /// The direct link is then tried again.

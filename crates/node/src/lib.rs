@@ -36,7 +36,6 @@ mod shared;
 mod stamp_clock;
 mod time;
 pub mod trust;
-pub mod wire;
 mod writes;
 
 pub use api::{Config, Effect, Limits, Metrics};

@@ -13,10 +13,9 @@
 
 use crate::api::Effect;
 use crate::stamp_clock::StampClock;
-use crate::wire::Item;
 use std::time::Duration;
 use zonedb_format::fencing::Incarnation;
-use zonedb_format::replication::{ClockSignal, Header, Health, Reading, Versions};
+use zonedb_format::replication::{ClockSignal, Header, Health, Item, Reading, Versions};
 use zonedb_format::{Message, Peer};
 use zonedb_model::{FastMap, HistoryId, Moment, NodeId, Stamp, codec, rare};
 

@@ -5,10 +5,9 @@ use crate::sockets::{Downward, Upward};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fmt;
-use zonedb_format::replication::Header;
+use zonedb_format::replication::{Header, Item};
 use zonedb_format::{Message, Peer};
 use zonedb_model::{Moment, codec};
-use zonedb_node::wire::Item;
 
 /// A place on the servers' network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

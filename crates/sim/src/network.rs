@@ -9,11 +9,10 @@ use crate::sim::Sim;
 use std::time::Duration;
 use zonedb_format::edge::EdgeMessage;
 use zonedb_format::feed::FeedEvent;
-use zonedb_format::replication::ReplicaMessage;
+use zonedb_format::replication::{Item, ReplicaMessage, sift};
 use zonedb_format::{Message, Peer};
 use zonedb_model::{EdgeId, FastMap, GatewayId, Moment, NodeId, ShardId};
 use zonedb_net::{MESSAGE_BYTES_MAX, QUEUE_BYTES_MAX};
-use zonedb_node::wire::{Item, sift};
 use zonedb_shard::{Ack, BorderUpdate};
 
 /// A link carries 10 Gbit/s.

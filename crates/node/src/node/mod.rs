@@ -354,7 +354,9 @@ impl Node {
         node.quota_violations.review(node.now, &node.config.limits.shard);
         if !own.is_empty() {
             let others: Vec<_> = node.map().nodes.keys().copied().filter(|it| *it != node.me()).collect();
-            others.into_iter().for_each(|to| node.post(to, crate::wire::Item::QuotaViolations(own.clone())));
+            others
+                .into_iter()
+                .for_each(|to| node.post(to, zonedb_format::replication::Item::QuotaViolations(own.clone())));
         }
     }
 

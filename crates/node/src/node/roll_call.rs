@@ -14,12 +14,11 @@
 use super::Node;
 use crate::replica::Replica;
 use crate::stamp_clock::StampClock;
-use crate::wire::Item;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::backup::TimelineStart;
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{ClockMessage, Reading};
+use zonedb_format::replication::{ClockMessage, Item, Reading};
 use zonedb_model::{NodeId, Stamp, TimelineId, rare};
 
 /// What a node keeps while it lacks the clock.

@@ -7,8 +7,8 @@
 
 use super::{Replica, on_grid};
 use crate::context::NodeContext;
-use crate::wire::Item;
 use std::time::Duration;
+use zonedb_format::replication::Item;
 use zonedb_model::{FastMap, Moment, NodeId, ShardId, rare};
 use zonedb_shard::{BorderReception, BorderUpdate};
 

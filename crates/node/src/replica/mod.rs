@@ -33,7 +33,6 @@ use crate::context::NodeContext;
 use crate::log::Log;
 use crate::log_view::LogView;
 use crate::machine::Machine;
-use crate::wire::Item;
 use raft::Raft;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -41,7 +40,7 @@ use zonedb_directory::Planner;
 use zonedb_format::members::GroupMember;
 use zonedb_format::operator::{ReplicaReport, Role};
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{Health, ReplicaMessage};
+use zonedb_format::replication::{Health, Item, ReplicaMessage};
 use zonedb_model::{Moment, NodeId, Position, ReplicaId, Stamp};
 
 /// How often a replica looks at what is outstanding.

@@ -7,9 +7,9 @@
 
 use super::Replica;
 use crate::context::NodeContext;
-use crate::wire::Item;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
+use zonedb_format::replication::Item;
 use zonedb_format::request::Decline;
 use zonedb_model::{FastMap, Moment, NodeId, Seq, ShardId, rare};
 use zonedb_shard::Ack;

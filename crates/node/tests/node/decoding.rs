@@ -4,9 +4,8 @@ use crate::rig::{Rig, Shape, ms};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use std::sync::LazyLock;
-use zonedb_format::replication::Header;
+use zonedb_format::replication::{Header, Item};
 use zonedb_model::{Moment, Timestamp, codec};
-use zonedb_node::wire::Item;
 use zonedb_node::{Config, Node, Recovered};
 
 static USED: LazyLock<(Config, Recovered)> = LazyLock::new(|| {

@@ -16,11 +16,10 @@ use zonedb_format::feed::{FeedId, FeedRequest, Start};
 use zonedb_format::fencing::Incarnation;
 use zonedb_format::map::{Holds, Map, Member, World};
 use zonedb_format::operator::{Order, ReplicaReport, Response, Role};
-use zonedb_format::replication::{Header, Health, ReplicaMessage};
+use zonedb_format::replication::{self, Header, Health, Item, ReplicaMessage};
 use zonedb_format::{FeedFilter, Message, Peer};
 use zonedb_model::schema::Game;
 use zonedb_model::*;
-use zonedb_node::wire::{self, Item};
 use zonedb_node::{Config, Limits, Metrics};
 
 pub const ZONE: ShardId = ShardId(0);
@@ -296,7 +295,7 @@ impl Rig {
                     }
                     _ => true,
                 };
-                let packet = wire::sift(&packet, keep).unwrap();
+                let packet = replication::sift(&packet, keep).unwrap();
                 self.transmit(Peer::Node(from), to, Message::Replication(packet));
             }
             (Peer::Node(to), message) if !self.random.random_bool(self.loss) => {

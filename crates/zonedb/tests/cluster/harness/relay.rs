@@ -11,10 +11,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use zonedb_format::feed::FeedEvent;
+use zonedb_format::replication::{self, Item};
 use zonedb_format::request::{Ask, Presence, Request};
 use zonedb_format::{Message, Peer};
 use zonedb_model::{GatewayId, NodeId, ShardId, codec};
-use zonedb_node::wire::{self, Item};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Hold {
@@ -185,7 +185,7 @@ fn sift(holds: &[Hold], ends: [Peer; 2], message: Message) -> Option<Message> {
                 Item::Ack(ack) => !holds.contains(&Hold::AcksTo(ack.to)),
                 _ => true,
             };
-            Some(Message::Replication(wire::sift(packet, passes).unwrap()))
+            Some(Message::Replication(replication::sift(packet, passes).unwrap()))
         }
         _ => Some(message),
     }
