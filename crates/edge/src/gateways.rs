@@ -274,6 +274,11 @@ impl Gateways {
         self.history_of_schema
     }
 
+    /// See [`Channel::holds_acknowledgements`].
+    pub fn hold_acknowledgements(&mut self, holds: bool) {
+        self.all.values_mut().for_each(|gateway| gateway.channel.holds_acknowledgements = holds);
+    }
+
     /// Sends a packet on each channel that has a reason for one.
     pub fn flush(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         self.announce_game(effects);

@@ -95,15 +95,16 @@ pub const RETURNS_MAX: u32 = 2;
 
 /// A record costs one unit of a channel's window, and one more for each time that it has this many bytes.
 pub const BYTES_A_UNIT: usize = 4096;
-/// The units that all gateways together may have in flight to one edge thread. An answer can wait behind this
-/// many frames, which take a busy thread 10 to 15 ms to write.
+/// The units that all gateways together may have in flight to one edge thread. A frame can wait behind this many
+/// others and half as many again, which take a busy thread 10 to 15 ms to write. Answers go past them.
 const EDGE_WINDOW: u32 = 1024;
 /// Each gateway gets at least this much of that window.
 const LEAST_WINDOW: u32 = 64;
 /// The units that one edge thread may have in flight to one gateway thread.
 const GATEWAY_WINDOW: u32 = 2048;
-/// An edge passes on about this many units, each a write to a socket, before it lets its driver read from clients.
-const EDGE_UNITS_A_READ: u32 = 128;
+/// An edge passes on about this many units before it lets its driver write to clients and read from them. It is many
+/// times the frames that the driver writes in a turn, so that an answer is found soon.
+const EDGE_UNITS_A_READ: u32 = 512;
 /// A gateway takes about this many units, most of them calls, before it makes frames again. It is about what
 /// one turn reads from sockets in a flood.
 const GATEWAY_UNITS_A_READ: u32 = 2048;

@@ -208,6 +208,9 @@ fn work(mut sockets: Sockets, options: &Options, handshakes: &AtomicU64) -> Resu
         let between = thread_time();
         turn.iter().for_each(|&id| sockets.prefetch(id));
         turn.iter().for_each(|&id| sockets.tell(id, &message));
+        while sockets.frame_backlog() > 0 {
+            sockets.flush();
+        }
         sockets.flush();
         (reading, writing) = (reading + (between - before), writing + (thread_time() - between));
         while thread_time() - before < (TICK / TURNS).mul_f64(options.busy) {}

@@ -90,7 +90,8 @@ pub struct Metrics {
 
 /// The core of one thread of an edge. After any input call `poll`, and carry out `effects`.
 ///
-/// The driver must offer the sockets all that they were told, and report those that blocked, before it polls again.
+/// Before it polls again, the driver must offer the sockets what they were told, and report those that blocked. It may
+/// keep short frames waiting if it reports them with `set_frame_backlog`.
 pub struct Edge {
     config: Config,
     now: Moment,
@@ -266,6 +267,14 @@ impl Edge {
     /// The driver has been at work for this long. Gateways send fewer and larger frames to an edge that is busy.
     pub fn on_worked(&mut self, span: Duration) {
         self.worked += span;
+    }
+
+    /// The driver has yet to write so many clients' frames.
+    ///
+    /// The edge reads its gateways' packets as they come, so that it finds the answers in them. While many frames wait it
+    /// acknowledges none, so the windows bound that queue, and the gateways make fewer and longer frames.
+    pub fn set_frame_backlog(&mut self, frames: usize) {
+        self.gateways.hold_acknowledgements(frames > self.config.limits.edge_window as usize / 2);
     }
 
     /// Does a small slice of the work that is due, and says when to call again: `now`, if there is more.

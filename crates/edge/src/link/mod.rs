@@ -79,6 +79,8 @@ pub struct Channel {
     pub silent_checks: u32,
     /// The last packet that the other end has confirmed.
     pub confirmed: u64,
+    /// Packets that have been read are not acknowledged for now, which keeps the other end's windows closed.
+    pub holds_acknowledgements: bool,
     /// The next `take_packet` gives one, even if it is empty.
     owes_packet: bool,
 }
@@ -94,6 +96,7 @@ impl Channel {
             receiver: Receiver::default(),
             silent_checks: 0,
             confirmed: 0,
+            holds_acknowledgements: false,
             owes_packet: true,
         }
     }
@@ -130,7 +133,8 @@ impl Channel {
     /// The next packet to send, if there is a reason for one.
     pub fn take_packet(&mut self) -> Option<Packet> {
         self.sender.release();
-        let is_owed = std::mem::take(&mut self.owes_packet) | self.receiver.take_acknowledgement_request();
+        let is_asked_for = !self.holds_acknowledgements && self.receiver.acknowledge();
+        let is_owed = std::mem::take(&mut self.owes_packet) || is_asked_for;
         if !is_owed && self.sender.is_empty() {
             return None;
         }

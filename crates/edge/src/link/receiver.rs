@@ -14,7 +14,9 @@ pub struct Receiver {
     /// The sequence number of the last packet that came.
     pub arrived: u64,
     /// The sequence number of the last packet that has been read to its end.
-    pub processed: u64,
+    processed: u64,
+    /// What that was at the last `acknowledge`.
+    pub acknowledged: u64,
     is_acknowledgement_wanted: bool,
     /// Bounded by the sender's window, if it keeps to that.
     packets: VecDeque<Packet>,
@@ -111,8 +113,9 @@ impl Receiver {
         }
     }
 
-    /// Whether the other end has asked for an acknowledgement since this was last called.
-    pub fn take_acknowledgement_request(&mut self) -> bool {
+    /// Lets the next packet acknowledge all that has been read. Returns whether the other end has asked for that.
+    pub fn acknowledge(&mut self) -> bool {
+        self.acknowledged = self.processed;
         std::mem::take(&mut self.is_acknowledgement_wanted)
     }
 

@@ -292,7 +292,7 @@ impl Sender {
             channel,
             sequence: self.sequence,
             received: receiver.arrived,
-            acknowledged: receiver.processed,
+            acknowledged: receiver.acknowledged,
             wants_acknowledgement: has_cost && is_filling,
             records,
         }

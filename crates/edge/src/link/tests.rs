@@ -193,3 +193,18 @@ proptest! {
         while channel.receiver.next::<Down>().is_some_and(|received| received.is_ok()) {}
     }
 }
+
+#[test]
+fn held_acknowledgements_keep_the_window_closed_and_the_channel_alive() {
+    let mut pair = Pair::new(4);
+    (0..4).for_each(|slot| pair.send(slot, frame(Bytes::new())));
+    pair.edge.holds_acknowledgements = true;
+    pair.gateway.check();
+    assert_eq!(pair.round_trip().1.len(), 4);
+    assert!(pair.gateway.sender.is_full());
+    assert_eq!(pair.gateway.silent_checks, 0);
+    pair.edge.holds_acknowledgements = false;
+    let acknowledgement = pair.edge.take_packet().expect("it does not wait for the next check");
+    assert!(pair.gateway.on_packet(acknowledgement).is_ok());
+    assert!(!pair.gateway.sender.is_full());
+}

@@ -58,6 +58,7 @@ impl Clients {
             let Some(input) = self.sockets.next_input() else { break };
             self.on_input(now, input);
         }
+        self.core.set_frame_backlog(self.sockets.frame_backlog());
         let due = self.core.poll(now);
         let effects = self.core.effects();
         for effect in effects.as_slice() {
@@ -83,10 +84,10 @@ impl Clients {
                 }
             }
         }
-        due
+        if self.sockets.frame_backlog() > 0 { now } else { due }
     }
 
-    /// Makes one write for each client that was told something. Call it after each `poll`.
+    /// Writes the answers and a share of the frames, with one write for each client. Call it after each `poll`.
     pub fn write(&mut self) {
         self.sockets.flush();
     }

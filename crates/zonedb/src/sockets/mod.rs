@@ -4,7 +4,7 @@
 //! `Sockets`, which gets open WebSockets through an `Inlet`.
 //!
 //! A worker's sockets share one `epoll` and one buffer to read into. A message costs one `read`, and all that a
-//! client is told between two flushes costs one `write`. What a client can make us hold is bounded for
+//! client has waiting costs one `write`. Clients with answers go before those with only frames. What a client can make us hold is bounded for
 //! it alone and for all together, and a socket that is opening or closing has a deadline.
 //!
 //! For each connection the inputs are a `Hello`, then any others, then one `Gone`.
@@ -23,6 +23,8 @@ mod request;
 mod roster;
 mod sources;
 mod table;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod transport;
 mod writing;
@@ -105,9 +107,11 @@ pub struct Sockets {
     arrivals: mpsc::Receiver<(Arrival, Load)>,
     more_arrivals: bool,
     connections: Table<Connection>,
-    /// Each of these three has a connection at most once.
+    /// Each of these four has a connection at most once.
     to_read: VecDeque<ConnectionId>,
     to_write: Vec<ConnectionId>,
+    /// Those that have been told a short frame. They are written after `to_write`, a few at each flush.
+    frames_to_write: VecDeque<ConnectionId>,
     to_transcode: VecDeque<ConnectionId>,
     /// The deadlines of those that are opening or closing, in order. Some have since been lifted.
     deadlines: VecDeque<(Moment, ConnectionId)>,
@@ -134,6 +138,7 @@ struct Connection {
     outbox: Outbox,
     pulse: pulse::Pulse,
     in_to_write: bool,
+    in_frames_to_write: bool,
     in_to_transcode: bool,
     json: Option<Box<Translator>>,
     binary: ServerCodec,
@@ -173,6 +178,7 @@ impl Sockets {
             connections: Table::new(),
             to_read: VecDeque::new(),
             to_write: Vec::new(),
+            frames_to_write: VecDeque::new(),
             to_transcode: VecDeque::new(),
             deadlines: VecDeque::new(),
             inputs: VecDeque::new(),
@@ -210,6 +216,7 @@ impl Sockets {
             || !self.to_read.is_empty()
             || !self.inputs.is_empty()
             || !self.to_transcode.is_empty()
+            || !self.frames_to_write.is_empty()
     }
 
     pub fn next_input(&mut self) -> Option<Input> {
@@ -356,6 +363,7 @@ impl Connection {
             outbox: Outbox::default(),
             pulse: pulse::Pulse::default(),
             in_to_write: false,
+            in_frames_to_write: false,
             in_to_transcode: false,
             json: None,
             binary: ServerCodec::default(),
@@ -376,6 +384,21 @@ impl Connection {
     fn list(&mut self, id: ConnectionId, to_write: &mut Vec<ConnectionId>) {
         if !std::mem::replace(&mut self.in_to_write, true) {
             to_write.push(id);
+        }
+    }
+
+    /// It has been told a frame. Unless it now holds many bytes, it is written behind other clients' answers.
+    #[inline]
+    fn list_frame(
+        &mut self,
+        id: ConnectionId,
+        to_write: &mut Vec<ConnectionId>,
+        frames_to_write: &mut VecDeque<ConnectionId>,
+    ) {
+        if self.outbox.held_bytes() > outbox::POOLED_BYTES_MAX {
+            self.list(id, to_write);
+        } else if !self.in_to_write && !std::mem::replace(&mut self.in_frames_to_write, true) {
+            frames_to_write.push_back(id);
         }
     }
 }

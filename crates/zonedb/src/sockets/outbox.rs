@@ -1,6 +1,6 @@
 //! What a client has been told and its socket has not taken.
 //!
-//! An outbox borrows its buffer from a pool for one turn, so an idle connection holds none, and the few
+//! An outbox borrows its buffer from a pool until it is written, so an idle connection holds none, and the few
 //! that are in use stay in the processor's cache.
 //!
 //! A long frame for a JSON client is kept packed. Each write transcodes one slice of it, and sends that as a WebSocket
@@ -12,8 +12,9 @@ use std::io::{self, ErrorKind};
 use zonedb_protocol::json::LongFrame;
 use zonedb_protocol::websocket::{Header, Opcode};
 
-const POOL_BUFFERS_MAX: usize = 256;
-const POOLED_BYTES_MAX: usize = 32 << 10;
+/// As many as the frames that may wait for their writes.
+const POOL_BUFFERS_MAX: usize = 1600;
+pub const POOLED_BYTES_MAX: usize = 32 << 10;
 
 #[derive(Default)]
 pub struct Pool(Vec<Vec<u8>>);

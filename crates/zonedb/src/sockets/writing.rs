@@ -12,6 +12,8 @@ use zonedb_protocol::{Error, ServerMessage};
 /// A client that lets this much pile up behind a blocked socket is dropped.
 const PILED_BYTES_MAX: usize = 16 << 20;
 const KEPT_ENCODED_BYTES_MAX: usize = 1 << 20;
+/// A flush writes this many clients' frames, which takes about half a millisecond. Answers and calls wait for no more.
+pub const FRAMES_A_FLUSH: usize = 64;
 const NORMAL_CLOSURE: u16 = 1000;
 const POLICY_VIOLATION: u16 = 1008;
 const CLOSE_REASON_BYTES_MAX: usize = 123;
@@ -22,15 +24,15 @@ impl Sockets {
         self.connections.prefetch(id);
     }
 
-    /// It is written at the next `flush`.
+    /// It is written at the next `flush`. A short frame may wait for a later one.
     pub fn tell(&mut self, id: ConnectionId, message: &ServerMessage) {
         let Some(connection) = self.connections.get(id).filter(|connection| connection.is_websocket()) else {
             return;
         };
-        connection.list(id, &mut self.to_write);
         if let (Some(json), ServerMessage::Frame(frame)) = (&mut connection.json, message)
             && let Some(frame) = json.begin_long_frame(frame)
         {
+            connection.list(id, &mut self.to_write);
             return connection.outbox.push_long_frame(frame);
         }
         let (encoded, out) = (&mut self.encoded, connection.outbox.buffer(&mut self.pool));
@@ -47,6 +49,9 @@ impl Sockets {
         if let ServerMessage::Frame(_) = message {
             let bytes = out.len() - before;
             connection.outbox.excuse(bytes);
+            connection.list_frame(id, &mut self.to_write, &mut self.frames_to_write);
+        } else {
+            connection.list(id, &mut self.to_write);
         }
         encoded.clear();
         encoded.shrink_to(KEPT_ENCODED_BYTES_MAX);
@@ -64,7 +69,6 @@ impl Sockets {
         if connection.json.is_some() {
             return binary::decode_server(frame).iter().for_each(|frame| self.tell(id, frame));
         }
-        connection.list(id, &mut self.to_write);
         let out = connection.outbox.buffer(&mut self.pool);
         let before = out.len();
         connection.binary.put_encoded_frame(frame, &mut self.encoded, out);
@@ -73,6 +77,12 @@ impl Sockets {
         }
         let bytes = out.len() - before;
         connection.outbox.excuse(bytes);
+        connection.list_frame(id, &mut self.to_write, &mut self.frames_to_write);
+    }
+
+    /// How many clients' frames will still be waiting after the next `flush`.
+    pub fn frame_backlog(&self) -> usize {
+        self.frames_to_write.len().saturating_sub(FRAMES_A_FLUSH)
     }
 
     /// Says why, and closes.
@@ -88,7 +98,8 @@ impl Sockets {
         self.close_with(now, id, &NORMAL_CLOSURE.to_be_bytes());
     }
 
-    /// One write for each connection that was told something, or has room again. Those that are being sent a long frame
+    /// One write for each connection that has an answer or has room again, and then for some of those that have only
+    /// frames: at least as many, so that a flood of answers cannot starve them. Those that are being sent a long frame
     /// in JSON take turns, and one of them gets a further slice.
     pub fn flush(&mut self) {
         if let Some(id) = self.to_transcode.pop_front()
@@ -96,6 +107,13 @@ impl Sockets {
         {
             connection.in_to_transcode = false;
             connection.list(id, &mut self.to_write);
+        }
+        let frames = self.frames_to_write.len().min(FRAMES_A_FLUSH.max(self.to_write.len()));
+        for id in self.frames_to_write.drain(..frames) {
+            if let Some(connection) = self.connections.get(id) {
+                connection.in_frames_to_write = false;
+                connection.list(id, &mut self.to_write);
+            }
         }
         let mut to_write = std::mem::take(&mut self.to_write);
         for (index, id) in to_write.iter().enumerate() {
