@@ -1,10 +1,10 @@
 //! A gateway's end of its channels to edges.
 
 use crate::limits::{
-    BUFFERED_BYTES_MAX, CHECK_EVERY, CONGESTED_BYTES, EDGE_SILENT_CHECKS, LADEN_BYTES, Limits, UNITS_A_TURN,
-    UNITS_AN_OPEN, UNREAD_BYTES_MAX,
+    BUFFERED_BYTES_MAX, CHECK_EVERY, CONGESTED_BYTES, EDGE_SILENT_CHECKS, EDGE_URL_BYTES_MAX, LADEN_BYTES,
+    Limits, REPORT_LOAD_CHECKS, UNITS_A_TURN, UNITS_AN_OPEN, UNREAD_BYTES_MAX,
 };
-use crate::link::{Admission, Channel, Down, Open, Received, Route, Turns, Up, frame_bytes, units};
+use crate::link::{Admission, Channel, Down, EdgeLoad, Open, Received, Route, Turns, Up, frame_bytes, units};
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -79,6 +79,8 @@ struct Link {
     /// The game whose schema it was last sent.
     game_version: u64,
     busy_percent: u8,
+    /// What the edge has last reported, and for how many more checks that holds.
+    load: Option<(EdgeLoad, u32)>,
     is_congested: bool,
     is_laden: bool,
     /// So much is waiting for it that it counts as congested, whatever its window says.
@@ -222,6 +224,7 @@ impl EdgeLinks {
             ended: FastMap::default(),
             game_version: 0,
             busy_percent: 0,
+            load: None,
             is_congested: false,
             is_laden: false,
             is_overladen: false,
@@ -306,6 +309,20 @@ impl EdgeLinks {
             }
             Up::Usable(gateways) => self.inputs.push_back(Input::Usable(edge, gateways)),
             Up::Spread(gateways) => self.inputs.push_back(Input::Spread(edge, gateways)),
+            Up::EdgeLoad(load) if load.url.len() > EDGE_URL_BYTES_MAX => {}
+            Up::EdgeLoad(load) => self.on_load(edge, load),
+        }
+    }
+
+    fn on_load(&mut self, edge: EdgeId, load: EdgeLoad) {
+        let link = self.links.get_mut(&edge).expect("its channel has just been read");
+        let (is_busy, lifetime) = (load.is_busy(), 2 * REPORT_LOAD_CHECKS);
+        // No window bounds the answers, so an edge gets at most one in each check.
+        let is_repeated = link.load.replace((load, lifetime)).is_some_and(|(_, checks)| checks == lifetime);
+        if is_busy && !is_repeated {
+            let loads = self.links.iter().filter_map(|(id, link)| Some((*id, link.load.clone()?.0)));
+            let answer = Down::EdgeLoads(loads.collect());
+            self.links.get_mut(&edge).expect("it has just been found").channel.sender.send_control(&answer);
         }
     }
 
@@ -468,7 +485,8 @@ impl EdgeLinks {
     }
 
     fn check(&mut self) {
-        for Link { channel, .. } in self.links.values_mut() {
+        for Link { channel, load, .. } in self.links.values_mut() {
+            *load = load.take().and_then(|(load, checks)| Some((load, checks.checked_sub(1)?)));
             channel.check();
             let routes = channel.sender.backed_up();
             if !routes.is_empty() && !channel.is_silent() {

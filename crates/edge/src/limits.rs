@@ -166,3 +166,23 @@ pub const CLIENTS_A_SCAN: usize = 256;
 /// A client that has sent nothing for this long is closed. The edge looks once in so many checks.
 pub const IDLE_AFTER: Duration = zonedb_protocol::PING_EVERY.saturating_mul(6);
 pub const IDLE_CHECKS: u32 = 20;
+
+/// For this long after its `Welcome`, a client's frames yield to a storm, and it is not moved to another edge.
+pub const NEWCOMER_FOR: Duration = Duration::from_secs(5);
+/// How long such a client waits after each frame. It is too short for a heartbeat to come due, which would cost as much.
+pub const STORM_PAUSE: Duration = Duration::from_millis(280);
+
+/// An edge reports its load once in this many checks, and a gateway forgets a report after twice as many.
+pub const REPORT_LOAD_CHECKS: u32 = 20;
+/// A gateway ignores a report with a longer URL, since it would copy that to every busy edge.
+pub const EDGE_URL_BYTES_MAX: usize = 1024;
+/// An edge moves clients to another only while it is at work for this share of its time.
+pub const REBALANCE_BUSY_PERCENT: u8 = 70;
+/// The other must have at least this many fewer clients on each thread.
+pub const REBALANCE_GAP_MIN: u32 = 100;
+/// How many clients one thread moves after each report.
+pub const REBALANCE_CLIENTS: std::ops::RangeInclusive<u32> = 4..=128;
+/// They must show in the other edge's report within this time, which allows for a slow handshake and a report's age.
+pub const REBALANCE_ARRIVAL_MAX: Duration = Duration::from_secs(3);
+/// The wait after clients have failed to arrive at an edge. It doubles each time.
+pub const REBALANCE_BACKOFF: Duration = Duration::from_secs(10);

@@ -50,18 +50,20 @@ pub struct Flags<'a> {
     secrets: &'a Secrets,
     /// Builds from before `--threads` can still be measured, with one core to a gateway.
     has_threads: bool,
+    /// The same goes for builds from before `--rebalance-to`.
+    has_rebalancing: bool,
 }
 
 impl<'a> Flags<'a> {
     pub fn new(plan: &'a Plan, topology: &'a Topology, secrets: &'a Secrets, zonedb: &Path) -> Result<Self> {
-        let help = Command::new(zonedb).args(["gateway", "--help"]).output();
-        let help = help.with_context(|| format!("running {}", zonedb.display()))?.stdout;
-        Ok(Self {
-            plan,
-            topology,
-            secrets,
-            has_threads: String::from_utf8_lossy(&help).contains("--threads"),
-        })
+        let has_flag = |verb: &str, flag: &str| {
+            let help = Command::new(zonedb).args([verb, "--help"]).output();
+            let help = help.with_context(|| format!("running {}", zonedb.display()))?.stdout;
+            anyhow::Ok(String::from_utf8_lossy(&help).contains(flag))
+        };
+        let (has_threads, has_rebalancing) =
+            (has_flag("gateway", "--threads")?, has_flag("edge", "--rebalance-to")?);
+        Ok(Self { plan, topology, secrets, has_threads, has_rebalancing })
     }
 
     /// `data` is a node's folder.
@@ -95,9 +97,13 @@ impl<'a> Flags<'a> {
             _ => flags.extend([
                 ("gateways", self.seeds(Trade::Gateway, Instance::second_address)),
                 ("threads", threads.to_string()),
+                ("url", instance.address()),
                 ("metrics", second),
                 ("edge-secret", secrets.edge.clone()),
             ]),
+        }
+        if instance.trade == Trade::Edge && self.has_rebalancing {
+            flags.extend(self.topology.of(Trade::Edge).map(|edge| ("rebalance-to", edge.address())));
         }
         if instance.trade != Trade::Edge {
             flags.push(("join", self.seeds(Trade::Node, Instance::address)));

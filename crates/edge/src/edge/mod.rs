@@ -1,17 +1,21 @@
 //! The edge's inputs, and the order in which it does its work.
 
 mod moves;
+mod rebalancing;
+mod storm;
 mod table;
 
 use crate::gateways::Gateways;
 use crate::limits::{
     BACKED_UP_LASTS, BUFFERED_BYTES_MAX, CHECK_EVERY, CLIENTS_A_SCAN, CUT_OFF_AFTER, CUT_OFF_CHECKS,
     DISCOVER_CHECKS, GATEWAY_SHUTDOWN_SPREAD, HEARTBEATS_END_AFTER, HELD_REFUSALS_CHECKS, IDLE_AFTER,
-    IDLE_CHECKS, Limits, SHUTDOWN_GRACE, SHUTDOWN_SPREAD, UNITS_A_TURN,
+    IDLE_CHECKS, Limits, REPORT_LOAD_CHECKS, SHUTDOWN_GRACE, SHUTDOWN_SPREAD, UNITS_A_TURN,
 };
-use crate::link::{Down, Received, Route, Turns, units};
+use crate::link::{Down, Received, Route, Turns, frame_bytes, units};
 use crate::session::{Output, Session};
 use bytes::Bytes;
+use rebalancing::Rebalancer;
+use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -112,6 +116,10 @@ pub struct Edge {
     holding_refusals: Vec<Slot>,
     /// The sessions whose credentials are stale. Some may have closed.
     renewing: FastSet<Slot>,
+    is_storm: bool,
+    /// The sessions that a storm has paused, each with the end of its pause, in order. Some may have closed.
+    paused: VecDeque<(Moment, Slot)>,
+    rebalancer: Rebalancer,
     unanswered_bytes: usize,
     last_check: Moment,
     /// The time at work since the last check, and a moving average of its share.
@@ -147,6 +155,9 @@ impl Edge {
             last_tries: Vec::new(),
             holding_refusals: Vec::new(),
             renewing: FastSet::default(),
+            is_storm: false,
+            paused: VecDeque::new(),
+            rebalancer: Rebalancer::default(),
             unanswered_bytes: 0,
             last_check: now,
             worked: Duration::ZERO,
@@ -280,6 +291,7 @@ impl Edge {
     /// Does a small slice of the work that is due, and says when to call again: `now`, if there is more.
     pub fn poll(&mut self, now: Moment) -> Moment {
         self.now = now;
+        self.end_pauses();
         for slot in std::mem::take(&mut self.to_credit) {
             self.with(slot, |session, out| {
                 session.renew_credit(out);
@@ -342,6 +354,7 @@ impl Edge {
             Down::Encoded(route, frame) => {
                 if self.sessions.is_attached(from, route) || Bug::EdgePassesOnOldFrames.is_planted() {
                     self.with(route.slot, |session, out| session.on_encoded_frame(frame, out));
+                    self.pause_in_storm(route.slot);
                 }
             }
             Down::Game(route) => {
@@ -382,6 +395,7 @@ impl Edge {
                 (gateway.game_version, gateway.schema) = (version, schema);
                 self.gateways.announce_game(&mut self.effects);
             }
+            Down::EdgeLoads(loads) => self.rebalance(&loads),
             Down::History(history) => gateway.history = Some(history),
             Down::Ready(is_ready) => {
                 gateway.is_ready = is_ready;
@@ -399,6 +413,8 @@ impl Edge {
         if !self.sessions.is_attached(from, route) && !is_spared {
             return;
         }
+        let is_short_frame =
+            matches!(&message, ServerMessage::Frame(frame) if units(frame_bytes(frame)) == 1);
         let is_welcome = matches!(message, ServerMessage::Welcome(_));
         if is_welcome && let Some(session) = self.sessions.get(route.slot) {
             session.attachment.iter_mut().for_each(|attachment| attachment.is_welcomed = true);
@@ -408,6 +424,9 @@ impl Edge {
             (ServerMessage::Welcome(welcome), Some(schema)) => session.on_welcome(*welcome, schema, out),
             (message, _) => session.on_gateway(message, out),
         });
+        if is_short_frame {
+            self.pause_in_storm(route.slot);
+        }
         if is_welcome && self.sessions.get(route.slot).is_some_and(|it| it.is_credential_stale) {
             self.renewing.insert(route.slot);
         }
@@ -482,6 +501,9 @@ impl Edge {
                     .into_iter()
                     .for_each(|it| it.release_held_refusals(&mut self.effects));
             }
+        }
+        if self.checks.is_multiple_of(REPORT_LOAD_CHECKS) {
+            self.report_load();
         }
         if self.checks.is_multiple_of(IDLE_CHECKS) {
             self.close_idle();

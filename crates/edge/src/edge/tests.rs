@@ -1,6 +1,7 @@
 //! One edge with one client, joined to the gateways' ends of its links.
 
 mod recovery;
+mod storms;
 mod worlds;
 
 use super::*;
@@ -46,6 +47,8 @@ struct Rig {
     paused: Vec<usize>,
     /// The gateways over which the edge last said that it spreads clients.
     spread: Vec<GatewayId>,
+    /// What the gateways have sent to other edges.
+    from_gateways: Vec<EdgeMessage>,
 }
 
 impl Rig {
@@ -78,6 +81,7 @@ impl Rig {
             paused: Vec::new(),
             admissions: Vec::new(),
             spread: Vec::new(),
+            from_gateways: Vec::new(),
         };
         rig.links.iter_mut().for_each(|links| links.set_state(None, true));
         rig.run(Duration::from_millis(100));
@@ -87,6 +91,10 @@ impl Rig {
     }
 
     fn connect(&mut self, token: Option<Token>) {
+        self.connect_as(CLIENT, token);
+    }
+
+    fn connect_as(&mut self, id: ConnectionId, token: Option<Token>) {
         let hello = Hello {
             credential: "a player".into(),
             session: SessionId(7),
@@ -99,7 +107,7 @@ impl Rig {
             features: Default::default(),
         };
         let client = Client { address: Ipv4Addr::LOCALHOST.into(), always_needs_schema: false };
-        self.edge.on_connect(self.now, CLIENT, client, hello);
+        self.edge.on_connect(self.now, id, client, hello);
         self.run(Duration::from_millis(10));
     }
 
@@ -165,7 +173,12 @@ impl Rig {
                     }
                 }
                 links.poll(self.now);
-                links.outgoing().for_each(|(_, message)| self.edge.on_message(self.now, message));
+                for (edge, message) in links.outgoing() {
+                    match edge == self.edge.config.id {
+                        true => self.edge.on_message(self.now, message),
+                        false => self.from_gateways.push(message),
+                    }
+                }
             }
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use zonedb_format::edge::GatewayList;
 use zonedb_model::codec::{self, Malformed, put_varint, take_varint};
 use zonedb_model::schema::Schema;
-use zonedb_model::{GatewayId, HistoryId, Stamp, TableId, Timestamp};
+use zonedb_model::{EdgeId, GatewayId, HistoryId, Stamp, TableId, Timestamp};
 use zonedb_protocol::{
     ClientMessage, Error, Frame, Hello, Ops, Section, ServerMessage, SubscriptionId, binary,
 };
@@ -58,6 +58,24 @@ pub enum Up {
     Inquire(Route, zonedb_protocol::Call),
     /// Those of them over which it spreads the clients that no region claims, each to the highest bid for its session.
     Spread(Vec<GatewayId>),
+    /// What other edges may be told of this one. An edge that is busy is answered with `Down::EdgeLoads`.
+    EdgeLoad(EdgeLoad),
+}
+
+/// The load of an edge thread that takes new clients.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EdgeLoad {
+    pub clients: u32,
+    pub busy_percent: u8,
+    /// Where it says that clients reach it.
+    pub url: String,
+}
+
+impl EdgeLoad {
+    /// Whether the edge should move clients to another that has room.
+    pub fn is_busy(&self) -> bool {
+        self.busy_percent >= crate::limits::REBALANCE_BUSY_PERCENT
+    }
 }
 
 /// A client that is new to this gateway.
@@ -119,6 +137,8 @@ pub enum Down {
     BackedUp(Vec<Route>),
     /// The history that the gateway's clients are welcomed to. It is sent before the gateway takes any client.
     History(HistoryId),
+    /// The edges that have lately reported their loads to this gateway.
+    EdgeLoads(Vec<(EdgeId, EdgeLoad)>),
     /// Stands for a `Message` with a frame. It has a tag of its own in a packet.
     #[serde(skip)]
     Encoded(Route, EncodedFrame),

@@ -78,6 +78,8 @@ pub struct Session {
     pub heard: Moment,
     /// Its socket is full.
     pub is_blocked: bool,
+    /// It gets no frames for a moment, because of a storm.
+    pub is_paused: bool,
     /// Its gateway has lately said that its answers are piling up.
     pub refuses_calls_until: Moment,
     /// The calls that were refused for that. A write to the socket for each would leave the edge no time for answers.
@@ -187,6 +189,7 @@ impl Session {
             attached_at: Moment(0),
             heard: Moment(0),
             is_blocked: false,
+            is_paused: false,
             refuses_calls_until: Moment(0),
             held_refusals: Vec::new(),
             asked_to_leave: None,
@@ -246,7 +249,17 @@ impl Session {
 
     /// Whether it is time to ask the client to connect again, for the `Welcome` that brings a new credential.
     pub fn is_due_to_renew(&self, now: Moment) -> bool {
-        self.welcomed.is_some_and(|(at, _)| now - at >= RENEW_CREDENTIAL_AFTER)
+        self.connected_for(now) >= RENEW_CREDENTIAL_AFTER
+    }
+
+    /// The time since the client's `Welcome`, or zero if it has had none.
+    pub fn connected_for(&self, now: Moment) -> Duration {
+        self.welcomed.map_or(Duration::ZERO, |(at, _)| now - at)
+    }
+
+    /// Whether the client waits for no subscription to begin or end.
+    pub fn has_all_results(&self) -> bool {
+        self.stream.open_requests().next().is_none()
     }
 
     fn speaks_json(&self) -> bool {
@@ -688,7 +701,7 @@ impl Session {
 
     /// Whether its gateway should be told a new credit.
     pub fn needs_credit(&self) -> bool {
-        self.attachment.as_ref().is_some_and(|it| match self.is_blocked {
+        self.attachment.as_ref().is_some_and(|it| match self.is_blocked || self.is_paused {
             true => it.credit > 0,
             false => it.credit < it.received_bytes + it.allowance / 2,
         })
@@ -699,8 +712,11 @@ impl Session {
         if let (true, Some(attachment), Some(sender)) =
             (self.needs_credit(), &mut self.attachment, &mut out.sender)
         {
-            attachment.credit =
-                if self.is_blocked { 0 } else { attachment.received_bytes + attachment.allowance };
+            attachment.credit = if self.is_blocked || self.is_paused {
+                0
+            } else {
+                attachment.received_bytes + attachment.allowance
+            };
             sender.send(attachment.route, &Up::Credit(attachment.route, attachment.credit));
         }
     }

@@ -1,6 +1,7 @@
 //! One thread's edge core, joined to its clients' sockets. Edges and gateways both have one in each thread.
 
 use super::network::{News, Request};
+use super::storm::StormDetector;
 use crate::sockets::{Counts, Input, Sockets};
 use std::io;
 use std::sync::Arc;
@@ -19,12 +20,13 @@ const HANDSHAKE_COST: Duration = Duration::from_micros(300);
 pub struct Clients {
     pub core: Edge,
     sockets: Sockets,
+    storm: StormDetector,
     next_check: Moment,
 }
 
 impl Clients {
     pub fn new(core: Edge, sockets: Sockets) -> Self {
-        Self { core, sockets, next_check: Moment(0) }
+        Self { core, sockets, storm: StormDetector::default(), next_check: Moment(0) }
     }
 
     /// Waits until some socket may have news for `read`. Cancel safe.
@@ -58,6 +60,7 @@ impl Clients {
             let Some(input) = self.sockets.next_input() else { break };
             self.on_input(now, input);
         }
+        self.core.set_storm(self.storm.is_storm(now));
         self.core.set_frame_backlog(self.sockets.frame_backlog());
         let due = self.core.poll(now);
         let effects = self.core.effects();
@@ -101,6 +104,7 @@ impl Clients {
         match input {
             Input::Hello(id, address, hello) => {
                 self.core.on_worked(HANDSHAKE_COST);
+                self.storm.on_hello(now, self.sockets.handshakes());
                 let client = Client { address, always_needs_schema: self.sockets.speaks_json(id) };
                 self.core.on_connect(now, id, client, *hello);
             }

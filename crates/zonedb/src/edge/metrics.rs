@@ -64,6 +64,7 @@ impl Metrics {
         for (name, help, total) in [
             ("edge_hand_overs_total", "Clients moved to another gateway because theirs asked for it", sum(|core| core.hand_overs)),
             ("edge_failovers_total", "Clients resumed because their gateway or its link failed", sum(|core| core.failovers)),
+            ("edge_rebalanced_total", "Clients sent to an edge that has room", sum(|core| core.redirects)),
             ("edge_accepted_total", "Sockets accepted", listener.accepted),
             ("edge_limited_total", "Sockets closed at once, for their address's limits", listener.limited),
             ("edge_dismissed_total", "Clients closed for bad input, silence or a limit", sockets.dismissed + listener.refused),

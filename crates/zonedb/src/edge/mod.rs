@@ -7,6 +7,7 @@ pub mod clients;
 mod driver;
 mod metrics;
 pub mod network;
+mod storm;
 
 use crate::access::ticket_secret;
 use crate::clock::Clock;
@@ -42,6 +43,12 @@ pub struct Args {
     encrypt: Encryption,
     #[command(flatten)]
     threads: workers::Args,
+    // It fills an edge that has come back, which otherwise gets only new clients. It is off because only the operator
+    // knows which URLs may be trusted with clients' credentials. Turn it on wherever edges may be over 70% busy after
+    // one has failed. See journal/edge-storms.md.
+    /// While this edge is busy, it moves clients to an emptier edge whose --url is one of these, separated by commas.
+    #[arg(long, env = "ZONEDB_REBALANCE_TO", value_delimiter = ',', value_name = "URL", value_parser = websocket_url)]
+    rebalance_to: Vec<String>,
     /// A private address at which to serve /metrics, /health and /ready.
     #[arg(long, env = "ZONEDB_METRICS", value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
@@ -76,6 +83,7 @@ pub async fn run(args: Args) -> Result<()> {
     args.secrets_file.follow(monitor.clone(), Uses::All, check_secrets)?;
     let (listener, inlets) = Listener::start(args.sockets, threads, &tickets, |url| args.page.routes(url))?;
 
+    let urls = (listener.url().to_owned(), args.rebalance_to);
     let seeds = args.gateways.len().try_into()?;
     let config = |thread| Config {
         id: id.thread(thread),
@@ -84,7 +92,8 @@ pub async fn run(args: Args) -> Result<()> {
         redirects: false,
         limits: Limits::default(),
     };
-    let workers = (0..).zip(inlets).map(|(thread, inlet)| (config(thread), inlet, clock)).collect();
+    let workers =
+        (0..).zip(inlets).map(|(thread, inlet)| (config(thread), urls.clone(), inlet, clock)).collect();
     let stop = Stop::watch()?;
     tracing::info!(address = %listener.address(), %id, threads, "the edge is listening");
     let _ = writeln!(std::io::stdout(), "listening on {}", listener.url());
@@ -108,6 +117,11 @@ pub async fn run(args: Args) -> Result<()> {
     workers::run("edge", hub, workers, work).await
 }
 
+fn websocket_url(url: &str) -> Result<String> {
+    ensure!(url.starts_with("ws://") || url.starts_with("wss://"), "it must start with ws:// or wss://");
+    Ok(url.to_owned())
+}
+
 /// An edge faces the internet, so it refuses a file that was meant for nodes and gateways.
 fn check_secrets(file: &Secrets) -> Result<()> {
     for (name, listed) in file.kinds() {
@@ -119,7 +133,12 @@ fn check_secrets(file: &Secrets) -> Result<()> {
     Ok(())
 }
 
-async fn work((config, inlet, clock): (Config, Inlet, Clock), hub: Port<Hub>) -> Result<()> {
-    let clients = Clients::new(Edge::new(config, clock.now()), Sockets::new(inlet)?);
+async fn work(
+    (config, (own_url, allowed_urls), inlet, clock): (Config, (String, Vec<String>), Inlet, Clock),
+    hub: Port<Hub>,
+) -> Result<()> {
+    let mut core = Edge::new(config, clock.now());
+    core.set_urls(own_url, allowed_urls);
+    let clients = Clients::new(core, Sockets::new(inlet)?);
     Driver::new(clients, hub, clock).run().await
 }

@@ -18,6 +18,8 @@ pub struct Inlet {
     pub(super) arrivals: mpsc::Receiver<(Arrival, Load)>,
     /// This worker's share of `--connections`.
     pub(super) connections_max: usize,
+    /// See [`Worker::set_handshakes`].
+    pub(super) handshakes: Arc<AtomicUsize>,
 }
 
 /// A connection whose request for a WebSocket has been granted.
@@ -35,6 +37,7 @@ pub struct Arrival {
 pub struct Worker {
     arrivals: mpsc::Sender<(Arrival, Load)>,
     waker: Waker,
+    handshakes: Arc<AtomicUsize>,
     connections: Arc<AtomicUsize>,
 }
 
@@ -53,15 +56,21 @@ impl Drop for Load {
 pub fn pair(connections_max: usize) -> io::Result<(Worker, Inlet)> {
     let (poll, (sender, arrivals)) = (Poll::new()?, mpsc::channel());
     let waker = Waker::new(poll.registry(), WAKER)?;
+    let handshakes = Arc::<AtomicUsize>::default();
     Ok((
-        Worker { arrivals: sender, waker, connections: Arc::default() },
-        Inlet { poll, arrivals, connections_max },
+        Worker { arrivals: sender, waker, handshakes: handshakes.clone(), connections: Arc::default() },
+        Inlet { poll, arrivals, connections_max, handshakes },
     ))
 }
 
 impl Worker {
     pub fn connections(&self) -> usize {
         self.connections.load(Relaxed)
+    }
+
+    /// Tells the worker how many handshakes are unfinished, for each thread.
+    pub fn set_handshakes(&self, count: usize) {
+        self.handshakes.store(count, Relaxed);
     }
 
     /// The connection is closed if the worker has stopped.

@@ -42,6 +42,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::time::Duration;
 use table::Table;
@@ -106,6 +107,7 @@ pub struct Sockets {
     more_events: bool,
     arrivals: mpsc::Receiver<(Arrival, Load)>,
     more_arrivals: bool,
+    handshakes: Arc<AtomicUsize>,
     connections: Table<Connection>,
     /// Each of these four has a connection at most once.
     to_read: VecDeque<ConnectionId>,
@@ -166,7 +168,7 @@ enum Reading {
 impl Sockets {
     /// Call it on the worker's thread, inside that thread's tokio runtime.
     pub fn new(inlet: Inlet) -> io::Result<Self> {
-        let Inlet { poll, arrivals, connections_max } = inlet;
+        let Inlet { poll, arrivals, connections_max, handshakes } = inlet;
         Ok(Self {
             connections_max,
             // SAFETY: a `Poll` owns its descriptor, and this one is never replaced.
@@ -175,6 +177,7 @@ impl Sockets {
             more_events: false,
             arrivals,
             more_arrivals: false,
+            handshakes,
             connections: Table::new(),
             to_read: VecDeque::new(),
             to_write: Vec::new(),
@@ -198,6 +201,11 @@ impl Sockets {
     /// Whether a client uses the JSON encoding.
     pub fn speaks_json(&mut self, id: ConnectionId) -> bool {
         self.connections.get(id).is_some_and(|connection| connection.json.is_some())
+    }
+
+    /// How many handshakes were unfinished, for each thread, when the latest connection came.
+    pub fn handshakes(&self) -> usize {
+        self.handshakes.load(Relaxed)
     }
 
     pub fn counts(&self) -> Counts {

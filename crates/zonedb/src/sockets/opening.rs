@@ -105,8 +105,10 @@ impl Opener {
     }
 
     fn hand_over(&self, arrival: Arrival, source: Source) {
-        let worker = self.workers.iter().min_by_key(|worker| worker.connections());
-        worker.expect("there is a worker").hand_over(arrival, source);
+        let worker =
+            self.workers.iter().min_by_key(|worker| worker.connections()).expect("there is a worker");
+        worker.set_handshakes(self.handshakes.taken() / self.workers.len());
+        worker.hand_over(arrival, source);
     }
 }
 

@@ -1,4 +1,3 @@
-
 use super::inlet::{self, Arrival};
 use super::reading::{BYTES_A_TURN, PILED_BYTES_PAUSE};
 use super::sources::{Limits, Network, Sources};

@@ -1,0 +1,198 @@
+//! Moves clients from a busy edge to one that has room, such as an edge that has come back after a failure.
+//!
+//! Every edge reports its load to the same gateway once a second, and a busy one is told the others' loads. It redirects
+//! some of its clients to the emptiest process. Clients take their credentials along, and another edge may have been
+//! taken over, so the URL must be one that this edge's operator has listed.
+//!
+//! The edge cannot know that the URL leads its clients to that process. So it begins with a few, doubles their number
+//! while they are seen to arrive, and backs off when they are not.
+
+use super::Edge;
+use crate::limits::{
+    NEWCOMER_FOR, REBALANCE_ARRIVAL_MAX, REBALANCE_BACKOFF, REBALANCE_CLIENTS, REBALANCE_GAP_MIN,
+};
+use crate::link::{EdgeLoad, Up};
+use std::collections::BTreeMap;
+use zonedb_model::{EdgeId, FastMap, Moment};
+use zonedb_protocol::ServerMessage;
+
+/// Decides how many clients to move, and where.
+#[derive(Default)]
+pub(super) struct Rebalancer {
+    own_url: String,
+    allowed_urls: Vec<String>,
+    last: Option<Batch>,
+    /// The processes at which clients have failed to arrive: how often, and when to try each again.
+    unreached: FastMap<EdgeId, (u32, Moment)>,
+}
+
+#[derive(Clone, Debug)]
+struct Batch {
+    to: EdgeId,
+    url: String,
+    clients: u32,
+    /// How many clients that process had before.
+    before: u32,
+    sent: Moment,
+}
+
+impl Rebalancer {
+    fn plan(&mut self, now: Moment, me: EdgeId, own: &EdgeLoad, all: &[(EdgeId, EdgeLoad)]) -> Option<Batch> {
+        let mut processes = BTreeMap::<_, Vec<_>>::new();
+        all.iter().for_each(|(id, load)| processes.entry(id.process()).or_default().push(load));
+        let total =
+            |threads: &[&EdgeLoad]| threads.iter().fold(0, |sum: u32, it| sum.saturating_add(it.clients));
+        let mut last = self.last.take().filter(|last| last.clients > 0);
+        let is_missed = |last: &mut Batch| {
+            processes
+                .get(&last.to)
+                .is_some_and(|it| total(it).saturating_sub(last.before) < last.clients.div_ceil(2))
+        };
+        if let Some(missed) = last.take_if(is_missed) {
+            if now - missed.sent < REBALANCE_ARRIVAL_MAX {
+                self.last = Some(missed);
+                return None;
+            }
+            let (times, until) = self.unreached.entry(missed.to).or_default();
+            (*times, *until) = (*times + 1, now + REBALANCE_BACKOFF * (1 << (*times).min(8)));
+        }
+        self.unreached.retain(|id, (_, until)| processes.contains_key(id) || now < *until);
+        let is_open =
+            |id: &EdgeId| *id != me.process() && self.unreached.get(id).is_none_or(|it| it.1 <= now);
+        // It must have a quarter less of both clients and work, so that edges never pass clients back and forth.
+        let is_well_below = |theirs: u32, ours: u32| theirs < ours - ours / 4;
+        let (each, to) = processes
+            .iter()
+            .filter(|(id, threads)| {
+                is_open(id)
+                    && self.allowed_urls.contains(&threads[0].url)
+                    && threads.iter().all(|it| is_well_below(it.busy_percent.into(), own.busy_percent.into()))
+            })
+            .map(|(id, threads)| (total(threads) / threads.len() as u32, *id))
+            .min()
+            .filter(|(each, _)| {
+                is_well_below(*each, own.clients) && own.clients - each >= REBALANCE_GAP_MIN
+            })?;
+        let doubled = last.filter(|last| last.to == to).map_or(0, |last| 2 * last.clients);
+        // Every other thread may be sending clients there too.
+        let share = (own.clients - each) / (all.len() / processes[&to].len()) as u32;
+        let clients = doubled.min(share).clamp(*REBALANCE_CLIENTS.start(), *REBALANCE_CLIENTS.end());
+        Some(Batch {
+            to,
+            url: processes[&to][0].url.clone(),
+            clients,
+            before: total(&processes[&to]),
+            sent: now,
+        })
+    }
+}
+
+impl Edge {
+    /// Sets the URL under which this edge reports its load, and the URLs to which it may send clients.
+    pub fn set_urls(&mut self, own: String, allowed: Vec<String>) {
+        (self.rebalancer.own_url, self.rebalancer.allowed_urls) = (own, allowed);
+    }
+
+    fn load(&self) -> EdgeLoad {
+        let (clients, busy_percent) = (self.sessions.len() as u32, (self.busy * 100.0) as u8);
+        EdgeLoad { clients, busy_percent, url: self.rebalancer.own_url.clone() }
+    }
+
+    /// A gateway's own edge takes no part, because regions decide where its clients belong.
+    pub(super) fn report_load(&mut self) {
+        let first = self.gateways.usable().next().filter(|_| self.config.home.is_none() && self.is_ready());
+        let report = Up::EdgeLoad(self.load());
+        if let Some(gateway) = first.and_then(|id| self.gateways.get(id)) {
+            gateway.channel.sender.send_control(&report);
+        }
+    }
+
+    pub(super) fn rebalance(&mut self, loads: &[(EdgeId, EdgeLoad)]) {
+        let plan = self.rebalancer.plan(self.now, self.config.id, &self.load(), loads);
+        let Some(batch) = plan.filter(|_| self.is_ready() && !self.is_storm) else { return };
+        let mut clients = 0;
+        for slot in self.sessions.slots() {
+            if clients == batch.clients {
+                break;
+            }
+            let may_move = self.sessions.get(slot).is_some_and(|it| {
+                let is_idle = it.unanswered_bytes() == 0 && it.has_all_results() && !it.is_blocked;
+                is_idle && it.asked_to_leave.is_none() && it.connected_for(self.now) >= NEWCOMER_FOR
+            });
+            if !may_move {
+                continue;
+            }
+            clients += 1;
+            // After this request a redirect is part of a move, of which the client's application is not told.
+            self.ask_to_leave(slot, "this edge is busy, and another has room");
+            self.close(slot, ServerMessage::Redirect { url: batch.url.clone() });
+        }
+        self.metrics.redirects += u64::from(clients);
+        self.rebalancer.last = Some(Batch { clients, ..batch });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs edges that are full at 5,000 clients. Returns how many clients they asked to move.
+    fn run(edges: &mut [u32], seconds: u64, do_clients_arrive: bool) -> u32 {
+        let id = |index: usize| EdgeId::from_random((index as u64 + 1) << 32);
+        let mut rebalancers: Vec<_> = edges
+            .iter()
+            .map(|_| Rebalancer { allowed_urls: vec!["wss://balancer".into()], ..Rebalancer::default() })
+            .collect();
+        let mut asked = 0;
+        for now in (0..seconds).map(|second| Moment(second * 1_000_000)) {
+            let load = |clients| EdgeLoad {
+                clients,
+                busy_percent: (clients / 50) as u8,
+                url: "wss://balancer".into(),
+            };
+            let all: Vec<_> = edges.iter().enumerate().map(|(index, it)| (id(index), load(*it))).collect();
+            for (from, (me, own)) in all.iter().enumerate().filter(|(_, (_, own))| own.is_busy()) {
+                let Some(batch) = rebalancers[from].plan(now, *me, own, &all) else { continue };
+                let batch = rebalancers[from].last.insert(batch);
+                asked += batch.clients;
+                if do_clients_arrive {
+                    edges[from] -= batch.clients;
+                    edges[all.iter().position(|(id, _)| *id == batch.to).unwrap()] += batch.clients;
+                }
+            }
+        }
+        asked
+    }
+
+    #[test]
+    fn an_empty_edge_is_filled_and_no_client_moves_twice() {
+        let mut edges = [4800, 4800, 4800, 4800, 0];
+        let asked = run(&mut edges, 20, true);
+        assert_eq!(asked, edges[4]);
+        assert!(edges.iter().all(|it| (3000..4100).contains(it)), "{edges:?}");
+        assert_eq!(run(&mut edges, 600, true), 0);
+    }
+
+    #[test]
+    fn an_edge_that_clients_cannot_reach_costs_few_moves() {
+        assert!((1..=40).contains(&run(&mut [4800, 0], 3600, false)));
+    }
+
+    #[test]
+    fn a_report_from_before_the_clients_arrived_causes_no_backoff() {
+        let (me, other) = (EdgeId::from_random(1 << 32), EdgeId::from_random(2 << 32));
+        let load = |clients| EdgeLoad { clients, busy_percent: (clients / 50) as u8, url: String::new() };
+        let mut rebalancer = Rebalancer { allowed_urls: vec![String::new()], ..Rebalancer::default() };
+        let batches = [(0, 0), (1, 0), (2, 4)].map(|(second, arrived)| {
+            let all = [(me, load(4800)), (other, load(arrived))];
+            let batch = rebalancer.plan(Moment(second * 1_000_000), me, &all[0].1, &all)?;
+            Some(rebalancer.last.insert(batch).clients)
+        });
+        assert_eq!(batches, [Some(4), None, Some(8)]);
+    }
+
+    #[test]
+    fn an_edge_with_time_to_spare_keeps_its_clients() {
+        assert_eq!(run(&mut [3000, 0], 600, true), 0);
+    }
+}
