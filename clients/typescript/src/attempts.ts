@@ -7,7 +7,11 @@ import type { Config, Effect } from "./events.js";
 
 /** The least time that an attempt has to itself before the next one is started beside it. */
 const STAGGER = 250;
-/** The same, until the client knows how long a handshake takes on its path. */
+/**
+ * The same, until the client knows how long a handshake takes on its path.
+ * It also holds while the client has no connection. Many others may then have lost theirs too, and each further
+ * socket takes time from their handshakes.
+ */
 const FIRST_STAGGER = 500;
 /** For this long after a failure, an address is tried only after the others. */
 const FAILURES_REMEMBERED = 60_000;
@@ -53,6 +57,7 @@ export class Attempts {
     const idlest = leastBy(gateways, (url) => this.socketsTo(url, open));
     const choices = leastBy(idlest, (url) => this.failedAt(now, url));
     this.leftInRound = Math.max(0, (this.leftInRound || attemptsAtOnce) - 1);
+    if (open === undefined) this.stagger = Math.max(this.stagger, FIRST_STAGGER);
     this.dial(now, choices[Math.floor(random() * choices.length)], false);
     this.scheduleNext(now);
   }

@@ -21,7 +21,11 @@ namespace ZoneDb
     {
         /// <summary>The least time that an attempt has to itself before the next one is started beside it.</summary>
         const double LeastStagger = 250;
-        /// <summary>The same, until the client knows how long a handshake takes on its path.</summary>
+        /// <summary>
+        /// The same, until the client knows how long a handshake takes on its path.
+        /// It also holds while the client has no connection. Many others may then have lost theirs too, and each further
+        /// socket takes time from their handshakes.
+        /// </summary>
         const double FirstStagger = 500;
         /// <summary>For this long after a failure, an address is tried only after the others.</summary>
         const double FailuresRemembered = 60000;
@@ -58,6 +62,7 @@ namespace ZoneDb
         {
             var choices = LeastBy(LeastBy(options.Servers, url => SocketsTo(url, open)), url => FailedAt(now, url));
             leftInRound = Math.Max(0, (leftInRound > 0 ? leftInRound : options.AttemptsAtOnce) - 1);
+            if (open == null) stagger = Math.Max(stagger, FirstStagger);
             Dial(now, choices[(int)(random() * choices.Length)], false);
             ScheduleNext(now);
         }

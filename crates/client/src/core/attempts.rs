@@ -15,6 +15,8 @@ use zonedb_model::Moment;
 /// The least time that an attempt has to itself before the next one is started beside it.
 const STAGGER: Duration = Duration::from_millis(250);
 /// The same, until the client knows how long a handshake takes on its path.
+/// It also holds while the client has no connection. Many others may then have lost theirs too, and each further
+/// socket takes time from their handshakes.
 const FIRST_STAGGER: Duration = Duration::from_millis(500);
 /// For this long after a failure, an address is tried only after the others.
 const FAILURES_REMEMBERED: Duration = Duration::from_secs(60);
@@ -85,6 +87,9 @@ impl Attempts {
         let url = choices.choose(&mut self.random).expect("a client has an address").to_string();
         let left = if self.left_in_round > 0 { self.left_in_round } else { config.attempts_at_once };
         self.left_in_round = left.saturating_sub(1);
+        if open.is_none() {
+            self.stagger = self.stagger.max(FIRST_STAGGER);
+        }
         self.dial(now, url, false, effects);
         self.schedule_next(now, config);
     }

@@ -54,8 +54,8 @@ fn silences() -> [Scene; 5] {
 fn races() -> [Scene; 3] {
     let mut race =
         watching("the first socket to open wins, and the one that it overtook is avoided", true, 3);
-    race.step("closed").wait(0).wait(250).wait(10).socket(3, "open").socket(2, "open").welcome(7);
-    race.wait(10).step("closed").wait(0).wait(250).wait(500).socket(4, "open").welcome(7);
+    race.step("closed").wait(0).wait(499).wait(1).wait(10).socket(3, "open").socket(2, "open").welcome(7);
+    race.wait(10).step("closed").wait(0).wait(500).wait(999).wait(1).socket(4, "open").welcome(7);
 
     let mut refused =
         watching("every address that failed is remembered, and the oldest failure is tried first", true, 3);
@@ -65,7 +65,7 @@ fn races() -> [Scene; 3] {
     }
 
     let mut distant = watching("after a slow handshake, an attempt has longer to itself", true, 1);
-    distant.step("closed").wait(0).wait(250).wait(350).socket(2, "open").welcome(7);
+    distant.step("closed").wait(0).wait(500).wait(100).socket(2, "open").welcome(7);
     distant.socket(2, "closed").wait(0).wait(899).wait(1);
     [race, refused, distant]
 }
