@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// Sorted by shard, with each shard at most once.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "Entries")]
 pub struct Frontier(Entries);
 
@@ -78,6 +78,18 @@ impl Frontier {
     #[inline]
     fn find(&self, shard: ShardId) -> Result<usize, usize> {
         self.0.binary_search_by_key(&shard, |(other, _)| *other)
+    }
+}
+
+/// A `SmallVec` clones its items one by one, and a frame takes several clones.
+impl Clone for Frontier {
+    #[inline]
+    fn clone(&self) -> Self {
+        if self.0.len() > self.0.inline_size() {
+            return Self(Entries::from_slice(&self.0));
+        }
+        let entries = std::array::from_fn(|index| self.0.get(index).copied().unwrap_or_default());
+        Self(Entries::from_buf_and_len(entries, self.0.len()))
     }
 }
 

@@ -4,6 +4,7 @@
 
 pub mod mirror;
 pub mod plan;
+pub mod ring;
 pub mod stream;
 pub mod work;
 

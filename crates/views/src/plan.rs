@@ -29,6 +29,8 @@ pub struct Plan {
     pub is_fixed: bool,
     /// Some selection reads its keys from a column.
     pub has_references: bool,
+    /// The tables whose rows it finds otherwise than through its anchors.
+    pub searched_tables: SmallVec<[TableId; 8]>,
 }
 
 impl Plan {
@@ -56,6 +58,9 @@ pub struct Selection {
     rules: SmallVec<[Rule; 4]>,
     /// It has a filter.
     pub is_filtered: bool,
+    /// Equal for selections that read the same tables, and for which `copies` is the same. Clients cannot compute it.
+    #[serde(skip)]
+    pub window_key: u64,
     /// Those of `tables` whose ids are below 256, a bit each.
     table_bits: [u64; 4],
     pub limit: Option<Box<Limit>>,
@@ -177,6 +182,12 @@ impl Selection {
         self.rule(id).columns
     }
 
+    /// Whether an update of these columns is sent whole, and only its row's place decides whether it is sent.
+    #[inline]
+    pub fn copies(&self, id: RowId, changed: ColumnSet) -> bool {
+        !self.is_filtered && self.limit.is_none() && (changed & !self.columns(id)).is_empty()
+    }
+
     #[inline]
     pub fn passes_filters(&self, id: RowId, cells: &Cells) -> bool {
         !self.is_filtered
@@ -246,7 +257,16 @@ impl Planner<'_> {
                 && selection.limit.is_none()
         });
         let has_references = selections.iter().any(|selection| selection.reference.is_some());
-        Ok(Plan { selections, fingerprint, definition: definition.into(), is_fixed, has_references })
+        let searches = selections.iter().filter(|it| !matches!(it.scope, Scope::Keys(_) | Scope::OwnedBy(_)));
+        let searched_tables = searches.flat_map(|it| it.tables.iter().copied()).collect();
+        Ok(Plan {
+            selections,
+            fingerprint,
+            definition: definition.into(),
+            is_fixed,
+            has_references,
+            searched_tables,
+        })
     }
 }
 
@@ -298,7 +318,10 @@ impl Arguments<'_> {
             }
         }
         let count = self.count("limit", order.and_then(|order| order.limit.as_ref()))?;
+        let columns = Vec::from_iter(rules.iter().map(|rule: &Rule| rule.columns));
+        let copied = codec::encode(&(&tables, (filters.is_empty() && count.is_none()).then_some(columns)));
         let mut selection = Selection {
+            window_key: SipHasher13::new_with_key(self.planner.seal_key).hash(&copied),
             scope: Scope::Keys(Arc::default()),
             tables,
             rules,

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! Real shards play Driftmere once. Their logs are then replayed several times through new mirrors and streams, and each
-//! round counts with its least time, which leaves out most of a busy machine's noise. With `--against`, this build and
+//! lane counts with its least time, which leaves out most of a busy machine's noise. With `--against`, this build and
 //! another take turns.
 
 // A measurement needs the clock that the crate itself may not read.

@@ -23,8 +23,8 @@ const OTHER_BYTES_A_TURN: usize = 6 << 10;
 
 #[derive(Default)]
 pub struct Costs {
-    /// The time of mirroring and of frames, for each round or each client that catches up.
-    rounds: Vec<[Duration; 2]>,
+    /// The time of mirroring and of frames, for each lane or each client that catches up.
+    times: Vec<[Duration; 2]>,
     player_seconds: usize,
     frames: usize,
     changes: usize,
@@ -34,9 +34,9 @@ pub struct Costs {
 }
 
 impl Costs {
-    /// Takes each round from the replay in which it was quicker.
+    /// Takes each time from the replay in which it was quicker.
     pub fn least(mut self, other: Self) -> Self {
-        let pairs = self.rounds.iter_mut().flatten().zip(other.rounds.iter().flatten());
+        let pairs = self.times.iter_mut().flatten().zip(other.times.iter().flatten());
         pairs.for_each(|(mine, theirs)| *mine = (*mine).min(*theirs));
         self
     }
@@ -46,7 +46,7 @@ impl std::fmt::Display for Costs {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let each = |total: f64| total / self.player_seconds as f64;
         let micros = |time: Duration| each(time.as_secs_f64() * 1e6);
-        let [mirroring, making] = [0, 1].map(|part| micros(self.rounds.iter().map(|it| it[part]).sum()));
+        let [mirroring, making] = [0, 1].map(|part| micros(self.times.iter().map(|it| it[part]).sum()));
         let (all, frames, changes) =
             (mirroring + making, each(self.frames as f64), each(self.changes as f64));
         write!(f, "{all:6.1} µs a player-second ({mirroring:.1} mirroring, {making:.1} frames, ")?;
@@ -201,7 +201,7 @@ pub fn replay(scene: &Scene, recording: &Recording, are_behind: bool) -> Costs {
         for (caller, stream) in &mut clients {
             gateway.workbench.tidy(Moment(end));
             let time = timed(|| gateway.serve(*caller, stream));
-            gateway.costs.rounds.push([Duration::ZERO, time]);
+            gateway.costs.times.push([Duration::ZERO, time]);
             gateway.send();
         }
         return gateway.costs;
@@ -215,11 +215,10 @@ pub fn replay(scene: &Scene, recording: &Recording, are_behind: bool) -> Costs {
             let place = |at: Point| fast_hilbert::xy2h(at.x as u32 >> 12, at.y as u32 >> 12, 20);
             order.sort_by_cached_key(|index| clients[*index].1.centre().map(place));
         }
-        let mut round = [Duration::ZERO; 2];
         for (number, other_memory) in (0..lanes).zip(other_memory.chunks_mut(LANE * OTHER_BYTES_A_TURN)) {
             let now = Moment(began + tick * (number + 1) / lanes);
-            round[0] += timed(|| mirror_until(&mut gateway.zones, now));
-            round[1] += timed(|| {
+            let mirroring = timed(|| mirror_until(&mut gateway.zones, now));
+            let making = timed(|| {
                 gateway.workbench.tidy(now);
                 for place in (number as usize * LANE..order.len()).take(LANE) {
                     let ahead = |count: usize| order.get(place + count).map(|index| &clients[*index].1);
@@ -232,12 +231,12 @@ pub fn replay(scene: &Scene, recording: &Recording, are_behind: bool) -> Costs {
             });
             gateway.send();
             std::hint::black_box(other_memory).iter_mut().step_by(64).for_each(|byte| *byte ^= 1);
+            gateway.costs.times.push([mirroring, making]);
         }
-        gateway.costs.rounds.push(round);
     }
     // A gateway frees as much history as it makes.
     let trim = |mirror: &mut Mirror| mirror.trim(mirror.head(), &mut Litter::new());
     let freeing = timed(|| gateway.zones.mirrors.iter_mut().for_each(trim));
-    gateway.costs.rounds.push([freeing, Duration::ZERO]);
+    gateway.costs.times.push([freeing, Duration::ZERO]);
     gateway.costs
 }

@@ -1,10 +1,12 @@
 //! Takes a shard's transactions into its mirror.
 
-use super::{Buckets, Event, Kind, Mirror, NEVER, Packed, Version, class_of, key_of, owner_of};
+use super::{
+    Buckets, Event, Kind, Mirror, NEVER, Packed, Placed, Stored, Version, class_of, key_of, owner_of,
+};
 use zonedb_format::log::{Batch, Change, LoneUpdate, Receipt, Transit, Txn};
 use zonedb_format::sifting::take_blanks;
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::{CellsRef, ColumnSet, Moment, Place, Position, RowId, Stamp, TableId, prefetch, rare};
+use zonedb_model::{CellsRef, ColumnSet, Moment, Place, Position, RowId, Stamp, prefetch, rare};
 use zonedb_protocol::{At, prepare_update};
 
 impl Mirror {
@@ -171,50 +173,53 @@ impl Mirror {
     }
 
     /// Replaces or removes a row, keeps the indexes in step, and returns what was there.
+    #[inline]
     pub(super) fn set(&mut self, id: RowId, new: Option<Version>) -> Option<Version> {
-        let to = new.as_ref().map(|version| version.cells.place());
-        let old = match new {
-            Some(version) => self.rows.insert(id, version),
-            None => self.rows.remove(&id),
+        let (to, since) =
+            (new.as_ref().map(|it| it.cells.place()), new.as_ref().map_or(NEVER, |it| it.since));
+        let old = match (self.rows.get_mut(&id), new) {
+            (Some(row), Some(Version { cells, .. })) => {
+                Some(std::mem::replace(row, Stored { cells, since, ..*row }))
+            }
+            (None, Some(Version { cells, .. })) => self.rows.insert(id, Stored { cells, since, slot: 0 }),
+            (_, None) => self.rows.remove(&id),
         };
         if !self.sorted.is_empty() {
             let [old, new] = [old.as_ref(), self.rows.get(&id)].map(|row| row.map(|row| &row.cells));
             self.sorted.update(id, old, new);
         }
-        match (old.as_ref().map(|version| version.cells.place()), to) {
-            (from, to) if from == to => {}
-            (Some(Place::At(from)), Some(Place::At(to))) => self.buckets(id.table()).shift(id, from, to),
-            (from, to) => {
-                from.into_iter().for_each(|place| self.unindex(id, place));
-                to.into_iter().for_each(|place| self.index(id, place));
+        let (from, slot) = old.as_ref().map_or((None, 0), |row| (Some(row.cells.place()), row.slot));
+        self.reindex(id, [from, to], slot, since);
+        old.map(|Stored { cells, since, .. }| Version { cells, since })
+    }
+
+    #[inline]
+    fn reindex(&mut self, id: RowId, [from, to]: [Option<Place>; 2], slot: usize, since: Position) {
+        let (table, rows) = (id.table(), &mut self.rows);
+        if self.placed.len() <= usize::from(table.0) {
+            self.placed.resize_with(usize::from(table.0) + 1, || Buckets::new(self.area));
+        }
+        let buckets = &mut self.placed[usize::from(table.0)];
+        let note_slot = &mut |id, slot| rows.get_mut(&id).expect("a placed row exists").slot = slot;
+        match (from, to) {
+            (Some(Place::At(from)), Some(Place::At(point))) => {
+                return buckets.update(from, slot, Placed { id, point, since }, note_slot);
             }
-        }
-        old
-    }
-
-    fn index(&mut self, id: RowId, place: Place) {
-        match place {
-            Place::At(point) => self.buckets(id.table()).insert(id, point),
-            Place::With(owner) => _ = self.owned.insert((owner, id.table(), id)),
-            Place::Home => self.listed.iter_mut().for_each(|listed| _ = listed.insert((id.table(), id))),
-        }
-    }
-
-    fn unindex(&mut self, id: RowId, place: Place) {
-        match place {
-            Place::At(point) => self.buckets(id.table()).remove(id, point),
-            Place::With(owner) => {
-                assert!(self.owned.remove(&(owner, id.table(), id)), "an owned row is indexed")
+            _ if from == to => return,
+            (Some(Place::At(point)), _) => buckets.remove(point, slot, note_slot),
+            (Some(Place::With(owner)), _) => {
+                assert!(self.owned.remove(&(owner, table, id)), "an owned row is indexed")
             }
-            Place::Home => self.listed.iter_mut().for_each(|listed| _ = listed.remove(&(id.table(), id))),
+            (Some(Place::Home), _) => {
+                self.listed.iter_mut().for_each(|listed| _ = listed.remove(&(table, id)))
+            }
+            (None, _) => {}
         }
-    }
-
-    fn buckets(&mut self, table: TableId) -> &mut Buckets {
-        let index = usize::from(table.0);
-        if self.placed.len() <= index {
-            self.placed.resize_with(index + 1, || Buckets::new(self.area));
+        match to {
+            Some(Place::At(point)) => buckets.insert(Placed { id, point, since }, note_slot),
+            Some(Place::With(owner)) => _ = self.owned.insert((owner, table, id)),
+            Some(Place::Home) => self.listed.iter_mut().for_each(|listed| _ = listed.insert((table, id))),
+            None => {}
         }
-        &mut self.placed[index]
     }
 }

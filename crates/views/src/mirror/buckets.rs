@@ -1,148 +1,171 @@
 //! One table's rows in one zone, by where they are: a square grid that grows finer as the zone fills.
 
 use super::index::Stripes;
-use zonedb_model::{FastMap, Point, Rect, RowId, prefetch};
+use crate::ring::{Points, Ring, bits};
+use zonedb_model::{Point, Position, Rect, RowId, prefetch};
 
 /// The grid is doubled above four times this many rows a bucket, and halved below a quarter of it.
-const ROWS_A_BUCKET: usize = 8;
+const ROWS_A_BUCKET: usize = 16;
 const LONGEST_SIDE: usize = 256;
-const PREFETCHED_MAX: usize = 16;
-/// A row is looked for among this many of its bucket's first. No grid is fine enough for rows that are on one spot.
-const SCANNED_MAX: usize = 256;
+const PREFETCHED_SIDE: usize = 3;
+
+/// What a search needs to know of a row.
+#[derive(Clone, Copy)]
+pub struct Placed {
+    pub id: RowId,
+    pub point: Point,
+    /// The position that wrote the row's value.
+    pub since: Position,
+}
+
+/// No grid is fine enough for rows that are on one spot, so the caller remembers each row's *slot* in its bucket. A
+/// method that gives rows new slots calls this for each.
+pub type NoteSlot<'n> = &'n mut dyn FnMut(RowId, usize);
 
 pub struct Buckets {
     stripes: Stripes,
     count: usize,
-    buckets: Vec<Vec<(Point, RowId)>>,
-    /// The index of each row that is further back in its bucket.
-    deep: FastMap<RowId, usize>,
+    buckets: Vec<Bucket>,
+}
+
+#[derive(Clone, Default)]
+struct Bucket {
+    blocks: Vec<Block>,
+    len: usize,
+}
+
+#[derive(Clone, Default)]
+struct Block {
+    points: Points,
+    rows: [(RowId, Position); Points::COUNT],
+}
+
+impl Bucket {
+    #[inline]
+    fn get(&self, slot: usize) -> Placed {
+        let (block, index) = (&self.blocks[slot / Points::COUNT], slot % Points::COUNT);
+        Placed { id: block.rows[index].0, point: block.points.get(index), since: block.rows[index].1 }
+    }
+
+    #[inline]
+    fn set(&mut self, slot: usize, row: Placed) {
+        let (block, index) = (&mut self.blocks[slot / Points::COUNT], slot % Points::COUNT);
+        block.points.set(index, row.point);
+        block.rows[index] = (row.id, row.since);
+    }
 }
 
 impl Buckets {
     pub fn new(zone: Rect) -> Self {
-        Self::with(Stripes::new(zone, 1))
+        Self::with(Stripes::new(zone, 1), 0)
     }
 
-    fn with(stripes: Stripes) -> Self {
-        Self {
-            stripes,
-            count: 0,
-            buckets: vec![Vec::new(); stripes.count().pow(2)],
-            deep: FastMap::default(),
-        }
+    fn with(stripes: Stripes, count: usize) -> Self {
+        Self { stripes, count, buckets: vec![Bucket::default(); stripes.count().pow(2)] }
     }
 
-    pub fn insert(&mut self, id: RowId, point: Point) {
-        self.push(id, point);
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn insert(&mut self, row: Placed, note_slot: NoteSlot) {
+        self.push(row, note_slot);
         self.count += 1;
         if self.count > self.buckets.len() * ROWS_A_BUCKET * 4 && self.stripes.count() < LONGEST_SIDE {
-            self.resize(self.stripes.count() * 2);
+            self.resize(self.stripes.count() * 2, note_slot);
         }
     }
 
-    pub fn remove(&mut self, id: RowId, point: Point) {
-        self.take(id, point);
+    pub fn remove(&mut self, point: Point, slot: usize, note_slot: NoteSlot) {
+        self.take(point, slot, note_slot);
         self.count -= 1;
         if self.count * 4 < self.buckets.len() * ROWS_A_BUCKET && self.stripes.count() > 1 {
-            self.resize(self.stripes.count() / 2);
+            self.resize(self.stripes.count() / 2, note_slot);
         }
     }
 
-    pub fn shift(&mut self, id: RowId, from: Point, to: Point) {
-        if self.stripes.of(from) == self.stripes.of(to) {
-            let index = self.find(id, from);
-            self.bucket(from)[index].0 = to;
-        } else {
-            self.take(id, from);
-            self.push(id, to);
-        }
-    }
-
-    fn push(&mut self, id: RowId, point: Point) {
-        let bucket = self.bucket(point);
-        let index = bucket.len();
-        bucket.push((point, id));
-        if index >= SCANNED_MAX {
-            self.deep.insert(id, index);
-        }
-    }
-
-    fn take(&mut self, id: RowId, point: Point) {
-        let index = self.find(id, point);
-        let bucket = self.bucket(point);
-        bucket.swap_remove(index);
-        if bucket.len() < SCANNED_MAX {
-            return;
-        }
-        if let Some(&(_, moved)) = bucket.get(index) {
-            _ = if index < SCANNED_MAX { self.deep.remove(&moved) } else { self.deep.insert(moved, index) };
-        }
-        self.deep.remove(&id);
-    }
-
-    /// A row's index in its bucket.
-    fn find(&mut self, id: RowId, point: Point) -> usize {
-        let first = self.bucket(point).iter().take(SCANNED_MAX).position(|(_, other)| {
-            #[cfg(test)]
-            tests::COMPARISONS.set(tests::COMPARISONS.get() + 1);
-            *other == id
-        });
-        first.or_else(|| self.deep.get(&id).copied()).expect("a placed row is in its bucket")
-    }
-
-    /// Visits the rows near `area` whose points are wanted, which they are not outside it. Points are tested
-    /// 64 at a time into a word, so a test with no branches of its own costs no wrong guesses. Returns how many
-    /// points it tested.
+    /// Replaces the row that was at `from`.
     #[inline]
-    pub fn search(
-        &self,
-        area: Rect,
-        wanted: impl Fn(Point) -> bool,
-        mut visit: impl FnMut(RowId, Point),
-    ) -> usize {
+    pub fn update(&mut self, from: Point, slot: usize, row: Placed, note_slot: NoteSlot) {
+        if self.stripes.of(from) == self.stripes.of(row.point) {
+            self.bucket(from).set(slot, row);
+        } else {
+            self.take(from, slot, note_slot);
+            self.push(row, note_slot);
+        }
+    }
+
+    fn push(&mut self, row: Placed, note_slot: NoteSlot) {
+        let bucket = self.bucket(row.point);
+        bucket.blocks.resize_with(bucket.len / Points::COUNT + 1, Block::default);
+        bucket.set(bucket.len, row);
+        note_slot(row.id, bucket.len);
+        bucket.len += 1;
+    }
+
+    fn take(&mut self, point: Point, slot: usize, note_slot: NoteSlot) {
+        let bucket = self.bucket(point);
+        bucket.len -= 1;
+        if slot < bucket.len {
+            let last = bucket.get(bucket.len);
+            bucket.set(slot, last);
+            note_slot(last.id, slot);
+        }
+        bucket.blocks.truncate(bucket.len.div_ceil(Points::COUNT));
+    }
+
+    /// Visits the rows that are in `area` and in `ring`, and some that are nearly so. Returns how many blocks it tested.
+    #[inline]
+    pub fn search(&self, area: Rect, ring: &Ring, mut visit: impl FnMut(Placed)) -> usize {
+        // The blocks of rows that never move have left the cache, and are waited for together.
+        for buckets in self.near(area).take(PREFETCHED_SIDE) {
+            for bucket in buckets.iter().take(PREFETCHED_SIDE) {
+                bucket.blocks.iter().take(64 / Points::COUNT).for_each(|block| prefetch(&block.points));
+            }
+        }
         let mut tested = 0;
         for buckets in self.near(area) {
-            for chunk in buckets.iter().flat_map(|bucket| bucket.chunks(64)) {
-                tested += chunk.len();
-                let mut hits =
-                    chunk.iter().rev().fold(0, |hits, (point, _)| hits << 1 | u64::from(wanted(*point)));
-                while hits != 0 {
-                    let (point, id) = chunk[hits.trailing_zeros() as usize];
-                    visit(id, point);
-                    hits &= hits - 1;
+            for bucket in buckets {
+                tested += bucket.blocks.len();
+                for (word, blocks) in bucket.blocks.chunks(64 / Points::COUNT).enumerate() {
+                    let sifted = ring.sift(blocks, |block| &block.points);
+                    for bit in bits(sifted.near & !sifted.inside, bucket.len - 64 * word) {
+                        visit(bucket.get(64 * word + bit));
+                    }
                 }
             }
         }
         tested
     }
 
-    /// How many rows are in each bucket that `area` touches.
-    pub fn counts_near(&self, area: Rect) -> impl Iterator<Item = usize> {
-        self.near(area).flatten().map(Vec::len)
-    }
-
-    pub fn prefetch(&self, area: Rect) {
-        self.near(area).flatten().take(PREFETCHED_MAX).for_each(|bucket| prefetch(&bucket[..]));
+    /// About how many rows are in `area`. The rows of an overfull bucket may be on one spot, so they all count.
+    pub fn count_in(&self, area: Rect) -> usize {
+        let (mut spread, mut crowded) = (0, 0);
+        for buckets in self.near(area) {
+            for &Bucket { len, .. } in buckets {
+                *if len > 4 * ROWS_A_BUCKET { &mut crowded } else { &mut spread } += len;
+            }
+        }
+        crowded + (spread as f64 * self.stripes.across(area.max.y - area.min.y).min(1.0)) as usize
     }
 
     /// Each row of the buckets that `area` touches.
     #[inline]
-    fn near(&self, area: Rect) -> impl Iterator<Item = &[Vec<(Point, RowId)>]> {
+    fn near(&self, area: Rect) -> impl Iterator<Item = &[Bucket]> {
         let ((left, top), (right, bottom)) = (self.stripes.of(area.min), self.stripes.of(area.max));
         let side = self.stripes.count();
-        (top..=bottom).map(move |y| &self.buckets[y * side + left..=y * side + right])
+        (top..bottom + 1).map(move |y| &self.buckets[y * side + left..=y * side + right])
     }
 
-    fn bucket(&mut self, point: Point) -> &mut Vec<(Point, RowId)> {
+    #[inline]
+    fn bucket(&mut self, point: Point) -> &mut Bucket {
         let (x, y) = self.stripes.of(point);
         &mut self.buckets[y * self.stripes.count() + x]
     }
 
-    fn resize(&mut self, side: usize) {
-        let old = std::mem::replace(self, Self::with(self.stripes.with_count(side)));
-        self.count = old.count;
-        for (point, id) in old.buckets.into_iter().flatten() {
-            self.push(id, point);
+    fn resize(&mut self, side: usize, note_slot: NoteSlot) {
+        for bucket in std::mem::replace(self, Self::with(self.stripes.with_count(side), self.count)).buckets {
+            (0..bucket.len).for_each(|slot| self.push(bucket.get(slot), note_slot));
         }
     }
 }
@@ -150,35 +173,37 @@ impl Buckets {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::cell::Cell;
     use std::collections::BTreeMap;
     use zonedb_model::{Key, TableId};
-
-    thread_local!(pub static COMPARISONS: Cell<usize> = const { Cell::new(0) });
 
     #[test]
     fn a_row_is_moved_or_removed_without_a_look_at_all_others_on_its_spot() {
         const ROWS: usize = 10_000;
         let zone = Rect { min: Point { x: 0, y: 0 }, max: Point { x: 512_000, y: 512_000 } };
-        let (mut buckets, mut model) = (Buckets::new(zone), BTreeMap::new());
+        let (mut buckets, mut model, mut slots, mut notes) =
+            (Buckets::new(zone), BTreeMap::new(), BTreeMap::new(), 0);
         let spots = [5, 6, 400_000].map(|x| Point { x, y: 5 });
         for (round, spot) in spots.map(Some).into_iter().chain([None]).enumerate() {
             for step in 0..ROWS {
                 let id = RowId::new(TableId(0), Key((step * [1, 7919, 3, 101][round] % ROWS) as u64));
-                match (model.remove(&id), spot) {
-                    (Some(from), Some(to)) => buckets.shift(id, from, to),
-                    (Some(from), None) => buckets.remove(id, from),
-                    (None, to) => buckets.insert(id, to.unwrap()),
+                let (slot, row) =
+                    (slots.get(&id).copied(), spot.map(|point| Placed { id, point, since: Position(0) }));
+                let note_slot = &mut |id, slot| (_, notes) = (slots.insert(id, slot), notes + 1);
+                match (model.remove(&id).zip(slot), row) {
+                    (Some((from, slot)), Some(row)) => buckets.update(from, slot, row, note_slot),
+                    (Some((from, slot)), None) => buckets.remove(from, slot, note_slot),
+                    (None, row) => buckets.insert(row.unwrap(), note_slot),
                 }
                 model.extend(spot.map(|spot| (id, spot)));
                 if step % 1000 == 999 {
                     let mut found = BTreeMap::new();
-                    buckets.search(zone, |_| true, |id, point| assert!(found.insert(id, point).is_none()));
+                    buckets.search(zone, &Ring::EVERYWHERE, |row| {
+                        assert!(found.insert(row.id, row.point).is_none())
+                    });
                     assert!(found == model);
                 }
             }
         }
-        assert!(buckets.deep.is_empty());
-        assert!(COMPARISONS.get() <= 3 * ROWS * SCANNED_MAX, "{} comparisons", COMPARISONS.get());
+        assert!(notes <= 8 * ROWS, "{notes} rows were given slots");
     }
 }

@@ -157,6 +157,15 @@ struct Boundary {
     mirrored: Moment,
 }
 
+/// How far a pass over some changes has come.
+pub struct Hits {
+    /// The numbers of the changes in whose blocks it has not looked yet.
+    rest: Range<usize>,
+    /// A bit for each remaining hit of the last block, counted from the change `first`.
+    word: u64,
+    first: usize,
+}
+
 pub struct History {
     oldest: Position,
     /// One for each position from the oldest to the head.
@@ -261,15 +270,32 @@ impl History {
         litter.extend(self.events.take_front(self.events.len()));
     }
 
-    /// The events after `after`, up to and including `upto`, that may fit the clue, each with its mark.
+    /// Begins a pass over the changes after `after`, up to and including `upto`.
     #[inline]
-    pub fn marks(
-        &self,
-        after: Position,
-        upto: Position,
-        clue: Clue,
-    ) -> impl Iterator<Item = (&Mark, &Event)> {
-        self.marks_in_blocks(self.span(after, upto), clue, Some)
+    pub fn hits(&self, after: Position, upto: Position) -> Hits {
+        let rest = if after < upto { self.boundary(after).events..self.boundary(upto).events } else { 0..0 };
+        Hits { rest, word: 0, first: 0 }
+    }
+
+    /// The number of the pass's next change that may fit the clue, counted from the history's beginning.
+    #[inline(always)]
+    pub fn next_hit(&self, Hits { rest, word, first }: &mut Hits, clue: &Clue, work: &Work) -> Option<usize> {
+        while *word == 0 {
+            let skipped = rest.start % BLOCK;
+            let unwanted = BLOCK - Some(rest.len().min(BLOCK - skipped)).filter(|count| *count > 0)?;
+            let block = &self.blocks[rest.start / BLOCK - self.trimmed_events / BLOCK];
+            *word = block.candidates(clue, &self.stripes) >> skipped & u64::MAX >> unwanted;
+            (*first, rest.start) = (rest.start, rest.start + BLOCK - unwanted);
+            work.add(Step::Change, 1 + word.count_ones() as usize);
+        }
+        let number = *first + word.trailing_zeros() as usize;
+        *word &= *word - 1;
+        Some(number)
+    }
+
+    #[inline]
+    pub fn change(&self, number: usize) -> (&Mark, &Event) {
+        (&self.marks[number - self.trimmed_events], &self.events[number - self.trimmed_events])
     }
 
     /// The values that rows of `tables` had at `position` and have since lost, if they were in such a place and their

@@ -18,6 +18,8 @@ const OWNER_SHARES: usize = 16;
 pub enum Clue<'a> {
     Row(RowId),
     Rows(&'a [RowId]),
+    /// They are of this row, or come from it or go to it as their owner.
+    Anchor(RowId),
     Table(TableId),
     Tables(&'a [TableId]),
     /// They come from this area or go to it.
@@ -64,6 +66,11 @@ impl Stripes {
         self.count
     }
 
+    /// How many stripes make up this length.
+    pub fn across(&self, millimetres: i32) -> f64 {
+        f64::from(millimetres) * self.count as f64 / f64::from(self.zone.max.x - self.zone.min.x)
+    }
+
     /// A point's column and row.
     #[inline]
     pub fn of(&self, point: Point) -> (usize, usize) {
@@ -93,7 +100,7 @@ impl Block {
     }
 
     /// A bit for each mark that may fit the clue.
-    #[inline]
+    #[inline(always)]
     pub fn candidates(&self, clue: &Clue, stripes: &Stripes) -> u64 {
         let any = |words: &[u64]| words.iter().fold(0, |all, word| all | word);
         let of = |tables: &[TableId]| {
@@ -103,13 +110,15 @@ impl Block {
             let [first, second] = shares(row);
             self.keys[0][first] & self.keys[1][second]
         };
+        let of_owner = |owner| {
+            let [first, second] = shares_of_owner(Spot::with(owner));
+            self.owners[0][first] & self.owners[1][second]
+        };
         match *clue {
             Clue::Row(row) => of_row(row),
             Clue::Rows(rows) => rows.iter().fold(0, |all, row| all | of_row(*row)),
-            Clue::Owned(tables, owner) => {
-                let [first, second] = shares_of_owner(Spot::with(owner));
-                of(tables) & self.owners[0][first] & self.owners[1][second]
-            }
+            Clue::Owned(tables, owner) => of(tables) & of_owner(owner),
+            Clue::Anchor(row) => of_row(row) | of_owner(row),
             Clue::Table(table) => of(&[table]),
             Clue::Tables(tables) => of(tables),
             Clue::Area(tables, area) => {

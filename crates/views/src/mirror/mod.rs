@@ -19,14 +19,15 @@ mod sorted;
 mod tests;
 mod timeline;
 
-pub use history::{Event, History, Kind, Mark, Packed, Spot, Version};
+pub use history::{Event, History, Hits, Kind, Mark, Packed, Spot, Version};
 pub use index::Clue;
 pub use lifetimes::Whose;
 pub use snapshot::{FeedSnapshot, Replay};
 pub use sorted::{Extent, SortedBy};
 
+use crate::ring::Ring;
 use crate::work::{Step, Work};
-use buckets::Buckets;
+use buckets::{Buckets, Placed};
 use history::Sought;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -50,7 +51,7 @@ pub struct Mirror {
     pub history: History,
     pub row_transfers: row_transfers::RowTransfers,
     area: Rect,
-    rows: FastMap<RowId, Version>,
+    rows: FastMap<RowId, Stored>,
     /// By table.
     placed: Vec<Buckets>,
     /// Each owned row, after its owner and its table.
@@ -80,6 +81,15 @@ pub struct Mirror {
     dependencies: Timeline,
     received: Timeline,
     scratch: Vec<u8>,
+}
+
+/// A row's present value.
+struct Stored {
+    cells: Cells,
+    /// The transaction that wrote it, or 0 if that was before the mirror was made.
+    since: Position,
+    /// Its slot in its bucket, if it has a position.
+    slot: usize,
 }
 
 type TransitKey = (RowId, ShardId, Seq);
@@ -282,35 +292,43 @@ impl Mirror {
             .map(|(_, id)| *id)
     }
 
-    /// How many rows of `tables` are now in each bucket of the index that `area` touches.
-    pub fn counts_near(&self, tables: &[TableId], area: Rect) -> impl Iterator<Item = usize> {
-        self.placed_in(tables).flat_map(move |buckets| buckets.counts_near(area))
+    /// About how many rows of `tables` are now in `area`.
+    pub fn count_in(&self, tables: &[TableId], area: Rect) -> usize {
+        self.placed_in(tables).map(|buckets| buckets.count_in(area)).sum()
     }
 
-    /// Announces a search.
-    pub fn prefetch(&self, tables: &[TableId], area: Rect) {
-        self.placed_in(tables).for_each(|buckets| buckets.prefetch(area));
+    /// How many rows of `tables` have positions now.
+    #[inline]
+    pub fn placed_count(&self, tables: &[TableId]) -> usize {
+        self.placed_in(tables).map(Buckets::count).sum()
     }
 
+    /// Whether its zone overlaps `area`. The shared shard's overlaps none.
+    #[inline]
+    pub fn overlaps(&self, area: Rect) -> bool {
+        self.listed.is_none() && self.area.within(area).size() > 0
+    }
+
+    #[inline]
     fn placed_in(&self, tables: &[TableId]) -> impl Iterator<Item = &Buckets> {
         tables.iter().filter_map(|table| self.placed.get(usize::from(table.0)))
     }
 
-    /// Visits the rows of `tables` whose points at `position` were in `area` and are wanted.
+    /// Visits the rows of `tables` whose points at `position` were in `area` and are wanted. No point outside `ring` may be.
     #[inline]
     pub fn search_at<'a>(
         &'a self,
         position: Position,
         tables: &[TableId],
-        area: Rect,
+        (area, ring): (Rect, &Ring),
         wanted: impl Fn(Point) -> bool,
         work: &Work,
         mut visit: impl FnMut(Found<'a>),
     ) {
         let (is_head, mut tested) = (position == self.head(), 0);
         for buckets in self.placed_in(tables) {
-            tested += buckets.search(area, &wanted, |id, point| {
-                if is_head || self.rows[&id].since <= position {
+            tested += buckets.search(area, ring, |Placed { id, point, since }| {
+                if (since <= position) & wanted(point) {
                     visit(Found { id, point, source: Source::Current(self) });
                 }
             });
@@ -321,7 +339,7 @@ impl Mirror {
                 visit(Found { id, point: spot.point(), source: Source::OverwrittenBy(event) })
             });
         }
-        work.add(Step::Point, tested);
+        work.add(Step::Point, 2 * tested);
     }
 
     /// The part of `released` with those that had departed by `departed` and were not yet released at `position`.
@@ -368,6 +386,12 @@ impl Mirror {
                 (since <= position).then_some(transit)
             },
         )
+    }
+
+    /// It is false if no row was in transit at `position`, or has been since.
+    #[inline]
+    pub fn may_have_transits(&self, position: Position) -> bool {
+        !self.departed.is_empty() || self.released.back().is_some_and(|(.., release)| *release > position)
     }
 
     /// The rows that had departed and were not yet released at `position`.

@@ -193,7 +193,7 @@ impl Mirror {
                 self.search_at(
                     self.head(),
                     &[table],
-                    self.area,
+                    (self.area, &crate::ring::Ring::EVERYWHERE),
                     |_| true,
                     &Work::default(),
                     |found| ids.push(found.id),

@@ -49,7 +49,14 @@ fn read(mirror: &Mirror, position: Position) -> Vec<Vec<(RowId, Vec<u8>)>> {
             assert_eq!(found.cells().place(), Place::At(found.point));
             rows.push(entry((found.id, found.cells())));
         };
-        mirror.search_at(position, tables, area, |point| area.contains(point), &work, visit);
+        mirror.search_at(
+            position,
+            tables,
+            (area, &Ring::EVERYWHERE),
+            |point| area.contains(point),
+            &work,
+            visit,
+        );
         results.push(rows);
     }
     for (number, table) in (0..3).flat_map(|number| TABLES.map(|table| (number, table))) {
@@ -95,7 +102,7 @@ fn a_search_tests_no_more_points_for_being_further_behind() {
         }
         let (area, tested) = (Rect::around(Point { x: 500, y: 500 }, 100), Cell::new(0));
         let wanted = |point| (tested.set(tested.get() + 1), area.contains(point)).1;
-        mirror.search_at(Position(1), &TABLES, area, wanted, &Work::default(), |_| {});
+        mirror.search_at(Position(1), &TABLES, (area, &Ring::EVERYWHERE), wanted, &Work::default(), |_| {});
         tested.get()
     });
     assert!(tested[1] < 2 * tested[0], "{tested:?}");

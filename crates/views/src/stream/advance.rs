@@ -317,7 +317,7 @@ impl Stream {
         if let Some(anchors) = anchors {
             self.anchors = anchors;
         }
-        let sections = self.take_parts(&mut draft);
+        let sections = self.take_parts(&mut draft, is_reshaped);
         let has_snapshots = sections.iter().any(|section| section.fresh);
         // A followed row's step within its zone is not news by itself, since the query may hide its position.
         let is_news = !sections.is_empty() || first_step.is_some() || is_reshaped || anchors_travelled;
@@ -361,7 +361,7 @@ impl Stream {
     }
 
     /// Gives the queries their new bindings, makes those with snapshots live, and returns the frame's sections.
-    fn take_parts(&mut self, draft: &mut Draft) -> Vec<Section> {
+    fn take_parts(&mut self, draft: &mut Draft, is_reshaped: bool) -> Vec<Section> {
         let mut sections = Vec::new();
         for part in &mut draft.parts {
             let place = self.live.partition_point(|query| query.subscription.id < part.id);
@@ -373,6 +373,13 @@ impl Stream {
             for (binding, walk) in self.live[place].bindings.iter_mut().zip(&mut part.walks) {
                 self.sealed_with.take_if(|_| !binding.has_token_state_of(&walk.binding));
                 std::mem::swap(binding, &mut walk.binding);
+            }
+            let bands = &mut self.live[place].bands;
+            for (index, walk) in part.walks.iter_mut().enumerate() {
+                if let Some(band) = walk.band.take_if(|band| band.rim().is_some() && !is_reshaped) {
+                    bands.resize_with(bands.len().max(index + 1), Default::default);
+                    bands[index].set(Some(band));
+                }
             }
             if part.is_snapshot || !part.ops.is_empty() {
                 let ops = Ops(std::mem::take(&mut part.ops));

@@ -1,8 +1,9 @@
 //! Rows by where they are: in a rectangle, within a radius, or the nearest K of those.
 
 use super::cut::Cut;
-use crate::mirror::Found;
+use crate::mirror::{Found, Mirror};
 use crate::plan::{Scope, Selection};
+use crate::ring::Ring;
 use crate::work::Step;
 use zonedb_format::FeedFilter;
 use zonedb_format::log::Transit;
@@ -47,8 +48,28 @@ impl Region {
         self.circle.map(|(_, reach)| reach).filter(|(_, last)| *last != RowId::LAST)
     }
 
+    /// The ring that holds its edge.
+    #[inline]
+    pub fn edge(&self) -> Ring {
+        let Some((centre, (squared, _))) = self.circle else { return Ring::of_rect(self.bounds) };
+        let radius = (squared as f64).sqrt();
+        Ring { centre, inner: radius, outer: radius }
+    }
+
     pub fn zones(self, grid: &Grid) -> impl Iterator<Item = ShardId> {
         grid.shards_in(self.bounds).filter(move |shard| self.overlaps(*shard, grid))
+    }
+
+    /// Whether both overlap the same zones.
+    #[inline]
+    pub fn has_zones_of(&self, other: &Self, grid: &Grid) -> bool {
+        let span = |Rect { min, max }: Rect| [min.x, min.y, max.x - 1, max.y - 1].map(|it| it / grid.zone_mm);
+        let (all, [left, top, right, bottom]) = (span(self.bounds), span(other.bounds));
+        // Within one row or column of zones, a circle around a point of the world overlaps all that its bounds do.
+        let is_plain = |it: &Self| it.circle.is_some_and(|(centre, _)| it.bounds.contains(centre));
+        all == [left, top, right, bottom]
+            && ((left == right || top == bottom) && is_plain(self) && is_plain(other)
+                || self.zones(grid).eq(other.zones(grid)))
     }
 
     pub fn overlaps(&self, shard: ShardId, grid: &Grid) -> bool {
@@ -80,10 +101,20 @@ impl Region {
 ///
 /// The index cannot tell rows apart that stand very close together, so a dense enough strip has more.
 pub fn top_strip(selection: &Selection, area: Rect, rows: usize, cut: &Cut, grid: &Grid) -> Rect {
+    if cut
+        .iter()
+        .map(|(mirror, _)| mirror.placed_count(&selection.tables))
+        .try_fold(rows, usize::checked_sub)
+        .is_some()
+    {
+        return area;
+    }
     let is_too_full = |strip: Rect| {
-        let mirrors = grid.shards_in(strip).filter_map(|shard| cut.get(shard));
-        let mut counts = mirrors.flat_map(|(mirror, _)| mirror.counts_near(&selection.tables, strip));
-        counts.try_fold(rows, usize::checked_sub).is_none()
+        let mirrors = cut.iter().filter(|(mirror, _)| mirror.overlaps(strip));
+        mirrors
+            .map(|(it, _)| it.count_in(&selection.tables, strip))
+            .try_fold(rows, usize::checked_sub)
+            .is_none()
     };
     let mut strip = area;
     while strip.max.y - strip.min.y > (grid.zone_mm / STRIPS_A_ZONE_MAX).max(1) && is_too_full(strip) {
@@ -93,14 +124,13 @@ pub fn top_strip(selection: &Selection, area: Rect, rows: usize, cut: &Cut, grid
 }
 
 /// Visits the rows of the true state at `cut` that pass the filters and whose points are wanted. No point
-/// outside `bounds` may be.
+/// outside `bounds` or `ring` may be.
 #[inline]
 pub fn search<'a>(
     selection: &Selection,
-    bounds: Rect,
+    (bounds, ring): (Rect, &Ring),
     wanted: impl Fn(Point) -> bool,
     cut: &Cut<'a>,
-    grid: &Grid,
     mut visit: impl FnMut(&Found<'a>, ShardId),
 ) {
     // A nearest K counts most rows without looking them up.
@@ -112,17 +142,14 @@ pub fn search<'a>(
             visit(&found, shard);
         }
     };
-    let zones = || grid.shards_in(bounds).filter_map(|shard| cut.get(shard));
-    // The buckets of a crowd are in the cache already, from the last of its members.
-    if selection.nearest().is_none() {
-        zones().for_each(|(mirror, _)| mirror.prefetch(&selection.tables, bounds));
-    }
-    for (mirror, position) in zones() {
+    for (mirror, position) in cut.iter().filter(|(mirror, _)| mirror.overlaps(bounds)) {
         let visit = |found| filter(found, mirror.shard);
-        mirror.search_at(position, &selection.tables, bounds, &wanted, cut.work, visit);
+        mirror.search_at(position, &selection.tables, (bounds, ring), &wanted, cut.work, visit);
     }
     cut.work.add(Step::Change, cut.frontier.len());
-    for source in cut.frontier.shards() {
+    for (&Mirror { shard: source, .. }, _) in
+        cut.iter().filter(|(it, position)| it.may_have_transits(*position))
+    {
         for (Transit { row, .. }, point) in cut.transits_at(source, &wanted) {
             if selection.reads(row.id) {
                 filter(Found::new(row.id, point, &row.cells), source);

@@ -37,13 +37,13 @@ pub struct Candidate<'a> {
     pub spot: Spot,
     pub cells: &'a Cells,
     /// Its rank, if the selection has a limit.
-    pub rank: Option<Rank>,
+    pub rank: Option<Box<Rank>>,
 }
 
 impl<'a> Candidate<'a> {
     #[inline]
     pub fn new(selection: &Selection, id: RowId, spot: Spot, cells: &'a Cells) -> Option<Self> {
-        let rank = || selection.limit.as_ref().map(|limit| limit.rank(id, cells));
+        let rank = || selection.limit.as_ref().map(|limit| limit.rank(id, cells).into());
         selection.passes_filters(id, cells).then(|| Self { id, spot, cells, rank: rank() })
     }
 }
@@ -92,10 +92,12 @@ impl Target {
     }
 
     /// The region is empty unless the target is an area.
+    #[inline]
     pub fn region(&self) -> Region {
         if let Self::Area(region) = self { *region } else { Region::default() }
     }
 
+    #[inline]
     pub fn owner(&self) -> Option<RowId> {
         if let Self::Owner(owner) = self { Some(*owner) } else { None }
     }
@@ -115,7 +117,7 @@ impl Binding {
     #[inline]
     pub fn matches(&self, selection: &Selection, value: &Candidate) -> bool {
         self.target.covers(selection, value.id, value.spot)
-            && (self.cutoff.is_none() || value.rank <= self.cutoff)
+            && (self.cutoff.is_none() || value.rank.as_deref() <= self.cutoff.as_ref())
     }
 
     /// Like `matches`, for a value that has not been filtered yet.

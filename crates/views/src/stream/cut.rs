@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::log::Transit;
-use zonedb_model::{Frontier, Point, Position, RowId, ShardId, Stamp};
+use zonedb_model::{Frontier, Point, Position, RowId, ShardId, Stamp, TableId};
 
 /// Among this many shards, checking every pair is quicker than finding out which pairs need it.
 const FEW_SHARDS: usize = 4;
@@ -47,6 +47,12 @@ impl<'a> Cut<'a> {
         let (shards, work) = (lowest, all.work());
         let mirrors: SmallVec<[_; 4]> =
             lowest.shards().map(|shard| all.mirror(shard).expect("it is mirrored")).collect();
+        if cap.is_none()
+            && let Some(frontier) = consistent_heads(&mirrors, lowest)
+        {
+            work.add(Step::Change, mirrors.len());
+            return Ok(Self { frontier, mirrors, held_by: None, work });
+        }
         let mut lowest: SmallVec<[Position; 4]> = mirrors
             .iter()
             .zip(lowest.iter())
@@ -163,6 +169,13 @@ impl<'a> Cut<'a> {
         counted_marks(&mirror.history, after, upto, clue, self.work)
     }
 
+    /// Whether any row of these tables may have changed in the shards of `start` since then.
+    #[inline]
+    pub fn has_changed(&self, tables: &[TableId], start: &Frontier) -> bool {
+        !tables.is_empty()
+            && start.iter().any(|(shard, after)| self.at(shard).0.history.has_changed(tables, after))
+    }
+
     #[inline]
     pub fn get(&self, shard: ShardId) -> Option<(&'a Mirror, Position)> {
         self.frontier.index_of(shard).map(|(index, position)| (self.mirrors[index], position))
@@ -221,6 +234,20 @@ impl<'a> Cut<'a> {
     }
 }
 
+/// The heads of a few mirrors, if they are consistent and nowhere below `lowest`. They nearly always are.
+#[inline]
+fn consistent_heads(mirrors: &[&Mirror], lowest: &Frontier) -> Option<Frontier> {
+    let mut heads = (mirrors.len() <= 2 * FEW_SHARDS).then(|| lowest.clone())?;
+    for (mirror, position) in mirrors.iter().zip(heads.positions_mut()) {
+        let head = mirror.head();
+        if head < *position || mirrors.iter().any(|it| it.last_content_with(mirror.shard, head) < it.head()) {
+            return None;
+        }
+        *position = head;
+    }
+    Some(heads)
+}
+
 /// Raises `lowest` until it is consistent. It already is among the shards that are where `known` has them.
 fn raise_to_dependencies(mirrors: &[&Mirror], known: &Frontier, lowest: &mut [Position], work: &Work) {
     let is_new = |x: &usize| known.get(mirrors[*x].shard) != Some(lowest[*x]);
@@ -262,7 +289,7 @@ pub fn lookahead(work: &Work) -> impl Fn() -> bool {
     move || work.spent() < end
 }
 
-/// Like `History::marks`, and counts the work.
+/// The changes after `after`, up to and including `upto`, that may fit the clue. It counts the work.
 #[inline]
 pub fn counted_marks<'a>(
     history: &'a History,
@@ -271,6 +298,6 @@ pub fn counted_marks<'a>(
     clue: Clue,
     work: &Work,
 ) -> impl Iterator<Item = (&'a Mark, &'a Event)> {
-    work.add(Step::Change, 1 + history.count(after, upto) / 64);
-    history.marks(after, upto, clue).inspect(|_| work.add(Step::Change, 1))
+    let mut hits = history.hits(after, upto);
+    std::iter::from_fn(move || history.next_hit(&mut hits, &clue, work).map(|number| history.change(number)))
 }

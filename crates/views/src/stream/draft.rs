@@ -11,6 +11,7 @@ use super::resolution::Resolution;
 use super::scan::Cuts;
 use super::wants::{Reads, merge};
 use super::{Request, Search, Stream, Wait, Workbench};
+use crate::mirror::{Clue, Spot};
 use crate::work::Step;
 use crate::{Mirrors, Want};
 use zonedb_format::FeedFilter;
@@ -22,6 +23,9 @@ use zonedb_protocol::SubscriptionId;
 const SNAPSHOT_BYTES_A_FRAME: usize = 4 << 20;
 /// A reset drops every result, so its frame has room for this many snapshots of the largest size.
 const SNAPSHOTS_A_RESET: usize = 4;
+
+/// With more anchors than this, some nearly always change, and it is not worth a look whether all rest.
+const RESTING_ANCHORS_MAX: usize = 16;
 
 /// What a draft keeps when it begins again.
 #[derive(Clone, Default)]
@@ -44,7 +48,7 @@ pub struct Draft {
     pub end: Frontier,
     /// A shard whose lag has kept the end short.
     pub held_by: Option<ShardId>,
-    /// One for each live query, and then one for each snapshot.
+    /// One for each live query that the frame may concern, and then one for each snapshot.
     pub parts: Vec<Part>,
     /// It is set once every part has been walked.
     pub resolution: Option<Resolution>,
@@ -116,21 +120,25 @@ impl Draft {
             return Err(Wait::Progress(late));
         }
 
-        let parts = live
-            .clone()
-            .map(|query| Part::new(query, false))
-            .chain(starting.map(|query| Part::new(query, true)));
+        let is_steady = !terms.with_snapshots && !stream.may_shrink && start.len() == end.frontier.len();
+        let anchors_rest = is_steady && anchors_rest(stream, &start, &end);
+        let mut parts = Vec::new();
+        for query in live.filter(|it| !anchors_rest || end.has_changed(&it.plan.searched_tables, &start)) {
+            parts.push(Part::new(query, false));
+        }
+        parts.extend(starting.map(|query| Part::new(query, true)));
         let anchor_count =
             if guards_access { stream.subscriptions().map(|query| query.anchor_count()).sum() } else { 0 };
+        let is_sifted = end.iter().any(|(it, _)| it.feed_filter != FeedFilter::ALL && it.shard != shared);
         let draft = Self {
             end: end.frontier.clone(),
             start,
             held_by: end.held_by,
-            parts: parts.collect(),
+            parts,
             resolution: None,
             too_large: Vec::new(),
             has_lost_part: false,
-            findings: Findings { anchor_count, ..Findings::default() },
+            findings: Findings { anchor_count, is_sifted, anchors_rest, ..Findings::default() },
             reads: Vec::new(),
         };
         Ok((draft, end))
@@ -205,9 +213,7 @@ impl Draft {
         workbench: &mut Workbench,
     ) -> Result<(), Stop> {
         let grid = request.mirrors.grid();
-        let is_sifted =
-            |shard| end.at(shard).0.feed_filter != FeedFilter::ALL && shard != grid.shared_shard();
-        if self.parts.iter().all(Part::is_new) && self.start.shards().any(is_sifted) {
+        if self.findings.is_sifted && self.parts.iter().all(Part::is_new) {
             end.work.add(Step::Change, 2 * (stream.anchors.len() + self.start.len()));
             self.findings.mirrors =
                 stream.wants(&self.start, grid).filter(|it| !request.mirrors.has(it)).collect();
@@ -315,4 +321,15 @@ impl Draft {
         let times = if is_snapshot && stream.reset.is_some() { SNAPSHOTS_A_RESET } else { 1 };
         request.limits.snapshot_bytes.saturating_mul(times).saturating_sub(taken)
     }
+}
+
+/// Whether no anchor changes from `start` to `end`, nor any row that one owns. No binding then turns to other rows or shards.
+#[inline]
+fn anchors_rest(stream: &Stream, start: &Frontier, end: &Cut) -> bool {
+    let rests = |row: RowId, (shard, after)| {
+        let mut marks = end.marks(shard, after, Clue::Anchor(row));
+        !marks.any(|(mark, _)| mark.id == row || [mark.from, mark.to].contains(&Spot::with(row)))
+    };
+    stream.anchors.len() <= RESTING_ANCHORS_MAX
+        && stream.anchors.iter().all(|anchor| start.iter().all(|entry| rests(anchor.row, entry)))
 }

@@ -35,6 +35,7 @@ mod token;
 mod verify;
 mod walk;
 mod wants;
+mod window;
 mod workbench;
 
 pub use advance::{Outcome, Progress, Request, Wait};
@@ -43,10 +44,12 @@ pub use workbench::Workbench;
 
 use crate::plan::{Plan, Selection};
 use advance::Underway;
+use band::Band;
 use binding::Binding;
 use draft::{Draft, Terms};
 use follow::Anchor;
 use smallvec::SmallVec;
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use zonedb_model::{FastSet, Frontier, Key, Position, RowId, SessionId, ShardId, Stamp, prefetch};
@@ -119,6 +122,8 @@ pub struct Query {
     pub plan: Plan,
     /// One for each selection, as of the stream's frontier. They match nothing until the snapshot.
     bindings: Vec<Binding>,
+    /// By selection: the band of a nearest K, as of that frontier. A draft takes it, so it is lost if the draft is discarded.
+    bands: SmallVec<[Cell<Option<Box<Band>>>; 2]>,
     /// Until its snapshot: how far the client had been answered when it asked. It waits for no later row transfers.
     answered: Option<Arc<Frontier>>,
 }
@@ -208,6 +213,7 @@ impl Stream {
         for query in &self.live {
             prefetch(&query.plan.selections[..]);
             prefetch(&query.bindings[..]);
+            query.bands.iter().for_each(|band| band.set(band.take().inspect(|band| prefetch(&**band))));
         }
     }
 
@@ -288,6 +294,7 @@ impl Stream {
             subscription,
             plan,
             bindings,
+            bands: SmallVec::new(),
             answered: self.answered_when_asked.clone(),
         });
     }

@@ -1,17 +1,27 @@
-//! Finds how far the nearest K rows reach, a strip of the area at a time.
+//! Finds how far the nearest K rows reach, and keeps that exact while they and their centre move.
 
 use super::area::{Reach, Region, search, top_strip};
-use super::band::{Band, Ranking};
 use super::cut::Cut;
 use crate::plan::Selection;
-use zonedb_model::{Grid, Point, Rect, RowId};
+use crate::ring::{Ring, distance};
+use std::ops::RangeInclusive;
+use zonedb_model::{Grid, Point, Rect, RowId, prefetch};
 
 /// Without a filter no row is looked up, so this many times more fit in a step.
 const UNFILTERED_TIMES: usize = 5;
 /// One bucket of a mirror's index may hold this many, and thinner strips would only read it again.
-const STRIP_ROWS_MIN: usize = 32;
+const STRIP_ROWS_MIN: usize = 64;
 
-/// A search that starts a little beyond where the rows last reached, and widens as it must.
+/// A row, by its squared distance and its id, and where it is.
+type Ranked = (Reach, Point);
+
+/// How many rows a rim has on each side of the K-th when it is loaded. A wider one needs fewer searches, but more
+/// changes have to be ranked.
+fn margin(count: usize) -> usize {
+    6 + count.min(4096) / 16
+}
+
+/// A search that starts a little beyond where the rows last reached, and widens as it must. It reads a strip at a time.
 pub struct Nearest {
     count: usize,
     /// The selection's area, with its whole radius.
@@ -20,7 +30,7 @@ pub struct Nearest {
     squared: u64,
     rest: Rect,
     /// The rows that this pass has found.
-    near: Vec<Reach>,
+    near: Vec<Ranked>,
 }
 
 impl Nearest {
@@ -28,10 +38,12 @@ impl Nearest {
     pub fn new(selection: &Selection, last: Region, grid: &Grid) -> Self {
         let (count, whole) =
             (selection.nearest().expect("it is a nearest K"), last.reaching(selection, None, grid));
-        let near = Vec::with_capacity(count.min(1024) * 3 / 2);
+        let near = Vec::with_capacity(count.min(1024) * 2);
         let mut search = Self { count, whole, squared: 0, rest: Rect::default(), near };
-        let radius = whole.circle.map_or(0, |(_, (squared, _))| squared);
-        search.begin_pass(last.reach().map_or(radius / 256, |(squared, _)| squared + squared / 8));
+        let (radius, widening) =
+            (whole.circle.map_or(0, |it| it.1.0), 1.125 + margin(count) as f64 / count as f64);
+        search
+            .begin_pass(last.reach().map_or(radius / 256, |(squared, _)| (squared as f64 * widening) as u64));
         search
     }
 
@@ -50,24 +62,137 @@ impl Nearest {
         let is_near = |point: Point| {
             (centre.distance_squared(point) <= squared) & (point.y >= strip.min.y) & (point.y < strip.max.y)
         };
-        search(selection, strip, is_near, cut, grid, |found, _| {
-            self.near.push((centre.distance_squared(found.point), found.id))
+        let ring = Ring { centre, inner: 0.0, outer: (squared as f64).sqrt() };
+        search(selection, (strip, &ring), is_near, cut, |found, _| {
+            self.near.push(((centre.distance_squared(found.point), found.id), found.point))
         });
         self.rest.min.y = strip.max.y;
         if self.rest.min.y < self.rest.max.y {
             return false;
         }
         if self.near.len() < self.count && squared < whole {
-            self.begin_pass(squared.saturating_mul(if self.near.len() * 2 < self.count { 4 } else { 2 }));
+            let times = (self.count.saturating_mul(3) / (2 * self.near.len() + 1)).clamp(2, 16);
+            self.begin_pass(squared.saturating_mul(times as u64));
             return false;
         }
         true
     }
 
     /// The result of a finished search.
-    pub fn band(&self) -> Band {
-        let is_partial = self.whole.circle.is_some_and(|(_, (whole, _))| self.squared < whole);
-        let high = is_partial.then_some(Ranking::Distance((self.squared, RowId::LAST)));
-        Band::new(self.count, self.near.iter().copied().map(Ranking::Distance).collect(), high)
+    pub fn rim(&mut self) -> Rim {
+        let (count, (centre, (radius, _))) = (self.count, self.whole.circle.unwrap_or_default());
+        let (mut rows, mut low, mut high) =
+            (&mut self.near[..], Reach::default(), (self.squared, RowId::LAST));
+        let (core, end) =
+            (count.min(rows.len()).saturating_sub(margin(count)), count.saturating_add(margin(count)));
+        if core > 0 {
+            low = rows.select_nth_unstable_by_key(core, key).1.0;
+            rows = &mut rows[core..];
+        }
+        if rows.len() > end - core {
+            high = rows.select_nth_unstable_by_key(end - core - 1, key).1.0;
+            rows = &mut rows[..end - core];
+        }
+        rows.sort_unstable_by_key(key);
+        Rim { count, radius, origin: centre, low, high, core, centre, exact: 0..=high.0, rows: rows.to_vec() }
+    }
+}
+
+#[inline]
+fn key((reach, _): &Ranked) -> Reach {
+    *reach
+}
+
+/// The band of a nearest K: the few rows around the K-th, and a count of the *core* within them.
+///
+/// A row belongs to it by its distance from the *origin*, where the centre was at the search. So it serves through short
+/// steps of the centre, and from frame to frame, for as long as the K-th row's circle stays between its two edges.
+pub struct Rim {
+    count: usize,
+    /// The selection's radius, squared.
+    radius: u64,
+    origin: Point,
+    /// It lists the rows from `low` to `high` as seen from the origin, and `core` rows are nearer.
+    low: Reach,
+    high: Reach,
+    core: usize,
+    centre: Point,
+    /// The squared distances from the centre at which it has every row, and within which it has the whole core.
+    exact: RangeInclusive<u64>,
+    /// In their order as seen from the centre.
+    rows: Vec<Ranked>,
+}
+
+impl Rim {
+    pub fn prefetch(&self) {
+        prefetch(&self.rows[..]);
+    }
+
+    #[inline]
+    pub fn ring(&self) -> Ring {
+        Ring { centre: self.origin, inner: (self.low.0 as f64).sqrt(), outer: (self.high.0 as f64).sqrt() }
+    }
+
+    /// The area in which it must be told of every change.
+    pub fn bounds(&self, grid: &Grid) -> Rect {
+        Rect::around(self.origin, self.ring().outer as i32 + 1).within(grid.world())
+    }
+
+    /// The reach of the K-th row, if there is one. The outer `None` says that it cannot tell.
+    #[inline]
+    pub fn last(&self) -> Option<Option<Reach>> {
+        match self.rows.get((self.count - 1).checked_sub(self.core)?) {
+            Some((reach, _)) => self.exact.contains(&reach.0).then_some(Some(*reach)),
+            None => (self.centre == self.origin && self.high == (self.radius, RowId::LAST)).then_some(None),
+        }
+    }
+
+    /// The same range as `exact`, for any centre. It is empty if the rim reaches beyond the selection's radius from there,
+    /// since the mirrors need not have those rows.
+    fn exact_from(&self, centre: Point) -> RangeInclusive<u64> {
+        if centre == self.origin {
+            return self.low.0..=self.high.0;
+        }
+        let (Ring { inner, outer, .. }, apart) = (self.ring(), distance(self.origin, centre) + 1.0);
+        let is_mirrored = (outer + apart).powi(2) <= self.radius as f64;
+        let least = if is_mirrored { (inner + apart).powi(2) as u64 } else { u64::MAX };
+        least..=(outer - apart).max(0.0).powi(2) as u64
+    }
+
+    pub fn move_centre(&mut self, centre: Point) {
+        (self.centre, self.exact) = (centre, self.exact_from(centre));
+        self.rows.iter_mut().for_each(|((squared, _), point)| *squared = centre.distance_squared(*point));
+        self.rows.sort_by_key(key);
+    }
+
+    /// Takes a row's move. A side is `None` if the selection cannot have it there. After `None` the rim is of no more use.
+    #[inline]
+    pub fn shift(&mut self, id: RowId, from: Option<Point>, to: Option<Point>) -> Option<()> {
+        let (origin, centre, listed) = (self.origin, self.centre, self.low..=self.high);
+        let is_in_core =
+            |point: Option<Point>| point.is_some_and(|it| (origin.distance_squared(it), id) < self.low);
+        self.core = (self.core + usize::from(is_in_core(to))).checked_sub(usize::from(is_in_core(from)))?;
+        let rank = |point: Option<Point>| {
+            let point = point.filter(|it| listed.contains(&(origin.distance_squared(*it), id)))?;
+            Some(((centre.distance_squared(point), id), point))
+        };
+        if let Some(old) = rank(from) {
+            self.rows.remove(self.rows.binary_search_by_key(&key(&old), key).ok()?);
+        }
+        if let Some(new) = rank(to) {
+            self.rows.insert(self.rows.binary_search_by_key(&key(&new), key).err()?, new);
+        }
+        (self.rows.len() <= 4 * margin(self.count)).then_some(())
+    }
+
+    /// Rows among which are all that are in only one of `earlier` and the present result, if it lists them all.
+    #[inline]
+    pub fn rows_since(&self, earlier: &Region) -> Option<impl Iterator<Item = (RowId, Point)>> {
+        let (centre, reach) = earlier.circle?;
+        let is_listed = match centre == self.origin {
+            true => (self.low..=self.high).contains(&reach),
+            false => self.exact_from(centre).contains(&reach.0),
+        };
+        is_listed.then(|| self.rows.iter().map(|((_, id), point)| (*id, *point)))
     }
 }

@@ -1,5 +1,6 @@
 //! One subscription's part of a draft: a walk for each of its selections, and the section that they write.
 
+use super::band::Band;
 use super::binding::{Binding, Target};
 use super::reader::{Reader, Stop, Time};
 use super::scan::{Cuts, Scan};
@@ -9,6 +10,7 @@ use super::{Query, Request, Stream, Workbench};
 use crate::plan::Selection;
 use crate::work::Step;
 use bytes::Bytes;
+use std::cell::Cell;
 use zonedb_model::Position;
 use zonedb_protocol::SubscriptionId;
 
@@ -106,10 +108,11 @@ impl Part {
                 let cursor = logged
                     .zip(reader.end.iter().next())
                     .map_or(Time::START, |(at, (it, _))| Time::at(it, at));
-                self.walks.push(match self.is_snapshot {
-                    true => Walk::new(Binding::default(), Time::END),
-                    false => Walk::from_start(selection, &query.bindings[*next], cursor, reader),
-                });
+                let cursor = if self.is_snapshot { Time::END } else { cursor };
+                self.walks.extend(std::iter::once_with(|| Walk::new(query.bindings[*next].clone(), cursor)));
+                if !self.is_snapshot {
+                    self.walks[*next].start(selection, query.bands.get(*next).and_then(Cell::take), reader);
+                }
             }
             let (walk, cx) = (
                 &mut self.walks[*next],
@@ -118,7 +121,7 @@ impl Part {
             if self.is_snapshot {
                 walk.rebind(Time::END, cx)?
             } else {
-                walk.run(cx)?
+                walk.run(cx, &mut workbench.windows)?
             }
             *next += 1;
         }
@@ -172,10 +175,17 @@ impl Part {
         });
         while let Some((index, scan)) = scans.last_mut() {
             let (index, written) = (*index, out.bytes.len());
-            let (selection, Walk { base, binding, exceptions, .. }) =
+            let (selection, Walk { base, binding, exceptions, band, .. }) =
                 (&query.plan.selections[index], &mut self.walks[index]);
             let section = &mut Section { selection, out, room, exceptions, is_closing: true };
-            let is_over = scan.step(base, binding, cuts, Step::Lookup.within(request.budget), section);
+            let is_over = scan.step(
+                base,
+                binding,
+                band.as_deref().and_then(Band::rim),
+                cuts,
+                Step::Lookup.within(request.budget),
+                section,
+            );
             if section.is_full() {
                 return Err(Stop::TooLarge);
             }

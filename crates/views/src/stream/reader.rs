@@ -10,7 +10,7 @@ use zonedb_format::feed::Since;
 use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, rare};
 
 /// A place in the order of a frame's transactions: by logical timestamp, and then by shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Time {
     pub stamp: Stamp,
     /// Twice the shard's number for its transaction, and one more for the moment just after that.
@@ -107,6 +107,12 @@ pub struct Findings {
     pub newly_named: usize,
     /// The earliest time from which a shard outside the frame's start is read.
     pub first_join: Option<Time>,
+    /// Whether some zone of the frame's end is mirrored only in part.
+    pub is_sifted: bool,
+    /// Whether no anchor, and no row that an anchor owns, changes in the frame.
+    pub anchors_rest: bool,
+    /// The time of the last step, and the position of its transaction. Finding that again would take a search.
+    pub last_step: (Time, Position),
 }
 
 /// One turn's access to the mirrors.
@@ -131,6 +137,11 @@ impl<'a> Reader<'_, 'a> {
     /// The position that a shard of the end has reached at `time`.
     #[inline]
     pub fn position(&self, shard: ShardId, time: Time) -> Position {
+        let (step, position) = self.findings.last_step;
+        if (time == step || time == step.just_before()) && step != Time::START && step.shard() == Some(shard)
+        {
+            return Position(position.0 - u64::from(time != step));
+        }
         let (mirror, end) = self.end.at(shard);
         time.position_in(mirror, self.start.get(shard).unwrap_or(mirror.history.oldest()), end)
     }

@@ -5,17 +5,18 @@
 //! the part of the area, or the range of ids or ranks, that is still to be read.
 
 use super::area::{Region, search, top_strip};
-use super::band::{Band, Ranking};
+use super::band::Ranks;
 use super::binding::{Binding, Candidate, Target};
 use super::cut::Cut;
 use super::follow::{Anchor, Whereabouts, find_all};
-use super::nearest::Nearest;
+use super::nearest::{Nearest, Rim};
 use super::ordered::Cursor;
 use super::owned::Owner;
 use super::section::Section;
 use super::shared_tables;
 use crate::mirror::{Found, Spot};
 use crate::plan::{Limit, Selection};
+use crate::ring::Ring;
 use crate::work::Step;
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
@@ -23,6 +24,8 @@ use zonedb_model::order::Rank;
 use zonedb_model::{Frontier, Grid, Point, Rect, RowId, prefetch, rare};
 
 const ENTERING_AT_ONCE: usize = 16;
+/// After a short step few rows enter or leave, and testing the others is cheap, so a strip may have this many times more.
+const THIN_RING_TIMES: usize = 4;
 
 /// A frame's end. `before` and `after` agree wherever both have a shard.
 #[derive(Clone, Copy)]
@@ -139,6 +142,7 @@ impl Scan {
         &mut self,
         base: &Binding,
         next: &mut Binding,
+        rim: Option<&Rim>,
         cuts: Cuts,
         rows: usize,
         section: &mut Section,
@@ -148,14 +152,24 @@ impl Scan {
             Self::Nearest(search) => {
                 let is_over = search.step(selection, after, grid, rows);
                 if is_over {
-                    next.set_last(selection, search.band().last().flatten().cloned(), grid);
+                    next.set_reach(selection, search.rim().last().flatten(), grid);
                 }
                 is_over
             }
             Self::Area { pass, rest } => {
+                let regions = [base.target.region(), next.target.region()];
+                if let Some(rows) =
+                    rim.filter(|_| *pass == Pass::Both).and_then(|it| it.rows_since(&regions[0]))
+                {
+                    read_rim(regions, rows, cuts, section);
+                    return true;
+                }
                 let cut = if *pass == Pass::Leaving { before } else { after };
+                let Ring { inner, outer, .. } = regions[0].edge().joined(regions[1].edge());
+                let is_thin = *pass == Pass::Both && 2.0 * THIN_RING_TIMES as f64 * (outer - inner) < outer;
+                let rows = if is_thin { rows * THIN_RING_TIMES } else { rows };
                 let strip = top_strip(selection, *rest, rows, cut, grid);
-                read_strip([base.target.region(), next.target.region()], *pass, strip, cuts, section);
+                read_strip(regions, *pass, strip, cuts, section);
                 rest.min.y = strip.max.y;
                 rest.min.y >= rest.max.y
             }
@@ -235,8 +249,8 @@ fn read_keys(anchors: &[Anchor], base: &Binding, next: &mut Binding, cuts: Cuts,
         .filter_map(|(id, cells)| Candidate::new(selection, id, Spot::of(Some(cells)), cells))
         .collect();
     if let Some(count) = selection.count() {
-        let ranks = values.iter().filter_map(|value| value.rank.clone().map(Ranking::Order)).collect();
-        next.set_last(selection, Band::new(count, ranks, None).last().flatten().cloned(), cuts.grid);
+        let ranks = values.iter().filter_map(|value| value.rank.as_deref().cloned()).collect();
+        next.cutoff = Ranks::new(count, ranks, None).last().flatten().cloned();
     }
     for value in &values {
         match (base.matches(selection, value), next.matches(selection, value)) {
@@ -267,17 +281,39 @@ impl<'a> Entering<'a> {
     }
 }
 
+/// `rows` are all that may be in only one of the two regions.
+fn read_rim(
+    [old, new]: [Region; 2],
+    rows: impl Iterator<Item = (RowId, Point)>,
+    cuts: Cuts,
+    section: &mut Section,
+) {
+    let Cuts { after, grid, .. } = cuts;
+    for (id, point) in rows.filter(|(id, point)| old.covers(*id, *point) != new.covers(*id, *point)) {
+        after.work.add(Step::Lookup, 1);
+        if old.covers(id, point) {
+            section.leave(id);
+            continue;
+        }
+        let zone = grid.shard_at(point).and_then(|zone| after.get(zone));
+        let held = zone.and_then(|(mirror, position)| mirror.row_at(position, id, after.work));
+        let moving = || after.frontier.shards().find_map(|from| Some(&after.transit_of(from, id)?.row.cells));
+        section.enter(id, held.or_else(moving).expect("a rim lists only rows that exist"));
+    }
+}
+
 fn read_strip([old, new]: [Region; 2], pass: Pass, strip: Rect, cuts: Cuts, section: &mut Section) {
-    let (selection, Cuts { before, after, grid, .. }) = (section.selection, cuts);
+    let (selection, Cuts { before, after, .. }) = (section.selection, cuts);
     let mut entering = Entering::default();
     let within = |region: Region| move |point| region.covers(RowId::default(), point) & strip.contains(point);
+    let disc = |region: Region| Ring { inner: 0.0, ..region.edge() };
     match pass {
-        Pass::Leaving => search(selection, strip, within(old), before, grid, |found, _| {
+        Pass::Leaving => search(selection, (strip, &disc(old)), within(old), before, |found, _| {
             if old.covers(found.id, found.point) && !new.covers(found.id, found.point) {
                 section.leave(found.id);
             }
         }),
-        Pass::Entering => search(selection, strip, within(new), after, grid, |found, shard| {
+        Pass::Entering => search(selection, (strip, &disc(new)), within(new), after, |found, shard| {
             let is_held = old.covers(found.id, found.point) && before.frontier.contains(shard);
             if new.covers(found.id, found.point) && !is_held {
                 entering.add(found, section);
@@ -291,12 +327,13 @@ fn read_strip([old, new]: [Region; 2], pass: Pass, strip: Rect, cuts: Cuts, sect
                 let (old, new) = (from.distance_squared(point), to.distance_squared(point));
                 !((old < was) & (new < is) | (old > was) & (new > is)) & strip.contains(point)
             };
-            search(selection, strip, may_differ, after, grid, |found, _| {
-                match (old.covers(found.id, found.point), new.covers(found.id, found.point)) {
-                    (true, false) => section.leave(found.id),
-                    (false, true) => entering.add(found, section),
-                    _ => {}
-                }
+            search(selection, (strip, &old.edge().joined(new.edge())), may_differ, after, |found, _| match (
+                old.covers(found.id, found.point),
+                new.covers(found.id, found.point),
+            ) {
+                (true, false) => section.leave(found.id),
+                (false, true) => entering.add(found, section),
+                _ => {}
             });
         }
     }

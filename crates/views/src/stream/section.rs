@@ -6,7 +6,7 @@
 
 use super::binding::{Binding, Candidate};
 use super::reader::Time;
-use crate::mirror::{Event, Kind};
+use crate::mirror::{Event, Kind, Packed};
 use crate::plan::Selection;
 use std::collections::BTreeMap;
 use zonedb_model::{Cells, ColumnSet, RowId};
@@ -23,6 +23,20 @@ pub struct Output {
 }
 
 impl Output {
+    /// Writes an update of a row that is in the result before and after it, and that the client holds.
+    #[inline]
+    pub fn copy(&mut self, time: Time, update: &Packed) {
+        self.runs.push((time, self.bytes.len()));
+        self.changes += 1;
+        update.write(&mut self.bytes);
+    }
+
+    /// Takes back the last `count` copies.
+    pub fn uncopy(&mut self, count: usize) {
+        self.changes -= count;
+        self.runs.drain(self.runs.len() - count..).for_each(|(_, start)| self.bytes.truncate(start));
+    }
+
     /// Puts the runs in the order of their times. Each selection has written its own in that order.
     pub fn sort(&mut self) {
         if self.runs.is_sorted_by_key(|(time, _)| *time) {

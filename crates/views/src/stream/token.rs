@@ -304,7 +304,7 @@ impl Stream {
         let shards = self.frontier.shards().zip(state.entangled);
         self.entangled = shards.filter_map(|(shard, is_entangled)| is_entangled.then_some(shard)).collect();
         for ((subscription, plan), bindings) in queries.into_iter().zip(bindings) {
-            self.live.push(Query { subscription, plan, bindings, answered: None });
+            self.live.push(Query { subscription, plan, bindings, bands: SmallVec::new(), answered: None });
         }
         if Bug::ResumeOffByOne.is_planted() {
             self.frontier = self.frontier.iter().map(|(shard, position)| (shard, position.next())).collect();

@@ -107,7 +107,7 @@ impl Stream {
                 while !search.step(selection, &cut, grid, Step::Lookup.within(request.longest_budget)) {
                     request.check_budget()?;
                 }
-                query.bindings[*index].set_last(selection, search.band().last().flatten().cloned(), grid);
+                query.bindings[*index].set_reach(selection, search.rim().last().flatten(), grid);
             }
             searches.pop();
             request.check_budget()?;

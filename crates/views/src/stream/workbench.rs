@@ -2,6 +2,7 @@
 
 use super::crowds::Crowds;
 use super::section::Output;
+use super::window::Windows;
 use bytes::{Bytes, BytesMut};
 use zonedb_model::Moment;
 
@@ -15,12 +16,14 @@ pub struct Workbench {
     /// Room for a seal.
     pub(super) scratch: Vec<u8>,
     pub(super) crowds: Crowds,
+    pub(super) windows: Windows,
 }
 
 impl Workbench {
-    /// Call before each lane, by when the last one's frames are gone.
+    /// Call before each lane, by when the last one's frames are gone, and whenever a mirror may have been replaced.
     pub fn tidy(&mut self, now: Moment) {
         self.crowds.tidy(now);
+        self.windows.clear();
         self.shelf.rewind();
     }
 

@@ -15,14 +15,17 @@ use super::follow::{Anchor, Whereabouts};
 use super::reader::{Reader, Stop, Time};
 use super::scan::{Cuts, Scan};
 use super::section::{Bindings, Change, Exceptions, Output, Section};
+use super::window::{Merge, Windows};
 use crate::mirror::{Clue, Event, Mark, Spot};
 use crate::plan::Selection;
+use crate::ring::{Ring, bits};
 use crate::work::Step as Price;
 use ranking::Loader;
 use rebind::BindingRow;
 use smallvec::SmallVec;
 use state::{Carried, Followed};
-use zonedb_model::{FastMap, FastSet, Rect, RowId, ShardId, Stamp};
+use std::ops::Range;
+use zonedb_model::{FastMap, FastSet, Rect, RowId, ShardId, Stamp, rare};
 use zonedb_protocol::SubscriptionId;
 
 /// The changes of up to this many keys are found by the index of a history. For more, a pass over their tables is quicker.
@@ -30,6 +33,8 @@ const KEYS_BY_INDEX: usize = 64;
 
 /// The events of one transaction that may concern a selection.
 type Events<'a> = SmallVec<[(&'a Mark, &'a Event); 4]>;
+
+type Changes<'a> = SmallVec<[Change<'a>; 2]>;
 
 pub struct Walk {
     /// The binding of the frame's start, less what the selection has stopped naming since.
@@ -50,7 +55,7 @@ pub struct Walk {
     /// Its centre, its owner, and the rows whose columns it reads.
     binding_row: SmallVec<[BindingRow; 1]>,
     /// The rows that it names by key, in order.
-    keys: Vec<Followed>,
+    keys: SmallVec<[Followed; 1]>,
     /// The named rows that it cannot follow yet, each with the time at which to look for it again.
     deferred: FastMap<RowId, Time>,
     /// The first of those times, among the rows that are still named.
@@ -61,7 +66,9 @@ pub struct Walk {
     carried: FastMap<RowId, Carried>,
     /// For an area: all that the base, the band and every binding so far have covered.
     watched: Rect,
-    band: Option<Box<Band>>,
+    /// All of those have their edges in this ring. So the client holds each row inside it, and each such row is in the result.
+    ring: Ring,
+    pub band: Option<Box<Band>>,
     /// How many times the band has been loaded.
     loads: u32,
 }
@@ -75,9 +82,9 @@ struct Step {
 
 enum Phase {
     Binding,
-    Ranking(Option<Loader>),
+    Ranking(Option<Box<Loader>>),
     /// Noting the rows of a former owner that the client holds.
-    Dropping(Scan),
+    Dropping(Box<Scan>),
 }
 
 /// What a walk works with during one turn.
@@ -91,10 +98,12 @@ pub struct Context<'c, 'r, 'a> {
 
 impl Walk {
     /// A walk that has taken every transaction up to `cursor`, and follows no row.
+    #[inline(always)]
     pub fn new(binding: Binding, cursor: Time) -> Self {
         Self {
             base: binding.clone(),
             watched: binding.target.region().bounds,
+            ring: binding.target.region().edge(),
             binding,
             exceptions: Exceptions::default(),
             first_step: None,
@@ -104,7 +113,7 @@ impl Walk {
             cursor,
             step: None,
             binding_row: SmallVec::new(),
-            keys: Vec::new(),
+            keys: SmallVec::new(),
             deferred: FastMap::default(),
             retry: Time::END,
             joined: Vec::new(),
@@ -130,78 +139,73 @@ impl Walk {
     }
 
     /// Goes on to the frame's end.
-    pub fn run(&mut self, cx: &mut Context) -> Result<(), Stop> {
+    pub fn run(&mut self, cx: &mut Context, windows: &mut Windows) -> Result<(), Stop> {
         loop {
-            if let Some(mut step) = self.step.take() {
-                if let Err(stop) = self.take_step(&mut step, cx) {
-                    self.step = Some(step);
-                    return Err(stop);
+            let mut step = match self.step.take() {
+                Some(step) => *step,
+                None => {
+                    let joins = self.joined.iter().map(|(_, time)| *time).filter(|time| *time > self.cursor);
+                    let next = self
+                        .binding_row
+                        .iter()
+                        .map(BindingRow::next_time)
+                        .chain(joins)
+                        .fold(self.retry, Time::min);
+                    let disturbed = self.read_before(next, cx, windows)?;
+                    let time = disturbed.unwrap_or(next);
+                    if time == Time::END && !self.has_planted_binding() {
+                        self.find_owned_rows(cx);
+                        return Ok(());
+                    }
+                    self.first_step.get_or_insert(time.stamp);
+                    let only_ranks = disturbed.is_some()
+                        && matches!(self.binding.target, Target::Area(_) | Target::Shared);
+                    let phase = if only_ranks { Phase::Ranking(None) } else { Phase::Binding };
+                    Step { time, before: self.binding.clone(), phase }
                 }
-                self.cursor = step.time;
-                cx.reader.request.check_budget()?;
+            };
+            if let Err(stop) = self.take_step(&mut step, cx) {
+                self.step = Some(step.into());
+                return Err(stop);
             }
-            let joins = self.joined.iter().map(|(_, time)| *time).filter(|time| *time > self.cursor);
-            let next =
-                self.binding_row.iter().map(BindingRow::next_time).chain(joins).fold(self.retry, Time::min);
-            let time = self.read_before(next, cx)?.unwrap_or(next);
-            if time == Time::END && !self.has_planted_binding() {
-                self.find_owned_rows(cx);
-                return Ok(());
-            }
-            self.first_step.get_or_insert(time.stamp);
-            self.step = Some(Box::new(Step { time, before: self.binding.clone(), phase: Phase::Binding }));
+            self.cursor = step.time;
+            cx.reader.request.check_budget()?;
         }
     }
 
     /// Takes the transactions before `limit`. Returns the time of the first one that is a step, if there is one.
-    fn read_before<'a>(&mut self, limit: Time, cx: &mut Context<'_, '_, 'a>) -> Result<Option<Time>, Stop> {
-        let (selection, end, target, watched) =
-            (cx.selection, cx.reader.end, self.binding.target.clone(), self.watched);
-        let tables = &selection.tables;
-        let clue = match &target {
-            Target::Keys(rows) if rows.is_empty() => return Ok(None),
-            Target::Keys(rows) if rows.len() <= KEYS_BY_INDEX => Clue::Rows(rows),
-            Target::Keys(_) => Clue::Tables(tables),
+    #[inline]
+    fn read_before(
+        &mut self,
+        limit: Time,
+        cx: &mut Context,
+        windows: &mut Windows,
+    ) -> Result<Option<Time>, Stop> {
+        let (selection, tables) = (cx.selection, &cx.selection.tables);
+        let target = match &self.binding.target {
+            Target::Keys(rows) if !rows.is_empty() => self.binding.target.clone(),
             _ if cx.reader.is_probing() => return Ok(None),
-            Target::Area(_) if watched.size() > 0 => Clue::Area(tables, watched),
+            Target::Area(_) if self.watched.size() > 0 => return self.read_area(limit, cx, windows),
+            Target::Owner(_) | Target::Shared => self.binding.target.clone(),
+            _ => return Ok(None),
+        };
+        let clue = match &target {
+            Target::Keys(rows) if rows.len() <= KEYS_BY_INDEX => Clue::Rows(rows),
             Target::Owner(owner) => Clue::Owned(tables, *owner),
-            Target::Shared => Clue::Tables(tables),
-            Target::Area(_) | Target::Nothing => return Ok(None),
+            _ => Clue::Tables(tables),
         };
-        let is_wanted = |(mark, _): &(&Mark, &Event)| {
-            let covers = |spot: Spot| match target {
-                Target::Area(_) => spot.is_in(watched),
-                _ => target.covers(selection, mark.id, spot),
-            };
-            selection.reads(mark.id) && (covers(mark.to) || covers(mark.from))
-        };
-
-        // Each shard's events, and a queue that has the next of them all last.
-        let (mut feeds, mut queue) = (SmallVec::<[_; 4]>::new(), SmallVec::<[_; 4]>::new());
-        for shard in cx.reader.start.shards().chain(self.joined()) {
-            let (mirror, after) = (end.at(shard).0, cx.reader.position(shard, self.cursor));
-            if mirror.history.has_changed(tables, after) {
-                let upto = cx.reader.position(shard, limit.just_before());
-                let mut events = super::cut::counted_marks(&mirror.history, after, upto, clue, end.work)
-                    .filter(&is_wanted);
-                queue.extend(events.next().map(|first| (Time::of(first.1), feeds.len(), first)));
-                feeds.push(events);
-            }
-        }
-        queue.sort_unstable_by_key(|(time, ..)| std::cmp::Reverse(*time));
+        let mut merge = Merge::new(cx.reader, &self.joined, [self.cursor, limit], tables, clue);
         // Finding its place again costs a turn about this many transactions, so no turn takes fewer.
-        let mut least = 2 * (cx.reader.start.len() + self.joined.len());
-        while let Some((time, feed, first)) = queue.pop() {
-            let mut events: Events = smallvec::smallvec![first];
-            for next in feeds[feed].by_ref() {
-                let later = Time::of(next.1);
-                if later != time {
-                    queue.insert(queue.partition_point(|(other, ..)| *other > later), (later, feed, next));
-                    break;
+        let (mut least, mut events) = (2 * (cx.reader.start.len() + self.joined.len()), Events::new());
+        while let Some(time) = Some(merge.time()).filter(|time| *time != Time::END) {
+            events.clear();
+            while let Some((_, (mark, event))) = merge.next_at(time) {
+                let covers = |spot| target.covers(selection, mark.id, spot);
+                if selection.reads(mark.id) && (covers(mark.to) || covers(mark.from)) {
+                    events.push((mark, event));
                 }
-                events.push(next);
             }
-            if !self.take_transaction(time, events, cx)? {
+            if !events.is_empty() && !self.take_transaction(time, &events, cx)? {
                 return Ok(Some(time));
             }
             (self.cursor, least) = (time, least.saturating_sub(1));
@@ -212,30 +216,91 @@ impl Walk {
         Ok(None)
     }
 
+    /// The same for an area. An update that begins and ends inside the walk's ring needs no judging, and is only copied.
+    fn read_area(
+        &mut self,
+        limit: Time,
+        cx: &mut Context,
+        windows: &mut Windows,
+    ) -> Result<Option<Time>, Stop> {
+        let (selection, end) = (cx.selection, cx.reader.end);
+        if self.joined.is_empty() && !end.has_changed(&selection.tables, cx.reader.start) {
+            return Ok(None);
+        }
+        loop {
+            let window = windows.after(self.cursor, self.watched, selection, &self.joined, cx.reader);
+            let Range { start, end: stop } = window.between(self.cursor, limit);
+            // The transaction that is being read, those of its changes that need judging, and how many have been copied.
+            let (mut time, mut events, mut copied) = (Time::START, Events::new(), 0);
+            for word in start / 64..stop.div_ceil(64) {
+                let (sifted, entries) = (window.sift(word, &self.ring), &window.entries[64 * word..stop]);
+                let near = sifted.near & u64::MAX << start.saturating_sub(64 * word);
+                end.work.add(Price::Point, 8 + 4 * near.count_ones() as usize);
+                for bit in bits(near, entries.len()) {
+                    let entry = &entries[bit];
+                    if entry.time != time {
+                        if !events.is_empty() && !self.take_transaction(time, &events, cx)? {
+                            cx.out.uncopy(copied);
+                            return Ok(Some(time));
+                        }
+                        events.clear();
+                        (time, copied) = (entry.time, 0);
+                    }
+                    match &entry.update {
+                        Some(update) if sifted.inside >> bit & 1 == 1 => {
+                            cx.out.copy(time, update);
+                            copied += 1;
+                        }
+                        _ => events.push(entry.change(end)),
+                    }
+                }
+            }
+            if !events.is_empty() && !self.take_transaction(time, &events, cx)? {
+                cx.out.uncopy(copied);
+                return Ok(Some(time));
+            }
+            if cx.out.bytes.len() > cx.room {
+                return Err(Stop::TooLarge);
+            }
+            if window.before >= limit {
+                return Ok(None);
+            }
+            rare!("gateway: a walk takes several windows");
+            self.cursor = window.before.just_before();
+            cx.reader.request.check_budget()?;
+        }
+    }
+
     /// Returns false if the transaction is a step. It has then done nothing that the step cannot do again.
-    #[inline]
     fn take_transaction<'a>(
         &mut self,
         time: Time,
-        events: Events<'a>,
+        events: &Events<'a>,
         cx: &mut Context<'_, '_, 'a>,
     ) -> Result<bool, Stop> {
         let (selection, joined) = (cx.selection, self.joined.len());
-        self.follow_rows(time, &events, cx)?;
+        self.follow_rows(time, events, cx)?;
         if self.joined.len() > joined || cx.reader.is_probing() {
             return Ok(self.joined.len() == joined);
         }
-        let changes = self.changes(time, &events, cx);
-        let mut before = None;
+        let (mut changes, mut before) = (Changes::new(), None);
+        self.list_changes(time, events, cx, &mut changes);
         if let Some(band) = &mut self.band {
-            cx.reader.end.work.add(Price::Change, changes.len());
-            let Some(last) = band.apply(selection, &self.binding, &changes).and_then(|()| band.last()) else {
-                return Ok(false);
-            };
-            if last != self.binding.last().as_ref() {
-                before = Some(self.binding.clone());
-                self.binding.set_last(selection, last.cloned(), cx.reader.request.mirrors.grid());
-                self.first_step.get_or_insert(time.stamp);
+            cx.reader.end.work.add(Price::Change, 2 * changes.len());
+            match band
+                .apply(selection, &self.binding.target, &changes)
+                .and_then(|()| band.agrees_with(&self.binding))
+            {
+                Some(true) => {}
+                Some(false) => {
+                    before = Some(self.binding.clone());
+                    band.set_last(&mut self.binding, selection, cx.reader.request.mirrors.grid());
+                    self.first_step.get_or_insert(time.stamp);
+                }
+                None => {
+                    self.band = None;
+                    return Ok(false);
+                }
             }
         } else if selection.count().is_some()
             && changes.iter().any(|it| self.binding.is_disturbed_by(selection, it))
@@ -264,23 +329,29 @@ impl Walk {
 
     fn take_step<'a>(&mut self, step: &mut Step, cx: &mut Context<'_, '_, 'a>) -> Result<(), Stop> {
         let time = step.time;
+        // A transaction may be large, so a turn that only goes on with a search does not list its changes.
+        let (mut changes, mut are_listed) = (Changes::new(), false);
         if let Phase::Binding = step.phase {
             self.rebind(time, cx)?;
-            self.follow_rows(time, &self.events_at(time, cx), cx)?;
-            (step.phase, self.band, self.is_stirred) = (Phase::Ranking(None), None, true);
+            let events = self.events_at(time, cx);
+            self.follow_rows(time, &events, cx)?;
+            self.list_changes(time, &events, cx, &mut changes);
+            self.band = self.band.take().and_then(|band| self.carry_rim(band, &step.before, &changes, cx));
+            (step.phase, are_listed) = (Phase::Ranking(None), true);
         }
         if let Phase::Ranking(loader) = &mut step.phase {
             if !cx.reader.is_probing() {
                 self.rank(loader, time, cx)?;
-                let events = self.events_at(time, cx);
-                let changes = self.changes(time, &events, cx);
+                if !are_listed {
+                    self.list_changes(time, &self.events_at(time, cx), cx, &mut changes);
+                }
                 self.send(time, &changes, Some(&step.before), cx)?;
             }
             self.drop_lost_keys(&step.before, time, cx);
             if step.before.target.owner().is_none_or(|owner| Some(owner) == self.binding.target.owner()) {
                 return Ok(());
             }
-            step.phase = Phase::Dropping(Scan::of_former_owner(cx.selection, &self.base));
+            step.phase = Phase::Dropping(Scan::of_former_owner(cx.selection, &self.base).into());
         }
         if let Phase::Dropping(scan) = &mut step.phase {
             self.drop_former_owner(scan, time, cx)?;
@@ -292,10 +363,17 @@ impl Walk {
     fn events_at<'a>(&self, time: Time, cx: &Context<'_, '_, 'a>) -> Events<'a> {
         let is_read = |shard: &ShardId| self.counts_from(*shard, cx.reader) != Time::END;
         let Some(shard) = time.shard().filter(is_read) else { return Events::new() };
-        let [after, upto] = [time.just_before(), time].map(|time| cx.reader.position(shard, time));
+        let (after, upto) = (cx.reader.position(shard, time.just_before()), cx.reader.position(shard, time));
         let (history, tables) = (&cx.reader.end.at(shard).0.history, &cx.selection.tables);
-        let marks = super::cut::counted_marks(history, after, upto, Clue::Tables(tables), cx.reader.end.work);
-        marks.filter(|(mark, _)| cx.selection.reads(mark.id)).collect()
+        let mut events = Events::new();
+        for (mark, event) in
+            super::cut::counted_marks(history, after, upto, Clue::Tables(tables), cx.reader.end.work)
+        {
+            if cx.selection.reads(mark.id) {
+                events.push((mark, event));
+            }
+        }
+        events
     }
 
     /// The client keeps a former owner's rows until the frame's end. The walk no longer sees them, so it lists them now.
@@ -305,7 +383,14 @@ impl Walk {
             let cut = cx.reader.cut_at(time, cx.reader.start.shards());
             let cuts = Cuts { before: &cut, after: &cut, is_reshaped: false, grid: request.mirrors.grid() };
             let rows = Price::Lookup.within(request.longest_budget);
-            while !scan.step(&self.base, &mut nothing, cuts, rows, &mut cx.section(&mut self.exceptions)) {
+            while !scan.step(
+                &self.base,
+                &mut nothing,
+                None,
+                cuts,
+                rows,
+                &mut cx.section(&mut self.exceptions),
+            ) {
                 request.check_budget()?;
             }
         }

@@ -1,29 +1,60 @@
 //! Loads the band of a nearest K or a limit, by a search of the selection's state as it was after a step.
 
-use super::super::band::{Band, Ranking, margin};
-use super::super::binding::{Candidate, Target};
+use super::super::band::{Band, Ranks, margin};
+use super::super::binding::{Binding, Candidate, Target};
 use super::super::cut::{Cut, counted_marks};
 use super::super::follow::find_all;
 use super::super::nearest::Nearest;
 use super::super::ordered::Cursor;
 use super::super::reader::{Stop, Time};
+use super::super::section::Change;
 use super::rebind::BindingRow;
 use super::{Context, Walk};
 use crate::mirror::{Clue, Spot};
 use crate::work::Step;
 use std::ops::ControlFlow;
+use zonedb_model::order::Rank;
 use zonedb_model::{Cells, RowId, rare};
 
 /// A search for a band, which may take several turns.
 pub enum Loader {
     Nearest(Nearest),
-    Ordered(Cursor, Vec<Ranking>),
+    Ordered(Cursor, Vec<Rank>),
 }
 
 impl Walk {
+    /// Takes a nearest K's band through a step, if it can still tell the last row afterwards. Any other is loaded again.
+    pub(super) fn carry_rim(
+        &self,
+        mut band: Box<Band>,
+        before: &Binding,
+        changes: &[Change],
+        cx: &Context,
+    ) -> Option<Box<Band>> {
+        let Band::Nearest(rim) = &mut *band else { return None };
+        let (centre, _) = before.target.region().circle.and(self.binding.target.region().circle)?;
+        cx.reader.end.work.add(Step::Lookup, 1);
+        rim.move_centre(centre);
+        band.apply(cx.selection, &self.binding.target, changes)?;
+        band.agrees_with(&self.binding).filter(|_| self.joined.is_empty())?;
+        rare!("gateway: a centre steps without a search");
+        Some(band)
+    }
+
     /// Finds the result's last row just after `time`, if the selection keeps only its first rows and that row is needed.
-    pub(super) fn rank(&mut self, loader: &mut Option<Loader>, time: Time, cx: &Context) -> Result<(), Stop> {
+    pub(super) fn rank(
+        &mut self,
+        loader: &mut Option<Box<Loader>>,
+        time: Time,
+        cx: &Context,
+    ) -> Result<(), Stop> {
         let (selection, reader, grid) = (cx.selection, &*cx.reader, cx.reader.request.mirrors.grid());
+        if let Some(band) = &self.band {
+            band.set_last(&mut self.binding, selection, grid);
+            return Ok(());
+        }
+        let region = self.binding.target.region();
+        self.watch(region.bounds, region.edge());
         let Some(count) = selection.count() else { return Ok(()) };
         if loader.is_none() && self.is_quiet_until_next_step(time, cx) {
             rare!("gateway: a centre steps on before its result's last row is needed");
@@ -43,10 +74,8 @@ impl Walk {
                 return Err(Stop::Budget);
             }
         };
-        let last = band.last().expect("a new band has the last row").cloned();
-        self.binding.set_last(selection, last, grid);
-        let reach = band.high().and_then(Ranking::reach);
-        self.watch(self.binding.target.region().reaching(selection, reach, grid).bounds);
+        band.set_last(&mut self.binding, selection, grid);
+        band.rim().inspect(|rim| self.watch(rim.bounds(grid), rim.ring()));
         (self.band, self.loads) = (Some(band.into()), self.loads + 1);
         Ok(())
     }
@@ -72,7 +101,7 @@ impl Walk {
     /// Looks at about `rows` more rows for the first `count`, and returns the band if the search is over.
     fn search(
         &self,
-        loader: &mut Option<Loader>,
+        loader: &mut Option<Box<Loader>>,
         (count, rows): (usize, usize),
         time: Time,
         cut: &Cut,
@@ -82,28 +111,30 @@ impl Walk {
             (cx.selection, &self.binding.target, cx.reader.request.mirrors.grid());
         let rank = |id: RowId, cells: &Cells| {
             let value = Candidate::new(selection, id, Spot::of(Some(cells)), cells)?;
-            value.rank.filter(|_| target.covers(selection, id, value.spot)).map(Ranking::Order)
+            value.rank.filter(|_| target.covers(selection, id, value.spot)).map(|rank| *rank)
         };
         if let Target::Keys(_) | Target::Nothing = target {
             cut.work.add(Step::Lookup, self.keys.len());
             let cut = cx.reader.cut_at(time, cx.reader.end.frontier.shards());
             let values = find_all(self.keys.iter().map(|it| (it.anchor.row, it.anchor.whereabouts)), &cut);
-            return Some(Band::new(
+            return Some(Band::Ordered(Ranks::new(
                 count,
                 values.into_iter().filter_map(|(id, cells)| rank(id, cells)).collect(),
                 None,
-            ));
+            )));
         }
-        match loader.get_or_insert_with(|| match &selection.limit {
-            Some(limit) => Loader::Ordered(Cursor::new(None, limit), Vec::new()),
-            None => Loader::Nearest(Nearest::new(selection, target.region(), grid)),
+        match &mut **loader.get_or_insert_with(|| match &selection.limit {
+            Some(limit) => Loader::Ordered(Cursor::new(None, limit), Vec::new()).into(),
+            None => Loader::Nearest(Nearest::new(selection, target.region(), grid)).into(),
         }) {
-            Loader::Nearest(search) => search.step(selection, cut, grid, rows).then(|| search.band()),
+            Loader::Nearest(search) => {
+                search.step(selection, cut, grid, rows).then(|| Band::Nearest(search.rim()))
+            }
             Loader::Ordered(cursor, found) => {
                 // Filters may make each further row costly to find, and one search is enough for most frames.
                 let wanted = count.saturating_add((4usize.saturating_pow(self.loads) - 1).min(margin(count)));
                 let is_over = cursor.read(selection, target, cut, grid, rows, |rank, _, _| {
-                    found.push(Ranking::Order(rank.clone()));
+                    found.push(rank.clone());
                     if found.len() == wanted { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
                 });
                 let mut found = is_over.then(|| std::mem::take(found))?;
@@ -114,7 +145,7 @@ impl Walk {
                 found.extend(ranks.filter(|rank| high.as_ref().is_none_or(|high| rank <= high)));
                 found.sort();
                 found.dedup();
-                Some(Band::new(count, found, high))
+                Some(Band::Ordered(Ranks::new(count, found, high)))
             }
         }
     }

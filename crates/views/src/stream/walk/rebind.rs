@@ -1,6 +1,7 @@
 //! Binds a selection anew when its centre moves, its owner travels or one of its columns changes.
 
 use super::super::Wait;
+use super::super::band::Band;
 use super::super::binding::{Binding, Target};
 use super::super::cut::Cut;
 use super::super::follow::{Anchor, Trace, find_all};
@@ -10,6 +11,7 @@ use super::state::Followed;
 use super::{Context, Walk};
 use crate::mirror::{Clue, Event};
 use crate::plan::{Resolved, Selection};
+use crate::ring::Ring;
 use crate::work::Step;
 use smallvec::SmallVec;
 use std::cell::OnceCell;
@@ -17,13 +19,13 @@ use std::sync::Arc;
 use zonedb_format::FeedFilter;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Field;
-use zonedb_model::{Point, Rect, RowId, rare};
+use zonedb_model::{Point, Position, Rect, RowId, rare};
 
 /// A row that decides what a selection is about.
 pub struct BindingRow {
     pub anchor: Anchor,
-    /// Its next change that matters to the selection, with its point after that.
-    next: Option<(Time, Trace, Option<Point>)>,
+    /// Its next change that matters to the selection, with that change's position and its point after that.
+    next: Option<(Time, Position, Trace, Option<Point>)>,
 }
 
 impl BindingRow {
@@ -50,7 +52,7 @@ impl BindingRow {
                 || next.whereabouts == self.anchor.whereabouts
                     && columns().any(|(_, column)| alters(event, column));
             if next.whereabouts != self.anchor.whereabouts || rebinds && !Bug::FramesPassPivots.is_planted() {
-                self.next = Some((Time::of(event), Trace::after(event), next.point));
+                self.next = Some((Time::of(event), event.at.position, Trace::after(event), next.point));
                 break;
             }
             (self.anchor, has_changed) = (next, true);
@@ -66,29 +68,38 @@ fn alters(update: &Event, column: &Field) -> bool {
 }
 
 impl Walk {
-    /// The walk of a live selection, from the frame's start.
-    pub fn from_start(selection: &Selection, binding: &Binding, cursor: Time, reader: &Reader) -> Self {
-        let mut walk = Self::new(binding.clone(), cursor);
-        let anchor = |row| reader.stream.anchor(row).expect("a query's anchors are its stream's");
-        let keys = if let Target::Keys(rows) = &binding.target { &rows[..] } else { &[] };
-        reader.end.work.add(Step::Change, 1 + 2 * keys.len());
-        walk.keys.extend(keys.iter().map(|row| Followed { anchor: anchor(*row), changed: Time::START }));
-        let read = binding.named.iter().flat_map(|named| named.through.iter().copied());
-        for row in read.chain(selection.walks_with().map(|(row, _)| row)).chain(binding.target.owner()) {
-            let mut binding_row = BindingRow { anchor: anchor(row), next: None };
-            if walk.binding_row.iter().any(|other| other.anchor.row == row) {
-                continue;
-            }
-            walk.has_moved |= binding_row.look_ahead(cursor, selection, reader);
-            walk.binding_row.push(binding_row);
+    /// Begins the walk of a live selection from the frame's start, with the band that the last frame left it.
+    #[inline]
+    pub fn start(&mut self, selection: &Selection, band: Option<Box<Band>>, reader: &Reader) {
+        if let Some(rim) = band.as_deref().and_then(Band::rim) {
+            rim.prefetch();
+            (self.watched, self.ring) = (rim.bounds(reader.request.mirrors.grid()), rim.ring());
         }
-        walk
+        let (binding, rows) = (&self.base, &mut self.binding_row);
+        let anchor = |row| reader.stream.anchor(row).expect("a query's anchors are its stream's");
+        if let Target::Keys(keys) = &binding.target {
+            reader.end.work.add(Step::Change, 2 * keys.len());
+            self.keys.extend(keys.iter().map(|row| Followed { anchor: anchor(*row), changed: Time::START }));
+        }
+        reader.end.work.add(Step::Change, 2);
+        let read = binding.named.as_ref().map_or(&[][..], |named| &named.through);
+        for &row in read.iter().chain(&selection.walks_with().map(|(row, _)| row).or(binding.target.owner()))
+        {
+            if rows.iter().all(|other| other.anchor.row != row) {
+                rows.push(BindingRow { anchor: anchor(row), next: None });
+            }
+        }
+        for row in rows.iter_mut().filter(|_| !reader.findings.anchors_rest) {
+            self.has_moved |= row.look_ahead(self.cursor, selection, reader);
+        }
+        self.band = band;
     }
 
     /// Binds the selection as of just after `time`, except for its last row. After `Stop::Budget` it may be called again.
     pub fn rebind(&mut self, time: Time, cx: &mut Context) -> Result<(), Stop> {
         let (selection, grid, cut) = (cx.selection, cx.reader.request.mirrors.grid(), OnceCell::new());
         self.has_moved = true;
+        self.is_stirred |= !matches!(self.binding.target, Target::Area(_));
         self.move_binding_rows(time, cx)?;
         self.retry = Time::END;
         let mut in_use = SmallVec::<[RowId; 4]>::new();
@@ -112,7 +123,6 @@ impl Walk {
         cx.reader.findings.anchor_count = others + count(&next);
         self.binding_row.retain(|it| in_use.contains(&it.anchor.row));
         self.binding = next;
-        self.watch(self.binding.target.region().bounds);
         if let Target::Keys(_) = self.binding.target {
             for index in 0..self.keys.len() {
                 let Anchor { row, whereabouts, .. } = self.keys[index].anchor;
@@ -126,16 +136,19 @@ impl Walk {
         Ok(())
     }
 
-    pub(super) fn watch(&mut self, area: Rect) {
+    pub(super) fn watch(&mut self, area: Rect, ring: Ring) {
         let both = [self.watched, area].into_iter().filter(|area| area.size() > 0);
-        self.watched = both.reduce(Rect::joined).unwrap_or_default();
+        (self.watched, self.ring) = (both.reduce(Rect::joined).unwrap_or_default(), self.ring.joined(ring));
     }
 
     /// Takes the changes that the aiming rows have at `time`.
     fn move_binding_rows(&mut self, time: Time, cx: &mut Context) -> Result<(), Wait> {
         for binding_row in &mut self.binding_row {
-            let Some((_, trace, point)) = binding_row.next.filter(|(at, ..)| *at == time) else { continue };
+            let Some((_, position, trace, point)) = binding_row.next.filter(|(at, ..)| *at == time) else {
+                continue;
+            };
             binding_row.anchor = Anchor { row: trace.row, whereabouts: trace.whereabouts, point };
+            cx.reader.findings.last_step = (time, position);
             cx.reader.follow(trace, time)?;
             binding_row.look_ahead(time, cx.selection, cx.reader);
         }
@@ -177,7 +190,14 @@ impl Walk {
             Target::Shared => shards.push(grid.shared_shard()),
             Target::Area(region) => {
                 let whole = region.reaching(selection, None, grid);
-                shards.extend(whole.zones(grid));
+                let is_same = self
+                    .binding
+                    .whole_region(selection, grid)
+                    .is_some_and(|it| it.has_zones_of(&whole, grid));
+                self.is_stirred |= !is_same;
+                if !is_same || cx.reader.findings.is_sifted {
+                    shards.extend(whole.zones(grid));
+                }
                 filter = whole.filter(selection, grid);
             }
             Target::Owner(owner) => {
@@ -283,8 +303,8 @@ impl Walk {
     pub(super) fn drop_lost_keys(&mut self, before: &Binding, time: Time, cx: &mut Context) {
         let Target::Keys(named) = &self.binding.target else { return };
         let is_lost = |row: RowId| named.binary_search(&row).is_err();
-        let lost: Vec<_> =
-            self.keys.extract_if(.., |it| is_lost(it.anchor.row)).map(|it| it.anchor).collect();
+        let lost: Vec<_> = self.keys().filter(|it| is_lost(it.row)).collect();
+        self.keys.retain(|it| !is_lost(it.anchor.row));
         if lost.is_empty() || before.target == self.binding.target || cx.reader.is_probing() {
             return;
         }

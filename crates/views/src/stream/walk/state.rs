@@ -9,10 +9,9 @@ use super::super::follow::{Anchor, Trace};
 use super::super::owned::Owner;
 use super::super::reader::{Reader, Time};
 use super::super::section::{Change, Side};
-use super::{Context, Events, Walk};
+use super::{Changes, Context, Events, Walk};
 use crate::mirror::{Event, Kind, Mark, Spot};
 use crate::work::Step;
-use smallvec::SmallVec;
 use zonedb_model::{Cells, RowId, ShardId, rare};
 
 /// A row that is named by key.
@@ -164,17 +163,18 @@ impl Walk {
         Ok(())
     }
 
-    /// A transaction's changes, with only those values that are in the state and pass the filters.
+    /// Lists a transaction's changes, with only those values that are in the state and pass the filters.
     #[inline]
-    pub(super) fn changes<'a>(
+    pub(super) fn list_changes<'a>(
         &self,
         time: Time,
         events: &Events<'a>,
         cx: &Context,
-    ) -> SmallVec<[Change<'a>; 2]> {
+        changes: &mut Changes<'a>,
+    ) {
         let (selection, reader) = (cx.selection, &*cx.reader);
         let is_keyed = matches!(self.binding.target, Target::Keys(_));
-        let mut changes = SmallVec::new();
+        reader.end.work.add(Step::Change, events.len());
         let is_taken = |id| !is_keyed || self.key(id).is_some_and(|index| self.keys[index].changed == time);
         for &(mark, event) in events.iter().filter(|(mark, _)| is_taken(mark.id)) {
             // An owner's events are logged where it is, so none that the walk reads can come twice.
@@ -196,7 +196,6 @@ impl Walk {
                 changes.push(Change { event, old, new });
             }
         }
-        changes
     }
 }
 

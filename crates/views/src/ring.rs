@@ -1,0 +1,139 @@
+//! Sorts points by their distance from a centre, eight at a time, with the widest vectors that the processor has.
+//!
+//! Floats only tell which points are surely inside one circle or surely outside another. The caller judges the rest
+//! exactly, so rounding decides nothing.
+
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, f32x8, i32x8};
+use zonedb_model::{Point, Rect};
+
+/// A squared distance is off by less than this part of itself.
+const ROUNDING: f64 = 1e-6;
+
+/// Eight points in one cache line.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+pub struct Points {
+    x: [i32; Self::COUNT],
+    y: [i32; Self::COUNT],
+}
+
+impl Points {
+    pub const COUNT: usize = 8;
+
+    #[inline]
+    pub fn get(&self, index: usize) -> Point {
+        Point { x: self.x[index], y: self.y[index] }
+    }
+
+    #[inline]
+    pub fn set(&mut self, index: usize, point: Point) {
+        (self.x[index], self.y[index]) = (point.x, point.y);
+    }
+}
+
+/// Two circles around one centre. Their radii are in millimetres.
+#[derive(Clone, Copy, Default)]
+pub struct Ring {
+    pub centre: Point,
+    pub inner: f64,
+    pub outer: f64,
+}
+
+/// A bit for each of up to 64 points.
+#[derive(Clone, Copy, Default)]
+pub struct Sifted {
+    /// These are surely inside the inner circle.
+    pub inside: u64,
+    /// No others are inside the outer circle, or on it.
+    pub near: u64,
+}
+
+/// The distance between two points, in millimetres.
+#[inline]
+pub fn distance(from: Point, to: Point) -> f64 {
+    (from.distance_squared(to) as f64).sqrt()
+}
+
+impl Ring {
+    pub const EVERYWHERE: Self = Self { centre: Point { x: 0, y: 0 }, inner: 0.0, outer: f64::INFINITY };
+
+    /// The ring that holds a rectangle's edge.
+    pub fn of_rect(Rect { min, max }: Rect) -> Self {
+        let centre = Point { x: min.x.midpoint(max.x), y: min.y.midpoint(max.y) };
+        Self { centre, inner: (centre.x - min.x).min(centre.y - min.y).into(), outer: distance(centre, max) }
+    }
+
+    /// The ring around the other's centre that holds both.
+    #[inline]
+    pub fn joined(self, other: Self) -> Self {
+        let apart = distance(self.centre, other.centre);
+        Self {
+            inner: other.inner.min(self.inner - apart),
+            outer: other.outer.max(self.outer + apart),
+            ..other
+        }
+    }
+
+    /// Sorts the points of up to eight blocks.
+    #[inline]
+    pub fn sift<T>(&self, blocks: &[T], points_of: impl Fn(&T) -> &Points) -> Sifted {
+        let inner = ((self.inner - 1.0).max(0.0).powi(2) * (1.0 - ROUNDING)) as f32;
+        let outer = ((self.outer + 1.0).powi(2) * (1.0 + ROUNDING)) as f32;
+        dispatch!(Level::new(), simd => sift(simd, self.centre, [inner, outer], blocks.iter().map(&points_of)))
+    }
+}
+
+#[inline(always)]
+fn sift<'p, S: Simd>(
+    simd: S,
+    centre: Point,
+    [inner, outer]: [f32; 2],
+    blocks: impl DoubleEndedIterator<Item = &'p Points>,
+) -> Sifted {
+    let mut sifted = Sifted::default();
+    for points in blocks.rev() {
+        let x: f32x8<S> = (i32x8::load_array_ref(simd, &points.x) - centre.x).to_float();
+        let y: f32x8<S> = (i32x8::load_array_ref(simd, &points.y) - centre.y).to_float();
+        let squared = x * x + y * y;
+        sifted.inside = sifted.inside << Points::COUNT | squared.simd_lt(inner).to_bitmask();
+        sifted.near = sifted.near << Points::COUNT | squared.simd_lt(outer).to_bitmask();
+    }
+    sifted
+}
+
+/// The numbers of a word's set bits below `end`, lowest first.
+#[inline]
+pub fn bits(word: u64, end: usize) -> impl Iterator<Item = usize> {
+    let mut word = word & !u64::MAX.unbounded_shl(end.min(64) as u32);
+    std::iter::from_fn(move || {
+        let bit = (word != 0).then(|| word.trailing_zeros() as usize)?;
+        word &= word - 1;
+        Some(bit)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng};
+
+    #[test]
+    fn rounding_puts_no_point_on_the_wrong_side_at_any_scale() {
+        let mut random = rand::rngs::SmallRng::seed_from_u64(1);
+        for scale in (0..30_000).map(|round| Point::LIMIT_MM >> (round % 30)) {
+            let [centre, point] = [(); 2]
+                .map(|()| Point { x: random.random_range(0..=scale), y: random.random_range(0..=scale) });
+            let (exact, mut points) = (distance(centre, point), [Points::default(); 2]);
+            points[1].set(3, point);
+            let sides = |radius: f64| {
+                let Sifted { inside, near } =
+                    Ring { centre, inner: radius, outer: radius }.sift(&points, |it| it);
+                [inside, near].map(|word| word >> 11 & 1 == 1)
+            };
+            assert_eq!(sides(exact), [false, true]);
+            assert_eq!(sides(exact * 1.0001 + 2.0), [true, true]);
+            assert!(exact < 3.0 || sides(exact * 0.9999 - 2.0) == [false, false]);
+        }
+    }
+}
