@@ -7,3 +7,4 @@ pub(crate) mod backup;
 pub mod folder;
 pub(crate) mod log;
 pub(crate) mod map;
+pub(crate) mod shard;

@@ -3,13 +3,14 @@
 use crate::log::RowMessage;
 use crate::shard::parked::weight;
 use crate::shard::payers::Payer;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 type RowMessages = VecDeque<Arc<RowMessage>>;
 
 /// The messages that have been set aside.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Delayed {
     /// Each payer's, oldest first, with their bytes. No queue is empty.
     pub queues: BTreeMap<Payer, (RowMessages, usize)>,

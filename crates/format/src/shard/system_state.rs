@@ -46,76 +46,52 @@ pub struct SystemState {
     pub minted: u64,
     pub loads: VecDeque<Loaded>,
     pub dead_letters: VecDeque<Arc<DeadLetter>>,
-    /// No row message or timer here was made by a later game. It came after the rest, so a checkpoint has it at its end.
-    #[serde(skip)]
+    /// No row message or timer here was made by a later game.
     pub game_version: u64,
-    /// A checkpoint has these after `game_version`.
-    #[serde(skip)]
+    /// The messages that cannot go on yet.
     pub parked: Parked,
-    /// The call records of rows that have left, oldest first. A checkpoint has them after `parked`.
-    #[serde(skip)]
+    /// The call records of rows that have left, oldest first.
     pub archives: FastMap<RowId, VecDeque<Archive>>,
     /// The start hooks that have succeeded in this zone.
-    #[serde(skip)]
     pub started: Vec<String>,
     /// One for each tick that has ever changed something in this zone.
-    #[serde(skip)]
     pub ticks: Vec<LastRun>,
-    /// The calls that ran here and asked, by their positions. A checkpoint has them as notes.
-    #[serde(skip)]
+    /// The calls that ran here and asked, by their positions.
     pub exchanges: FastMap<Position, Arc<Exchange>>,
-    /// For the rows that have ordered messages under way. None is empty. A checkpoint has them as notes.
-    #[serde(skip)]
+    /// For the rows that have ordered messages under way. None is empty.
     pub orders: FastMap<RowId, Order>,
     /// The latest version of the shared tables that this zone has used or, in the shared shard, that there is.
-    #[serde(skip)]
     pub shared_version: Version,
-    #[serde(skip)]
     pub upload: Option<UploadProgress>,
     /// The parts of that upload that have not been applied, by their indexes.
-    #[serde(skip)]
     pub staged: FastMap<u32, Arc<[RowEdit]>>,
     /// The large owners that are being moved or deleted, each with the number of those that are under way.
-    #[serde(skip)]
     pub withheld: FastMap<RowId, u32>,
     /// The rows that have left beyond their rate of large moves, each with the shard that withholds it meanwhile.
-    #[serde(skip)]
     pub detained: FastMap<(RowId, ShardId), ()>,
     /// For each of `ticks`, by its index: the periods of its earlier runs.
-    #[serde(skip)]
     pub tick_pasts: FastMap<usize, Past>,
     /// For each of `ticks`, by its index: the tables for whose rows it has ever run, each with its last interval there.
-    #[serde(skip)]
     pub tick_tables: FastMap<(usize, TableId), Interval>,
     /// The jobs that are never dropped from `loads`, because they may be run again. Each is with the digest of its rows.
-    #[serde(skip)]
     pub jobs: FastMap<u64, u64>,
     /// Set once the zone has stopped. Only a restore clears it.
-    #[serde(skip)]
     pub lost_history: Option<LostHistory>,
     /// Which of the counts below `minted` have been used, and by which cluster.
-    #[serde(skip)]
     pub key_history: KeyHistory,
     /// The shards that any deleted row has been in whose key was minted, and has its home here.
-    #[serde(skip)]
     pub visited_by_deleted: FastMap<ShardId, ()>,
     /// In a restored world: where the counts of keys begin that other restores were given.
-    #[serde(skip)]
     pub key_limit: Option<u64>,
     /// The messages that have been set aside.
-    #[serde(skip)]
     pub delayed: Delayed,
     /// The claims of the keys whose home this is, and copies of other shards' claims.
-    #[serde(skip)]
     pub registry: FastMap<Key, Fingerprint>,
     /// The large owners whose rows are on their way here.
-    #[serde(skip)]
     pub expected: FastMap<Expected, ()>,
     /// The row transfers that were made here and have not landed, by their positions and owners.
-    #[serde(skip)]
     pub row_transfers: BTreeMap<(Position, RowId), RowTransfer>,
     /// For the steps of exchanges whose messages are parked, by their positions: what their row transfers' landings need.
-    #[serde(skip)]
     pub landings: FastMap<Position, Frontier>,
 }
 
@@ -154,63 +130,7 @@ pub enum Undo {
 }
 
 impl SystemState {
-    /// The notes that rebuild, from nothing, every part of the system state that was added after `archives`. A checkpoint
-    /// ends with them, so a new part needs no place of its own in that format.
-    pub fn later_notes(&self) -> Vec<SystemChange> {
-        let mut system_changes = Vec::new();
-        system_changes.extend(self.started.iter().cloned().map(SystemChange::ZoneStarted));
-        system_changes.extend(self.ticks.iter().cloned().map(SystemChange::TickRan));
-        system_changes.extend(
-            self.exchanges.iter().map(|(at, exchange)| SystemChange::Exchange(*at, Some(exchange.clone()))),
-        );
-        for (row, order) in &self.orders {
-            system_changes.extend(
-                order.iter().map(|(slot, entry)| SystemChange::Order(*row, *slot, Some(entry.clone()))),
-            );
-        }
-        system_changes.extend(
-            Some(self.shared_version).filter(|it| *it != Version::default()).map(SystemChange::SharedVersion),
-        );
-        system_changes.extend(self.upload.map(|upload| SystemChange::Upload(Some(upload))));
-        system_changes
-            .extend(self.staged.iter().map(|(index, part)| SystemChange::Staged(*index, Some(part.clone()))));
-        system_changes
-            .extend(self.withheld.iter().map(|(owner, count)| SystemChange::Withheld(*owner, Some(*count))));
-        system_changes.extend(
-            self.tick_pasts.iter().map(|(index, past)| SystemChange::TickPast(*index, Some(past.clone()))),
-        );
-        system_changes.extend(
-            self.tick_tables.iter().map(|(at, interval)| SystemChange::TickTable(*at, Some(*interval))),
-        );
-        system_changes.extend(self.detained.keys().map(|row| SystemChange::Detained(*row, Some(()))));
-        system_changes
-            .extend(self.registry.iter().map(|(key, owner)| SystemChange::Registered(*key, Some(*owner))));
-        system_changes.extend(self.expected.keys().map(|it| SystemChange::Expected(*it, Some(()))));
-        system_changes.extend(
-            self.row_transfers
-                .iter()
-                .map(|(at, row_transfer)| SystemChange::RowTransfer(*at, Some(*row_transfer))),
-        );
-        system_changes.extend(
-            self.landings
-                .iter()
-                .map(|(at, dependencies)| SystemChange::Landings(*at, Some(dependencies.clone()))),
-        );
-        system_changes.extend(self.lost_history.clone().map(|it| SystemChange::LostHistory(Some(it))));
-        system_changes.extend(self.jobs.iter().map(|(job, digest)| SystemChange::Job(*job, Some(*digest))));
-        system_changes.extend(
-            Some(self.key_history.clone())
-                .filter(|it| *it != KeyHistory::default())
-                .map(SystemChange::KeyHistory),
-        );
-        system_changes.extend(
-            self.visited_by_deleted.keys().map(|shard| SystemChange::VisitedByDeleted(*shard, Some(()))),
-        );
-        system_changes.extend(self.delayed.row_messages().cloned().map(SystemChange::Delayed));
-        system_changes.extend(self.key_limit.map(|limit| SystemChange::KeyLimit(Some(limit))));
-        system_changes
-    }
-
+    /// Applies a change, and returns how to undo it.
     pub fn take(&mut self, system_change: SystemChange) -> Result<Undo, Malformed> {
         Ok(match system_change {
             SystemChange::Called(row, called) => self.take_call(row, called),

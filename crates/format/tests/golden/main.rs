@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use zonedb_format::fencing::IncarnationTable;
 use zonedb_format::replica::{Cover, Origin, Saved};
 use zonedb_format::versions::FOLDER;
-use zonedb_format::{log, map, record, trust};
+use zonedb_format::{log, map, record, shard, trust};
 use zonedb_model::codec;
 
 /// A value as this release encodes and displays it.
@@ -95,6 +95,12 @@ fn log_records() {
     });
     stored("transaction", derived::<log::Txn>);
     stored("story", derived::<log::Story>);
+}
+
+#[test]
+fn a_shards_state() {
+    stored("system-change", derived::<shard::system_change::SystemChange>);
+    stored("checkpoint", derived::<shard::checkpoint::Checkpoint>);
 }
 
 #[test]

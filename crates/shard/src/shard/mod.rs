@@ -47,7 +47,7 @@ use zonedb_format::shard::payers::QuotaViolation;
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shared::Version;
 use zonedb_model::access::Kick;
-use zonedb_model::codec::{self, Malformed};
+use zonedb_model::codec::Malformed;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{TickCounts, TickTrouble};
@@ -67,20 +67,8 @@ impl Shard {
     }
 
     /// A follower, from `Image::encode`. The caller checks the checksum.
-    pub fn restore(id: ShardId, grid: Grid, mut checkpoint: &[u8]) -> Result<Self, Malformed> {
-        let mut state: State = codec::take(&mut checkpoint)?;
-        if !checkpoint.is_empty() {
-            state.system_state.game_version = codec::take(&mut checkpoint)?;
-        }
-        if !checkpoint.is_empty() {
-            state.system_state.parked = codec::take(&mut checkpoint)?;
-        }
-        if !checkpoint.is_empty() {
-            state.system_state.archives = codec::take(&mut checkpoint)?;
-        }
-        for system_change in codec::each(checkpoint) {
-            state.system_state.take(system_change?)?;
-        }
+    pub fn restore(id: ShardId, grid: Grid, checkpoint: &[u8]) -> Result<Self, Malformed> {
+        let Image(state) = Image::decode(checkpoint)?;
         if state.id == id && state.grid == grid {
             Ok(Self { state, writer: None, ticks: Ticks::default() })
         } else {

@@ -6,8 +6,10 @@ use crate::state::State;
 use std::collections::hash_map::IntoIter;
 use zonedb_format::feed::Outline;
 use zonedb_format::log::DeadLetter;
+use zonedb_format::shard::checkpoint::Checkpoint;
 use zonedb_format::shared::Version;
-use zonedb_model::{Cells, FastMap, Position, Row, RowId, Seq, Stamp, codec};
+use zonedb_model::codec::Malformed;
+use zonedb_model::{Cells, FastMap, Position, Row, RowId, Seq, Stamp};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Image(pub(crate) State);
@@ -27,20 +29,15 @@ impl Image {
     }
 
     /// A checkpoint, for `Shard::restore`.
-    pub fn encode(&self) -> Vec<u8> {
-        let system_state = &self.0.system_state;
-        let mut checkpoint = codec::encode(&(&self.0, system_state.game_version));
-        // The later additions are left out for as long as they are empty.
-        let system_changes = system_state.later_notes();
-        if !system_state.parked.is_empty() || !system_state.archives.is_empty() || !system_changes.is_empty()
-        {
-            codec::append(&system_state.parked, &mut checkpoint);
-        }
-        if !system_state.archives.is_empty() || !system_changes.is_empty() {
-            codec::append(&system_state.archives, &mut checkpoint);
-        }
-        system_changes.iter().for_each(|system_change| codec::append(system_change, &mut checkpoint));
-        checkpoint
+    pub fn encode(self) -> Vec<u8> {
+        let State { id, grid, position, stamp, rows, dependencies, inbox, system_state } = self.0;
+        Checkpoint { id, grid, position, stamp, rows, dependencies, inbox, system_state }.encode()
+    }
+
+    pub(crate) fn decode(checkpoint: &[u8]) -> Result<Self, Malformed> {
+        let Checkpoint { id, grid, position, stamp, rows, dependencies, inbox, system_state } =
+            Checkpoint::decode(checkpoint)?;
+        Ok(Self(State { id, grid, position, stamp, rows, dependencies, inbox, system_state }))
     }
 
     /// With `stamp_before_past` set to `stamp`.

@@ -9,7 +9,6 @@ pub mod shared_tables;
 pub mod sizes;
 pub mod sort_key;
 
-use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use zonedb_format::FeedFilter;
@@ -21,7 +20,7 @@ use zonedb_format::shard::system_state::{SystemState, Undo, put};
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::{Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, ShardId, Stamp};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct State {
     pub id: ShardId,
     pub grid: Grid,

@@ -5,8 +5,9 @@ use crate::world::{GRID, SHARDS, World, key_at, middle};
 use std::time::Duration;
 use zonedb_format::log::{Cause, Fate};
 use zonedb_format::request::Ask;
+use zonedb_format::shard::checkpoint::Checkpoint;
 use zonedb_model::ticks::Interval;
-use zonedb_model::{ColumnId, Position, ShardId, Timestamp, Value, codec};
+use zonedb_model::{ColumnId, Position, ShardId, Timestamp, Value};
 use zonedb_shard::Shard;
 
 const A: ShardId = SHARDS[0];
@@ -598,11 +599,9 @@ fn a_row_that_moves_while_its_tick_is_gone_or_changed_is_not_run_again_in_the_sa
 
 /// Restarts a zone without the records of `WAGE` that release 0.2 did not keep. It has run for a table at each of these intervals.
 fn upgrade(world: &mut World, shard: ShardId, intervals: &[Interval]) {
-    let mut checkpoint = world.zone(shard).follower.image().encode().to_vec();
-    let tables = intervals.iter().map(|it| codec::encode(&((0_usize, player(1).table()), Some(*it))).len());
-    // They are the last notes, and one byte before each says which kind of note it is.
-    checkpoint.truncate(checkpoint.len() - tables.map(|bytes| bytes + 1).sum::<usize>());
-    world.start_from(Shard::restore(shard, GRID, &checkpoint).unwrap());
+    let mut checkpoint = Checkpoint::decode(&world.zone(shard).follower.image().encode()).unwrap();
+    assert_eq!(checkpoint.system_state.tick_tables.drain().count(), intervals.len());
+    world.start_from(Shard::restore(shard, GRID, &checkpoint.encode()).unwrap());
     world.ticks_from = Some(world.wall + Duration::from_micros(1));
 }
 
@@ -765,13 +764,11 @@ fn a_tick_says_that_it_waits_if_the_clock_is_far_behind_the_time_of_the_upgrade(
 /// The checkpoint ends with the note by which format 4 listed the ticks of release 0.2.
 #[test]
 fn a_checkpoint_that_lists_old_ticks_still_opens() {
-    const OLD_TICKS: u8 = 48;
     let mut world = world(WAGE);
     world.join(A, A);
     let image = world.zone(A).follower.image().encode();
-    let mut checkpoint = image.to_vec();
-    codec::append(&(OLD_TICKS, Some(vec![("wage", Some(0u8), 300u64, 400u64)])), &mut checkpoint);
-    assert_eq!(Shard::restore(A, GRID, &checkpoint).unwrap().image().encode(), image);
+    let checkpoint = include_bytes!("format-4/old-ticks.bin");
+    assert_eq!(Shard::restore(A, GRID, checkpoint).unwrap().image().encode(), image);
 }
 
 /// Bug logic-2500.

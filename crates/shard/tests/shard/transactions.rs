@@ -4,6 +4,7 @@ use crate::game::{ITEM, MARKS, PLAYER, player};
 use crate::world::{GRID, SHARDS, World, key_at, middle, point};
 use zonedb_format::log::Change;
 use zonedb_format::request::{Answer, Ask, Load, Outcome, Request};
+use zonedb_format::shard::checkpoint::Checkpoint;
 use zonedb_model::{Cells, Key, NewRow, ShardId, Value};
 use zonedb_shard::Shard;
 
@@ -68,7 +69,17 @@ fn a_checkpoint_keeps_the_games_version_and_one_from_before_that_was_kept_is_rea
     let checkpoint = world.zone(A).follower.image().encode();
     let version_in = |bytes| Shard::restore(A, GRID, bytes).map(|shard| shard.game_version());
     assert_eq!(version_in(&checkpoint), Ok(7));
-    assert_eq!(version_in(&checkpoint[..checkpoint.len() - 1]), Ok(0));
+    let earlier = include_bytes!("format-4/game-7.bin");
+    assert_eq!(Shard::restore(A, GRID, earlier).unwrap().image(), world.zone(A).follower.image());
+    assert_eq!(version_in(&earlier[..earlier.len() - 1]), Ok(0));
+}
+
+#[test]
+fn a_checkpoint_of_format_4_keeps_what_was_appended_to_it() {
+    let upgraded = |old| Checkpoint::decode(&Checkpoint::decode(old).unwrap().encode()).unwrap().system_state;
+    assert_eq!(upgraded(include_bytes!("format-4/archived.bin")).archives.len(), 1);
+    let waiting = upgraded(include_bytes!("format-4/parked.bin"));
+    assert_eq!([waiting.parked.row_messages.len(), waiting.row_transfers.len()], [1, 1]);
 }
 
 #[test]
