@@ -16,16 +16,35 @@ pub enum HandlerName {
     Gone,
 }
 
-/// How the rejection of a run ends that has used up its processor time.
-pub const OUT_OF_TIME: &str = "this takes too long for one transaction: is there an endless loop?";
-/// What the rejection of a run says that has used up its stack.
-pub const STACK_OVERFLOW: &str = "Maximum call stack size exceeded";
+/// Why a run has failed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RunError {
+    pub kind: RunErrorKind,
+    /// The rejection. A call's is sent to its caller, so it quotes no value that the game did not choose to show.
+    pub reason: String,
+}
+
+/// The failures that a shard treats differently.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RunErrorKind {
+    /// The game has said no, or has thrown an error.
+    Rejected,
+    /// The run has used up its processor time, which includes the time of the host's searches.
+    OutOfTime,
+    /// The run has used up its steps, its memory or its stack.
+    OverBudget,
+}
+
+impl<T: Into<String>> From<T> for RunError {
+    fn from(reason: T) -> Self {
+        Self { kind: RunErrorKind::Rejected, reason: reason.into() }
+    }
+}
 
 /// A loaded game. One serves all the shards of a node, so it keeps nothing between runs.
 pub trait Logic {
-    /// On `Err` the shard undoes whatever the run did, and the text is the rejection. A call's is sent to its caller, so it
-    /// quotes no value that the game did not choose to show.
-    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String>;
+    /// On `Err` the shard undoes whatever the run did.
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError>;
 
     /// Whether the game still uses this name for a handler. `args` were packed for that name.
     fn handler_name(&self, _name: &str, _args: &Cells) -> HandlerName {

@@ -12,7 +12,7 @@
 //! Quick runs incur no debt, so one busy zone may still use a whole node.
 
 use std::time::Duration;
-use zonedb_model::logic::{Entry, HandlerName, Host, Logic};
+use zonedb_model::logic::{Entry, HandlerName, Host, Logic, RunError};
 use zonedb_model::usage::{Usage, WINDOW};
 use zonedb_model::{Cells, FastMap, FastSet, Moment, ShardId, Value, rare};
 
@@ -156,7 +156,7 @@ impl Scheduler {
 }
 
 impl Logic for Scheduler {
-    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
         let result = self.logic.run(entry, args, host);
         let ((shard, work), took) = (self.current, self.logic.last_run_time());
         self.run_time += took;

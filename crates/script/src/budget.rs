@@ -16,6 +16,7 @@
 
 use std::cell::Cell;
 use std::time::Duration;
+use zonedb_model::logic::RunErrorKind;
 
 /// Some tens of milliseconds, during which the node's other shards wait.
 pub(crate) const RUN_STEPS: i64 = 1_000_000;
@@ -37,12 +38,15 @@ const STEPS_PER_LOOK: i64 = 2000;
 const BYTES_PER_STEP: usize = 32;
 /// QuickJS takes and returns blocks this small for reasons of its own.
 const UNCHARGED_BYTES: usize = 4096;
+/// The message of the error that QuickJS throws when a run has used up its stack.
+pub(crate) const STACK_OVERFLOW: &str = "Maximum call stack size exceeded";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Spent {
     Steps,
     Memory,
     Time,
+    Stack,
 }
 
 impl Spent {
@@ -50,8 +54,13 @@ impl Spent {
         match self {
             Self::Steps => "this takes too many steps for one transaction: is there an endless loop?",
             Self::Memory => "this takes too much memory for one transaction",
-            Self::Time => zonedb_model::logic::OUT_OF_TIME,
+            Self::Time => "this takes too long for one transaction: is there an endless loop?",
+            Self::Stack => STACK_OVERFLOW,
         }
+    }
+
+    pub fn kind(self) -> RunErrorKind {
+        if self == Self::Time { RunErrorKind::OutOfTime } else { RunErrorKind::OverBudget }
     }
 }
 

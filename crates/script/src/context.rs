@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
-use zonedb_model::logic::{Entry, Host, Paging, STACK_OVERFLOW, without_numbers};
+use zonedb_model::logic::{Entry, Host, Paging, without_numbers};
 use zonedb_model::{Cells, Key, Point, Rect, Row, RowId, Value};
 
 /// What reading or writing a row is worth, besides a step for every few of its bytes.
@@ -71,7 +71,7 @@ impl IntoJsFunc<'static, ()> for Native {
 
     fn call<'a>(&self, params: Params<'a, 'static>) -> JsResult {
         if guard::is_stack_low() {
-            return Err(Exception::throw_range(params.ctx(), STACK_OVERFLOW));
+            return Err(Exception::throw_range(params.ctx(), crate::budget::STACK_OVERFLOW));
         }
         let outside = "time, chance, logs and rows exist only inside a call or a handler";
         with_run(|run| {

@@ -7,7 +7,7 @@
 //! last [`Engine::save`]. So whoever keeps a new value beyond one `guarded` must call `save` before the next.
 
 use crate::arena::Arena;
-use crate::budget::{self, Budget, Spent};
+use crate::budget::{self, Budget, STACK_OVERFLOW, Spent};
 use crate::copies::excerpt;
 use crate::failure::{Failure, WITHHELD};
 use crate::guard::Exit;
@@ -21,7 +21,6 @@ use rquickjs::{Context, Ctx, Error, Exception, Function, Module, Object, qjs};
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::LazyLock;
-use zonedb_model::logic::STACK_OVERFLOW;
 
 pub(crate) type Cx = Ctx<'static>;
 pub(crate) type Js = rquickjs::Value<'static>;
@@ -60,7 +59,7 @@ pub(crate) struct Engine {
 
 /// A run that was left where it stood, because it did not stop when its budget was spent, or overflowed the stack.
 pub(crate) struct Abandoned {
-    reason: &'static str,
+    pub spent: Spent,
     /// The file and line, if they are known.
     place: Option<String>,
 }
@@ -68,7 +67,7 @@ pub(crate) struct Abandoned {
 impl Abandoned {
     /// The rejection. `subject` says what was running, in case the line is not known.
     pub fn explain(self, subject: &str) -> String {
-        format!("{}: {}", self.place.as_deref().unwrap_or(subject), self.reason)
+        format!("{}: {}", self.place.as_deref().unwrap_or(subject), self.spent.reason())
     }
 }
 
@@ -105,7 +104,7 @@ impl Engine {
     pub fn prepare<T>(&self, steps: i64, step: impl FnOnce() -> JsResult<T>) -> Result<T, String> {
         let mut watchdog = Watchdog::start(self.heap.arena.region(), budget::LOAD_TIME)
             .map_err(|error| format!("cannot start a thread: {error}"))?;
-        let step = || step().map_err(|error| self.explain(&error, None, &Cell::new(None)).details);
+        let step = || step().map_err(|error| self.explain(&error, None, &Cell::new(None)).0.details);
         self.guarded(steps, Some(&mut watchdog), step)
             .map_err(|abandoned| abandoned.explain(&self.program.entry))?
     }
@@ -133,11 +132,11 @@ impl Engine {
             let stack = heap.abandoned_at.take();
             let cause = if stack.is_some() { Spent::Memory } else { Spent::Time };
             let place = stack.and_then(|stack| self.program.blame(&stack));
-            let reason = match exit {
-                Exit::StackOverflow => STACK_OVERFLOW,
-                Exit::Stopped => self.budget.spent().unwrap_or(cause).reason(),
+            let spent = match exit {
+                Exit::StackOverflow => Spent::Stack,
+                Exit::Stopped => self.budget.spent().unwrap_or(cause),
             };
-            Abandoned { reason, place }
+            Abandoned { spent, place }
         })
     }
 
@@ -207,14 +206,14 @@ impl Engine {
     }
 
     /// Takes the pending exception, and says it with the TypeScript's file and line. `vetted` holds the one error
-    /// message that is known to be fit for a caller.
+    /// message that is known to be fit for a caller. It also returns the budget that the run has used up, if there is one.
     pub fn explain(
         &self,
         error: &Error,
         thrown_at: Option<String>,
         vetted: &Cell<Option<Failure>>,
-    ) -> Failure {
-        let (spent, vetted) = (self.budget.spent(), vetted.take());
+    ) -> (Failure, Option<Spent>) {
+        let (mut spent, vetted) = (self.budget.spent(), vetted.take());
         // Reading the exception may run the game's code.
         self.budget.refill(budget::RUN_STEPS, self.heap.arena.allocated_bytes());
         let thrown = matches!(error, Error::Exception).then(|| self.cx.catch());
@@ -226,9 +225,13 @@ impl Engine {
             Failure::public(spent.reason().into())
         } else if let Some(vetted) = vetted.filter(|vetted| vetted.public == message) {
             vetted
-        } else if is_games || message == STACK_OVERFLOW {
+        } else if is_games {
+            Failure::public(message)
+        } else if message == STACK_OVERFLOW {
+            spent = Some(Spent::Stack);
             Failure::public(message)
         } else if message.starts_with(TOO_MANY_ARGUMENTS) {
+            spent = Some(Spent::Stack);
             Failure { public: STACK_OVERFLOW.into(), details: format!("{STACK_OVERFLOW}: {message}") }
         } else if message == "not a function" {
             let callees = stack.as_ref().and_then(|stack| self.program.callees(stack));
@@ -240,10 +243,11 @@ impl Engine {
                 if is_frozen { " (whatever outlives a call is frozen: keep state in a table)" } else { "" };
             Failure { public: format!("{WITHHELD}{advice}"), details: message + advice }
         };
-        match stack.or(thrown_at).and_then(|stack| self.program.blame(&stack)) {
+        let failure = match stack.or(thrown_at).and_then(|stack| self.program.blame(&stack)) {
             Some(place) => failure.map(|message| format!("{place}: {}", shortened(message))),
             None => failure.map(shortened),
-        }
+        };
+        (failure, spent)
     }
 }
 

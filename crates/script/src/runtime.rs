@@ -1,6 +1,6 @@
 //! A loaded game, as a shard runs it.
 
-use crate::budget::{Budget, HEAP_BYTES, LOAD_STEPS, RUN_STEPS, TimeLimit};
+use crate::budget::{Budget, HEAP_BYTES, LOAD_STEPS, RUN_STEPS, Spent, TimeLimit};
 use crate::context::{self, Run};
 use crate::convert::{Converter, Shape};
 use crate::declare::Declared;
@@ -12,7 +12,7 @@ use rquickjs::Function;
 use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
-use zonedb_model::logic::{Entry, HandlerName, Host, Logic};
+use zonedb_model::logic::{Entry, HandlerName, Host, Logic, RunError, RunErrorKind};
 use zonedb_model::schema::{Field, Table};
 use zonedb_model::{Cells, ColumnId, FastMap, Value};
 
@@ -91,11 +91,11 @@ impl Runtime {
 }
 
 impl Logic for Runtime {
-    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
         let Self { observer, watchdog, bindings, ctx, engine } = self;
         let Some(routine) = bindings.routine(entry)? else { return Ok(Value::Null) };
         let (function, third) = match (entry, &routine.undo, &routine.on_reply) {
-            (Entry::Returned(name, _), None, _) => return Err(format!("`{name}` has no .returned()")),
+            (Entry::Returned(name, _), None, _) => return Err(format!("`{name}` has no .returned()").into()),
             (Entry::Failed(..), None, _) => return Ok(Value::Null),
             (Entry::Replied(_, reply), _, None) => return Ok(reply.clone()),
             (Entry::Returned(_, reason) | Entry::Failed(_, reason), Some(undo), _) => {
@@ -133,13 +133,19 @@ impl Logic for Runtime {
             let result = match (run.rejection.take(), result, engine.budget.spent()) {
                 (Some(reason), _, _) => {
                     drop(engine.cx.catch());
-                    Err(reason)
+                    Err(reason.into())
                 }
                 (None, Err(error), _) => {
-                    Err(report(engine.explain(&error, run.thrown_at.take(), &bindings.convert.vetted)))
+                    let (failure, spent) =
+                        engine.explain(&error, run.thrown_at.take(), &bindings.convert.vetted);
+                    Err(RunError {
+                        kind: spent.map_or(RunErrorKind::Rejected, Spent::kind),
+                        reason: report(failure),
+                    })
                 }
                 (None, Ok(_), Some(spent)) => {
-                    Err(report(Failure::public(format!("`{}`: {}", routine.params.title, spent.reason()))))
+                    let failure = Failure::public(format!("`{}`: {}", routine.params.title, spent.reason()));
+                    Err(RunError { kind: spent.kind(), reason: report(failure) })
                 }
                 (None, Ok(value), None) => Ok(value),
             };
@@ -147,12 +153,9 @@ impl Logic for Runtime {
         };
         let ended = run.current(|| engine.guarded(RUN_STEPS, watchdog.as_mut(), attempt));
         let (result, is_rewound) = ended.map_err(|abandoned| {
-            let name = &routine.params.title;
-            run.report_abandoned(
-                name,
-                Failure::public(abandoned.explain(&format!("`{name}`"))),
-                observer.as_ref(),
-            )
+            let (name, kind) = (&routine.params.title, abandoned.spent.kind());
+            let failure = Failure::public(abandoned.explain(&format!("`{name}`")));
+            RunError { kind, reason: run.report_abandoned(name, failure, observer.as_ref()) }
         })?;
         // Whatever a run leaves is garbage. Restoring is quicker than collecting much of it, and frees the pages.
         if !is_rewound || engine.heap.arena.growth_bytes() > HEAP_BYTES / 2 {

@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 use zonedb_format::request::{Ask, Call, Request};
-use zonedb_model::logic::{Entry, Host, Logic};
+use zonedb_model::logic::{Entry, Host, Logic, RunError};
 use zonedb_model::schema::{CallDef, Schema, Table};
 use zonedb_model::{CallId, Cells, Grid, Key, Point, RowId, SessionId, ShardId, TableId, Timestamp, Value};
 use zonedb_shard::{Context, Limits, Shard};
@@ -21,14 +21,16 @@ const CALLS_PER_BATCH: u64 = 50;
 struct Walk;
 
 impl Logic for Walk {
-    fn run(&mut self, _: Entry, to: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+    fn run(&mut self, _: Entry, to: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
         let me = host.row();
         if host.get(me).is_some() {
-            return host.update(me, to).map(|()| Value::Null);
+            host.update(me, to)?;
+            return Ok(Value::Null);
         }
         let start =
             Cells::numbered([Value::Null, Value::Int(100), Value::Int(1000), Value::Bytes(vec![7; 32])]);
-        host.insert(PLAYER, Some(me.key()), start.view().patch(to.view())).map(|_| Value::Null)
+        host.insert(PLAYER, Some(me.key()), start.view().patch(to.view()))?;
+        Ok(Value::Null)
     }
 }
 

@@ -4,7 +4,7 @@ use crate::revisions::{GROWING, compile_sequence};
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::{Arc, LazyLock, OnceLock};
-use zonedb_model::logic::{Entry, HandlerName, Host, Logic};
+use zonedb_model::logic::{Entry, HandlerName, Host, Logic, RunError};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Game;
 use zonedb_model::{Cells, Value};
@@ -119,7 +119,7 @@ fn compile(source: String) -> Arc<Game> {
 struct Shared(Rc<RefCell<Box<dyn Logic>>>);
 
 impl Logic for Shared {
-    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
         self.0.borrow_mut().run(entry, args, host)
     }
 

@@ -14,7 +14,7 @@ use zonedb_format::map::{Holds, Map, MapUpdate, Member, Placement, World};
 use zonedb_format::operator::{Order, Response};
 use zonedb_format::request::{Ask, Call, Load, Request};
 use zonedb_format::{Message, Peer};
-use zonedb_model::logic::{Entry, Host, Logic};
+use zonedb_model::logic::{Entry, Host, Logic, RunError};
 use zonedb_model::schema::{CallDef, Field, Game, Schema, Table, Type};
 use zonedb_model::{
     CallId, Cells, ColumnId, Grid, HistoryId, Key, Moment, NewRow, NodeId, Point, Position, ReplicaId, RowId,
@@ -31,7 +31,7 @@ const STEP: Duration = Duration::from_millis(10);
 struct Sowing;
 
 impl Logic for Sowing {
-    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
         match (entry, args.get(ColumnId(0))) {
             (Entry::Call(_), Some(Value::Row(to))) => host.send(to, "sprout", Cells::default())?,
             _ => _ = host.insert(TableId(0), None, host.get(host.row()).unwrap())?,

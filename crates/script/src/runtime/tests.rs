@@ -76,7 +76,9 @@ impl Subject {
 
     /// `skip` moves the pages' boundaries, so that other allocations of the program are the ones to need a new page.
     fn run(&mut self, skip: i64) -> Result<Value, String> {
-        self.runtime.run(Entry::Call("work"), &Cells::numbered([Value::Int(skip)]), &mut Zone::default())
+        self.runtime
+            .run(Entry::Call("work"), &Cells::numbered([Value::Int(skip)]), &mut Zone::default())
+            .map_err(|error| error.reason)
     }
 }
 
@@ -147,7 +149,9 @@ fn a_run_can_be_stopped_while_it_has_borrowed_its_host() {
         let stop = subject.runtime.watchdog.as_ref().unwrap().trigger();
         let mut zone = Zone { on_read: Some(Rc::new(stop)), ..Zone::default() };
         let reason = subject.runtime.run(Entry::Call("work"), &Cells::numbered([Value::Int(0)]), &mut zone);
-        assert!(reason.as_ref().is_err_and(|reason| reason.contains("too long")), "{program}: {reason:?}");
+        let is_late =
+            |error: &RunError| error.kind == RunErrorKind::OutOfTime && error.reason.contains("too long");
+        assert!(reason.as_ref().is_err_and(is_late), "{program}: {reason:?}");
         assert_eq!(subject.run(0), subject.expected, "{program}");
     }
 }

@@ -47,7 +47,7 @@ fn the_admit_hook_may_only_read_and_shows_the_client_no_hidden_value() {
     let admit = |body: &str| {
         let mut world =
             World::new(&format!("{IMPORTS}export const door = onAdmit(hero, (ctx) => {{ {body} }});"));
-        world.logic.run(Entry::Admit, &Cells::default(), &mut world.zone).unwrap_err()
+        world.logic.run(Entry::Admit, &Cells::default(), &mut world.zone).unwrap_err().reason
     };
     assert!(
         admit("ctx.insert(hero, { at: { x: 1, y: 1 } })")
@@ -60,7 +60,7 @@ fn the_admit_hook_may_only_read_and_shows_the_client_no_hidden_value() {
 fn an_admit_hook_that_returns_a_verdict_lets_nobody_in() {
     let admit = |verdict: &str| {
         let mut world = World::new(&format!("{IMPORTS}export const door = onAdmit(hero, () => {verdict});"));
-        world.logic.run(Entry::Admit, &Cells::default(), &mut world.zone)
+        world.logic.run(Entry::Admit, &Cells::default(), &mut world.zone).map_err(|error| error.reason)
     };
     for verdict in ["false", "true"] {
         assert_says(admit(verdict), &["`onAdmit`", "ctx.reject"]);

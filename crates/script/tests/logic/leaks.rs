@@ -57,7 +57,8 @@ fn a_failed_run_holds_on_to_no_copy_of_its_strings() {
                 {body};
             }});"
         ));
-        let mut run = || world.logic.run(Entry::Call("f"), &Cells::default(), &mut world.zone).unwrap_err();
+        let mut run =
+            || world.logic.run(Entry::Call("f"), &Cells::default(), &mut world.zone).unwrap_err().reason;
         run();
         let before = HELD.get();
         let rejections = [(); 4].map(|()| run());

@@ -66,6 +66,7 @@ impl World {
         let before = self.zone.clone();
         self.logic
             .run(entry, args, &mut self.zone)
+            .map_err(|error| error.reason)
             .map_err(|rejection| std::mem::replace(&mut self.zone, before).details.unwrap_or(rejection))
     }
 

@@ -31,7 +31,8 @@ fn a_reply_or_a_failure_reaches_its_own_function_or_passes_through() {
 #[test]
 fn a_requests_failure_quotes_no_value_since_a_client_is_told() {
     let mut world = World::new(GAME);
-    let told = world.logic.run(Entry::Request("secret"), &Cells::default(), &mut world.zone).unwrap_err();
+    let told =
+        world.logic.run(Entry::Request("secret"), &Cells::default(), &mut world.zone).unwrap_err().reason;
     assert!(told.contains("index.ts:8") && !told.contains("4711"), "{told}");
     assert!(world.zone.details.unwrap().contains("4711"));
 }

@@ -11,7 +11,7 @@ fn fail(entry: Entry, body: &str) -> (String, Option<String>) {
         const act = (ctx) => {{ {body} }};
         export const f = call(hero, {{}}, act), h = handler({{}}, act), note = handler({{ n: t.u8() }}, () => {{}});"
     ));
-    let rejection = world.logic.run(entry, &Cells::default(), &mut world.zone).unwrap_err();
+    let rejection = world.logic.run(entry, &Cells::default(), &mut world.zone).unwrap_err().reason;
     (rejection, world.zone.details)
 }
 

@@ -29,6 +29,7 @@ impl State {
     }
 
     /// The row to which an event with this place must be sent, or `None` if this shard can log it.
+    /// A watcher reads only the shards that its query touches, so an event is logged where a row with the same place would be.
     pub fn addressee_of_event(&self, place: Place) -> Option<RowId> {
         let row = match place {
             Place::At(point) => RowId::of_zone(self.grid.shard_at(point)?),

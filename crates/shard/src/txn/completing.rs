@@ -13,8 +13,9 @@
 //! handler that filled it become dead letters, whose own bound then stops them at their source.
 
 use crate::limits::LARGE_SEARCH_BYTES;
+use crate::txn::draft::Draft;
 use crate::txn::effects::Scene;
-use zonedb_model::logic::{Entry, STACK_OVERFLOW};
+use zonedb_model::logic::{Entry, RunErrorKind};
 use zonedb_model::planted::Bug;
 
 impl Scene {
@@ -32,8 +33,7 @@ impl Scene {
 }
 
 /// Whether a completing step that has failed may have done so only because of what others have added to its zone.
-pub fn is_swamped(entry: Entry, reason: &str, largest_search_bytes: usize) -> bool {
-    let limits = ["for one transaction", "a transaction may ", STACK_OVERFLOW];
-    (entry == Entry::Connect || largest_search_bytes >= LARGE_SEARCH_BYTES)
-        && limits.iter().any(|words| reason.contains(words))
+pub fn is_swamped(entry: Entry, failure: RunErrorKind, draft: &Draft) -> bool {
+    (entry == Entry::Connect || draft.largest_search_bytes.get() >= LARGE_SEARCH_BYTES)
+        && (failure != RunErrorKind::Rejected || draft.is_over_limit)
 }

@@ -4,15 +4,14 @@
 //! written many times makes one change.
 
 use crate::limits::{
-    BYTES_PER_TRANSACTION, HANDLER_NAME_BYTES, LONGEST_DELAY, ROW_MESSAGES_PER_TRANSACTION, SHORTEST_DELAY,
-    TIMERS_PER_ROW, WRITES_PER_TRANSACTION, shorten,
+    BYTES_PER_TRANSACTION, EVENTS_PER_TRANSACTION, HANDLER_NAME_BYTES, LONGEST_DELAY,
+    ROW_MESSAGES_PER_TRANSACTION, SHORTEST_DELAY, TIMERS_PER_ROW, WRITES_PER_TRANSACTION, shorten,
 };
 use crate::state::State;
 use crate::state::shared_tables::SharedTables;
 use crate::state::sizes::{owned_bytes, owner_of};
 use crate::state::sort_key::SortKey;
 use crate::txn::effects::{Effects, Scene};
-use crate::txn::events;
 use crate::writer::{Writer, dead_letters};
 use rand::RngCore;
 use std::cell::Cell;
@@ -46,6 +45,8 @@ pub struct Draft<'a> {
     pub is_completing: bool,
     /// Whether the run has met an obstacle that will pass, so that it had better be made later.
     pub is_blocked: bool,
+    /// Whether the run has asked for more rows, bytes, messages or events than a transaction may have.
+    pub is_over_limit: bool,
     /// For a completing step: the most that one of its searches has found in this shard.
     pub largest_search_bytes: Cell<usize>,
     pub claims: Option<&'a Claims>,
@@ -77,6 +78,7 @@ impl<'a> Draft<'a> {
             cascaded_bytes: 0,
             is_completing: false,
             is_blocked: false,
+            is_over_limit: false,
             largest_search_bytes: Cell::new(0),
             claims: None,
             neighbours_read: Frontier::default(),
@@ -162,7 +164,7 @@ impl<'a> Draft<'a> {
         self.check_place(cells.place())?;
         self.spend(&cells, "a row")?;
         if self.effects.writes.len() - self.cascaded >= WRITES_PER_TRANSACTION {
-            return Err(format!("a transaction may write at most {WRITES_PER_TRANSACTION} rows"));
+            return Err(self.over_limit("write", WRITES_PER_TRANSACTION, "rows"));
         }
         let cells = match self.state.rows.get(&id) {
             Some(old) => self.table(id.table())?.keeping_equal_cells(old, cells),
@@ -170,6 +172,12 @@ impl<'a> Draft<'a> {
         };
         self.effects.writes.insert(id, Some(cells));
         Ok(())
+    }
+
+    /// Records that the run has gone over a limit of transactions, and returns the error for the game.
+    fn over_limit(&mut self, verb: &str, limit: usize, unit: &str) -> String {
+        self.is_over_limit = true;
+        format!("a transaction may {verb} at most {limit} {unit}")
     }
 
     fn check_place(&self, place: Place) -> Result<(), String> {
@@ -191,7 +199,7 @@ impl<'a> Draft<'a> {
             return Err(format!("{what} may take at most {} bytes, not {bytes}", Row::LIMIT_BYTES));
         }
         if self.bytes + bytes > BYTES_PER_TRANSACTION {
-            return Err(format!("a transaction may write at most {BYTES_PER_TRANSACTION} bytes"));
+            return Err(self.over_limit("write", BYTES_PER_TRANSACTION, "bytes"));
         }
         self.bytes += bytes;
         Ok(())
@@ -269,7 +277,7 @@ impl<'a> Draft<'a> {
         }
         let index = self.effects.row_messages.len();
         if index >= ROW_MESSAGES_PER_TRANSACTION {
-            return Err(format!("a transaction may send at most {ROW_MESSAGES_PER_TRANSACTION} messages"));
+            return Err(self.over_limit("send", ROW_MESSAGES_PER_TRANSACTION, "messages"));
         }
         match self.check_room(to, handler, &args, &leg) {
             Err(_) if self.is_completing => self.is_blocked = true,
@@ -551,7 +559,7 @@ impl Host for Draft<'_> {
     fn delete(&mut self, id: RowId) -> Result<(), String> {
         self.existing(id)?;
         if self.effects.writes.len() - self.cascaded >= WRITES_PER_TRANSACTION {
-            return Err(format!("a transaction may write at most {WRITES_PER_TRANSACTION} rows"));
+            return Err(self.over_limit("write", WRITES_PER_TRANSACTION, "rows"));
         }
         if !self.writer.takes_rows_along(self.state, id, self.is_completing, &mut self.cascaded_bytes) {
             self.effects.emptied.insert(id);
@@ -573,7 +581,12 @@ impl Host for Draft<'_> {
             return self.send(to, &[RowMessage::EVENT_PREFIX, &self.table(event)?.name].concat(), cells);
         }
         self.spend(&cells, "an event")?;
-        events::add(&mut self.effects.events, event, cells)
+        let index = self.effects.events.len();
+        if index >= EVENTS_PER_TRANSACTION {
+            return Err(self.over_limit("emit", EVENTS_PER_TRANSACTION, "events"));
+        }
+        self.effects.events.push(Row { id: RowId::new(event, Key(index as u64)), cells });
+        Ok(())
     }
 
     fn send(&mut self, to: RowId, handler: &str, args: Cells) -> Result<(), String> {

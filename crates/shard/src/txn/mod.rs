@@ -15,7 +15,6 @@ pub mod context;
 mod departures;
 pub mod draft;
 pub mod effects;
-pub mod events;
 mod finish;
 mod following;
 pub mod plan;

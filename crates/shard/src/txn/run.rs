@@ -10,7 +10,7 @@ use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::writer::index::is_quickly_indexed;
 use zonedb_format::shard::sessions::value_bytes;
-use zonedb_model::logic::{Entry, OUT_OF_TIME, without_numbers};
+use zonedb_model::logic::{Entry, RunError, RunErrorKind, without_numbers};
 use zonedb_model::usage::Cost;
 use zonedb_model::{Cells, RowId, ShardId, Value, rare};
 
@@ -51,18 +51,18 @@ impl<'a> Transaction<'a> {
                 _ if self.is_unserved => {
                     self.writer.lines.truncate(lines);
                     self.writer.has_been_unserved = true;
-                    return result;
+                    return result.map_err(|error| error.reason);
                 }
                 // An index is built when a run first needs it, and that time is not the run's own.
                 // Ticks and start hooks run in every zone, so they are not repeated where that time is next to none.
                 Err(why)
-                    if why.ends_with(OUT_OF_TIME)
+                    if why.kind == RunErrorKind::OutOfTime
                         && self.writer.indexes.builds() > builds
                         && !(matches!(entry, Entry::Tick(_)) && is_quickly_indexed(self.state)) =>
                 {
                     self.writer.lines.truncate(lines)
                 }
-                result => return result,
+                result => return result.map_err(|error| error.reason),
             }
         }
     }
@@ -73,7 +73,7 @@ impl<'a> Transaction<'a> {
         entry: Entry,
         args: &Cells,
         scene: Scene,
-    ) -> Result<(Value, Plan), String> {
+    ) -> Result<(Value, Plan), RunError> {
         let version = context.shared.map(|copy| copy.version());
         version.inspect(|version| self.follow(version.stamp));
         let mut draft = Draft::new(self.state, self.writer, context.schema, self.wall, scene);
@@ -87,24 +87,23 @@ impl<'a> Transaction<'a> {
             rare!("shard: a run waits for the shared tables");
             return Err("it reads shared tables, of which this zone's node has no copy".into());
         }
-        self.is_swamped = draft.is_completing
-            && value
-                .as_ref()
-                .is_err_and(|reason| is_swamped(entry, reason, draft.largest_search_bytes.get()));
+        self.is_swamped =
+            draft.is_completing && value.as_ref().is_err_and(|error| is_swamped(entry, error.kind, &draft));
         // A rejection, too, may rest on what the run has read.
         if let Some(version) = version.filter(|_| draft.has_read_shared.get()) {
             self.reads.set(draft.state.grid.shared_shard(), version.position);
             self.shared_version = Some(version);
         }
-        let value = value.map_err(shorten)?;
+        let value = value.map_err(|error| RunError { reason: shorten(error.reason), ..error })?;
         if value_bytes(&value) > RESULT_BYTES {
-            return Err(format!("a result may take at most {RESULT_BYTES} bytes"));
+            return Err(format!("a result may take at most {RESULT_BYTES} bytes").into());
         }
         let effects: Effects = draft.effects;
         if let Some(name) = entry.answering().filter(|_| value != Value::Null && effects.has_asked()) {
             return Err(format!(
                 "`{name}` both asks and returns a value: return it from the request's .replied()"
-            ));
+            )
+            .into());
         }
         draft.neighbours_read.iter().for_each(|(shard, position)| self.reads.set(shard, position));
         self.searches.append(&mut draft.searches);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::log::{Change, Expected};
 use zonedb_format::request::{Answer, Ask, Decline, Outcome, Request};
-use zonedb_model::logic::{Entry, Host, Logic};
+use zonedb_model::logic::{Entry, Host, Logic, RunError, RunErrorKind};
 use zonedb_model::{Cells, ColumnId, Position, ShardId, TableId, Value};
 use zonedb_shard::Limits;
 
@@ -193,13 +193,13 @@ struct Slow {
 }
 
 impl Logic for Slow {
-    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
         let result = self.game.run(entry, args, host);
         if matches!(entry, Entry::Handler(_) | Entry::Tick(_)) && self.slow_runs > 0 {
             self.slow_runs -= 1;
-            return Err(
-                "index.ts:1: this takes too long for one transaction: is there an endless loop?".into()
-            );
+            let reason =
+                "index.ts:1: this takes too long for one transaction: is there an endless loop?".into();
+            return Err(RunError { kind: RunErrorKind::OutOfTime, reason });
         }
         result
     }
@@ -248,7 +248,7 @@ fn a_start_hook_that_used_up_its_time_is_made_again_at_once_only_in_a_large_zone
 struct Counted(Slow, Rc<Cell<usize>>);
 
 impl Logic for Counted {
-    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
         self.1.update(|runs| runs + 1);
         self.0.run(entry, args, host)
     }

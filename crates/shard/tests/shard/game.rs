@@ -1,7 +1,7 @@
 //! A small game, written against `Host` directly, that uses everything a shard offers.
 
 use std::time::Duration;
-use zonedb_model::logic::{Entry, Host, Logic, Paging};
+use zonedb_model::logic::{Entry, Host, Logic, Paging, RunError};
 use zonedb_model::schema::{CallDef, Field, Schema, Table, Type};
 use zonedb_model::{Cells, ColumnId, Key, Point, Row, RowId, TableId, Value};
 
@@ -53,7 +53,7 @@ pub fn schema() -> Schema {
 pub struct Game;
 
 impl Logic for Game {
-    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
         let (me, first, second) =
             (host.row(), args.get(ColumnId(0)).unwrap_or_default(), int(args, ColumnId(1)));
         let number = first.as_int().unwrap_or(0);
@@ -138,7 +138,7 @@ impl Logic for Game {
             Entry::Handler("ring") | Entry::Connect => add(host, MARKS, 1)?,
             Entry::Disconnect => add(host, MARKS, 100)?,
             Entry::Call("mark") => add(host, MARKS, number)?,
-            Entry::Call("stumble") => return stumble(host, &place),
+            Entry::Call("stumble") => return Ok(stumble(host, &place)?),
             Entry::Call("wander") => {
                 let start = host.get(me).ok_or("not here")?;
                 host.update(me, &place)?;
@@ -155,9 +155,9 @@ impl Logic for Game {
                 )));
             }
             Entry::Call("rich") => {
-                return host.between(PLAYER, GOLD, &first, &Value::Int(second), Paging::ALL).map(keys);
+                return Ok(keys(host.between(PLAYER, GOLD, &first, &Value::Int(second), Paging::ALL)?));
             }
-            other => return Err(format!("no such entry: {other:?}")),
+            other => return Err(format!("no such entry: {other:?}").into()),
         }
         Ok(Value::Null)
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use zonedb_format::request::{Ask, Decline, Limit, Outcome, Presence};
 use zonedb_model::access::Claims;
-use zonedb_model::logic::{Entry, Host, Logic};
+use zonedb_model::logic::{Entry, Host, Logic, RunError};
 use zonedb_model::{Cells, GatewayId, Position, SessionId, ShardId, Value};
 use zonedb_shard::Limits;
 
@@ -247,6 +247,25 @@ fn arrive(world: &mut World, key: u64, session: u64, digit: &str) -> Result<(), 
 }
 
 const TURNED_AWAY: Result<(), Decline> = Err(Decline::Limit(Limit::ConnectHook));
+
+#[test]
+fn a_connect_hook_is_swamped_by_its_limits_and_not_by_the_words_of_its_error() {
+    for (hook, verdict) in [
+        ("throw new Error('too much gold for one transaction')", Ok(())),
+        ("ctx.reject('a transaction may move only one item')", Ok(())),
+        ("for (;;);", TURNED_AWAY),
+        ("const deeper = () => 1 + deeper(); deeper()", TURNED_AWAY),
+        ("for (;;) ctx.send(player, ctx.key, idle, {})", TURNED_AWAY),
+    ] {
+        let more = format!(
+            "export const idle = handler({{}}, () => {{}});
+             export const hello = onConnect(player, (ctx) => {{ {hook} }});"
+        );
+        let mut world = world(Limits::default(), "", &more);
+        let (key, _) = stuff(&mut world, 0);
+        assert_eq!(arrive(&mut world, key, 1, ""), verdict, "{hook}");
+    }
+}
 
 /// Bugs logic-204 and hooks-851.
 #[test]
@@ -587,7 +606,7 @@ fn a_message_does_not_change_the_order_of_one_payers_throttled_timers() {
 struct ThrottledDigits(Box<dyn Logic>, Rc<Cell<bool>>);
 
 impl Logic for ThrottledDigits {
-    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
         self.0.run(entry, args, host)
     }
 
@@ -600,7 +619,7 @@ impl Logic for ThrottledDigits {
 struct Throttled(Box<dyn Logic>, Rc<Cell<bool>>);
 
 impl Logic for Throttled {
-    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
         self.0.run(entry, args, host)
     }
 

@@ -5,7 +5,7 @@
 
 use crate::clock::thread_time;
 use std::time::{Duration, Instant};
-use zonedb_model::logic::{Entry, HandlerName, Host, Logic};
+use zonedb_model::logic::{Entry, HandlerName, Host, Logic, RunError};
 use zonedb_model::{Cells, Value};
 
 /// A run is charged at most this much more than it used. The processor's clock is read about once in this time.
@@ -26,7 +26,7 @@ impl Stopwatch {
 }
 
 impl Logic for Stopwatch {
-    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, String> {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
         let began = Instant::now();
         if began - self.reading.0 > PRECISION {
             self.reading = (began, thread_time());

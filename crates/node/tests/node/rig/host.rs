@@ -7,7 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 use zonedb_format::replica::GroupId;
 use zonedb_format::{Message, Peer};
-use zonedb_model::logic::{self, Entry, Logic};
+use zonedb_model::logic::{self, Entry, Logic, RunError};
 use zonedb_model::{Cells, Moment, Timestamp, Value};
 use zonedb_node::load::{self, LoadControl, watchdog};
 use zonedb_node::{CheckpointJob, Config, Effect, Node, Recovered, Write};
@@ -64,9 +64,9 @@ struct Timed {
 }
 
 impl Logic for Timed {
-    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn logic::Host) -> Result<Value, String> {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn logic::Host) -> Result<Value, RunError> {
         let result = self.logic.run(entry, args, host);
-        let took = |reason: &String| reason.split_once("took ")?.1.strip_suffix(" ms")?.parse().ok();
+        let took = |error: &RunError| error.reason.split_once("took ")?.1.strip_suffix(" ms")?.parse().ok();
         self.last = Duration::from_millis(result.as_ref().err().and_then(took).unwrap_or(0));
         self.total.update(|total| total + self.last);
         result
