@@ -7,6 +7,7 @@ pub mod borders;
 mod cells;
 pub mod clocks;
 pub mod codec;
+mod cow_map;
 mod frontier;
 mod geometry;
 mod hashing;
@@ -27,6 +28,7 @@ pub mod usage;
 mod value;
 
 pub use cells::{Cells, CellsBuf, CellsRef, ColumnSet};
+pub use cow_map::CowMap;
 pub use frontier::Frontier;
 pub use geometry::{Grid, Point, Rect};
 pub use hashing::{FastMap, FastSet, seed_tables};

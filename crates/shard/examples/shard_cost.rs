@@ -105,5 +105,5 @@ fn measure(players: u64) {
 }
 
 fn main() {
-    [300, 30_000].into_iter().for_each(measure);
+    [300, 30_000, 1_500_000].into_iter().for_each(measure);
 }

@@ -15,18 +15,18 @@ use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::{FastMap, RowId, ShardId, Timestamp};
+use zonedb_model::{CowMap, FastMap, RowId, ShardId, Timestamp};
 
 /// The part of the system state that every checkpoint of layout 1 has.
 #[derive(Deserialize)]
 struct FirstFields {
     outbox: FastMap<ShardId, Queue<Envelope>>,
     deferred_tasks: Queue<Arc<DeferredTask>>,
-    trails: FastMap<RowId, Arc<Trail>>,
-    pointers: FastMap<RowId, Pointer>,
-    timers: FastMap<RowId, Vec<Timer>>,
-    leases: FastMap<RowId, Leases>,
-    calls: FastMap<RowId, Arc<Calls>>,
+    trails: CowMap<RowId, Arc<Trail>>,
+    pointers: CowMap<RowId, Pointer>,
+    timers: CowMap<RowId, Vec<Timer>>,
+    leases: CowMap<RowId, Leases>,
+    calls: CowMap<RowId, Arc<Calls>>,
     forgotten: Timestamp,
     minted: u64,
     loads: VecDeque<Loaded>,

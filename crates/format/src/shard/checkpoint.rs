@@ -8,7 +8,7 @@ use crate::shard::mail::Ack;
 use crate::shard::system_state::SystemState;
 use serde::{Deserialize, Serialize};
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::{Cells, FastMap, Frontier, Grid, Position, RowId, ShardId, Stamp};
+use zonedb_model::{Cells, CowMap, FastMap, Frontier, Grid, Position, RowId, ShardId, Stamp};
 
 /// Layout 1 has no number, and begins with the shard's id. No id is encoded as these bytes.
 const MARKER: [u8; 3] = [0xff; 3];
@@ -21,7 +21,7 @@ pub struct Checkpoint<S = SystemState> {
     pub grid: Grid,
     pub position: Position,
     pub stamp: Stamp,
-    pub rows: FastMap<RowId, Cells>,
+    pub rows: CowMap<RowId, Cells>,
     pub dependencies: Frontier,
     /// The last envelope that the shard has taken from each source.
     pub inbox: FastMap<ShardId, Ack>,

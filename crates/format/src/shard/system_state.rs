@@ -27,7 +27,9 @@ use std::sync::Arc;
 use zonedb_model::codec::Malformed;
 use zonedb_model::shared::RowEdit;
 use zonedb_model::ticks::Interval;
-use zonedb_model::{Cells, FastMap, Frontier, Key, Position, RowId, SessionId, ShardId, TableId, Timestamp};
+use zonedb_model::{
+    Cells, CowMap, FastMap, Frontier, Key, Position, RowId, SessionId, ShardId, TableId, Timestamp,
+};
 
 /// What only replicas know. A row that has never moved, been called or had a timer takes no room here.
 /// The large values are shared, so that an image copies little.
@@ -36,11 +38,11 @@ pub struct SystemState {
     /// By destination. The rows in transit are those in these envelopes.
     pub outbox: FastMap<ShardId, Queue<Envelope>>,
     pub deferred_tasks: Queue<Arc<DeferredTask>>,
-    pub trails: FastMap<RowId, Arc<Trail>>,
-    pub pointers: FastMap<RowId, Pointer>,
-    pub timers: FastMap<RowId, Vec<Timer>>,
-    pub leases: FastMap<RowId, Leases>,
-    pub calls: FastMap<RowId, Arc<Calls>>,
+    pub trails: CowMap<RowId, Arc<Trail>>,
+    pub pointers: CowMap<RowId, Pointer>,
+    pub timers: CowMap<RowId, Vec<Timer>>,
+    pub leases: CowMap<RowId, Leases>,
+    pub calls: CowMap<RowId, Arc<Calls>>,
     /// Stands in for `Calls::forgotten` of every row that has no record.
     pub forgotten: Timestamp,
     pub minted: u64,
@@ -86,7 +88,7 @@ pub struct SystemState {
     /// The messages that have been set aside.
     pub delayed: Delayed,
     /// The claims of the keys whose home this is, and copies of other shards' claims.
-    pub registry: FastMap<Key, Fingerprint>,
+    pub registry: CowMap<Key, Fingerprint>,
     /// The large owners whose rows are on their way here.
     pub expected: FastMap<Expected, ()>,
     /// The row transfers that were made here and have not landed, by their positions and owners.
@@ -135,19 +137,19 @@ impl SystemState {
         Ok(match system_change {
             SystemChange::Called(row, called) => self.take_call(row, called),
             SystemChange::Calls(row, calls) => {
-                Undo::SystemChange(SystemChange::Calls(row, put(&mut self.calls, row, calls)))
+                Undo::SystemChange(SystemChange::Calls(row, self.calls.put(row, calls)))
             }
             SystemChange::Trail(row, trail) => {
-                Undo::SystemChange(SystemChange::Trail(row, put(&mut self.trails, row, trail)))
+                Undo::SystemChange(SystemChange::Trail(row, self.trails.put(row, trail)))
             }
             SystemChange::Pointer(row, to) => {
-                Undo::SystemChange(SystemChange::Pointer(row, put(&mut self.pointers, row, to)))
+                Undo::SystemChange(SystemChange::Pointer(row, self.pointers.put(row, to)))
             }
             SystemChange::Timers(row, timers) => {
-                Undo::SystemChange(SystemChange::Timers(row, put(&mut self.timers, row, timers)))
+                Undo::SystemChange(SystemChange::Timers(row, self.timers.put(row, timers)))
             }
             SystemChange::Leases(row, leases) => {
-                Undo::SystemChange(SystemChange::Leases(row, put(&mut self.leases, row, leases)))
+                Undo::SystemChange(SystemChange::Leases(row, self.leases.put(row, leases)))
             }
             SystemChange::Exchange(at, new) => {
                 Undo::SystemChange(SystemChange::Exchange(at, put(&mut self.exchanges, at, new)))
@@ -180,7 +182,7 @@ impl SystemState {
                 Undo::SystemChange(SystemChange::Detained(row, put(&mut self.detained, row, new)))
             }
             SystemChange::Registered(key, new) => {
-                Undo::SystemChange(SystemChange::Registered(key, put(&mut self.registry, key, new)))
+                Undo::SystemChange(SystemChange::Registered(key, self.registry.put(key, new)))
             }
             SystemChange::Expected(it, new) => {
                 Undo::SystemChange(SystemChange::Expected(it, put(&mut self.expected, it, new)))

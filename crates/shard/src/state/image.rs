@@ -1,6 +1,7 @@
 //! A shard's state, frozen at a committed position, for checkpoints, snapshots and the feed snapshots of feeds.
 //!
-//! Taking one copies the maps but not the rows. The slow part, encoding, can then run on another thread.
+//! An image shares its large maps with the shard, which copies only the entries that it changes meanwhile.
+//! The slow part, encoding, can then run on another thread.
 
 use crate::state::State;
 use std::collections::hash_map::IntoIter;
@@ -69,13 +70,14 @@ impl Image {
 
     /// The same rows, for a reader that takes a few at a time.
     pub fn into_rows(self) -> Rows {
-        Rows(self.0.rows.into_iter())
+        Rows(self.0.rows.into_table().into_iter())
     }
 
     /// The rows that queries see, and those that are condemned.
     pub(crate) fn into_snapshotted_rows(mut self) -> [Rows; 2] {
         let ids: Vec<_> = self.0.condemned().collect();
-        let condemned: FastMap<_, _> = ids.iter().filter_map(|id| self.0.rows.remove_entry(id)).collect();
+        let condemned: FastMap<_, _> =
+            ids.iter().filter_map(|id| Some((*id, self.0.rows.remove(id)?))).collect();
         [self.into_rows(), Rows(condemned.into_iter())]
     }
 

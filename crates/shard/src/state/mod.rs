@@ -18,7 +18,7 @@ use zonedb_format::shard::order::OrderEntry;
 use zonedb_format::shard::queue::Queue;
 use zonedb_format::shard::system_state::{SystemState, Undo, put};
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::{Cells, FastMap, Frontier, Grid, Key, Position, RowId, Seq, ShardId, Stamp};
+use zonedb_model::{Cells, CowMap, FastMap, Frontier, Grid, Key, Position, RowId, Seq, ShardId, Stamp};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct State {
@@ -26,7 +26,7 @@ pub struct State {
     pub grid: Grid,
     pub position: Position,
     pub stamp: Stamp,
-    pub rows: FastMap<RowId, Cells>,
+    pub rows: CowMap<RowId, Cells>,
     pub dependencies: Frontier,
     /// By source: the last envelope taken.
     pub inbox: FastMap<ShardId, Ack>,
@@ -40,7 +40,7 @@ impl State {
             grid,
             position: Position(0),
             stamp: Stamp(0),
-            rows: FastMap::default(),
+            rows: CowMap::default(),
             dependencies: Frontier::default(),
             inbox: FastMap::default(),
             system_state: SystemState::default(),
@@ -54,7 +54,7 @@ impl State {
             .rows
             .iter()
             .filter(|(id, cells)| feed_filter.passes(**id) || feed_filter.has_in_window(**id, cells.view()));
-        let passing = || passing.map(|(id, cells)| (*id, cells.clone())).collect();
+        let passing = || passing.map(|(id, cells)| (*id, cells.clone())).collect::<FastMap<_, _>>().into();
         Self {
             rows: if feed_filter == FeedFilter::ALL { self.rows.clone() } else { passing() },
             dependencies: self.dependencies.clone(),
@@ -162,7 +162,7 @@ impl State {
     pub fn undo(&mut self, undo: Undo) {
         let system_state = &mut self.system_state;
         match undo {
-            Undo::Row(id, cells) => _ = put(&mut self.rows, id, cells),
+            Undo::Row(id, cells) => _ = self.rows.put(id, cells),
             Undo::Dependency(shard, Position(0)) => self.dependencies.retain(|other| other != shard),
             Undo::Dependency(shard, was) => self.dependencies.set(shard, was),
             Undo::Inbox(source, ack) => _ = put(&mut self.inbox, source, ack),

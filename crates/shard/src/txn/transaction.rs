@@ -10,7 +10,7 @@ use zonedb_format::log::{Dependency, Receipt, Sent, TimerRequest, Txn};
 use zonedb_format::shard::mail::{Content, Envelope};
 use zonedb_format::shard::payers::Payer;
 use zonedb_format::shard::system_change::SystemChange;
-use zonedb_format::shard::system_state::{Undo, put};
+use zonedb_format::shard::system_state::Undo;
 use zonedb_format::shard::timers::Timer;
 use zonedb_format::shared::Version;
 use zonedb_model::access::Claims;
@@ -94,7 +94,7 @@ impl<'a> Transaction<'a> {
 
     /// Sets or removes a row, and returns its old value. The caller adds the `Change`.
     pub fn put_row(&mut self, id: RowId, new: Option<Cells>) -> Option<Cells> {
-        let old = put(&mut self.state.rows, id, new.clone());
+        let old = self.state.rows.put(id, new.clone());
         self.writer.indexes.update(self.state, id, old.as_ref(), new.as_ref());
         self.writer.tail.keep(Undo::Row(id, old.clone()));
         old

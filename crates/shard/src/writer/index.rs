@@ -69,7 +69,7 @@ impl Indexes {
     pub fn bytes_owned_by(&self, state: &State, owner: RowId) -> usize {
         let build = || {
             let mut totals = FastMap::default();
-            for (&id, cells) in &state.rows {
+            for (&id, cells) in state.rows.iter() {
                 if let Some(owner) = owner_of(cells) {
                     recount(&mut totals, owner, 0, owned_bytes(cells, state.timers_of(id)));
                 }
