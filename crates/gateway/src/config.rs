@@ -16,13 +16,16 @@ pub struct Config {
     pub seeds: u16,
     /// Encrypts and authenticates resume tokens, until `Gateway::set_seal_keys`. It is the same on every gateway of a cluster.
     pub seal_key: [u8; 16],
-    /// The longest that a change waits for its frame, as long as the gateway keeps up.
+    /// The longest that a change waits for its frame, as long as the gateway keeps up. With a commit and the way through
+    /// an edge, the default keeps the time from call to view within 50 ms at the median and 100 ms at p99.
     pub longest_tick: Duration,
-    /// The least time between a client's frames. It bounds the packets, where they cost more than the gateway can see.
+    /// The least time between a client's frames. It bounds the packets that a client gets.
     pub shortest_tick: Duration,
+    /// Between those bounds the tick is this much for each connection, since the frames of a few clients cost little.
+    pub tick_a_connection: Duration,
     // It gave 2 to 6% more frames, and is off because it at least doubles the time that an answer takes. Turn it on
     // where the network runs out of packets first. See journal/overload.md.
-    /// Whether an answer waits for its connection's next turn, and so shares a packet with a frame.
+    /// Whether an answer waits for its connection's next turn however far off that is, and so shares a frame's packet.
     pub answers_wait: bool,
     /// Whether clients are handed over to the gateway of their region.
     pub steers: bool,
@@ -30,8 +33,8 @@ pub struct Config {
     pub presences_owed: usize,
     /// How many connections are served together, from the same positions, so that they share what they have in common.
     pub lane_connections: usize,
-    /// While frames are late, admission control still accepts at least this many calls a second.
-    pub least_calls_a_second: u32,
+    /// So many calls a second are taken from late clients beyond their rates, so that a short stall costs no call.
+    pub late_calls_a_second: u32,
     /// Long work, such as a snapshot, is done in slices of about this much, with live frames in between.
     pub slice: Duration,
     /// The work to which each identity is entitled in one tick of the sweep. Any more is done in spare time.
@@ -52,13 +55,14 @@ impl Config {
             edge_address: String::new(),
             seeds,
             seal_key,
-            longest_tick: Duration::from_millis(60),
+            longest_tick: Duration::from_millis(72),
             shortest_tick: Duration::from_millis(2),
+            tick_a_connection: Duration::from_micros(250),
             answers_wait: false,
             steers: true,
             presences_owed: 200_000,
             lane_connections: 32,
-            least_calls_a_second: 5000,
+            late_calls_a_second: 1000,
             slice: Duration::from_micros(250),
             entitlement: Duration::from_micros(50),
             draft_bytes: 128 << 20,

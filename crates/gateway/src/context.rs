@@ -1,17 +1,16 @@
 //! What the parts of a gateway share.
 
 use crate::Config;
-use crate::admission_control::AdmissionControl;
 use crate::allowance::Allowance;
 use crate::cluster::Cluster;
 use crate::edges::Edges;
 use crate::effects::Effects;
-use crate::fairness::Fairness;
 use crate::feeds::Feeds;
 use crate::kicks::RecentKicks;
 use crate::metrics::Metrics;
 use crate::presences::{LeaseHolders, Warnings};
 use crate::router::Router;
+use crate::scheduler::Scheduler;
 use std::sync::Arc;
 use zonedb_format::map::{GATEWAY_HOLD, Map};
 use zonedb_format::request::NodeClock;
@@ -38,6 +37,7 @@ pub struct Context {
     /// The last reading of each node's clock, and when that came.
     pub node_clocks: FastMap<NodeId, (NodeClock, Moment)>,
     pub edges: Edges,
+    pub scheduler: Scheduler,
     /// The schema of the map's game, which every `Welcome` shares.
     pub schema: Arc<Schema>,
     pub effects: Effects,
@@ -57,6 +57,7 @@ impl Context {
             now,
             token_keys: TokenKeys::new(&config.seal_key, &config.seal_key),
             other_token_keys: Vec::new(),
+            scheduler: Scheduler::new(&config),
             config,
             cluster,
             may_serve_until: Moment(0),
@@ -120,8 +121,6 @@ pub struct Services {
     pub router: Router,
     pub workbench: Workbench,
     pub hand_overs: Allowance,
-    pub admission_control: AdmissionControl,
-    pub fairness: Fairness,
     /// The mirrors that heavy identities have lately asked for, and when.
     pub heavy_openings: Vec<(Moment, Want)>,
 }

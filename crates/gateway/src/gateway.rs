@@ -1,14 +1,13 @@
 //! The gateway's inputs, and the order in which it does its work.
 
 mod prefetching;
+mod serving;
 
-use crate::admission_control::{AdmissionControl, Rounds};
 use crate::allowance::Allowance;
 use crate::clients::Clients;
 use crate::connection::{ClientId, Connection, Farewell};
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId, Effect};
-use crate::fairness::Fairness;
 use crate::feeds::Feeds;
 use crate::hub::News;
 use crate::key_claims::{self, Caller, KeyClaims, Settled};
@@ -26,20 +25,13 @@ use zonedb_format::request::{Ask, Relay, Relayed};
 use zonedb_format::{Message, Peer};
 use zonedb_model::access::{Kick, KickId};
 use zonedb_model::schema::Schema;
-use zonedb_model::usage::Cost;
 use zonedb_model::{FastMap, FastSet, Key, Moment, NodeId, SessionId, rare};
 use zonedb_protocol::{Answer, ClientMessage, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
 use zonedb_views::stream::{TokenKeys, Workbench};
-use zonedb_views::work::{Step, cost_of_feed};
+use zonedb_views::work::cost_of_feed;
 
 const UPKEEP_EVERY: Duration = Duration::from_millis(50);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
-/// While a round of the sweep is this late, calls are refused: they are what makes frames.
-const OVERLOADED_AFTER: Duration = Duration::from_millis(900);
-/// While it is this late, clients get heartbeats out of turn.
-const LATE_AFTER: Duration = Duration::from_millis(300);
-/// While it is this late, a flood of calls is rationed.
-const RATIONED_AFTER: Duration = Duration::from_millis(150);
 const HAND_OVERS_A_SECOND: u32 = 1000;
 /// The clients of one zone have their turns together, and idle ones only once a second.
 const HAND_OVERS_AT_ONCE: usize = 256;
@@ -54,16 +46,15 @@ pub struct Gateway {
     cx: Context,
     services: Option<Services>,
     clients: Clients,
-    /// The size of each frame that is being written.
+    /// The size of each frame that is being written, and their sum.
     drafts: FastMap<ClientId, usize>,
+    draft_bytes: usize,
     presences: Presences,
     /// Each player's latest kick since the last upkeep.
     kicks: FastMap<Key, Kick>,
     service_calls: ServiceCalls,
     key_claims: KeyClaims,
     signing_record: SigningRecord,
-    /// The last poll gave the queue no turn. That never happens twice running.
-    has_skipped_queue: bool,
     next_upkeep: Moment,
     next_report: Moment,
     stopping_since: Option<Moment>,
@@ -76,12 +67,12 @@ impl Gateway {
             services: None,
             clients: Clients::default(),
             drafts: FastMap::default(),
+            draft_bytes: 0,
             presences: Presences::new(now),
             kicks: FastMap::default(),
             service_calls: ServiceCalls::default(),
             key_claims: KeyClaims::default(),
             signing_record: SigningRecord::default(),
-            has_skipped_queue: false,
             next_upkeep: now,
             next_report: now,
             stopping_since: None,
@@ -105,7 +96,7 @@ impl Gateway {
         match (message, &mut self.services) {
             (Message::FeedEvent(event), Some(services)) => {
                 if let Some((zone, cost)) = cost_of_feed(&event) {
-                    services.fairness.charge_zone(now, zone, cost);
+                    cx.scheduler.charge_zone(now, zone, cost);
                 }
                 services.feeds.on_event(cx, node, event)
             }
@@ -207,8 +198,6 @@ impl Gateway {
             router: Router::new(map.world.grid),
             workbench: Workbench::default(),
             hand_overs: Allowance::new(HAND_OVERS_A_SECOND, HAND_OVERS_AT_ONCE),
-            admission_control: AdmissionControl::new(self.cx.config.least_calls_a_second),
-            fairness: Fairness::default(),
             heavy_openings: Vec::new(),
         });
         if is_listed != was_listed {
@@ -342,8 +331,10 @@ impl Gateway {
             self.signing_record.on_guest();
         }
         self.close_earlier(admitted.caller, hello.session, hello.connection);
-        let client =
-            self.clients.insert(|client| Connection::new(&self.cx, (id, client), &admitted, &hello)).client;
+        let client = self
+            .clients
+            .insert(|client| Connection::new(&mut self.cx, (id, client), &admitted, &hello))
+            .client;
         self.with(client, |connection, cx, services| {
             connection.greet(cx, services, admitted.credential, hello.token, waited)
         });
@@ -469,18 +460,7 @@ impl Gateway {
 
     /// The driver has been at work for this long, by the clock.
     pub fn on_worked(&mut self, span: Duration) {
-        self.clients.load_estimate.add_work(span);
-    }
-
-    /// The machine has lately dropped packets of its own, before they left.
-    pub fn on_drops(&mut self) {
-        self.clients.load_estimate.tick.note_drops();
-    }
-
-    /// Takes the busy fraction, from 0 to 1, of the busiest edge that this gateway feeds. The tick follows the greater
-    /// of this and the gateway's own load. Call it several times a second, and with 0 once there is no edge.
-    pub fn on_edge_load(&mut self, busy: f32) {
-        self.clients.load_estimate.tick.set_edge_load(busy);
+        self.cx.scheduler.load.add_work(span);
     }
 
     /// Does a small slice of the work that is due, and says when to call again: `now`, if there is more.
@@ -490,103 +470,16 @@ impl Gateway {
         let Some(services) = &mut self.services else { return next_ping };
         services.router.poll(&mut self.cx);
         self.key_claims.poll(&mut self.cx, &mut services.router);
-        services.workbench.tidy(now);
         let has_chores = services.feeds.do_chores(&mut self.cx);
         let version = services.feeds.version;
         if now >= self.next_upkeep {
             self.upkeep();
         }
-        let overdue: Vec<_> = std::iter::from_fn(|| self.cx.edges.next_overdue())
-            .take(self.cx.config.lane_connections)
-            .collect();
-        let turn = self.clients.next_turns(now, &self.cx.config);
-        let lane =
-            if overdue.is_empty() { self.clients.next_lane(now, version, &self.cx.config) } else { None };
-        for client in overdue {
-            self.with(client, |connection, cx, services| {
-                connection.is_postponed = false;
-                connection.on_sweep(cx, services, turn)
-            });
-        }
-        let mut longest_turn = Duration::ZERO;
-        for place in lane.into_iter().flatten() {
-            let client = self.clients.call_up(place);
-            let took = self.with(client, |connection, cx, services| connection.on_sweep(cx, services, turn));
-            longest_turn = longest_turn.max(took);
-        }
-        let next_lane =
-            if self.cx.edges.has_overdue() { Some(now) } else { self.clients.next_lane_at(version) };
-        let sweep_is_behind = next_lane.is_some_and(|due| due <= now);
-        // Keeping up the mirrors of thousands of anchors is a slice's work by itself.
-        self.has_skipped_queue = longest_turn > 2 * self.cx.config.slice && !self.has_skipped_queue;
-        if !self.has_skipped_queue {
-            self.serve_queue(sweep_is_behind);
-        }
+        let next_frames = self.make_frames(version);
         self.hand_out_answers();
         let services = self.services.as_mut().expect("it has a map");
-        let due = [
-            services.router.next_pause(),
-            has_chores.then_some(now),
-            next_lane,
-            services.fairness.next_turn_at(now, sweep_is_behind),
-        ];
+        let due = [services.router.next_pause(), has_chores.then_some(now), next_frames];
         due.into_iter().flatten().fold(next_ping.min(self.next_upkeep), Moment::min).max(now)
-    }
-
-    /// Gives turns to the connections in the queue, for one slice.
-    fn serve_queue(&mut self, sweep_is_behind: bool) {
-        let (now, slice, mut spent) = (self.cx.now, self.cx.config.slice, Duration::ZERO);
-        // A connection gets its next turn only once the socket has been offered this one's frames. The slice goes to
-        // others meanwhile, or a crowd that is behind would get one turn for each whole lane of those that are not.
-        let mut unfinished = Vec::new();
-        while spent < slice
-            && let Some((payer, client)) = self.fairness().begin_turn(now, sweep_is_behind)
-        {
-            let served = self.draft_to_finish_first(client).unwrap_or(client);
-            let cost = self.work_on(served, |connection, cx, services| {
-                connection.is_urgent = false;
-                connection.on_queued_turn(cx, services)?;
-                // One that is served out of turn keeps its place in the queue. If it has to wait, it must not keep the
-                // others' turns as well.
-                if served != client && !std::mem::replace(&mut connection.is_urgent, true) {
-                    connection.discard_draft();
-                }
-                Ok(())
-            });
-            let again = self.clients.get(client).filter(|connection| connection.is_urgent);
-            let again = again.map(|connection| connection.stream().draft_bytes().is_some());
-            if self.fairness().end_turn(now, payer, cost, slice) {
-                self.cx.metrics.heavy_work_nanos += cost.time.as_nanos() as u64;
-                self.clients.load_estimate.add_spare_time_work(cost.total());
-            }
-            spent += cost.total().max(Step::Lookup.times(1));
-            unfinished.extend(again.map(|goes_on| (payer, client, goes_on)));
-        }
-        for (payer, client, goes_on) in unfinished {
-            self.fairness().enqueue(now, payer, client, goes_on);
-        }
-    }
-
-    /// While drafts hold too much memory, a turn that would lengthen one goes to the largest, which soon frees its own.
-    fn draft_to_finish_first(&mut self, client: ClientId) -> Option<ClientId> {
-        self.clients.get(client)?.stream().draft_bytes()?;
-        if self.drafts.values().sum::<usize>() <= self.cx.config.draft_bytes {
-            return None;
-        }
-        rare!("gateway: the largest draft is finished first");
-        let largest = *self.drafts.iter().max_by_key(|(_, bytes)| **bytes)?.0;
-        let connection = self.clients.get(largest).expect("a closed connection has no draft");
-        if connection.is_blocked || connection.is_postponed || !connection.is_urgent {
-            connection.discard_draft();
-            self.drafts.remove(&largest);
-            // It waits for something and is not in the queue, so nothing would finish what it began in this turn.
-            return None;
-        }
-        Some(largest)
-    }
-
-    fn fairness(&mut self) -> &mut Fairness {
-        &mut self.services.as_mut().expect("it has a map").fairness
     }
 
     fn upkeep(&mut self) {
@@ -596,28 +489,8 @@ impl Gateway {
         let (cx, services) = (&mut self.cx, self.services.as_mut().expect("it has a map"));
         let now = cx.now;
         self.next_upkeep = now + UPKEEP_EVERY;
-        let lateness = self.clients.round_age(now).saturating_sub(cx.config.longest_tick);
-        let last_round = self.clients.last_round();
-        let rounds = if lateness > OVERLOADED_AFTER || last_round > OVERLOADED_AFTER && lateness > LATE_AFTER
-        {
-            Rounds::VeryLate
-        } else if lateness.max(last_round.saturating_sub(cx.config.longest_tick)) > RATIONED_AFTER {
-            Rounds::Late
-        } else {
-            Rounds::OnTime
-        };
-        services.admission_control.look(now, rounds, self.clients.len());
-        let is_late = self.clients.is_late(now, &cx.config);
-        services.fairness.adjust(now, self.clients.tick(), is_late, self.clients.len(), &cx.config);
-        if services.admission_control.is_flooded(now) {
-            self.clients.load_estimate.note_flood();
-        }
-        if lateness > LATE_AFTER {
-            // A client that heard nothing would go to another gateway, and make things worse there.
-            rare!("gateway: overloaded");
-            self.clients.iter_mut().for_each(|connection| connection.keep_alive(cx));
-        }
-        services.feeds.upkeep(cx, self.clients.round_age(now).max(self.clients.last_round()));
+        cx.scheduler.upkeep(now, self.clients.len(), &cx.config);
+        services.feeds.upkeep(cx, cx.scheduler.round(now));
         services.router.upkeep(cx);
         services.router.search(cx);
         self.key_claims.upkeep(cx, &mut services.router);
@@ -669,7 +542,9 @@ impl Gateway {
         let Some(node) = self.cx.cluster.any_node() else { return };
         let now = self.cx.now;
         self.next_report = now + REPORT_EVERY;
-        let heaviest = self.fairness().report(now);
+        let heaviest = self.cx.scheduler.report(now);
+        let (client_cost, is_full) =
+            self.cx.scheduler.load.report(self.clients.len() as u32, &self.cx.config);
         self.cx.config.rates.prune(now);
         let mut crowds = BTreeMap::new();
         self.clients
@@ -682,8 +557,8 @@ impl Gateway {
             edge_address: self.cx.config.edge_address.clone(),
             clients: self.clients.len() as u32,
             mirrors: self.services.as_ref().map_or(0, |services| services.feeds.len() as u32),
-            client_cost: self.clients.load_estimate.client_cost(),
-            is_full: self.clients.load_estimate.is_full(&self.cx.config),
+            client_cost,
+            is_full,
             crowds: crowds.into_iter().collect(),
             heaviest,
         };
@@ -729,49 +604,6 @@ impl Gateway {
         }
     }
 
-    /// Works on one connection, and queues it for another turn if it then needs one. Returns the time that took.
-    fn with(
-        &mut self,
-        client: ClientId,
-        work: impl FnOnce(&mut Connection, &mut Context, &mut Services) -> Result<(), Farewell>,
-    ) -> Duration {
-        let before = self.cx.metrics.work_nanos;
-        self.work_on(client, |connection, cx, services| {
-            let was_urgent = connection.is_urgent;
-            work(connection, cx, services)?;
-            if connection.is_urgent && !was_urgent {
-                connection.take_costs(cx, services);
-                services.fairness.enqueue(cx.now, connection.payer(), client, false);
-            }
-            Ok(())
-        });
-        Duration::from_nanos(self.cx.metrics.work_nanos - before)
-    }
-
-    /// Works on one connection, charges it for that, and closes it if the work fails. Returns the cost.
-    fn work_on(
-        &mut self,
-        client: ClientId,
-        work: impl FnOnce(&mut Connection, &mut Context, &mut Services) -> Result<(), Farewell>,
-    ) -> Cost {
-        let (Some(connection), Some(services)) = (self.clients.get(client), &mut self.services) else {
-            return Cost::default();
-        };
-        let had_draft = connection.stream().draft_bytes().is_some();
-        let outcome = work(connection, &mut self.cx, services);
-        let cost = connection.take_costs(&mut self.cx, services);
-        match connection.stream().draft_bytes() {
-            Some(bytes) => _ = self.drafts.insert(client, bytes),
-            None if had_draft => _ = self.drafts.remove(&client),
-            None => {}
-        }
-        if let Err(farewell) = outcome {
-            let id = connection.id;
-            self.close(id, farewell);
-        }
-        cost
-    }
-
     fn send_away(&mut self, why: &str, which: impl Fn(&Connection) -> bool) {
         let ids: Vec<_> = self
             .clients
@@ -798,10 +630,8 @@ impl Gateway {
 
     fn forget(&mut self, id: ConnectionId) {
         let Some(mut connection) = self.clients.remove(id) else { return };
-        self.drafts.remove(&connection.client);
-        if let Some(services) = &mut self.services {
-            connection.settle(&self.cx, services);
-        }
+        self.note_draft(connection.client, None);
+        self.cx.scheduler.settle(self.cx.now, &mut connection.standing);
         connection.note_interrupted(&self.cx);
         connection.give_back_calls(&self.cx);
         for presence in connection.departures(&self.cx) {
@@ -884,7 +714,7 @@ impl Gateway {
             unanswered_calls: self.services.as_ref().map_or(0, |services| services.router.len() as u64),
             stalled_connections: self.clients.iter().filter(|connection| connection.is_stalled()).count()
                 as u64,
-            tick: self.clients.tick(),
+            tick: self.cx.scheduler.round(self.cx.now),
             ..self.cx.metrics.clone()
         }
     }

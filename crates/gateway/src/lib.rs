@@ -8,7 +8,6 @@
 //! A gateway keeps nothing that it cannot fetch again, and runs none of the game's script. It does no I/O:
 //! its driver owns the sockets, checks credentials, and tells it the time.
 
-mod admission_control;
 mod allowance;
 mod clients;
 mod cluster;
@@ -18,22 +17,20 @@ mod connection;
 mod context;
 mod edges;
 mod effects;
-mod fairness;
 mod feeds;
 mod gateway;
 pub mod hub;
 mod key_claims;
 mod kicks;
-mod load_estimate;
 mod metrics;
 mod presences;
 mod rates;
 mod router;
+mod scheduler;
 mod service_calls;
 mod signing_record;
 #[cfg(test)]
 mod testing;
-mod tick;
 pub mod turn;
 
 pub use config::{Config, Limits};

@@ -9,8 +9,10 @@ use crate::router::Finished;
 use zonedb_format::registry::Claimant;
 use zonedb_format::request;
 use zonedb_model::access::Claims;
+use zonedb_model::usage::Cost;
 use zonedb_model::{CallId, Cells, Key, SessionId, Timestamp};
 use zonedb_protocol::{Answer, Call, Error};
+use zonedb_views::work::Step;
 
 /// No connection has this slot. The router knows each of these calls by it, with its ticket as the serial number.
 const SLOT: u32 = u32::MAX;
@@ -55,6 +57,8 @@ impl ServiceCalls {
     ) -> Result<(), Error> {
         let ServiceCall { caller, claims, session, born, name, args, .. } = call;
         let mut call = Call { number: 1, name: name.into(), args, settled_below: 1, born };
+        let cost = Cost { time: Step::Message.times(1), bytes: call.args.view().bytes().len() as u64 };
+        cx.scheduler.charge_identity(cx.now, caller, cost);
         let (row, objection) =
             match check_call(cx, services, (caller, &claims, &cx.config.limits), cx.time(), &call) {
                 Ok(row) => (row, None),

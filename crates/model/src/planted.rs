@@ -18,7 +18,7 @@ pub enum Bug {
     ResumeOffByOne,
     /// A node that declines a request for overload runs it as well.
     RunDeclinedRequest,
-    /// A gateway that has once refused all calls for overload goes on doing so.
+    /// A gateway that has once refused a call for overload refuses all from then on.
     AdmissionStaysClosed,
     /// One timer in twenty is dropped when it is due, without running its handler.
     SkipOneTimerInTwenty,

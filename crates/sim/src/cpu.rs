@@ -18,7 +18,6 @@ use zonedb_node::{Effect, Node};
 
 /// What work costs a healthy server, in microseconds. The orders of magnitude are those of real servers.
 const REQUEST_MICROS: u64 = 12;
-pub const FRAME_MICROS: u64 = 12;
 pub const SOCKET_WRITE_MICROS: u64 = 4;
 pub const CLIENT_MESSAGE_MICROS: u64 = 4;
 pub const SERVER_MESSAGE_MICROS: u64 = 1;
@@ -33,7 +32,7 @@ pub struct Cpu {
     /// To a node that paces its socket writes, each gateway counts as this many.
     pub writes_a_reader: u32,
     pub lane_connections: usize,
-    pub least_calls_a_second: u32,
+    pub late_calls_a_second: u32,
 }
 
 impl Cpu {
@@ -42,17 +41,18 @@ impl Cpu {
             shortest_round: Duration::from_micros(dice.pick(&[200, 1_500, 1_500])),
             writes_a_reader: dice.pick(&[1, 1, 20]),
             lane_connections: dice.pick(&[1, 2, 32, 32]),
-            least_calls_a_second: dice.pick(&[5, 5_000]),
+            late_calls_a_second: dice.pick(&[1, 1_000]),
         }
     }
 }
 
 /// Gives most gateways such short slices and small entitlements that a few rows take several turns, and that
-/// ordinary clients count as heavy. The gateway's random id decides which.
+/// ordinary clients count as heavy. Some also get the tick of a full gateway. The gateway's random id decides which.
 pub fn shrink_shares(config: &mut zonedb_gateway::Config) {
     let pick = |shift: u32| (config.id.0 >> shift) as usize % 3;
     config.slice = [Duration::from_nanos(100), Duration::from_micros(2), config.slice][pick(4)];
     config.entitlement = [Duration::from_nanos(20), Duration::from_micros(1), config.entitlement][pick(8)];
+    config.tick_a_connection = [Duration::ZERO, millis(20), config.tick_a_connection][pick(16)];
     config.draft_bytes = [0, 200, config.draft_bytes][pick(12)];
 }
 

@@ -109,8 +109,6 @@ pub enum What {
     Starve(Host, Duration),
     /// Its work takes this many times as long.
     Overload(Host, u32),
-    /// A gateway's machine reports that it drops outgoing packets.
-    DropPackets(usize),
     /// Two machines go at once.
     Outage {
         machines: [usize; 2],
@@ -261,10 +259,11 @@ impl Sim {
             Kind::Vanish => What::Crash { hosts: vec![Host::Node(node)], silently: true },
             Kind::Pause => What::Pause(host),
             Kind::Starve => What::Starve(host, millis(dice.pick(&[3, 30, 150, 600]))),
-            Kind::Overload => match host {
-                Host::Gateway(index) if dice.chance(0.2) => What::DropPackets(index),
-                _ => self.draw_overload(host),
-            },
+            Kind::Overload if self.scenario.overloads_gateways => {
+                let gateway = Host::Gateway(dice.roll(0..self.gateways.len()));
+                self.draw_overload(gateway)
+            }
+            Kind::Overload => self.draw_overload(host),
             Kind::HarmDisk => What::HarmDisks(self.scenario.nodes_on(machine), dice.pick(&HARMS)),
             Kind::Amnesia => self.draw_amnesia(),
             Kind::Disaster => self.draw_disaster(),

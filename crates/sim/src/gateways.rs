@@ -2,7 +2,7 @@
 
 use crate::agenda::Host;
 use crate::continuity::Fitness;
-use crate::cpu::{CLIENT_MESSAGE_MICROS, FRAME_MICROS, SERVER_MESSAGE_MICROS};
+use crate::cpu::{CLIENT_MESSAGE_MICROS, SERVER_MESSAGE_MICROS};
 use crate::dice::millis;
 use crate::edges::LinkNews;
 use crate::servers::Thread;
@@ -32,8 +32,8 @@ pub struct GatewayThread {
     /// What its next turn will take from the hub.
     pub from_hub: Vec<(NodeId, News)>,
     pub fitness: Fitness,
-    /// How many of its frames have had their cost added to the clock.
-    frames_charged: u64,
+    /// How many microseconds of the work that it has counted have been added to the clock.
+    work_charged: u64,
 }
 
 impl Sim {
@@ -51,7 +51,7 @@ impl Sim {
         (config.steers, config.limits.changes_a_frame) = (scenario.steers, scenario.changes_a_frame);
         config.answers_wait = id.is_multiple_of(4);
         config.lane_connections = scenario.cpu.lane_connections;
-        config.least_calls_a_second = scenario.cpu.least_calls_a_second;
+        config.late_calls_a_second = scenario.cpu.late_calls_a_second;
         crate::cpu::shrink_shares(&mut config);
         let thread = |thread| {
             let id = config.id.thread(thread);
@@ -63,7 +63,7 @@ impl Sim {
                 links: EdgeLinks::new(id, entry.clone(), limits),
                 from_hub: Vec::new(),
                 fitness: Fitness::new(self.now),
-                frames_charged: 0,
+                work_charged: 0,
             };
             Thread::new(Edge::new(edge, now), Some(gateway))
         };
@@ -95,9 +95,7 @@ impl Sim {
         self.take_gateway_news(host, thread, start);
         let reading = self.clock(host);
         self.run_edge(host, thread);
-        let GatewayThread { core, links, .. } = self.thread(host, thread).gateway();
-        links.read();
-        core.on_edge_load(links.edge_load());
+        self.thread(host, thread).gateway().links.read();
         let (made, core_due) = turn::finish_turn(&mut Driver { sim: self, host, thread }, start, reading);
         self.send_packets(host, thread);
         let (mut now, mut edge_due) = (made, made);
@@ -113,14 +111,9 @@ impl Sim {
     }
 
     fn take_gateway_news(&mut self, host: Host, thread: usize, now: Moment) {
-        let server = self.server(host);
-        let drops = self.now < server.drops_until;
         let it = self.thread(host, thread);
         let from_links = std::mem::take(&mut it.from_links);
         let GatewayThread { core, from_hub, .. } = it.gateway();
-        if drops {
-            core.on_drops();
-        }
         let count = from_hub.len() + from_links.len();
         from_hub.drain(..).for_each(|(node, news)| core.on_news(now, node, news));
         for news in from_links {
@@ -206,13 +199,13 @@ impl turn::Driver for Driver<'_> {
     fn carry_out(&mut self, _: Moment) {
         let (host, thread, now, mut to_nodes) = (self.host, self.thread, self.sim.now, Vec::new());
         let newest_game = self.sim.newest_game;
-        let GatewayThread { core, links, fitness, frames_charged, .. } = self.gateway();
+        let GatewayThread { core, links, fitness, work_charged, .. } = self.gateway();
         fitness.observe(now, core);
         core.carry_out(links, |to, message| to_nodes.push((to, message)));
-        let frames = core.metrics().frames;
-        let uncharged = frames - std::mem::replace(frames_charged, frames);
+        let work = core.metrics().work_nanos / 1000;
+        let uncharged = work - std::mem::replace(work_charged, work);
         self.sim.newest_game = fitness.game_version.max(newest_game);
-        self.sim.spend(host, 1 + FRAME_MICROS * uncharged);
+        self.sim.spend(host, 1 + uncharged);
         for (to, mut message) in to_nodes {
             if let Message::GatewayReport(report) = &mut message {
                 report.crowds.iter_mut().for_each(|(_, crowd)| *crowd *= self.sim.scenario.crowd_factor);

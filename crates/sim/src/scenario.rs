@@ -64,6 +64,8 @@ pub enum Focus {
     LongOutage,
     /// Clocks step, and machines are paused and suspended, within the fault model of timers. No seed draws this.
     Clocks,
+    /// Gateways are often far too slow for their clients, who flood them with calls. No seed draws this.
+    Overload,
 }
 
 #[derive(Clone, Debug)]
@@ -114,6 +116,8 @@ pub struct Scenario {
     pub has_stale_copies: bool,
     /// Bad weather loses every kick that a node sends.
     pub loses_kicks: bool,
+    /// Every overload strikes a gateway.
+    pub overloads_gateways: bool,
     /// Every player must claim its key.
     pub has_subjects: bool,
     /// The world was restored from a backup.
@@ -196,6 +200,7 @@ impl Scenario {
             spares_zones: focus == Some(Focus::LoneSharedOutage),
             has_stale_copies: focus == Some(Focus::StaleCopies),
             loses_kicks: focus == Some(Focus::LostKicks),
+            overloads_gateways: focus == Some(Focus::Overload),
             has_subjects: false,
             is_restored: false,
             has_keeper: replicas == 3
@@ -258,6 +263,10 @@ impl Scenario {
                 self.edges.limits = zonedb_edge::Limits::default();
             }
             Focus::Ticks => {}
+            Focus::Overload => {
+                self.faults.push((Kind::Overload, all_faults));
+                self.cpu.late_calls_a_second = 1;
+            }
             // With many machines, the directory often works on while a shard's disks hang.
             Focus::PowerCuts => {
                 let (replicas, count) = dice.pick(&[(1, 4), (3, 4), (3, 7), (3, 7), (5, 8)]);

@@ -22,8 +22,6 @@ pub struct Server {
     pub threads: Vec<Thread>,
     /// A running gateway's. It handles each input at once, as on a thread of its own.
     pub hub: Option<Box<Hub>>,
-    /// Its machine drops outgoing packets until then.
-    pub drops_until: Moment,
     /// It is sending its clients away, and will then be down for this long.
     pub stopping: Option<Duration>,
     /// Its machine is off, so nothing refuses a new connection.
@@ -123,7 +121,7 @@ impl Sim {
         };
         process.troubled_until = process.troubled_until.max(self.now);
         let server = self.server_mut(host);
-        *server = Server { process, id, threads, hub, drops_until: server.drops_until, ..Server::default() };
+        *server = Server { process, id, threads, hub, ..Server::default() };
         self.poll_soon(host);
     }
 

@@ -41,7 +41,6 @@ impl Sim {
                 self.process(host).slowed = (until, times);
                 self.note_trouble(host, until);
             }
-            What::DropPackets(gateway) => self.gateways[gateway].drops_until = until,
             What::Outage { machines } => self.put_out(machines, until),
             What::RestartWithout { machine } => self.restart_without(machine, until),
             What::CopyDisks => self.nodes.iter_mut().for_each(|node| node.disk.take_copy()),

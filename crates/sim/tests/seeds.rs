@@ -98,6 +98,14 @@ fn clients_that_are_always_moved_between_gateways_pass() {
     }
 }
 
+/// edges-21.
+#[test]
+fn overloaded_gateways_refuse_calls_and_recover() {
+    let summary = all_pass_with(Some(Focus::Overload), &Vec::from_iter(1..=100));
+    let (_, seeds) = summary.rare["gateway: a call was refused because its client's frames were late"];
+    assert!(seeds >= 25, "{summary}");
+}
+
 #[test]
 fn ticks_and_searches_over_borders_pass() {
     let summary = all_pass_with(Some(Focus::Ticks), &Vec::from_iter((1..=100).chain([1135, 1384])));

@@ -10,15 +10,13 @@ use std::time::Duration;
 use zonedb_format::request::{self, Ask, Limit, Outcome, RowsSent};
 use zonedb_model::access::Claims;
 use zonedb_model::schema::INQUIRY;
-use zonedb_model::usage::Cost;
 use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, prefetch, schema};
 use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
-use zonedb_views::work::Step;
 
 /// A call from further in the future could make its row answer "unknown" to other clients for that long.
 const BORN_AHEAD_LIMIT: Duration = Duration::from_secs(30);
-/// Further refusals do not wait for the connection's turn.
-const WAITING_REFUSALS_MAX: usize = 64;
+/// Further answers do not wait for the connection's turn.
+const WAITING_ANSWERS_MAX: usize = 64;
 
 pub struct Calls {
     last_number: u64,
@@ -95,7 +93,7 @@ impl Connection {
         let (row, objection) = match admitted {
             Ok(admitted) => admitted,
             Err(error) => {
-                self.answer(cx, call.number, Answer::Refused(error));
+                self.answer(cx, call.number, cx.now, Answer::Refused(error));
                 return Ok(());
             }
         };
@@ -107,7 +105,7 @@ impl Connection {
     /// Looks for the first answer of a call that has been refused here, for as long as a call that may have run is tried.
     pub fn look_up(&mut self, cx: &mut Context, services: &mut Services, mut call: Call) {
         let Some(row) = into_inquiry(cx, self.caller, &mut call) else {
-            return self.answer(cx, call.number, Answer::Unknown);
+            return self.answer(cx, call.number, cx.now, Answer::Unknown);
         };
         let call = self.take_up(cx, row, call);
         services.router.start_lookup(cx, self.client, call);
@@ -139,7 +137,7 @@ impl Connection {
     }
 
     /// Returns the row that the call is addressed to.
-    fn admit(&mut self, cx: &Context, services: &mut Services, call: &Call) -> Result<RowId, Error> {
+    fn admit(&mut self, cx: &mut Context, services: &mut Services, call: &Call) -> Result<RowId, Error> {
         self.foreign_ids.as_mut().and_then(|ids| ids.refuse_call(&call.args)).map_or(Ok(()), Err)?;
         // It is about to be handed over, and a call that was still under way then could no longer be refused (C8).
         if cx.schema.presence.is_some() && !cx.is_known_to_nodes() && self.is_expiring(cx) {
@@ -162,6 +160,9 @@ impl Connection {
             self.calls.reserved = CALLS_AT_ONCE;
         }
         self.calls.reserved -= 1;
+        if !cx.scheduler.admits_call(cx.now, &mut self.standing, &cx.config) {
+            return Err(overloaded());
+        }
         // The client goes by the time that it was welcomed with, or by a better one.
         let wall = cx.time().max(self.client_time(cx.now));
         check_call(cx, services, (self.caller, self.access.claims(), limits), wall, call)
@@ -186,12 +187,12 @@ impl Connection {
                 };
                 // A search that was refused is taken up again in the sweep, not in a tight loop.
                 self.searches_under_way -= 1;
-                self.is_urgent |=
+                self.wants_turn |=
                     found.is_some() && self.searches_under_way.is_multiple_of(SEARCHES_AT_ONCE / 2);
                 self.stream.end_search(row, found);
             }
             (Ask::Head(shard), Ok(request::Answer::Done { position, .. })) => {
-                self.is_urgent |= self.stream.end_doubt(shard, position);
+                self.wants_turn |= self.stream.end_doubt(shard, position);
             }
             (Ask::Head(shard), _) => self.stream.forget_doubt(shard),
             (Ask::Presence(news), Ok(request::Answer::Done { outcome, .. })) => {
@@ -242,18 +243,19 @@ impl Connection {
         if let Some(answer) = answer_to(result) {
             self.calls.unanswered -= 1;
             cx.metrics.answers += 1;
-            self.answer(cx, call.number, answer);
+            self.answer(cx, call.number, began, answer);
         }
     }
 
-    fn answer(&mut self, cx: &mut Context, number: u64, answer: Answer) {
+    fn answer(&mut self, cx: &mut Context, number: u64, came: Moment, answer: Answer) {
         // In a flood most answers are refusals, and a write for each would take the time that frames need.
         let is_shed = matches!(&answer, Answer::Refused(why) if why.code == ErrorCode::Overloaded);
         if let Some((shard, position)) = answer.position() {
             self.stream.note_answer(shard, position);
         }
         cx.metrics.refusals += u64::from(matches!(answer, Answer::Refused(_)));
-        if cx.config.answers_wait || is_shed && self.calls.answers.len() < WAITING_REFUSALS_MAX {
+        let may_wait = is_shed || self.standing.was_late || self.pace.can_answer_with_frame(came, cx.now);
+        if cx.config.answers_wait || may_wait && self.calls.answers.len() < WAITING_ANSWERS_MAX {
             self.calls.answers.push((number, answer));
         } else {
             cx.effects.tell(self.id, ServerMessage::Answer { number, answer });
@@ -271,18 +273,15 @@ impl Connection {
 /// Returns the row that it is addressed to.
 pub fn check_call(
     cx: &Context,
-    services: &mut Services,
+    services: &Services,
     (caller, claims, limits): (Key, &Claims, &Limits),
     wall: Timestamp,
     call: &Call,
 ) -> Result<RowId, Error> {
-    let admits = |room| services.fairness.admits_call(cx.now, caller, room);
     let room = 1.0 - services.router.bytes() as f64 / limits.all_unanswered_bytes as f64;
-    if !(room > 0.0 && admits(room) && services.admission_control.take(cx.now, admits)) {
-        return Err(Error::new(ErrorCode::Overloaded, "this gateway has too much to do"));
+    if !cx.scheduler.has_room_for(cx.now, caller, room) {
+        return Err(overloaded());
     }
-    let cost = Cost { time: Step::Message.times(1), bytes: call.args.view().bytes().len() as u64 };
-    services.fairness.note_call(cx.now, caller, cost);
     let unknown = || Error::new(ErrorCode::UnknownName, format!("the game has no call `{:.64}`", call.name));
     let declared = cx.map().game.schema.call_named(&call.name).ok_or_else(unknown)?;
     let allowed = cx.schema.access().check_call(&call.name, claims);
@@ -345,6 +344,10 @@ pub fn answer_to(result: Result<request::Answer, Refusal>) -> Option<Answer> {
             "the zone cannot commit now, or has throttled this call for being slow",
         )),
     })
+}
+
+fn overloaded() -> Error {
+    Error::new(ErrorCode::Overloaded, "this gateway has too much to do")
 }
 
 fn limit_error(limit: Limit) -> Error {

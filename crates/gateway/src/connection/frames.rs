@@ -1,10 +1,11 @@
 //! A connection's turn: its next frame if there can be one, and otherwise whatever would make one possible.
 
 use super::{Connection, Farewell, SEARCHES_AT_ONCE};
-use crate::clients::SweepTurn;
 use crate::context::{Context, Services};
 use crate::feeds::Feeds;
+use crate::scheduler::Lane;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::request::Ask;
@@ -14,7 +15,7 @@ use zonedb_views::stream::{Outcome, Progress, Request, Sealer, Wait};
 use zonedb_views::work::{Step, Work};
 use zonedb_views::{Mirrors, Want};
 
-/// Turns come at least this often, so a heartbeat goes out this much early.
+/// Turns come at least this often, so an empty frame goes out this much early.
 const HEARTBEAT_MARGIN: Duration = Duration::from_millis(120);
 const UPKEEP_EVERY: Duration = Duration::from_millis(400);
 const STALLED_AFTER: Duration = Duration::from_millis(1000);
@@ -33,16 +34,15 @@ const LONG_FRAME_BYTES: usize = 128 << 10;
 const BYTES_A_TURN: u64 = 16 << 10;
 
 pub struct Pace {
-    /// When the client last got a frame or a heartbeat.
+    /// When the client last got a frame, or was found to need no empty one.
     beat: Moment,
     next_upkeep: Moment,
     /// The stream has moved on over changes that do not concern the client, and has not said so yet.
     is_ahead_of_client: bool,
     /// Its last frame had no room for all that there was, or it was blocked at its last turn.
     is_owed_turn: bool,
-    /// The same, but it lasts until a frame has brought the client up to date. A client whose frames are merely costly has
-    /// none, since one frame catches it up however late it comes.
-    has_backlog: bool,
+    /// See `Lane::answers_wait`. It is empty if the last round had no frame for the client.
+    answers_wait: Range<Moment>,
     /// From a snapshot until the client has caught up with what happened while it was being sent.
     pins_history: bool,
     /// The shard that a frame is waiting for, since when, and how far its mirror was then.
@@ -64,7 +64,7 @@ impl Pace {
             next_upkeep: now + UPKEEP_EVERY,
             is_ahead_of_client: false,
             is_owed_turn: false,
-            has_backlog: false,
+            answers_wait: Range::default(),
             pins_history: false,
             waiting: None,
             row_transfer_via: None,
@@ -72,6 +72,11 @@ impl Pace {
             is_catching_up: false,
             stalled: Vec::new(),
         }
+    }
+
+    /// Whether the answer to a call that came at `came` can wait for the client's next frame.
+    pub fn can_answer_with_frame(&self, came: Moment, now: Moment) -> bool {
+        self.answers_wait.start <= came && now < self.answers_wait.end
     }
 
     fn note_asked(&mut self, shard: ShardId, feed_filter: FeedFilter) {
@@ -96,7 +101,7 @@ impl Connection {
     /// A client that is catching up goes at the pace of its link, not of the sweep. One that missed its turn has it now.
     pub fn on_drained(&mut self) {
         self.is_blocked = false;
-        self.is_urgent |= std::mem::take(&mut self.pace.is_owed_turn) || self.stream.draft_bytes().is_some();
+        self.wants_turn |= std::mem::take(&mut self.pace.is_owed_turn) || self.stream.draft_bytes().is_some();
     }
 
     /// Gives up the frame that is being written, to free its memory. A later turn begins it again.
@@ -104,82 +109,79 @@ impl Connection {
         self.stream.discard_draft();
     }
 
-    /// For a connection whose turn is long in coming.
-    pub fn keep_alive(&mut self, cx: &mut Context) {
-        if !self.is_blocked && self.is_welcomed() && cx.now - self.pace.beat > HEARTBEAT_EVERY {
-            self.pace.beat = cx.now;
-            cx.effects.tell(self.id, ServerMessage::Heartbeat);
-        }
-    }
-
-    /// The sweep has come to this connection. It has its turn now, unless it belongs in the queue, or is there
-    /// and can be left to it. A frame that takes more than the turn is finished from the queue. On `Err` it is to be closed.
+    /// The sweep has come to this connection. On `Err` it is to be closed.
     pub fn on_sweep(
         &mut self,
         cx: &mut Context,
         services: &mut Services,
-        turn: SweepTurn,
+        lane: &Lane,
     ) -> Result<(), Farewell> {
         if !self.is_welcomed() {
+            self.standing.note_served(cx.now, false, &cx.config);
             return self.welcome_if_due(cx, services);
         }
-        self.keep_house(cx, services)?;
-        if self.bill.is_heavy {
-            rare!("gateway: a heavy identity's turn is left for spare time");
-        }
-        if (self.bill.is_heavy || self.stream.is_starting()) && !self.is_blocked {
-            self.is_urgent |= !self.stream.is_current(&services.feeds);
-        }
-        let longer_turn = turn.to_catch_up.filter(|_| self.pace.has_backlog);
-        if !self.is_urgent {
-            return self.serve(cx, services, longer_turn.unwrap_or(cx.config.entitlement), turn.may_wait);
-        }
-        // Only the queue bounds the memory of long drafts.
-        let is_short = self.stream.draft_bytes().is_none_or(|bytes| bytes as u64 <= BYTES_A_TURN);
-        if let Some(work) = longer_turn
-            && is_short
-            && !self.bill.is_heavy
-            && !self.stream.is_starting()
-        {
-            self.is_urgent = false;
-            self.serve(cx, services, work, turn.may_wait)?;
-            // It keeps its place in the queue.
-            self.is_urgent = true;
-        }
-        self.keep_alive(cx);
+        let frames = cx.metrics.frames;
+        self.take_short_turn(cx, services)?;
+        let has_frames = cx.metrics.frames > frames || self.is_postponed;
+        self.pace.answers_wait = if has_frames { lane.answers_wait.clone() } else { Range::default() };
         Ok(())
     }
 
-    /// The connection has come to the front of the queue. On `Err` it is to be closed.
+    /// Gives the connection the turn that it missed while its edge's window was full. On `Err` it is to be closed.
+    pub fn on_room_at_edge(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
+        self.is_postponed = false;
+        self.take_short_turn(cx, services)
+    }
+
+    /// Makes a live frame, unless the connection belongs in a queue. A frame that takes longer is finished from there.
+    fn take_short_turn(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
+        // A client whose frames wait in a queue gets its answers with them, or at its upkeep.
+        if !self.standing.was_late || cx.now >= self.pace.next_upkeep {
+            self.tell_answers(cx);
+        }
+        self.keep_house(cx, services)?;
+        if (self.standing.belongs_in_queue() || self.stream.is_starting()) && !self.is_blocked {
+            self.wants_turn |= !self.stream.is_current(&services.feeds);
+        }
+        if !self.wants_turn {
+            self.serve(cx, services, cx.config.entitlement)?;
+        }
+        self.note_whether_served(cx, false);
+        Ok(())
+    }
+
+    /// The connection has come to the front of its queue. On `Err` it is to be closed.
     pub fn on_queued_turn(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
-        if !self.is_welcomed() {
+        if !std::mem::take(&mut self.wants_turn) || !self.is_welcomed() {
             return Ok(());
         }
         self.keep_house(cx, services)?;
         if services.feeds.work.spent() > cx.config.slice {
-            self.is_urgent = true;
+            self.wants_turn = true;
             return Ok(());
         }
-        self.serve(cx, services, cx.config.slice, Duration::ZERO)
+        self.serve(cx, services, cx.config.slice)?;
+        self.note_whether_served(cx, true);
+        Ok(())
+    }
+
+    /// A client is not late while it waits for its own socket, a shard or a snapshot: refusing its calls would not help.
+    fn note_whether_served(&mut self, cx: &Context, by_queue: bool) {
+        if !(self.wants_turn || self.is_postponed) || self.stream.is_starting() {
+            self.standing.note_served(cx.now, by_queue, &cx.config);
+        }
     }
 
     fn keep_house(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
-        self.tell_answers(cx);
         if cx.now >= self.pace.next_upkeep {
             self.upkeep(cx, services)?;
         }
         self.leave_if_overdue(cx, services)
     }
 
-    fn serve(
-        &mut self,
-        cx: &mut Context,
-        services: &mut Services,
-        slice: Duration,
-        may_wait: Duration,
-    ) -> Result<(), Farewell> {
+    fn serve(&mut self, cx: &mut Context, services: &mut Services, slice: Duration) -> Result<(), Farewell> {
         if self.is_blocked {
-            (self.pace.is_owed_turn, self.pace.has_backlog) = (true, true);
+            self.pace.is_owed_turn = true;
             return Ok(());
         }
         let may_be_long =
@@ -197,22 +199,14 @@ impl Connection {
             // The frames that follow one that was cut short find its rows in the cache, and share its packet.
             let full_at = cx.metrics.frame_bytes + BYTES_A_TURN;
             while self.advance(cx, services, slice, is_beat_due(&self.pace, cx.now))? {
-                // The next round's first frame takes the rest along, which saves a frame.
-                if !may_wait.is_zero()
-                    && self.oldest_unsent(&services.feeds).is_some_and(|oldest| cx.now - oldest < may_wait)
-                {
-                    self.is_urgent = false;
-                    break;
-                }
                 if services.feeds.work.spent() >= slice / 2 || cx.metrics.frame_bytes >= full_at {
                     break;
                 }
-                self.is_urgent = false;
+                self.wants_turn = false;
             }
         }
         if is_beat_due(&self.pace, cx.now) {
             self.pace.beat = cx.now;
-            cx.effects.tell(self.id, ServerMessage::Heartbeat);
         }
         if self.pace.beat == cx.now { self.hand_over(cx, services) } else { Ok(()) }
     }
@@ -243,7 +237,7 @@ impl Connection {
             Outcome::Frame(mut progress) => (std::mem::take(&mut progress.waits), Some(progress)),
             Outcome::Wait(waits) => (waits, None),
             Outcome::Unfinished => {
-                self.is_urgent = true;
+                self.wants_turn = true;
                 // Until the frame has all that it needs, an earlier wait may not be over.
                 if !self.stream.has_all_it_needs() {
                     return Ok(false);
@@ -312,8 +306,8 @@ impl Connection {
         let age = oldest.map_or(Duration::ZERO, |oldest| cx.now - oldest);
         self.pace.pins_history &= age > services.feeds.world().retention / 2;
         self.pace.is_ahead_of_client = frame.is_none();
-        (self.pace.is_owed_turn, self.pace.has_backlog) = (is_cut_short, is_cut_short);
-        self.is_urgent |= is_cut_short;
+        self.pace.is_owed_turn = is_cut_short;
+        self.wants_turn |= is_cut_short;
         if anchors_travelled {
             self.stream.anchors().for_each(|(row, shard)| services.router.learn(cx.now, row, shard));
         }
@@ -336,6 +330,7 @@ impl Connection {
             self.note_whether_astray(cx);
         }
         count(cx, &services.feeds.work, &frame, age);
+        self.tell_answers(cx);
         cx.effects.tell(self.id, ServerMessage::Frame(frame));
     }
 
@@ -385,7 +380,7 @@ impl Connection {
                 self.fail(cx, id, Error::new(ErrorCode::Limit, why));
             }
         }
-        self.is_urgent = true;
+        self.wants_turn = true;
         None
     }
 
@@ -397,8 +392,11 @@ impl Connection {
             if want.feed_filter.has_a_table_beyond(FeedFilter::default()) { WHOLE_TABLES_WEIGHT } else { 1 }
         };
         heavy_openings.retain(|(asked, want)| cx.now - *asked < OPENING_TAKES && !feeds.has(want));
-        let mut opening =
-            if self.bill.is_heavy { heavy_openings.iter().map(|(_, want)| weight(want)).sum() } else { 0 };
+        let mut opening = if self.standing.is_heavy {
+            heavy_openings.iter().map(|(_, want)| weight(want)).sum()
+        } else {
+            0
+        };
         let mut opened = 0;
         // Near home all will soon be wanted. Far away it is for one frame, after a teleport.
         let walks = self.stream.walks();
@@ -414,7 +412,7 @@ impl Connection {
                     continue;
                 }
                 (opening, opened) = (opening + weight(&want), opened + 1);
-                heavy_openings.extend(self.bill.is_heavy.then_some((cx.now, want)));
+                heavy_openings.extend(self.standing.is_heavy.then_some((cx.now, want)));
                 feeds.work.add(Step::Search, weight(&want));
             }
             feeds.want(cx, want);
@@ -423,8 +421,6 @@ impl Connection {
     }
 
     fn upkeep(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
-        self.bill.zone = self.zone();
-        self.settle(cx, services);
         self.note_whether_astray(cx);
         self.attest_if_due(cx);
         let (now, feeds) = (cx.now, &mut services.feeds);

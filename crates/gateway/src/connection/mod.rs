@@ -1,7 +1,6 @@
 //! One client: what it may ask for, and what it is told.
 
 mod admission;
-mod billing;
 mod calls;
 mod frames;
 mod greeting;
@@ -14,6 +13,7 @@ pub use greeting::EarlyBytes;
 
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId};
+use crate::scheduler::Standing;
 use smallvec::SmallVec;
 use zonedb_format::request::{Ask, Presence};
 use zonedb_model::{EdgeId, Frontier, GatewayId, Key, Moment, RowId, SessionId, ShardId, TableId, Timestamp};
@@ -55,8 +55,8 @@ pub struct Connection {
     pub number: u64,
     /// Its socket is full.
     pub is_blocked: bool,
-    /// It is in the queue for a turn outside the sweep, or is about to be put there.
-    pub is_urgent: bool,
+    /// It has work that should not wait for the sweep.
+    pub wants_turn: bool,
     /// Its turn came while its edge's window was full, and it gets another as soon as there is room.
     pub is_postponed: bool,
     is_guest: bool,
@@ -81,12 +81,13 @@ pub struct Connection {
     calls: calls::Calls,
     pace: frames::Pace,
     steering: steering::Steering,
-    bill: billing::Bill,
+    pub standing: Standing,
     searches_under_way: usize,
 }
 
 impl Connection {
-    pub fn new(cx: &Context, ids: (ConnectionId, ClientId), admitted: &Admitted, hello: &Hello) -> Self {
+    pub fn new(cx: &mut Context, ids: (ConnectionId, ClientId), admitted: &Admitted, hello: &Hello) -> Self {
+        let standing = cx.scheduler.join(cx.now, ids.1, admitted.caller, admitted.is_guest);
         let (world, limits) = (&cx.map().world, cx.config.limits_of(admitted.is_guest));
         let is_this_history = hello.known.is_some_and(|known| known.history == cx.history());
         let trusted = |positions: &Frontier| {
@@ -104,7 +105,7 @@ impl Connection {
             session: hello.session,
             number: hello.connection,
             is_blocked: false,
-            is_urgent: false,
+            wants_turn: false,
             is_guest: admitted.is_guest,
             foreign_ids: (hello.known.is_some() && !is_this_history).then(ForeignIds::default),
             access: admission::Access::new(cx, admitted),
@@ -124,7 +125,7 @@ impl Connection {
             calls: calls::Calls::new(limits),
             pace: frames::Pace::new(cx.now),
             steering: steering::Steering::new(hello.redirected),
-            bill: billing::Bill::default(),
+            standing,
             searches_under_way: 0,
         }
     }
@@ -150,7 +151,7 @@ impl Connection {
             ClientMessage::Unsubscribe(id) => {
                 services.feeds.work.add(Step::Lookup, self.stream.anchor_count());
                 self.stream.unsubscribe(id);
-                self.is_urgent = true;
+                self.wants_turn = true;
             }
             ClientMessage::Ping => {}
         }
@@ -229,13 +230,6 @@ impl Connection {
             self.stream.frontier().shards().min_by_key(|shard| anchored.binary_search(shard).is_ok())
         };
         own.map(|(_, shard)| shard).or_else(watched)
-    }
-
-    /// Sorts by zone, and within it by patches of 32 m.
-    pub fn place_in_sweep(&self) -> u64 {
-        let patch =
-            self.stream.centre().map_or(0, |centre| (centre.y as u64 >> 15) << 16 | centre.x as u64 >> 15);
-        self.zone().map_or(u64::MAX, |zone| u64::from(zone.0) << 32 | patch)
     }
 
     /// What the client takes the time to be: that of its `Welcome`, and the time since.

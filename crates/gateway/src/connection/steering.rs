@@ -184,7 +184,7 @@ impl Connection {
         // In mid-move the next gateway would have to mirror the zone that is being left.
         if !self.is_leaving(cx.now)
             || self.has_unanswered_calls()
-            || self.is_urgent
+            || self.wants_turn
             || !self.stream.is_settled()
         {
             return Ok(());

@@ -36,7 +36,7 @@ impl Connection {
         match self.admit_subscription(cx, services, &subscription) {
             Ok(plan) => {
                 self.stream.subscribe(subscription, plan);
-                self.is_urgent = true;
+                self.wants_turn = true;
             }
             Err(error) => self.fail(cx, id, error),
         }
@@ -76,7 +76,7 @@ impl Connection {
     /// Has the next frame list subscriptions as ended that this gateway never had.
     pub fn report_ended(&mut self, ids: &[SubscriptionId]) {
         self.stream.report_ended(ids);
-        self.is_urgent = true;
+        self.wants_turn = true;
     }
 
     /// The connection is closing. If its edge brings the client back, it will repeat what is still starting.
@@ -169,7 +169,7 @@ impl Connection {
         services.feeds.work.add(Step::Message, count);
         services.feeds.work.add(Step::Lookup, self.stream.anchor_count());
         self.stream.anchors().for_each(|(row, shard)| services.router.learn(cx.now, row, shard));
-        self.is_urgent = true;
+        self.wants_turn = true;
         Ok(())
     }
 
@@ -209,7 +209,7 @@ impl Connection {
             if let Some(plan) = plan {
                 self.stream.redefine(subscription, plan);
             }
-            self.is_urgent = true;
+            self.wants_turn = true;
         }
     }
 

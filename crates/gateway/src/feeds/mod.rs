@@ -37,7 +37,7 @@ pub struct Feeds {
     /// The shards that may have a feed snapshot to develop.
     developing: BTreeSet<ShardId>,
     /// The work of the batches that have come since the last chores.
-    admission_control: Duration,
+    work_brought: Duration,
     next_renewal: Moment,
     /// Rises whenever any mirror may have changed.
     pub version: u64,
@@ -68,7 +68,7 @@ impl Feeds {
             supplies,
             supplied: BTreeSet::new(),
             developing: BTreeSet::new(),
-            admission_control: Duration::ZERO,
+            work_brought: Duration::ZERO,
             next_renewal: Moment(0),
             version: 0,
             work: Work::default(),
@@ -133,7 +133,7 @@ impl Feeds {
                 self.tell(cx, from, feed, Reading::await_game)
             }
             FeedEvent::Batch { feed, batch, .. } => {
-                self.admission_control += time_to_apply(&batch);
+                self.work_brought += time_to_apply(&batch);
                 self.tell(cx, from, feed, |it, cx| it.on_batch(cx, &batch))
             }
             FeedEvent::Part { feed, index, part, .. } => {
@@ -183,7 +183,7 @@ impl Feeds {
     ///
     /// Each gets one slice, and as much again as the feeds have brought, so that neither can fall ever further behind.
     pub fn do_chores(&mut self, cx: &mut Context) -> bool {
-        let budget = cx.config.slice + std::mem::take(&mut self.admission_control);
+        let budget = cx.config.slice + std::mem::take(&mut self.work_brought);
         let mut spent = Duration::ZERO;
         while spent <= budget
             && let Some(shard) = self.next_to_develop()

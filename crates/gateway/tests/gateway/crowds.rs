@@ -8,7 +8,7 @@ use zonedb_format::Message;
 use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
 use zonedb_format::log::{Batch, Change, Txn};
 use zonedb_format::request::{Answer, Ask, Outcome, Reply, RowsSent};
-use zonedb_gateway::{ConnectionId, Effect};
+use zonedb_gateway::{Config, ConnectionId, Effect};
 use zonedb_model::*;
 use zonedb_protocol::{Call, ClientMessage, ServerMessage, Subscription, SubscriptionId};
 use zonedb_script::Sources;
@@ -28,7 +28,7 @@ export const cheapest = query({}, (q) =>
 const ZONE: ShardId = ShardId(0);
 const PLAYERS: u64 = 500;
 const TREES: u64 = 9000;
-/// Each player calls `step` this often.
+/// Each player calls `step` this often, unless a test has it hurry.
 const STEP_EVERY: Duration = Duration::from_millis(600);
 /// The first so many rocks have no ore, and the few after them have.
 const BARE_ROCKS: u64 = 1200;
@@ -40,6 +40,8 @@ const BYSTANDER_ONE_IN: u64 = 50;
 enum Kind {
     /// Everyone walks, and sees the players and trees around.
     Walkers,
+    /// The same, but all are guests except the bystanders.
+    Guests,
     /// Bystanders walk and see next to nothing. The others watch the cheapest rocks that have ore. One of those loses
     /// and regains its ore with two bystanders' steps, and a query that loses it passes over all the bare rocks. Miners who
     /// walk also see the players around.
@@ -49,7 +51,7 @@ enum Kind {
 impl Kind {
     fn queries(self, player: u64) -> &'static [&'static str] {
         match self {
-            Self::Walkers => &["others", "trees"],
+            Self::Walkers | Self::Guests => &["others", "trees"],
             _ if player.is_multiple_of(BYSTANDER_ONE_IN) => &["beside"],
             Self::Miners { walk: false } => &["cheapest"],
             Self::Miners { walk: true } => &["cheapest", "others"],
@@ -79,8 +81,17 @@ struct Crowd {
     made: Vec<Moment>,
     /// For each player, the positions of its steps that its frames have not passed.
     steps: Vec<Vec<Position>>,
+    /// When a player last called, and how often each does.
+    last_call: Moment,
+    step_every: Duration,
     calls: u64,
     refusals: u64,
+    frames: u64,
+    /// When each player last called, and the longest that an answer has come after its player's last call.
+    called: Vec<Moment>,
+    longest_answer: Duration,
+    /// How often a client was sent answers without a frame.
+    lone_answers: u64,
     /// The longest that a bystander's step has waited for its frame.
     bystanders_delay: Duration,
 }
@@ -91,6 +102,10 @@ impl Crowd {
     }
 
     fn of(kind: Kind) -> Self {
+        Self::configured(kind, |_| {})
+    }
+
+    fn configured(kind: Kind, configure: impl FnOnce(&mut Config)) -> Self {
         let schema = zonedb_script::compile(&Sources::single(GAME), None).unwrap().schema;
         let scatter = |table, count| {
             let id = |key| RowId::new(schema.table_named(table).unwrap().id, Key(key));
@@ -105,8 +120,8 @@ impl Crowd {
             id: RowId::new(schema.table_named("rock").unwrap().id, Key(key)),
             cells: rock_cells(key, key >= BARE_ROCKS),
         };
-        let rocks = if kind == Kind::Walkers { Vec::new() } else { (0..ROCKS).map(rock).collect() };
-        let rig = Rig::new(schema, |_| {});
+        let rocks = (0..ROCKS).filter(|_| matches!(kind, Kind::Miners { .. })).map(rock).collect();
+        let rig = Rig::new(schema, configure);
         let mut crowd = Self {
             kind,
             rig,
@@ -116,6 +131,12 @@ impl Crowd {
             rocks,
             seen: Vec::new(),
             made: Vec::new(),
+            last_call: Moment(0),
+            step_every: STEP_EVERY,
+            frames: 0,
+            called: vec![Moment(0); PLAYERS as usize],
+            longest_answer: Duration::ZERO,
+            lone_answers: 0,
             calls: 0,
             refusals: 0,
             bystanders_delay: Duration::ZERO,
@@ -129,6 +150,8 @@ impl Crowd {
     }
 
     fn connect(&mut self) {
+        self.rig.are_guests =
+            self.kind == Kind::Guests && !(self.seen.len() as u64).is_multiple_of(BYSTANDER_ONE_IN);
         let client = self.rig.connect(self.seen.len() as u64, None);
         self.seen.push(self.head());
         for (id, query) in (1..).zip(self.kind.queries(client.0).iter().copied()) {
@@ -158,14 +181,33 @@ impl Crowd {
         }
     }
 
+    /// Plays for so many seconds to settle, and then as many again with fresh counts. Returns the calls of those, and
+    /// the longest delay.
+    fn measure(&mut self, step_every_ms: u64, seconds: u64, slowness: u32) -> (u64, Duration) {
+        self.step_every = Duration::from_millis(step_every_ms);
+        self.play(Duration::from_secs(seconds), slowness);
+        (self.refusals, self.frames, self.lone_answers, self.longest_answer, self.bystanders_delay) =
+            Default::default();
+        let (before, mut delay) = (self.calls, Duration::ZERO);
+        for _ in 0..seconds * 100 {
+            let next = Moment((self.rig.now.0 + 1).next_multiple_of(10_000));
+            self.play(next - self.rig.now, slowness);
+            delay = delay.max(self.longest_delay());
+        }
+        (self.calls - before, delay)
+    }
+
     /// The players call in turn.
     fn make_calls(&mut self) {
         let now = self.rig.now;
-        while self.calls < now.0 * PLAYERS / STEP_EVERY.as_micros() as u64 {
+        let gap = self.step_every / PLAYERS as u32;
+        while self.last_call + gap <= now {
+            self.last_call = self.last_call + gap;
             let (client, number) = (ConnectionId(self.calls % PLAYERS), self.calls / PLAYERS + 1);
             let (name, args, born) = ("step".into(), Cells::default(), Timestamp(now.0));
             let call = Call { number, name, args, settled_below: number, born };
             if self.kind.walks(client.0) {
+                self.called[client.0 as usize] = now;
                 self.rig.gateway.on_client(now, client, ClientMessage::Call(call));
             }
             self.calls += 1;
@@ -174,7 +216,12 @@ impl Crowd {
 
     /// Plays the node and the clients.
     fn carry_out(&mut self) {
-        for effect in Vec::from_iter(self.rig.gateway.effects()) {
+        let effects = Vec::from_iter(self.rig.gateway.effects());
+        let framed =
+            |it: &Effect| if let Effect::Tell(id, ServerMessage::Frame(_)) = it { Some(*id) } else { None };
+        let mut framed = Vec::from_iter(effects.iter().filter_map(framed));
+        self.frames += framed.len() as u64;
+        for effect in effects {
             match effect {
                 Effect::Send(_, Message::Request(request)) => {
                     if let Ask::Call(call) = &request.ask {
@@ -203,10 +250,13 @@ impl Crowd {
                         }
                     }
                 }
-                Effect::Tell(
-                    _,
-                    ServerMessage::Answer { answer: zonedb_protocol::Answer::Refused(_), .. },
-                ) => self.refusals += 1,
+                Effect::Tell(client, ServerMessage::Answer { answer, .. }) => {
+                    self.refusals += u64::from(matches!(answer, zonedb_protocol::Answer::Refused(_)));
+                    self.lone_answers += u64::from(!framed.contains(&client));
+                    framed.push(client);
+                    self.longest_answer =
+                        self.longest_answer.max(self.rig.now - self.called[client.0 as usize]);
+                }
                 _ => {}
             }
         }
@@ -318,4 +368,50 @@ fn a_gateway_that_can_afford_one_frame_a_turn_carries_a_crowd() {
         delay < Duration::from_secs(2) && refusals == 0,
         "it cannot carry the crowd: {delay:?}, {refusals} refusals"
     );
+}
+
+#[test]
+fn the_tick_follows_how_often_players_call_and_not_how_idle_the_gateway_is() {
+    let mut crowd = Crowd::new();
+    for (step_every_ms, frames_a_second, tick_ms) in
+        [(600, 13..=14, 72), (50, 29..=31, 33), (600, 13..=14, 72)]
+    {
+        crowd.measure(step_every_ms, 1, 0);
+        crowd.measure(step_every_ms, 1, 0);
+        let delay = crowd.bystanders_delay;
+        assert!(frames_a_second.contains(&(crowd.frames / PLAYERS)), "{} frames", crowd.frames);
+        // A player whose place in the sweep changes can wait for up to two ticks once.
+        assert!(delay < Duration::from_millis(2 * tick_ms), "{delay:?}");
+    }
+}
+
+#[test]
+fn an_answer_waits_for_a_frame_that_is_due_soon_and_for_no_other() {
+    let mut crowd = Crowd::new();
+    for (step_every_ms, lone_percent_max) in [(600, 65), (50, 15)] {
+        crowd.measure(step_every_ms, 1, 0);
+        let (calls, _) = crowd.measure(step_every_ms, 1, 0);
+        assert!(crowd.lone_answers * 100 <= calls * lone_percent_max, "{} of {calls}", crowd.lone_answers);
+        assert!(crowd.longest_answer < Duration::from_millis(40), "{:?}", crowd.longest_answer);
+    }
+}
+
+/// edges-21. The gateway took every call as long as its rounds were short, and left the frames to a queue.
+#[test]
+fn a_flood_is_refused_before_streams_fall_behind_and_leaves_no_trace() {
+    let mut crowd = Crowd::configured(Kind::Walkers, |config| config.late_calls_a_second = 1);
+    let (calls, delay) = crowd.measure(50, 5, 16);
+    assert!(delay < Duration::from_secs(3), "{delay:?}");
+    assert!((calls / 10..calls * 9 / 10).contains(&crowd.refusals), "{} of {calls}", crowd.refusals);
+    assert!(crowd.lone_answers < calls / 5, "{} packets for {calls} answers", crowd.lone_answers);
+    let (_, delay) = crowd.measure(600, 3, 2);
+    assert!(delay < Duration::from_millis(144) && crowd.refusals == 0, "{delay:?}");
+}
+
+#[test]
+fn guests_that_each_keep_within_their_entitlement_cannot_together_make_others_late() {
+    let mut crowd = Crowd::of(Kind::Guests);
+    let (_, guests_delay) = crowd.measure(600, 3, 42);
+    assert!(guests_delay > Duration::from_millis(200), "{guests_delay:?}");
+    assert!(crowd.bystanders_delay < guests_delay / 3, "{:?} {guests_delay:?}", crowd.bystanders_delay);
 }

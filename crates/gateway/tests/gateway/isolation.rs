@@ -46,7 +46,11 @@ impl World {
 
     /// The game must have Driftmere's first table, and its query `city`.
     pub fn of_game(schema: schema::Schema, zones: u16, configure: impl FnOnce(&mut Config)) -> Self {
-        let rig = Rig::among(vec![None; zones.into()], schema, configure);
+        let rig = Rig::among(vec![None; zones.into()], schema, |config| {
+            // With the shortest tick, any wait of the honest client is for the abusers' work.
+            config.tick_a_connection = Duration::ZERO;
+            configure(config);
+        });
         let (rows, feeds, positions, told, worst) = Default::default();
         let mut world = Self {
             rig,

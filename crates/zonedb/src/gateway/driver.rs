@@ -170,7 +170,6 @@ impl Driver {
                 self.dismiss(id, Error::new(ErrorCode::Limit, "this identity has too many connections"))
             }
             Down::HttpCall(request) => self.http_calls.start(now, &mut self.core, *request),
-            Down::Drops => self.core.on_drops(),
             Down::Stop => {
                 self.exit.request(now);
                 self.core.begin_shutdown(now);
@@ -224,7 +223,6 @@ impl Driver {
             let why = "the credential's key has been removed: resume with a new credential";
             self.dismiss(id, Error::new(ErrorCode::Expired, why));
         }
-        self.core.on_edge_load(self.edges.edge_load());
         self.figures.unready = match self.exit.is_requested() {
             true => Some("stopping"),
             false if self.core.is_ready() && self.own_edge.core.is_ready() => None,

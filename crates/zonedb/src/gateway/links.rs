@@ -1,6 +1,5 @@
 //! The driver of a gateway process's hub: its links to nodes and to edges, and all else that is done once for the whole process.
 
-use super::drops::Drops;
 use super::http_calls;
 use super::metrics::{Figures, Metrics};
 use crate::clock::Clock;
@@ -45,8 +44,6 @@ pub enum Down {
     Evict(ConnectionId),
     /// A backend service's call.
     HttpCall(Box<http_calls::Request>),
-    /// The machine has lately dropped packets of its own.
-    Drops,
     /// The process has been asked to stop.
     Stop,
     /// A test switch: see [`Switch::ClockAhead`].
@@ -74,7 +71,6 @@ pub struct Links {
     switches: Switches,
     metrics: Metrics,
     next_publication: Moment,
-    drops: Drops,
     clock: Clock,
     diverged: Arc<OnceLock<ShardId>>,
 }
@@ -101,7 +97,6 @@ impl Links {
             switches,
             metrics,
             next_publication: Moment(0),
-            drops: Drops::default(),
             clock,
             diverged: Arc::default(),
         }
@@ -142,7 +137,7 @@ impl Links {
     }
 
     /// The hub's periodic work. It needs no timer, because the workers' figures come regularly.
-    fn on_figures(&mut self, worker: usize, figures: Figures, workers: &mut Outboxes<Down>) {
+    fn on_figures(&mut self, worker: usize, figures: Figures) {
         let now = self.clock.now();
         self.metrics.record(now, worker, figures);
         if now < self.next_publication {
@@ -152,9 +147,6 @@ impl Links {
         self.metrics.publish(now, self.net.traffic(), self.edges.net.traffic(), self.hub.shared_feeds());
         // Part of a message is no event, so `receive` does not return for it.
         self.net.take_receiving().into_iter().for_each(|peer| self.hub.on_progress(peer));
-        if self.drops.look() {
-            workers.broadcast(|| Down::Drops);
-        }
     }
 
     fn on_switch(&mut self, switch: Switch, workers: &mut Outboxes<Down>) {
@@ -199,7 +191,7 @@ impl workers::Hub for Links {
                     workers.broadcast(|| Down::Stop);
                 }
             }
-            Up::Figures(figures) => self.on_figures(worker, *figures, workers),
+            Up::Figures(figures) => self.on_figures(worker, *figures),
         }
         self.carry_out(workers);
     }

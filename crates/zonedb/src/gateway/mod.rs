@@ -5,7 +5,6 @@
 //! and the signals.
 
 mod driver;
-mod drops;
 mod http_calls;
 mod links;
 mod metrics;
@@ -53,7 +52,7 @@ pub struct Args {
     edge_advertise: Option<String>,
     #[command(flatten)]
     edge_secret: EdgeSecret,
-    /// The longest that a change waits for its frame while the gateway keeps up [default: 60, or --shortest-tick if that is more].
+    /// The longest that a change waits for its frame while the gateway keeps up [default: 72, or --shortest-tick if that is more].
     #[arg(long, env = "ZONEDB_LONGEST_TICK", value_name = "MS")]
     longest_tick: Option<u64>,
     /// The least time between a client's frames. Raise it where the network runs out of packets before the gateway does of CPU.
@@ -62,7 +61,7 @@ pub struct Args {
     // It saves a packet a call, and gave 2 to 6% more frames on a busy machine. It is off because it delays answers:
     // their median went from 13 to 26 ms there, and from about 15 to 49 ms at full load. Turn it on where the network
     // runs out of packets first, as in the largest runs. See journal/overload.md and journal/gateway-regression.md.
-    /// Send each answer with the client's next frame. It saves a packet a call, and answers come half a tick later.
+    /// Send each answer with the client's next frame, however far off that is. It saves packets, and answers come up to a tick later.
     #[arg(long, env = "ZONEDB_ANSWERS_WAIT")]
     answers_wait: bool,
     /// Whether a client of --listen that belongs to another gateway is sent to that one's --url. If off, it keeps

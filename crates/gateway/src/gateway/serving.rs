@@ -1,0 +1,132 @@
+//! Carries out the scheduler's tasks, and charges each connection for its work.
+
+use super::Gateway;
+use crate::connection::{ClientId, Connection, Farewell};
+use crate::context::{Context, Services};
+use crate::scheduler::{Lane, Line, Task, place_in_sweep};
+use std::time::Duration;
+use zonedb_model::{Moment, rare};
+use zonedb_views::work::Step;
+
+impl Gateway {
+    /// Makes frames for about one slice, or one lane if that is more. Returns when there is more to do.
+    pub(super) fn make_frames(&mut self, feeds_version: u64) -> Option<Moment> {
+        let (now, mut spent) = (self.cx.now, Duration::ZERO);
+        // Answers may be waiting for their clients' turns.
+        let news = feeds_version + self.cx.metrics.answers + self.cx.metrics.refusals;
+        // The room that an edge has made goes to those who have waited for it.
+        for _ in 0..self.cx.config.lane_connections {
+            let Some(client) = self.cx.edges.next_overdue() else { break };
+            spent += self.with(client, Connection::on_room_at_edge);
+        }
+        // A connection gets its next slice only once its socket has been offered this one's frames.
+        let mut unfinished = Vec::new();
+        while spent < self.cx.config.slice
+            && !self.cx.edges.has_overdue()
+            && let Some((line, task)) = self.cx.scheduler.next(now, news, &self.cx.config)
+        {
+            let work = Step::Lookup.times(1)
+                + match task {
+                    Task::Lane(lane) => self.serve_lane(line, &lane),
+                    Task::Slice(client) => {
+                        unfinished.push(client);
+                        self.serve_slice(client)
+                    }
+                };
+            if self.cx.scheduler.finish(line, work) {
+                self.cx.metrics.heavy_work_nanos += work.as_nanos() as u64;
+            }
+            spent += work;
+        }
+        for client in unfinished {
+            self.with(client, |connection, _, _| {
+                connection.standing.is_queued = false;
+                Ok(())
+            });
+        }
+        if self.cx.edges.has_overdue() { Some(now) } else { self.cx.scheduler.due(news) }
+    }
+
+    fn serve_lane(&mut self, line: Line, lane: &Lane) -> Duration {
+        self.services.as_mut().expect("it has a map").workbench.tidy(self.cx.now);
+        let mut spent = Step::Lookup.times(lane.places.len());
+        for place in lane.places.clone() {
+            self.clients.prefetch_turns(|ahead| self.cx.scheduler.client_at(line, place + ahead));
+            let client = self.cx.scheduler.client_at(line, place).expect("a lane is within its sweep");
+            spent += self.with(client, |connection, cx, services| connection.on_sweep(cx, services, lane));
+            if lane.is_surveyed {
+                let found = self.clients.get(client).map(|connection| {
+                    connection.standing.zone = connection.zone();
+                    self.cx.scheduler.settle(self.cx.now, &mut connection.standing);
+                    (
+                        place_in_sweep(connection.standing.zone, connection.stream().centre()),
+                        &mut connection.standing,
+                    )
+                });
+                self.cx.scheduler.survey(self.cx.now, line, place, found);
+            }
+        }
+        spent
+    }
+
+    fn serve_slice(&mut self, client: ClientId) -> Duration {
+        let served = self.draft_to_finish_first(client).unwrap_or(client);
+        self.with(served, Connection::on_queued_turn)
+    }
+
+    /// While drafts hold too much memory, a turn that would lengthen one goes to the largest, which soon frees its own.
+    fn draft_to_finish_first(&mut self, client: ClientId) -> Option<ClientId> {
+        self.clients.get(client)?.stream().draft_bytes()?;
+        if self.draft_bytes <= self.cx.config.draft_bytes {
+            return None;
+        }
+        rare!("gateway: the largest draft is finished first");
+        let largest = *self.drafts.iter().max_by_key(|(_, bytes)| **bytes)?.0;
+        let connection = self.clients.get(largest).expect("a closed connection has no draft");
+        if connection.is_blocked || connection.is_postponed || !connection.wants_turn {
+            // It waits for something, so only giving it up frees its memory.
+            connection.discard_draft();
+            self.note_draft(largest, None);
+            return None;
+        }
+        Some(largest)
+    }
+
+    pub(super) fn note_draft(&mut self, client: ClientId, bytes: Option<usize>) {
+        let before = match bytes {
+            Some(bytes) => self.drafts.insert(client, bytes),
+            None => self.drafts.remove(&client),
+        };
+        self.draft_bytes = self.draft_bytes + bytes.unwrap_or(0) - before.unwrap_or(0);
+    }
+
+    /// Works on one connection, and charges it for that. It is then closed if the work has failed, or queued if it wants
+    /// another turn. Returns the cost.
+    pub(super) fn with(
+        &mut self,
+        client: ClientId,
+        work: impl FnOnce(&mut Connection, &mut Context, &mut Services) -> Result<(), Farewell>,
+    ) -> Duration {
+        let (Some(connection), Some(services), cx) =
+            (self.clients.get(client), &mut self.services, &mut self.cx)
+        else {
+            return Duration::ZERO;
+        };
+        let had_draft = connection.stream().draft_bytes().is_some();
+        let outcome = work(connection, cx, services);
+        let cost = services.feeds.work.take();
+        cx.metrics.work_nanos += cost.time.as_nanos() as u64;
+        cx.scheduler.charge(cx.now, &mut connection.standing, cost);
+        if connection.wants_turn {
+            cx.scheduler.enqueue(cx.now, client, &mut connection.standing);
+        }
+        let (id, draft) = (connection.id, connection.stream().draft_bytes());
+        if had_draft || draft.is_some() {
+            self.note_draft(client, draft);
+        }
+        if let Err(farewell) = outcome {
+            self.close(id, farewell);
+        }
+        cost.total()
+    }
+}

@@ -1,0 +1,373 @@
+//! Decides what a gateway's thread works on next, and which calls it takes.
+//!
+//! Work waits in *lines*. Signed-in players have four, and so have guests:
+//!
+//! - Two sweeps give each connection a short turn once a tick. Players who call often are in the faster one.
+//! - A queue has the work that does not fit in such a turn or should not wait for one, such as a snapshot.
+//! - A second queue has all the work of *heavy* identities, which have lately taken far more than their share.
+//!
+//! The lines that have work share the thread by fair queuing, first between the two classes and then within each. A sweep
+//! that gets too little time takes longer over a round, and so makes fewer frames for each second of play. If that is
+//! not enough, clients whose frames are late are refused calls. No rule keeps a setting that an overload could leave wrong.
+
+mod load;
+mod sweep;
+
+use crate::Config;
+use crate::allowance::Allowance;
+use crate::connection::ClientId;
+use load::Load;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+use sweep::Sweep;
+pub use sweep::{Lane, place_in_sweep};
+use zonedb_model::planted::Bug;
+use zonedb_model::usage::{Consumer, Cost, Ledger};
+use zonedb_model::{Key, Moment, ShardId, rare};
+
+/// A client is late if it has waited this much longer than the longest tick for a frame that brings it up to date.
+const LATE_AFTER: Duration = Duration::from_millis(200);
+/// A late client's calls must be half of its lateness apart, up to this.
+const CALL_GAP_MAX: Duration = Duration::from_secs(2);
+/// Heavy identities' work counts this many times, so that it gets an eighth of a thread whose sweep never rests.
+const HEAVY_WEIGHT: u32 = 7;
+/// The other queue gets a third of such a thread, and half once it is late.
+const PROMPT_QUEUE_WEIGHT: u32 = 2;
+/// In a queue, an identity is put back by this much for each doubling of its usage beyond a sixteenth of what is heavy.
+/// Ordinary neighbours so keep the order of their sweep.
+const HANDICAP_A_DOUBLING: Duration = Duration::from_millis(250);
+/// An identity is not heavy until it takes this many times the mean, or this share of a core.
+const TIMES_USUAL: f64 = 4.0;
+const CROWD_SHARE_MAX: f64 = 0.005;
+/// Nobody's call is refused for memory while this fraction of the room for calls is free.
+const ROOM_FOR_ANYONE: f64 = 0.5;
+/// An identity that takes this share of a core, as an ordinary player does, is refused at half of that.
+const USUAL_SHARE: f64 = 100e-6;
+/// Costs add up in a connection until they come to this, which spares most turns a look at the accounts.
+const UNBILLED_MAX: Duration = Duration::from_micros(200);
+
+/// What the scheduler knows of one connection. The connection keeps it.
+#[derive(Default)]
+pub struct Standing {
+    identity: Key,
+    is_guest: bool,
+    /// The zone that is charged beside the identity.
+    pub zone: Option<ShardId>,
+    unbilled: Cost,
+    /// Its identity was heavy when it was last charged.
+    pub is_heavy: bool,
+    /// It has a place in one of the queues.
+    pub is_queued: bool,
+    /// Its last frame was late for having waited in a queue.
+    pub was_late: bool,
+    /// When the gateway last owed it no work.
+    served_at: Moment,
+    /// A moving average of how late its last few frames were.
+    usual_lateness: Duration,
+    /// When the last call that it made while it was late was due.
+    last_late_call: Moment,
+    surveyed_at: Moment,
+    calls_since_survey: u32,
+}
+
+impl Standing {
+    /// Whether the sweep should leave the whole of its next frame to the queue. A frame ends where the mirrors were when
+    /// it began, so one that the sweep began would be stale by the time that a long queue had finished it.
+    pub fn belongs_in_queue(&self) -> bool {
+        self.is_heavy || self.was_late
+    }
+
+    /// Whether a client that is so late may call now. One that has waited may make two calls at once.
+    fn take_late_call(&mut self, now: Moment, lateness: Duration) -> bool {
+        let gap = (lateness / 2).min(CALL_GAP_MAX);
+        let due = (self.last_late_call + gap).max(Moment(now.0.saturating_sub(gap.as_micros() as u64)));
+        if due <= now {
+            self.last_late_call = due;
+        }
+        due <= now
+    }
+
+    /// Its calls a second since this last gave a figure, unless that was too recent to tell.
+    fn take_call_rate(&mut self, now: Moment) -> Option<f64> {
+        (now - self.surveyed_at >= sweep::SURVEY_EVERY / 2).then(|| {
+            let span = now - std::mem::replace(&mut self.surveyed_at, now);
+            f64::from(std::mem::take(&mut self.calls_since_survey)) / span.as_secs_f64()
+        })
+    }
+
+    fn lateness(&self, now: Moment, config: &Config) -> Duration {
+        now - (self.served_at + config.longest_tick)
+    }
+
+    /// Notes that the client is up to date, or waits for something other than the gateway's time.
+    pub fn note_served(&mut self, now: Moment, by_queue: bool, config: &Config) {
+        let lateness = self.lateness(now, config);
+        self.was_late = by_queue && lateness > LATE_AFTER;
+        self.usual_lateness = (self.usual_lateness + lateness) / 2;
+        self.served_at = now;
+    }
+}
+
+/// One of the scheduler's lines.
+#[derive(Clone, Copy)]
+pub struct Line {
+    is_guest: bool,
+    kind: LineKind,
+    /// How many times the present task's work counts against the line.
+    weight: u32,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum LineKind {
+    Sweep,
+    FastSweep,
+    Queue,
+    HeavyQueue,
+}
+
+/// The next piece of work of a line.
+pub enum Task {
+    /// Short turns for some neighbours in a sweep.
+    Lane(Lane),
+    /// One slice for a connection, which has left its queue.
+    Slice(ClientId),
+}
+
+/// The lines of the signed-in players, or of the guests. Anyone can make any number of guests, so they count as one.
+#[derive(Default)]
+struct Class {
+    sweeps: [Sweep; 2],
+    /// Each has the earliest deadline first.
+    queues: [BinaryHeap<Reverse<(Moment, ClientId)>>; 2],
+    shares: Shares<4>,
+}
+
+impl Class {
+    /// How long the first in the ordinary queue has waited, beyond its handicap.
+    fn queue_wait(&self, now: Moment) -> Duration {
+        self.queues[0].peek().map_or(Duration::ZERO, |Reverse((since, _))| now - *since)
+    }
+
+    fn are_most_queued(&self) -> bool {
+        2 * self.queues[0].len() > self.sweeps.iter().map(Sweep::len).sum()
+    }
+
+    /// When each line next has work, in the order of `LineKind`.
+    fn due(&self, news: u64) -> [Option<Moment>; 4] {
+        let [queue, heavy_queue] = self.queues.each_ref().map(|it| (!it.is_empty()).then_some(Moment(0)));
+        [self.sweeps[0].due(news), self.sweeps[1].due(news), queue, heavy_queue]
+    }
+}
+
+/// Start-time fair queuing: for each of `N` parties, how far its work is ahead of the one that was served last.
+struct Shares<const N: usize>([Duration; N]);
+
+impl<const N: usize> Default for Shares<N> {
+    fn default() -> Self {
+        Self([Duration::ZERO; N])
+    }
+}
+
+impl<const N: usize> Shares<N> {
+    fn pick(&self, has_work: impl Fn(usize) -> bool) -> Option<usize> {
+        (0..N).filter(|party| has_work(*party)).min_by_key(|party| self.0[*party])
+    }
+
+    fn charge(&mut self, party: usize, work: Duration) {
+        let start = self.0[party];
+        self.0 = self.0.map(|ahead| ahead.saturating_sub(start));
+        self.0[party] = work;
+    }
+}
+
+/// The lines of one thread, and the accounts that order them.
+pub struct Scheduler {
+    /// Indexed by whether it is the guests.
+    classes: [Class; 2],
+    shares: Shares<2>,
+    /// An identity's account outlives its connections.
+    identities: Ledger<Key>,
+    zones: Ledger<ShardId>,
+    tick: Duration,
+    /// The share of a core above which an identity is heavy.
+    heavy_share: f64,
+    /// The calls that are taken from late clients beyond their rates.
+    spare_calls: Allowance,
+    has_refused: bool,
+    pub load: Load,
+}
+
+impl Scheduler {
+    pub fn new(config: &Config) -> Self {
+        let (classes, shares, identities, zones, load) = Default::default();
+        let spare_calls = Allowance::new(config.late_calls_a_second, 5 * config.late_calls_a_second as usize);
+        let (tick, heavy_share, has_refused) = (config.shortest_tick, 1.0, false);
+        Self { classes, shares, identities, zones, tick, heavy_share, spare_calls, has_refused, load }
+    }
+
+    /// Sets the tick and the entitlement for so many connections. Call it every few tens of milliseconds.
+    pub fn upkeep(&mut self, now: Moment, connections: usize, config: &Config) {
+        self.tick =
+            (config.tick_a_connection * connections as u32).clamp(config.shortest_tick, config.longest_tick);
+        let entitled =
+            config.entitlement.div_duration_f64(self.tick.clamp(Duration::from_millis(1), sweep::FAST_TICK));
+        // When a whole crowd is costly, nobody in it is to blame.
+        let usual = self.identities.total(now).share() / connections.max(1) as f64;
+        self.heavy_share = entitled.max((TIMES_USUAL * usual).min(CROWD_SHARE_MAX));
+        self.load.measure(now, connections, self.round(now));
+    }
+
+    /// How long a round of the slowest sweep now takes.
+    pub fn round(&self, now: Moment) -> Duration {
+        self.classes
+            .iter()
+            .flat_map(|class| &class.sweeps)
+            .map(|it| it.round(now))
+            .fold(self.tick, Duration::max)
+    }
+
+    /// Gives a new connection its place in a sweep.
+    pub fn join(&mut self, now: Moment, client: ClientId, identity: Key, is_guest: bool) -> Standing {
+        self.load.note_newcomer();
+        self.classes[usize::from(is_guest)].sweeps[0].push(client);
+        Standing { identity, is_guest, served_at: now, surveyed_at: now, ..Standing::default() }
+    }
+
+    /// When some line next has work. `news` changes whenever a sweep may find something to send.
+    pub fn due(&self, news: u64) -> Option<Moment> {
+        self.classes.iter().flat_map(|class| class.due(news)).flatten().min()
+    }
+
+    /// Takes the next task that is due. Call `finish` once it is done.
+    pub fn next(&mut self, now: Moment, news: u64, config: &Config) -> Option<(Line, Task)> {
+        let has_work =
+            self.classes.each_ref().map(|it| it.due(news).map(|due| due.is_some_and(|due| due <= now)));
+        let index = self.shares.pick(|class| has_work[class].contains(&true))?;
+        let is_late = self.classes[index].queue_wait(now) > self.round(now) + LATE_AFTER;
+        let class = &mut self.classes[index];
+        let kinds = [LineKind::Sweep, LineKind::FastSweep, LineKind::Queue, LineKind::HeavyQueue];
+        let kind = kinds[class.shares.pick(|line| has_work[index][line])?];
+        // Otherwise the few whose frames are still short, for being frequent, would keep half of the thread.
+        let are_most_late = is_late && class.are_most_queued();
+        let least = config.shortest_tick.max(if are_most_late { 2 * self.tick } else { Duration::ZERO });
+        let (tick, fast_tick) = (self.tick.max(least), self.tick.min(sweep::FAST_TICK).max(least));
+        let weight = match kind {
+            LineKind::Queue if !is_late => PROMPT_QUEUE_WEIGHT,
+            LineKind::HeavyQueue => HEAVY_WEIGHT,
+            _ => 1,
+        };
+        let task = match kind {
+            LineKind::Sweep => Task::Lane(class.sweeps[0].next_lane(now, news, tick, config)),
+            LineKind::FastSweep => Task::Lane(class.sweeps[1].next_lane(now, news, fast_tick, config)),
+            LineKind::Queue => Task::Slice(class.queues[0].pop()?.0.1),
+            LineKind::HeavyQueue => Task::Slice(class.queues[1].pop()?.0.1),
+        };
+        Some((Line { is_guest: index == 1, kind, weight }, task))
+    }
+
+    /// Counts a task's work against its line. Returns whether that was a heavy identity's.
+    pub fn finish(&mut self, line: Line, work: Duration) -> bool {
+        let is_heavy = line.kind == LineKind::HeavyQueue;
+        if is_heavy {
+            rare!("gateway: a heavy identity's turn is left for spare time");
+            self.load.leave_out(work);
+        }
+        let work = work * line.weight;
+        self.shares.charge(usize::from(line.is_guest), work);
+        self.classes[usize::from(line.is_guest)].shares.charge(line.kind as usize, work);
+        is_heavy
+    }
+
+    /// Who has a place in a line's sweep.
+    #[inline]
+    pub fn client_at(&self, line: Line, place: usize) -> Option<ClientId> {
+        self.classes[usize::from(line.is_guest)].sweeps[line.kind as usize].client_at(place)
+    }
+
+    /// Takes what a lane's survey has found of one connection: its `place_in_sweep`, or that it has closed.
+    pub fn survey(&mut self, now: Moment, line: Line, place: usize, found: Option<(u64, &mut Standing)>) {
+        let [slow, fast] = &mut self.classes[usize::from(line.is_guest)].sweeps;
+        let is_fast = line.kind == LineKind::FastSweep;
+        let (own, other) = if is_fast { (fast, slow) } else { (slow, fast) };
+        let found = found.map(|(rank, standing)| (rank, standing.take_call_rate(now)));
+        own.survey(place, found, is_fast, other);
+    }
+
+    /// Queues a connection, unless it is queued. The one that has waited longest goes first, but each has a handicap that
+    /// grows with its identity's usage. So light identities go ahead, and nobody starves.
+    pub fn enqueue(&mut self, now: Moment, client: ClientId, standing: &mut Standing) {
+        if !std::mem::replace(&mut standing.is_queued, true) {
+            let usage = self.identities.usage(now, standing.identity).share() / self.heavy_share;
+            standing.is_heavy = usage > 1.0;
+            let since = if standing.is_heavy { now } else { standing.served_at };
+            let handicap = HANDICAP_A_DOUBLING * ((usage * 16.0) as u32).max(1).ilog2();
+            let queues = &mut self.classes[usize::from(standing.is_guest)].queues;
+            queues[usize::from(standing.is_heavy)].push(Reverse((since + handicap, client)));
+        }
+    }
+
+    /// Charges a connection for work.
+    #[inline]
+    pub fn charge(&mut self, now: Moment, standing: &mut Standing, cost: Cost) {
+        standing.unbilled += cost;
+        if standing.unbilled.total() >= UNBILLED_MAX {
+            self.settle(now, standing);
+        }
+    }
+
+    /// Passes a connection's charges on to its identity and its zone.
+    pub fn settle(&mut self, now: Moment, standing: &mut Standing) {
+        let cost = std::mem::take(&mut standing.unbilled);
+        self.charge_identity(now, standing.identity, cost);
+        standing.zone.into_iter().for_each(|zone| self.charge_zone(now, zone, cost));
+        standing.is_heavy = self.identities.usage(now, standing.identity).share() > self.heavy_share;
+    }
+
+    /// Charges work that has no connection, such as a call over HTTP.
+    pub fn charge_identity(&mut self, now: Moment, identity: Key, cost: Cost) {
+        self.identities.charge(now, identity, cost);
+    }
+
+    /// Charges work that no one identity caused, such as keeping a mirror up.
+    pub fn charge_zone(&mut self, now: Moment, zone: ShardId, cost: Cost) {
+        self.zones.charge(now, zone, cost);
+    }
+
+    /// Whether a connection's frames are prompt enough for it to make another call.
+    ///
+    /// Calls are what make frames. The later those are, the fewer calls are let in, until the two are in balance.
+    #[inline]
+    pub fn admits_call(&mut self, now: Moment, standing: &mut Standing, config: &Config) -> bool {
+        standing.calls_since_survey = standing.calls_since_survey.saturating_add(1);
+        let lateness = standing.lateness(now, config).max(standing.usual_lateness);
+        // While most clients are late, the calls of the others add to their work just as much.
+        let class = &self.classes[usize::from(standing.is_guest)];
+        let lateness = if class.are_most_queued() { lateness.max(class.queue_wait(now)) } else { lateness };
+        let is_due = lateness <= LATE_AFTER || standing.take_late_call(now, lateness);
+        let is_shut = self.has_refused && Bug::AdmissionStaysClosed.is_planted();
+        if is_shut || !(is_due || self.spare_calls.take(now)) {
+            rare!("gateway: a call was refused because its client's frames were late");
+            self.has_refused = true;
+            self.load.note_flood();
+            return false;
+        }
+        true
+    }
+
+    /// Whether an identity may call, when this fraction of the memory for calls is free. The costliest are refused first.
+    #[inline]
+    pub fn has_room_for(&self, now: Moment, identity: Key, room: f64) -> bool {
+        room > ROOM_FOR_ANYONE || {
+            let share = self.identities.usage(now, identity).share();
+            room > ROOM_FOR_ANYONE * share / (share + USUAL_SHARE)
+        }
+    }
+
+    /// The heaviest identities and zones. It also forgets the accounts that are no longer needed.
+    pub fn report(&mut self, now: Moment) -> Vec<Consumer> {
+        self.identities.prune(now);
+        self.zones.prune(now);
+        self.identities.report(now).chain(self.zones.report(now)).collect()
+    }
+}

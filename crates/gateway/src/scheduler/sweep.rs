@@ -1,0 +1,135 @@
+//! A tour of connections, in lanes of neighbours.
+//!
+//! A *round* serves each lane once, and the lanes are spread evenly over one *tick*, so the work is smooth and each frame
+//! ends at the latest position there is. Neighbours in the world share a lane, and so share what their frames read.
+
+use super::LATE_AFTER;
+use crate::Config;
+use crate::connection::ClientId;
+use std::ops::Range;
+use std::time::Duration;
+use zonedb_model::{Moment, Point, ShardId};
+
+/// The tick of players who call often. An action game must fit its players' links into the same 100 ms from call to view.
+pub const FAST_TICK: Duration = Duration::from_millis(33);
+/// A player joins the fast sweep at the higher of these numbers of calls a second, and leaves it below the lower.
+const FAST_CALLS_A_SECOND: Range<f64> = 5.0..8.0;
+/// An answer waits for its client's next frame, and so saves a packet, if that is due this soon after the call came.
+const ANSWER_WITHIN: Duration = Duration::from_millis(30);
+/// Even with nothing new, a round begins this often, for timeouts.
+const IDLE_TICK: Duration = Duration::from_millis(100);
+/// How often a round notes where each client is and how often it calls. The sweep is sorted after that round.
+pub const SURVEY_EVERY: Duration = Duration::from_secs(1);
+/// The ranks of a connection that is in no zone, and of one that has left the sweep.
+const NOWHERE: u64 = u64::MAX - 1;
+const GONE: u64 = u64::MAX;
+
+/// Some neighbouring places in a sweep.
+pub struct Lane {
+    pub places: Range<usize>,
+    /// Whether to call `Scheduler::survey` for each place.
+    pub is_surveyed: bool,
+    /// A call that both comes and is answered in this time can be answered with its client's next frame.
+    pub answers_wait: Range<Moment>,
+}
+
+#[derive(Default)]
+pub struct Sweep {
+    /// Each connection with its `place_in_sweep`. Some may have closed since the last survey.
+    order: Vec<(u64, ClientId)>,
+    /// The first place of the next lane, and when that is due.
+    next: usize,
+    due: Moment,
+    /// When this round began, and the news that there had been by then.
+    began: (Moment, u64),
+    /// How long the last round took, from its first lane to the end of its last lane's share of the tick.
+    last_round: Duration,
+    surveyed_at: Moment,
+    /// Whether this round is a survey.
+    is_survey: bool,
+}
+
+impl Sweep {
+    pub fn len(&self) -> usize {
+        self.order.len()
+    }
+
+    pub fn push(&mut self, client: ClientId) {
+        self.order.push((NOWHERE, client));
+    }
+
+    #[inline]
+    pub fn client_at(&self, place: usize) -> Option<ClientId> {
+        self.order.get(place).map(|(_, client)| *client)
+    }
+
+    /// When the next lane is due.
+    pub fn due(&self, news: u64) -> Option<Moment> {
+        let is_idle = self.next == 0 && news == self.began.1;
+        (!self.order.is_empty())
+            .then(|| if is_idle { self.due.max(self.began.0 + IDLE_TICK) } else { self.due })
+    }
+
+    /// How long a round takes: the last one, or this one if it has already taken longer.
+    pub fn round(&self, now: Moment) -> Duration {
+        if self.next == 0 { self.last_round } else { self.last_round.max(now - self.began.0) }
+    }
+
+    pub fn next_lane(&mut self, now: Moment, news: u64, tick: Duration, config: &Config) -> Lane {
+        if self.next == 0 {
+            self.begin_round(now, news);
+        }
+        let places = self.next..self.order.len().min(self.next + config.lane_connections);
+        // Lanes that are a little late catch up. After a long delay, the round just goes on from now.
+        let earliest = Moment(now.0.saturating_sub(tick.as_micros() as u64 / 4));
+        let lanes = self.order.len().div_ceil(config.lane_connections).max(1);
+        self.due = self.due.max(earliest) + tick / lanes as u32;
+        self.next = places.end;
+        if places.end == self.order.len() {
+            (self.next, self.last_round) = (0, self.due.max(now) - self.began.0);
+        }
+        let answers_wait = match self.round(now).max(tick) {
+            round if round > config.longest_tick + LATE_AFTER => Moment(0)..Moment(u64::MAX),
+            // The sorting that follows a survey can put a client anywhere in the next round.
+            _ if self.is_survey => Range::default(),
+            round => now + round.saturating_sub(ANSWER_WITHIN)..now + round,
+        };
+        Lane { places, is_surveyed: self.is_survey, answers_wait }
+    }
+
+    fn begin_round(&mut self, now: Moment, news: u64) {
+        self.began = (now, news);
+        if std::mem::take(&mut self.is_survey) {
+            self.order.retain(|(rank, _)| *rank != GONE);
+            self.order.sort_by_key(|(rank, _)| *rank);
+        }
+        if now - self.surveyed_at >= SURVEY_EVERY {
+            (self.is_survey, self.surveyed_at) = (true, now);
+        }
+    }
+
+    /// Takes a connection's `place_in_sweep` and its calls a second, unless it has closed.
+    pub fn survey(
+        &mut self,
+        place: usize,
+        found: Option<(u64, Option<f64>)>,
+        is_fast: bool,
+        other: &mut Self,
+    ) {
+        let least = if is_fast { FAST_CALLS_A_SECOND.start } else { FAST_CALLS_A_SECOND.end };
+        self.order[place].0 = match found {
+            Some((rank, rate)) if rate.is_none_or(|rate| (rate >= least) == is_fast) => rank,
+            Some(_) => {
+                other.push(self.order[place].1);
+                GONE
+            }
+            None => GONE,
+        };
+    }
+}
+
+/// Sorts by zone, and within it along a Hilbert curve through squares of 4 m.
+pub fn place_in_sweep(zone: Option<ShardId>, centre: Option<Point>) -> u64 {
+    let along = |at: Point| fast_hilbert::xy2h((at.x >> 12) as u16, (at.y >> 12) as u16, 16);
+    zone.map_or(NOWHERE, |zone| u64::from(zone.0) << 32 | u64::from(centre.map_or(0, along)))
+}
