@@ -5,7 +5,7 @@ import type { Context, Point } from "zonedb";
 
 export const player = table({
   id: t.key(),
-  at: t.position(),
+  at: t.position().precision(0.01),
   hp: t.u8().default(100),
   gold: t.u32().default(1000),
   payload: t.bytes().default([]),

@@ -271,6 +271,15 @@ impl Cells {
         });
     }
 
+    /// Replaces a place that is a point, in the same memory if nobody shares it.
+    pub fn set_point(&mut self, point: Point) {
+        let offset = self.view().point_offset().expect("the place is a point");
+        match &mut self.0 {
+            Storage::Inline { bytes, .. } => put_point(point, &mut bytes[offset..]),
+            Storage::Shared(bytes) => put_point(point, &mut Arc::make_mut(bytes)[offset..]),
+        }
+    }
+
     fn build(write: impl FnOnce(&mut Vec<u8>)) -> Self {
         SCRATCH.with_borrow_mut(|bytes| {
             bytes.clear();

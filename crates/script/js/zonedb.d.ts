@@ -23,6 +23,12 @@ declare module "zonedb" {
     indexed(): Type<T, Omittable, In>;
   }
 
+  /** The type of a row's position. */
+  export interface PositionType<T> extends Type<T> {
+    /** Rounds each position that is written to so many metres. Clients are then sent a move in fewer bytes. */
+    precision(metres: 0.001 | 0.01 | 0.1 | 1): Type<T>;
+  }
+
   export const t: {
     /** A table's first field, or a reference to any row. */
     key(): Type<Key>;
@@ -53,10 +59,10 @@ declare module "zonedb" {
       { [K in keyof V]: { kind: K } & Given<V[K]> }[keyof V]
     >;
     /** The row lives in the zone of this point. Setting it is all that it takes to cross a border. */
-    position(): Type<Point>;
+    position(): PositionType<Point>;
     /** The row lives with a row of `table`, and goes wherever that goes. */
     owner(table: AnyTable): Type<Owned>;
-    positionOrOwner(table: AnyTable): Type<Point | Owned>;
+    positionOrOwner(table: AnyTable): PositionType<Point | Owned>;
   };
 
   export type Fields = Record<

@@ -68,6 +68,15 @@ class Type {
   indexed() {
     return new Type({ ...this.spec, indexed: true });
   }
+  precision(metres) {
+    need(
+      this.spec.kind.place?.position,
+      "only a t.position() or t.positionOrOwner() can have a .precision()",
+    );
+    need([0.001, 0.01, 0.1, 1].includes(metres), ".precision() takes 0.001, 0.01, 0.1 or 1, in metres");
+    needOnce(this.spec.precision_mm, ".precision");
+    return new Type({ ...this.spec, precision_mm: metres * 1000 });
+  }
 }
 
 /** A copy that JSON can hold: each Uint8Array in it becomes an array. */
@@ -164,7 +173,7 @@ export const t = {
   },
 };
 
-limitArguments(Type.prototype, ".", { optional: 0, default: 1, indexed: 0 });
+limitArguments(Type.prototype, ".", { optional: 0, default: 1, indexed: 0, precision: 1 });
 limitArguments(t, "t.", { bool: 0, float: 0, string: 0, bytes: 0, key: 0, point: 0, position: 0 });
 limitArguments(t, "t.", { u8: 0, u16: 0, u32: 0, i32: 0, int: 2 });
 limitArguments(t, "t.", { owner: 1, positionOrOwner: 1, struct: 1, list: 1 });

@@ -104,6 +104,7 @@ pub(crate) struct FieldSpec {
     /// It is a list, and its item was given `.optional()`, `.default()` or `.indexed()`.
     #[serde(default)]
     has_item_options: bool,
+    precision_mm: Option<i32>,
 }
 
 #[derive(Deserialize)]
@@ -193,6 +194,8 @@ impl Declared {
                     return Err("its owner may itself be owned, and owners do not nest".into());
                 }
                 schema.extensions.extend(export.reach.map(|mm| Extension::VisibleAcross(table.id, mm)));
+                let precisions = specs.iter().filter_map(|spec| spec.precision_mm);
+                schema.extensions.extend(precisions.map(|mm| Extension::Precision(table.id, mm)));
                 schema.tables.push(table);
                 schema.tables.sort_by_key(|table| table.id);
             }

@@ -66,12 +66,18 @@ fn check_table(schema: &Schema, table: &Table, old: Option<&Table>) -> Result<()
         need(place.is_none() || !schema.is_shared(table.id), "a shared table has no place")?;
         table.owner().map_or(Ok(()), |owner| has_rows(schema, owner))?;
     }
+    let is_positioned = matches!(place, Some(Type::Place { position: true, .. })) && !table.is_event();
+    if let Some(precision_mm) = schema.precision_mm(table.id) {
+        need(is_positioned, "only a table's position can have a .precision(), and not an event's")?;
+        need(
+            [1, 10, 100, 1000].contains(&precision_mm),
+            ".precision() takes 0.001, 0.01, 0.1 or 1, in metres",
+        )?;
+    }
     for extension in &schema.extensions {
         if let Extension::VisibleAcross(id, reach_mm) = *extension
             && id == table.id
         {
-            let is_positioned =
-                matches!(place, Some(Type::Place { position: true, .. })) && !table.is_event();
             need(is_positioned, "only a table with a t.position() can be visible across borders")?;
             need(
                 (1..=Point::LIMIT_MM).contains(&reach_mm),

@@ -27,6 +27,8 @@ pub enum Extension {
     Shared(Vec<TableId>),
     /// A call that an earlier game had, with no parameter but its key. A client may still ask for its first answer.
     RemovedCall(CallDef),
+    /// The positions that are written to this table are rounded to so many millimetres.
+    Precision(TableId, i32),
 }
 
 impl Extension {
@@ -37,6 +39,15 @@ impl Extension {
 }
 
 impl Schema {
+    /// The millimetres to which a table's positions are rounded, if it declares any.
+    #[inline]
+    pub fn precision_mm(&self, table: TableId) -> Option<i32> {
+        self.extensions.iter().find_map(|extension| match *extension {
+            Extension::Precision(id, millimetres) if id == table => Some(millimetres),
+            _ => None,
+        })
+    }
+
     /// This game's calls, and then those that it no longer has.
     pub fn calls_ever(&self) -> impl Iterator<Item = &CallDef> {
         let removed = self.extensions.iter().filter_map(|extension| match extension {

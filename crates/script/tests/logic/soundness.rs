@@ -20,6 +20,10 @@ fn a_declaration_that_is_changed_after_it_was_made_is_judged_as_it_ends() {
     for (text, words) in [
         (format!("{tick} it.spec.tick.zone = 0;"), "interval"),
         (format!("{tick} it.spec.tick.zone = 2 ** 62;"), "interval"),
+        (format!("{seen} it.spec.table[1].precision_mm = 0;"), "takes 0.001"),
+        (seen.replace("t.position()", "t.position().precision(0.05)"), "takes 0.001"),
+        (seen.replace("t.position()", "t.point().precision(1)"), "only a t.position()"),
+        (noise.replace("t.position()", "t.position().precision(1)"), "not an event's"),
         (format!("{seen} it.reach = 0;"), "distance"),
         (format!("{seen} it.reach = -1;"), "distance"),
         (format!("{seen} it.spec.table.pop();"), "t.position()"),

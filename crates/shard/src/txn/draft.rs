@@ -162,6 +162,7 @@ impl<'a> Draft<'a> {
 
     fn write(&mut self, id: RowId, cells: Cells) -> Result<(), String> {
         self.check_place(cells.place())?;
+        let cells = self.round_position(id, cells);
         self.spend(&cells, "a row")?;
         if self.effects.writes.len() - self.cascaded >= WRITES_PER_TRANSACTION {
             return Err(self.over_limit("write", WRITES_PER_TRANSACTION, "rows"));
@@ -178,6 +179,19 @@ impl<'a> Draft<'a> {
     fn over_limit(&mut self, verb: &str, limit: usize, unit: &str) -> String {
         self.is_over_limit = true;
         format!("a transaction may {verb} at most {limit} {unit}")
+    }
+
+    /// Applies the table's precision. A position that is older than that declaration stays until the row moves.
+    fn round_position(&self, id: RowId, mut cells: Cells) -> Cells {
+        if let Some(precision_mm) = self.schema.precision_mm(id.table())
+            && let Some(point) = cells.view().point()
+            && let rounded = self.state.grid.round(point, precision_mm)
+            && rounded != point
+            && self.cells(id).is_none_or(|old| old.view().point() != Some(point))
+        {
+            cells.set_point(rounded);
+        }
+        cells
     }
 
     fn check_place(&self, place: Place) -> Result<(), String> {

@@ -11,6 +11,7 @@ mod leases;
 mod loads;
 mod moves;
 mod paging;
+mod precision;
 mod properties;
 mod publishing;
 mod pursuit;
