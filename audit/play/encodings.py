@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import zlib
 
 from . import postcard
 from .postcard import Reader, counted, sized, uint
@@ -10,8 +11,8 @@ FRONTIER_TAG_BYTES: int = 8
 RESETS = ["expired", "bad_token", "redefined"]
 OPS = ["insert", "update", "remove", "enter", "leave"]
 CODES = "protocol unauthorized unknown_name bad_arguments limit overloaded unavailable idle clock expired forbidden".split()
-PIECE = 9
-FEATURES = 1
+PIECE, DEFLATED_PIECE = 9, 10
+FEATURES = 1 | 2
 NAMING_UPDATE, SKIP = 0x30, 0x38
 # A short update's tag, the bits of that tag, the bits of each half of its step, and whether cells follow.
 FORMS = [(0b1, 1, 6, False), (0b010, 3, 9, False), (0b110, 3, 13, False), (0b00100, 5, 0, True), (0b01100, 5, 12, True)]
@@ -101,15 +102,16 @@ class Binary:
                 last["position"] += reader.byte() - 0x80 + 128 * reader.uint()
                 messages.append({"type": "answer", "outcome": "committed", "value": None} | last)
                 rest = reader.read()
-            if rest[:1] == bytes([PIECE]):
+            if rest and rest[0] in (PIECE, DEFLATED_PIECE):
                 reader = Reader(rest[1:])
                 self.pieces.append(reader.bytes())
                 if reader.byte():
                     pieces, self.pieces = self.pieces, []
-                    messages.append(self.message(b"".join(pieces)) | {"pieces": len(pieces)})
+                    whole = b"".join(pieces) if rest[0] == PIECE else zlib.decompress(b"".join(pieces), wbits=-15)
+                    messages.append(self.message(whole) | {"pieces": len(pieces)})
             elif rest or not messages:
                 messages.append(self.message(rest))
-        except (LookupError, ValueError, TypeError) as error:
+        except (LookupError, ValueError, TypeError, zlib.error) as error:
             messages.append({"type": "garbled", "why": repr(error), "bytes": data[:200].hex()})
         return [json.dumps(message) for message in messages]
 

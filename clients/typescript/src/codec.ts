@@ -46,7 +46,7 @@ export class Decoder {
   private frontier: Frontier = new Map();
   /** The number of the last answer, and the last transaction that an answer has named. */
   private commit = { number: 0, shard: 0, position: 0 };
-  private pieces = { parts: [] as Uint8Array[], length: 0 };
+  private readonly pieces = new Pieces();
 
   /** Takes the next message of a WebSocket message. There is none after a piece that is not the last. */
   next(reader: Reader): ServerMessage | undefined {
@@ -87,14 +87,27 @@ export class Decoder {
   }
 
   private addPiece(bytes: Uint8Array, last: boolean): ServerMessage | undefined {
-    this.pieces.parts.push(bytes);
-    if ((this.pieces.length += bytes.length) > MESSAGE_LIMIT_BYTES) throw new Malformed();
-    if (!last) return;
-    const whole = new Uint8Array(this.pieces.length);
-    this.pieces.parts.reduce((at, part) => (whole.set(part, at), at + part.length), 0);
-    this.pieces = { parts: [], length: 0 };
+    const whole = this.pieces.add(bytes, last);
+    if (!whole) return;
     const message = this.readWhole(new Reader(whole));
     if (message.type === "piece") throw new Malformed();
     return message;
+  }
+}
+
+/** Joins the parts of one message after another. */
+export class Pieces {
+  private readonly parts: Uint8Array[] = [];
+  private length = 0;
+
+  /** Returns the whole after its last part. */
+  add(bytes: Uint8Array, last: boolean): Uint8Array<ArrayBuffer> | undefined {
+    if ((this.length += bytes.length) > MESSAGE_LIMIT_BYTES) throw new Malformed();
+    this.parts.push(bytes);
+    if (!last) return;
+    const whole = new Uint8Array(this.length);
+    this.parts.splice(0).reduce((at, part) => (whole.set(part, at), at + part.length), 0);
+    this.length = 0;
+    return whole;
   }
 }

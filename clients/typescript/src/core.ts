@@ -7,8 +7,17 @@ import { Malformed, Reader } from "./bytes.js";
 import { Calls } from "./calls.js";
 import { Decoder } from "./codec.js";
 import type { Config, Disconnect, Effect, Event } from "./events.js";
+import { canInflate } from "./inflater.js";
 import { Link } from "./link.js";
-import { type ClientMessage, type Frame, Refusal, type ServerMessage, type Welcome } from "./messages.js";
+import {
+  type ClientMessage,
+  DEFLATE,
+  type Frame,
+  Refusal,
+  type ServerMessage,
+  SHORT_FORMS,
+  type Welcome,
+} from "./messages.js";
 import { renumbering } from "./renumber.js";
 import { Violation } from "./rows.js";
 import type { Schema } from "./schema.js";
@@ -104,6 +113,7 @@ export class Core {
       floors: stream.floors,
       answered: this.calls.answered,
       token: stream.token,
+      features: SHORT_FORMS | (canInflate() ? DEFLATE : 0),
     });
     for (const change of changes) this.send(change);
     this.sendCalls(now);

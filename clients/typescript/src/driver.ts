@@ -3,6 +3,7 @@
 import { Encoder } from "./codec.js";
 import type { Core } from "./core.js";
 import type { Effect, Event } from "./events.js";
+import { Inflater } from "./inflater.js";
 import { SUBPROTOCOL } from "./messages.js";
 
 /** The browser's `WebSocket`, or one like it, such as the `ws` package's. */
@@ -81,13 +82,15 @@ export class Driver {
           this.connection = socket;
           this.core.onOpen(now, id);
         });
-      socket.onclose = socket.onerror = onClosed;
-      socket.onmessage = ({ data }) =>
+      const inflater = new Inflater((message) =>
         unlessClosed((now) => {
-          this.core.onBytes(now, new Uint8Array(data));
+          this.core.onBytes(now, message);
           // A hidden tab's timers may run once a minute, but its heartbeats still come.
           this.core.poll(now);
-        });
+        }),
+      );
+      socket.onmessage = ({ data }) => inflater.onMessage(new Uint8Array(data));
+      socket.onclose = socket.onerror = () => inflater.inTurn(onClosed);
     } catch (error) {
       console.error(`zonedb: cannot connect to ${url}:`, error);
       queueMicrotask(onClosed);

@@ -5,8 +5,8 @@ import { readSchema, type Schema } from "./schema.js";
 import { type Key, readValue, type Value } from "./values.js";
 
 export const SUBPROTOCOL = "zonedb.v3.binary";
-/** The additions that this client reads: short forms. */
-const FEATURES = 1;
+/** The additions to the encoding that a client can ask for. */
+export const [SHORT_FORMS, DEFLATE] = [1, 2];
 
 /** A position in the log of each of some shards. */
 export type Frontier = ReadonlyMap<number, number>;
@@ -39,6 +39,7 @@ export interface Hello {
   floors: Frontier;
   answered: Frontier;
   token?: Token;
+  features: number;
 }
 
 export type ClientMessage =
@@ -138,7 +139,7 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
       out.list(token.subscriptions, request);
       frontier(token.frontier).bytes(token.seal);
     });
-    out.varint(FEATURES);
+    out.varint(message.features);
   } else if (message.type === "call") {
     out.varint(message.number).text(message.name).bytes(message.args);
     out.varint(message.settledBelow).varint(message.born);

@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { Core } from "../src/core.js";
 import { DEFAULTS, type Effect, type Event } from "../src/events.js";
+import { Inflater } from "../src/inflater.js";
 import { Encoder } from "../src/codec.js";
 import { sortRows } from "../src/order.js";
 import type { Saved } from "../src/stream.js";
@@ -67,6 +68,7 @@ function player({ session, resend, gateways, attempts_at_once }: Scene) {
   let core = start();
   let now = 0;
   let saved: Saved;
+  const inflater = new Inflater((message) => core.onBytes(now, message));
   const pack = (kind: "calls" | "queries", name: string, args: any) => {
     const { params } = core.world!.schema[kind].find((signature) => signature.name === name)!;
     return packArguments(name, params, args.y ? { ...args, y: Buffer.from(args.y, "base64") } : args);
@@ -96,7 +98,7 @@ function player({ session, resend, gateways, attempts_at_once }: Scene) {
       );
     },
     unsubscribe: (id) => core.unsubscribe(id),
-    receive: (hex) => core.onBytes(now, new Uint8Array(Buffer.from(hex, "hex"))),
+    receive: (hex) => (inflater.onMessage(new Uint8Array(Buffer.from(hex, "hex"))), inflater.backlog),
   };
   return { core, inputs, currentCore: () => core };
 }
@@ -112,13 +114,13 @@ function rowsOf(core: Core): Map<string, unknown> {
 }
 
 for (const scene of scenes) {
-  test(scene.name, () => {
+  test(scene.name, async () => {
     const { currentCore, inputs } = player(scene);
     // What an application would hold if it knew only what its row listeners were told.
     const told = new Map<string, unknown>();
     for (const step of scene.steps) {
       const [input, ...args] = step.do;
-      inputs[input](...args);
+      await inputs[input](...args);
       const core = currentCore();
       if (input === "restart") told.clear();
       const events = core.events.splice(0);

@@ -10,13 +10,14 @@ use zonedb_model::*;
 use zonedb_protocol::*;
 
 const CLIENTS: usize = 1500;
-const ROUNDS: u64 = 20;
+const ROUNDS: u64 = 40;
 
 /// Asks for row callbacks, and does nothing with them.
 struct WithRows;
 
 impl Observer for WithRows {
     const ROWS: bool = true;
+    const OPS: bool = false;
 
     fn row(&mut self, _: SubscriptionId, _: RowId, old: Option<CellsRef>, new: Option<CellsRef>) {
         black_box((old, new));
@@ -30,7 +31,7 @@ struct Load {
 }
 
 impl Load {
-    fn frame(&self, round: u64) -> ServerMessage {
+    fn frame(&self, round: u64) -> Frame {
         let first = 100_000 + round * self.ops;
         let id = |index: u64| RowId::new(TableId(0), Key(20_000 + index * 7 % self.rows));
         let row =
@@ -38,13 +39,12 @@ impl Load {
         let mut ops = Vec::new();
         for index in 0..if round == 0 { self.rows } else { self.ops } {
             let at = At { shard: ShardId(5), position: Position(first + index + 1) };
-            let op = match round {
-                0 => Op::Enter { id: id(index), cells: row.view() },
-                _ => Op::Update { at, id: id(first + index), cells: self.patch.view() },
-            };
-            op.pack(ColumnSet::ALL, &mut ops);
+            match round {
+                0 => Op::Enter { id: id(index), cells: row.view() }.pack(ColumnSet::ALL, &mut ops),
+                _ => prepare_update(at, id(first + index), row.view(), self.patch.view(), &mut ops),
+            }
         }
-        ServerMessage::Frame(Frame {
+        Frame {
             frontier: [(ShardId(5), Position(first + self.ops))].into_iter().collect(),
             seal: vec![0; 32].into(),
             sections: vec![Section {
@@ -53,25 +53,38 @@ impl Load {
                 ops: Ops(ops.into()),
             }],
             ..Frame::default()
-        })
+        }
     }
 
-    /// The best round's nanoseconds an op.
-    fn apply(&self, mut observer: impl Observer) -> f64 {
+    /// The best round's nanoseconds an op in the gateway and in the client, and the last round's bytes an op.
+    fn deliver(&self, features: Features, mut observer: impl Observer) -> [f64; 3] {
         let mut clients: Vec<_> = (0..CLIENTS).map(|_| subscribed()).collect();
-        let mut round = |round| {
-            let (bytes, start) = (codec::encode(&self.frame(round)), Instant::now());
+        let mut handles: Vec<_> = (0..CLIENTS).map(|_| Handles::new(features)).collect();
+        let (mut buffers, mut best) = (SectionBuffers::default(), [f64::MAX; 3]);
+        for round in 0..ROUNDS {
+            let (made, mut sent, start) = (self.frame(round), self.frame(round), Instant::now());
+            for handles in &mut handles {
+                sent.sections[0].ops = made.sections[0].ops.clone();
+                handles.abbreviate(&mut sent, &mut buffers);
+            }
+            let (abbreviating, op_bytes) = (start.elapsed(), sent.sections[0].ops.0.len());
+            let (bytes, start) = (codec::encode(&ServerMessage::Frame(sent)), Instant::now());
             clients.iter_mut().for_each(|client| client.on_bytes(Moment(0), &bytes, &mut observer));
+            let [gateway, client] = [abbreviating, start.elapsed()]
+                .map(|it| it.as_nanos() as f64 / (CLIENTS as u64 * self.ops) as f64);
             assert!(clients.iter().all(Core::is_connected));
-            start.elapsed().as_nanos() as f64 / (CLIENTS as u64 * self.ops) as f64
-        };
-        round(0);
-        (1..ROUNDS).map(round).fold(f64::MAX, f64::min)
+            if round > 0 {
+                best = [best[0].min(gateway), best[1].min(client), op_bytes as f64 / self.ops as f64];
+            }
+        }
+        best
     }
 
     /// The best round's nanoseconds a frame, and its bytes.
     fn encode(&self, mut encode: impl FnMut(&ServerMessage, &mut Vec<u8>)) -> (u128, usize) {
-        let (frame, mut out) = (self.frame(1), Vec::new());
+        let (mut frame, mut out) = (self.frame(1), Vec::new());
+        Handles::new(Features::default()).abbreviate(&mut frame, &mut SectionBuffers::default());
+        let frame = ServerMessage::Frame(frame);
         let round = |_| {
             let start = Instant::now();
             for _ in 0..100 {
@@ -119,17 +132,19 @@ fn main() {
         indexes: vec![],
     };
     let schema = schema::Schema { tables: vec![table], ..Default::default() };
-    let (hit, step) =
-        ((ColumnId(1), Value::Int(99)), (ColumnId(0), Value::Point(Point { x: 812_345, y: 601_234 })));
-    for (name, rows, ops, patch) in [("hits", 50, 250, hit), ("steps", 100, 10, step)] {
+    let (hit, step) = ((ColumnId(1), Value::Int(99)), (ColumnId(0), Value::Point(Point { x: 170, y: 190 })));
+    for (name, rows, ops, patch) in
+        [("hits", 50, 250, hit), ("steps", 100, 10, step.clone()), ("steps", 50, 36, step)]
+    {
         let load = Load { rows, ops, patch: Cells::new([patch]) };
         let mut translator = json::Translator::new(SessionId(1));
         println!("{ops} {name} a frame, among {rows} rows");
-        println!(
-            "  apply: {:.0} ns an op, and {:.0} with row callbacks",
-            load.apply(()),
-            load.apply(WithRows)
-        );
+        for (form, features) in [("full", Features::default()), ("short", Features::ALL)] {
+            let ([gateway, client, bytes], [_, with_rows, _]) =
+                (load.deliver(features, ()), load.deliver(features, WithRows));
+            println!("  a {form} op: {bytes:.1} bytes, and {gateway:.1} ns to pick its form");
+            println!("    {client:.0} ns to apply it, and {with_rows:.0} with row callbacks");
+        }
         println!("  binary (ns, bytes): {:?}", load.encode(binary::encode));
         println!(
             "  JSON (ns, bytes): {:?}",

@@ -81,7 +81,9 @@ pub struct Features(pub u64);
 impl Features {
     /// Handles, short updates, `NextFrame` and `NextCommit`.
     pub const SHORT_FORMS: Self = Self(1);
-    pub const ALL: Self = Self::SHORT_FORMS;
+    /// `DeflatedPiece`.
+    pub const DEFLATE: Self = Self(2);
+    pub const ALL: Self = Self(Self::SHORT_FORMS.0 | Self::DEFLATE.0);
 
     #[inline]
     pub fn has(self, feature: Self) -> bool {

@@ -177,7 +177,8 @@ namespace ZoneDb
                 case ServerMessageKind.Welcome: OnWelcome(now, message.Welcome); break;
                 case ServerMessageKind.SubscriptionFailed: FailSubscription(message.Subscription, message.Error); break;
                 case ServerMessageKind.Goodbye: OnGoodbye(now, message.Error); break;
-                case ServerMessageKind.Piece: OnPiece(now); break;
+                case ServerMessageKind.Piece:
+                case ServerMessageKind.DeflatedPiece: OnPiece(now); break;
                 case ServerMessageKind.Answer:
                     Calls.OnAnswer(message.CallNumber, message.Answer);
                     SendCalls(now);
@@ -285,9 +286,10 @@ namespace ZoneDb
             if (message.Piece.Count > MessageLimitBytes - pieces.Length) throw new ViolationException();
             pieces.Append(message.Piece);
             if (!message.IsLastPiece) return;
-            message.Decode(pieces.Written);
+            bool isDeflated = message.Kind == ServerMessageKind.DeflatedPiece;
+            message.Decode(isDeflated ? ServerMessage.Inflate(pieces.Written, MessageLimitBytes) : pieces.Written);
             pieces.Clear();
-            if (message.Kind == ServerMessageKind.Piece) throw new ViolationException();
+            if (message.Kind >= ServerMessageKind.Piece) throw new ViolationException();
             OnMessage(now);
         }
 

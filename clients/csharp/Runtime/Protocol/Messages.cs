@@ -2,6 +2,8 @@
 
 using System;
 using System.Collections.Generic;
+using System.IO;
+using System.IO.Compression;
 using System.Linq;
 
 namespace ZoneDb
@@ -53,8 +55,8 @@ namespace ZoneDb
 
     internal static class ClientMessage
     {
-        /// <summary>The additions that this client reads: short forms.</summary>
-        const int Features = 1;
+        /// <summary>The additions that this client reads: short forms, and deflated pieces.</summary>
+        const int Features = 1 | 2;
 
         public static readonly byte[] Ping = { 4 };
 
@@ -145,7 +147,7 @@ namespace ZoneDb
     }
 
     /// <summary>In the order of their numbers in the protocol.</summary>
-    internal enum ServerMessageKind { Frame, Answer, Heartbeat, Welcome, Game, SubscriptionFailed, Stalled, Redirect, Goodbye, Piece }
+    internal enum ServerMessageKind { Frame, Answer, Heartbeat, Welcome, Game, SubscriptionFailed, Stalled, Redirect, Goodbye, Piece, DeflatedPiece }
 
     /// <summary>
     /// The last message that was decoded. One instance serves every message, so that a frame allocates nothing.
@@ -210,7 +212,7 @@ namespace ZoneDb
 
         void ReadFull(ServerMessageKind kind, ref Reader reader)
         {
-            if (kind > ServerMessageKind.Piece) throw new ViolationException();
+            if (kind > ServerMessageKind.DeflatedPiece) throw new ViolationException();
             Kind = kind;
             switch (Kind)
             {
@@ -246,10 +248,29 @@ namespace ZoneDb
                     Error = ReadRefusal(ref reader);
                     break;
                 case ServerMessageKind.Piece:
+                case ServerMessageKind.DeflatedPiece:
                     Piece = reader.Bytes();
                     IsLastPiece = reader.Bool();
                     break;
             }
+        }
+
+        /// <summary>Decompresses a message of at most <paramref name="limit"/> bytes.</summary>
+        public static ArraySegment<byte> Inflate(ArraySegment<byte> deflated, int limit)
+        {
+            var whole = new Writer();
+            var chunk = new byte[16 << 10];
+            try
+            {
+                using (var stream = new DeflateStream(new MemoryStream(deflated.Array, deflated.Offset, deflated.Count), CompressionMode.Decompress))
+                    for (int count; (count = stream.Read(chunk, 0, chunk.Length)) > 0;)
+                    {
+                        if (count > limit - whole.Length) throw new ViolationException();
+                        whole.Append(new ArraySegment<byte>(chunk, 0, count));
+                    }
+            }
+            catch (Exception error) when (error is InvalidDataException || error is IOException) { throw new ViolationException(); }
+            return whole.Written;
         }
 
         static Welcome ReadWelcome(ref Reader reader) => new Welcome

@@ -124,6 +124,7 @@ pub(super) struct Changes {
 
 impl Observer for Changes {
     const ROWS: bool = true;
+    const OPS: bool = false;
 
     fn result(&mut self, subscription: &Subscription, schema: &Arc<Schema>) {
         self.source = Some((schema.clone(), subscription.query.clone()));

@@ -168,6 +168,24 @@ fn runs_of_answers() -> Scene {
     server.scene
 }
 
+fn deflated_snapshot() -> Scene {
+    let mut server = Server::new("a deflated snapshot of several slices, and then a damaged one");
+    server.scene.subscribe("mine", json!({}));
+    // No client keeps a column that its schema lacks, which keeps this scene short.
+    let padding = Cells::new([(ColumnId(40), Value::Text("again and ".repeat(8000)))]);
+    let cells = standing(7).view().patch(padding.view());
+    let large =
+        frame(&[(0, 5), (1, 6)], [section(2, true, &[Op::Enter { id: hero(1), cells: cells.view() }])]);
+    let mut deflated = server.codec.begin_deflated(&large, &mut server.out).unwrap();
+    while !deflated.write_slice(&mut Default::default(), &mut server.out) {}
+    let lengths = server.flush();
+    assert!(lengths.len() == 3 && lengths.iter().sum::<usize>() < 2000, "{lengths:?}");
+    assert_eq!(server.updates(&[(0, 6), (1, 6)], &[step(at(0, 6), 1, 1, 2)]), [21]);
+    assert_eq!(server.scene.last_step()["rows"]["2 hero 1"]["at"]["x"], 0.007);
+    assert_eq!(server.scene.receive_bytes(&[10, 2, 0xff, 0xff, 1]).last_step()["events"][0][0], "violation");
+    server.scene
+}
+
 fn bad_ops() -> impl Iterator<Item = Scene> {
     let hurt = Cells::new([(ColumnId(1), Value::Int(1))]);
     let moves = [step(at(0, 6), 1, 1, 2), step(at(0, 7), 1, 2, 3)];
@@ -189,5 +207,7 @@ fn bad_ops() -> impl Iterator<Item = Scene> {
 }
 
 pub fn scenes() -> impl Iterator<Item = Scene> {
-    [steps(), shards_and_cells(), shared_handles(), runs_of_answers()].into_iter().chain(bad_ops())
+    [steps(), shards_and_cells(), shared_handles(), runs_of_answers(), deflated_snapshot()]
+        .into_iter()
+        .chain(bad_ops())
 }

@@ -1,13 +1,14 @@
 //! A client's end of one binary connection.
 
+use super::deflated::inflate;
 use super::{
-    CallBase, CommitBase, NEXT_CALL, NEXT_COMMIT, NEXT_FRAME, Pieces, SEALED, SECTIONS_MAX, decode_server,
-    encode,
+    CallBase, CommitBase, DEFLATED_PIECE, NEXT_CALL, NEXT_COMMIT, NEXT_FRAME, Pieces, SEALED, SECTIONS_MAX,
+    decode_server, encode,
 };
 use crate::{Call, ClientMessage, Frame, Ops, Section, ServerMessage, SubscriptionId};
 use bytes::{Buf, Bytes};
 use zonedb_model::Frontier;
-use zonedb_model::codec::{Malformed, take_bytes, take_varint};
+use zonedb_model::codec::{self, Malformed, take_bytes, take_varint};
 
 /// It must see every message of its connection, in order. A `Hello` begins a new connection.
 #[derive(Debug, Default)]
@@ -64,6 +65,11 @@ impl ClientCodec {
             self.unread = Some(bytes).filter(|rest| !rest.is_empty());
             return Ok(Some(answer));
         }
+        if let Some(piece) = bytes.strip_prefix(&[DEFLATED_PIECE]) {
+            let (bytes, last) = codec::decode(piece)?;
+            let whole = self.pieces.add(bytes, last)?;
+            return whole.map(|whole| self.decode_joined(&inflate(&whole)?.into())).transpose();
+        }
         match self.decode(&bytes)? {
             ServerMessage::Piece { bytes, last } => self.on_piece(&bytes, last),
             message => Ok(Some(message)),
@@ -72,10 +78,13 @@ impl ClientCodec {
 
     /// For a driver that has decoded a `Piece` by itself.
     pub fn on_piece(&mut self, bytes: &[u8], last: bool) -> Result<Option<ServerMessage>, Malformed> {
-        let Some(whole) = self.pieces.add(bytes, last)? else { return Ok(None) };
-        match self.decode(&whole)? {
+        self.pieces.add(bytes, last)?.map(|whole| self.decode_joined(&whole)).transpose()
+    }
+
+    fn decode_joined(&mut self, whole: &Bytes) -> Result<ServerMessage, Malformed> {
+        match self.decode(whole)? {
             ServerMessage::Piece { .. } => Err(Malformed),
-            message => Ok(Some(message)),
+            message => Ok(message),
         }
     }
 

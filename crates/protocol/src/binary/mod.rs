@@ -4,11 +4,14 @@
 //! a short form, which says how they differ from the last of their kind. [`ClientCodec`] and [`ServerCodec`] keep that state.
 
 mod client;
+mod deflated;
 mod server;
 
 pub use client::ClientCodec;
+pub use deflated::{DeflatedFrame, Deflater};
 pub use server::ServerCodec;
 
+use crate::websocket::{Opcode, put_frame};
 use crate::{Answer, Call, ClientMessage, Frame, Ops, Reset, Section, ServerMessage, SubscriptionId};
 use bytes::Bytes;
 use serde::Serialize;
@@ -28,6 +31,9 @@ pub const SERVER_MESSAGE_LIMIT_BYTES: usize = 1 << 30;
 /// The variants' numbers in `ServerMessage`.
 const FRAME: u8 = 0;
 const PIECE: u8 = 9;
+const DEFLATED_PIECE: u8 = 10;
+/// At most this much is added to a piece by its own framing and the WebSocket's.
+const PIECE_HEADER_BYTES: usize = 8;
 /// The first byte of a short frame also has a flag for its seal, and the number of its sections.
 const NEXT_FRAME: u8 = 0x20;
 const SEALED: u8 = 0x10;
@@ -64,7 +70,23 @@ pub fn decode_frame_head(mut head: &[u8]) -> Result<(Frontier, &[u8]), Malformed
 
 /// Appends the `Piece` that holds `bytes`.
 pub fn encode_piece(bytes: &[u8], last: bool, out: &mut Vec<u8>) {
-    out.push(PIECE);
+    put_piece(PIECE, bytes, last, out);
+}
+
+/// Appends WebSocket frames with pieces of this `kind`. `is_end` says whether the message ends with these bytes.
+fn put_pieces(kind: u8, bytes: &[u8], is_end: bool, out: &mut Vec<u8>) {
+    out.reserve(bytes.len() + bytes.len() / 256 + PIECE_HEADER_BYTES);
+    let count = bytes.len().div_ceil(PIECE_BYTES);
+    let mut piece = Vec::with_capacity(PIECE_BYTES + PIECE_HEADER_BYTES);
+    for (index, bytes) in bytes.chunks(PIECE_BYTES).enumerate() {
+        piece.clear();
+        put_piece(kind, bytes, is_end && index + 1 == count, &mut piece);
+        put_frame(Opcode::Binary, None, &piece, out);
+    }
+}
+
+fn put_piece(kind: u8, bytes: &[u8], last: bool, out: &mut Vec<u8>) {
+    out.push(kind);
     put_varint(bytes.len() as u64, out);
     out.extend_from_slice(bytes);
     out.push(last.into());

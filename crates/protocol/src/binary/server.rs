@@ -1,19 +1,17 @@
 //! A server's end of one binary connection.
 
 use super::{
-    BorrowedFrame, CallBase, CommitBase, FRAME, NEXT_CALL, NEXT_FRAME, PIECE_BYTES, SEALED, SECTIONS_MAX,
-    decode_client, encode, encode_piece,
+    BorrowedFrame, CallBase, CommitBase, DeflatedFrame, FRAME, NEXT_CALL, NEXT_FRAME, PIECE, PIECE_BYTES,
+    SEALED, SECTIONS_MAX, decode_client, encode, put_pieces,
 };
 use crate::websocket::{Opcode, put_frame};
-use crate::{Call, ClientMessage, Features, ServerMessage};
+use crate::{Call, ClientMessage, Features, Frame, ServerMessage};
 use smallvec::SmallVec;
 use zonedb_model::codec::{self, Malformed, put_varint};
 use zonedb_model::{Cells, Frontier, Timestamp};
 
 /// Short answers are sent without waiting for another message once they take this many bytes.
 const HELD_BYTES_MAX: usize = 256;
-/// At most this much is added to a piece by its own framing and the WebSocket's.
-const PIECE_HEADER_BYTES: usize = 8;
 
 /// It must see every message of its connection, in order. It writes whole WebSocket frames.
 #[derive(Default)]
@@ -94,6 +92,15 @@ impl ServerCodec {
         self.finish(scratch, out);
     }
 
+    /// Use it in place of `put` for a frame. It returns `None`, and takes no note of the frame, if that is not to be compressed.
+    #[inline]
+    pub fn begin_deflated(&mut self, frame: &Frame, out: &mut Vec<u8>) -> Option<DeflatedFrame> {
+        let deflated = self.features.has(Features::DEFLATE).then(|| DeflatedFrame::new(frame))??;
+        self.frontier.clone_from(&frame.frontier);
+        self.flush(out);
+        Some(deflated)
+    }
+
     /// Whether [`Self::flush`] would append anything.
     #[inline]
     pub fn holds_answers(&self) -> bool {
@@ -123,7 +130,7 @@ impl ServerCodec {
         } else {
             let message = &scratch[self.held.len()..];
             self.flush(out);
-            put_in_pieces(message, out);
+            put_pieces(PIECE, message, true, out);
         }
         scratch.clear();
     }
@@ -160,16 +167,5 @@ impl ServerCodec {
         }
         self.frontier.clone_from(frontier);
         is_next
-    }
-}
-
-fn put_in_pieces(message: &[u8], out: &mut Vec<u8>) {
-    out.reserve(message.len() + message.len() / 256 + PIECE_HEADER_BYTES);
-    let count = message.len().div_ceil(PIECE_BYTES);
-    let mut piece = Vec::with_capacity(PIECE_BYTES + PIECE_HEADER_BYTES);
-    for (index, bytes) in message.chunks(PIECE_BYTES).enumerate() {
-        piece.clear();
-        encode_piece(bytes, index + 1 == count, &mut piece);
-        put_frame(Opcode::Binary, None, &piece, out);
     }
 }

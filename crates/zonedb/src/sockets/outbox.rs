@@ -3,13 +3,14 @@
 //! An outbox borrows its buffer from a pool until it is written, so an idle connection holds none, and the few
 //! that are in use stay in the processor's cache.
 //!
-//! A long frame for a JSON client is kept packed. Each write transcodes one slice of it, and sends that as a WebSocket
-//! fragment. The outbox counts as blocked until the last has gone.
+//! A long frame that must be compressed, or written as JSON, is kept packed. Each write transcodes one slice of it.
+//! The outbox counts as blocked until the last has gone.
 
 use super::Transport;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
-use zonedb_protocol::json::LongFrame;
+use zonedb_protocol::binary::{DeflatedFrame, Deflater};
+use zonedb_protocol::json;
 use zonedb_protocol::websocket::{Header, Opcode};
 
 /// As many as the frames that may wait for their writes.
@@ -17,7 +18,7 @@ const POOL_BUFFERS_MAX: usize = 1600;
 pub const POOLED_BYTES_MAX: usize = 32 << 10;
 
 #[derive(Default)]
-pub struct Pool(Vec<Vec<u8>>);
+pub struct Pool(Vec<Vec<u8>>, Deflater);
 
 #[derive(Default)]
 pub struct Outbox {
@@ -41,15 +42,47 @@ struct Queued {
     before: (Vec<u8>, usize),
     /// `None` once its last slice is in `before`.
     frame: Option<LongFrame>,
-    opcode: Opcode,
+}
+
+pub enum LongFrame {
+    /// With the opcode of its next WebSocket fragment.
+    Json(json::LongFrame, Opcode),
+    Deflated(DeflatedFrame),
+}
+
+impl LongFrame {
+    /// Appends the next slice, framed for the WebSocket. Returns whether that was the last.
+    fn write_slice(&mut self, deflater: &mut Deflater, out: &mut Vec<u8>) -> bool {
+        let (frame, opcode) = match self {
+            Self::Json(frame, opcode) => (frame, std::mem::replace(opcode, Opcode::Continuation)),
+            Self::Deflated(frame) => return frame.write_slice(deflater, out),
+        };
+        let mut text = Vec::new();
+        let last = frame.write_slice(&mut text);
+        Header { opcode, last, mask: None, length: text.len() }.put(out);
+        out.append(&mut text);
+        last
+    }
+
+    fn held_bytes(&self) -> usize {
+        match self {
+            Self::Json(frame, _) => frame.held_bytes(),
+            Self::Deflated(frame) => frame.held_bytes(),
+        }
+    }
 }
 
 impl LongFrames {
     /// Writes one more slice at most. Returns whether all has been written.
-    fn write(&mut self, transport: &mut Transport, count: &mut usize) -> io::Result<bool> {
+    fn write(
+        &mut self,
+        transport: &mut Transport,
+        deflater: &mut Deflater,
+        count: &mut usize,
+    ) -> io::Result<bool> {
         let mut has_transcoded = false;
         self.needs_turn = false;
-        while let Some(Queued { before: (bytes, written), frame, opcode }) = self.queue.front_mut() {
+        while let Some(Queued { before: (bytes, written), frame }) = self.queue.front_mut() {
             write_all(transport, bytes, written, count)?;
             let Some(rest) = frame else {
                 self.queue.pop_front();
@@ -59,12 +92,8 @@ impl LongFrames {
                 self.needs_turn = true;
                 return Ok(false);
             }
-            let mut text = Vec::new();
-            let last = rest.write_slice(&mut text);
-            let opcode = std::mem::replace(opcode, Opcode::Continuation);
             (*bytes, *written) = (Vec::new(), 0);
-            Header { opcode, last, mask: None, length: text.len() }.put(bytes);
-            bytes.append(&mut text);
+            let last = rest.write_slice(deflater, bytes);
             frame.take_if(|_| last);
         }
         Ok(true)
@@ -89,7 +118,7 @@ impl Outbox {
     pub fn push_long_frame(&mut self, frame: LongFrame) {
         let before = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.written));
         self.blocked_at = self.blocked_at.map(|_| 0);
-        let queued = Queued { before, frame: Some(frame), opcode: Opcode::Text };
+        let queued = Queued { before, frame: Some(frame) };
         self.long_frames.get_or_insert_default().queue.push_back(queued);
     }
 
@@ -122,7 +151,7 @@ impl Outbox {
     /// Writes until all is gone, the socket blocks or a slice has been transcoded. Returns how many bytes it took.
     pub fn write(&mut self, transport: &mut Transport, pool: &mut Pool) -> io::Result<usize> {
         let mut count = 0;
-        match self.write_some(transport, &mut count) {
+        match self.write_some(transport, &mut pool.1, &mut count) {
             Ok(true) => self.release(pool),
             Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
             Ok(false) | Err(_) => _ = self.blocked_at.get_or_insert(self.bytes.len()),
@@ -131,9 +160,14 @@ impl Outbox {
     }
 
     /// Returns whether all has been written.
-    fn write_some(&mut self, transport: &mut Transport, count: &mut usize) -> io::Result<bool> {
+    fn write_some(
+        &mut self,
+        transport: &mut Transport,
+        deflater: &mut Deflater,
+        count: &mut usize,
+    ) -> io::Result<bool> {
         if let Some(frames) = &mut self.long_frames
-            && !frames.write(transport, count)?
+            && !frames.write(transport, deflater, count)?
         {
             return Ok(false);
         }

@@ -1,5 +1,6 @@
 //! From messages to a socket's bytes, and how a connection ends.
 
+use super::outbox::LongFrame;
 use super::{Input, PATIENCE, Reading, Sockets, Stage};
 use bytes::Bytes;
 use zonedb_gateway::ConnectionId;
@@ -33,7 +34,14 @@ impl Sockets {
             && let Some(frame) = json.begin_long_frame(frame)
         {
             connection.list(id, &mut self.to_write);
-            return connection.outbox.push_long_frame(frame);
+            return connection.outbox.push_long_frame(LongFrame::Json(frame, Opcode::Text));
+        }
+        if let ServerMessage::Frame(frame) = message
+            && let Some(frame) =
+                connection.binary.begin_deflated(frame, connection.outbox.buffer(&mut self.pool))
+        {
+            connection.list(id, &mut self.to_write);
+            return connection.outbox.push_long_frame(LongFrame::Deflated(frame));
         }
         let (encoded, out) = (&mut self.encoded, connection.outbox.buffer(&mut self.pool));
         let before = out.len();
