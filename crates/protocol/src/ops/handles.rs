@@ -5,7 +5,7 @@
 //! connection names each row again, and so no token needs to hold a handle.
 
 use super::prepared::Prepared;
-use super::short::{Handle, HandleMap, POSITION_SPAN, Unit};
+use super::short::{Handle, HandleMap, Name, POSITION_SPAN, Unit};
 use super::{NAMING_UPDATE, Op, Ops, SKIP};
 use crate::{Features, Frame, SubscriptionId};
 use bytes::{Bytes, BytesMut};
@@ -19,7 +19,7 @@ const ARENA_BYTES: usize = 16 << 10;
 /// What a gateway has told one connection of handles.
 pub struct Handles {
     is_enabled: bool,
-    results: Vec<(SubscriptionId, HandleMap<Named>)>,
+    results: SmallVec<[(SubscriptionId, HandleMap<Named>); 2]>,
     /// That of the last frame.
     frontier: Frontier,
 }
@@ -46,7 +46,7 @@ impl Handles {
     pub fn new(features: Features) -> Self {
         Self {
             is_enabled: features.has(Features::SHORT_FORMS),
-            results: Vec::new(),
+            results: SmallVec::new(),
             frontier: Frontier::default(),
         }
     }
@@ -85,7 +85,7 @@ impl Handles {
             if !Prepared::begins_with(first) {
                 copy_full(&mut ops, names, &mut cursors, out)?;
             } else if self.is_enabled {
-                put_update(&Prepared::take(&mut ops)?, names, &mut cursors, out)?;
+                ops = put_updates(ops, names, &mut cursors, out)?;
             } else {
                 Prepared::take(&mut ops)?.to_op()?.pack(ColumnSet::ALL, out);
             }
@@ -94,32 +94,59 @@ impl Handles {
     }
 }
 
-#[inline(always)]
-fn put_update(
-    update: &Prepared,
+/// Writes the prepared updates at the front of `ops`, up to the first that must name its row. Returns the rest.
+///
+/// This loop runs for every change that is delivered, so it is kept apart from all that is rare.
+#[inline(never)]
+fn put_updates<'a>(
+    mut ops: &'a [u8],
     names: &mut HandleMap<Named>,
     cursors: &mut Cursors,
     out: &mut Vec<u8>,
-) -> Result<(), Malformed> {
-    let &Prepared { row, name, position, .. } = update;
-    let gap = position.0.checked_sub(std::mem::replace(cursors.of(name.shard), position).0);
-    let is_named = names.get(&name.handle).is_some_and(|named| {
-        (named.row == row)
-            & (named.shard == name.shard)
-            & ((named.unit == name.unit) | (name.unit == Unit::NONE))
-    });
-    let Some(gap) = gap.filter(|_| is_named) else {
-        names.insert(name.handle, Named { row, shard: name.shard, unit: name.unit });
-        out.push(NAMING_UPDATE);
-        out.extend_from_slice(&name.to_bytes());
-        update.to_op()?.pack_fields(ColumnSet::ALL, out);
-        return Ok(());
-    };
-    if gap >= POSITION_SPAN {
-        out.push(SKIP);
-        put_varint(gap / POSITION_SPAN, out);
+) -> Result<&'a [u8], Malformed> {
+    let known = &mut cursors.0[..];
+    while ops.first().is_some_and(|first| Prepared::begins_with(*first)) {
+        let (start, update) = (ops, Prepared::take(&mut ops)?);
+        let (Name { handle, shard, unit }, position) = (update.name(), update.position());
+        let is_named = names.get(&handle).is_some_and(|named| {
+            (named.row == update.row())
+                & (named.shard == shard)
+                & ((named.unit == unit) | (unit == Unit::NONE))
+        });
+        let least = match known.binary_search_by_key(&shard.0, |(other, _)| other.0) {
+            Ok(index) if is_named && known[index].1 <= position => &mut known[index].1,
+            _ => return put_naming_update(start, names, cursors, out),
+        };
+        let gap = position.0 - std::mem::replace(least, position).0;
+        if gap >= POSITION_SPAN {
+            put_skip(gap, out);
+        }
+        update.put_short(out)?;
     }
-    update.put_short(out)
+    Ok(ops)
+}
+
+#[cold]
+fn put_skip(gap: u64, out: &mut Vec<u8>) {
+    out.push(SKIP);
+    put_varint(gap / POSITION_SPAN, out);
+}
+
+#[inline(never)]
+fn put_naming_update<'a>(
+    mut ops: &'a [u8],
+    names: &mut HandleMap<Named>,
+    cursors: &mut Cursors,
+    out: &mut Vec<u8>,
+) -> Result<&'a [u8], Malformed> {
+    let update = Prepared::take(&mut ops)?;
+    let name = update.name();
+    *cursors.of(name.shard) = update.position();
+    names.insert(name.handle, Named { row: update.row(), shard: name.shard, unit: name.unit });
+    out.push(NAMING_UPDATE);
+    out.extend_from_slice(&name.to_bytes());
+    update.to_op()?.pack_fields(ColumnSet::ALL, out);
+    Ok(ops)
 }
 
 fn copy_full(

@@ -50,15 +50,13 @@ fn choose_form(old: CellsRef, patch: CellsRef) -> Option<(Form, Unit, [i64; 2])>
     Some((Form::for_step(step, changed != ColumnSet::of(ColumnId::PLACE))?, unit, step))
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct Prepared<'a> {
-    /// The row's id, as the wire has it.
-    pub row: u64,
-    pub name: Name,
-    pub position: Position,
+    /// Its bytes, and then any that follow it.
+    bytes: &'a [u8],
     form: Form,
-    word: [u8; 8],
-    /// They begin with the cells.
-    tail: &'a [u8],
+    /// The length of the word, and of the cells if the short update has any.
+    short_bytes: usize,
 }
 
 impl<'a> Prepared<'a> {
@@ -68,40 +66,65 @@ impl<'a> Prepared<'a> {
     }
 
     #[inline(always)]
-    pub fn take(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
-        let record: &[u8; PREPARED_BYTES] = bytes.first_chunk().ok_or(Malformed)?;
-        let eight = |start: usize| *record[start..].first_chunk::<8>().expect("it is within the record");
-        let [row, at, word] = [1, 9, HEADER_BYTES].map(|start| u64::from_le_bytes(eight(start)));
-        let form = Form::of_first_byte(word as u8).ok_or(Malformed)?;
-        let tail = bytes.get(HEADER_BYTES + usize::from(form.word_bytes)..).ok_or(Malformed)?;
-        let mut length = PREPARED_BYTES;
+    pub fn take(rest: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let bytes = Some(*rest).filter(|bytes| bytes.len() >= PREPARED_BYTES).ok_or(Malformed)?;
+        let form = Form::of_first_byte(bytes[HEADER_BYTES]).ok_or(Malformed)?;
+        let mut update = Self { bytes, form, short_bytes: form.word_bytes.into() };
+        *rest = &bytes[PREPARED_BYTES..];
         if form.has_cells {
-            length = length.max(bytes.len() - tail.len() + CellsRef::take(&mut { tail })?.bytes().len());
+            update.short_bytes += update.cells()?.bytes().len();
+            *rest = &bytes[PREPARED_BYTES.max(HEADER_BYTES + update.short_bytes)..];
         }
-        *bytes = &bytes[length..];
-        Ok(Self {
-            row,
-            name: Name { handle: form.handle(word), shard: ShardId(at as u16), unit: Unit(record[0] >> 5) },
-            position: Position((at >> 16) * POSITION_SPAN % POSITION_LIMIT + form.low_position(word)),
-            form,
-            word: eight(HEADER_BYTES),
-            tail,
-        })
+        Ok(update)
     }
 
-    pub fn to_op(&self) -> Result<Op<'a>, Malformed> {
-        let at = At { shard: self.name.shard, position: self.position };
-        Ok(Op::Update { at, id: self.row.into(), cells: CellsRef::take(&mut { self.tail })? })
+    /// The row's id, as the wire has it.
+    #[inline(always)]
+    pub fn row(self) -> u64 {
+        self.eight_bytes(1)
     }
 
     #[inline(always)]
-    pub fn put_short(&self, out: &mut Vec<u8>) -> Result<(), Malformed> {
+    pub fn name(self) -> Name {
+        let (handle, shard) =
+            (self.form.handle(self.eight_bytes(HEADER_BYTES)), ShardId(self.eight_bytes(9) as u16));
+        Name { handle, shard, unit: Unit(self.bytes[0] >> 5) }
+    }
+
+    #[inline(always)]
+    pub fn position(self) -> Position {
+        Position(
+            (self.eight_bytes(8) >> 24) * POSITION_SPAN
+                + self.form.low_position(self.eight_bytes(HEADER_BYTES)),
+        )
+    }
+
+    #[inline(always)]
+    fn eight_bytes(self, start: usize) -> u64 {
+        u64::from_le_bytes(*self.bytes[start..].first_chunk().expect("they are within the least length"))
+    }
+
+    #[inline(always)]
+    fn cells(self) -> Result<CellsRef<'a>, Malformed> {
+        CellsRef::take(&mut &self.bytes[HEADER_BYTES + usize::from(self.form.word_bytes)..])
+    }
+
+    pub fn to_op(self) -> Result<Op<'a>, Malformed> {
+        let at = At { shard: self.name().shard, position: self.position() };
+        Ok(Op::Update { at, id: self.row().into(), cells: self.cells()? })
+    }
+
+    #[inline(always)]
+    pub fn put_short(self, out: &mut Vec<u8>) -> Result<(), Malformed> {
         // A copy of a fixed size is one instruction, and one of a variable size is a call.
-        let end = out.len() + usize::from(self.form.word_bytes);
-        out.extend_from_slice(&self.word);
-        out.truncate(end);
-        if self.form.has_cells {
-            CellsRef::take(&mut { self.tail })?.pack_only(!ColumnSet::of(ColumnId::PLACE), out);
+        let start = out.len();
+        out.extend_from_slice(&self.bytes[HEADER_BYTES..PREPARED_BYTES]);
+        let has_point_among_cells = self.form.has_cells && self.name().unit != Unit::NONE;
+        if has_point_among_cells || HEADER_BYTES + self.short_bytes > PREPARED_BYTES {
+            out.truncate(start + usize::from(self.form.word_bytes));
+            self.cells()?.pack_only(!ColumnSet::of(ColumnId::PLACE), out);
+        } else {
+            out.truncate(start + self.short_bytes);
         }
         Ok(())
     }
