@@ -4,9 +4,8 @@
 //! goes in full, and names the row. That choice depends only on what the client has been sent, so it reveals nothing. A new
 //! connection names each row again, and so no token needs to hold a handle.
 
-use super::names::Names;
 use super::prepared::Prepared;
-use super::short::{Handle, POSITION_SPAN};
+use super::short::{Handle, HandleMap, Name, POSITION_SPAN, Unit};
 use super::{NAMING_UPDATE, Op, Ops, SKIP};
 use crate::{Features, Frame, SubscriptionId};
 use bytes::{Bytes, BytesMut};
@@ -16,15 +15,22 @@ use zonedb_model::{ColumnSet, Frontier, Position, ShardId};
 
 /// Short sections share buffers of this size, so that each needs no allocation of its own.
 const ARENA_BYTES: usize = 16 << 10;
-/// About as many loads as a processor can have under way.
-const PREFETCHES_MAX: usize = 24;
 
 /// What a gateway has told one connection of handles.
 pub struct Handles {
     is_enabled: bool,
-    results: SmallVec<[(SubscriptionId, Names); 2]>,
+    results: SmallVec<[(SubscriptionId, HandleMap<Named>); 2]>,
     /// That of the last frame.
     frontier: Frontier,
+}
+
+/// With its handle it takes 16 bytes.
+#[derive(Clone, Copy)]
+#[repr(Rust, packed(4))]
+struct Named {
+    row: u64,
+    shard: ShardId,
+    unit: Unit,
 }
 
 /// Memory that all of a thread's connections share.
@@ -71,7 +77,7 @@ impl Handles {
 
     fn write(&mut self, id: SubscriptionId, mut ops: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
         let index = self.results.iter().position(|(other, _)| *other == id).unwrap_or_else(|| {
-            self.results.push((id, Names::default()));
+            self.results.push((id, HandleMap::default()));
             self.results.len() - 1
         });
         let (names, mut cursors) = (&mut self.results[index].1, Cursors::after(&self.frontier));
@@ -94,17 +100,20 @@ impl Handles {
 #[inline(never)]
 fn put_updates<'a>(
     mut ops: &'a [u8],
-    names: &mut Names,
+    names: &mut HandleMap<Named>,
     cursors: &mut Cursors,
     out: &mut Vec<u8>,
 ) -> Result<&'a [u8], Malformed> {
-    Prepared::handles_ahead(ops).take(PREFETCHES_MAX).for_each(|handle| names.prefetch(handle));
     let known = &mut cursors.0[..];
     while ops.first().is_some_and(|first| Prepared::begins_with(*first)) {
         let (start, update) = (ops, Prepared::take(&mut ops)?);
-        let (name, position) = (update.name(), update.position());
-        let is_named = names.has(name, update.row());
-        let least = match known.binary_search_by_key(&name.shard.0, |(other, _)| other.0) {
+        let (Name { handle, shard, unit }, position) = (update.name(), update.position());
+        let is_named = names.get(&handle).is_some_and(|named| {
+            (named.row == update.row())
+                & (named.shard == shard)
+                & ((named.unit == unit) | (unit == Unit::NONE))
+        });
+        let least = match known.binary_search_by_key(&shard.0, |(other, _)| other.0) {
             Ok(index) if is_named && known[index].1 <= position => &mut known[index].1,
             _ => return put_naming_update(start, names, cursors, out),
         };
@@ -126,14 +135,14 @@ fn put_skip(gap: u64, out: &mut Vec<u8>) {
 #[inline(never)]
 fn put_naming_update<'a>(
     mut ops: &'a [u8],
-    names: &mut Names,
+    names: &mut HandleMap<Named>,
     cursors: &mut Cursors,
     out: &mut Vec<u8>,
 ) -> Result<&'a [u8], Malformed> {
     let update = Prepared::take(&mut ops)?;
     let name = update.name();
     *cursors.of(name.shard) = update.position();
-    names.insert(name, update.row());
+    names.insert(name.handle, Named { row: update.row(), shard: name.shard, unit: name.unit });
     out.push(NAMING_UPDATE);
     out.extend_from_slice(&name.to_bytes());
     update.to_op()?.pack_fields(ColumnSet::ALL, out);
@@ -142,7 +151,7 @@ fn put_naming_update<'a>(
 
 fn copy_full(
     ops: &mut &[u8],
-    names: &mut Names,
+    names: &mut HandleMap<Named>,
     cursors: &mut Cursors,
     out: &mut Vec<u8>,
 ) -> Result<(), Malformed> {
@@ -151,8 +160,10 @@ fn copy_full(
     if let Some(at) = op.at() {
         *cursors.of(at.shard) = at.position;
     }
-    if let Op::Remove { id, .. } | Op::Leave { id } = op {
-        names.remove(Handle::of(id), id.into());
+    if let Op::Remove { id, .. } | Op::Leave { id } = op
+        && names.get(&Handle::of(id)).is_some_and(|named| { named.row } == u64::from(id))
+    {
+        names.remove(&Handle::of(id));
     }
     Ok(())
 }

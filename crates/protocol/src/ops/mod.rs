@@ -5,7 +5,6 @@
 
 mod expander;
 mod handles;
-mod names;
 mod prepared;
 mod short;
 

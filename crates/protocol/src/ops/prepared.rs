@@ -78,15 +78,6 @@ impl<'a> Prepared<'a> {
         Ok(update)
     }
 
-    /// A cheap guess at the handles of the prepared updates at the front of `ops`, which takes each to have the usual length.
-    #[inline(always)]
-    pub fn handles_ahead(ops: &'a [u8]) -> impl Iterator<Item = Handle> {
-        ops.chunks_exact(PREPARED_BYTES).map_while(|bytes| {
-            let form = Form::of_first_byte(bytes[HEADER_BYTES]).filter(|_| Self::begins_with(bytes[0]))?;
-            Some(Self { bytes, form, short_bytes: 0 }.name().handle)
-        })
-    }
-
     /// The row's id, as the wire has it.
     #[inline(always)]
     pub fn row(self) -> u64 {

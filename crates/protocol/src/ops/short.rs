@@ -25,12 +25,6 @@ impl Handle {
         Self((spread >> (u64::BITS - HANDLE_BITS)) as u16)
     }
 
-    /// Spreads the handles evenly over so many places.
-    #[inline(always)]
-    pub(super) fn place_among(self, places: usize) -> usize {
-        (usize::from(self.0) * places) >> HANDLE_BITS
-    }
-
     #[inline]
     fn from_low_bits(bits: u64) -> Self {
         Self((bits % (1 << HANDLE_BITS)) as u16)
@@ -104,7 +98,6 @@ impl Name {
         (self.handle.0 | u16::from(self.unit.0) << HANDLE_BITS).to_le_bytes()
     }
 
-    #[inline(always)]
     pub(super) fn from_bytes(bytes: [u8; 2], shard: ShardId) -> Self {
         let word = u16::from_le_bytes(bytes);
         Self { handle: Handle::from_low_bits(word.into()), shard, unit: Unit((word >> HANDLE_BITS) as u8) }
