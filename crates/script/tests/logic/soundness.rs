@@ -21,9 +21,7 @@ fn a_declaration_that_is_changed_after_it_was_made_is_judged_as_it_ends() {
         (format!("{tick} it.spec.tick.zone = 0;"), "interval"),
         (format!("{tick} it.spec.tick.zone = 2 ** 62;"), "interval"),
         (format!("{seen} it.spec.table[1].precision_mm = 0;"), "takes 0.001"),
-        (seen.replace("t.position()", "t.position().precision(0.05)"), "takes 0.001"),
-        (seen.replace("t.position()", "t.point().precision(1)"), "only a t.position()"),
-        (noise.replace("t.position()", "t.position().precision(1)"), "not an event's"),
+        ("export const it = event({ at: t.position().precision(1) });".into(), "not an event's"),
         (format!("{seen} it.reach = 0;"), "distance"),
         (format!("{seen} it.reach = -1;"), "distance"),
         (format!("{seen} it.spec.table.pop();"), "t.position()"),
@@ -135,4 +133,16 @@ fn a_published_list_of_lists_fails_its_calls_and_can_be_followed() {
     assert_says(world.call("fill", []), &["`grid`", "nests too deeply"]);
     assert_eq!(world.call("empty", []), Ok(Value::Null));
     compile(&text(change), Some(&game)).unwrap();
+}
+
+#[test]
+fn a_precision_is_a_power_of_ten_on_a_position() {
+    for (kind, words) in [
+        ("t.position().precision(0.05)", "takes 0.001"),
+        ("t.position().precision(1).precision(0.1)", "used once"),
+        ("t.point().precision(1)", "only a t.position()"),
+    ] {
+        let text = format!("export const it = table({{ id: t.key(), at: {kind} }});");
+        assert_says(compile(&text, None), &[words]);
+    }
 }
