@@ -1,7 +1,7 @@
 //! The Rust client. It reconnects, resumes and resends by itself, and every call takes effect at most once.
 //!
 //! ```no_run
-//! # async fn play() -> Result<(), crate::Error> {
+//! # async fn play() -> Result<(), zonedb_client::Error> {
 //! use zonedb_client::{Change, Client, json};
 //!
 //! let client = Client::builder(["ws://127.0.0.1:7420"]).connect().await?;
