@@ -225,7 +225,11 @@ impl Cells {
 
     /// The columns may come in any order, but each only once.
     pub fn new(values: impl IntoIterator<Item = (ColumnId, Value)>) -> Self {
-        let mut values: smallvec::SmallVec<[_; 8]> = values.into_iter().collect();
+        Self::from_slice(&mut smallvec::SmallVec::<[_; 8]>::from_iter(values))
+    }
+
+    /// The same, for values that are gathered already. It sorts them.
+    pub fn from_slice(values: &mut [(ColumnId, Value)]) -> Self {
         values.sort_unstable_by_key(|(column, _)| *column);
         let columns = values.iter().fold(ColumnSet::NONE, |set, (column, _)| set | ColumnSet::of(*column));
         assert_eq!(columns.0.count_ones() as usize, values.len(), "a column was given twice");
@@ -306,7 +310,8 @@ impl std::hash::Hash for Cells {
 
 impl Default for Cells {
     fn default() -> Self {
-        Self::new([])
+        // No column is present.
+        Self::of(&[0])
     }
 }
 

@@ -4,19 +4,21 @@
 //! arguments have been read.
 
 mod access;
+mod natives;
 pub(crate) mod paging;
 
 use crate::budget::Budget;
-use crate::convert::{Converter, Values};
+use crate::convert::Converter;
 use crate::copies::excerpt;
 use crate::engine::{Cx, Js, JsObject, JsResult, MESSAGE_LIMIT_BYTES, message_of, shortened, stack_of};
 use crate::failure::Failure;
 use crate::glances::TURNS_PER_GLANCE;
-use crate::guard;
+use crate::raw::{self, Owned};
 use crate::runtime::{Bindings, BoundTable, Observer, Routine};
-use rquickjs::function::{IntoJsFunc, ParamRequirement, Params};
-use rquickjs::{Exception, Function, Object, qjs};
+use natives::{ANY, Args, Native, native, object_of};
+use rquickjs::{Exception, Function, qjs};
 use smallvec::SmallVec;
+use std::any::Any;
 use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
@@ -45,73 +47,8 @@ pub(crate) struct Run<'a> {
     pub thrown_at: Cell<Option<String>>,
     /// The rows that a search found, while they are converted. Here they are freed even if the run is abandoned.
     found: RefCell<Vec<Row>>,
-}
-
-struct Args<'a>(Params<'a, 'static>);
-
-impl Args<'_> {
-    fn at(&self, index: usize) -> Js {
-        self.0.arg(index).unwrap_or_else(|| Js::new_undefined(self.0.ctx().clone()))
-    }
-
-    /// Whether all but the first are what an array's method gives a callback. `roles.some(ctx.hasRole)` also passes an
-    /// index and the array, and `Array.from({ length }, ctx.random)` an index.
-    fn are_of_a_callback(&self) -> bool {
-        self.at(1).is_number() && (self.at(2).is_array() || self.at(0).is_undefined())
-    }
-}
-
-/// A function of the current run.
-struct Native(fn(&Run, &Args) -> JsResult);
-
-impl IntoJsFunc<'static, ()> for Native {
-    fn param_requirements() -> ParamRequirement {
-        ParamRequirement::any()
-    }
-
-    fn call<'a>(&self, params: Params<'a, 'static>) -> JsResult {
-        if guard::is_stack_low() {
-            return Err(Exception::throw_range(params.ctx(), crate::budget::STACK_OVERFLOW));
-        }
-        let outside = "time, chance, logs and rows exist only inside a call or a handler";
-        with_run(|run| {
-            self.0(run.ok_or_else(|| Exception::throw_message(params.ctx(), outside))?, &Args(params))
-        })
-    }
-}
-
-/// A function of `ctx`, which refuses more than `most` arguments.
-struct Method {
-    name: &'static str,
-    most: usize,
-    native: Native,
-}
-
-impl Method {
-    fn has_too_many(&self, args: &Args) -> bool {
-        let can_be_a_callback = self.most <= 1 || self.name == "all";
-        (self.most..args.0.len()).any(|index| !args.at(index).is_undefined())
-            && !(can_be_a_callback && args.are_of_a_callback())
-    }
-}
-
-impl IntoJsFunc<'static, ()> for Method {
-    fn param_requirements() -> ParamRequirement {
-        ParamRequirement::any()
-    }
-
-    fn call<'a>(&self, params: Params<'a, 'static>) -> JsResult {
-        let args = Args(params);
-        if self.has_too_many(&args) {
-            let Self { name, most, .. } = self;
-            let why = match *name {
-                "kick" => access::KICK_USAGE.into(),
-                _ => format!("ctx.{name} was given more arguments than the {most} that it takes"),
-            };
-            with_run(|run| run.map_or(Ok(()), |run| run.convert.fail(&why)))?;
-        }
-        self.native.call(args.0)
-    }
+    /// A panic of the host, which goes on once QuickJS has returned.
+    panic: Cell<Option<Box<dyn Any + Send>>>,
 }
 
 fn with_run<T>(act: impl FnOnce(Option<&Run>) -> T) -> T {
@@ -119,61 +56,51 @@ fn with_run<T>(act: impl FnOnce(Option<&Run>) -> T) -> T {
     act(unsafe { CURRENT.get().cast::<Run>().as_ref() })
 }
 
-fn object_of(
-    cx: &Cx,
-    functions: impl IntoIterator<Item = (&'static str, impl IntoJsFunc<'static, ()> + 'static)>,
-) -> JsResult<JsObject> {
-    let object = Object::new(cx.clone())?;
-    for (name, function) in functions {
-        object.set(name, Function::new(cx.clone(), function)?)?;
-    }
-    Ok(object)
-}
+static METHODS: &[Native] = &[
+    native("get", 2, get),
+    native("insert", 2, |run, args| insert(run.for_writing()?, args)),
+    native("update", 3, |run, args| update(run.for_writing()?, args)),
+    native("delete", 2, |run, args| delete(run.for_writing()?, args)),
+    native("all", 2, all),
+    native("ownedBy", 3, owned_by),
+    native("within", 4, within),
+    native("nearby", 4, nearby),
+    native("find", 4, |run, args| between(run, args, 2)),
+    native("between", 5, |run, args| between(run, args, 3)),
+    native("emit", 2, |run, args| emit(run.for_writing()?, args)),
+    native("send", 4, |run, args| send(run.for_writing()?, args)),
+    native("setTimer", 5, |run, args| set_timer(run.for_writing()?, args)),
+    native("cancelTimer", 3, |run, args| cancel_timer(run.for_writing()?, args)),
+    native("setInterval", 5, |run, args| set_interval(run.for_writing()?, args)),
+    native("ask", 4, |run, args| ask(run.for_writing()?, args)),
+    native("random", 0, random),
+    native("reject", 1, reject),
+    native("log", ANY, log),
+    native("hasRole", 1, access::has_role),
+    native("claim", 1, access::claim),
+    native("kick", 1, |run, args| access::kick(run.for_writing()?, args)),
+];
+
+static GETTERS: &[Native] = &[
+    native("caller", ANY, |run, _| run.key(run.host().caller())),
+    native("key", ANY, |run, _| run.key(Some(run.host().row().key()))),
+    native("sender", ANY, |run, _| run.key(run.host().sender().map(RowId::key))),
+    native("now", ANY, now),
+    native("roles", ANY, access::roles),
+    native("zone", ANY, zone),
+    native("world", ANY, world),
+];
+
+static OF_THE_SANDBOX: &[Native] =
+    &[native("now", ANY, now), native("random", ANY, random), native("log", ANY, log)];
 
 pub(crate) fn for_game(cx: &Cx, is_strict: bool) -> JsResult<JsObject> {
-    // Each with the most arguments that it takes.
-    let methods = [
-        ("get", 2, Native(get)),
-        ("insert", 2, Native(|run, args| insert(run.for_writing()?, args))),
-        ("update", 3, Native(|run, args| update(run.for_writing()?, args))),
-        ("delete", 2, Native(|run, args| delete(run.for_writing()?, args))),
-        ("all", 2, Native(all)),
-        ("ownedBy", 3, Native(owned_by)),
-        ("within", 4, Native(within)),
-        ("nearby", 4, Native(nearby)),
-        ("find", 4, Native(|run, args| between(run, args, 2))),
-        ("between", 5, Native(|run, args| between(run, args, 3))),
-        ("emit", 2, Native(|run, args| emit(run.for_writing()?, args))),
-        ("send", 4, Native(|run, args| send(run.for_writing()?, args))),
-        ("setTimer", 5, Native(|run, args| set_timer(run.for_writing()?, args))),
-        ("cancelTimer", 3, Native(|run, args| cancel_timer(run.for_writing()?, args))),
-        ("setInterval", 5, Native(|run, args| set_interval(run.for_writing()?, args))),
-        ("ask", 4, Native(|run, args| ask(run.for_writing()?, args))),
-        ("random", 0, Native(random)),
-        ("reject", 1, Native(reject)),
-        ("log", usize::MAX, Native(log)),
-        ("hasRole", 1, Native(access::has_role)),
-        ("claim", 1, Native(access::claim)),
-        ("kick", 1, Native(|run, args| access::kick(run.for_writing()?, args))),
-    ];
-    let methods = methods.map(|(name, most, native)| {
-        (name, Method { name, most: if is_strict { most } else { usize::MAX }, native })
-    });
-    let getters = [
-        ("caller", Native(|run, _| run.key(run.host().caller()))),
-        ("key", Native(|run, _| run.key(Some(run.host().row().key())))),
-        ("sender", Native(|run, _| run.key(run.host().sender().map(RowId::key)))),
-        ("now", Native(now)),
-        ("roles", Native(access::roles)),
-        ("zone", Native(zone)),
-        ("world", Native(world)),
-    ];
     let assemble: Function = cx.eval(include_str!("../js/context.js"))?;
-    assemble.call((object_of(cx, methods)?, object_of(cx, getters)?))
+    assemble.call((object_of(cx, METHODS, is_strict)?, object_of(cx, GETTERS, is_strict)?))
 }
 
 pub(crate) fn for_sandbox(cx: &Cx, budget: Rc<Budget>) -> JsResult<JsObject> {
-    let natives = object_of(cx, [("now", Native(now)), ("random", Native(random)), ("log", Native(log))])?;
+    let natives = object_of(cx, OF_THE_SANDBOX, false)?;
     let watched = budget.clone();
     let glance = move |cx: Cx| {
         watched.glance(TURNS_PER_GLANCE.into());
@@ -189,8 +116,7 @@ pub(crate) fn for_sandbox(cx: &Cx, budget: Rc<Budget>) -> JsResult<JsObject> {
         }
         JsResult::Ok(value)
     };
-    // SAFETY: the value is live.
-    let class_of = |value: Js| unsafe { qjs::JS_GetClassID(value.as_raw()) };
+    let class_of = |value: Js| raw::class_of(&value);
     natives.set("classOf", Function::new(cx.clone(), class_of)?)?;
     natives.set("charge", Function::new(cx.clone(), charge)?)?;
     natives.set("glance", Function::new(cx.clone(), glance)?)?;
@@ -220,8 +146,17 @@ fn pay(cx: &Cx, budget: &Budget, steps: i64) -> JsResult<()> {
 impl<'a> Run<'a> {
     pub fn new(game: &'a Bindings, entry: Entry<'a>, host: &'a mut dyn Host) -> Self {
         game.convert.reset();
-        let (rejection, thrown_at, found) = Default::default();
-        Self { game, convert: &game.convert, entry, host: RefCell::new(host), rejection, thrown_at, found }
+        let (rejection, thrown_at, found, panic) = Default::default();
+        Self {
+            game,
+            convert: &game.convert,
+            entry,
+            host: RefCell::new(host),
+            rejection,
+            thrown_at,
+            found,
+            panic,
+        }
     }
 
     /// Makes this the run that the game's `ctx` means, while `act` lasts.
@@ -233,11 +168,12 @@ impl<'a> Run<'a> {
             }
         }
         let _restore = Restore(CURRENT.replace(std::ptr::from_ref(self).cast()));
-        act()
+        let result = act();
+        self.panic.take().map_or(result, |panic| std::panic::resume_unwind(panic))
     }
 
     /// The row that the run is addressed to, if it exists.
-    pub fn own_row(&self) -> JsResult<Option<Js>> {
+    pub fn own_row(&self) -> JsResult<Option<Owned>> {
         let id = self.host().row();
         if id.is_zone() {
             return Ok(None);
@@ -250,13 +186,11 @@ impl<'a> Run<'a> {
         self.convert.row(&table.shape, id.key(), &cells).map(Some)
     }
 
-    fn bounds(&self, Rect { min, max }: Rect) -> JsResult<JsObject> {
-        let (object, centre) = (
-            Object::new(self.convert.cx.clone())?,
-            Point { x: min.x.midpoint(max.x), y: min.y.midpoint(max.y) },
-        );
-        for (name, point) in [("min", min), ("max", max), ("centre", centre)] {
-            object.set(name, self.convert.to_js(Value::Point(point))?)?;
+    fn bounds(&self, Rect { min, max }: Rect) -> JsResult<Owned> {
+        let (raw, names) = (&self.convert.raw, &self.convert.names);
+        let (object, centre) = (raw.object()?, Point { x: min.x.midpoint(max.x), y: min.y.midpoint(max.y) });
+        for (name, point) in [(names.min, min), (names.max, max), (names.centre, centre)] {
+            raw.set(&object, name, self.convert.to_js(&Value::Point(point))?)?;
         }
         Ok(object)
     }
@@ -295,18 +229,19 @@ impl<'a> Run<'a> {
         self.pay(row_steps(cells))
     }
 
-    fn key(&self, key: Option<Key>) -> JsResult {
-        self.convert.to_js(key.map_or(Value::Null, |key| Value::Int(key.0 as i64)))
+    fn key(&self, key: Option<Key>) -> JsResult<Owned> {
+        let raw = &self.convert.raw;
+        Ok(key.map_or_else(|| raw.null(), |key| raw.number(key.0 as f64)))
     }
 
-    fn done(&self, result: Result<(), String>) -> JsResult {
-        self.checked(result).map(|()| Js::new_undefined(self.convert.cx.clone()))
+    fn done(&self, result: Result<(), String>) -> JsResult<Owned> {
+        self.checked(result).map(|()| self.convert.raw.undefined())
     }
 
     fn table(&self, args: &Args) -> JsResult<&'a BoundTable> {
         let given = args.at(0);
         match self.game.table_exported_as(&given) {
-            Some(bound) if bound.table.is_event() => self
+            Some(bound) if bound.is_event => self
                 .convert
                 .fail(&format!("`{}` is an event, which no table stores: use ctx.emit", bound.table.name)),
             Some(bound) => Ok(bound),
@@ -349,32 +284,35 @@ impl<'a> Run<'a> {
 
     fn handler_or_request(&self, args: &Args) -> JsResult<&'a Routine> {
         let given = args.at(2);
-        let handler = self.game.handlers.iter().find(|handler| handler.export == given);
+        let handler = self.game.handlers.iter().find(|handler| handler.export == *given);
         let wrong = "the third argument must be a handler that the game exports";
         handler.map_or_else(|| self.convert.fail(wrong), Ok)
     }
 
     fn request(&self, args: &Args) -> JsResult<&'a Routine> {
         let given = args.at(2);
-        let request = self.game.handlers.iter().find(|it| it.is_request && it.export == given);
+        let request = self.game.handlers.iter().find(|it| it.is_request && it.export == *given);
         let wrong = "the third argument of ctx.ask must be a request(...) that the game exports";
         request.map_or_else(|| self.convert.fail(wrong), Ok)
     }
 
     fn arguments_for(&self, handler: &Routine, given: &Js) -> JsResult<Cells> {
-        let values =
-            if given.is_undefined() { Values::new() } else { self.convert.read(&handler.params, given)?.1 };
+        let values = if given.is_undefined() {
+            Cells::default()
+        } else {
+            self.convert.read(&handler.params, given)?.1
+        };
         let cells = self.convert.complete(&handler.params, values)?;
         self.pay_for(&cells)?;
         Ok(cells)
     }
 
-    fn cancel_timers(&self, on: RowId, handlers: &[String]) -> JsResult {
+    fn cancel_timers(&self, on: RowId, handlers: &[String]) -> JsResult<Owned> {
         let cancelled = handlers.iter().try_for_each(|handler| self.host().cancel_timer(on, handler));
         self.done(cancelled)
     }
 
-    fn rows(&self, table: &BoundTable, rows: Vec<Row>) -> JsResult {
+    fn rows(&self, table: &BoundTable, rows: Vec<Row>) -> JsResult<Owned> {
         // Only a setter that the game has put on a prototype could search during a conversion.
         let Ok(mut found) = self.found.try_borrow_mut() else {
             return self.convert.fail("a setter cannot search for rows");
@@ -382,7 +320,7 @@ impl<'a> Run<'a> {
         *found = rows;
         self.pay(ROW_STEPS)?;
         let divisor = if self.host().is_completing() { COMPLETING_SEARCH_DIVISOR } else { 1 };
-        self.convert.array(found.iter().map(|row| {
+        self.convert.raw.array(found.iter().map(|row| {
             self.pay(row_steps(&row.cells) / divisor)?;
             self.convert.row(&table.shape, row.id.key(), &row.cells)
         }))
@@ -413,7 +351,7 @@ fn report(
     if is_for_client { failure.public } else { failure.details }
 }
 
-fn get(run: &Run, args: &Args) -> JsResult {
+fn get(run: &Run, args: &Args) -> JsResult<Owned> {
     let table = run.table_to_read(args)?;
     let id = RowId::new(table.table.id, run.convert.key(&args.at(1))?);
     let Some(cells) = run.host().get(id) else { return run.done(Ok(())) };
@@ -421,7 +359,7 @@ fn get(run: &Run, args: &Args) -> JsResult {
     run.convert.row(&table.shape, id.key(), &cells)
 }
 
-fn insert(run: &Run, args: &Args) -> JsResult {
+fn insert(run: &Run, args: &Args) -> JsResult<Owned> {
     let table = run.table(args)?;
     let (key, values) = run.convert.read(&table.shape, &args.at(1))?;
     let cells = run.convert.complete(&table.shape, values)?;
@@ -430,8 +368,8 @@ fn insert(run: &Run, args: &Args) -> JsResult {
     run.key(Some(run.checked(inserted)?))
 }
 
-fn emit(run: &Run, args: &Args) -> JsResult {
-    let Some(event) = run.game.table_exported_as(&args.at(0)).filter(|bound| bound.table.is_event()) else {
+fn emit(run: &Run, args: &Args) -> JsResult<Owned> {
+    let Some(event) = run.game.table_exported_as(&args.at(0)).filter(|bound| bound.is_event) else {
         return run
             .convert
             .fail("the first argument of ctx.emit must be an event(...) that the game exports");
@@ -442,33 +380,33 @@ fn emit(run: &Run, args: &Args) -> JsResult {
     run.done(emitted)
 }
 
-fn update(run: &Run, args: &Args) -> JsResult {
+fn update(run: &Run, args: &Args) -> JsResult<Owned> {
     let (table, id) = run.row(args)?;
-    let (key, values) = run.convert.read(&table.shape, &args.at(2))?;
+    let (key, patch) = run.convert.read(&table.shape, &args.at(2))?;
     if key.is_some_and(|key| key != id.key()) {
         return run.convert.fail("a row's key cannot change");
     }
-    let patch = run.convert.pack(&table.shape, values)?;
+    run.convert.check_size(&table.shape, &patch)?;
     run.pay_for(&patch)?;
     let updated = run.host().update(id, &patch);
     run.done(updated)
 }
 
-fn delete(run: &Run, args: &Args) -> JsResult {
+fn delete(run: &Run, args: &Args) -> JsResult<Owned> {
     let (_, id) = run.row(args)?;
     run.pay(ROW_STEPS)?;
     let deleted = run.host().delete(id);
     run.done(deleted)
 }
 
-fn all(run: &Run, args: &Args) -> JsResult {
+fn all(run: &Run, args: &Args) -> JsResult<Owned> {
     let table = run.table_to_read(args)?;
     let paging = if args.are_of_a_callback() { Paging::ALL } else { run.paging(table, &args.at(1))? };
     let rows = run.host().all(table.table.id, paging);
     run.rows(table, rows)
 }
 
-fn owned_by(run: &Run, args: &Args) -> JsResult {
+fn owned_by(run: &Run, args: &Args) -> JsResult<Owned> {
     let (table, key) = (run.table_to_read(args)?, run.convert.key(&args.at(1))?);
     let Some(owner) = table.table.owner() else {
         return run.convert.fail(&format!("a `{}` never has an owner", table.table.name));
@@ -489,14 +427,14 @@ fn circle<'a>(run: &Run<'a>, args: &Args, name: &str) -> JsResult<(&'a BoundTabl
     Ok((table, centre, radius))
 }
 
-fn within(run: &Run, args: &Args) -> JsResult {
+fn within(run: &Run, args: &Args) -> JsResult<Owned> {
     let (table, centre, radius) = circle(run, args, "within")?;
     let paging = run.paging(table, &args.at(3))?;
     let rows = run.host().within(table.table.id, centre, radius, paging);
     run.rows(table, rows)
 }
 
-fn nearby(run: &Run, args: &Args) -> JsResult {
+fn nearby(run: &Run, args: &Args) -> JsResult<Owned> {
     let (table, centre, radius) = circle(run, args, "nearby")?;
     let paging = run.paging(table, &args.at(3))?;
     if paging.after.is_some() {
@@ -509,7 +447,7 @@ fn nearby(run: &Run, args: &Args) -> JsResult {
 }
 
 /// The least value is the third argument, and the greatest is at `last`.
-fn between(run: &Run, args: &Args, last: usize) -> JsResult {
+fn between(run: &Run, args: &Args, last: usize) -> JsResult<Owned> {
     let table = run.table_to_read(args)?;
     let name = args.at(1).get::<rquickjs::String>()?;
     let name = excerpt(&name, MESSAGE_LIMIT_BYTES).unwrap_or_default();
@@ -528,7 +466,7 @@ fn between(run: &Run, args: &Args, last: usize) -> JsResult {
     run.rows(table, run.checked(rows)?)
 }
 
-fn send(run: &Run, args: &Args) -> JsResult {
+fn send(run: &Run, args: &Args) -> JsResult<Owned> {
     let ((_, to), handler) = (run.row(args)?, run.handler(args)?);
     let cells = run.arguments_for(handler, &args.at(3))?;
     let name = &handler.params.title;
@@ -540,14 +478,14 @@ fn send(run: &Run, args: &Args) -> JsResult {
     run.done(sent)
 }
 
-fn ask(run: &Run, args: &Args) -> JsResult {
+fn ask(run: &Run, args: &Args) -> JsResult<Owned> {
     let ((_, to), request) = (run.row(args)?, run.request(args)?);
     let cells = run.arguments_for(request, &args.at(3))?;
     let asked = run.host().ask(to, &request.params.title, cells);
     run.done(asked)
 }
 
-fn set_timer(run: &Run, args: &Args) -> JsResult {
+fn set_timer(run: &Run, args: &Args) -> JsResult<Owned> {
     let ((_, on), handler) = (run.row(args)?, run.handler(args)?);
     let Some(ms) = args.at(3).as_number().filter(|ms| (0.0..=DELAY_LIMIT_MS).contains(ms)) else {
         return run.convert.fail("a timer's delay is in milliseconds, from none to a hundred years");
@@ -559,7 +497,7 @@ fn set_timer(run: &Run, args: &Args) -> JsResult {
     run.done(set)
 }
 
-fn set_interval(run: &Run, args: &Args) -> JsResult {
+fn set_interval(run: &Run, args: &Args) -> JsResult<Owned> {
     let ((_, on), handler) = (run.row(args)?, run.handler(args)?);
     let Some(ms) = args.at(3).as_number().filter(|ms| (1.0..=DELAY_LIMIT_MS).contains(ms)) else {
         return run.convert.fail("a timer's interval is in milliseconds, from 1 to a hundred years");
@@ -571,7 +509,7 @@ fn set_interval(run: &Run, args: &Args) -> JsResult {
     run.done(set)
 }
 
-fn cancel_timer(run: &Run, args: &Args) -> JsResult {
+fn cancel_timer(run: &Run, args: &Args) -> JsResult<Owned> {
     // A request may have timers from before a publish, when it was a handler.
     let ((_, on), handler) = (run.row(args)?, run.handler_or_request(args)?);
     run.pay(ROW_STEPS)?;
@@ -579,28 +517,29 @@ fn cancel_timer(run: &Run, args: &Args) -> JsResult {
     run.cancel_timers(on, std::slice::from_ref(&handler.params.title))
 }
 
-fn now(run: &Run, _: &Args) -> JsResult {
-    Ok(run.convert.number((run.host().now().0 / 1000) as f64))
+fn now(run: &Run, _: &Args) -> JsResult<Owned> {
+    Ok(run.convert.raw.number((run.host().now().0 / 1000) as f64))
 }
 
-fn zone(run: &Run, _: &Args) -> JsResult {
+fn zone(run: &Run, _: &Args) -> JsResult<Owned> {
     if run.is_in_shared_shard() {
         return run.convert.fail("a run on a shared table is in no zone: use ctx.world");
     }
     let (grid, shard) = run.host().zone();
     let (zone, (column, row)) = (run.bounds(grid.area(shard))?, grid.zone(shard));
-    zone.set("column", column)?;
-    zone.set("row", row)?;
-    Ok(zone.into_value())
+    let (raw, names) = (&run.convert.raw, &run.convert.names);
+    raw.set(&zone, names.column, raw.number(column.into()))?;
+    raw.set(&zone, names.row, raw.number(row.into()))?;
+    Ok(zone)
 }
 
-fn world(run: &Run, _: &Args) -> JsResult {
+fn world(run: &Run, _: &Args) -> JsResult<Owned> {
     let (grid, _) = run.host().zone();
-    run.bounds(grid.world()).map(JsObject::into_value)
+    run.bounds(grid.world())
 }
 
-fn random(run: &Run, _: &Args) -> JsResult {
-    Ok(run.convert.number((run.host().random() >> 11) as f64 / (1u64 << 53) as f64))
+fn random(run: &Run, _: &Args) -> JsResult<Owned> {
+    Ok(run.convert.raw.number((run.host().random() >> 11) as f64 / (1u64 << 53) as f64))
 }
 
 fn text(run: &Run, value: &Js) -> String {
@@ -609,16 +548,16 @@ fn text(run: &Run, value: &Js) -> String {
 }
 
 /// A `DisposableStack` can catch what this throws, and go on. The first reason stands.
-fn reject(run: &Run, args: &Args) -> JsResult {
+fn reject(run: &Run, args: &Args) -> JsResult<Owned> {
     let reason = text(run, &args.at(0));
     run.rejection.set(run.rejection.take().or(Some(reason)));
     Err(run.convert.cx.throw(run.game.stop.clone()))
 }
 
-fn log(run: &Run, args: &Args) -> JsResult {
+fn log(run: &Run, args: &Args) -> JsResult<Owned> {
     run.pay(LOG_STEPS)?;
     let mut line = String::new();
-    for index in 0..args.0.len() {
+    for index in 0..args.len() {
         if line.len() < MESSAGE_LIMIT_BYTES {
             line += if index == 0 { "" } else { " " };
             line += &text(run, &args.at(index));

@@ -4,17 +4,14 @@
 mod compound;
 
 use crate::copies::{self, Scratch};
-use crate::engine::{Cx, Js, JsObject, JsResult};
+use crate::engine::{Cx, Js, JsResult};
 use crate::failure::Failure;
+use crate::raw::{self, Name, Owned, Raw};
 use compound::Layout;
-use rquickjs::{Array, Atom, Exception, IntoJs, Object, TypedArray, qjs};
-use smallvec::SmallVec;
+use rquickjs::{Exception, qjs};
 use std::cell::Cell;
 use zonedb_model::schema::{Enum, Field, Type};
 use zonedb_model::{Cells, ColumnId, ColumnSet, Key, Point, Row, RowId, Value};
-
-pub(crate) type Name = Atom<'static>;
-pub(crate) type Values = SmallVec<[(ColumnId, Value); 4]>;
 
 const INTEGER_LIMIT: f64 = Key::LIMIT as f64;
 /// How much of a value an error quotes.
@@ -33,21 +30,22 @@ pub(crate) struct Shape {
     layouts: Vec<(ColumnId, Layout)>,
     /// These are a variant's fields, so an object of them also has the variant's name.
     is_variant: bool,
-    /// What a new row is given in place of these fields' defaults. See `rounding`.
-    pub exact_defaults: Values,
-    _specimens: Vec<JsObject>,
+    /// What a new row is given for the fields that it leaves out.
+    defaults: Cells,
+    /// The fields that it may not leave out.
+    required: ColumnSet,
+    _specimens: Vec<Owned>,
 }
 
 impl Shape {
     pub fn new(cx: &Cx, title: &str, key: Option<&str>, fields: &[Field]) -> JsResult<Self> {
-        let name = |name: &str| Atom::from_str(cx.clone(), name);
+        let raw = Raw::of(cx);
+        let key = key.map(|name| raw.intern(name)).transpose()?;
+        let names: Vec<_> = fields.iter().map(|field| raw.intern(&field.name)).collect::<JsResult<_>>()?;
         Ok(Self {
             title: title.into(),
-            key: key.map(name).transpose()?,
-            fields: fields
-                .iter()
-                .map(|field| Ok((name(&field.name)?, field.clone())))
-                .collect::<JsResult<_>>()?,
+            key,
+            fields: names.iter().copied().zip(fields.iter().cloned()).collect(),
             all: set_of(fields.iter()),
             unstorable: set_of(fields.iter().filter(|field| !field.kind.is_storable())),
             layouts: fields
@@ -55,24 +53,46 @@ impl Shape {
                 .filter_map(|field| Some(Layout::new(cx, title, field).transpose()?.map(|it| (field.id, it))))
                 .collect::<JsResult<_>>()?,
             is_variant: false,
-            exact_defaults: Values::new(),
-            _specimens: specimens(cx, key.into_iter().chain(fields.iter().map(|field| field.name.as_str())))?,
+            defaults: Cells::new(fields.iter().filter_map(|it| Some((it.id, it.default.clone()?)))),
+            required: set_of(fields.iter().filter(|field| !field.optional && field.default.is_none())),
+            _specimens: specimens(&raw, key.into_iter().chain(names))?,
         })
     }
 
-    /// Every field with its value. `cells` may have columns that this version of the game does not know.
-    fn values<'a>(&'a self, cells: &'a Cells) -> impl Iterator<Item = (&'a Name, &'a Field, Value)> {
-        let mut present = cells.view().iter().filter(|(id, _)| self.all.contains(*id)).peekable();
-        self.fields.iter().map(move |(name, field)| {
-            let value = present.next_if(|(id, _)| *id == field.id).map(|(_, value)| value);
-            (name, field, value.or_else(|| field.default.clone()).unwrap_or_default())
-        })
+    /// Gives new rows these values in place of the fields' defaults. See `rounding`.
+    pub fn set_exact_defaults(&mut self, exact: impl Iterator<Item = (ColumnId, Value)>) {
+        self.defaults = self.defaults.view().patch(Cells::new(exact).view());
+    }
+
+    /// Visits every field with its value. `cells` may have columns that this version of the game does not know.
+    #[inline]
+    fn for_each_value<E>(
+        &self,
+        cells: &Cells,
+        mut visit: impl FnMut(Name, &Field, &Value) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (present, mut packed) = (cells.view().columns(), cells.view().packed());
+        for (name, field) in &self.fields {
+            let unpacked;
+            let value = if present.contains(field.id)
+                && let Some((_, mut bytes)) = packed.find(|(id, _)| *id == field.id)
+            {
+                unpacked = Value::unpack(&mut bytes).expect("cells are checked when they are made");
+                &unpacked
+            } else {
+                field.default.as_ref().unwrap_or(&Value::Null)
+            };
+            visit(*name, field, value)?;
+        }
+        Ok(())
     }
 
     /// Whether `Converter::arguments` takes these.
     pub fn admits(&self, cells: &Cells) -> bool {
         (cells.view().columns() & !self.all).is_empty()
-            && self.values(cells).all(|(_, field, value)| field.admits(&value))
+            && self
+                .for_each_value(cells, |_, field, value| field.admits(value).then_some(()).ok_or(()))
+                .is_ok()
     }
 
     fn layout(&self, field: &Field) -> Option<&Layout> {
@@ -96,32 +116,55 @@ pub(crate) struct Converter {
     pub items: Scratch<Value>,
     /// The same, of an object.
     fields: Scratch<(ColumnId, Value)>,
+    pub raw: Raw,
+    pub names: Names,
+    /// The class of `{}`, and the identity of its prototype.
+    plain: (qjs::JSClassID, Option<usize>),
+    _specimens: Vec<Owned>,
+}
+
+/// The properties that mean the same in every game.
+pub(crate) struct Names {
     x: Name,
     y: Name,
     z: Name,
     owner: Name,
     tag: Name,
-    /// The class and the prototype of `{}`.
-    plain: (qjs::JSClassID, Option<JsObject>),
-    _specimens: Vec<JsObject>,
+    pub min: Name,
+    pub max: Name,
+    pub centre: Name,
+    pub column: Name,
+    pub row: Name,
 }
 
 impl Converter {
     pub fn new(cx: &Cx) -> JsResult<Self> {
-        let name = |name| Atom::from_str(cx.clone(), name);
-        let empty = Object::new(cx.clone())?;
+        let raw = Raw::of(cx);
+        let names = Names {
+            x: raw.intern("x")?,
+            y: raw.intern("y")?,
+            z: raw.intern("z")?,
+            owner: raw.intern("owner")?,
+            tag: raw.intern(Enum::TAG)?,
+            min: raw.intern("min")?,
+            max: raw.intern("max")?,
+            centre: raw.intern("centre")?,
+            column: raw.intern("column")?,
+            row: raw.intern("row")?,
+        };
+        let (empty, mut kept) = (raw.object()?, specimens(&raw, [names.x, names.y])?);
+        kept.extend(specimens(&raw, [names.owner])?);
+        kept.extend(specimens(&raw, [names.min, names.max, names.centre, names.column, names.row])?);
+        kept.push(raw.bytes(&[])?);
         Ok(Self {
-            plain: (class_of(&empty), empty.get_prototype()),
-            _specimens: specimens(cx, ["x", "y"].into_iter())?,
+            plain: (raw::class_of(&empty), raw::identity(&*raw.prototype(&empty)?)),
+            _specimens: kept,
             cx: cx.clone(),
             vetted: Cell::new(None),
             items: Scratch::default(),
             fields: Scratch::default(),
-            x: name("x")?,
-            y: name("y")?,
-            z: name("z")?,
-            owner: name("owner")?,
-            tag: name(Enum::TAG)?,
+            raw,
+            names,
         })
     }
 
@@ -148,107 +191,101 @@ impl Converter {
         self.fail_with(Failure { details: format!("{rule}, not {}", self.show(found)), public: rule })
     }
 
-    pub fn number(&self, number: f64) -> Js {
-        Js::new_number(self.cx.clone(), number)
-    }
-
-    pub fn to_js(&self, value: Value) -> JsResult {
-        let cx = self.cx.clone();
-        match value {
-            Value::Null => Ok(Js::new_null(cx)),
-            Value::Bool(flag) => Ok(Js::new_bool(cx, flag)),
-            Value::Int(int) => Ok(self.number(int as f64)),
-            Value::Float(float) => Ok(self.number(float)),
-            Value::Text(text) => text.into_js(&cx),
-            Value::Bytes(bytes) => Ok(TypedArray::<u8>::new_copy(cx, bytes)?.into_value()),
+    #[inline]
+    pub fn to_js(&self, value: &Value) -> JsResult<Owned> {
+        let raw = &self.raw;
+        match *value {
+            Value::Null => Ok(raw.null()),
+            Value::Bool(flag) => Ok(raw.bool(flag)),
+            Value::Int(int) => Ok(raw.number(int as f64)),
+            Value::Float(float) => Ok(raw.number(float)),
+            Value::Text(ref text) => raw.text(text),
+            Value::Bytes(ref bytes) => raw.bytes(bytes),
             Value::Point(point) => {
-                let (object, (x, y)) = (Object::new(cx)?, point.metres());
-                object.set(self.x.clone(), x)?;
-                object.set(self.y.clone(), y)?;
-                Ok(object.into_value())
+                let (x, y) = point.metres();
+                self.object_of_numbers(&[(self.names.x, x), (self.names.y, y)])
             }
-            Value::Row(owner) => {
-                let object = Object::new(cx)?;
-                object.set(self.owner.clone(), self.number(owner.key().0 as f64))?;
-                Ok(object.into_value())
-            }
-            Value::List(items) => self.array(items.into_iter().map(|item| self.to_js(item))),
+            Value::Row(owner) => self.object_of_numbers(&[(self.names.owner, owner.key().0 as f64)]),
+            Value::List(ref items) => raw.array(items.iter().map(|item| self.to_js(item))),
             Value::Struct(_) | Value::Variant(..) => {
                 self.fail("a struct or an enum was given in place of another type")
             }
         }
     }
 
-    fn field_to_js(&self, shape: &Shape, field: &Field, value: Value) -> JsResult {
+    fn object_of_numbers(&self, properties: &[(Name, f64)]) -> JsResult<Owned> {
+        let object = self.raw.object()?;
+        properties
+            .iter()
+            .try_for_each(|&(name, number)| self.raw.set(&object, name, self.raw.number(number)))?;
+        Ok(object)
+    }
+
+    #[inline]
+    fn field_to_js(&self, shape: &Shape, field: &Field, value: &Value) -> JsResult<Owned> {
         match shape.layout(field) {
             Some(layout) => self.compound_to_js(layout, value),
             None => self.to_js(value),
         }
     }
 
-    fn fill(&self, object: &JsObject, shape: &Shape, cells: &Cells) -> JsResult<()> {
-        for (name, field, value) in shape.values(cells) {
-            object.set(name.clone(), self.field_to_js(shape, field, value)?)?;
-        }
-        Ok(())
+    fn fill(&self, object: &Js, shape: &Shape, cells: &Cells) -> JsResult<()> {
+        shape.for_each_value(cells, |name, field, value| {
+            self.raw.set(object, name, self.field_to_js(shape, field, value)?)
+        })
     }
 
-    pub fn array(&self, items: impl Iterator<Item = JsResult>) -> JsResult {
-        let array = Array::new(self.cx.clone())?;
-        items.enumerate().try_for_each(|(index, item)| array.set(index, item?))?;
-        Ok(array.into_value())
-    }
-
-    pub fn row(&self, shape: &Shape, key: Key, cells: &Cells) -> JsResult {
-        let object = Object::new(self.cx.clone())?;
-        if let Some(name) = &shape.key {
-            object.set(name.clone(), self.number(key.0 as f64))?;
+    pub fn row(&self, shape: &Shape, key: Key, cells: &Cells) -> JsResult<Owned> {
+        let object = self.raw.object()?;
+        if let Some(name) = shape.key {
+            self.raw.set(&object, name, self.raw.number(key.0 as f64))?;
         }
         self.fill(&object, shape, cells)?;
-        Ok(object.into_value())
+        Ok(object)
     }
 
     /// Arguments come from outside, and may have been meant for another version of the game.
-    pub fn arguments(&self, shape: &Shape, cells: &Cells) -> JsResult {
-        if cells.view().bytes().len() > Row::LIMIT_BYTES {
-            return self.fail(&oversized(shape));
-        }
+    pub fn arguments(&self, shape: &Shape, cells: &Cells) -> JsResult<Owned> {
+        self.check_size(shape, cells)?;
         if !(cells.view().columns() & !shape.all).is_empty() {
             return self.fail(&format!("`{}` was given more arguments than it takes", shape.title));
         }
-        let object = Object::new(self.cx.clone())?;
-        for (name, field, value) in shape.values(cells) {
-            if !field.admits(&value) {
-                if field.kind.is_compound() {
-                    return self.fail(&shape.rule(field));
-                }
-                return self.refuse(shape.rule(field), &self.to_js(value)?);
+        let object = self.raw.object()?;
+        shape.for_each_value(cells, |name, field, value| {
+            if field.admits(value) {
+                self.raw.set(&object, name, self.field_to_js(shape, field, value)?)
+            } else if field.kind.is_compound() {
+                self.fail(&shape.rule(field))
+            } else {
+                self.refuse(shape.rule(field), &*self.to_js(value)?)
             }
-            object.set(name.clone(), self.field_to_js(shape, field, value)?)?;
-        }
-        Ok(object.into_value())
+        })?;
+        Ok(object)
     }
 
-    /// The fields that an object gives, and its key if it has one.
-    pub fn read(&self, shape: &Shape, given: &Js) -> JsResult<(Option<Key>, Values)> {
-        let mut key = None;
-        let Some(object) = given.as_object() else {
-            return self.refuse(format!("`{}` needs an object here", shape.title), given);
-        };
+    /// The fields that an object gives, and its key if it has one. They may be too large for a row.
+    pub fn read(&self, shape: &Shape, object: &Js) -> JsResult<(Option<Key>, Cells)> {
+        if !object.is_object() {
+            return self.refuse(format!("`{}` needs an object here", shape.title), object);
+        }
         let not_plain =
             || self.fail(&format!("`{}` needs a plain object here, such as {{ name: value }}", shape.title));
-        if class_of(object) != self.plain.0 {
+        if raw::class_of(object) != self.plain.0 {
             return not_plain();
         }
-        let mut read = |name: Name| {
-            let value: Js = object.get(name.clone())?;
+        let (mut key, mut given, values) = (None, ColumnSet::NONE, self.fields.frame());
+        self.raw.for_each_key(object, |name| {
+            let value = self.raw.get(object, name)?;
             match shape.fields.iter().find(|(known, _)| *known == name) {
                 _ if value.is_undefined() => {}
-                Some((_, field)) => return Ok(Some((field.id, self.field(shape, field, &value)?))),
-                None if shape.key.as_ref() == Some(&name) => key = Some(self.key(&value)?),
-                None if shape.is_variant && name == self.tag => {}
+                Some((_, field)) => {
+                    values.push((field.id, self.field(shape, field, &value)?));
+                    given = given | ColumnSet::of(field.id);
+                }
+                None if shape.key == Some(name) => key = Some(self.key(&value)?),
+                None if shape.is_variant && name == self.names.tag => {}
                 None => {
-                    let name = copies::excerpt(&name.to_value()?, QUOTED_BYTES).unwrap_or_default();
+                    let name = copies::excerpt(&*self.raw.text_of(name)?, QUOTED_BYTES).unwrap_or_default();
                     let details = format!("`{}` has no `{name}`", shape.title);
                     return self.fail_with(Failure {
                         public: format!("`{}` has no such field", shape.title),
@@ -256,43 +293,38 @@ impl Converter {
                     });
                 }
             }
-            Ok(None)
-        };
-        let values: Values =
-            self.fields.collect(object.keys().filter_map(|name| name.and_then(&mut read).transpose()))?;
-        if object.get_prototype() != self.plain.1 {
+            Ok(())
+        })?;
+        if raw::identity(&*self.raw.prototype(object)?) != self.plain.1 {
             // A getter of its class, or a field that it inherits, is not among an object's own keys.
-            let unread =
-                shape.fields.iter().filter(|(_, field)| values.iter().all(|(id, _)| *id != field.id));
-            for name in unread.map(|(name, _)| name).chain(shape.key.iter().filter(|_| key.is_none())) {
-                let value: Js = object.get(name.clone())?;
+            let unread = shape.fields.iter().filter(|(_, field)| !given.contains(field.id));
+            for name in unread.map(|(name, _)| *name).chain(shape.key.filter(|_| key.is_none())) {
+                let value = self.raw.get(object, name)?;
                 if !value.is_undefined() && !value.is_function() {
                     return not_plain();
                 }
             }
         }
-        Ok((key, values))
+        Ok((key, Cells::from_slice(&mut values.items())))
     }
 
     /// Adds the defaults, and insists on everything else.
-    pub fn complete(&self, shape: &Shape, mut values: Values) -> JsResult<Cells> {
-        for (_, field) in &shape.fields {
-            match &field.default {
-                _ if values.iter().any(|(id, _)| *id == field.id) => {}
-                Some(default) => {
-                    let exact = shape.exact_defaults.iter().find(|(id, _)| *id == field.id);
-                    values.push((field.id, exact.map_or(default, |(_, exact)| exact).clone()));
-                }
-                None if field.optional => {}
-                None => return self.fail(&format!("{}, not missing", shape.rule(field))),
-            }
+    pub fn complete(&self, shape: &Shape, mut cells: Cells) -> JsResult<Cells> {
+        let absent = !cells.view().columns();
+        if let Some((_, field)) =
+            shape.fields.iter().find(|(_, it)| (shape.required & absent).contains(it.id))
+        {
+            return self.fail(&format!("{}, not missing", shape.rule(field)));
         }
-        self.pack(shape, values)
+        if !(shape.defaults.view().columns() & absent).is_empty() {
+            cells = shape.defaults.view().patch(cells.view());
+        }
+        self.check_size(shape, &cells).map(|()| cells)
     }
 
-    pub fn pack(&self, shape: &Shape, values: Values) -> JsResult<Cells> {
-        let cells = Cells::new(values);
-        if cells.view().bytes().len() > Row::LIMIT_BYTES { self.fail(&oversized(shape)) } else { Ok(cells) }
+    #[inline]
+    pub fn check_size(&self, shape: &Shape, cells: &Cells) -> JsResult<()> {
+        if cells.view().bytes().len() > Row::LIMIT_BYTES { self.fail(&oversized(shape)) } else { Ok(()) }
     }
 
     pub fn field(&self, shape: &Shape, field: &Field, value: &Js) -> JsResult<Value> {
@@ -320,21 +352,20 @@ impl Converter {
 
     /// `None` if the value has another form. Ranges are left to `Type::admits`.
     fn typed(&self, kind: &Type, value: &Js) -> JsResult<Option<Value>> {
-        Ok(match (kind, value.as_object()) {
-            (Type::Bool, _) => value.as_bool().map(Value::Bool),
-            (Type::Int { .. } | Type::Key, _) => integer(value).map(Value::Int),
-            (Type::Float, _) => value.as_number().map(Value::Float),
-            (Type::Text, _) => copies::text(value, Row::LIMIT_BYTES).map(Value::Text),
-            (_, None) | (Type::Struct(_) | Type::Enum(_), _) => None,
-            (Type::Bytes, Some(object)) => bytes(object),
-            (Type::Place { owner: Some(table), .. }, Some(object))
-                if object.contains_key(self.owner.clone())? =>
-            {
-                let owner = RowId::new(*table, self.key(&object.get(self.owner.clone())?)?);
-                has_only(object, &[&self.owner])?.then_some(Value::Row(owner))
+        Ok(match kind {
+            Type::Bool => value.as_bool().map(Value::Bool),
+            Type::Int { .. } | Type::Key => integer(value).map(Value::Int),
+            Type::Float => value.as_number().map(Value::Float),
+            Type::Text => copies::text(value, Row::LIMIT_BYTES).map(Value::Text),
+            _ if !value.is_object() => None,
+            Type::Struct(_) | Type::Enum(_) => None,
+            Type::Bytes => bytes(value),
+            Type::Place { owner: Some(table), .. } if self.raw.has(value, self.names.owner)? => {
+                let owner = RowId::new(*table, self.key(&*self.raw.get(value, self.names.owner)?)?);
+                self.has_only(value, &[self.names.owner])?.then_some(Value::Row(owner))
             }
-            (Type::Point | Type::Place { .. }, _) => self.point(value)?.map(Value::Point),
-            (Type::List(item), _) => self.list(value, |value| self.typed(item, value))?,
+            Type::Point | Type::Place { .. } => self.point(value)?.map(Value::Point),
+            Type::List(item) => self.list(value, |value| self.typed(item, value))?,
         })
     }
 
@@ -362,12 +393,25 @@ impl Converter {
     }
 
     pub fn point(&self, value: &Js) -> JsResult<Option<Point>> {
-        let Some(object) = value.as_object() else { return Ok(None) };
-        let (x, y): (Js, Js) = (object.get(self.x.clone())?, object.get(self.y.clone())?);
-        let point = x.as_number().zip(y.as_number()).and_then(|(x, y)| Point::from_metres(x, y));
+        if !value.is_object() {
+            return Ok(None);
+        }
+        let Names { x, y, z, .. } = self.names;
+        let number = |name| self.raw.get(value, name).map(|it| it.as_number());
+        let point = number(x)?.zip(number(y)?).and_then(|(x, y)| Point::from_metres(x, y));
         // A vector class may have `z` as a getter, which is not among an object's own keys.
-        let is_flat = || JsResult::Ok(object.get::<_, Js>(self.z.clone())?.is_undefined());
-        Ok(if point.is_some() && is_flat()? && has_only(object, &[&self.x, &self.y])? { point } else { None })
+        let is_flat = || JsResult::Ok(self.raw.get(value, z)?.is_undefined());
+        Ok(if point.is_some() && is_flat()? && self.has_only(value, &[x, y])? { point } else { None })
+    }
+
+    /// Whether every other property is undefined, so that reading only `names` drops nothing.
+    fn has_only(&self, object: &Js, names: &[Name]) -> JsResult<bool> {
+        let mut has_only = true;
+        self.raw.for_each_key(object, |name| {
+            has_only = has_only && (names.contains(&name) || self.raw.get(object, name)?.is_undefined());
+            Ok(())
+        })?;
+        Ok(has_only)
     }
 
     /// What a call returned, which has no declared type.
@@ -417,35 +461,20 @@ impl Converter {
     }
 }
 
-/// Makes an object with the first of these properties, one with the first two, and so on.
+/// Makes an object with each of these properties alone, as most updates are, and one with the first two, the first three,
+/// and so on.
 ///
 /// QuickJS shares a hidden class between objects whose properties were added in the same order, but frees it with the last
 /// of them. While these exist, each run finds the classes of its rows and does not build them again.
-fn specimens<'a>(cx: &Cx, names: impl Iterator<Item = &'a str>) -> JsResult<Vec<JsObject>> {
+fn specimens(raw: &Raw, names: impl IntoIterator<Item = Name>) -> JsResult<Vec<Owned>> {
     const PROPERTIES_MAX: usize = 12;
-    let names: Vec<_> = names.take(PROPERTIES_MAX).collect();
-    let with_first = |count| {
-        let object = Object::new(cx.clone())?;
-        names[..count].iter().try_for_each(|name| object.set(*name, 0))?;
+    let names: Vec<_> = names.into_iter().take(PROPERTIES_MAX).collect();
+    let with = |names: &[Name]| {
+        let object = raw.object()?;
+        names.iter().try_for_each(|name| raw.set(&object, *name, raw.null()))?;
         Ok(object)
     };
-    (0..=names.len()).map(with_first).collect()
-}
-
-fn class_of(object: &JsObject) -> qjs::JSClassID {
-    // SAFETY: the object is live.
-    unsafe { qjs::JS_GetClassID(object.as_raw()) }
-}
-
-/// Whether every other property is undefined, so that reading only `names` drops nothing.
-fn has_only(object: &JsObject, names: &[&Name]) -> JsResult<bool> {
-    for name in object.keys::<Name>() {
-        let name = name?;
-        if !names.contains(&&name) && !object.get::<_, Js>(name)?.is_undefined() {
-            return Ok(false);
-        }
-    }
-    Ok(true)
+    (0..=names.len()).map(|count| &names[..count]).chain(names.chunks(1).skip(1)).map(with).collect()
 }
 
 fn integer(value: &Js) -> Option<i64> {
@@ -454,9 +483,9 @@ fn integer(value: &Js) -> Option<i64> {
 }
 
 /// Of more than could ever fit a row, it copies only enough to show that.
-fn bytes(object: &JsObject) -> Option<Value> {
+fn bytes(value: &Js) -> Option<Value> {
     // SAFETY: no JavaScript runs before the bytes have been copied.
-    let bytes = unsafe { object.as_typed_array::<u8>()?.as_bytes() }?;
+    let bytes = unsafe { value.as_object()?.as_typed_array::<u8>()?.as_bytes() }?;
     Some(Value::Bytes(bytes[..bytes.len().min(Row::LIMIT_BYTES + 1)].to_vec()))
 }
 

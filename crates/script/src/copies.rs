@@ -5,7 +5,7 @@
 
 use crate::engine::{Js, JsResult};
 use rquickjs::Coerced;
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 
 /// The start of a value as JavaScript's `String` would write it, for a person to read. It has at most `limit_bytes`.
 /// Half of a surrogate pair becomes U+FFFD.
@@ -37,13 +37,42 @@ impl<T> Default for Scratch<T> {
 impl<T> Scratch<T> {
     /// As `Iterator::collect`, for items whose making may run the game's code. That code may call this again.
     pub fn collect<C: FromIterator<T>>(&self, mut items: impl Iterator<Item = JsResult<T>>) -> JsResult<C> {
-        let start = self.0.borrow().len();
-        let made = items.try_for_each(|item| item.map(|item| self.0.borrow_mut().push(item)));
-        let collected = self.0.borrow_mut().drain(start..).collect();
-        made.map(|()| collected)
+        let frame = self.frame();
+        items.try_for_each(|item| item.map(|item| frame.push(item)))?;
+        Ok(self.0.borrow_mut().drain(frame.start..).collect())
+    }
+
+    /// Begins a list of items on top of the stack.
+    #[inline]
+    pub fn frame(&self) -> Frame<'_, T> {
+        Frame { stack: &self.0, start: self.0.borrow().len() }
     }
 
     pub fn clear(&self) {
         self.0.borrow_mut().clear();
+    }
+}
+
+/// The items that have been pushed on a [`Scratch`] since this was made. They are dropped with it.
+pub(crate) struct Frame<'a, T> {
+    stack: &'a RefCell<Vec<T>>,
+    start: usize,
+}
+
+impl<T> Frame<'_, T> {
+    #[inline]
+    pub fn push(&self, item: T) {
+        self.stack.borrow_mut().push(item);
+    }
+
+    /// The engine must not be used while the result is held, since an abandoned run would leave the stack borrowed.
+    pub fn items(&self) -> RefMut<'_, [T]> {
+        RefMut::map(self.stack.borrow_mut(), |stack| &mut stack[self.start..])
+    }
+}
+
+impl<T> Drop for Frame<'_, T> {
+    fn drop(&mut self) {
+        self.stack.borrow_mut().truncate(self.start);
     }
 }

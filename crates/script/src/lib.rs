@@ -25,6 +25,7 @@ mod migrate;
 mod probe;
 mod program;
 mod queries;
+mod raw;
 mod rounding;
 mod runtime;
 mod shared;

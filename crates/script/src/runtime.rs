@@ -6,6 +6,7 @@ use crate::convert::{Converter, Shape};
 use crate::declare::Declared;
 use crate::engine::{Engine, Js, JsObject, JsResult};
 use crate::failure::Failure;
+use crate::raw;
 use crate::signatures::{Role, Signatures, renumber};
 use crate::watchdog::Watchdog;
 use rquickjs::Function;
@@ -38,8 +39,8 @@ pub(crate) struct Bindings {
     pub budget: Rc<Budget>,
     /// By their ids.
     pub tables: Vec<BoundTable>,
-    /// The index in `tables` of each export, since a game may have too many to search.
-    table_indexes: FastMap<Js, usize>,
+    /// The index in `tables` of each export by its identity, since a game may have too many to search.
+    table_indexes: FastMap<Option<usize>, usize>,
     /// The most recently introduced names come first. New messages and timers take a handler's first name here.
     pub handlers: Vec<Routine>,
     calls: FastMap<String, Routine>,
@@ -60,6 +61,7 @@ pub(crate) struct BoundTable {
     pub table: Table,
     pub shape: Shape,
     pub is_shared: bool,
+    pub is_event: bool,
 }
 
 pub(crate) struct Routine {
@@ -106,19 +108,19 @@ impl Logic for Runtime {
         };
         let run = Run::new(bindings, entry, host);
         let invoke = || {
-            let convert = &bindings.convert;
+            let (convert, raw) = (&bindings.convert, &bindings.convert.raw);
             if let Entry::Tick(_) = entry {
-                let elapsed = convert.to_js(args.get(ColumnId(0)).unwrap_or_default())?;
+                let elapsed = convert.to_js(&args.get(ColumnId(0)).unwrap_or_default())?;
                 match run.own_row()? {
-                    Some(row) => function.call::<_, ()>((ctx.clone(), row, elapsed))?,
-                    None => function.call((ctx.clone(), elapsed))?,
-                }
+                    Some(row) => raw.call(function, [ctx, &row, &elapsed])?,
+                    None => raw.call(function, [ctx, &elapsed])?,
+                };
                 return Ok(Value::Null);
             }
             let args = convert.arguments(&routine.params, args)?;
-            let returned: Js = match &third {
-                Some(third) => function.call((ctx.clone(), args, convert.to_js(third.clone())?))?,
-                None => function.call((ctx.clone(), args))?,
+            let returned = match &third {
+                Some(third) => raw.call(function, [ctx, &args, &*convert.to_js(third)?])?,
+                None => raw.call(function, [ctx, &args])?,
             };
             if matches!(entry, Entry::Admit) && returned.is_bool() {
                 return convert
@@ -209,9 +211,9 @@ impl Bindings {
             let key = (!table.is_event()).then_some(table.key_name.as_str());
             let mut shape = Shape::new(cx, &table.name, key, &table.columns)?;
             let exact = declared.exact_defaults.iter().filter(|exact| exact.table == table.id);
-            shape.exact_defaults.extend(exact.map(|exact| (exact.column, exact.value.clone())));
+            shape.set_exact_defaults(exact.map(|exact| (exact.column, exact.value.clone())));
             let (export, is_shared) = (engine.exports.get(&table.name)?, schema.is_shared(table.id));
-            Ok(BoundTable { export, table: table.clone(), shape, is_shared })
+            Ok(BoundTable { export, table: table.clone(), shape, is_shared, is_event: table.is_event() })
         };
         let hook = |name: &Option<String>| name.as_ref().map(|name| routine(name, &[])).transpose();
         let handlers = declared.handlers.iter().map(|handler| routine(&handler.name, &handler.params));
@@ -222,7 +224,7 @@ impl Bindings {
         Ok(Self {
             convert: Converter::new(cx)?,
             budget: engine.budget.clone(),
-            table_indexes: tables.iter().map(|bound| bound.export.clone()).zip(0..).collect(),
+            table_indexes: tables.iter().map(|bound| raw::identity(&bound.export)).zip(0..).collect(),
             tables,
             handlers: link_names(handlers.collect::<JsResult<_>>()?, &declared.signatures),
             calls: calls.collect::<JsResult<_>>()?,
@@ -238,7 +240,7 @@ impl Bindings {
 
     /// The table or event that a value is, if the game exports it.
     pub fn table_exported_as(&self, value: &Js) -> Option<&BoundTable> {
-        self.table_indexes.get(value).map(|index| &self.tables[*index])
+        self.table_indexes.get(&raw::identity(value)).map(|index| &self.tables[*index])
     }
 
     /// `None` for a hook that the game does without.

@@ -2,7 +2,7 @@
 
 use super::{Args, ROW_BYTES_PER_STEP, ROW_STEPS, Run, text};
 use crate::engine::JsResult;
-use zonedb_model::Value;
+use crate::raw::Owned;
 use zonedb_model::access::Claims;
 use zonedb_model::logic::Entry;
 
@@ -30,9 +30,9 @@ impl Run<'_> {
         Ok(read(self.host().claims()))
     }
 
-    fn parse(&self, json: String) -> JsResult {
+    fn parse(&self, json: String) -> JsResult<Owned> {
         self.pay(ROW_STEPS + (json.len() / ROW_BYTES_PER_STEP) as i64)?;
-        self.convert.cx.json_parse(json)
+        self.convert.cx.json_parse(json).map(Owned::from)
     }
 
     fn name(&self, args: &Args, example: &str) -> JsResult<String> {
@@ -43,16 +43,16 @@ impl Run<'_> {
     }
 }
 
-pub(super) fn roles(run: &Run, _: &Args) -> JsResult {
+pub(super) fn roles(run: &Run, _: &Args) -> JsResult<Owned> {
     run.parse(run.read_claims(|claims| serde_json::json!(claims.roles).to_string())?)
 }
 
-pub(super) fn has_role(run: &Run, args: &Args) -> JsResult {
+pub(super) fn has_role(run: &Run, args: &Args) -> JsResult<Owned> {
     let role = run.name(args, "ctx.hasRole(\"gm\")")?;
-    run.convert.to_js(Value::Bool(run.read_claims(|claims| claims.has_role(&role))?))
+    Ok(run.convert.raw.bool(run.read_claims(|claims| claims.has_role(&role))?))
 }
 
-pub(super) fn claim(run: &Run, args: &Args) -> JsResult {
+pub(super) fn claim(run: &Run, args: &Args) -> JsResult<Owned> {
     let name = run.name(args, "ctx.claim(\"name\")")?;
     if !run.game.claims.contains(&name) {
         return run.convert.fail(
@@ -64,7 +64,7 @@ pub(super) fn claim(run: &Run, args: &Args) -> JsResult {
     run.read_claims(value)?.map_or_else(|| run.done(Ok(())), |json| run.parse(json))
 }
 
-pub(super) fn kick(run: &Run, args: &Args) -> JsResult {
+pub(super) fn kick(run: &Run, args: &Args) -> JsResult<Owned> {
     if !args.at(0).is_string() {
         return run.convert.fail(KICK_USAGE);
     }

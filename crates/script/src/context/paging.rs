@@ -25,7 +25,7 @@ impl Run<'_> {
             return Ok(Paging::ALL);
         }
         let (_, values) = self.convert.read(&self.game.paging, given)?;
-        let number = |field| values.iter().find(|(id, _)| *id == field)?.1.as_int();
+        let number = |field| values.get(field)?.as_int();
         Ok(Paging {
             limit: number(LIMIT).map_or(Paging::ALL.limit, |limit| limit as usize),
             after: number(AFTER).map(|key| RowId::new(table.table.id, Key(key as u64))),

@@ -3,8 +3,8 @@
 use super::{Converter, Shape};
 use crate::copies;
 use crate::engine::{Cx, Js, JsResult};
-use rquickjs::{IntoJs, Object};
-use zonedb_model::schema::{Enum, Field, Type};
+use crate::raw::Owned;
+use zonedb_model::schema::{Field, Type};
 use zonedb_model::{Cells, Row, Value, VariantId};
 
 /// How to convert a field that is a struct or an enum, or the items of a list of them.
@@ -40,19 +40,19 @@ impl Layout {
 impl Converter {
     /// Shards keep a later game's values from an earlier one. If old code were given only the part of a value that it
     /// knows, it could write that back and lose the rest. So the run fails instead, should that ever happen.
-    pub(super) fn compound_to_js(&self, layout: &Layout, value: Value) -> JsResult {
+    pub(super) fn compound_to_js(&self, layout: &Layout, value: &Value) -> JsResult<Owned> {
         let converted = match (layout, value) {
             (_, Value::List(items)) => {
-                Some(self.array(items.into_iter().map(|item| self.compound_to_js(layout, item))))
+                Some(self.raw.array(items.iter().map(|item| self.compound_to_js(layout, item))))
             }
-            (_, Value::Null) => Some(self.to_js(Value::Null)),
-            (Layout::Struct(shape), Value::Struct(cells)) => self.fields_to_js(None, shape, &cells),
+            (_, Value::Null) => Some(Ok(self.raw.null())),
+            (Layout::Struct(shape), Value::Struct(cells)) => self.fields_to_js(None, shape, cells),
             (Layout::Names(variants), Value::Variant(id, cells)) if cells.view().columns().is_empty() => {
-                variants.iter().find(|it| it.0 == id).map(|(_, name)| name.as_str().into_js(&self.cx))
+                variants.iter().find(|it| it.0 == *id).map(|(_, name)| self.raw.text(name))
             }
             (Layout::Tagged(variants), Value::Variant(id, cells)) => {
-                let variant = variants.iter().find(|it| it.0 == id);
-                variant.and_then(|(_, name, shape)| self.fields_to_js(Some(name), shape, &cells))
+                let variant = variants.iter().find(|it| it.0 == *id);
+                variant.and_then(|(_, name, shape)| self.fields_to_js(Some(name), shape, cells))
             }
             _ => None,
         };
@@ -61,14 +61,14 @@ impl Converter {
         })
     }
 
-    fn fields_to_js(&self, variant: Option<&str>, shape: &Shape, cells: &Cells) -> Option<JsResult> {
+    fn fields_to_js(&self, variant: Option<&str>, shape: &Shape, cells: &Cells) -> Option<JsResult<Owned>> {
         let convert = || {
-            let object = Object::new(self.cx.clone())?;
+            let object = self.raw.object()?;
             if let Some(name) = variant {
-                object.set(self.tag.clone(), name)?;
+                self.raw.set(&object, self.names.tag, self.raw.text(name)?)?;
             }
             self.fill(&object, shape, cells)?;
-            Ok(object.into_value())
+            Ok(object)
         };
         (cells.view().columns() & !shape.all).is_empty().then(convert)
     }
@@ -89,7 +89,7 @@ impl Converter {
             (_, None) => None,
             (Layout::Struct(shape), _) => Some(Value::Struct(cells(shape)?)),
             (Layout::Tagged(variants), Some(object)) => {
-                let tag = object.get(Enum::TAG)?;
+                let tag = self.raw.get(object, self.names.tag)?;
                 match name(&tag).and_then(|name| variants.iter().find(|it| it.1 == name)) {
                     Some((id, _, shape)) => Some(Value::Variant(*id, cells(shape)?)),
                     None => None,
