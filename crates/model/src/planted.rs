@@ -1,7 +1,11 @@
 //! Bugs that the simulator plants in the cores, to show that it would find them.
 //!
-//! Without the feature `planted`, which only the simulator asks for, each test for one is a constant. Even with
-//! it, none is on unless the thread itself has called `plant`, and no flag, file or message leads there.
+//! In a release build each test for one is a constant, so none is compiled in. In the profiles `dev` and `sim`, none is on
+//! unless the thread itself has called `plant`, and no flag, file or message leads there.
+
+/// Whether this build has the bugs. A Cargo feature would not do, since it would reach every binary that is built together
+/// with the simulator.
+pub const ARE_COMPILED: bool = cfg!(debug_assertions);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
@@ -132,7 +136,6 @@ pub enum Bug {
     IgnoreEarlierAdmission,
 }
 
-#[cfg(feature = "planted")]
 thread_local! {
     static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
 }
@@ -207,21 +210,14 @@ impl Bug {
         Self::IgnoreEarlierAdmission,
     ];
 
-    #[cfg(not(feature = "planted"))]
     #[inline(always)]
     pub fn is_planted(self) -> bool {
-        false
-    }
-
-    #[cfg(feature = "planted")]
-    #[inline]
-    pub fn is_planted(self) -> bool {
-        PLANTED.get() == Some(self)
+        ARE_COMPILED && PLANTED.get() == Some(self)
     }
 }
 
 /// For the cores that this thread runs from now on.
-#[cfg(feature = "planted")]
 pub fn plant(bug: Option<Bug>) {
+    assert!(ARE_COMPILED || bug.is_none(), "a release build has no planted bugs");
     PLANTED.set(bug);
 }

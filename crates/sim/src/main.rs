@@ -5,7 +5,7 @@ use indicatif::ProgressBar;
 use std::num::NonZero;
 use std::ops::ControlFlow;
 use std::process::ExitCode;
-use zonedb_model::planted::Bug;
+use zonedb_model::planted::{self, Bug};
 use zonedb_sim::{Focus, Options, current_seed, run_seeds};
 
 #[global_allocator]
@@ -45,6 +45,9 @@ struct Args {
 }
 
 fn bug(name: &str) -> Result<Bug, String> {
+    if !planted::ARE_COMPILED {
+        return Err("a release build has no planted bugs: build with --profile sim".into());
+    }
     let named =
         Bug::ALL.into_iter().find(|bug| format!("{bug:?}").eq_ignore_ascii_case(&name.replace('-', "")));
     named.ok_or_else(|| format!("choose one of {:?}", Bug::ALL))
