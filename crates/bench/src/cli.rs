@@ -53,6 +53,11 @@ pub struct Run {
     /// Take a continuous backup during the run, and then time its restore onto a new cluster
     #[arg(long)]
     pub backup: bool,
+    // An instrumented server writes its profile only when it exits. It is off because handing over takes some seconds.
+    // `packaging/optimize` turns it on. See journal/optimized-builds.md.
+    /// End the servers with SIGTERM instead of killing them
+    #[arg(long, conflicts_with = "backup")]
+    pub stop_gently: bool,
 }
 
 #[derive(Subcommand)]

@@ -32,7 +32,7 @@ pub async fn run(args: Run) -> Result<Grade> {
         progress.step("warming the machine's memory");
         host::warm_memory(WARM_BYTES_A_BOT * plan.bot_count(), cores.len())?;
     }
-    let recording = conduct(&plan, &zonedb, folder.path(), layout, args.backup, &progress)
+    let recording = conduct(&plan, &zonedb, folder.path(), layout, &args, &progress)
         .await
         .inspect_err(|_| folder.keep())?;
     host::confine(&cores)?;
@@ -53,7 +53,7 @@ async fn conduct(
     zonedb: &Path,
     folder: &Path,
     layout: Layout<'_>,
-    takes_backup: bool,
+    args: &Run,
     progress: &Progress,
 ) -> Result<Recording> {
     let (own, shared) = layout.cores.split_at(layout.pinned);
@@ -91,7 +91,7 @@ async fn conduct(
     };
 
     let mut backup = None;
-    if takes_backup {
+    if args.backup {
         progress.step("starting the backup");
         backup = Some(Backup::start(plan, zonedb, folder, &cluster, &operator, shared).await?);
     }
@@ -104,6 +104,9 @@ async fn conduct(
     if let Some(backup) = backup {
         progress.step("restoring the backup");
         println!("{}", backup.restore(plan, cluster.into_inner(), &operator, layout.cores).await?);
+    } else if args.stop_gently {
+        progress.step("stopping the servers");
+        cluster.borrow_mut().servers.iter_mut().rev().try_for_each(|server| server.stop())?;
     }
     Ok(recording)
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 /// How long a server may take to drop its unsynced writes.
 const POWER_LOSS_LIMIT: Duration = Duration::from_secs(20);
+const STOP_LIMIT: Duration = Duration::from_secs(60);
 
 pub struct Launch {
     pub program: PathBuf,
@@ -153,6 +154,17 @@ impl Server {
             // It fails only if the process has ended, which `death` tells of.
             let _ = stdin.write_all(format!("{line}\n").as_bytes());
         }
+    }
+
+    /// Sends SIGTERM, and waits until the process has ended.
+    pub fn stop(&mut self) -> Result<()> {
+        self.signal(Signal::SIGTERM);
+        let deadline = host::now() + STOP_LIMIT;
+        while self.process.is_some() && self.death().is_none() {
+            anyhow::ensure!(host::now() < deadline, "{} did not stop when it was told to", self.name);
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
     }
 
     fn signal(&self, signal: Signal) {
