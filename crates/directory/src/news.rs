@@ -17,6 +17,11 @@ const STEADY_AFTER: Duration = Duration::from_secs(3);
 const RECOVERED_AFTER: Duration = Duration::from_secs(10);
 /// A shard's load is an average over about this long, so that a burst moves nothing.
 const LOAD_WINDOW: Duration = Duration::from_secs(5);
+/// About what a writer spends on replicating a transaction, answering it and feeding it to gateways. Nodes do that for all
+/// their shards together, so they cannot time it for one.
+const TRANSACTION_TIME: Duration = Duration::from_micros(10);
+/// About what a follower spends on storing and applying one.
+const FOLLOWING_TIME: Duration = Duration::from_micros(3);
 /// Reports that name more nodes or gateways than this are ignored.
 const REPORTERS_MAX: usize = 1 << 16;
 
@@ -44,15 +49,35 @@ struct NodeNews {
     blank: Vec<Group>,
 }
 
+/// What a shard has lately asked of its nodes.
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    pub transactions_a_second: f64,
+    /// The part of its writer's core that requests and the game's logic take, whether or not they change anything.
+    running: f64,
+}
+
+impl Load {
+    /// The part of a core that the shard takes on its writer.
+    pub fn of_writer(self) -> f64 {
+        self.running + self.transactions_a_second * TRANSACTION_TIME.as_secs_f64()
+    }
+
+    /// The same on each follower.
+    pub fn of_follower(self) -> f64 {
+        self.transactions_a_second * FOLLOWING_TIME.as_secs_f64()
+    }
+}
+
 /// What a group's writer last said.
 pub struct GroupNews {
     pub writer: NodeId,
     pub voters: Vec<ReplicaId>,
     pub map_version: u64,
-    /// Transactions a second.
-    pub load: f64,
+    pub load: Load,
     term: u64,
     position: Position,
+    run_time: Duration,
     heard: Moment,
 }
 
@@ -111,18 +136,27 @@ impl News {
     }
 
     fn on_writer(&mut self, now: Moment, writer: NodeId, map_version: u64, report: ReplicaReport) {
-        let ReplicaReport { group, term, position, voters, .. } = report;
+        let ReplicaReport { group, term, position, run_time, voters, .. } = report;
         let load = match self.groups.get(&group) {
             // A deposed writer, unless the later one has long been silent: an override may take a term back.
             Some(old) if old.term > term && now - old.heard <= SILENT_AFTER => return,
             Some(old) => {
                 let (span, window) = ((now - old.heard).as_secs_f64(), LOAD_WINDOW.as_secs_f64());
-                (old.load * window + position.0.saturating_sub(old.position.0) as f64) / (window + span)
+                let average = |rate: f64, added: f64| (rate * window + added) / (window + span);
+                let transactions = position.0.saturating_sub(old.position.0) as f64;
+                // Each process counts its own time. The shard keeps its load until a new writer has reported twice.
+                let ran = run_time.checked_sub(old.run_time).filter(|_| old.writer == writer);
+                Load {
+                    transactions_a_second: average(old.load.transactions_a_second, transactions),
+                    running: ran.map_or(old.load.running, |ran| average(old.load.running, ran.as_secs_f64())),
+                }
             }
-            None => 0.0,
+            None => Load::default(),
         };
-        self.groups
-            .insert(group, GroupNews { writer, voters, map_version, load, term, position, heard: now });
+        self.groups.insert(
+            group,
+            GroupNews { writer, voters, map_version, load, term, position, run_time, heard: now },
+        );
     }
 
     pub fn on_gateway_report(&mut self, now: Moment, report: GatewayReport) {

@@ -31,13 +31,13 @@ const ORDERS_MAX: usize = 2048;
 pub struct Settings {
     /// How long a node may stay away before its replicas are rebuilt elsewhere.
     pub repair_after: Duration,
-    /// Only a shard with this many transactions a second is copied elsewhere for its load. A quieter one gains too little.
+    /// Only a shard that takes this part of a core is copied elsewhere for its load. A quieter one gains too little.
     pub hot_load: f64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { repair_after: Duration::from_secs(30), hot_load: 2000.0 }
+        Self { repair_after: Duration::from_secs(30), hot_load: 0.02 }
     }
 }
 
@@ -332,7 +332,9 @@ impl Planner {
     }
 
     fn overview(&self, now: Moment, map: &Map) -> Overview {
-        let load = |shard| Some((shard, self.news.group(now, From::from(shard))?.load.round() as u32));
+        let load = |shard| {
+            Some((shard, self.news.group(now, From::from(shard))?.load.transactions_a_second.round() as u32))
+        };
         let heard =
             self.news.gateways().filter(|report| self.news.gateway_silence(now, report.id) <= SILENT_AFTER);
         Overview {

@@ -146,8 +146,10 @@ pub struct ReplicaReport {
     pub group: Group,
     pub role: Role,
     pub term: u64,
-    /// Committed and applied. A shard's load is how fast its writer's rises. For the directory, the map's version.
+    /// Committed and applied. For the directory, the map's version.
     pub position: Position,
+    /// The processor time that this process has spent so far on the shard's requests and on its game's logic.
+    pub run_time: Duration,
     /// From a writer only, once no change of members is under way or uncommitted: the voters. Otherwise empty.
     pub voters: Vec<ReplicaId>,
     /// From a shard's writer only.

@@ -9,7 +9,7 @@ use crate::api::Limits;
 use std::time::Duration;
 use zonedb_format::request::{Decline, Limit};
 use zonedb_model::usage::{Consumer, Cost, Ledger, Usage, WINDOW};
-use zonedb_model::{Key, Moment, ShardId, rare};
+use zonedb_model::{FastMap, Key, Moment, ShardId, rare};
 
 /// About what a request costs beside its script and its bytes.
 pub const REQUEST_OVERHEAD: Duration = Duration::from_micros(3);
@@ -34,6 +34,8 @@ pub fn tick_rate(log_bytes: usize, limits: &Limits) -> Option<usize> {
 pub struct Accounts {
     identities: Ledger<Key>,
     zones: Ledger<ShardId>,
+    /// All the time that each zone has been charged. The directory places writers by how fast it grows.
+    run_times: FastMap<ShardId, Duration>,
     /// The time of the last tick. Charges between two ticks share it, and so need not compute any decay.
     now: Moment,
     prune_at: Moment,
@@ -54,6 +56,7 @@ impl Accounts {
 
     pub fn charge(&mut self, zone: ShardId, identity: Option<Key>, cost: Cost) {
         self.zones.charge(self.now, zone, cost);
+        *self.run_times.entry(zone).or_default() += cost.time;
         if let Some(identity) = identity {
             self.identities.charge(self.now, identity, cost);
         }
@@ -67,6 +70,10 @@ impl Accounts {
     /// Fetches an identity's account from memory. It has no effect but on speed.
     pub fn expect(&self, identity: Key) {
         self.identities.prefetch(identity);
+    }
+
+    pub fn run_time(&self, zone: ShardId) -> Duration {
+        self.run_times.get(&zone).copied().unwrap_or_default()
     }
 
     pub fn usage(&self, identity: Key) -> Usage {

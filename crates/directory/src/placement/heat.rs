@@ -1,7 +1,7 @@
 //! Moving the replicas of the busiest shards apart.
 //!
 //! A node is founded with one patch of the world, so a city's zones all begin on the same few nodes, and passing
-//! writers among those is not enough. A node's heat is the load that it writes, and a part of what it follows.
+//! writers among those is not enough. A node's heat is the processor time of the shards that it writes or follows.
 
 use super::replicas::MOVES_AT_ONCE;
 use super::{Layout, Slot};
@@ -10,8 +10,6 @@ use std::collections::BTreeMap;
 use zonedb_format::map::Group;
 use zonedb_model::{NodeId, rare};
 
-/// A follower runs no calls and feeds no gateways.
-const FOLLOWING: f64 = 0.3;
 /// A node is relieved if it is this much hotter than the mean.
 const TOO_HOT: f64 = 1.2;
 /// The node that takes its shard must stay cooler than the giver was, by this part of the mean.
@@ -19,7 +17,8 @@ const MARGIN: f64 = 0.2;
 
 impl Slot {
     pub(super) fn heat(&self, node: NodeId) -> f64 {
-        self.load() * if self.placement.writer == node { 1.0 } else { FOLLOWING }
+        let load = self.activity.map(|activity| activity.load).unwrap_or_default();
+        if self.placement.writer == node { load.of_writer() } else { load.of_follower() }
     }
 }
 

@@ -10,7 +10,7 @@ mod replicas;
 mod writers;
 
 use crate::Settings;
-use crate::news::{Health, News};
+use crate::news::{Health, Load, News};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_format::map::{Edit, Group, Map, Member, Placement};
@@ -60,7 +60,7 @@ impl Placer {
 pub fn settle(map: &mut Map) {
     loop {
         let idle = |_, placement: &Placement| {
-            Some(Activity { writer: placement.writer, load: 0.0, settled: true, resting: false })
+            Some(Activity { writer: placement.writer, load: Load::default(), settled: true, resting: false })
         };
         let mut layout = Layout::new(map, |_| Health::Well, idle);
         if layout.spread_replicas(f64::INFINITY) == 0 && layout.spread_writers().is_empty() {
@@ -103,7 +103,7 @@ struct Slot {
 #[derive(Clone, Copy)]
 struct Activity {
     writer: NodeId,
-    load: f64,
+    load: Load,
     /// Its voters are those of its placement.
     settled: bool,
     resting: bool,

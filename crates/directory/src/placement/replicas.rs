@@ -103,7 +103,7 @@ impl Layout<'_> {
             }
             let over = self.peers_over(slot, old, new);
             // A follower of a quiet shard is the cheapest to move.
-            let upheaval = (slot.placement.writer == old, slot.activity?.load as u64);
+            let upheaval = (slot.placement.writer == old, slot.activity?.load.transactions_a_second as u64);
             (over == 0 || gap > 3 * tolerance).then_some((over, Reverse(gap), upheaval, index, old))
         });
         ranked.min().map(|(.., index, old)| (index, old))

@@ -1,6 +1,6 @@
 //! Choosing each group's writer among its replicas. That copies nothing, so it is how load is spread.
 //!
-//! A node's burden is the load of the shards that it should write, with a little more for each. A writer moves
+//! A node's burden is the processor time of the shards that it should write, with a little more for each. A writer moves
 //! only if that narrows the gap between two burdens, so under a steady load the moves come to an end.
 
 use super::{Layout, Slot};
@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use zonedb_format::map::Group;
 use zonedb_model::{NodeId, rare};
 
-/// What an idle shard counts for, in transactions a second. It makes idle writers spread evenly.
-const IDLE_BURDEN: f64 = 100.0;
+/// What an idle shard counts for, as a part of a core. It makes idle writers spread evenly.
+const IDLE_BURDEN: f64 = 0.001;
 /// A gap must be wider than the shard that would close it by this part of the busier node's load.
 const MARGIN: f64 = 0.1;
 /// A node gives or takes this many writers in a round, so that its callers are not all sent on at once.
@@ -31,7 +31,7 @@ impl Burden {
 
 impl Slot {
     pub(super) fn load(&self) -> f64 {
-        self.activity.map_or(0.0, |activity| activity.load)
+        self.activity.map_or(0.0, |activity| activity.load.of_writer())
     }
 }
 

@@ -233,6 +233,21 @@ fn busy_writers_are_moved_apart_and_then_left_alone() {
 }
 
 #[test]
+fn a_zone_that_computes_much_and_commits_little_gets_a_node_to_itself() {
+    let mut stage = Stage::new(3, 6, 4);
+    let (zones, heavy): (Vec<_>, _) = (stage.map().world.grid.shards().collect(), ShardId(5));
+    stage.loads.extend(zones.iter().map(|zone| (*zone, 40)));
+    stage.computing.insert(heavy.into(), std::time::Duration::from_millis(400));
+    stage.run(30);
+    let writer = |zone: ShardId| stage.map().placement(zone).writer;
+    assert_eq!(zones.iter().filter(|zone| writer(**zone) == writer(heavy)).count(), 1);
+    assert!(!stage.run(120).iter().any(|edit| matches!(edit, Edit::Placement(..))), "a writer flapped");
+    stage.computing.clear();
+    stage.run(120);
+    assert_eq!(range(writers(stage.map())), (8, 8));
+}
+
+#[test]
 fn a_city_is_spread_beyond_the_few_nodes_that_it_began_on() {
     let mut stage = Stage::new(50, 40, 64);
     let grid = stage.map().world.grid;

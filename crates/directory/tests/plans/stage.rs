@@ -19,6 +19,9 @@ pub struct Stage {
     pub disks: BTreeMap<NodeId, Disk>,
     /// Transactions a second.
     pub loads: BTreeMap<ShardId, u64>,
+    /// The time that each shard's logic takes in a second.
+    pub computing: BTreeMap<Group, Duration>,
+    run_times: BTreeMap<(Group, NodeId), Duration>,
     pub gateways: BTreeSet<GatewayId>,
     /// How many times as much a client costs some of them as it does the rest.
     pub slowness: BTreeMap<GatewayId, f64>,
@@ -55,6 +58,8 @@ impl Stage {
             wrong_clocks: BTreeSet::new(),
             disks: BTreeMap::new(),
             loads: BTreeMap::new(),
+            computing: BTreeMap::new(),
+            run_times: BTreeMap::new(),
             gateways: BTreeSet::new(),
             are_full: false,
             slowness: BTreeMap::new(),
@@ -157,7 +162,10 @@ impl Stage {
             let voters = placement.replicas.iter().map(|(replica, _)| *replica).filter(|_| arrived).collect();
             let position = if let Group::Shard(shard) = group { self.positions.get(&shard) } else { None };
             let position = Position(position.copied().unwrap_or(0));
+            let run_time = self.run_times.entry((group, writer)).or_default();
+            *run_time += self.computing.get(&group).copied().unwrap_or_default();
             let report = ReplicaReport {
+                run_time: *run_time,
                 group,
                 role: Role::Writer,
                 term: self.now.0,
