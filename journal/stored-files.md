@@ -6,7 +6,7 @@ A log file that was cut to its header aborted the node at every start. The check
 
 ## Each file says whose it is
 
-Every stored file begins with a label that names its node, its disk and its cluster (`crates/zonedb/src/disk/label.rs`). The checksum also covers the file's name, so a file under
+Every stored file begins with a label that names its node, its disk and its cluster (`crates/format/src/label.rs`). The checksum also covers the file's name, so a file under
 another shard's name fails too. A cluster id alone would be simpler, but a staging world has its original's cluster id and another history. So a folder that is opened at a new address draws a new
 disk number and labels its files again. The same step converts folders of format 2, and it can be repeated after a crash.
 

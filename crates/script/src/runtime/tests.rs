@@ -155,3 +155,12 @@ fn a_run_can_be_stopped_while_it_has_borrowed_its_host() {
         assert_eq!(subject.run(0), subject.expected, "{program}");
     }
 }
+
+#[test]
+#[should_panic = "the host is broken"]
+fn the_game_cannot_catch_a_panic_of_the_host() {
+    let mut subject =
+        Subject::new(1, "(() => { try { return ctx.get(hero, 1) } catch { return 0 } })()", None);
+    let mut zone = Zone { on_read: Some(Rc::new(|| panic!("the host is broken"))), ..Zone::default() };
+    let _ = subject.runtime.run(Entry::Call("work"), &Cells::numbered([Value::Int(0)]), &mut zone);
+}
