@@ -64,3 +64,14 @@ The simulator found that within minutes. The node now keeps its replica.
 ## Left out
 
 Replicas are counted, not weighed, but for those of [the busiest zones](scale.md#the-whole-world). Nodes are taken to be alike.
+
+## By processor time
+
+Load was counted in transactions, so a zone that computes much and commits little was taken for an idle one. With 40 long searches a second in one of nine zones, a neighbour stayed on its node.
+
+A writer now reports the time that each zone's requests and logic have taken, which the node measured already for fairness. The directory adds 10 µs for each transaction, for the replication and the feeds
+that a node cannot time by zone. A follower counts 3 µs a transaction and none of the logic. The thresholds are the old ones at 10 µs a transaction.
+
+The report has a total and not the node's decaying average. An average starts at zero on a new writer, so a zone would look light just after each move. With totals, the directory keeps the old rate until the new writer has reported twice.
+
+On three real nodes the computing zone now gets its node to itself. Its neighbour's p99 was 130 ms before and 56 ms after, against 24 and 26 ms on another node. That is one pair of runs on a very busy host.

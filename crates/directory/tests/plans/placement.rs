@@ -234,7 +234,7 @@ fn busy_writers_are_moved_apart_and_then_left_alone() {
 
 #[test]
 fn a_zone_that_computes_much_and_commits_little_gets_a_node_to_itself() {
-    let mut stage = Stage::new(3, 6, 4);
+    let mut stage = Stage::new(6, 4, 3);
     let (zones, heavy): (Vec<_>, _) = (stage.map().world.grid.shards().collect(), ShardId(5));
     stage.loads.extend(zones.iter().map(|zone| (*zone, 40)));
     stage.computing.insert(heavy.into(), std::time::Duration::from_millis(400));
