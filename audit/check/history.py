@@ -178,7 +178,10 @@ class History:
                 self.given_up.append((row, sent_s, transaction["time"] / 1e6, f"{shard}:{position}"))
         if cause["kind"] == "call":
             self.call(cause, shard, position)
-        (self.post if Post.rules(cause) else driftmere).check(transaction, self.shards[shard].held, steps)
+        if Post.rules(cause):
+            self.post.check(transaction, self.shards[shard].held, steps)
+        else:
+            driftmere.check(transaction, self.shards[shard].held, steps, self.world.zone_m)
         for message in transaction.get("sent", []):
             self.posted[delivery(message, message["via"])].append((shard, position, message))
         self.shards[shard].append(steps, releases, needs, transaction["time"] / 1e6)
