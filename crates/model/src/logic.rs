@@ -35,10 +35,27 @@ pub enum RunErrorKind {
     OverBudget,
 }
 
+impl RunError {
+    /// Whether the run has used up a whole budget, as an endless loop does.
+    pub fn has_run_away(&self) -> bool {
+        self.kind != RunErrorKind::Rejected
+    }
+}
+
 impl<T: Into<String>> From<T> for RunError {
     fn from(reason: T) -> Self {
         Self { kind: RunErrorKind::Rejected, reason: reason.into() }
     }
+}
+
+/// Whose runs of a function have to wait in a zone, because the function has often run away there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Suspended {
+    Nobody,
+    /// The callers and rows for which a run has lately run away.
+    Culprits,
+    /// Those, and every run that no caller pays for.
+    CulpritsAndRows,
 }
 
 /// A loaded game. One serves all the shards of a node, so it keeps nothing between runs.
@@ -72,6 +89,11 @@ pub trait Logic {
         false
     }
 
+    /// Whose runs of `entry` have to wait, whatever [`Logic::must_wait`] says.
+    fn suspended(&self, _entry: Entry) -> Suspended {
+        Suspended::Nobody
+    }
+
     /// Whether the node's turn has no time left for this zone's scripts, whichever they are.
     fn must_yield(&self) -> bool {
         false
@@ -100,8 +122,13 @@ pub enum Entry<'a> {
     Disconnect,
     /// Decides whether a connection may go on. It only reads.
     Admit,
-    /// A tick or a start hook. A tick's one argument is the milliseconds that its run stands for.
+    /// A tick. Its one argument is the milliseconds that its run stands for.
     Tick(&'a str),
+    /// A start hook. The zone's other logic waits for its first try under each writer.
+    ZoneStart {
+        name: &'a str,
+        is_first_try: bool,
+    },
 }
 
 impl<'a> Entry<'a> {

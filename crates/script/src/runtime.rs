@@ -109,7 +109,7 @@ impl Logic for Runtime {
         let run = Run::new(bindings, entry, host);
         let invoke = || {
             let (convert, raw) = (&bindings.convert, &bindings.convert.raw);
-            if let Entry::Tick(_) = entry {
+            if let Entry::Tick(_) | Entry::ZoneStart { .. } = entry {
                 let elapsed = convert.to_js(&args.get(ColumnId(0)).unwrap_or_default())?;
                 match run.own_row()? {
                     Some(row) => raw.call(function, [ctx, &row, &elapsed])?,
@@ -257,7 +257,7 @@ impl Bindings {
                 let handler = self.handlers.iter().find(|handler| handler.params.title == name);
                 handler.map(Some).ok_or_else(|| format!("the game has no handler `{name}`"))
             }
-            Entry::Tick(name) => {
+            Entry::Tick(name) | Entry::ZoneStart { name, .. } => {
                 self.ticks.get(name).map(Some).ok_or_else(|| format!("the game has no tick `{name}`"))
             }
             Entry::Connect => Ok(self.connect.as_ref()),

@@ -134,6 +134,9 @@ pub const LEAST_UNDER_WAY_BYTES: usize = 16 << 10;
 
 // Payers
 
+/// A payer whose run has run away counts as a culprit for this long. Nothing else is held against a payer for longer.
+pub const BLAMED_FOR: Duration = Duration::from_secs(60);
+
 /// A payer whose messages and timers have lately taken this long gives way to others when the node is short of time.
 pub const HEAVY_TIME: Duration = Duration::from_millis(5);
 

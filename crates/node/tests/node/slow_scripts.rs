@@ -285,9 +285,8 @@ fn start_hooks_that_run_out_of_time_take_turns_and_hold_no_zone_up_for_long() {
     world.call(ZONE, "greet", &[world.key(ZONE)]);
 }
 
-/// Each of three nodes writes 16 zones, whose hooks take it 1.6 s in all.
+/// Bug logic-2412. Each of three nodes writes 16 zones, whose hooks take it 1.6 s in all.
 #[test]
-#[should_panic(expected = "logic-2412")]
 fn the_first_tries_of_a_slow_start_hook_take_half_of_the_thread() {
     let mut world = World::new(48, "");
     let map = world.rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
@@ -302,4 +301,110 @@ fn the_first_tries_of_a_slow_start_hook_take_half_of_the_thread() {
     world.rig.until("each zone has tried", ms(60_000), |rig| World::logged(rig, "ran") >= 48);
     let took = world.rig.now - began;
     assert!(took >= ms(3000), "logic-2412: 1.6 s of slow runs were made in {took:?}");
+}
+
+/// A monster's run takes its `ms`, and is logged by that. From 30 ms on it has run away.
+const MONSTERS: &str = r#"import { everyRow } from 'zonedb';
+    const work = (ctx, { ms }) => {
+      ctx.log(`${ms} ms`);
+      if (ms) throw new Error(`${ms >= 30 ? "ran away and " : ""}took ${ms} ms`);
+    };
+    export const monster = table({ id: t.key(), at: t.position(), ms: t.u32() });
+    export const think = everyRow(monster, 100, work);
+    export const breed = call(player, { count: t.u32(), ms: t.u32() }, (ctx, { count, ms }) => {
+      for (let n = 0; n < count; n++) ctx.insert(monster, { at: ctx.zone.centre, ms });
+    });
+    export const burn = handler({ ms: t.u32() }, work);
+    export const light = call(player, { count: t.u32(), ms: t.u32() }, (ctx, { count, ms }) => {
+      for (let n = 0; n < count; n++) ctx.setTimer(bomb, ctx.insert(bomb, { at: ctx.zone.centre }), burn, 1, { ms });
+    });
+    export const spin = call(player, { ms: t.u32() }, work);"#;
+
+impl World {
+    /// Another zone that has the writer of `ZONE`.
+    fn neighbour(&self) -> ShardId {
+        self.grid.shards().find(|it| *it != ZONE && self.writer(*it) == self.writer(ZONE)).unwrap()
+    }
+
+    /// Lets time pass, and returns how many runs of each of these lengths were made in it.
+    fn runs_in<const N: usize>(&mut self, time: Duration, lengths: [u32; N]) -> [usize; N] {
+        self.rig.hosts.iter_mut().for_each(|host| host.lines.clear());
+        self.rig.run(time);
+        lengths.map(|length| Self::logged(&self.rig, &format!("{length} ms")))
+    }
+}
+
+#[test]
+fn a_tick_with_slow_runs_keeps_its_rate_while_the_thread_has_time() {
+    let mut world = World::new(3, MONSTERS);
+    world.call(ZONE, "breed", &[Value::Int(25), Value::Int(3)]);
+    world.rig.run(ms(500));
+    let [runs] = world.runs_in(ms(3000), [3]);
+    assert!(runs >= 29 * 25, "{runs} runs");
+    assert!(world.rig.hosts.iter().all(|host| host.longest_turn <= ms(3)));
+}
+
+#[test]
+fn zones_whose_ticks_want_the_whole_thread_get_equal_time_whatever_the_length_of_their_runs() {
+    let mut world = World::new(6, MONSTERS);
+    world.call(ZONE, "breed", &[Value::Int(200), Value::Int(1)]);
+    world.call(world.neighbour(), "breed", &[Value::Int(200), Value::Int(4)]);
+    world.rig.run(ms(500));
+    let [short, long] = world.runs_in(ms(2000), [1, 4]);
+    assert!(short >= 900 && 4 * long >= 900, "{short} runs of 1 ms, and {long} of 4");
+    assert!(world.rig.players.longest_wait < ms(500), "a call took {:?}", world.rig.players.longest_wait);
+}
+
+#[test]
+fn ticks_and_endless_quick_messages_each_get_a_fair_part_of_the_thread() {
+    for is_same_zone in [false, true] {
+        let mut world = World::new(6, MONSTERS);
+        world.call(ZONE, "breed", &[Value::Int(200), Value::Int(1)]);
+        world.call(if is_same_zone { ZONE } else { world.neighbour() }, "chatter", &[]);
+        world.rig.run(ms(500));
+        let [runs] = world.runs_in(ms(1000), [1]);
+        assert!((350..=650).contains(&runs), "{runs} runs of 1 ms in a second, {is_same_zone}");
+    }
+}
+
+#[test]
+fn timers_that_run_away_take_under_a_hundredth_of_the_thread_and_hold_up_no_other_payer() {
+    let mut world = World::new(3, MONSTERS);
+    world.call(ZONE, "light", &[Value::Int(300), Value::Int(30)]);
+    world.rig.run(ms(3000));
+    let [runs] = world.runs_in(ms(15_000), [30]);
+    assert!((1..5).contains(&runs), "{runs} runs");
+    assert_eq!(world.rig.total(|metrics| metrics.throttled_functions), 1);
+
+    let other = world.keys(ZONE).nth(1).unwrap();
+    let request = world.request_by(other, ZONE, "light", &[Value::Int(10), Value::Int(0)]);
+    world.rig.until("one more has run", ms(10_000), |rig| World::logged(rig, "30 ms") > runs);
+    world.ask_until_answered(world.writer(ZONE), vec![request]);
+    world.rig.until("the other's timers have fired", ms(100), |rig| World::logged(rig, "0 ms") == 10);
+}
+
+#[test]
+fn a_tick_leaves_out_a_row_that_runs_away_and_rests_where_all_do() {
+    let mut world = World::new(6, MONSTERS);
+    world.call(ZONE, "breed", &[Value::Int(1), Value::Int(30)]);
+    world.call(ZONE, "breed", &[Value::Int(10), Value::Int(0)]);
+    world.call(world.neighbour(), "breed", &[Value::Int(300), Value::Int(31)]);
+    world.rig.run(ms(5000));
+    let [sound, one, all] = world.runs_in(ms(20_000), [0, 30, 31]);
+    assert!(sound >= 1990 && one > 0 && all > 0 && one + all < 6, "{sound}, {one} and {all} runs");
+}
+
+#[test]
+fn a_caller_who_makes_a_call_run_away_waits_alone() {
+    let mut world = World::new(3, MONSTERS);
+    let (writer, other) = (world.writer(ZONE), world.keys(ZONE).nth(1).unwrap());
+    for _ in 0..100 {
+        let honest = world.request_by(other, ZONE, "spin", &[Value::Int(0)]);
+        for request in [honest, world.request(ZONE, "spin", &[Value::Int(30)])] {
+            world.rig.hosts[writer].inbox.push((GATEWAY, Message::Request(request)));
+            world.rig.run(ms(50));
+        }
+    }
+    assert_eq!(World::logged(&world.rig, "0 ms"), 100);
+    assert!((17..=20).contains(&World::logged(&world.rig, "30 ms")));
 }

@@ -61,7 +61,7 @@ pub fn serve_presence(mut tx: Transaction, context: &mut Context, news: &Presenc
     }
     let lacks_game =
         (!context.greets(news.row) || news.needs_admission) && context.game_version < news.game_version;
-    if lacks_game || news.needs_admission && context.must_wait(tx.state, Entry::Admit) {
+    if lacks_game || news.needs_admission && tx.must_wait(context, Entry::Admit, news.row.key()) {
         return tx.reply(Err(Decline::Early));
     }
     tx.claims.clone_from(&news.claims);
@@ -118,7 +118,7 @@ fn plan_connect_hook(tx: &mut Transaction, context: &mut Context, row: RowId) ->
     if tx.writer.lease_watch.turns_away(row, context.wall, context.game_version) {
         return Err(turned_away);
     }
-    if context.must_wait(tx.state, Entry::Connect) {
+    if tx.must_wait(context, Entry::Connect, row.key()) {
         return Err(Decline::Early);
     }
     match leases::plan_hook(tx, context, Entry::Connect, row) {

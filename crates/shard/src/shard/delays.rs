@@ -46,10 +46,15 @@ fn serve(state: &mut State, writer: &mut Writer, context: &mut Context, payer: P
     has_served
 }
 
-pub fn deliver(state: &mut State, writer: &mut Writer, context: &mut Context, payer: Payer) -> bool {
+pub fn must_wait(state: &State, writer: &Writer, context: &Context, payer: Payer, handler: &str) -> bool {
+    let entry = Entry::Handler(handler);
+    context.must_wait(state, entry) || context.is_suspended(writer, entry, payer)
+}
+
+fn deliver(state: &mut State, writer: &mut Writer, context: &mut Context, payer: Payer) -> bool {
     let oldest = state.system_state.delayed.queues.get(&payer).map(|(row_messages, _)| &row_messages[0]);
     let Some(row_message) =
-        oldest.filter(|it| !context.must_wait(state, Entry::Handler(&it.handler))).cloned()
+        oldest.filter(|it| !must_wait(state, writer, context, payer, &it.handler)).cloned()
     else {
         return false;
     };
@@ -63,7 +68,7 @@ pub fn deliver(state: &mut State, writer: &mut Writer, context: &mut Context, pa
 fn fire(state: &mut State, writer: &mut Writer, context: &mut Context, payer: Payer) -> bool {
     let Some(&(due, row)) = writer.lines_aside.join(payer).timers.first() else { return false };
     let timer = writer.agenda.timer_aside(state, row).filter(|timer| timer.due == due);
-    if timer.is_some_and(|it| due > context.wall || context.must_wait(state, Entry::Handler(&it.handler))) {
+    if timer.is_some_and(|it| due > context.wall || must_wait(state, writer, context, payer, &it.handler)) {
         return false;
     }
     let is_waiting = timer.is_some();

@@ -117,7 +117,7 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
             .filter(|it| matches!(it, Decline::Limit(_)));
         return Held::new(Position(0), Err(limit.unwrap_or(Decline::Early)));
     }
-    if context.must_wait(tx.state, Entry::Call(&call.name)) {
+    if tx.must_wait(context, Entry::Call(&call.name), call.id.caller) {
         rare!("shard: call of a throttled function");
         return tx.reply(Err(Decline::Early));
     }

@@ -22,10 +22,11 @@ use std::collections::VecDeque;
 use std::mem::replace;
 use std::time::Duration;
 use zonedb_format::log::Cause;
+use zonedb_format::shard::payers::Payer;
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shard::ticks::LastRun;
 use zonedb_format::shared::Version;
-use zonedb_model::logic::Entry;
+use zonedb_model::logic::{Entry, Suspended};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{Interval, Schedule, TickRun};
@@ -256,7 +257,11 @@ impl Tick {
     /// Makes a bounded number of the runs that are due. Returns how many.
     fn advance(&mut self, state: &mut State, writer: &mut Writer, context: &mut Context) -> usize {
         for count in 0..CHORES_PER_TICK {
-            if self.due(context.wall) > context.wall || context.must_wait(state, Entry::Tick(&self.name)) {
+            let suspended = context.logic.suspended(Entry::Tick(&self.name));
+            if self.due(context.wall) > context.wall
+                || suspended == Suspended::CulpritsAndRows
+                || context.must_wait(state, Entry::Tick(&self.name))
+            {
                 return count;
             }
             if self.table.is_some() && context.ticks_from.is_none() {
@@ -278,7 +283,9 @@ impl Tick {
             if let Some(row) = self.next_row(state, context.wall).filter(is_here) {
                 // The clock may have been set back since the pass began, and no run comes before its period.
                 let wall = self.period.map_or(context.wall, |period| period.max(context.wall));
-                if !state.had_turn_elsewhere(row, &self.name, self.interval, wall) {
+                let is_left_out = suspended == Suspended::Culprits
+                    && writer.payers.is_culprit(Payer::Row(row), context.wall);
+                if !is_left_out && !state.had_turn_elsewhere(row, &self.name, self.interval, wall) {
                     let before = writer.tail.bytes();
                     run_tick(Transaction::new(state, writer, wall), context, self, row);
                     self.pace.charge(writer.tail.bytes() - before, context.wall);
@@ -300,7 +307,9 @@ pub fn run_start_hooks(
 ) -> bool {
     while ticks.is_starting(context.wall) && !state.is_deleting() {
         let name = ticks.starts[0].clone();
-        if context.logic.must_yield() || ticks.has_failed && context.logic.must_wait(Entry::Tick(&name)) {
+        let entry = Entry::ZoneStart { name: &name, is_first_try: !ticks.has_failed };
+        let is_suspended = ticks.has_failed && context.logic.suspended(entry) != Suspended::Nobody;
+        if context.logic.must_yield() || context.logic.must_wait(entry) || is_suspended {
             rare!("shard: a start hook waits for its turn");
             return ticks.has_failed;
         }
@@ -338,7 +347,8 @@ fn run_start_hook(
     name: String,
 ) -> Option<bool> {
     let scene = Scene { row: RowId::of_zone(tx.state.id), ..Scene::default() };
-    let mut result = tx.run(context, Entry::Tick(&name), &Cells::default(), scene);
+    let entry = Entry::ZoneStart { name: &name, is_first_try: !ticks.has_failed };
+    let mut result = tx.run(context, entry, &Cells::default(), scene);
     ticks.is_start_unserved = tx.is_unserved && !ticks.has_failed;
     if ticks.is_start_unserved {
         return None;

@@ -15,7 +15,7 @@
 use crate::limits::LARGE_SEARCH_BYTES;
 use crate::txn::draft::Draft;
 use crate::txn::effects::Scene;
-use zonedb_model::logic::{Entry, RunErrorKind};
+use zonedb_model::logic::{Entry, RunError};
 use zonedb_model::planted::Bug;
 
 impl Scene {
@@ -26,14 +26,16 @@ impl Scene {
             Entry::Connect | Entry::Disconnect => true,
             // A timer has no sender.
             Entry::Handler(_) => self.sender.is_none(),
-            Entry::Call(_) | Entry::Request(_) | Entry::Admit | Entry::Tick(_) => false,
+            Entry::Call(_) | Entry::Request(_) | Entry::Admit | Entry::Tick(_) | Entry::ZoneStart { .. } => {
+                false
+            }
         };
         is_completing && !Bug::LimitCompletingSteps.is_planted()
     }
 }
 
 /// Whether a completing step that has failed may have done so only because of what others have added to its zone.
-pub fn is_swamped(entry: Entry, failure: RunErrorKind, draft: &Draft) -> bool {
+pub fn is_swamped(entry: Entry, failure: &RunError, draft: &Draft) -> bool {
     (entry == Entry::Connect || draft.largest_search_bytes.get() >= LARGE_SEARCH_BYTES)
-        && (failure != RunErrorKind::Rejected || draft.is_over_limit)
+        && (failure.has_run_away() || draft.is_over_limit)
 }

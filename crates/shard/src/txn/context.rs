@@ -2,7 +2,9 @@
 
 use crate::state::State;
 use crate::state::shared_tables::SharedTables;
-use zonedb_model::logic::{Entry, Logic};
+use crate::writer::Writer;
+use zonedb_format::shard::payers::Payer;
+use zonedb_model::logic::{Entry, Logic, Suspended};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::{RowId, Timestamp};
@@ -23,6 +25,16 @@ impl Context<'_> {
     /// Whether this logic may not run yet, because it is throttled, or a deletion or an upload is under way.
     pub(crate) fn must_wait(&self, state: &State, entry: Entry) -> bool {
         state.is_busy() || self.logic.must_wait(entry)
+    }
+
+    /// Whether this logic may not run for this payer yet, because it has often run away.
+    #[inline]
+    pub(crate) fn is_suspended(&self, writer: &Writer, entry: Entry, payer: Payer) -> bool {
+        match (self.logic.suspended(entry), payer) {
+            (Suspended::Nobody, _) => false,
+            (Suspended::CulpritsAndRows, Payer::Row(_)) => true,
+            _ => writer.payers.is_culprit(payer, self.wall),
+        }
     }
 
     /// Whether the game has an `onConnect` or an `onDisconnect` for this row.

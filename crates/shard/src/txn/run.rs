@@ -9,6 +9,7 @@ use crate::txn::effects::{Effects, Scene};
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::writer::index::is_quickly_indexed;
+use zonedb_format::shard::payers::Payer;
 use zonedb_format::shard::sessions::value_bytes;
 use zonedb_model::logic::{Entry, RunError, RunErrorKind, without_numbers};
 use zonedb_model::usage::Cost;
@@ -58,9 +59,15 @@ impl<'a> Transaction<'a> {
                 Err(why)
                     if why.kind == RunErrorKind::OutOfTime
                         && self.writer.indexes.builds() > builds
-                        && !(matches!(entry, Entry::Tick(_)) && is_quickly_indexed(self.state)) =>
+                        && !(matches!(entry, Entry::Tick(_) | Entry::ZoneStart { .. })
+                            && is_quickly_indexed(self.state)) =>
                 {
                     self.writer.lines.truncate(lines)
+                }
+                Err(error) if error.has_run_away() => {
+                    let payer = self.payer.map(|(payer, _)| payer).or(scene.caller.map(Payer::Caller));
+                    self.writer.payers.blame(payer.unwrap_or(Payer::Row(scene.row)), self.wall);
+                    return Err(error.reason);
                 }
                 result => return result.map_err(|error| error.reason),
             }
@@ -88,7 +95,7 @@ impl<'a> Transaction<'a> {
             return Err("it reads shared tables, of which this zone's node has no copy".into());
         }
         self.is_swamped =
-            draft.is_completing && value.as_ref().is_err_and(|error| is_swamped(entry, error.kind, &draft));
+            draft.is_completing && value.as_ref().is_err_and(|error| is_swamped(entry, error, &draft));
         // A rejection, too, may rest on what the run has read.
         if let Some(version) = version.filter(|_| draft.has_read_shared.get()) {
             self.reads.set(draft.state.grid.shared_shard(), version.position);
@@ -122,7 +129,7 @@ impl<'a> Transaction<'a> {
         }
         let is_completing = scene.is_completing(entry);
         // A call or a request runs on any key that it names, even one that stands for a zone.
-        let is_for_zone = matches!(entry, Entry::Tick(_)) && scene.row.is_zone();
+        let is_for_zone = matches!(entry, Entry::Tick(_) | Entry::ZoneStart { .. }) && scene.row.is_zone();
         if !is_completing {
             self.check_owners(&effects, is_for_zone)?;
         }

@@ -2,11 +2,12 @@
 
 use crate::state::State;
 use crate::txn::context::Context;
+use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
 use zonedb_format::log::RowMessage;
 use zonedb_format::shard::payers::Payer;
 use zonedb_model::logic::Entry;
-use zonedb_model::{RowId, Timestamp};
+use zonedb_model::{Key, RowId, Timestamp};
 
 /// What is to be done with the message or timer that is the next in its queue.
 #[derive(Clone, Copy, PartialEq)]
@@ -17,6 +18,15 @@ pub enum Turn {
     Later,
 }
 
+impl Transaction<'_> {
+    /// Whether this logic may not run for this caller's request yet.
+    #[inline]
+    pub fn must_wait(&self, context: &Context, entry: Entry, caller: Key) -> bool {
+        context.must_wait(self.state, entry)
+            || context.is_suspended(self.writer, entry, Payer::Caller(caller))
+    }
+}
+
 impl Writer {
     /// `payer` is `None` for what cannot be set aside.
     fn turn(&self, context: &Context, payer: Option<Payer>, handler: &str) -> Turn {
@@ -24,6 +34,7 @@ impl Writer {
         let gives_way = |payer| {
             self.lines_aside.by_payer.contains_key(&payer)
                 || self.payers.is_beyond_log_share(payer, context.wall)
+                || context.is_suspended(self, Entry::Handler(handler), payer)
                 || must_wait && (!context.logic.must_yield() || self.payers.is_heavy(payer, context.wall))
         };
         match (payer.is_some_and(gives_way), must_wait) {

@@ -6,12 +6,12 @@
 //! What a payer has lately taken decides whether its next message or timer is set aside (see `delays`). What it has made a
 //! server keep can make it a [`QuotaViolation`], and every zone then refuses the calls that would add to that.
 
-use crate::limits::HEAVY_TIME;
+use crate::limits::{BLAMED_FOR, HEAVY_TIME};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_format::shard::payers::{Payer, QuotaViolation};
 use zonedb_model::usage::{Cost, Ledger, WINDOW};
-use zonedb_model::{Key, Moment, RowId, Timestamp};
+use zonedb_model::{FastMap, Key, Moment, RowId, Timestamp};
 
 /// What callers have cost a shard beside the runs of their calls.
 #[derive(Debug, Default)]
@@ -34,12 +34,14 @@ pub struct Payers {
     /// The rows that have been given too much here.
     pub full_owners: BTreeSet<RowId>,
     pub bill: Bill,
+    /// When a run last ran away for each payer, by the ledger's time.
+    culprits: FastMap<Payer, Moment>,
 }
 
 impl Default for Payers {
     fn default() -> Self {
-        let (ledger, clock, quota_violations, full_owners, bill) = Default::default();
-        Self { ledger, clock, log_share: usize::MAX, quota_violations, full_owners, bill }
+        let (ledger, clock, quota_violations, full_owners, bill, culprits) = Default::default();
+        Self { ledger, clock, log_share: usize::MAX, quota_violations, full_owners, bill, culprits }
     }
 }
 
@@ -47,7 +49,7 @@ impl Payers {
     /// A clock that has been set back counts as time that has passed, or a payer would wait for it to catch up.
     fn now(&self, wall: Timestamp) -> Moment {
         let (now, then) = self.clock;
-        now + (wall - then).max(then - wall).min(16 * WINDOW)
+        now + (wall - then).max(then - wall).min(BLAMED_FOR)
     }
 
     pub fn charge(&mut self, payer: Payer, cost: Cost, wall: Timestamp) {
@@ -68,7 +70,19 @@ impl Payers {
         self.ledger.usage(self.now(wall), payer).cores > HEAVY_TIME.div_duration_f64(WINDOW)
     }
 
+    /// Records that a run for this payer has run away.
+    pub fn blame(&mut self, payer: Payer, wall: Timestamp) {
+        self.clock = (self.now(wall), wall);
+        self.culprits.insert(payer, self.clock.0);
+    }
+
+    pub fn is_culprit(&self, payer: Payer, wall: Timestamp) -> bool {
+        self.culprits.get(&payer).is_some_and(|blamed| self.now(wall) - *blamed < BLAMED_FOR)
+    }
+
     pub fn prune(&mut self, wall: Timestamp) {
-        self.ledger.prune(self.now(wall));
+        let now = self.now(wall);
+        self.ledger.prune(now);
+        self.culprits.retain(|_, blamed| now - *blamed < BLAMED_FOR);
     }
 }

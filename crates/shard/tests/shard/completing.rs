@@ -195,7 +195,8 @@ struct Slow {
 impl Logic for Slow {
     fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
         let result = self.game.run(entry, args, host);
-        if matches!(entry, Entry::Handler(_) | Entry::Tick(_)) && self.slow_runs > 0 {
+        if matches!(entry, Entry::Handler(_) | Entry::Tick(_) | Entry::ZoneStart { .. }) && self.slow_runs > 0
+        {
             self.slow_runs -= 1;
             let reason =
                 "index.ts:1: this takes too long for one transaction: is there an endless loop?".into();

@@ -56,7 +56,7 @@ pub struct Host {
     turn_began: Moment,
 }
 
-/// A game whose runs take no time, unless they fail with "took N ms".
+/// A game whose runs take no time, unless they fail with "took N ms". After "ran away and", that was a whole budget.
 struct Timed {
     logic: Box<dyn Logic>,
     last: Duration,
@@ -65,7 +65,12 @@ struct Timed {
 
 impl Logic for Timed {
     fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn logic::Host) -> Result<Value, RunError> {
-        let result = self.logic.run(entry, args, host);
+        let mut result = self.logic.run(entry, args, host);
+        if let Err(error) = &mut result
+            && error.reason.contains("ran away and took")
+        {
+            error.kind = logic::RunErrorKind::OverBudget;
+        }
         let took = |error: &RunError| error.reason.split_once("took ")?.1.strip_suffix(" ms")?.parse().ok();
         self.last = Duration::from_millis(result.as_ref().err().and_then(took).unwrap_or(0));
         self.total.update(|total| total + self.last);

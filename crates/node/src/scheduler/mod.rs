@@ -1,32 +1,38 @@
 //! Shares a node's thread between the scripts of its zones, and leaves time for everything else.
 //!
 //! The scheduler stands between the shards and the game. It learns what each run took from
-//! [`Logic::last_run_time`], and answers [`Logic::must_wait`] by two rules. Nothing that waits is dropped.
+//! [`Logic::last_run_time`], and makes logic wait by these rules. No call, timer or message that waits is dropped.
 //!
-//! - **A slice of each turn.** Timers, messages and hooks run for at most [`SLICE`] and one more run. Then the node
-//!   sends its heartbeats and reads its input before any script runs again. Zones take turns at the slice.
-//! - **A share of the thread.** A slow run is a debt of its function in its zone, which is paid off at the zone's
-//!   share of the time that passes. A function that owes too much waits, and the zone's other functions do not.
+//! - **A slice of each turn.** Timers, messages, hooks and ticks run for at most [`SLICE`] and one more run. Then the node
+//!   sends its heartbeats and reads its input before any script runs again. Zones take turns at the slice, and ticks
+//!   usually get a much shorter one (see [`ticks`]).
+//! - **A share for slow runs.** A function that owes too much for them waits, and the zone's other functions do not.
 //!   For a call or `onAdmit`, its heavy callers wait first, so one caller who can make it slow does not take it from the rest.
+//! - **A far smaller share for runs that run away**, which are those that use up a whole budget. See [`Suspended`].
+//! - **A share for the first tries of start hooks.** Each zone makes only one, so the node's zones have one debt for them.
 //!
 //! Quick runs incur no debt, so one busy zone may still use a whole node.
 
+mod debts;
+mod ticks;
+
+use debts::{Debts, Terms};
 use std::time::Duration;
-use zonedb_model::logic::{Entry, HandlerName, Host, Logic, RunError};
+use ticks::TickShares;
+use zonedb_model::logic::{Entry, HandlerName, Host, Logic, RunError, Suspended};
 use zonedb_model::usage::{Usage, WINDOW};
-use zonedb_model::{Cells, FastMap, FastSet, Moment, ShardId, Value, rare};
+use zonedb_model::{Cells, FastSet, Moment, ShardId, Value, rare};
 
 /// How long one turn may spend on scripts that no request asked for.
 const SLICE: Duration = Duration::from_millis(5);
 /// A run that takes this long is slow. An ordinary one takes a thousandth of it.
 const SLOW_RUN: Duration = Duration::from_millis(2);
-/// What a function may owe before it has to wait, so that an occasional slow run delays nothing.
-const DEBT_ALLOWED: Duration = Duration::from_millis(25);
-/// What a function may owe before even its light callers wait. It takes many heavy callers to run up this much.
+/// The allowance lets an occasional slow run delay nothing.
+const SLOW: Terms = Terms { zone_share: 0.25, total_share: 0.5, allowed: Duration::from_millis(25) };
+/// What a function may owe for slow runs before even its light callers wait. It takes many heavy callers to run up this much.
 const DEBT_MAX: Duration = Duration::from_millis(500);
-/// The share of the thread that the slow runs of one zone may take, and those of all zones together.
-const ZONE_SHARE: f64 = 0.25;
-const TOTAL_SHARE: f64 = 0.5;
+/// A run cannot be interrupted, so it delays every call that comes meanwhile. This share keeps that to under one call in 100.
+const RUNAWAY: Terms = Terms { zone_share: 0.005, total_share: 0.005, allowed: DEBT_MAX };
 /// How often a zone with a throttled function looks for work that it may do.
 const RETRY_AFTER: Duration = Duration::from_millis(5);
 
@@ -37,19 +43,6 @@ pub enum Work {
     Request(Usage),
     /// Timers, messages, and the hooks of leases that have ended.
     Background,
-}
-
-struct Debt {
-    function: String,
-    owed: Duration,
-    /// It has been logged that the function is throttled.
-    is_reported: bool,
-}
-
-impl Debt {
-    fn is_throttled(&self) -> bool {
-        self.owed > DEBT_ALLOWED
-    }
 }
 
 pub struct Scheduler {
@@ -64,13 +57,17 @@ pub struct Scheduler {
     is_catching_up: bool,
     /// The zones that have used up a slice. They wait until all the others have had what they wanted.
     yielding: FastSet<ShardId>,
-    debts: FastMap<ShardId, Vec<Debt>>,
+    ticks: TickShares,
+    slow: Debts,
+    runaway: Debts,
+    /// What is owed for the slow first tries of start hooks.
+    first_tries: Duration,
     paid_at: Moment,
 }
 
 impl Scheduler {
     pub fn new(logic: Box<dyn Logic>, now: Moment) -> Self {
-        let (used, is_catching_up, yielding, debts) = Default::default();
+        let (used, is_catching_up, yielding, ticks, first_tries) = Default::default();
         Self {
             logic,
             current: (ShardId(0), Work::Background),
@@ -78,7 +75,10 @@ impl Scheduler {
             used,
             is_catching_up,
             yielding,
-            debts,
+            ticks,
+            slow: Debts::new(SLOW),
+            runaway: Debts::new(RUNAWAY),
+            first_tries,
             paid_at: now,
         }
     }
@@ -107,19 +107,14 @@ impl Scheduler {
     pub fn begin_poll(&mut self, now: Moment) {
         self.is_catching_up = self.is_slice_used();
         let elapsed = now - std::mem::replace(&mut self.paid_at, now);
-        if !self.debts.is_empty() {
-            let for_a_zone = elapsed.mul_f64(ZONE_SHARE.min(TOTAL_SHARE / self.debts.len() as f64));
-            self.debts.retain(|_, debts| {
-                let payment = for_a_zone / debts.len() as u32;
-                debts.iter_mut().for_each(|debt| debt.owed = debt.owed.saturating_sub(payment));
-                debts.retain(|debt| !debt.owed.is_zero());
-                !debts.is_empty()
-            });
-        }
+        self.slow.pay(elapsed);
+        self.runaway.pay(elapsed);
+        self.first_tries = self.first_tries.saturating_sub(elapsed.mul_f64(SLOW.total_share));
     }
 
     /// A slice that was used up during this poll is renewed only after the next, which knows how late it is.
     pub fn end_poll(&mut self) {
+        self.ticks.end_poll(SLICE);
         if self.is_catching_up {
             self.used = Duration::ZERO;
         } else if !self.is_slice_used() {
@@ -130,27 +125,30 @@ impl Scheduler {
 
     /// When a zone should next try the background work that it has had to leave.
     pub fn retry_at(&self, shard: ShardId, now: Moment) -> Moment {
-        let is_throttled = self.debts.get(&shard).is_some_and(|debts| debts.iter().any(Debt::is_throttled));
-        if is_throttled { now + RETRY_AFTER } else { now }
+        let is_throttled =
+            self.slow.has_debtor(shard) || self.runaway.has_debtor(shard) || self.first_tries > SLOW.allowed;
+        if is_throttled && !self.ticks.has_just_asked(shard) { now + RETRY_AFTER } else { now }
     }
 
     /// How many functions have to wait, each counted once for every zone in which it does.
     pub fn throttled_count(&self) -> usize {
-        self.debts.values().flatten().filter(|debt| debt.is_throttled()).count()
+        FastSet::from_iter(self.slow.debtors().chain(self.runaway.debtors())).len()
     }
 
     #[cold]
-    fn charge(&mut self, shard: ShardId, function: &str, took: Duration) {
-        let debts = self.debts.entry(shard).or_default();
-        let index = debts.iter().position(|debt| debt.function == function).unwrap_or_else(|| {
-            debts.push(Debt { function: function.into(), owed: Duration::ZERO, is_reported: false });
-            debts.len() - 1
-        });
-        let debt = &mut debts[index];
-        debt.owed += took;
-        if debt.is_throttled() && !std::mem::replace(&mut debt.is_reported, true) {
+    fn charge_slow_run(&mut self, shard: ShardId, entry: Entry, took: Duration, has_run_away: bool) {
+        let function = function_of(entry);
+        // Ticks take fair turns, so their runs harm others only by what they add to the longest turn.
+        let owed = if let Entry::Tick(_) = entry { took.saturating_sub(SLICE) } else { took };
+        if !owed.is_zero() && self.slow.charge(shard, function, owed) {
             rare!("node: a slow function was throttled");
             tracing::warn!(%shard, function, ?took, "a function takes more than its share of time, and has to wait");
+        }
+        if has_run_away && self.runaway.charge(shard, function, took) {
+            tracing::warn!(%shard, function, "a function keeps using up its whole budget, and will run only seldom");
+        }
+        if let Entry::ZoneStart { is_first_try: true, .. } = entry {
+            self.first_tries += took;
         }
     }
 }
@@ -161,7 +159,11 @@ impl Logic for Scheduler {
         let ((shard, work), took) = (self.current, self.logic.last_run_time());
         self.run_time += took;
         if took >= SLOW_RUN {
-            self.charge(shard, function_of(entry), took);
+            self.charge_slow_run(shard, entry, took, result.as_ref().is_err_and(RunError::has_run_away));
+        }
+        match entry {
+            Entry::Tick(_) => self.ticks.charge_tick(shard, took),
+            _ => self.ticks.charge_other(took),
         }
         if work == Work::Background || took >= SLOW_RUN {
             self.used += took;
@@ -179,14 +181,25 @@ impl Logic for Scheduler {
 
     fn must_wait(&self, entry: Entry) -> bool {
         let (shard, work) = self.current;
-        let is_light = |caller: Usage| caller.cores < DEBT_ALLOWED.div_duration_f64(WINDOW);
-        let allowed = match (work, entry) {
-            (Work::Request(caller), Entry::Call(_) | Entry::Admit) if is_light(caller) => DEBT_MAX,
-            _ => DEBT_ALLOWED,
+        let is_light = |caller: Usage| caller.cores < SLOW.allowed.div_duration_f64(WINDOW);
+        let owed = self.slow.owed(shard, function_of(entry));
+        let is_throttled = match (work, entry) {
+            (Work::Request(caller), Entry::Call(_) | Entry::Admit) if is_light(caller) => owed > DEBT_MAX,
+            // The zones that players are waiting for start before the others.
+            (Work::Request(_), Entry::ZoneStart { is_first_try: true, .. }) => self.first_tries > DEBT_MAX,
+            (_, Entry::ZoneStart { is_first_try: true, .. }) => self.first_tries > SLOW.allowed,
+            (_, Entry::Tick(_)) => owed > SLOW.allowed || !self.ticks.ask(shard),
+            _ => owed > SLOW.allowed,
         };
-        let is_throttled = |debt: &Debt| debt.owed > allowed && debt.function == function_of(entry);
-        work == Work::Background && self.must_yield()
-            || self.debts.get(&shard).is_some_and(|debts| debts.iter().any(is_throttled))
+        is_throttled || work == Work::Background && self.must_yield()
+    }
+
+    fn suspended(&self, entry: Entry) -> Suspended {
+        match self.runaway.owed(self.current.0, function_of(entry)) {
+            owed if owed <= RUNAWAY.allowed => Suspended::Nobody,
+            owed if owed <= 2 * RUNAWAY.allowed => Suspended::Culprits,
+            _ => Suspended::CulpritsAndRows,
+        }
     }
 
     fn must_yield(&self) -> bool {
@@ -212,6 +225,7 @@ fn function_of(entry: Entry<'_>) -> &str {
     match entry {
         Entry::Call(name) | Entry::Handler(name) | Entry::Returned(name, _) | Entry::Tick(name) => name,
         Entry::Request(name) | Entry::Replied(name, _) | Entry::Failed(name, _) => name,
+        Entry::ZoneStart { name, .. } => name,
         Entry::Connect => "onConnect()",
         Entry::Admit => "onAdmit()",
         Entry::Disconnect => "onDisconnect()",
