@@ -562,7 +562,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [calls-2491](bugs/calls-2491-birth-ahead-ties-a-row-for-30-s.md) | A caller who dates its calls ahead ties a row to its last zone for 30 s | open |
 | [replication-2492](bugs/replication-2492-follower-before-its-disk-has-synced.md) | A refilled replica counted as a follower before its disk had synced | fixed |
 | [logic-2411](bugs/logic-2411-endless-start-hook-runs-twice.md) | A start hook that ran out of time did so twice in every zone | fixed |
-| [logic-2412](bugs/logic-2412-first-tries-take-the-whole-thread.md) | The first tries of a slow start hook take a node's whole thread | open |
+| [logic-2412](bugs/logic-2412-first-tries-take-the-whole-thread.md) | The first tries of a slow start hook take a node's whole thread | fixed |
 | [backup-2343](bugs/backup-2343-share-matches-too-early.md) | `zonedb share` said that the tables matched, and an interrupted change then overwrote them | fixed |
 | [backup-2460](bugs/backup-2460-marks-stall-a-slow-directory.md) | The backup's marks kept a slow directory stalled, so a dead gateway's players never went offline | fixed |
 | [backup-2344](bugs/backup-2344-publish-running-already-too-early.md) | `zonedb publish` said that the game was running, and an interrupted publish then replaced it | fixed |

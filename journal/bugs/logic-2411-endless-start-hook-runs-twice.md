@@ -21,7 +21,7 @@ A tick or a start hook is not repeated in a zone whose rows together are less th
 
 ## Cost
 
-In such a small zone, the time to build an index counts against a tick's or a start hook's 250 ms. We estimate it at under 1 ms. In larger zones an endless hook still runs twice, and [logic-2412](logic-2412-first-tries-take-the-whole-thread.md) is open.
+In such a small zone, the time to build an index counts against a tick's or a start hook's 250 ms. We estimate it at under 1 ms. In larger zones an endless hook still runs twice.
 
 ## Review
 

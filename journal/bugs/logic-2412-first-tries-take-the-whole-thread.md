@@ -1,6 +1,6 @@
 # logic-2412: The first tries of a slow start hook take a node's whole thread
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -9,16 +9,16 @@ The reference says that slow runs may take half of the thread.
 
 ## Cause
 
-A hook's first try in a zone waits only for the node's next turn, because the zone's other logic waits for it.
+A hook's first try in a zone waited only for the node's next turn, because the zone's other logic waits for it.
 
 ## Fix
 
-None was built. A rest after each try would keep to half of the thread, but would double the time for which the last zone's timers, ticks and messages wait. Each call would still meet turns of 250 ms.
+A node's zones have one debt for their slow first tries, which is paid off at half of the time that passes. A try waits while that debt is over 25 ms, or over 500 ms if a request is waiting for it ([sharing the thread](../sharing-the-thread.md)).
 
 ## Test
 
-`the_first_tries_of_a_slow_start_hook_take_half_of_the_thread` in `crates/node/tests/node/slow_scripts.rs` is expected to fail.
+`the_first_tries_of_a_slow_start_hook_take_half_of_the_thread` in `crates/node/tests/node/slow_scripts.rs` failed before the fix.
 
 ## Cost
 
-None, since nothing has changed.
+The last zone's timers, ticks and messages wait twice as long for its try, and a call can still meet a run of 250 ms.

@@ -298,7 +298,7 @@ impl Tick {
 
 /// Runs the start hooks that are due, in order. One that fails is tried again later, and those after it wait for it.
 /// Returns false if one has yet to have its first try, for which all other logic of the zone waits. That try therefore
-/// waits only for the node's next turn, whatever the hook owes from an earlier writer's.
+/// waits only for the node's share for first tries, whatever the hook owes from an earlier writer's.
 pub fn run_start_hooks(
     state: &mut State,
     writer: &mut Writer,
