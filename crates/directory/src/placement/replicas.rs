@@ -3,13 +3,14 @@
 use super::{Layout, Slot};
 use crate::news::Health;
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use zonedb_format::map::{Group, Holds};
 use zonedb_model::{NodeId, ReplicaId, ShardId, rare};
 
-/// The pace of repair: a node sends or takes this many replicas at a time. The planner hears that one is done only
-/// a second or two later, so with fewer the nodes would mostly be waiting for it.
-const REPAIRS_AT_ONCE: usize = 16;
-/// Draining and spreading are in less of a hurry, and leave room for repairs.
+/// A node sends or takes this many replicas at a time. The planner hears that one is done only a second or two later,
+/// so with fewer the nodes would mostly be waiting for it. In each round, lost replicas get the free places first.
+const COPIES_AT_ONCE: usize = 16;
+/// The same for hot shards that are moved for their load, whose copies cost far more.
 pub(super) const MOVES_AT_ONCE: usize = 2;
 /// Each of these looks at every node or every group, on a thread that may have calls to run.
 const SEARCHES_A_ROUND_MAX: usize = 32;
@@ -21,12 +22,13 @@ const EVEN_WITHIN: usize = 10;
 impl Layout<'_> {
     pub fn repair(&mut self) {
         let mut searches = 0;
-        for index in 0..self.slots.len() {
+        let misplaced =
+            self.slots.iter().enumerate().filter_map(|(index, slot)| Some((index, self.misplaced(slot)?)));
+        let mut misplaced = Vec::from_iter(misplaced);
+        misplaced.sort_by_key(|(_, old)| self.sites[old].health != Health::Lost);
+        for (index, old) in misplaced {
             let slot = &self.slots[index];
-            let Some(old) = self.misplaced(slot) else { continue };
-            let at_once =
-                if self.sites[&old].health == Health::Lost { REPAIRS_AT_ONCE } else { MOVES_AT_ONCE };
-            if !self.may_copy(slot, at_once) {
+            if !self.may_copy(slot, COPIES_AT_ONCE) {
                 continue;
             }
             let free = self.sites.iter().filter(|(_, site)| site.takes(slot.group));
@@ -36,7 +38,7 @@ impl Layout<'_> {
                     slot.group == Group::Directory && site.member.holds != Holds::Directory;
                 (shares_directory, self.peers_over(slot, old, **new), site.replicas)
             });
-            if let Some((&new, _)) = best.filter(|(_, site)| site.copying < at_once) {
+            if let Some((&new, _)) = best.filter(|(_, site)| site.copying < COPIES_AT_ONCE) {
                 rare!("replica rebuilt elsewhere");
                 self.replace(index, old, new);
                 searches += 1;
@@ -71,13 +73,17 @@ impl Layout<'_> {
         let tolerance = (mean / EVEN_WITHIN).max(1);
 
         takers.retain(|(replicas, node)| {
-            replicas + tolerance < most && self.sites[node].copying < MOVES_AT_ONCE
+            replicas + tolerance < most && self.sites[node].copying < COPIES_AT_ONCE
         });
-        let mut moved = 0;
-        for (_, new) in takers.into_iter().take(SEARCHES_A_ROUND_MAX) {
-            if let Some((index, old)) = self.spare_replica_for(new, tolerance, hot_load) {
+        let (mut takers, mut moved) = (BTreeSet::from_iter(takers), 0);
+        for _ in 0..SEARCHES_A_ROUND_MAX {
+            let Some((_, new)) = takers.pop_first() else { break };
+            if self.sites[&new].copying < COPIES_AT_ONCE
+                && let Some((index, old)) = self.spare_replica_for(new, tolerance, hot_load)
+            {
                 rare!("replica moved to an emptier node");
                 self.replace(index, old, new);
+                takers.insert((self.sites[&new].replicas, new));
                 moved += 1;
             }
         }
@@ -95,7 +101,7 @@ impl Layout<'_> {
             let gap = self.sites[&old].replicas.checked_sub(has).filter(|gap| *gap > tolerance)?;
             let calm = slot.placement.leaving.is_empty()
                 && slot.placement.nodes().all(|node| self.sites[&node].health == Health::Well);
-            if !calm || !self.may_copy(slot, MOVES_AT_ONCE) || !self.fits(slot, old, new) {
+            if !calm || !self.may_copy(slot, COPIES_AT_ONCE) || !self.fits(slot, old, new) {
                 return None;
             }
             if slot.load() >= hot_load && heat_of(new) + slot.heat(old) > heat_of(old) {

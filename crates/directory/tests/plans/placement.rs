@@ -299,3 +299,14 @@ fn a_node_with_a_wrong_clock_keeps_its_replicas_and_writes_only_what_no_other_ca
     stage.settle();
     assert_eq!(written(&stage), 10);
 }
+
+#[test]
+fn a_new_node_takes_its_share_at_the_pace_of_a_repair() {
+    let mut stage = Stage::new(10, 10, 4);
+    stage.join(member(5, 5));
+    for _ in 0..20 {
+        stage.run(1);
+        assert!(stage.map().placements.iter().filter(|it| !it.leaving.is_empty()).count() <= 16);
+    }
+    assert!(replicas(stage.map())[&NodeId(5)] >= 54, "{:?}", replicas(stage.map()));
+}
