@@ -76,6 +76,19 @@ pub(crate) enum Failure {
     Myself,
 }
 
+impl Failure {
+    /// Whether a dial that failed in this way found no process. A proxy, or a process that is just ending, takes the
+    /// connection and closes it.
+    pub fn shows_absence(&self) -> bool {
+        use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, NotConnected, UnexpectedEof};
+        let Self::Io(error) = self else { return false };
+        matches!(
+            error.kind(),
+            ConnectionRefused | ConnectionReset | NotConnected | BrokenPipe | UnexpectedEof
+        )
+    }
+}
+
 pub(crate) struct Greeted {
     pub stream: Stream,
     pub peer: Peer,

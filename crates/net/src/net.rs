@@ -61,6 +61,8 @@ pub struct Net {
     routes: FastMap<Peer, LinkId>,
     /// How long to wait before dialling a peer whose last dial failed.
     pauses: FastMap<Peer, Duration>,
+    /// The peers whose last dial found no process, and which have not connected since.
+    absent: FastSet<Peer>,
     listener: Option<TcpListener>,
     dials: JoinSet<(LinkId, Result<Greeted, Failure>)>,
     strangers: JoinSet<(SocketAddr, Result<Greeted, Failure>)>,
@@ -92,6 +94,7 @@ impl Net {
             last_link: 0,
             routes: FastMap::default(),
             pauses: FastMap::default(),
+            absent: FastSet::default(),
             listener: None,
             dials: JoinSet::new(),
             strangers: JoinSet::new(),
@@ -176,6 +179,15 @@ impl Net {
         } else {
             self.queue(to, |out| codec::append(message, out));
         }
+    }
+
+    /// Call it after [`Event::Broken`]. Returns whether a dial has shown that no process runs at the peer's address.
+    /// If none has been tried, one begins now, and its failure is another `Broken`.
+    pub fn check_absence(&mut self, peer: Peer) -> bool {
+        if !self.pauses.contains_key(&peer) && !self.routes.contains_key(&peer) {
+            self.dial(peer);
+        }
+        self.absent.contains(&peer)
     }
 
     /// Sends a message at once to every node that has a link. It never dials, so it needs no runtime, and another
@@ -352,6 +364,9 @@ impl Net {
                 let pause =
                     if matches!(failure, Failure::Io(_)) { REDIAL_AFTER } else { REDIAL_REFUSED_AFTER };
                 self.pauses.insert(wanted, pause);
+                if failure.shows_absence() {
+                    self.absent.insert(wanted);
+                }
                 self.close(id, &failure);
             }
         }
@@ -402,6 +417,9 @@ impl Net {
 
     fn open(&mut self, id: LinkId, greeted: Greeted) -> &mut Link {
         self.to_read.push(id);
+        if self.absent.remove(&greeted.peer) || self.pauses.get(&greeted.peer) == Some(&REDIAL_AFTER) {
+            self.pauses.remove(&greeted.peer);
+        }
         let link = self.links.get_mut(&id).expect("a link outlasts its handshake");
         (link.peer, link.history, link.stream) = (greeted.peer, greeted.history, Some(greeted.stream));
         link.proved = greeted.proved;

@@ -317,3 +317,22 @@ async fn faults_lose_or_delay_messages_but_spare_operators() {
     one.send(OPERATOR, &numbered(6));
     assert_eq!(hear(1, &mut operator, &mut one).await, (vec![Event::Message(ONE, numbered(6))], vec![]));
 }
+
+#[tokio::test]
+async fn a_peer_is_absent_from_a_refused_redial_until_it_connects_again() {
+    let (mut one, address) = node(config(ONE)).await;
+    let (mut two, address_of_two) = node(config(TWO)).await;
+    two.set_address(NodeId(1), &address);
+    two.send(ONE, &numbered(1));
+    hear(1, &mut one, &mut two).await;
+
+    one = Net::new(config(ONE));
+    for is_absent in [false, true] {
+        assert_eq!(hear(1, &mut two, &mut one).await.0, [Event::Broken(ONE)]);
+        assert_eq!(two.check_absence(ONE), is_absent);
+    }
+    one.set_address(NodeId(2), &address_of_two);
+    one.send(TWO, &numbered(2));
+    hear(1, &mut two, &mut one).await;
+    assert!(!two.check_absence(ONE));
+}

@@ -3,8 +3,9 @@
 //! Liveness is per node: groups have no heartbeats of their own. Only nodes that share a group watch each other.
 //! Nothing here bears on safety. There are two verdicts, so that the quick one is cheap when it is wrong:
 //!
-//! - A peer is *silent* after [`SILENT_AFTER`] without a packet. Its followers then elect other leaders, and nothing else
-//!   changes. A node that is only busy does not fall silent: see `load/watchdog.rs`.
+//! - A peer is *silent* after [`SILENT_AFTER`] without a packet, or as soon as its address refuses a connection. Its
+//!   followers then elect other leaders, and nothing else changes. A node that is only busy does not fall silent: see
+//!   `load/watchdog.rs`.
 //! - A peer is *down* after [`DOWN_AFTER`] in which either has not heard the other, so a one-way cut looks the same from
 //!   both ends. Leaders then stop replicating to it, and stand down if they have no majority left.
 //!
@@ -62,6 +63,8 @@ struct Link {
     echo: u32,
     grace: Duration,
     grace_until: Moment,
+    /// Its address has refused a connection since it was last heard.
+    is_absent: bool,
     silent: bool,
     down: bool,
 }
@@ -158,6 +161,14 @@ impl Peers {
         }
     }
 
+    /// The address of `node` has refused a connection.
+    pub fn on_absent(&mut self, node: NodeId) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.is_absent = true;
+            self.changed |= link.judge(node, self.waking);
+        }
+    }
+
     /// Whether `node` has said that it may write by its clock.
     pub fn is_time_confirmed(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.is_time_confirmed)
@@ -191,9 +202,9 @@ impl Peers {
 
     /// Whether this node agrees with another that has found `node` silent.
     pub fn confirms_silence(&self, node: NodeId) -> bool {
-        self.links
-            .get(&node)
-            .is_some_and(|link| self.waking - link.unheard_since() >= CONFIRMED_AFTER + link.grace)
+        self.links.get(&node).is_some_and(|link| {
+            link.is_absent || self.waking - link.unheard_since() >= CONFIRMED_AFTER + link.grace
+        })
     }
 
     pub fn health(&self, node: NodeId) -> Health {
@@ -281,7 +292,7 @@ impl Link {
         } else if now >= self.grace_until {
             self.grace = Duration::ZERO;
         }
-        self.heard = now;
+        (self.heard, self.is_absent) = (now, false);
     }
 
     fn unheard_since(&self) -> Moment {
@@ -292,7 +303,8 @@ impl Link {
     fn judge(&mut self, node: NodeId, now: Moment) -> bool {
         let is_watched = self.shared_until > now;
         let down = is_watched && (now - self.mutual > DOWN_AFTER + self.grace || self.health == Health::Gone);
-        let silent = down || is_watched && now - self.unheard_since() >= SILENT_AFTER + self.grace;
+        let silent =
+            down || self.is_absent || is_watched && now - self.unheard_since() >= SILENT_AFTER + self.grace;
         if (silent, down) == (self.silent, self.down) {
             return false;
         }

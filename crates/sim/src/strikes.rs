@@ -114,6 +114,11 @@ impl Sim {
             Host::Gateway(_) | Host::Edge(_) => self.stop_server(host, back, silently),
             Host::Node(index) => {
                 self.stop_node(index, back);
+                for peer in (0..self.nodes.len()).filter(|_| !silently) {
+                    if self.nodes[peer].process.pause.is_none() {
+                        self.with_node(peer, |core, now| core.on_absent(now, node_id(index)));
+                    }
+                }
                 for gateway in (0..self.gateways.len()).filter(|_| !silently) {
                     if self.gateways[gateway].process.pause.is_none() {
                         self.with_hub(Host::Gateway(gateway), |hub, _| hub.on_link_down(node_id(index)));

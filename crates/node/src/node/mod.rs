@@ -137,6 +137,12 @@ impl Node {
         }
     }
 
+    /// A connection to this node was refused, so its process has ended.
+    pub fn on_absent(&mut self, now: Moment, node: zonedb_model::NodeId) {
+        self.context.set_time(now);
+        self.context.peers.on_absent(node);
+    }
+
     /// The same as [`Node::on_message`] for a request, but it returns what the request cost.
     pub fn run_request(&mut self, now: Moment, from: Peer, request: &Request) -> Cost {
         self.context.set_time(now);

@@ -30,6 +30,16 @@ pub struct Election {
     failures: u32,
     term: u64,
     has_had_leader: bool,
+    /// The last trial that it turned away because it had a leader. The candidate may only have been first to see a crash.
+    early_trial: Option<Trial>,
+}
+
+struct Trial {
+    came: Moment,
+    candidate: GroupMember,
+    life: u64,
+    term: u64,
+    end: EntryId,
 }
 
 impl Replica {
@@ -63,6 +73,11 @@ impl Replica {
     }
 
     pub(super) fn tend_election(&mut self, node: &mut NodeContext) {
+        let early_trial = self.election.early_trial.take_if(|_| self.raft.leader_id == INVALID_ID);
+        if let Some(trial) = early_trial.filter(|trial| node.now - trial.came < TURN) {
+            self.vote_requester = trial.life;
+            self.on_vote_request(node, trial.candidate, trial.term, true, trial.end);
+        }
         if self.raft.leader_id != INVALID_ID || !self.may_lead() {
             return;
         }
@@ -77,6 +92,13 @@ impl Replica {
             node.metrics.elections_started += 1;
             self.raft.campaign(CAMPAIGN_PRE_ELECTION);
             self.absorb(node);
+        }
+    }
+
+    /// Call it after a sync, for which a campaign may have been waiting.
+    pub(super) fn resume_campaign(&mut self, now: Moment) {
+        if self.raft.leader_id == INVALID_ID && self.election.campaign_at.is_some_and(|at| at <= now) {
+            self.rouse(now);
         }
     }
 
@@ -110,6 +132,8 @@ impl Replica {
         }
         if trial && self.raft.leader_id != INVALID_ID {
             if let Some(leader) = self.leader().filter(|_| self.leading.is_none()) {
+                let life = self.vote_requester;
+                self.election.early_trial = Some(Trial { came: node.now, candidate: from, life, term, end });
                 self.nudge(node, leader);
             }
             return self.assert_leadership(node, from);

@@ -18,8 +18,9 @@ const RESEND_AFTER: Duration = Duration::from_millis(250);
 /// A large window is not sent again until it has had time to be acknowledged at this rate. It must cross two
 /// links and reach a disk, and a second copy would only hold up the acknowledgement.
 const SLOWEST_BYTES_A_SECOND: f64 = 4e6;
-/// How long to wait when the destination has no writer.
-const ELECTION_WAIT: Duration = Duration::from_millis(40);
+/// When the destination has no writer, the sender waits as long again as it has been asking, within these bounds.
+const ELECTION_WAIT_MIN: Duration = Duration::from_millis(5);
+const ELECTION_WAIT_MAX: Duration = Duration::from_millis(40);
 /// A outbox sender pauses for this part of the time for which it has been asking, and for `PAUSE_MAX` at most.
 const PAUSE_DIVISOR: u32 = 16;
 const PAUSE_MAX: Duration = Duration::from_millis(500);
@@ -170,7 +171,10 @@ impl Replica {
     pub fn on_redirect(&mut self, node: &mut NodeContext, from: NodeId, to: ShardId, named: Option<NodeId>) {
         let outbox_sender = self.writer.as_mut().and_then(|writer| writer.outbox_senders.get_mut(&to));
         if let Some(outbox_sender) = outbox_sender.filter(|outbox_sender| outbox_sender.via == from) {
-            let wait = if named.is_some() { Duration::ZERO } else { ELECTION_WAIT }
+            let election_wait =
+                outbox_sender.time_asking(node.now).clamp(ELECTION_WAIT_MIN, ELECTION_WAIT_MAX);
+            self.tend_at = self.tend_at.min(node.now + election_wait);
+            let wait = if named.is_some() { Duration::ZERO } else { election_wait }
                 .max(outbox_sender.pause(node.now));
             outbox_sender.resend_at = outbox_sender.resend_at.min(node.now + wait);
             node.writers.extend(named.map(|writer| (to.into(), writer)));

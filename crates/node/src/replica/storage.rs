@@ -265,6 +265,7 @@ impl Replica {
     }
 
     pub fn on_synced(&mut self, node: &mut NodeContext) {
+        self.resume_campaign(node.now);
         while let Some((_, end)) = self.storage.unsynced.pop_front_if(|(id, _)| node.writes.is_synced(*id)) {
             self.raft.on_persist_entries(end.index, end.term);
         }

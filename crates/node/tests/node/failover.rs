@@ -52,6 +52,26 @@ fn a_dead_machines_groups_have_new_writers_within_250_ms() {
     }
 }
 
+/// Whichever follower has the longer log, or is refused first.
+#[test]
+fn a_crashed_process_s_groups_have_new_writers_within_30_ms() {
+    for seed in 1..=12 {
+        let mut rig = many_zones(seed);
+        rig.run(ms(200 + 7 * seed));
+        rig.hosts[1].deaf = seed % 3 == 0;
+        rig.run(ms(30));
+        rig.hosts[1].deaf = false;
+        rig.hosts[0].crash();
+        for follower in if seed % 2 == 0 { [1, 2] } else { [2, 1] } {
+            rig.run(ms(5));
+            rig.hosts[follower].node.as_mut().unwrap().on_absent(rig.now, zonedb_model::NodeId(0));
+            rig.replicas(follower);
+        }
+        rig.until("they fail over", ms(20), |rig| writers_besides(rig, 0) == 31);
+        rig.finish();
+    }
+}
+
 #[test]
 fn a_gateway_that_has_never_asked_a_node_for_anything_is_told_of_its_new_writers() {
     let mut rig = Rig::new(Shape::default());

@@ -279,6 +279,9 @@ impl Driver {
                     self.net.lock().send(from, &Message::Response { ticket, response });
                 }
                 Event::Message(from, message) => self.load.receive(&mut self.node, now, from, message),
+                Event::Broken(peer @ Peer::Node(node)) if self.net.lock().check_absence(peer) => {
+                    self.node.on_absent(now, node)
+                }
                 Event::Broken(_) | Event::Refused(..) => {}
             }
         }
