@@ -44,7 +44,8 @@ struct NodeNews {
     well_from: Moment,
     disk: Disk,
     is_joining: bool,
-    has_wrong_clock: bool,
+    /// Its clock is wrong, or its peers find it slow.
+    writes_badly: bool,
     /// The groups of which it has a replica that has never taken part.
     blank: Vec<Group>,
 }
@@ -111,7 +112,7 @@ impl News {
             well_from: now + STEADY_AFTER,
             disk: report.disk,
             is_joining: report.is_joining,
-            has_wrong_clock: false,
+            writes_badly: false,
             blank: Vec::new(),
         };
         let node = self.nodes.entry(report.id).or_insert(first);
@@ -126,8 +127,8 @@ impl News {
         }
         (node.heard, node.disk, node.is_joining) = (now, report.disk, report.is_joining);
         // A node that has only heard too few clocks is likely to hear more soon, and its writers flee meanwhile.
-        node.has_wrong_clock =
-            report.clock_doubt.as_deref().is_some_and(|it| !matches!(it, ClockDoubt::Unheard { .. }));
+        node.writes_badly = report.is_slow
+            || report.clock_doubt.as_deref().is_some_and(|it| !matches!(it, ClockDoubt::Unheard { .. }));
         node.blank =
             report.replicas.iter().filter(|replica| replica.term == 0).map(|replica| replica.group).collect();
         for replica in report.replicas.into_iter().filter(|replica| replica.role == Role::Writer) {
@@ -178,8 +179,8 @@ impl News {
         }
     }
 
-    pub fn has_wrong_clock(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|news| news.has_wrong_clock)
+    pub fn writes_badly(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|news| news.writes_badly)
     }
 
     /// `None` unless a writer has spoken lately.

@@ -61,6 +61,8 @@ pub struct Planner {
     orders: Vec<OpenOrder>,
     /// The version that was last proposed, and when to give up on it.
     proposed: (u64, Moment),
+    /// The last proposed version that puts a gateway on the map.
+    listing_version: u64,
     next_round: Moment,
     last_poll: Moment,
     /// After a pause, another writer may have been elected. By this moment a deposed one has found that out.
@@ -96,6 +98,7 @@ impl Planner {
             surveyor: Surveyor::default(),
             orders: Vec::new(),
             proposed: (0, now),
+            listing_version: 0,
             next_round: now,
             last_poll: now,
             doubts_itself_until: now,
@@ -134,6 +137,12 @@ impl Planner {
 
     pub fn on_gateway_report(&mut self, now: Moment, report: GatewayReport) {
         self.news.on_gateway_report(now, report);
+    }
+
+    /// Whether it has heard of a gateway that is not on `map` yet.
+    pub fn has_gateway_to_list(&self, map: &Map) -> bool {
+        map.version < self.listing_version
+            || self.news.gateways().any(|it| !map.gateways.contains_key(&it.id))
     }
 
     /// Counts a sign of life from a gateway. Returns whether that gateway is sure to stay on the map for a `LEASE`.
@@ -185,6 +194,9 @@ impl Planner {
         }
         if !edits.is_empty() {
             let delta = Delta { history: map.world.history, version: map.version + 1, edits };
+            if delta.edits.iter().any(|edit| matches!(edit, Edit::Gateway(_, Some(_)))) {
+                self.listing_version = delta.version;
+            }
             self.proposed = (delta.version, now + PROPOSAL_LOST_AFTER);
             self.effects.push(Effect::Propose(codec::encode(&delta)));
         }

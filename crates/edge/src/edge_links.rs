@@ -4,7 +4,9 @@ use crate::limits::{
     BUFFERED_BYTES_MAX, CHECK_EVERY, CONGESTED_BYTES, EDGE_SILENT_CHECKS, EDGE_URL_BYTES_MAX, LADEN_BYTES,
     Limits, REPORT_LOAD_CHECKS, UNITS_A_TURN, UNITS_AN_OPEN, UNREAD_BYTES_MAX,
 };
-use crate::link::{Admission, Channel, Down, EdgeLoad, Open, Received, Route, Turns, Up, frame_bytes, units};
+use crate::link::{
+    Admission, Channel, Down, EdgeLoad, Open, Reach, Received, Route, Turns, Up, frame_bytes, units,
+};
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -62,6 +64,7 @@ pub struct EdgeLinks {
     game: (u64, Arc<Schema>),
     is_ready: bool,
     may_delay: bool,
+    reach: Reach,
     links: FastMap<EdgeId, Link>,
     turns: Turns<EdgeId>,
     clients: FastMap<ConnectionId, Client>,
@@ -132,6 +135,7 @@ impl EdgeLinks {
             game: Default::default(),
             is_ready: false,
             may_delay: false,
+            reach: Reach::default(),
             links: FastMap::default(),
             turns: Turns::default(),
             clients: FastMap::default(),
@@ -178,6 +182,13 @@ impl EdgeLinks {
     pub fn set_may_delay(&mut self, may_delay: bool) {
         if std::mem::replace(&mut self.may_delay, may_delay) != may_delay {
             self.broadcast(&Down::MayDelay(may_delay));
+        }
+    }
+
+    /// Tells the edges how well the gateway reaches the cluster.
+    pub fn set_reach(&mut self, reach: Reach) {
+        if std::mem::replace(&mut self.reach, reach) != reach {
+            self.broadcast(&Down::Reach(reach));
         }
     }
 
@@ -235,6 +246,7 @@ impl EdgeLinks {
         link.send_schema(self.game.0, &self.game.1);
         link.channel.sender.send_control(&Down::Gateways(self.list.clone()));
         link.channel.sender.send_control(&Down::MayDelay(self.may_delay));
+        link.channel.sender.send_control(&Down::Reach(self.reach));
         link.channel.sender.send_control(&Down::Ready(self.is_ready));
         self.links.insert(id.edge, link);
     }

@@ -1,5 +1,7 @@
 //! The gateways that an edge knows of, and its channel to each.
 
+mod standing;
+
 use crate::edge::Effect;
 use crate::limits::{CHECK_EVERY, Limits, REST_CHECKS, STEADY_AFTER_CHECKS, WARY_CHECKS, WARY_SILENT_CHECKS};
 use crate::link::{Channel, Up};
@@ -27,6 +29,7 @@ pub struct Gateways {
     home: Option<GatewayId>,
     /// The checks for which it will still be wary.
     wary_checks: u32,
+    judged_at: Moment,
 }
 
 pub struct Gateway {
@@ -38,6 +41,7 @@ pub struct Gateway {
     /// It has said that it may keep a new client waiting for its `Welcome`.
     pub may_delay: bool,
     pub clients: usize,
+    pub standing: standing::Standing,
     pub history: Option<HistoryId>,
     pub game_version: u64,
     pub schema: Arc<Schema>,
@@ -73,13 +77,15 @@ impl Gateway {
     }
 
     /// Call it after its channel has taken a packet.
-    pub fn note_confirmations(&mut self) {
+    pub fn note_confirmations(&mut self, now: Moment) {
+        self.standing.note_confirmed(now, self.channel.confirmed);
         while let Some((_, sent)) = self.unconfirmed.pop_front_if(|(it, _)| *it <= self.channel.confirmed) {
             self.confirmed_at = sent;
         }
     }
 
     fn note_sent(&mut self, now: Moment, sequence: u64) {
+        self.standing.note_sent(now, sequence);
         while self.unconfirmed.pop_front_if(|(_, sent)| now - *sent > EDGE_HOLD).is_some() {}
         if self.unconfirmed.back().is_none_or(|(_, sent)| now - *sent >= CHECK_EVERY) {
             self.unconfirmed.push_back((sequence, now));
@@ -91,7 +97,7 @@ impl Gateway {
     }
 
     fn is_rested(&self) -> bool {
-        !self.is_missed && self.checks_until_rested == 0
+        !self.is_missed && self.checks_until_rested == 0 && !self.standing.is_avoided
     }
 }
 
@@ -108,6 +114,7 @@ impl Gateways {
             history_of_schema: None,
             home,
             wary_checks: 0,
+            judged_at: Moment(0),
         }
     }
 
@@ -128,11 +135,14 @@ impl Gateways {
         self.iter().filter(|(_, gateway)| gateway.is_usable()).map(|(id, _)| id)
     }
 
-    /// The gateways that have been silent for so long that their clients should go elsewhere.
+    /// The gateways that have been silent for so long, or are so slow, that their clients should go elsewhere.
     pub fn given_up(&self) -> Vec<GatewayId> {
         let patience = if self.wary_checks > 0 { WARY_SILENT_CHECKS } else { 0 };
         let is_lost = |it: &Gateway| it.clients > 0 && it.is_silent() && it.channel.silent_checks >= patience;
-        self.iter().filter(|(_, gateway)| is_lost(gateway)).map(|(id, _)| id).collect()
+        self.iter()
+            .filter(|(_, gateway)| is_lost(gateway) || gateway.standing.must_be_left)
+            .map(|(id, _)| id)
+            .collect()
     }
 
     /// A usable gateway for a client whose place in the world is not known: `home` if it is allowed. Otherwise
@@ -148,7 +158,8 @@ impl Gateways {
             if Some(gateway) == home { f64::INFINITY } else { Share { gateway, weight: 1 }.bid(session) }
         };
         let allowed = self.iter().filter(|(id, gateway)| gateway.is_usable() && is_allowed(*id, gateway));
-        allowed.map(|(id, _)| id).max_by(|a, b| bid(*a).total_cmp(&bid(*b)))
+        let ranked = allowed.map(|(id, gateway)| (!gateway.standing.is_avoided, bid(id), id));
+        ranked.max_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., id)| id)
     }
 
     /// Takes a gateway's list, unless a newer one has come.
@@ -175,6 +186,7 @@ impl Gateways {
             is_ready: false,
             may_delay: false,
             clients: 0,
+            standing: Default::default(),
             history: None,
             game_version: 0,
             schema: Arc::default(),
@@ -207,6 +219,7 @@ impl Gateways {
         if let Some(gateway) = self.get(id).filter(|gateway| !keeps_channel(gateway)) {
             (gateway.channel, gateway.told_usable) = (channel, Default::default());
             gateway.unconfirmed.clear();
+            gateway.standing.restart();
             gateway.is_ready &= is_alive;
             gateway.is_flapping =
                 std::mem::replace(&mut gateway.checks_until_steady, STEADY_AFTER_CHECKS) > 0;

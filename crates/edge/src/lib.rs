@@ -26,4 +26,5 @@ pub use edge::{Client, Config, Edge, Effect, Metrics};
 pub use edge_links::{EdgeLinks, Input};
 pub use limits::{CLOCKS_DIFFER_BY, Limits};
 pub use link::Admission;
+pub use link::Reach;
 pub use session::{household, is_first, is_move, key_unconfirmed};

@@ -63,6 +63,8 @@ pub const CUT_OFF_CHECKS: u32 = 24;
 /// It also does so when it has no usable gateway and has heard none for this long by its clock. An overloaded edge's
 /// checks are late, and it must not hold clients whose leases are running out.
 pub const CUT_OFF_AFTER: Duration = CHECK_EVERY.saturating_mul(GATEWAY_SILENT_CHECKS + CUT_OFF_CHECKS);
+/// A client that comes to an edge which is stranded is asked to try another after this long.
+pub const STRANDED_STAY: Duration = Duration::from_secs(2);
 /// An edge that is too overloaded even to find its gateways silent stops its heartbeats after this long without a packet.
 pub const HEARTBEATS_END_AFTER: Duration = Duration::from_secs(2);
 /// An edge asks the gateways that it was started with for their lists once in this many checks, even while it has usable

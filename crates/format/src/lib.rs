@@ -14,6 +14,7 @@
 
 pub mod backup;
 pub mod command;
+pub mod detour;
 pub mod edge;
 pub mod feed;
 mod feed_filter;

@@ -63,7 +63,7 @@ pub enum Message {
     NodeReport(NodeReport),
     ReportTaken {
         map_version: u64,
-        /// The directory cannot commit its changes to the map.
+        /// The directory has a gateway to put on the map, and cannot commit that.
         is_stalled: bool,
         /// The shards whose writers have not reported lately, in ascending order.
         stopped: Vec<ShardId>,
@@ -98,5 +98,17 @@ pub enum Message {
         player: Key,
         session: SessionId,
         number: u64,
+    },
+    Detour(crate::detour::Detour),
+    /// From a gateway's thread to a node, which answers `CheckedUp`. `sent` is by the gateway's steady clock, in microseconds.
+    Checkup {
+        gateway: GatewayId,
+        sent: u64,
+    },
+    CheckedUp {
+        gateway: GatewayId,
+        sent: u64,
+        /// The node is in touch with no group's leader, as on the losing side of a partition.
+        is_stranded: bool,
     },
 }

@@ -110,6 +110,12 @@ pub struct NodeReport {
     pub disk: Disk,
     /// Files on its disk are damaged or missing, and have not been written again yet.
     pub is_damaged: bool,
+    /// Most of its peers wait far longer for it than for other nodes, so it hands its writers over.
+    pub is_slow: bool,
+    /// The servers that it reaches only through another node.
+    pub cut_links: Box<[crate::Peer]>,
+    /// The zones that its writers have had rows or messages for, and have not reached for seconds.
+    pub unreached: Box<[ShardId]>,
     /// The map does not yet show the address, machine or `--hosts` that it was started with.
     pub is_joining: bool,
     /// Why its clock is not confirmed, unless that has only just begun.

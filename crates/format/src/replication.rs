@@ -49,13 +49,17 @@ pub struct Header {
     pub shares: bool,
     /// The sender's disk is full or has hung, so it will acknowledge no new entry.
     pub is_blocked: bool,
+    /// How long the sender's disk now takes to sync.
+    pub sync_time: Duration,
+    /// The sender waits far longer for the receiver than for its other peers.
+    pub finds_slow: bool,
     /// The reading of the sender's clock for logical timestamps, if that runs.
     pub clock: Option<Reading>,
 }
 
 impl Header {
     /// It has a fixed size, so that it can be filled in after the items.
-    pub const BYTES: usize = 72 + Versions::BYTES;
+    pub const BYTES: usize = 74 + Versions::BYTES;
 
     pub fn write(&self, mut out: &mut [u8]) {
         out.put_u64_le(self.history.0);
@@ -71,9 +75,15 @@ impl Header {
         out.put_u32_le(self.time.sent);
         out.put_u32_le(self.echo);
         out.put_u16_le(self.silence.as_millis().try_into().unwrap_or(u16::MAX));
+        out.put_u16_le(self.sync_time.as_millis().try_into().unwrap_or(u16::MAX));
         out.put_u8(self.health as u8);
         let of_clock = u8::from(self.time.has_stepped) << 2 | u8::from(self.time.is_confirmed) << 3;
-        out.put_u8(u8::from(self.shares) | u8::from(self.is_blocked) << 1 | of_clock);
+        out.put_u8(
+            u8::from(self.shares)
+                | u8::from(self.is_blocked) << 1
+                | of_clock
+                | u8::from(self.finds_slow) << 4,
+        );
     }
 
     /// Returns the items too.
@@ -101,9 +111,11 @@ impl Header {
             },
             echo: head.get_u32_le(),
             silence: Duration::from_millis(head.get_u16_le().into()),
+            sync_time: Duration::from_millis(head.get_u16_le().into()),
             health: *healths.get(usize::from(head.get_u8())).ok_or(Malformed)?,
             shares: flags & 1 != 0,
             is_blocked: flags & 2 != 0,
+            finds_slow: flags & 16 != 0,
         };
         Ok((header, items))
     }
@@ -231,8 +243,6 @@ pub enum Item {
     Preload(Arc<Game>),
     /// The sender is still doing that.
     Preloading,
-    /// A outbox sender's item, or an answer to one, that goes through a third node.
-    Relayed(Box<Relayed>),
     Clock(ClockMessage),
 }
 
@@ -254,15 +264,6 @@ pub enum ClockMessage {
         life: u64,
         logged: Stamp,
     },
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Relayed {
-    pub origin: NodeId,
-    pub incarnation: Incarnation,
-    pub target: NodeId,
-    /// An encoded `Item`.
-    pub item: Bytes,
 }
 
 /// From one replica of a group to another.

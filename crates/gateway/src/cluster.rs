@@ -4,6 +4,7 @@
 //! pings, not in seconds, so a gateway that was itself paused does not wake up blaming everyone. A pong
 //! can be stuck behind a busy feed, so a node that says anything at all is given longer to send one.
 
+use crate::checkups::Checkups;
 use crate::confirmed_time::ConfirmedTime;
 use crate::effects::{Effect, Effects};
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ const GRACE_PINGS: u32 = 15;
 const FORGET_AFTER: Duration = Duration::from_secs(5);
 
 pub struct Cluster {
+    id: GatewayId,
     map: Option<Map>,
     seeds: u16,
     /// By shard.
@@ -34,6 +36,7 @@ pub struct Cluster {
     /// Part of a large message has come since the last round.
     is_receiving: bool,
     pub time: ConfirmedTime,
+    pub checkups: Checkups,
 }
 
 struct Link {
@@ -69,6 +72,7 @@ impl Cluster {
     pub fn new(id: GatewayId, seeds: u16, now: Moment) -> Self {
         let (writers, links) = Default::default();
         Self {
+            id,
             map: None,
             seeds,
             writers,
@@ -80,6 +84,7 @@ impl Cluster {
             next_map_request: now,
             is_receiving: false,
             time: ConfirmedTime::default(),
+            checkups: Checkups::default(),
         }
     }
 
@@ -197,10 +202,16 @@ impl Cluster {
             link.silence.lengthen();
             effects.send(*node, Message::Ping(self.time.at(now)));
         }
+        let answering = self.links.iter().filter(|(_, link)| link.has_answered && !link.is_silent());
+        let answering = Vec::from_iter(answering.map(|(node, _)| *node));
+        if let Some(node) = answering.get(self.rounds % answering.len().max(1)) {
+            effects.send(*node, Message::Checkup { gateway: self.id, sent: now.0 });
+        }
         // What comes before the first map is that map, and each request would queue another copy of its game.
         let is_getting_map = std::mem::take(&mut self.is_receiving) && self.map.is_none();
         let was_told_the_time = self.time.end_round();
-        if !is_getting_map && (!was_told_the_time || self.links.is_empty() || self.map.is_none()) {
+        let is_served = was_told_the_time && !self.checkups.was_last_stranded();
+        if !is_getting_map && (!is_served || self.links.is_empty() || self.map.is_none()) {
             self.look_further(now, effects);
         }
         if self.map.is_some() {
@@ -209,7 +220,7 @@ impl Cluster {
         self.next_round
     }
 
-    /// None of the nodes in use answers, or none knows the time. That need not mean that the gateway is cut off.
+    /// None of the nodes in use answers, or knows the time or a leader. That need not mean that the gateway is cut off.
     fn look_further(&mut self, now: Moment, effects: &mut Effects) {
         let have = self.map.as_ref().map_or(0, |map| map.version);
         let seed = Peer::Seed((self.rounds % usize::from(self.seeds.max(1))) as u16);

@@ -9,6 +9,7 @@
 //! its driver owns the sockets, checks credentials, and tells it the time.
 
 mod allowance;
+mod checkups;
 mod clients;
 mod cluster;
 mod config;

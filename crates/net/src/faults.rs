@@ -15,12 +15,15 @@ pub enum Fault {
     Isolate { inbound: bool, outbound: bool },
     /// Each message is sent this much later.
     Delay(Duration),
+    /// Messages to and from this one peer vanish.
+    Cut(Option<Peer>),
 }
 
 #[derive(Default)]
 pub(crate) struct Faults {
     deaf: bool,
     mute: bool,
+    cut: Option<Peer>,
     delay: Duration,
     held: VecDeque<(Instant, Peer, Vec<u8>)>,
     held_bytes: usize,
@@ -32,15 +35,19 @@ impl Faults {
         match fault {
             Fault::Isolate { inbound, outbound } => (self.deaf, self.mute) = (inbound, outbound),
             Fault::Delay(delay) => self.delay = delay,
+            Fault::Cut(peer) => self.cut = peer,
         }
     }
 
     pub fn is_deaf_to(&self, from: Peer) -> bool {
-        self.deaf && !matches!(from, Peer::Operator(_))
+        self.deaf && !matches!(from, Peer::Operator(_)) || self.cut == Some(from)
     }
 
     /// Returns whether the message was lost or held.
     pub fn intercept(&mut self, to: Peer, message: &Message) -> bool {
+        if self.cut == Some(to) {
+            return true;
+        }
         let slow = !self.delay.is_zero() || !self.held.is_empty();
         if !(self.mute || slow) || matches!(to, Peer::Operator(_)) {
             return false;

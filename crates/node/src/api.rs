@@ -89,6 +89,10 @@ pub struct Metrics {
     pub feeds: u64,
     /// Feeds that are not level: they wait for a feed snapshot, or are being sent one, or are behind.
     pub backfills: u64,
+    /// Most of its peers find it slow.
+    pub is_slow: bool,
+    /// The servers that it reaches only through another node.
+    pub cut_links: u64,
     pub dead_letters: u64,
     pub log_bytes: u64,
     /// The game's calls, handlers and hooks that have used more than their share of time, once for each zone.

@@ -3,7 +3,6 @@
 use crate::accounts::Accounts;
 use crate::api::{Config, Effect, Metrics};
 use crate::backfill::Backfills;
-use crate::detours::Detours;
 use crate::gateways::GatewayReports;
 use crate::incarnations::Incarnations;
 use crate::log::Allowance;
@@ -23,6 +22,7 @@ use zonedb_format::map::{Atlas, Edit, Map, MapUpdate, Placement};
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{Health, Item};
 use zonedb_format::{Message, Peer};
+use zonedb_health::Detours;
 use zonedb_model::schema::Game;
 use zonedb_model::usage::Cost;
 use zonedb_model::{FastMap, FastSet, Key, Moment, NodeId, ReplicaId, ShardId, Timestamp};

@@ -12,7 +12,6 @@ mod accounts;
 mod api;
 mod backfill;
 mod context;
-mod detours;
 mod disk;
 mod feed_snapshot;
 mod gateways;

@@ -11,6 +11,9 @@
 //!
 //! A peer that is heard again soon after it fell silent was only slow, or the network was. It is then given a grace
 //! period on top of both timeouts, so that one stall after another cannot keep its groups electing for ever.
+//!
+//! Apart from those verdicts, a peer is *slow* if this node waits far longer for it than for the others. A slow link looks
+//! the same from both ends, so the peer is only told. A node that most of its peers find slow hands its writers over.
 
 use crate::api::Effect;
 use crate::stamp_clock::StampClock;
@@ -18,6 +21,7 @@ use std::time::Duration;
 use zonedb_format::fencing::Incarnation;
 use zonedb_format::replication::{ClockSignal, Header, Health, Item, Reading, Versions};
 use zonedb_format::{Message, Peer};
+use zonedb_health::{Delays, Norm};
 use zonedb_model::{FastMap, HistoryId, Moment, NodeId, Stamp, codec, rare};
 
 /// A peer that was sent nothing for this long is sent a heartbeat at the next tick.
@@ -34,6 +38,12 @@ const GRACE_MAX: Duration = Duration::from_millis(500);
 const GRACE_LASTS: Duration = Duration::from_secs(30);
 /// A longer gap between two inputs means that this node was paused, and is not held against its peers.
 const GAP_MAX: Duration = Duration::from_millis(75);
+/// A peer that has been quiet for longer than this is overdue.
+const HEARTBEAT_EVERY: Duration = Duration::from_millis(50);
+/// Round trips do not count for this long after a peer was seen at long work. Its writers would take that work with them.
+const WORK_EXCUSES_FOR: Duration = Duration::from_millis(500);
+/// An older echo is of another process, or of no header at all.
+const ECHO_AGE_MAX: Duration = Duration::from_secs(10);
 /// Replicas say whom they share with about once a second.
 const SHARED_FOR: Duration = Duration::from_secs(3);
 /// A packet is sent once it is this large.
@@ -61,6 +71,14 @@ struct Link {
     versions: Versions,
     is_time_confirmed: bool,
     echo: u32,
+    sync_time: Duration,
+    /// That of its last header, without the time for which it had nothing to say.
+    round_trip: Duration,
+    excused_until: Moment,
+    delays: Delays,
+    /// This node's verdict on the peer, and the peer's on this node.
+    is_slow: bool,
+    finds_me_slow: bool,
     grace: Duration,
     grace_until: Moment,
     /// Its address has refused a connection since it was last heard.
@@ -78,6 +96,7 @@ pub struct Badge {
     pub map_version: u64,
     pub health: Health,
     pub is_blocked: bool,
+    pub sync_time: Duration,
 }
 
 pub struct Peers {
@@ -130,13 +149,16 @@ impl Peers {
         self.clock.read(self.last_input).expect("only a writer asks, and it has the clock").stamp
     }
 
-    pub fn on_header(&mut self, from: NodeId, header: &Header, answer: Versions) {
+    pub fn on_header(&mut self, from: NodeId, header: &Header, answer: Versions, echo_age: Duration) {
         let (now, link) = (self.waking, self.links.entry(from).or_default());
         link.hear(now);
         if std::mem::replace(&mut link.incarnation, header.incarnation) != header.incarnation {
             // The process really had ended.
-            link.grace = Duration::ZERO;
+            (link.grace, link.delays, link.is_slow) = Default::default();
         }
+        link.round_trip =
+            if echo_age < ECHO_AGE_MAX { echo_age.saturating_sub(header.silence) } else { Duration::ZERO };
+        (link.sync_time, link.finds_me_slow) = (header.sync_time, header.finds_slow);
         link.mutual = link.mutual.max(Moment(now.0.saturating_sub(header.silence.as_micros() as u64)));
         link.echo = header.time.sent;
         let is_confirmed = header.time.is_confirmed;
@@ -156,7 +178,7 @@ impl Peers {
     pub fn on_progress(&mut self, from: NodeId) {
         if let Some(link) = self.links.get_mut(&from) {
             link.hear(self.waking);
-            link.mutual = self.waking;
+            (link.mutual, link.excused_until) = (self.waking, self.waking + WORK_EXCUSES_FOR);
             self.changed |= link.judge(from, self.waking);
         }
     }
@@ -220,6 +242,41 @@ impl Peers {
         well.map_or(Duration::ZERO, |link| self.waking - link.unfit_at)
     }
 
+    /// How long this node typically waits for `node`.
+    pub fn delay(&self, node: NodeId) -> Duration {
+        self.links.get(&node).map_or(Duration::ZERO, |link| link.delays.typical())
+    }
+
+    /// How long the disk of `node` takes to sync, as it last said.
+    pub fn sync_time(&self, node: NodeId) -> Duration {
+        let link = self.links.get(&node).filter(|link| !link.silent);
+        if node == self.me {
+            self.badge.sync_time
+        } else {
+            link.map_or(Duration::ZERO, |link| link.sync_time)
+        }
+    }
+
+    /// Whether most of the peers that it shares groups with, and hears, find this node slow.
+    pub fn is_found_slow(&self) -> bool {
+        let judges = self.links.values().filter(|link| link.is_comparable(self.waking));
+        2 * judges.clone().filter(|link| link.finds_me_slow).count() > judges.count()
+    }
+
+    /// Samples each peer's delay, and finds those that stand out.
+    fn compare(&mut self) {
+        let now = self.waking;
+        for link in self.links.values_mut().filter(|link| link.shared_until > now && !link.down) {
+            let round_trip = if now < link.excused_until { Duration::ZERO } else { link.round_trip };
+            link.delays.record(round_trip + (now - link.unheard_since()).saturating_sub(HEARTBEAT_EVERY));
+        }
+        let comparable = self.links.values().filter(|link| link.is_comparable(now));
+        let norm = Norm::of(comparable.map(|link| link.delays.typical()));
+        for link in self.links.values_mut() {
+            link.is_slow = link.shared_until > now && norm.is_exceeded_by(link.delays.typical());
+        }
+    }
+
     /// Whether any verdict has changed since this was last asked.
     pub fn take_changed(&mut self) -> bool {
         std::mem::take(&mut self.changed)
@@ -270,6 +327,7 @@ impl Peers {
 
     /// Judges every peer, sends the heartbeats that are due, and forgets the nodes that it has done with.
     pub fn tick(&mut self, effects: &mut Vec<Effect>) {
+        self.compare();
         let now = self.waking;
         self.links.retain(|&node, link| {
             self.changed |= link.judge(node, now);
@@ -293,6 +351,10 @@ impl Link {
             self.grace = Duration::ZERO;
         }
         (self.heard, self.is_absent) = (now, false);
+    }
+
+    fn is_comparable(&self, now: Moment) -> bool {
+        self.shared_until > now && !self.silent
     }
 
     fn unheard_since(&self) -> Moment {
@@ -321,7 +383,7 @@ impl Link {
     }
 
     fn send(&mut self, to: NodeId, badge: Badge, now: Moment, clock: Option<Reading>) -> Effect {
-        let Badge { time, history, incarnation, map_version, health, is_blocked } = badge;
+        let Badge { time, history, incarnation, map_version, health, is_blocked, sync_time } = badge;
         let mut packet = std::mem::take(&mut self.packet);
         packet.resize(packet.len().max(Header::BYTES), 0);
         let (silence, shares) = (now - self.heard, self.shared_until.max(self.keeps_time_until) > now);
@@ -336,6 +398,8 @@ impl Link {
             health,
             shares,
             is_blocked,
+            sync_time,
+            finds_slow: self.is_slow,
             clock,
         }
         .write(&mut packet);

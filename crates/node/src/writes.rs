@@ -36,6 +36,9 @@ pub struct Writes {
     slow_until: Moment,
     hung_until: Moment,
     last_flush: Moment,
+    /// How long the oldest write had waited at the last tick, and the same for the last write that was synced.
+    waited: Duration,
+    last_waited: Duration,
     is_probe_due: bool,
     is_stuck: bool,
     failed: bool,
@@ -80,6 +83,7 @@ impl Writes {
     /// Returns the groups that were waiting. After a failure nothing counts as synced, whatever the disk says.
     pub fn on_synced(&mut self, id: WriteId) -> Vec<GroupId> {
         let mut groups = Vec::new();
+        self.last_waited = std::mem::take(&mut self.waited);
         while self.synced < id && !self.failed {
             let write = self.pending.pop_front().expect("only a write that was asked for is synced");
             self.synced.0 += 1;
@@ -110,6 +114,7 @@ impl Writes {
 
     /// Call it at every tick. A write must be overdue at two of them, or it may be this node that was paused.
     pub fn watch(&mut self, now: Moment, last_tick: Moment) {
+        self.waited = self.pending.front().map_or(Duration::ZERO, |write| last_tick - write.since);
         self.is_stuck = self.pending.front().is_some_and(|write| last_tick - write.since >= STUCK);
         if self.pending.front().is_some_and(|write| last_tick - write.since >= SLOW) {
             self.slow_until = now + SLOW_FOR;
@@ -117,6 +122,11 @@ impl Writes {
         if self.pending.front().is_some_and(|write| last_tick - write.since >= HUNG) {
             self.hung_until = now + SLOW_FOR;
         }
+    }
+
+    /// How long a sync takes, to within two ticks. It is zero for a healthy disk.
+    pub fn sync_time(&self) -> Duration {
+        self.waited.max(self.last_waited)
     }
 
     /// Makes the next write due even if it is empty, if the disk has been idle for long.

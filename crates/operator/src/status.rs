@@ -164,7 +164,31 @@ impl Status {
 
     /// The first thing that an operator should put right, if there is one.
     pub fn trouble(&self) -> Option<String> {
-        self.unreadiness().or_else(|| self.wrong_clock())
+        self.unreadiness().or_else(|| self.wrong_clock()).or_else(|| self.cut_links().into_iter().next())
+    }
+
+    /// Describes each link that is known to be cut. Its messages go through another node, if any reaches both ends.
+    pub fn cut_links(&self) -> Vec<String> {
+        let mut cuts = BTreeSet::new();
+        for (&id, report) in &self.reports {
+            cuts.extend(report.cut_links.iter().filter_map(|peer| match *peer {
+                Peer::Node(other) => {
+                    Some(format!("the link between nodes {} and {} is cut", id.min(other), id.max(other)))
+                }
+                Peer::Gateway(gateway) => {
+                    Some(format!("the link between node {id} and gateway {:016x} is cut", gateway.0))
+                }
+                _ => None,
+            }));
+            let running = report.unreached.iter().filter(|shard| self.stall(**shard).is_none());
+            let writers = running.filter_map(|shard| self.writer(*shard)).filter(|writer| *writer != id);
+            cuts.extend(
+                writers.map(|writer| {
+                    format!("node {id} has rows or messages for node {writer}, and no way to it")
+                }),
+            );
+        }
+        cuts.into_iter().collect()
     }
 
     /// Names a node that has replicas and may not write by its clock. The cluster is ready all the same if that node is no

@@ -77,9 +77,18 @@ kinds! {
     LargeCalls: 0,
     ClearDeadLetters: 4,
     Client: 25,
+    /// One link between a node and another server is cut for seconds.
+    CutLink: 3,
+    /// A server runs for a twentieth of each quarter of a second, as under a processor quota.
+    Throttle: 1,
+    /// All that a server sends is late, for long enough that its work must move.
+    LastingSlowLink: 1,
 }
 
 impl Kind {
+    /// The faults that leave every server running and in touch with some others.
+    pub const GREY: [Self; 3] = [Self::CutLink, Self::Throttle, Self::LastingSlowLink];
+
     pub fn may_restart_a_node(self) -> bool {
         use Kind::*;
         matches!(
@@ -191,6 +200,9 @@ const MISHAPS: [Mishap; 11] = {
     [Reset, HalfOpen, BlackHole, LateUplink, Deaf, Trickle, Away, Rewind, LoseToken, ForgeToken, NewSession]
 };
 
+const THROTTLE_PERIOD: Duration = Duration::from_millis(250);
+const THROTTLED_FOR: Duration = Duration::from_micros(237_500);
+
 pub const HARMS: [Harm; 5] =
     [Harm::Wipe, Harm::RollBack, Harm::RollBack, Harm::CorruptLog, Harm::CorruptCheckpoint];
 
@@ -205,6 +217,8 @@ impl Sim {
             let lasts = match kind {
                 Kind::Vanish => self.scenario.repair_after + self.dice.span(1_500, 6_000),
                 Kind::Overload => self.dice.span(500, 8_000),
+                Kind::CutLink | Kind::LastingSlowLink => self.dice.span(1_000, 12_000),
+                Kind::Throttle => THROTTLED_FOR,
                 _ => self.draw_length(),
             };
             let (what, lasts) =
@@ -273,6 +287,13 @@ impl Sim {
             Kind::CrampedDisk => What::CrampedDisk(node),
             Kind::SlowDisk => What::SlowDisk(node, dice.span(20, 1_500)),
             Kind::Isolate => self.divide(&[host], &others),
+            Kind::CutLink => self.divide(&[host], &[Host::Node(node)]),
+            Kind::Throttle => {
+                for period in 1..dice.roll(4..24) {
+                    self.schedule(THROTTLE_PERIOD * period, What::Pause(host), THROTTLED_FOR);
+                }
+                What::Pause(host)
+            }
             Kind::Partition => {
                 let (one, other): (Vec<_>, Vec<_>) =
                     servers.iter().chain(&edges).partition(|_| dice.chance(0.5));
@@ -282,7 +303,7 @@ impl Sim {
             Kind::HoldFeed if self.scenario.has_stale_copies => self.draw_stale_copies(node),
             Kind::HoldFeed => What::HoldFeed(shard),
             Kind::LoseMail => What::LoseMail(shard),
-            Kind::SlowLink => What::Slow(links(&[host], &others), dice.span(5, 400)),
+            Kind::SlowLink | Kind::LastingSlowLink => What::Slow(links(&[host], &others), dice.span(5, 400)),
             Kind::Weather => What::Weather(Weather {
                 loss: dice.pick(&[0.0, 0.01, 0.1, 0.3]),
                 doubling: dice.pick(&[0.0, 0.02, 0.2]),

@@ -7,6 +7,7 @@ use crate::agenda::{Event, Host};
 use crate::nodes::SimNode;
 use crate::sim::Sim;
 use std::time::Duration;
+use zonedb_format::detour::{Content, Detour};
 use zonedb_format::edge::EdgeMessage;
 use zonedb_format::feed::FeedEvent;
 use zonedb_format::replication::{Item, ReplicaMessage, sift};
@@ -134,7 +135,6 @@ impl Network {
                     Item::Border(BorderUpdate { from, .. }) | Item::BorderWanted { from, .. } => {
                         now < lost_until && from == unlucky
                     }
-                    Item::Relayed(_) => now < lost_until,
                     Item::Redirect { .. }
                     | Item::WriterWanted { .. }
                     | Item::WriterFound { .. }
@@ -165,8 +165,14 @@ pub fn node_index(id: NodeId) -> usize {
 
 impl Sim {
     pub fn send(&mut self, (sender, from): (Host, Peer), addressee: Peer, message: Message) {
-        self.auditor.overhear(self.now, &message);
-        self.sent_kicks.overhear(self.now, &message);
+        let relayed = match &message {
+            Message::Detour(Detour::To(_, Content::Message(bytes))) => {
+                zonedb_model::codec::decode(bytes).ok()
+            }
+            _ => None,
+        };
+        self.auditor.overhear(self.now, relayed.as_ref().unwrap_or(&message));
+        self.sent_kicks.overhear(self.now, relayed.as_ref().unwrap_or(&message));
         self.copy_to_twin((sender, from), addressee, &message);
         let Some(to) = self.host_of(addressee) else { return };
         let weather = self.network.weather_for(self.now, &message);

@@ -180,7 +180,9 @@ impl Scenario {
         let deeds = Deed::ALL.iter().filter(|deed| deed.is_in(edition));
         let mut deeds = lean(dice, deeds.map(|&deed| (deed, deed.weight())));
         deeds.push((Deed::Move, 10));
-        let mut faults = lean(dice, Kind::ALL.iter().map(|&kind| (kind, kind.weight())));
+        let optional = Kind::ALL.iter().filter(|kind| !Kind::GREY.contains(kind));
+        let mut faults = lean(dice, optional.map(|&kind| (kind, kind.weight())));
+        faults.extend(Kind::GREY.map(|kind| (kind, kind.weight())));
         faults.push((Kind::Crash, 1));
         let replicas = match dice.roll(0..30) {
             0 => 1,

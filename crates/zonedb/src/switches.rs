@@ -6,6 +6,8 @@ use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tokio::sync::mpsc;
+use zonedb_format::Peer;
+use zonedb_model::{GatewayId, NodeId};
 use zonedb_net::Fault;
 
 const SWITCHES_MAX: usize = 16;
@@ -34,6 +36,12 @@ impl Switch {
             ["isolate", "in"] => isolate(true, false),
             ["isolate", "out"] => isolate(false, true),
             ["isolate", "off"] => isolate(false, false),
+            ["cut", "node", id] => Self::Net(Fault::Cut(Some(Peer::Node(NodeId(id.parse().ok()?))))),
+            ["cut", "gateway", id] => {
+                let gateway = GatewayId(u64::from_str_radix(id, 16).ok()?);
+                Self::Net(Fault::Cut(Some(Peer::Gateway(gateway.process()))))
+            }
+            ["cut", "off"] => Self::Net(Fault::Cut(None)),
             ["slow_net", ms] => Self::Net(Fault::Delay(span(ms)?)),
             ["slow_disk", ms] => Self::SlowDisk(span(ms)?),
             ["disk_full", "on"] => Self::DiskFull(true),

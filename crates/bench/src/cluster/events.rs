@@ -3,6 +3,7 @@
 //! The conductor finds which servers hold an event's role. On one machine it applies the fault itself. On separate
 //! machines it announces them shortly before the event, and each machine applies the fault to those that it runs.
 
+use super::server::Server;
 use super::{Cluster, Injury, Instance, Topology};
 use crate::host::{now, sleep_until};
 use crate::plan::{Plan, Purpose};
@@ -26,6 +27,8 @@ const LOOK_AHEAD: Duration = Duration::from_millis(50);
 const LOOK_AHEAD_OF_MANY: Duration = Duration::from_secs(1);
 /// Such a machine is given at least this long to hear of it.
 const LEAST_NOTICE: Duration = Duration::from_millis(300);
+/// A server with a slow processor runs once in each of these periods.
+const THROTTLE_PERIOD: Duration = Duration::from_millis(250);
 
 /// Who held the role in one firing of an event, and when they suffer its fault.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +36,8 @@ pub struct Strike {
     /// An index into `Plan::machine_firings`.
     pub firing: usize,
     pub addresses: Vec<String>,
+    /// For a cut link: its other end, as the switch `cut` names it.
+    pub far_end: Option<String>,
     pub from: Moment,
     pub until: Moment,
 }
@@ -45,14 +50,27 @@ impl Strike {
             cluster.borrow_mut().servers.iter_mut().filter(|it| self.addresses.contains(&it.address))
         {
             server.begin(fault)?;
+            self.far_end.iter().for_each(|end| server.switch(&format!("cut {end}")));
             names.push(server.name.clone());
         }
+        let for_each = |action: &dyn Fn(&mut Server) -> Result<()>| {
+            let servers = &mut cluster.borrow_mut().servers;
+            servers.iter_mut().filter(|server| names.contains(&server.name)).try_for_each(action)
+        };
+        while let Fault::SlowCpu { percent } = fault
+            && now() < self.until
+        {
+            let running = THROTTLE_PERIOD.mul_f64(percent / 100.0);
+            for_each(&|server| server.begin(Fault::Pause {}))?;
+            sleep_until(self.until.min(now() + (THROTTLE_PERIOD - running))).await;
+            for_each(&|server| server.end(Fault::Pause {}))?;
+            sleep_until(self.until.min(now() + running)).await;
+        }
         sleep_until(self.until).await;
-        let servers = &mut cluster.borrow_mut().servers;
-        servers
-            .iter_mut()
-            .filter(|server| names.contains(&server.name))
-            .try_for_each(|server| server.end(fault))?;
+        for_each(&|server| {
+            self.far_end.iter().for_each(|_| server.switch("cut off"));
+            server.end(fault)
+        })?;
         Ok(names)
     }
 }
@@ -126,6 +144,8 @@ impl<'a> Conductor<'a> {
         } else {
             self.find(firing, target).await?
         };
+        let far_end =
+            if matches!(fault, Fault::CutLink {}) { Some(self.far_end(target).await?) } else { None };
         if is_here {
             sleep_until(due).await;
         }
@@ -133,7 +153,7 @@ impl<'a> Conductor<'a> {
         let until = lasts.map_or(self.end(), |lasts| self.end().min(from + lasts));
         let disabling = match fault {
             Fault::Isolate { direction } => direction == Direction::Both,
-            _ => !matches!(fault, Fault::SlowDisk { .. } | Fault::SlowNet { .. }),
+            _ => !fault.is_grey(),
         };
         for address in &addresses {
             let injury = Injury::to(address, target.describe(), from..until, &map, self.topology)?;
@@ -143,13 +163,30 @@ impl<'a> Conductor<'a> {
                 ..injury
             });
         }
-        let strike = Strike { firing, addresses, from, until };
+        let strike = Strike { firing, addresses, far_end, from, until };
         self.strikes.borrow_mut().push((strike.clone(), fault));
         match self.reach {
             Reach::Here(cluster) => _ = strike.apply(fault, cluster).await?,
             Reach::Announced(announce) => announce(strike),
         }
         Ok(())
+    }
+
+    /// The other end of the link that an event cuts.
+    async fn far_end(&self, target: &Target) -> Result<String> {
+        let status = self.operator.status().await?;
+        if let Some([x, y]) = target.zone.filter(|_| target.role != Role::Edge) {
+            let shard = self.plan.grid.shard(x, y);
+            return Ok(format!(
+                "node {}",
+                status.writer(shard).unwrap_or(status.map.placement(shard).writer)
+            ));
+        }
+        let loads = status.overview.iter().flat_map(|overview| &overview.gateways);
+        let busiest = loads
+            .max_by_key(|load| load.clients)
+            .context("no gateway has reported, so no link to one can be cut")?;
+        Ok(format!("gateway {:x}", busiest.id.0))
     }
 
     /// Asks the cluster who has the role. If nobody does, it waits until somebody does.
@@ -171,8 +208,7 @@ impl<'a> Conductor<'a> {
         let map = self.operator.map().await?;
         let zone = target.zone.filter(|_| target.role.is_of_zone());
         let placement = zone.map_or(&map.directory, |[x, y]| map.placement(self.plan.grid.shard(x, y)));
-        let silences =
-            |fault| !matches!(fault, Fault::SlowDisk { .. } | Fault::SlowNet { .. } | Fault::DiskFull {});
+        let silences = |fault: Fault| !fault.is_grey() && fault != Fault::DiskFull {};
         let is_asked = |node: &NodeId| {
             placement.nodes().any(|other| other == *node) && !self.suffers(&map.nodes[node].address, silences)
         };

@@ -121,6 +121,8 @@ impl Server {
         let line = match like {
             _ if self.is_down() => return,
             Fault::Crash {} | Fault::PowerLoss {} | Fault::Wipe {} => return,
+            // A `Strike` applies these itself.
+            Fault::SlowCpu { .. } | Fault::CutLink {} => return,
             Fault::Pause {} => {
                 return self.signal(if self.faults.contains(&like) {
                     Signal::SIGSTOP
@@ -149,7 +151,7 @@ impl Server {
         self.switch(&line);
     }
 
-    fn switch(&mut self, line: &str) {
+    pub fn switch(&mut self, line: &str) {
         if let Some(stdin) = self.process.as_mut().and_then(|process| process.0.stdin.as_mut()) {
             // It fails only if the process has ended, which `death` tells of.
             let _ = stdin.write_all(format!("{line}\n").as_bytes());

@@ -150,9 +150,20 @@ pub enum Fault {
         ms: f64,
     },
     DiskFull {},
+    /// The server runs for only this part of the time.
+    SlowCpu {
+        percent: f64,
+    },
+    /// The link from a follower or a gateway to the zone's writer, or from an edge to the busiest gateway.
+    CutLink {},
 }
 
 impl Fault {
+    /// Whether its server goes on working, though slowly or not for every peer.
+    pub fn is_grey(self) -> bool {
+        matches!(self, Self::SlowDisk { .. } | Self::SlowNet { .. } | Self::SlowCpu { .. } | Self::CutLink {})
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Crash {} => "crash",
@@ -163,6 +174,8 @@ impl Fault {
             Self::SlowDisk { .. } => "slow_disk",
             Self::SlowNet { .. } => "slow_net",
             Self::DiskFull {} => "disk_full",
+            Self::SlowCpu { .. } => "slow_cpu",
+            Self::CutLink {} => "cut_link",
         }
     }
 }

@@ -164,6 +164,14 @@ impl Workload {
         }
         match target.fault {
             Fault::SlowDisk { ms } | Fault::SlowNet { ms } => not_negative("ms", ms),
+            Fault::SlowCpu { percent } if !(percent > 0.0 && percent <= 100.0) => {
+                bail!("`percent` must be above 0 and at most 100")
+            }
+            Fault::CutLink {}
+                if target.role == Role::Writer || target.role != Role::Edge && target.zone.is_none() =>
+            {
+                bail!("`cut_link` needs the role `edge`, or a `zone` and another role than its `writer`")
+            }
             _ => Ok(()),
         }
     }

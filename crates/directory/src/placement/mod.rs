@@ -42,7 +42,7 @@ impl Placer {
                 resting: self.resting_until.contains_key(&group),
             })
         });
-        layout.sites.iter_mut().for_each(|(node, site)| site.has_wrong_clock = news.has_wrong_clock(*node));
+        layout.sites.iter_mut().for_each(|(node, site)| site.writes_badly = news.writes_badly(*node));
         layout.repair();
         layout.spread_replicas(settings.hot_load);
         layout.spread_heat(settings.hot_load);
@@ -84,8 +84,9 @@ struct Layout<'a> {
 struct Site<'a> {
     member: &'a Member,
     health: Health,
-    /// It takes replicas, but writers only as a last resort. Ticks would wait out the periods that they had run there.
-    has_wrong_clock: bool,
+    /// It takes replicas, but writers only as a last resort. It is slow, or its clock is wrong, so that ticks would wait
+    /// out the periods that they had run there.
+    writes_badly: bool,
     replicas: usize,
     /// The replicas that it is being sent, or is sending as their writer.
     copying: usize,
@@ -127,7 +128,7 @@ impl<'a> Layout<'a> {
                 Site {
                     member,
                     health: health(*id),
-                    has_wrong_clock: false,
+                    writes_badly: false,
                     replicas: 0,
                     copying: 0,
                     peers: FastMap::default(),

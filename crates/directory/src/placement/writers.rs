@@ -64,7 +64,7 @@ impl Layout<'_> {
         let mut burdens = self.burdens();
         for index in 0..self.slots.len() {
             let slot = &self.slots[index];
-            if self.may_keep_writer(slot) && !self.sites[&slot.placement.writer].has_wrong_clock {
+            if self.may_keep_writer(slot) && !self.sites[&slot.placement.writer].writes_badly {
                 continue;
             }
             let actual = slot.activity.map(|activity| activity.writer);
@@ -120,7 +120,7 @@ impl Layout<'_> {
     fn transferees(&self, slot: &Slot) -> impl Iterator<Item = NodeId> {
         let nodes = slot.placement.replicas.iter().map(|(_, node)| *node);
         let able = nodes.filter(|node| *node != slot.placement.writer && self.sites[node].takes(slot.group));
-        let is_right = |node: &NodeId| !self.sites[node].has_wrong_clock;
+        let is_right = |node: &NodeId| !self.sites[node].writes_badly;
         let takes_any = !self.may_keep_writer(slot) && !able.clone().any(|node| is_right(&node));
         able.filter(move |node| takes_any || is_right(node))
     }

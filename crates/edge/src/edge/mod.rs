@@ -9,7 +9,7 @@ use crate::gateways::Gateways;
 use crate::limits::{
     BACKED_UP_LASTS, BUFFERED_BYTES_MAX, CHECK_EVERY, CLIENTS_A_SCAN, CUT_OFF_AFTER, CUT_OFF_CHECKS,
     DISCOVER_CHECKS, GATEWAY_SHUTDOWN_SPREAD, HEARTBEATS_END_AFTER, HELD_REFUSALS_CHECKS, IDLE_AFTER,
-    IDLE_CHECKS, Limits, REPORT_LOAD_CHECKS, SHUTDOWN_GRACE, SHUTDOWN_SPREAD, UNITS_A_TURN,
+    IDLE_CHECKS, Limits, REPORT_LOAD_CHECKS, SHUTDOWN_GRACE, SHUTDOWN_SPREAD, STRANDED_STAY, UNITS_A_TURN,
 };
 use crate::link::{Down, Received, Route, Turns, frame_bytes, units};
 use crate::session::{Output, Session};
@@ -132,6 +132,7 @@ pub struct Edge {
     /// When to look at the next clients, and the slot to begin with.
     next_scan: (Moment, Slot),
     stopping_since: Option<Moment>,
+    stranded_since: Option<Moment>,
     metrics: Metrics,
 }
 
@@ -167,6 +168,7 @@ impl Edge {
             heard_gateway: now,
             next_scan: (now, 0),
             stopping_since: None,
+            stranded_since: None,
             metrics: Metrics::default(),
         }
     }
@@ -253,7 +255,7 @@ impl Edge {
                 self.heard_gateway = now;
                 match gateway.channel.on_packet(packet) {
                     Ok(()) => {
-                        gateway.note_confirmations();
+                        gateway.note_confirmations(now);
                         self.turns.offer(id, &gateway.channel);
                     }
                     Err(_) => self.restart_channels(&[id], true),
@@ -402,6 +404,7 @@ impl Edge {
                 self.gateways.announce_usable();
                 self.attach_detached();
             }
+            Down::Reach(reach) => gateway.standing.reach = reach,
             Down::MayDelay(may_delay) => gateway.may_delay = may_delay,
             Down::Gateways(list) => self.gateways.on_list(list, &mut self.effects),
         }
@@ -488,6 +491,8 @@ impl Edge {
         let period = self.now - std::mem::replace(&mut self.last_check, self.now);
         let busy = std::mem::take(&mut self.worked).div_duration_f32(period).min(1.0);
         self.busy += (busy - self.busy) / 4.0;
+        self.gateways.judge(self.now);
+        self.stranded_since = self.gateways.is_stranded().then(|| self.stranded_since.unwrap_or(self.now));
         self.gateways.check((self.busy * 100.0) as u8);
         self.shed_memory();
         self.move_unwelcomed();
@@ -599,6 +604,16 @@ impl Edge {
             if self.stopping_since.is_some_and(|since| turn(since) <= self.now) {
                 self.ask_to_leave(slot, "this server is stopping");
             }
+            // A client that has come since may have found no better edge, so it is given the time to have its calls refused.
+            if let Some(since) = self.stranded_since
+                && self
+                    .sessions
+                    .get(slot)
+                    .is_some_and(|it| it.attached_at < since || self.now - it.attached_at >= STRANDED_STAY)
+            {
+                rare!("edge: a client is asked to leave the losing side of a partition");
+                self.ask_to_leave(slot, "this server is cut off from most of the cluster");
+            }
         }
     }
 
@@ -625,6 +640,12 @@ impl Edge {
     /// Whether it has a usable gateway and is not stopping.
     pub fn is_ready(&self) -> bool {
         self.stopping_since.is_none() && self.gateways.usable().next().is_some()
+    }
+
+    /// Whether it seems to be on the losing side of a partition. It then asks its clients to try another edge, and a load
+    /// balancer should send it none. It still takes those that come, since the rest of the cluster may be down.
+    pub fn is_stranded(&self) -> bool {
+        self.stranded_since.is_some()
     }
 
     /// Asks every client to connect elsewhere. That is done when `is_finished`.

@@ -1,5 +1,6 @@
 //! One edge with one client, joined to the gateways' ends of its links.
 
+mod grey;
 mod recovery;
 mod storms;
 mod worlds;

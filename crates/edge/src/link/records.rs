@@ -104,6 +104,21 @@ pub struct Admission {
     pub tag: u64,
 }
 
+/// How well a gateway reaches the cluster, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reach {
+    /// The round trip to the nearest node that is in touch with a leader.
+    Within(std::time::Duration),
+    /// None of the nodes that answer it is in touch with a leader, so none of its calls can commit.
+    Stranded,
+}
+
+impl Default for Reach {
+    fn default() -> Self {
+        Self::Within(std::time::Duration::ZERO)
+    }
+}
+
 /// A record from a gateway to an edge.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Down {
@@ -132,6 +147,8 @@ pub enum Down {
     Ready(bool),
     /// Whether it may keep a new client waiting for its `Welcome`. It does not until it says so.
     MayDelay(bool),
+    /// How well it reaches the cluster. That is the default until it says otherwise.
+    Reach(Reach),
     Gateways(GatewayList),
     /// These clients' answers are piling up for want of room in the window. It is repeated at each check while that lasts.
     BackedUp(Vec<Route>),

@@ -7,8 +7,8 @@
 //! ```
 //!
 //! Each thread runs a [`Gateway`](crate::Gateway) of its own, which behaves as if it had the links to itself: it
-//! chooses nodes, retries, and checks its feeds for gaps. The hub only routes and shares, so it has no timers and
-//! repairs nothing. Like the other cores, it does no I/O.
+//! chooses nodes, retries, and checks its feeds for gaps. The hub only routes and shares, so it has no timers. If a
+//! link is cut, it routes through another node, and the threads' checkups set the pace of that. Like the other cores, it does no I/O.
 
 mod feeds;
 mod pings;
@@ -21,6 +21,7 @@ use std::time::Duration;
 use zonedb_format::map::{Atlas, Map};
 use zonedb_format::request::Request;
 use zonedb_format::{Message, Peer};
+use zonedb_health::Detours;
 use zonedb_model::{FastMap, Moment, NodeId};
 
 /// The most threads that a gateway process may have. Each reads a zone on two tracks at most, and a link has 256.
@@ -59,6 +60,9 @@ pub struct Hub {
     atlas: Atlas,
     nodes: FastMap<NodeId, Link>,
     feeds: Feeds,
+    detours: Detours,
+    /// The time of the last input.
+    now: Moment,
     outputs: Outputs,
 }
 
@@ -79,15 +83,19 @@ impl Hub {
             atlas: Atlas::default(),
             nodes: FastMap::default(),
             feeds: Feeds::new(threads, backlog_bytes),
+            detours: Detours::default(),
+            now: Moment::default(),
             outputs: Outputs::default(),
         }
     }
 
     /// Takes an [`Effect::Send`](crate::Effect::Send) of one thread.
     pub fn on_thread(&mut self, now: Moment, thread: usize, to: Peer, mut message: Message) {
+        self.now = now;
         match (&mut message, to) {
             (Message::Request(request), _) => self.mark_request(thread, request),
             (Message::Ping(_), Peer::Node(node)) if !self.link(node).pings.must_send(now, thread) => return,
+            (Message::Checkup { .. }, _) => self.detours.tick(now),
             _ => {}
         }
         match (message, to) {
@@ -107,7 +115,13 @@ impl Hub {
 
     /// Takes a message from a link.
     pub fn on_message(&mut self, now: Moment, from: Peer, message: Message) {
-        let Peer::Node(node) = from else { return };
+        self.now = now;
+        self.detours.hear(now, from, &message);
+        let received = match message {
+            Message::Detour(detour) => self.detours.receive(now, from, detour),
+            message => Some((from, message)),
+        };
+        let Some((Peer::Node(node), message)) = received else { return };
         if self.threads > 1 {
             self.note_heard(now, node, matches!(message, Message::Pong { .. }));
         }
@@ -122,6 +136,9 @@ impl Hub {
             }
             Message::PresenceAck(ref ack) if ack.gateway.thread_index() < self.threads => {
                 self.outputs.deliver(ack.gateway.thread_index(), node, News::Message(message));
+            }
+            Message::CheckedUp { gateway, .. } if gateway.thread_index() < self.threads => {
+                self.outputs.deliver(gateway.thread_index(), node, News::Message(message));
             }
             // Every thread is given every change, in order, so each has the hub's map once it has caught up.
             Message::Map(update) => {
@@ -138,6 +155,7 @@ impl Hub {
 
     /// Part of a large message has come from a peer.
     pub fn on_progress(&mut self, from: Peer) {
+        self.detours.hear(self.now, from, &Message::Busy);
         if let Peer::Node(node) = from {
             self.broadcast(node, News::Progress);
         }
@@ -145,8 +163,10 @@ impl Hub {
 
     /// A hint that the connection to a node broke.
     pub fn on_link_down(&mut self, node: NodeId) {
-        self.link(node).pings = Pings::default();
-        self.broadcast(node, News::LinkDown);
+        if self.detours.relay(Peer::Node(node)).is_none() {
+            self.link(node).pings = Pings::default();
+            self.broadcast(node, News::LinkDown);
+        }
     }
 
     /// The thread has taken all that was delivered to it.
@@ -156,6 +176,12 @@ impl Hub {
 
     /// What the inputs so far call for, in order.
     pub fn outputs(&mut self) -> std::vec::Drain<'_, Output> {
+        for output in &mut self.outputs.0 {
+            if let Output::Send(to, message) = output {
+                self.detours.route(self.now, to, message);
+            }
+        }
+        self.outputs.0.extend(self.detours.outgoing().map(|(to, message)| Output::Send(to, message)));
         self.outputs.0.drain(..)
     }
 

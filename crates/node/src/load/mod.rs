@@ -55,7 +55,8 @@ impl LoadControl {
     /// Gives the node a message, except that a request is queued for a turn, or declined if its caller's queue is too long.
     #[inline]
     pub fn receive(&mut self, node: &mut Node, now: Moment, from: Peer, message: Message) {
-        let Message::Request(request) = message else { return node.on_message(now, from, message) };
+        let Some((from, message)) = node.unwrap(now, from, message) else { return };
+        let Message::Request(request) = message else { return node.on_unwrapped(now, from, message) };
         if let Some(request) = self.backlog.push(from, request, |it, callers| node.light_time(it, callers)) {
             rare!("node: a request was declined because the backlog was too long");
             node.turn_away(from, &request);

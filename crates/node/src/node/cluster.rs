@@ -383,7 +383,7 @@ impl Node {
             self.replicas.rouse_all(now);
         }
         self.follow_loads();
-        if now - self.cluster.report_taken_at > DIRECTORY_SILENT_AFTER {
+        if self.is_directory_silent() {
             self.doubt_map();
             // Nothing would say when they are back.
             self.set_stopped(Vec::new());
@@ -467,6 +467,9 @@ impl Node {
             shared_version: node.shared.version(),
             disk: node.writes.condition(node.now),
             is_damaged: self.is_damaged,
+            is_slow: self.slowness.is_slow,
+            cut_links: self.cut_links(),
+            unreached: self.unreached(),
             lacks_clock: self.lacks_clock(),
             roll_call: self.awaited_by_roll_call().into(),
             clock_doubt: node.time.doubt().filter(|_| node.time.is_doubt_lasting()).map(Box::new),
@@ -486,8 +489,7 @@ impl Node {
     }
 
     fn hear_directory(&mut self, map_version: u64, is_stalled: bool) {
-        let was_silent = self.context.now - self.cluster.report_taken_at > DIRECTORY_SILENT_AFTER;
-        if was_silent || self.cluster.version_to_reach.is_none() {
+        if self.is_directory_silent() || self.cluster.version_to_reach.is_none() {
             self.cluster.version_to_reach = Some(map_version);
         }
         self.cluster.report_taken_at = self.context.now;
@@ -496,12 +498,18 @@ impl Node {
         }
     }
 
+    pub(super) fn is_directory_silent(&self) -> bool {
+        self.context.now - self.cluster.report_taken_at > DIRECTORY_SILENT_AFTER
+    }
+
     fn doubt_map(&mut self) {
         self.context.gateways.doubt_map(self.context.now + DIRECTORY_INFORMED_AFTER);
     }
 
+    /// Whether the directory cannot commit, and so keeps a gateway off the map. A stall with none to list misleads nobody.
     fn is_directory_stalled(&self) -> bool {
-        self.replicas.get(GroupId::DIRECTORY).is_some_and(|replica| replica.is_stalled(self.context.now))
+        let directory = self.replicas.get(GroupId::DIRECTORY);
+        directory.is_some_and(|it| it.is_stalled(self.context.now) && it.has_gateway_to_list(&self.context))
     }
 
     pub(super) fn on_response(&mut self, from: NodeId, response: Response) {

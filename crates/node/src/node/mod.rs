@@ -3,6 +3,7 @@
 mod addresses;
 mod backup;
 mod cluster;
+mod grey;
 mod identity;
 mod presence;
 mod roll_call;
@@ -66,6 +67,7 @@ pub struct Node {
     backup: backup::Backup,
     staging: staging::Staging,
     roll_call: roll_call::RollCall,
+    slowness: grey::Slowness,
     /// When each gateway last pinged.
     audience: FastMap<GatewayId, Moment>,
     round: Duration,
@@ -99,6 +101,7 @@ impl Node {
             backup: backup::Backup::default(),
             staging: staging::Staging::default(),
             roll_call,
+            slowness: grey::Slowness::default(),
             audience: FastMap::default(),
             round: Duration::from_millis(1),
             last_poll: now,
@@ -123,6 +126,12 @@ impl Node {
     }
 
     pub fn on_message(&mut self, now: Moment, from: Peer, message: Message) {
+        if let Some((from, message)) = self.unwrap(now, from, message) {
+            self.on_unwrapped(now, from, message);
+        }
+    }
+
+    pub(crate) fn on_unwrapped(&mut self, now: Moment, from: Peer, message: Message) {
         self.context.set_time(now);
         if self.may_take(from, &message) {
             self.route(from, message);
@@ -132,15 +141,18 @@ impl Node {
     /// Part of a large message has come from this peer, which is therefore alive.
     pub fn on_progress(&mut self, now: Moment, from: Peer) {
         self.context.set_time(now);
+        self.context.detours.hear(now, from, &Message::Busy);
         if let Peer::Node(from) = from {
             self.context.peers.on_progress(from);
         }
     }
 
-    /// A connection to this node was refused, so its process has ended.
+    /// A connection to this node was refused, so its process has ended, unless a third node still reaches it.
     pub fn on_absent(&mut self, now: Moment, node: zonedb_model::NodeId) {
         self.context.set_time(now);
-        self.context.peers.on_absent(node);
+        if self.context.detours.relay(Peer::Node(node)).is_none() {
+            self.context.peers.on_absent(node);
+        }
     }
 
     /// The same as [`Node::on_message`] for a request, but it returns what the request cost.
@@ -186,6 +198,9 @@ impl Node {
     /// Names the peers that are not keeping up with what they are sent. Their feed snapshots and backlogs wait.
     pub fn set_congested(&mut self, peers: &FastSet<Peer>) {
         self.context.backfills.congested.clone_from(peers);
+        let behind_them =
+            self.context.detours.iter().filter(|(_, relay)| peers.contains(&Peer::Node(*relay)));
+        self.context.backfills.congested.extend(behind_them.map(|(peer, _)| peer));
     }
 
     /// This write and all before it are durable.
@@ -379,6 +394,8 @@ impl Node {
         }
         node.accounts.tick(now, || self.replicas.iter().map(Replica::log_bytes).sum());
         self.audience.retain(|_, pinged| now - *pinged < AUDIENCE_FOR);
+        node.detours.tick(now);
+        self.judge_slowness();
         self.judge_health();
         // Nodes that share no group have the directory's writer in common.
         if let Some(node) = self.context.writer_of(GroupId::DIRECTORY) {
@@ -414,14 +431,19 @@ impl Node {
         } else if self.stopping_since.is_some()
             || node.writes.condition(node.now) != Disk::Well
             || node.is_listed_elsewhere()
+            || self.slowness.is_slow
         {
             Health::Unwell
-        } else if node.now < node.busy_until || node.lacks_shared_tables() {
+        } else if node.now < node.busy_until
+            || self.slowness.backoff.is_waiting(node.now)
+            || node.lacks_shared_tables()
+        {
             Health::Busy
         } else {
             Health::Well
         };
         node.peers.badge.is_blocked = node.writes.is_blocked(node.now);
+        node.peers.badge.sync_time = node.writes.sync_time();
         let before = std::mem::replace(&mut node.peers.badge.health, health);
         if health != before && health >= Health::Unwell {
             tracing::info!(?health, disk = ?node.writes.condition(node.now), "giving up writers and feeds");
@@ -449,6 +471,7 @@ impl Node {
     }
 
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
+        self.take_detours();
         self.context.effects.drain(..)
     }
 
@@ -531,6 +554,8 @@ impl Node {
         let mut metrics = self.context.metrics.clone();
         metrics.throttled_functions =
             self.context.game.as_ref().map_or(0, |game| game.scheduler.throttled_count() as u64);
+        (metrics.is_slow, metrics.cut_links) =
+            (self.slowness.is_slow, self.context.detours.iter().count() as u64);
         metrics.backfills = self.context.backfills.len() as u64;
         for replica in self.replicas.iter() {
             metrics.replicas += 1;

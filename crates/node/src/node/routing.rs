@@ -7,7 +7,7 @@ use crate::replica::{Replica, Versions};
 use zonedb_format::feed::{Ending, FeedEvent, FeedId, FeedRequest};
 use zonedb_format::members::GroupMember;
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{Header, Item, Relayed, ReplicaMessage};
+use zonedb_format::replication::{Header, Item, ReplicaMessage};
 use zonedb_format::request::{Ask, Decline, Reply, Request};
 use zonedb_format::{Message, Peer};
 use zonedb_model::usage::Cost;
@@ -29,6 +29,9 @@ impl Node {
                 }
                 let (map_version, time) = (self.context.atlas.version(), self.context.time.confirmed());
                 self.context.send(from, Message::Pong { map_version, time });
+            }
+            (Message::Checkup { gateway, sent }, _) => {
+                self.context.send(from, Message::CheckedUp { gateway, sent, is_stranded: self.is_stranded() })
             }
             (Message::MapWanted { have }, _) => {
                 if let Some(update) = self.context.atlas.since(have) {
@@ -160,47 +163,15 @@ impl Node {
         self.ask_for_map(from, header.map_version);
         if self.map().is_some() {
             let answer = self.exchange_versions(from, header.versions);
-            self.context.peers.on_header(from, &header, answer);
+            self.context.peers.on_header(from, &header, answer, self.context.time.age_of(header.echo));
             header.clock.into_iter().for_each(|reading| self.on_clock_reading(from, reading));
             self.context.with_time(|time| time.hear(from, header.time, header.echo));
             for item in codec::each(items).flatten() {
                 if matches!(&item, Item::ReplicaMessage { vector, .. } if !self.merge(from, vector)) {
                     return;
                 }
-                if matches!(item, Item::WriterFound { .. } | Item::Redirect { .. }) {
-                    self.context.detours.end(from);
-                }
-                self.note_way(from, from, &item);
                 self.on_item(from, item);
             }
-        }
-    }
-
-    /// Answers to a outbox sender go back the way that its last item came.
-    fn note_way(&mut self, origin: NodeId, neighbour: NodeId, item: &Item) {
-        if matches!(item, Item::Envelopes { .. } | Item::WriterWanted { .. }) {
-            self.context.detours.note_way(origin, neighbour);
-        }
-    }
-
-    fn on_relayed(&mut self, sender: NodeId, relayed: Box<Relayed>) {
-        let Relayed { origin, incarnation, target, .. } = *relayed;
-        if target != self.context.me() {
-            if origin == sender {
-                self.context.post(target, Item::Relayed(relayed));
-            }
-        } else if origin != target
-            && Some(incarnation) >= self.context.incarnations.of(origin)
-            && let Ok(
-                item @ (Item::Envelopes { .. }
-                | Item::WriterWanted { .. }
-                | Item::WriterFound { .. }
-                | Item::Redirect { .. }
-                | Item::Ack(_)),
-            ) = codec::decode(&relayed.item)
-        {
-            self.note_way(origin, sender, &item);
-            self.on_item(origin, item);
         }
     }
 
@@ -240,7 +211,6 @@ impl Node {
                 )
             }
             Item::Preload(game) => self.preload(sender, &game),
-            Item::Relayed(relayed) => self.on_relayed(sender, relayed),
             Item::Clock(replica_message) => self.on_clock_message(sender, replica_message),
             Item::Preloading => self.on_preloading(),
             Item::QuotaViolations(quota_violations) => {
@@ -318,7 +288,7 @@ impl Node {
             None => Item::Redirect { from, to, writer: self.hint(to.into()) },
             Some(Err(_)) => return,
         };
-        self.context.post_back(sender, answer);
+        self.context.post(sender, answer);
     }
 
     fn on_envelopes(
@@ -342,6 +312,6 @@ impl Node {
             None => self.hint(to.into()),
             Some(_) => return,
         };
-        self.context.post_back(sender, Item::Redirect { from, to, writer });
+        self.context.post(sender, Item::Redirect { from, to, writer });
     }
 }

@@ -18,6 +18,8 @@ const TURN: Duration = Duration::from_millis(60);
 /// How long a real election is given at first. It doubles with each that fails, since disks may be slow.
 const ELECTION: Duration = Duration::from_millis(150);
 const DOUBLINGS_MAX: u32 = 4;
+/// A vote waits for the sync that is under way and then for its own, first at the candidate and then at the voter.
+const SYNCS_AN_ELECTION: u32 = 4;
 /// After a start, the writer that the map wants has this much head start. So has a well node over one that is
 /// unwell or whose clock is not confirmed.
 const HEAD_START: Duration = Duration::from_millis(400);
@@ -85,7 +87,7 @@ impl Replica {
         self.election.campaign_at = Some(at);
         let reachable = self.log().members().has_majority(|group_member| node.peers.is_up(group_member.node));
         // Raft requires a new leader's log to be durable.
-        if node.now >= at && self.is_synced(node) && !node.writes.has_failed() {
+        if node.now >= at + self.time_for_syncs(node) && self.is_synced(node) && !node.writes.has_failed() {
             // One that has failed for a while is cut off from a leader that the others still have.
             let patience = reachable && self.leaderless_for(node.now) < Duration::from_secs(2);
             self.election.campaign_at = Some(node.now + node.jitter(if patience { TURN } else { 4 * TURN }));
@@ -93,6 +95,16 @@ impl Replica {
             self.raft.campaign(CAMPAIGN_PRE_ELECTION);
             self.absorb(node);
         }
+    }
+
+    /// How much longer an election that is under way is given, because the disks of every majority are slow.
+    fn time_for_syncs(&self, node: &NodeContext) -> Duration {
+        let voters = &self.log().members().voters;
+        let heard = voters.iter().filter(|voter| !node.peers.is_silent(voter.node));
+        let mut times = Vec::from_iter(heard.map(|voter| node.peers.sync_time(voter.node)));
+        times.sort_unstable();
+        let of_majority = times.get(voters.len() / 2).filter(|_| self.election.failures > 0);
+        of_majority.map_or(Duration::ZERO, |time| *time * SYNCS_AN_ELECTION)
     }
 
     /// Call it after a sync, for which a campaign may have been waiting.

@@ -13,7 +13,7 @@ use zonedb_format::replica::EntryId;
 use zonedb_format::replication::ReplicaMessage;
 use zonedb_model::{Moment, rare};
 
-/// A handover that takes longer is given up, and none is tried for as long again.
+/// A handover that takes longer, beyond two round trips, is given up, and none is tried for as long again.
 const HANDOVER_MAX: Duration = Duration::from_millis(700);
 
 pub struct Leading {
@@ -319,7 +319,7 @@ impl Replica {
         let drained = self.applied == self.log().end().index && self.lag_of(transferee) == Some(0);
         let leading = self.leading.as_mut().expect("it has an heir");
         let handover = leading.handover.as_mut().expect("it has an heir");
-        if node.now - handover.since > HANDOVER_MAX {
+        if node.now - handover.since > HANDOVER_MAX + 2 * node.peers.delay(transferee.node) {
             rare!("node: a handover was given up");
             (leading.handover, leading.no_handover_until) = (None, node.now + HANDOVER_MAX);
         } else if drained && handover.asked.is_none_or(|asked| node.now - asked >= RETRY_AFTER / 4) {

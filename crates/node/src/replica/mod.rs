@@ -108,7 +108,7 @@ impl Replica {
         known.find(|group_member| group_member.replica.0 == replica)
     }
 
-    fn leader(&self) -> Option<GroupMember> {
+    pub fn leader(&self) -> Option<GroupMember> {
         self.group_member_of(self.raft.leader_id).filter(|_| self.raft.leader_id != raft::INVALID_ID)
     }
 

@@ -24,8 +24,6 @@ const ELECTION_WAIT_MAX: Duration = Duration::from_millis(40);
 /// A outbox sender pauses for this part of the time for which it has been asking, and for `PAUSE_MAX` at most.
 const PAUSE_DIVISOR: u32 = 16;
 const PAUSE_MAX: Duration = Duration::from_millis(500);
-/// A follower that names a writer which has not answered for this long has not just missed its death.
-const DETOUR_AFTER: Duration = Duration::from_millis(500);
 /// A shard whose writer has not been found for this long counts as stopped, whether or not the directory can say so.
 const STOPPED_AFTER: Duration = Duration::from_secs(3);
 
@@ -40,8 +38,6 @@ pub struct OutboxSender {
     resend_at: Moment,
     /// Since when it has been asking for the writer. Its window is empty meanwhile.
     asking_since: Option<Moment>,
-    /// The writer that followers have named meanwhile, and since when.
-    named: Option<(NodeId, Moment)>,
 }
 
 impl OutboxSender {
@@ -63,14 +59,8 @@ impl Replica {
     pub(super) fn dispatch(&mut self, node: &mut NodeContext, to: ShardId) {
         let (Some(writer), Some(via)) = (&mut self.writer, node.writer_of(to.into())) else { return };
         let resend_at = node.now + RESEND_AFTER;
-        let new = || OutboxSender {
-            via,
-            window: VecDeque::new(),
-            window_bytes: 0,
-            resend_at,
-            asking_since: None,
-            named: None,
-        };
+        let new =
+            || OutboxSender { via, window: VecDeque::new(), window_bytes: 0, resend_at, asking_since: None };
         let outbox_sender = writer.outbox_senders.entry(to).or_insert_with(new);
         if outbox_sender.asking_since.is_some() {
             return;
@@ -87,7 +77,7 @@ impl Replica {
         }
         if !envelopes.is_empty() {
             outbox_sender.resend_at = outbox_sender.resend_at.max(node.now + outbox_sender.transfer_time());
-            node.post_out(
+            node.post(
                 outbox_sender.via,
                 Item::Envelopes {
                     from: shard.id(),
@@ -107,10 +97,8 @@ impl Replica {
         let Some(writer) = &mut self.writer else { return };
         let from = self.machine.shard().id();
         for (&to, outbox_sender) in writer.outbox_senders.iter_mut() {
-            let (is_due, is_silent) = (
-                node.now >= outbox_sender.resend_at,
-                node.peers.is_silent(node.first_hop(outbox_sender.via)),
-            );
+            let (is_due, is_silent) =
+                (node.now >= outbox_sender.resend_at, node.peers.is_silent(outbox_sender.via));
             if is_due || is_silent {
                 node.guess_again(to.into(), outbox_sender.via);
             }
@@ -125,9 +113,8 @@ impl Replica {
                 window_bytes: 0,
                 resend_at: node.now + RESEND_AFTER.max(outbox_sender.pause(node.now)),
                 asking_since: outbox_sender.asking_since.or(Some(node.now)),
-                named: outbox_sender.named,
             };
-            node.post_both_ways(via, Item::WriterWanted { from, to });
+            node.post(via, Item::WriterWanted { from, to });
         }
         self.review_unreached(node);
     }
@@ -144,6 +131,11 @@ impl Replica {
         }
     }
 
+    /// The destinations that count as stopped.
+    pub fn unreached(&self) -> impl Iterator<Item = ShardId> {
+        self.writer.iter().flat_map(|writer| &writer.unreached).copied()
+    }
+
     /// Whether it writes, and would take envelopes as soon as it has room.
     pub fn check_open(&self, node: &NodeContext) -> Result<(), Decline> {
         self.admit(node).or_else(|decline| if decline == Decline::Overloaded { Ok(()) } else { Err(decline) })
@@ -158,7 +150,6 @@ impl Replica {
             rare!("node: envelopes were sent again");
             (outbox_sender.via, outbox_sender.asking_since, outbox_sender.resend_at) =
                 (sender, None, node.now + RESEND_AFTER);
-            outbox_sender.named = None;
             self.dispatch(node, to);
             self.review_unreached(node);
         }
@@ -178,16 +169,6 @@ impl Replica {
                 .max(outbox_sender.pause(node.now));
             outbox_sender.resend_at = outbox_sender.resend_at.min(node.now + wait);
             node.writers.extend(named.map(|writer| (to.into(), writer)));
-            let same = outbox_sender.named.filter(|(writer, _)| named.is_none_or(|named| named == *writer));
-            outbox_sender.named = same.or(named.map(|writer| (writer, node.now)));
-            if let Some((writer, since)) = outbox_sender.named.filter(|_| named.is_some())
-                && outbox_sender.asking_since.is_some()
-                && node.now - since >= DETOUR_AFTER
-                && ![from, writer].contains(&node.me())
-            {
-                rare!("node: envelopes go round a broken link");
-                node.detours.take(node.now, writer, from);
-            }
         }
     }
 
@@ -211,7 +192,7 @@ impl Replica {
 
     pub(super) fn send_ack(node: &mut NodeContext, ack: Ack) {
         if let Some(writer) = node.writer_of(ack.to.into()) {
-            node.post_back(writer, Item::Ack(ack));
+            node.post(writer, Item::Ack(ack));
         }
     }
 }

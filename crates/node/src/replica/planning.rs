@@ -35,6 +35,11 @@ impl Replica {
         if self.is_handing_over() { None } else { self.planner.as_deref_mut() }
     }
 
+    /// Whether its planner has heard of a gateway that the committed map lacks.
+    pub fn has_gateway_to_list(&self, node: &NodeContext) -> bool {
+        self.planner.as_ref().is_some_and(|planner| planner.has_gateway_to_list(node.map()))
+    }
+
     /// Its term, if this replica writes the directory.
     pub fn planning_term(&self) -> Option<u64> {
         self.planner.is_some().then_some(self.raft.term)

@@ -164,6 +164,11 @@ impl Time {
         }
     }
 
+    /// How long ago this node sent the header that `echo` repeats.
+    pub fn age_of(&self, echo: u32) -> Duration {
+        Duration::from_millis(self.sent().wrapping_sub(echo).into())
+    }
+
     /// Takes a header's word on its sender's clock. `echo` is the last `sent` of this node that the sender had by then.
     pub fn hear(&mut self, from: NodeId, signal: ClockSignal, echo: u32) {
         if Bug::OverlookPauses.is_planted() && signal.wall - self.wall() > CLOCKS_AGREE_WITHIN {
@@ -172,7 +177,7 @@ impl Time {
         if signal.is_confirmed {
             self.hear_confirmed(Peer::Node(from), signal.wall);
         }
-        let round_trip = Duration::from_millis(self.sent().wrapping_sub(echo).into());
+        let round_trip = self.age_of(echo);
         if round_trip >= ROUND_TRIP_MAX {
             return;
         }

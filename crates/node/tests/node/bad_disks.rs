@@ -156,16 +156,14 @@ fn turn_every_disk_slow(group: Group, is_writer_first: bool, gap: u64) {
     assert!(has_writer, "replication-2572: {group:?} has no writer after 60 s");
 }
 
-/// Bug replication-2572, which is open.
+/// Bug replication-2572.
 #[test]
-#[should_panic(expected = "replication-2572")]
 fn the_directory_has_a_writer_after_all_disks_have_turned_slow() {
     (2..=10).for_each(|tenths| turn_every_disk_slow(Group::Directory, true, tenths * 100));
 }
 
-/// Bug replication-2572, which is open.
+/// Bug replication-2572.
 #[test]
-#[should_panic(expected = "replication-2572")]
 fn a_shard_has_a_writer_after_all_disks_have_turned_slow() {
     (2..=10).for_each(|tenths| turn_every_disk_slow(ZONE.into(), true, tenths * 100));
 }

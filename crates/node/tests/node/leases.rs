@@ -451,9 +451,8 @@ fn but_not_because_the_directory_s_answers_are_late() {
     assert!(!apart.stays_for(ms(0)));
 }
 
-/// hooks-2570, which is open.
+/// Bug hooks-2570.
 #[test]
-#[should_panic(expected = "hooks-2570")]
 fn a_directory_whose_syncs_take_three_seconds_lets_players_be_seen_off() {
     let mut apart = Apart::with_directory_syncs_of(ms(3000));
     apart.rig.run(ms(5000));

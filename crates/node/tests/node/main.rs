@@ -9,6 +9,7 @@ mod doubts;
 mod failover;
 mod feeds;
 mod fencing;
+mod grey;
 mod isolation;
 mod leases;
 mod payers;

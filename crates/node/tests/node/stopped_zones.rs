@@ -158,9 +158,8 @@ fn messages_go_back_to_a_mended_link_when_their_detour_is_cut() {
     }
 }
 
-/// What remains of bug replication-1045. The two writers share no group, so every shard stays whole.
+/// Bug replication-1045. The two writers share no group, so every shard stays whole.
 #[test]
-#[should_panic(expected = "the message waits for the links")]
 fn messages_go_round_cut_links_to_every_replica_of_their_destination() {
     let mut story = Story::new("");
     let here = story.map.placement(story.here).writer;

@@ -159,6 +159,7 @@ impl Driver {
         self.next_report = now + REPORT_EVERY;
         self.figures.unready = match self.exit.is_requested() {
             true => Some("stopping"),
+            false if self.clients.core.is_stranded() => Some("cut off from most of the cluster"),
             false => (!self.clients.core.is_ready()).then_some("no gateway is usable"),
         };
         (self.figures.core, self.figures.sockets) = self.clients.figures();

@@ -225,6 +225,7 @@ impl Driver {
         }
         self.figures.unready = match self.exit.is_requested() {
             true => Some("stopping"),
+            false if self.own_edge.core.is_stranded() => Some("cut off from most of the cluster"),
             false if self.core.is_ready() && self.own_edge.core.is_ready() => None,
             false => Some("out of touch with the cluster"),
         };

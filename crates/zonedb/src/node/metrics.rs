@@ -26,6 +26,8 @@ pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: 
             "Ticks, repeating timers and start hooks that have lately failed or been late, once for each zone",
             core.troubled_ticks,
         ),
+        ("node_slow", "1 while most of this node's peers find it slow", core.is_slow.into()),
+        ("cut_links", "Servers that this node reaches only through another node", core.cut_links),
         ("log_bytes", "The retained log", core.log_bytes),
         ("disk_failed", "1 while the disk is full or failing", u64::from(!disk_works)),
         ("links", "Connections to other servers and operators", traffic.links as u64),

@@ -57,6 +57,8 @@ pub struct Summary {
     game_version: u64,
     /// Whom the world waits for, after all its nodes have restarted.
     wait_for_clock: Option<String>,
+    /// Each link between two servers that is known to be cut.
+    cut_links: Vec<String>,
     directory: Quorum,
     /// If the game has shared tables.
     shared: Option<SharedShard>,
@@ -171,6 +173,7 @@ impl Summary {
             map_version: map.version,
             game_version: map.game_version,
             wait_for_clock: status.wait_for_clock(),
+            cut_links: status.cut_links(),
             directory: quorum(status, Group::Directory),
             shared: map.shared_shard().map(|shard| SharedShard {
                 shard,
@@ -279,8 +282,12 @@ impl Summary {
             quorum.writer.is_none() && quorum.stall.is_none() && says(STARTING) && says(SILENT)
         };
         let advice = self.groups().any(|(_, quorum)| waits(quorum)).then(|| WAITING_ADVICE.into());
-        let troubles: Vec<_> =
-            [wait, stalls, misplacements, damage, self.shortages(), advice].into_iter().flatten().collect();
+        let cuts = self.cut_links[..self.cut_links.len().min(LISTED_MAX)].join("\n  ");
+        let cuts = (!cuts.is_empty()).then(|| format!("CUT LINKS: {}.\n  {cuts}", self.cut_links.len()));
+        let troubles: Vec<_> = [wait, stalls, cuts, misplacements, damage, self.shortages(), advice]
+            .into_iter()
+            .flatten()
+            .collect();
         if troubles.is_empty() {
             vec!["Every shard has its writer and all its replicas.".into()]
         } else {
@@ -331,6 +338,7 @@ fn node(status: &Status, id: NodeId, zones: &[Zone]) -> Node {
             ClockDoubt::Stepped { .. } => "CLOCK STEPPED",
             ClockDoubt::Unheard { .. } => "CLOCK UNCONFIRMED",
         },
+        Some(NodeReport { is_slow: true, .. }) => "SLOW",
         Some(NodeReport { stopping: true, .. }) => "stopping",
         Some(_) if member.draining => "draining",
         Some(_) => "up",

@@ -30,6 +30,8 @@ pub struct Host {
     pub paused: bool,
     pub deaf: bool,
     pub mute: bool,
+    /// What it sends to other nodes takes this much longer.
+    pub send_delay: Duration,
     /// Maps do not reach it, unless it keeps the directory.
     pub gets_no_maps: bool,
     /// Nobody's word that it has been superseded reaches it.
@@ -131,6 +133,7 @@ impl Host {
             paused: false,
             deaf: false,
             mute: false,
+            send_delay: Duration::ZERO,
             gets_no_maps: false,
             gets_no_fencing: false,
             loads_to_fail: Rc::default(),

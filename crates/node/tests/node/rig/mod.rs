@@ -224,6 +224,8 @@ impl Rig {
             health: Health::Well,
             shares: true,
             is_blocked: false,
+            sync_time: Duration::ZERO,
+            finds_slow: false,
             echo: 0,
             clock: None,
         }
@@ -283,6 +285,7 @@ impl Rig {
     fn carry(&mut self, from: NodeId, to: Peer, message: Message) {
         match (to, message) {
             (AUDITOR, Message::FeedEvent(event)) if self.audited => self.auditor.on_event(from, event),
+            (GATEWAY, Message::Detour(_)) => {}
             (TEST | GATEWAY, message) => self.received.push(message),
             _ if self.hosts[from.0 as usize].mute => {}
             (Peer::Node(to), _) if self.cuts.contains(&(from, to)) => {}
@@ -312,7 +315,8 @@ impl Rig {
     fn transmit(&mut self, from: Peer, to: NodeId, message: Message) {
         self.messages += 1;
         let delay = self.delay + self.jitter.mul_f64(self.random.random::<f64>().powi(4));
-        let mut sent = self.now;
+        let sender = if let Peer::Node(node) = from { self.hosts.get(node.0 as usize) } else { None };
+        let mut sent = self.now + sender.map_or(Duration::ZERO, |host| host.send_delay);
         if let (Some(rate), Peer::Node(_)) = (self.bytes_a_second, from) {
             let busy_until = self.busy_until.entry((from, to)).or_default();
             let (start, size) = (self.now.max(*busy_until), codec::encode(&message).len() as u64);

@@ -5,6 +5,7 @@ mod backpressure;
 mod balancer;
 mod clients;
 mod failures;
+mod grey;
 mod hostile;
 
 use crate::harness::stage::walk;

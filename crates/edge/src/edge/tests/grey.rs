@@ -1,0 +1,63 @@
+//! Gateways that answer, and through which work gets slowly or not at all.
+
+use super::*;
+use crate::Reach;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+impl Rig {
+    fn gateway_in_use(&self) -> usize {
+        self.hellos.last().unwrap().0
+    }
+
+    /// These gateways run for a twentieth of the time, which is too often for them to fall silent.
+    fn throttle(&mut self, gateways: &[usize], seconds: u32) {
+        for _ in 0..4 * seconds {
+            self.paused = gateways.into();
+            self.run(Duration::from_millis(237));
+            self.paused.clear();
+            self.run(Duration::from_millis(13));
+        }
+    }
+}
+
+#[test]
+fn a_client_leaves_a_gateway_with_little_processor_time_unless_all_are_alike() {
+    let mut rig = Rig::new(2);
+    rig.throttle(&[0, 1], 3);
+    assert_eq!(rig.hellos.len(), 1);
+
+    let mut rig = Rig::new(2);
+    let slow = rig.gateway_in_use();
+    rig.throttle(&[slow], 2);
+    assert_eq!((rig.hellos.len(), rig.gateway_in_use()), (2, 1 - slow));
+    rig.run(SECOND);
+    assert_eq!(rig.spread.len(), 1, "it gets no clients until its backoff is over");
+    rig.run(2 * SECOND);
+    assert_eq!(rig.spread.len(), 2);
+}
+
+#[test]
+fn a_gateway_that_reaches_the_nodes_badly_is_only_a_last_resort() {
+    for reach in [Reach::Stranded, Reach::Within(Duration::from_millis(120))] {
+        let mut rig = Rig::new(2);
+        let bad = rig.gateway_in_use();
+        rig.links[bad].set_reach(reach);
+        rig.run(SECOND);
+        assert_eq!(rig.gateway_in_use(), 1 - bad);
+        rig.paused.push(1 - bad);
+        rig.run(SECOND / 2);
+        assert_eq!(rig.gateway_in_use(), bad);
+    }
+}
+
+#[test]
+fn an_edge_is_stranded_only_if_it_misses_a_gateway_that_may_do_better() {
+    let mut rig = Rig::new(2);
+    rig.links.iter_mut().for_each(|links| links.set_reach(Reach::Stranded));
+    rig.run(3 * SECOND);
+    assert!(!rig.edge.is_stranded() && rig.closed.is_none() && rig.hellos.len() == 1);
+    rig.paused.push(1 - rig.gateway_in_use());
+    rig.run(SECOND);
+    assert!(rig.edge.is_stranded() && rig.closed.is_some());
+}

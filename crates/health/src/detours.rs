@@ -1,0 +1,240 @@
+//! Carries all messages between two servers through a third, while the link between them is cut.
+//!
+//! A server that has sent to a peer and heard nothing *probes* it, in rounds: first directly, and then also through nodes
+//! that it does hear. If only such a relay brings an echo, the server sends through that relay and asks the peer to do the
+//! same, so a cut in one direction is covered too. Direct probes go on, and an echo of one ends the detour.
+//!
+//! A change of way may lose or reorder messages, as any link may. No message is ever sent two ways.
+
+use crate::Backoff;
+use std::time::Duration;
+use zonedb_format::detour::{Content, Detour};
+use zonedb_format::{Message, Peer};
+use zonedb_model::{FastMap, Moment, NodeId, codec, rare};
+
+/// The time between two rounds of probes, and before the first. A node's heartbeats come twice as often.
+const ROUND: Duration = Duration::from_millis(100);
+/// A peer that no way leads to has probably stopped. Its rounds last this part of its silence, up to `LONGEST_ROUND`.
+const ROUND_DIVISOR: u32 = 8;
+const LONGEST_ROUND: Duration = Duration::from_secs(1);
+/// An echo or a renewal vouches for its way for this long.
+const PROOF_LASTS: Duration = Duration::from_millis(350);
+/// A node that was heard within this time may be asked to relay.
+const RELAY_HEARD_WITHIN: Duration = Duration::from_secs(1);
+const RELAYS_A_ROUND: usize = 2;
+/// A peer that has been neither sent to nor heard for this long is forgotten.
+const FORGET_AFTER: Duration = Duration::from_secs(3);
+
+/// One server's ways to its peers. Give it what the server sends and receives, and send its `outgoing` as they are.
+#[derive(Default)]
+pub struct Detours {
+    links: FastMap<Peer, Link>,
+    /// The relay for each peer that has one. It is nearly always empty.
+    relays: FastMap<Peer, NodeId>,
+    outgoing: Vec<(Peer, Message)>,
+}
+
+#[derive(Default)]
+struct Link {
+    sent: Moment,
+    /// When a message last came directly.
+    heard: Option<Moment>,
+    search: Option<Search>,
+    /// The relay that the peer has asked for, and when it last did.
+    asked: Option<(NodeId, Moment)>,
+    /// Keeps a detour in use beside a link that comes and goes.
+    backoff: Backoff,
+}
+
+/// The probing of a peer that has not been heard since it was sent something.
+struct Search {
+    since: Moment,
+    next_round: Moment,
+    rounds: usize,
+    /// The relay that has brought an echo, and when it last did.
+    found: Option<(NodeId, Moment)>,
+    /// That relay is in use.
+    is_taken: bool,
+    direct_echo: Option<Moment>,
+}
+
+/// A message that has come by a detour, and who sent it.
+pub type Received = Option<(Peer, Message)>;
+
+fn is_server(peer: Peer) -> bool {
+    matches!(peer, Peer::Node(_) | Peer::Gateway(_))
+}
+
+/// Pings go with this traffic, so it needs no watching, and costs no look-up.
+fn is_bulk(message: &Message) -> bool {
+    matches!(message, Message::Request(_) | Message::Reply(_) | Message::FeedEvent(_))
+}
+
+fn by_way_of(relay: Option<NodeId>, to: Peer, content: Content) -> (Peer, Message) {
+    match relay {
+        Some(relay) => (Peer::Node(relay), Message::Detour(Detour::To(to, content))),
+        None => (to, Message::Detour(Detour::Direct(content))),
+    }
+}
+
+impl Detours {
+    /// Notes a message that is about to be sent, and addresses it to a relay if its peer has one.
+    #[inline]
+    pub fn route(&mut self, now: Moment, to: &mut Peer, message: &mut Message) {
+        // Fencing asks which process is at an address, so only the direct link can answer.
+        if !is_server(*to) || matches!(message, Message::Fencing(_)) {
+            return;
+        }
+        if !is_bulk(message) {
+            let link = self.links.entry(*to).or_default();
+            link.sent = now;
+            if link.heard.is_none_or(|heard| now - heard >= ROUND / 2) {
+                link.search.get_or_insert_with(|| Search::new(now));
+            }
+        }
+        if let Some(relay) = self.relay(*to) {
+            (*to, *message) = by_way_of(Some(relay), *to, Content::Message(codec::encode(message).into()));
+        }
+    }
+
+    /// Notes a message that has come directly.
+    #[inline]
+    pub fn hear(&mut self, now: Moment, from: Peer, message: &Message) {
+        if is_server(from) && !is_bulk(message) {
+            let link = self.links.entry(from).or_default();
+            link.heard = Some(now);
+            link.search.take_if(|search| !search.is_taken);
+        }
+    }
+
+    /// Takes a `Message::Detour`. Returns the message that it has brought for this server, if any.
+    pub fn receive(&mut self, now: Moment, from: Peer, detour: Detour) -> Received {
+        match (detour, from) {
+            _ if !is_server(from) => None,
+            (Detour::Direct(content), _) => self.take(now, from, None, content),
+            (Detour::From(origin, content), Peer::Node(relay)) if is_server(origin) => {
+                self.take(now, origin, Some(relay), content)
+            }
+            (Detour::To(to, content), _) if is_server(to) => {
+                self.outgoing.push((to, Message::Detour(Detour::From(from, content))));
+                None
+            }
+            _ => None,
+        }
+    }
+
+    fn take(&mut self, now: Moment, origin: Peer, relay: Option<NodeId>, content: Content) -> Received {
+        match content {
+            Content::Message(bytes) => return Some((origin, codec::decode(&bytes).ok()?)),
+            Content::Echo => self.links.get_mut(&origin)?.search.as_mut()?.on_echo(now, relay),
+            Content::Probe => self.outgoing.push(by_way_of(relay, origin, Content::Echo)),
+            Content::Renewal => {
+                self.links.entry(origin).or_default().asked = Some((relay?, now));
+                self.relays.entry(origin).or_insert(relay?);
+                self.outgoing.push(by_way_of(relay, origin, Content::Echo));
+            }
+        }
+        None
+    }
+
+    /// Sends the probes that are due, and begins and ends detours. Call it at least every 100 ms.
+    pub fn tick(&mut self, now: Moment) {
+        let is_recent = |heard: Option<Moment>, span| heard.is_some_and(|heard| now - heard < span);
+        let heard = self.links.iter().filter(|(_, link)| is_recent(link.heard, RELAY_HEARD_WITHIN));
+        let nodes = Vec::from_iter(
+            heard.filter_map(|(peer, _)| if let Peer::Node(id) = peer { Some(*id) } else { None }),
+        );
+        self.links.retain(|&peer, link| {
+            link.asked.take_if(|(_, at)| now - *at >= PROOF_LASTS);
+            link.search.take_if(|_| now - link.sent >= FORGET_AFTER);
+            if link.probe(now, peer, &mut self.outgoing) {
+                let others = Vec::from_iter(nodes.iter().filter(|node| Peer::Node(**node) != peer));
+                let first = link.search.as_ref().map_or(0, |search| search.rounds * RELAYS_A_ROUND);
+                for turn in first..first + others.len().min(RELAYS_A_ROUND) {
+                    self.outgoing.push(by_way_of(Some(*others[turn % others.len()]), peer, Content::Probe));
+                }
+            }
+            match link.search.as_ref().and_then(Search::relay).or(link.asked.map(|(relay, _)| relay)) {
+                Some(relay) => self.relays.insert(peer, relay),
+                None => self.relays.remove(&peer),
+            };
+            link.asked.is_some() || is_recent(link.heard.max(Some(link.sent)), FORGET_AFTER)
+        });
+    }
+
+    /// The node through which messages for `peer` now go, if they do not go directly.
+    #[inline]
+    pub fn relay(&self, peer: Peer) -> Option<NodeId> {
+        if self.relays.is_empty() { None } else { self.relays.get(&peer).copied() }
+    }
+
+    /// The peers whose links are cut, each with its relay.
+    pub fn iter(&self) -> impl Iterator<Item = (Peer, NodeId)> {
+        self.relays.iter().map(|(peer, relay)| (*peer, *relay))
+    }
+
+    /// Takes the probes, the echoes and what this server passes on for others.
+    pub fn outgoing(&mut self) -> std::vec::Drain<'_, (Peer, Message)> {
+        self.outgoing.drain(..)
+    }
+}
+
+impl Link {
+    /// Begins a round, if one is due. Returns whether new relays should be tried in it.
+    fn probe(&mut self, now: Moment, peer: Peer, outgoing: &mut Vec<(Peer, Message)>) -> bool {
+        let Some(search) = self.search.as_mut().filter(|search| now >= search.next_round) else {
+            return false;
+        };
+        search.found.take_if(|(_, at)| now - *at >= PROOF_LASTS);
+        let is_mended = search.direct_echo.is_some_and(|at| now - at < PROOF_LASTS);
+        if is_mended && (search.found.is_none() || !self.backoff.is_waiting(now)) {
+            tracing::info!(?peer, "a link works again");
+            self.search = None;
+            return false;
+        }
+        outgoing.push(by_way_of(None, peer, Content::Probe));
+        let was_taken = std::mem::replace(&mut search.is_taken, search.found.is_some());
+        search.rounds += 1;
+        let Some(relay) = search.relay() else {
+            search.next_round = now + ((now - search.since) / ROUND_DIVISOR).clamp(ROUND, LONGEST_ROUND);
+            return search.rounds > 1;
+        };
+        if !was_taken {
+            rare!("messages go round a cut link");
+            tracing::warn!(?peer, %relay, "a link is cut, so its messages go through another node");
+        }
+        if !is_mended {
+            self.backoff.note_failure(now);
+        }
+        (search.since, search.next_round) = (now, now + ROUND);
+        outgoing.push(by_way_of(Some(relay), peer, Content::Renewal));
+        false
+    }
+}
+
+impl Search {
+    fn new(now: Moment) -> Self {
+        Self {
+            since: now,
+            next_round: now + ROUND,
+            rounds: 0,
+            found: None,
+            is_taken: false,
+            direct_echo: None,
+        }
+    }
+
+    fn relay(&self) -> Option<NodeId> {
+        self.found.filter(|_| self.is_taken).map(|(relay, _)| relay)
+    }
+
+    fn on_echo(&mut self, now: Moment, relay: Option<NodeId>) {
+        match (relay, self.found) {
+            (None, _) => self.direct_echo = Some(now),
+            // A peer that was only paused answers every probe at once, so the direct echo gets time to come too.
+            (Some(relay), None) => (self.found, self.next_round) = (Some((relay, now)), now + ROUND / 2),
+            (Some(relay), Some((found, _))) if relay == found => self.found = Some((relay, now)),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The node's part in handling grey failures: messages that go round a cut link, and what it makes of its peers' verdicts.
+
+use super::Node;
+use crate::api::Effect;
+use std::collections::BTreeSet;
+use zonedb_format::{Message, Peer};
+use zonedb_health::{Backoff, Received};
+use zonedb_model::{Moment, ShardId, rare};
+
+/// Whether the node's peers find it slow, and for how long it then takes no writers back.
+#[derive(Default)]
+pub struct Slowness {
+    pub is_slow: bool,
+    pub backoff: Backoff,
+}
+
+impl Node {
+    /// Takes a message from a link. Returns it, or what it has brought by a detour, with its true sender.
+    #[inline]
+    pub(crate) fn unwrap(&mut self, now: Moment, from: Peer, message: Message) -> Received {
+        self.context.detours.hear(now, from, &message);
+        match message {
+            Message::Detour(_) if !self.identity.is_held() || !self.may_take(from, &message) => None,
+            Message::Detour(detour) => self.context.detours.receive(now, from, detour),
+            message => Some((from, message)),
+        }
+    }
+
+    /// Addresses to their relays the messages among the effects whose links are cut.
+    pub(super) fn take_detours(&mut self) {
+        let node = &mut self.context;
+        for effect in node.effects.iter_mut().take_while(|_| self.identity.is_held()) {
+            if let Effect::Send(to, message) = effect {
+                node.detours.route(node.now, to, message);
+            }
+        }
+        node.effects.extend(node.detours.outgoing().map(|(to, message)| Effect::Send(to, message)));
+    }
+
+    /// At every tick.
+    pub(super) fn judge_slowness(&mut self) {
+        let is_slow = self.context.peers.is_found_slow();
+        if is_slow {
+            rare!("node: its peers find it slow");
+            self.slowness.backoff.note_failure(self.context.now);
+        }
+        match (std::mem::replace(&mut self.slowness.is_slow, is_slow), is_slow) {
+            (false, true) => {
+                tracing::warn!("this node's peers find it slow: check its network and its processor")
+            }
+            (true, false) => tracing::info!("this node's peers no longer find it slow"),
+            _ => {}
+        }
+    }
+
+    /// Whether it is in touch with no group's leader.
+    pub(super) fn is_stranded(&self) -> bool {
+        match self.replicas.iter().next() {
+            Some(_) => self.replicas.iter().all(|replica| replica.leader().is_none()),
+            None => self.is_directory_silent(),
+        }
+    }
+
+    /// The servers that it reaches only through another node, in order.
+    pub(super) fn cut_links(&self) -> Box<[Peer]> {
+        BTreeSet::from_iter(self.context.detours.iter().map(|(peer, _)| peer)).into_iter().collect()
+    }
+
+    /// The zones that its writers have long had envelopes for, in order.
+    pub(super) fn unreached(&self) -> Box<[ShardId]> {
+        BTreeSet::from_iter(self.replicas.iter().flat_map(|replica| replica.unreached()))
+            .into_iter()
+            .collect()
+    }
+}

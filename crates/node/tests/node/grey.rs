@@ -1,0 +1,106 @@
+//! Nodes that run, and through which work gets slowly or only from some peers.
+
+use crate::rig::{GATEWAY, Rig, Shape, ms};
+use std::time::Duration;
+use zonedb_format::Message;
+use zonedb_model::{GatewayId, NodeId};
+
+fn cluster(nodes: u32) -> Rig {
+    Rig::new(Shape { nodes, columns: 8, ..Shape::default() })
+}
+
+/// The nodes run for a twentieth of the time, each at another moment.
+fn throttle(rig: &mut Rig, nodes: &[usize], span: Duration) {
+    for step in 0..span.as_millis() as usize {
+        nodes.iter().for_each(|node| rig.hosts[*node].paused = (step + 60 * node) % 250 < 237);
+        rig.run(ms(1));
+    }
+    nodes.iter().for_each(|node| rig.hosts[*node].paused = false);
+}
+
+#[test]
+fn a_node_with_a_slow_link_loses_its_writers_once_and_for_as_long_as_that_lasts() {
+    for (nodes, delay) in [(3, 60), (4, 120), (3, 300), (4, 450), (4, 1500)] {
+        let mut rig = cluster(nodes);
+        rig.hosts[0].send_delay = ms(delay);
+        rig.until("its writers leave", ms(2000), |rig| rig.metrics(0).writers == 0);
+        rig.run(ms(2000));
+        let elections = rig.total(|metrics| metrics.elections_won);
+        rig.run(ms(15_000));
+        assert_eq!(rig.total(|metrics| metrics.elections_won), elections, "with {delay} ms");
+        assert!(
+            rig.metrics(0).is_slow && rig.total(|metrics| metrics.is_slow.into()) == 1,
+            "with {delay} ms"
+        );
+        rig.hosts[0].send_delay = Duration::ZERO;
+        rig.until("it writes again", ms(40_000), |rig| rig.metrics(0).writers > 0);
+        rig.finish();
+    }
+}
+
+#[test]
+fn a_node_with_little_processor_time_loses_its_writers() {
+    let mut rig = cluster(4);
+    throttle(&mut rig, &[1], ms(2000));
+    for _ in 0..20 {
+        assert!(rig.metrics(1).writers == 0 && rig.metrics(1).is_slow);
+        throttle(&mut rig, &[1], ms(500));
+    }
+    rig.finish();
+}
+
+#[test]
+fn a_node_that_keeps_relapsing_is_given_writers_ever_more_seldom() {
+    let mut rig = cluster(3);
+    let mut relapse = || {
+        rig.hosts[1].send_delay = ms(120);
+        rig.run(ms(2500));
+        rig.hosts[1].send_delay = Duration::ZERO;
+        rig.run(ms(7000));
+        rig.metrics(1).writers > 0
+    };
+    let returns = [(); 7].map(|()| relapse());
+    assert!(returns[0] && returns[3..] == [false; 4], "{returns:?}");
+}
+
+#[test]
+fn no_writer_moves_if_all_nodes_are_slow_alike() {
+    let mut rig = cluster(4);
+    rig.players.active = false;
+    rig.run(ms(5000));
+    let elections = rig.total(|metrics| metrics.elections_started);
+    rig.hosts.iter_mut().zip([60, 80, 100, 120]).for_each(|(host, delay)| host.send_delay = ms(delay));
+    rig.run(ms(20_000));
+    assert_eq!(rig.total(|metrics| metrics.elections_started), elections);
+}
+
+#[test]
+fn every_replica_keeps_up_across_a_cut_link() {
+    for cuts in [&[(0, 1), (1, 0)][..], &[(0, 1)], &[(1, 0)]] {
+        let mut rig = cluster(3);
+        rig.cuts = cuts.iter().map(|(from, to)| (NodeId(*from), NodeId(*to))).collect();
+        rig.run(ms(3000));
+        rig.players.longest_wait = Duration::ZERO;
+        for _ in 0..100 {
+            rig.run(ms(100));
+            assert!(rig.is_ready());
+        }
+        assert!(rig.players.longest_wait < ms(100), "{:?}", rig.players.longest_wait);
+        assert_eq!([0, 1, 2].map(|node| rig.metrics(node).cut_links), [1, 1, 0]);
+        rig.cuts.clear();
+        rig.until("the detour ends", ms(2000), |rig| rig.total(|metrics| metrics.cut_links) == 0);
+        rig.finish();
+    }
+}
+
+#[test]
+fn only_a_node_on_the_losing_side_tells_gateways_that_it_is_stranded() {
+    let mut rig = cluster(3);
+    (rig.hosts[0].deaf, rig.hosts[0].mute) = (true, true);
+    rig.run(ms(700));
+    let (gateway, sent) = (GatewayId(2), 7);
+    for node in 0..3 {
+        let answers = rig.ask_as(GATEWAY, node, Message::Checkup { gateway, sent });
+        assert!(answers.contains(&Message::CheckedUp { gateway, sent, is_stranded: node == 0 }));
+    }
+}
