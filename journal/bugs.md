@@ -441,7 +441,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [logic-1040](bugs/logic-1040-a-row-that-is-found-gives-up-its-place.md) | A row that every search finds gives up its place, and its messages wait for its stopped home | fixed |
 | [replication-1041](bugs/replication-1041-snapshots-never-finish-over-a-slow-link.md) | Over a link of limited bandwidth a replica's snapshots never finish | fixed |
 | [backup-1042](bugs/backup-1042-restore-over-a-slow-link.md) | `zonedb restore` could not finish over a slow link | fixed |
-| [replication-1045](bugs/replication-1045-a-cut-link-between-two-writers-strands-rows.md) | One cut link between two zones' writers strands every row that crosses | partly fixed |
+| [replication-1045](bugs/replication-1045-a-cut-link-between-two-writers-strands-rows.md) | One cut link between two zones' writers strands every row that crosses | fixed |
 | [replication-1046](bugs/replication-1046-replacing-two-machines-at-once.md) | The runbook for replacing a machine, used on two at once, loses committed calls | fixed |
 | [replication-1047](bugs/replication-1047-a-new-machine-at-a-drained-address.md) | A new machine at a drained node's address gets no share | fixed |
 | [edges-1120](bugs/edges-1120-idle-mirrors-pile-up.md) | One guest can make a gateway mirror the whole world, because idle mirrors are dropped too slowly | fixed |
@@ -579,9 +579,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [calls-2581](bugs/calls-2581-message-reorders-throttled-timers.md) | A message could change the order of one payer's throttled timers | fixed |
 | [logic-2580](bugs/logic-2580-idle-zone-takes-a-new-tick-for-old.md) | After an upgrade, an idle zone took a newly published tick for an old one | fixed |
 | [queries-2590](bugs/queries-2590-long-list-is-decoded-at-every-step.md) | An honest resume stalled a gateway, if a long list aimed its query | fixed |
-| [hooks-2570](bugs/hooks-2570-slow-directory-stops-disconnect-hooks.md) | While the directory's syncs take seconds, a dead gateway stops `onDisconnect` | open |
+| [hooks-2570](bugs/hooks-2570-slow-directory-stops-disconnect-hooks.md) | While the directory's syncs take seconds, a dead gateway stops `onDisconnect` | fixed |
 | [hooks-2571](bugs/hooks-2571-overruled-node-waits-after-a-suspension.md) | After a suspension, a node whose wrong clock was overruled can stop its zones until that clock is corrected | part of the fault model |
-| [replication-2572](bugs/replication-2572-slow-disks-elect-no-writer.md) | If all disks of the directory or of an idle shard turn slow, it can be left without a writer | open |
+| [replication-2572](bugs/replication-2572-slow-disks-elect-no-writer.md) | If all disks of the directory or of an idle shard turn slow, it can be left without a writer | fixed |
 | [edges-2620](bugs/edges-2620-client-does-not-catch-up-in-one-seed.md) | In one simulated run, a client had not caught up 28 s after the last fault | open |
 | [checks-2621](bugs/checks-2621-old-connection-is-closed-before-its-kick.md) | The test of a kick failed if the higher connection closed the lower first | fixed |
 | [replication-2630](bugs/replication-2630-absent-founder-counts-as-a-lost-disk.md) | A shard waits after one bad disk, if one of its founders has yet to start | open |

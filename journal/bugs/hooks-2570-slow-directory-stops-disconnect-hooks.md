@@ -1,6 +1,6 @@
 # hooks-2570: While the directory's syncs take seconds, a dead gateway stops `onDisconnect`
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,12 +13,13 @@ By reading, the probe of an idle disk takes so long that the directory counts as
 
 ## Fix
 
-None was tried. A committed entry that was proposed after the gateway's removal could end the nodes' doubt.
+Nodes doubt the map because it may lack a running gateway. The directory's writer knows whether it has heard of one, so it now reports its stall only while it has a gateway to list.
+Remembering the gateways that the map has dropped would not have covered one that died before it was ever listed, as in the test.
 
 ## Test
 
-`a_directory_whose_syncs_take_three_seconds_lets_players_be_seen_off` in `crates/node/tests/node/leases.rs` is expected to fail.
+`a_directory_whose_syncs_take_three_seconds_lets_players_be_seen_off` in `crates/node/tests/node/leases.rs`. `and_while_the_directory_answers_but_cannot_commit` shows that the doubt remains where it is needed.
 
 ## Cost
 
-None, since nothing has changed.
+None.

@@ -1,6 +1,6 @@
 # replication-1045: One cut link between two zones' writers strands every row that crosses
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -12,23 +12,15 @@ Envelopes went only from writer to writer. Both shards went on committing, so ne
 
 ## Fix
 
-A courier that gets no answer already asks the destination's other replicas, which name their writer. Once they have named the same one for 500 ms, the node sends its envelopes for that writer's node through the replica that named it. Answers come back the same way. The direct link is tried again after 30 s, and another replica takes over if that one dies.
+The first fix sent envelopes through a follower of their destination. It left out a writer that reached none of that shard's replicas, updates of rows near a border, and `zonedb status`.
+It also let a detour outlive its cut ([replication-1401](replication-1401-a-detour-outlives-its-cut.md)).
 
-The queues' numbers make each envelope take effect once and in order, whichever way it comes. A relayed item names the process that made it, so a superseded one is still ignored.
-
-Updates of the rows near a border are not relayed, so the two zones do not see over their border while the link is cut, which T3 allows. `zonedb status` still does not show such a link.
-
-**What remains.** A writer that can reach none of the destination's replicas has nobody to send through. With `--replicas 1`, one cut link is enough for that. Rows and messages then wait for the link, and `zonedb status --check` passes unless some shard has replicas on both sides. The writer knows which destinations it has not reached for 3 s, so its report could carry them. That has not been built.
+Now [every message between two servers goes through any node that reaches both](../grey-failures.md#cut-links). Reports name such links, and the zones that a writer has no way to, so `zonedb status --check` fails.
 
 ## Test
 
-`messages_go_round_a_cut_link_between_two_writers`, in `crates/node/tests/node/stopped_zones.rs`, cuts the link both ways and each way alone, and then kills each relay in turn. `messages_go_round_cut_links_to_every_replica_of_their_destination` is expected to fail, and shows what remains.
+`messages_go_round_a_cut_link_between_two_writers` and `messages_go_round_cut_links_to_every_replica_of_their_destination`, in `crates/node/tests/node/stopped_zones.rs`.
 
 ## Cost
 
-Nodes have a new item. While a link is cut, crossings take one more hop each way, and wait for about a second every 30 s.
-
-## Review
-
-An independent tester reran the first case on real processes, and it held. About 73,000 moves with ordered messages across cut links lost, doubled and reordered nothing.
-The tester also found that a detour outlived its cut. That is [replication-1401](replication-1401-a-detour-outlives-its-cut.md), which is fixed.
+While a link is cut, its messages take one more hop.

@@ -1,6 +1,6 @@
 # replication-2572: If all disks of the directory or of an idle shard turn slow, it can be left without a writer
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -30,13 +30,13 @@ A vote then needs syncs that outlast the election's timeout, which stops doublin
 
 ## Fix
 
-No fix was tried. The tester's reading points to two places: the limit on the election's timeout, and the handover to a follower whose disk has not yet been found slow.
+Every header says how long its sender's disk takes to sync. An election that is under way is given four of the quickest majority's syncs on top of its timeout, without a cap.
+The writer may still hand over to a follower whose disk is about to be found slow, which now costs one election.
 
 ## Test
 
-In `crates/node/tests/node/bad_disks.rs`, `the_directory_has_a_writer_after_all_disks_have_turned_slow` and `a_shard_has_a_writer_after_all_disks_have_turned_slow` are expected to fail. They use syncs of 3 s.
-Their control, `both_have_one_if_their_followers_disks_turned_slow_first`, passes.
+`the_directory_has_a_writer_after_all_disks_have_turned_slow` and `a_shard_has_a_writer_after_all_disks_have_turned_slow`, in `crates/node/tests/node/bad_disks.rs`.
 
 ## Cost
 
-None, since nothing has changed.
+Two bytes in each header. A sync of under 50 ms counts as zero, so elections on healthy disks are as before.

@@ -357,6 +357,7 @@ impl Planner {
                     id: it.id,
                     clients: it.clients,
                     mirrors: it.mirrors,
+                    is_stopping: it.url.is_empty(),
                     heaviest: it.heaviest.clone(),
                 })
                 .collect(),

@@ -116,6 +116,8 @@ pub struct NodeReport {
     pub cut_links: Box<[crate::Peer]>,
     /// The zones that its writers have had rows or messages for, and have not reached for seconds.
     pub unreached: Box<[ShardId]>,
+    /// The URLs of the gateways that have lately left the map, and have not been replaced.
+    pub missing_gateways: Box<[String]>,
     /// The map does not yet show the address, machine or `--hosts` that it was started with.
     pub is_joining: bool,
     /// Why its clock is not confirmed, unless that has only just begun.
@@ -340,6 +342,7 @@ pub struct GatewayLoad {
     pub id: GatewayId,
     pub clients: u32,
     pub mirrors: u32,
+    pub is_stopping: bool,
     /// The identities and the zones that have lately cost it the most.
     pub heaviest: Vec<Consumer>,
 }

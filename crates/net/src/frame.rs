@@ -31,6 +31,12 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
+    /// Adds the frames of an outbox from which nothing has been written.
+    pub fn append(&mut self, mut other: Self) {
+        self.seal();
+        self.bytes.extend_from_slice(other.unwritten());
+    }
+
     pub fn len(&self) -> usize {
         self.bytes.len() - self.written
     }

@@ -22,15 +22,19 @@ use ring::hmac;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use zonedb_format::{Peer, versions};
 use zonedb_model::{HistoryId, NodeId, codec};
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
+/// If a name has several addresses, each has this head start over the next.
+const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(100);
 const GREET_WITHIN: Duration = Duration::from_secs(5);
 /// Not `tls::FIRST_BYTE`.
 const NOTE_MARK: u8 = b'z';
@@ -204,6 +208,34 @@ impl Identity {
 
     /// `wanted` is the node that should answer, or a seed if any may.
     pub async fn dial(self, address: String, wanted: Peer) -> Result<Greeted, Failure> {
+        // The resolver has its own time limits, and a look-up that was given up would still hold a thread.
+        let addresses = Vec::from_iter(lookup_host(address).await?);
+        self.dial_any(addresses, wanted).await
+    }
+
+    /// Races whole handshakes, since a frozen process, or another node, accepts a connection too.
+    async fn dial_any(self, addresses: Vec<SocketAddr>, wanted: Peer) -> Result<Greeted, Failure> {
+        let (mut addresses, mut attempts, mut failures) = (addresses.into_iter(), JoinSet::new(), Vec::new());
+        loop {
+            if let Some(address) = addresses.next() {
+                attempts.spawn(self.clone().dial_one(address, wanted));
+            }
+            match timeout(NEXT_ADDRESS_AFTER, attempts.join_next()).await {
+                Ok(Some(Ok(Ok(greeted)))) => return Ok(greeted),
+                Ok(Some(Ok(Err(failure)))) => failures.push(failure),
+                Ok(Some(Err(error))) => failures.push(io::Error::from(error).into()),
+                Ok(None) => break,
+                Err(_) => {}
+            }
+        }
+        let weight = |failure: &Failure| (matches!(failure, Failure::Refused(_)), !failure.shows_absence());
+        Err(failures
+            .into_iter()
+            .max_by_key(weight)
+            .unwrap_or_else(|| io::Error::other("the name has no address").into()))
+    }
+
+    async fn dial_one(self, address: SocketAddr, wanted: Peer) -> Result<Greeted, Failure> {
         let socket =
             timeout(CONNECT_WITHIN, TcpStream::connect(address)).await.map_err(io::Error::from)??;
         timeout(GREET_WITHIN, self.introduce(socket, wanted)).await.map_err(io::Error::from)?
@@ -306,4 +338,20 @@ fn nonsense() -> io::Error {
         io::ErrorKind::InvalidData,
         "the other end does not speak zonedb's protocol between servers",
     )
+}
+
+#[tokio::test]
+async fn a_dial_gets_past_addresses_that_are_closed_frozen_or_another_nodes() {
+    let identity = |me| Identity::new(Config { me, ..Config::operator(Vec::new(), "token") });
+    let bind = async || tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listeners = [bind().await, bind().await, bind().await, bind().await];
+    let addresses = listeners.iter().map(|it| it.local_addr().unwrap()).collect();
+    let [closed, _frozen, other, right] = listeners;
+    drop(closed);
+    for (id, listener) in [(1, other), (2, right)] {
+        let node = identity(Peer::Node(NodeId(id)));
+        tokio::spawn(async move { node.accept(listener.accept().await.unwrap().0).await });
+    }
+    let wanted = Peer::Node(NodeId(2));
+    assert_eq!(identity(Peer::Operator(1)).dial_any(addresses, wanted).await.unwrap().peer, wanted);
 }

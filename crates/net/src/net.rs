@@ -357,8 +357,14 @@ impl Net {
         match result.and_then(|greeted| self.check_history(greeted)) {
             Ok(greeted) => {
                 self.pauses.remove(&wanted);
-                self.routes.entry(greeted.peer).or_insert(id);
-                self.open(id, greeted);
+                // A seed may lead to a node whose address on the map is dead.
+                let route = self.routes.entry(greeted.peer).or_insert(id);
+                let stuck = self.links.get_mut(route).filter(|old| *route != id && old.stream.is_none());
+                let waiting = stuck.map(|old| std::mem::take(&mut old.outbox));
+                if waiting.is_some() {
+                    *route = id;
+                }
+                self.open(id, greeted).outbox.append(waiting.unwrap_or_default());
             }
             Err(failure) => {
                 let pause =

@@ -14,6 +14,7 @@ mod backfill;
 mod context;
 mod disk;
 mod feed_snapshot;
+mod gateway_roster;
 mod gateways;
 pub mod hearing;
 mod incarnations;

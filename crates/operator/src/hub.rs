@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use zonedb_format::map::Map;
 use zonedb_format::operator::{Order, Response};
@@ -78,17 +79,29 @@ impl Hub {
             }
         }
         let (known, seeds) = (known.borrow().clone(), self.seeds.join(", "));
-        if known.map.is_some() || known.pongs == 0 {
-            return Err(Error::Unreachable(seeds));
-        }
-        for (seed, address) in (0..).zip(&*self.seeds) {
-            if let Some(Response::Failed(why)) =
-                self.order(Peer::Seed(seed), Order::Introduce, ASK_WITHIN).await
-            {
+        let ask = |seed| {
+            let hub = self.clone();
+            async move { (seed, hub.order(Peer::Seed(seed), Order::Introduce, ASK_WITHIN).await) }
+        };
+        let mut answers = (0..self.seeds.len() as u16).map(ask).collect::<JoinSet<_>>().join_all().await;
+        answers.sort_by_key(|(seed, _)| *seed);
+        for ((_, answer), address) in answers.into_iter().zip(&*self.seeds) {
+            if let Some(Response::Failed(why)) = answer {
                 return Err(Error::MapLost(format!("no node gave a map. At {address}, {why}")));
             }
         }
-        Err(Error::NotFounded(seeds))
+        Err(if known.map.is_some() || known.pongs == 0 {
+            Error::Unreachable(seeds)
+        } else {
+            Error::NotFounded(seeds)
+        })
+    }
+
+    /// Connects to every seed. A node that is found there is then reached, whatever address the map has for it.
+    pub async fn greet_seeds(&self) {
+        for to in (0..self.seeds.len() as u16).map(Peer::Seed) {
+            _ = self.outgoing.send(Outgoing { to, message: Message::Ping(None), answer: None }).await;
+        }
     }
 
     fn informants(&self, round: usize) -> Vec<Peer> {

@@ -164,7 +164,38 @@ impl Status {
 
     /// The first thing that an operator should put right, if there is one.
     pub fn trouble(&self) -> Option<String> {
-        self.unreadiness().or_else(|| self.wrong_clock()).or_else(|| self.cut_links().into_iter().next())
+        self.unreadiness()
+            .or_else(|| self.wrong_clock())
+            .or_else(|| self.cut_links().into_iter().next())
+            .or_else(|| self.lack_of_gateways())
+    }
+
+    /// Says so if the world has lost all its gateways, or has lately lost half of them. A world that has never had one is
+    /// still being set up.
+    pub fn lack_of_gateways(&self) -> Option<String> {
+        let serving = self.overview.as_ref()?.gateways.iter().filter(|it| !it.is_stopping);
+        let running = BTreeSet::from_iter(serving.map(|it| it.id.process()));
+        let listed =
+            BTreeMap::from_iter(self.map.gateways.iter().map(|(id, it)| (id.process(), it.url.as_str())));
+        let is_served = |url| running.iter().any(|id| listed.get(id) == Some(&url));
+        let removed =
+            self.reports.values().map(|report| &report.missing_gateways).max_by_key(|urls| urls.len());
+        let silent = listed.values().copied().filter(|url| !is_served(*url));
+        let missing = Vec::from_iter(removed.into_iter().flatten().map(String::as_str).chain(silent));
+        if running.is_empty() && !(missing.is_empty() && self.map.regions.is_empty()) {
+            return Some(
+                "no gateway is running, so players cannot play: start one with `zonedb gateway`".into(),
+            );
+        }
+        (missing.len() >= running.len().max(1)).then(|| {
+            format!(
+                "{} of {} gateways have stopped and not come back: {}. Start them. If they were taken away on purpose, this \
+                 ends after five minutes",
+                missing.len(),
+                missing.len() + running.len(),
+                missing.join(", ")
+            )
+        })
     }
 
     /// Describes each link that is known to be cut. Its messages go through another node, if any reaches both ends.
@@ -270,13 +301,22 @@ impl Operator {
     /// Does not wait for nodes that are known to be `silent`.
     pub async fn status_without(&self, silent: &[NodeId]) -> Result<Status> {
         let mut map = self.map().await?;
+        self.hub.greet_seeds().await;
         let limit = ANSWER_WITHIN + AND_FOR_EACH_NODE * map.nodes.len() as u32;
         let of_nodes = map.nodes.keys().map(|node| (*node, Order::Status));
         let of_directory =
             map.directory.nodes().map(|node| (node, Order::Directory(DirectoryOrder::Overview)));
         let (mut reports, mut overview) = (BTreeMap::new(), None);
-        let orders = of_nodes.chain(of_directory).filter(|(node, _)| !silent.contains(node));
-        for (node, response) in self.order_each(orders, limit).await {
+        let orders = Vec::from_iter(of_nodes.chain(of_directory).filter(|(node, _)| !silent.contains(node)));
+        let asked = Instant::now();
+        let mut responses = self.order_each(orders.iter().cloned(), limit).await;
+        // A node's address on the map may have refused the connection before a seed led to its new one.
+        let missed = Vec::from_iter(responses.iter().filter(|(_, it)| it.is_none()).map(|(node, _)| *node));
+        if !missed.is_empty() && asked.elapsed() < limit {
+            let again = orders.into_iter().filter(|(node, _)| missed.contains(node));
+            responses.extend(self.order_each(again, limit.saturating_sub(asked.elapsed())).await);
+        }
+        for (node, response) in responses {
             match response {
                 Some(Response::Report(report)) => _ = reports.insert(node, *report),
                 Some(Response::Overview(heard)) => overview = Some(heard),

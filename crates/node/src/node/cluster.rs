@@ -6,6 +6,7 @@
 use super::Node;
 use crate::context::Loaded;
 use crate::disk::{CheckpointJob, DiskOp, RecoveredGroup, WriteId};
+use crate::gateway_roster::GatewayRoster;
 use crate::replica::Replica;
 use crate::scheduler::Scheduler;
 use crate::time::Time;
@@ -73,6 +74,7 @@ pub struct Cluster {
     /// The version that the directory's writer named when it first answered, after the start or after a silence. The
     /// node's own map may be far older.
     version_to_reach: Option<u64>,
+    gateway_roster: GatewayRoster,
 }
 
 impl Cluster {
@@ -100,6 +102,7 @@ impl Cluster {
             report_taken_at: never,
             awaited: None,
             version_to_reach: None,
+            gateway_roster: GatewayRoster::default(),
         }
     }
 
@@ -395,6 +398,8 @@ impl Node {
         if self.map().is_none() {
             return self.ask_a_seed();
         }
+        let gateways = self.context.map().gateways.iter().map(|(id, entry)| (*id, entry.url.as_str()));
+        self.cluster.gateway_roster.follow(now, gateways);
         if let Some(silent) = self.cluster.awaited.take() {
             self.context.guess_again(GroupId::DIRECTORY, silent);
             self.ask_a_seed();
@@ -468,6 +473,7 @@ impl Node {
             disk: node.writes.condition(node.now),
             is_damaged: self.is_damaged,
             is_slow: self.slowness.is_slow,
+            missing_gateways: self.cluster.gateway_roster.missing(),
             cut_links: self.cut_links(),
             unreached: self.unreached(),
             lacks_clock: self.lacks_clock(),

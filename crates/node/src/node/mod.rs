@@ -26,7 +26,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::feed::Outline;
 use zonedb_format::map::{Atlas, Map};
-use zonedb_format::operator::{Disk, Role, Stall};
+use zonedb_format::operator::{Disk, Order, Response, Role, Stall};
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::Health;
 use zonedb_format::request::{Ask, Decline, Request};
@@ -57,6 +57,9 @@ const STOP_MIN: Duration = Duration::from_millis(250);
 const STOP_MAX: Duration = Duration::from_secs(3);
 /// A gateway is told of new writers for this long after its last ping.
 const AUDIENCE_FOR: Duration = Duration::from_secs(2);
+const WAITS_FOR_ID: &str = "the node's id was last used at another address. It waits to hear from a node that has stayed \
+    where it was, or from every other node if all have moved. Start the missing nodes, and list every node's address in \
+    --join. If all have moved and one is gone for good, start a node with an empty folder and that node's --id";
 
 pub struct Node {
     context: NodeContext,
@@ -135,6 +138,11 @@ impl Node {
         self.context.set_time(now);
         if self.may_take(from, &message) {
             self.route(from, message);
+        } else if let (Peer::Operator(_), Message::Order { ticket, order: Order::Introduce }) =
+            (from, message)
+        {
+            self.context
+                .send(from, Message::Response { ticket, response: Response::Failed(WAITS_FOR_ID.into()) });
         }
     }
 

@@ -29,7 +29,8 @@ pub struct Args {
     /// Print everything, as one JSON object.
     #[arg(long)]
     json: bool,
-    /// Fail unless every group has its writer and all its replicas, is committing, and is where it should be.
+    /// Fail unless every group has its writer and all its replicas, is committing, and is where it should be, no link is cut,
+    /// and most gateways are running.
     #[arg(long)]
     check: bool,
     #[command(flatten)]
@@ -59,6 +60,8 @@ pub struct Summary {
     wait_for_clock: Option<String>,
     /// Each link between two servers that is known to be cut.
     cut_links: Vec<String>,
+    /// Why too few gateways are running, if that is so.
+    lack_of_gateways: Option<String>,
     directory: Quorum,
     /// If the game has shared tables.
     shared: Option<SharedShard>,
@@ -174,6 +177,7 @@ impl Summary {
             game_version: map.game_version,
             wait_for_clock: status.wait_for_clock(),
             cut_links: status.cut_links(),
+            lack_of_gateways: status.lack_of_gateways(),
             directory: quorum(status, Group::Directory),
             shared: map.shared_shard().map(|shard| SharedShard {
                 shard,
@@ -215,6 +219,7 @@ impl Summary {
         } else {
             parts.push(table("gateway url zones clients mirrors", self.gateways.iter().map(gateway)));
         }
+        parts.extend(self.lack_of_gateways.iter().map(|why| format!("GATEWAYS MISSING: {why}.")));
         let mut hottest: Vec<_> = self.zones.iter().collect();
         hottest.sort_by_key(|zone| Reverse((zone.load, zone.lag)));
         let zone = |it: &Zone| {

@@ -127,3 +127,17 @@ async fn nodes_that_share_a_kernel_are_one_machine() {
     cluster.add_node().start();
     eventually("the check to pass", async || check(&cluster).await.0.then_some(())).await;
 }
+
+#[tokio::test]
+async fn the_check_fails_before_the_last_gateway_is_gone() {
+    let mut cluster = Cluster::start(Shape { gateways: 2, ..one_zone() }).await;
+    cluster.gateways[0].terminate().await;
+    wait_for_complaint(&cluster, "1 of 2 gateways have stopped").await;
+    let is_removed = async || (cluster.operator.latest_map().await.ok()?.gateways.len() == 1).then_some(());
+    eventually("it to leave the map", is_removed).await;
+    wait_for_complaint(&cluster, "1 of 2 gateways have stopped").await;
+    cluster.gateways[1].kill();
+    wait_for_complaint(&cluster, "no gateway is running").await;
+    cluster.gateways.iter_mut().for_each(|gateway| gateway.start());
+    eventually("the check to pass", async || check(&cluster).await.0.then_some(())).await;
+}
