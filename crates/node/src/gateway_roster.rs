@@ -53,8 +53,8 @@ impl GatewayRoster {
         }
     }
 
-    pub fn missing(&self) -> Box<[String]> {
-        self.missing.iter().map(|(url, _)| url.clone()).collect()
+    pub fn missing(&self, now: Moment) -> Box<[String]> {
+        self.missing.iter().filter(|(_, left)| now - *left < MISSED_FOR).map(|(url, _)| url.clone()).collect()
     }
 }
 
@@ -64,7 +64,7 @@ fn a_gateway_is_missed_until_it_is_replaced_or_five_minutes_have_passed() {
     let mut missing_at = |seconds: u64, urls: &[&str]| {
         let id = |url: &str| GatewayId(u64::from(url.as_bytes()[0]) << 32);
         roster.follow(Moment(seconds * 1_000_000), urls.iter().map(|url| (id(url), *url)));
-        roster.missing().concat()
+        roster.missing(Moment(seconds * 1_000_000)).concat()
     };
     assert_eq!(missing_at(0, &["a", "b", "c"]), "");
     assert_eq!(missing_at(10, &["c"]), "ab");

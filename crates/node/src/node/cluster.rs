@@ -147,6 +147,10 @@ impl Node {
     pub(super) fn follow_map(&mut self) {
         let Some(map) = self.context.atlas.map() else { return };
         let badge = &mut self.context.peers.badge;
+        if badge.map_version != map.version {
+            let gateways = map.gateways.iter().map(|(id, entry)| (*id, entry.url.as_str()));
+            self.cluster.gateway_roster.follow(self.context.now, gateways);
+        }
         (badge.history, badge.map_version) = (map.world.history, map.version);
         if self.context.map_reshaped {
             self.seek_id(false);
@@ -398,8 +402,6 @@ impl Node {
         if self.map().is_none() {
             return self.ask_a_seed();
         }
-        let gateways = self.context.map().gateways.iter().map(|(id, entry)| (*id, entry.url.as_str()));
-        self.cluster.gateway_roster.follow(now, gateways);
         if let Some(silent) = self.cluster.awaited.take() {
             self.context.guess_again(GroupId::DIRECTORY, silent);
             self.ask_a_seed();
@@ -473,7 +475,7 @@ impl Node {
             disk: node.writes.condition(node.now),
             is_damaged: self.is_damaged,
             is_slow: self.slowness.is_slow,
-            missing_gateways: self.cluster.gateway_roster.missing(),
+            missing_gateways: self.cluster.gateway_roster.missing(node.now),
             cut_links: self.cut_links(),
             unreached: self.unreached(),
             lacks_clock: self.lacks_clock(),
