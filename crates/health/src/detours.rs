@@ -4,6 +4,9 @@
 //! that it does hear. If only such a relay brings an echo, the server sends through that relay and asks the peer to do the
 //! same, so a cut in one direction is covered too. Direct probes go on, and an echo of one ends the detour.
 //!
+//! A full link is silent too, while a large message crosses it. A relay would only double its load, so a link that is heard
+//! again soon is given more time from then on.
+//!
 //! A change of way may lose or reorder messages, as any link may. No message is ever sent two ways.
 
 use crate::Backoff;
@@ -17,9 +20,14 @@ const ROUND: Duration = Duration::from_millis(100);
 /// A peer that no way leads to has probably stopped. Its rounds last this part of its silence, up to `LONGEST_ROUND`.
 const ROUND_DIVISOR: u32 = 8;
 const LONGEST_ROUND: Duration = Duration::from_secs(1);
+/// A silence that ends within this time was a false alarm. For `PATIENCE_LASTS`, the first round then waits for twice as
+/// long as that silence, up to `PATIENCE_MAX`.
+const FALSE_ALARM_MAX: Duration = Duration::from_secs(1);
+const PATIENCE_MAX: Duration = Duration::from_millis(700);
+const PATIENCE_LASTS: Duration = Duration::from_secs(30);
 /// An echo or a renewal vouches for its way for this long.
 const PROOF_LASTS: Duration = Duration::from_millis(350);
-/// A node that was heard within this time may be asked to relay.
+/// A node that was both sent to and heard within this time may be asked to relay.
 const RELAY_HEARD_WITHIN: Duration = Duration::from_secs(1);
 const RELAYS_A_ROUND: usize = 2;
 /// A peer that has been neither sent to nor heard for this long is forgotten.
@@ -36,7 +44,7 @@ pub struct Detours {
 
 #[derive(Default)]
 struct Link {
-    sent: Moment,
+    sent: Option<Moment>,
     /// When a message last came directly.
     heard: Option<Moment>,
     search: Option<Search>,
@@ -44,10 +52,14 @@ struct Link {
     asked: Option<(NodeId, Moment)>,
     /// Keeps a detour in use beside a link that comes and goes.
     backoff: Backoff,
+    /// How long the first round waits, and until when that holds.
+    patience: (Duration, Moment),
 }
 
 /// The probing of a peer that has not been heard since it was sent something.
 struct Search {
+    began: Moment,
+    /// When a way last led to the peer.
     since: Moment,
     next_round: Moment,
     rounds: usize,
@@ -87,9 +99,10 @@ impl Detours {
         }
         if !is_bulk(message) {
             let link = self.links.entry(*to).or_default();
-            link.sent = now;
+            link.sent = Some(now);
             if link.heard.is_none_or(|heard| now - heard >= ROUND / 2) {
-                link.search.get_or_insert_with(|| Search::new(now));
+                let patience = link.patience(now);
+                link.search.get_or_insert_with(|| Search::new(now, patience));
             }
         }
         if let Some(relay) = self.relay(*to) {
@@ -103,7 +116,14 @@ impl Detours {
         if is_server(from) && !is_bulk(message) {
             let link = self.links.entry(from).or_default();
             link.heard = Some(now);
-            link.search.take_if(|search| !search.is_taken);
+            let ended =
+                link.search.take_if(|search| !search.is_taken || now - search.began < FALSE_ALARM_MAX);
+            if let Some(silence) =
+                ended.map(|it| now - it.began).filter(|it| (ROUND..FALSE_ALARM_MAX).contains(it))
+            {
+                let earlier = link.patience(now);
+                link.patience = ((2 * silence).clamp(earlier, PATIENCE_MAX), now + PATIENCE_LASTS);
+            }
         }
     }
 
@@ -140,13 +160,14 @@ impl Detours {
     /// Sends the probes that are due, and begins and ends detours. Call it at least every 100 ms.
     pub fn tick(&mut self, now: Moment) {
         let is_recent = |heard: Option<Moment>, span| heard.is_some_and(|heard| now - heard < span);
-        let heard = self.links.iter().filter(|(_, link)| is_recent(link.heard, RELAY_HEARD_WITHIN));
+        let heard =
+            self.links.iter().filter(|(_, link)| is_recent(link.heard.min(link.sent), RELAY_HEARD_WITHIN));
         let nodes = Vec::from_iter(
             heard.filter_map(|(peer, _)| if let Peer::Node(id) = peer { Some(*id) } else { None }),
         );
         self.links.retain(|&peer, link| {
             link.asked.take_if(|(_, at)| now - *at >= PROOF_LASTS);
-            link.search.take_if(|_| now - link.sent >= FORGET_AFTER);
+            link.search.take_if(|_| !is_recent(link.sent, FORGET_AFTER));
             if link.probe(now, peer, &mut self.outgoing) {
                 let others = Vec::from_iter(nodes.iter().filter(|node| Peer::Node(**node) != peer));
                 let first = link.search.as_ref().map_or(0, |search| search.rounds * RELAYS_A_ROUND);
@@ -158,7 +179,7 @@ impl Detours {
                 Some(relay) => self.relays.insert(peer, relay),
                 None => self.relays.remove(&peer),
             };
-            link.asked.is_some() || is_recent(link.heard.max(Some(link.sent)), FORGET_AFTER)
+            link.asked.is_some() || is_recent(link.heard.max(link.sent), FORGET_AFTER)
         });
     }
 
@@ -180,6 +201,11 @@ impl Detours {
 }
 
 impl Link {
+    fn patience(&self, now: Moment) -> Duration {
+        let (patience, until) = self.patience;
+        if now < until { patience } else { ROUND }
+    }
+
     /// Begins a round, if one is due. Returns whether new relays should be tried in it.
     fn probe(&mut self, now: Moment, peer: Peer, outgoing: &mut Vec<(Peer, Message)>) -> bool {
         let Some(search) = self.search.as_mut().filter(|search| now >= search.next_round) else {
@@ -213,10 +239,11 @@ impl Link {
 }
 
 impl Search {
-    fn new(now: Moment) -> Self {
+    fn new(now: Moment, patience: Duration) -> Self {
         Self {
+            began: now,
             since: now,
-            next_round: now + ROUND,
+            next_round: now + patience,
             rounds: 0,
             found: None,
             is_taken: false,

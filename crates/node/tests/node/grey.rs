@@ -9,6 +9,10 @@ fn cluster(nodes: u32) -> Rig {
     Rig::new(Shape { nodes, columns: 8, ..Shape::default() })
 }
 
+fn wanted_writers(rig: &Rig) -> Vec<NodeId> {
+    rig.hosts[1].node.as_ref().unwrap().map().unwrap().groups().map(|(_, it)| it.writer).collect()
+}
+
 /// The nodes run for a twentieth of the time, each at another moment.
 fn throttle(rig: &mut Rig, nodes: &[usize], span: Duration) {
     for step in 0..span.as_millis() as usize {
@@ -26,8 +30,18 @@ fn a_node_with_a_slow_link_loses_its_writers_once_and_for_as_long_as_that_lasts(
         rig.until("its writers leave", ms(2000), |rig| rig.metrics(0).writers == 0);
         rig.run(ms(2000));
         let elections = rig.total(|metrics| metrics.elections_won);
-        rig.run(ms(15_000));
-        assert_eq!(rig.total(|metrics| metrics.elections_won), elections, "with {delay} ms");
+        let (mut wanted, mut moves) = (wanted_writers(&rig), 0);
+        for _ in 0..300 {
+            rig.run(ms(50));
+            assert_eq!(rig.metrics(0).writers, 0, "with {delay} ms");
+            // The directory may spread the writers over the other nodes.
+            let before = std::mem::replace(&mut wanted, wanted_writers(&rig));
+            moves += before.iter().zip(&wanted).filter(|(old, new)| old != new).count() as u64;
+        }
+        assert!(
+            moves <= 8 && rig.total(|metrics| metrics.elections_won) <= elections + moves,
+            "with {delay} ms"
+        );
         assert!(
             rig.metrics(0).is_slow && rig.total(|metrics| metrics.is_slow.into()) == 1,
             "with {delay} ms"
