@@ -68,3 +68,7 @@ So these single runs show that work moves within 2 s, and say nothing of the bou
 | A cut link between two nodes | 94 | 123 |
 
 On the cores, with syncs and hops of 1 ms, 31 groups have writers again within 30 ms of a crash.
+
+`zonedb-bench` killed a writer five times among 800 players, on the same build and host, with the data in memory. The slowest answers took 55, 18, 72, 16 and 14 ms.
+Just before each kill they took 51, 37, 99, 10 and 17 ms. On the host's shared disk, where a commit took 10 to 20 ms, one kill cost 206 ms. That was not traced. A failover takes four syncs in a row.
+`workloads/grey_faults.toml` has not been run at its full size.
