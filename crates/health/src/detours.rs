@@ -1,6 +1,6 @@
 //! Carries all messages between two servers through a third, while the link between them is cut.
 //!
-//! A server that has sent to a peer and heard nothing *probes* it, in rounds: first directly, and then also through nodes
+//! A server that has sent to a node and heard nothing *probes* it, in rounds: first directly, and then also through nodes
 //! that it does hear. If only such a relay brings an echo, the server sends through that relay and asks the peer to do the
 //! same, so a cut in one direction is covered too. Direct probes go on, and an echo of one ends the detour.
 //!
@@ -100,7 +100,8 @@ impl Detours {
         if !is_bulk(message) {
             let link = self.links.entry(*to).or_default();
             link.sent = Some(now);
-            if link.heard.is_none_or(|heard| now - heard >= ROUND / 2) {
+            // A gateway need have no link to a node at all. If it wants one, its pings show a cut in either direction.
+            if matches!(to, Peer::Node(_)) && link.heard.is_none_or(|heard| now - heard >= ROUND / 2) {
                 let patience = link.patience(now);
                 link.search.get_or_insert_with(|| Search::new(now, patience));
             }

@@ -106,9 +106,18 @@ impl Hub {
         }
     }
 
-    /// Makes a request's reply come back to this thread. It is all that `on_thread` does before it outputs a request.
+    /// If the message is a request, does in place all that `on_thread` and `outputs` would do to it, and returns true.
     #[inline]
-    pub fn mark_request(&self, thread: usize, request: &mut Request) {
+    pub fn prepare_request(&mut self, thread: usize, to: &mut Peer, message: &mut Message) -> bool {
+        let Message::Request(request) = message else { return false };
+        self.mark_request(thread, request);
+        self.detours.route(self.now, to, message);
+        true
+    }
+
+    /// Makes a request's reply come back to this thread.
+    #[inline]
+    fn mark_request(&self, thread: usize, request: &mut Request) {
         // Unlike a field of bits, this costs the ticket only as much of its range as there are threads.
         request.ticket = request.ticket * self.threads as u64 + thread as u64;
     }

@@ -174,9 +174,8 @@ impl workers::Hub for Links {
     fn on_worker(&mut self, worker: usize, mut message: Up, workers: &mut Outboxes<Down>) {
         // Nearly all messages are requests, which are encoded where they lie.
         if let Up::Send(to, message) = &mut message
-            && let Message::Request(request) = message
+            && self.hub.prepare_request(worker, to, message)
         {
-            self.hub.mark_request(worker, request);
             return self.net.send(*to, message);
         }
         match message {
