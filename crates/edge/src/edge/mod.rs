@@ -604,12 +604,14 @@ impl Edge {
             if self.stopping_since.is_some_and(|since| turn(since) <= self.now) {
                 self.ask_to_leave(slot, "this server is stopping");
             }
-            // A client that has come since may have found no better edge, so it is given the time to have its calls refused.
+            // There may be no better edge. So a client is asked once and never closed, and one that has come since is first
+            // given the time to have its calls refused.
             if let Some(since) = self.stranded_since
-                && self
-                    .sessions
-                    .get(slot)
-                    .is_some_and(|it| it.attached_at < since || self.now - it.attached_at >= STRANDED_STAY)
+                && self.sessions.get(slot).is_some_and(|it| {
+                    it.is_welcomed()
+                        && it.asked_to_leave.is_none()
+                        && (it.attached_at < since || self.now - it.attached_at >= STRANDED_STAY)
+                })
             {
                 rare!("edge: a client is asked to leave the losing side of a partition");
                 self.ask_to_leave(slot, "this server is cut off from most of the cluster");
