@@ -42,6 +42,7 @@ The cores already allowed for loss and reordering. They do not allow for a reque
 
 The first version took a full link for a cut one. At 300 kB/s one piece of a snapshot silences a link for 440 ms, and 39 MB were sent for 16 MB of snapshots.
 A link that is heard again within a second now gets up to 700 ms before its next probe.
+On a starved host, gateways whose pongs were stuck behind megabytes of feeds still took detours. So feeds count as hearing a node, and a relay must bring two echoes in turn.
 
 ## The losing side of a partition
 

@@ -1,7 +1,7 @@
 //! Carries all messages between two servers through a third, while the link between them is cut.
 //!
-//! A server that has sent to a node and heard nothing *probes* it, in rounds: first directly, and then also through nodes
-//! that it does hear. If only such a relay brings an echo, the server sends through that relay and asks the peer to do the
+//! A server that has sent to a peer and heard nothing *probes* it, in rounds: first directly, and then also through nodes
+//! that it does hear. If only such a relay brings echoes, the server sends through that relay and asks the peer to do the
 //! same, so a cut in one direction is covered too. Direct probes go on, and an echo of one ends the detour.
 //!
 //! A full link is silent too, while a large message crosses it. A relay would only double its load, so a link that is heard
@@ -28,7 +28,7 @@ const PATIENCE_LASTS: Duration = Duration::from_secs(30);
 /// An echo or a renewal vouches for its way for this long.
 const PROOF_LASTS: Duration = Duration::from_millis(350);
 /// A node that was both sent to and heard within this time may be asked to relay.
-const RELAY_HEARD_WITHIN: Duration = Duration::from_secs(1);
+const HEARD_LATELY: Duration = Duration::from_secs(1);
 const RELAYS_A_ROUND: usize = 2;
 /// A peer that has been neither sent to nor heard for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(3);
@@ -65,8 +65,10 @@ struct Search {
     rounds: usize,
     /// The relay that has brought an echo, and when it last did.
     found: Option<(NodeId, Moment)>,
-    /// That relay is in use.
-    is_taken: bool,
+    /// When that relay was probed once more. Only a second echo shows that the peer keeps running while its link is silent.
+    rechecked: Option<Moment>,
+    /// Since when that relay has been in use.
+    taken: Option<Moment>,
     direct_echo: Option<Moment>,
 }
 
@@ -79,7 +81,7 @@ fn is_server(peer: Peer) -> bool {
 
 /// Pings go with this traffic, so it needs no watching, and costs no look-up.
 fn is_bulk(message: &Message) -> bool {
-    matches!(message, Message::Request(_) | Message::Reply(_) | Message::FeedEvent(_))
+    matches!(message, Message::Request(_) | Message::Reply(_))
 }
 
 fn by_way_of(relay: Option<NodeId>, to: Peer, content: Content) -> (Peer, Message) {
@@ -100,8 +102,9 @@ impl Detours {
         if !is_bulk(message) {
             let link = self.links.entry(*to).or_default();
             link.sent = Some(now);
-            // A gateway need have no link to a node at all. If it wants one, its pings show a cut in either direction.
-            if matches!(to, Peer::Node(_)) && link.heard.is_none_or(|heard| now - heard >= ROUND / 2) {
+            let silence = link.heard.map_or(Duration::MAX, |heard| now - heard);
+            // Nobody dials a gateway, so one that has not been heard lately need have no link at all.
+            if silence >= ROUND / 2 && (matches!(to, Peer::Node(_)) || silence < HEARD_LATELY) {
                 let patience = link.patience(now);
                 link.search.get_or_insert_with(|| Search::new(now, patience));
             }
@@ -118,7 +121,7 @@ impl Detours {
             let link = self.links.entry(from).or_default();
             link.heard = Some(now);
             let ended =
-                link.search.take_if(|search| !search.is_taken || now - search.began < FALSE_ALARM_MAX);
+                link.search.take_if(|search| search.taken.is_none_or(|at| now - at < FALSE_ALARM_MAX));
             if let Some(silence) =
                 ended.map(|it| now - it.began).filter(|it| (ROUND..FALSE_ALARM_MAX).contains(it))
             {
@@ -161,8 +164,7 @@ impl Detours {
     /// Sends the probes that are due, and begins and ends detours. Call it at least every 100 ms.
     pub fn tick(&mut self, now: Moment) {
         let is_recent = |heard: Option<Moment>, span| heard.is_some_and(|heard| now - heard < span);
-        let heard =
-            self.links.iter().filter(|(_, link)| is_recent(link.heard.min(link.sent), RELAY_HEARD_WITHIN));
+        let heard = self.links.iter().filter(|(_, link)| is_recent(link.heard.min(link.sent), HEARD_LATELY));
         let nodes = Vec::from_iter(
             heard.filter_map(|(peer, _)| if let Peer::Node(id) = peer { Some(*id) } else { None }),
         );
@@ -220,13 +222,19 @@ impl Link {
             return false;
         }
         outgoing.push(by_way_of(None, peer, Content::Probe));
-        let was_taken = std::mem::replace(&mut search.is_taken, search.found.is_some());
         search.rounds += 1;
-        let Some(relay) = search.relay() else {
+        let Some((relay, echoed)) = search.found else {
+            (search.taken, search.rechecked) = (None, None);
             search.next_round = now + ((now - search.since) / ROUND_DIVISOR).clamp(ROUND, LONGEST_ROUND);
             return search.rounds > 1;
         };
-        if !was_taken {
+        if echoed <= *search.rechecked.get_or_insert(now) {
+            search.next_round = now + ROUND / 2;
+            outgoing.push(by_way_of(Some(relay), peer, Content::Probe));
+            return false;
+        }
+        if search.taken.is_none() {
+            search.taken = Some(now);
             rare!("messages go round a cut link");
             tracing::warn!(?peer, %relay, "a link is cut, so its messages go through another node");
         }
@@ -247,13 +255,14 @@ impl Search {
             next_round: now + patience,
             rounds: 0,
             found: None,
-            is_taken: false,
+            rechecked: None,
+            taken: None,
             direct_echo: None,
         }
     }
 
     fn relay(&self) -> Option<NodeId> {
-        self.found.filter(|_| self.is_taken).map(|(relay, _)| relay)
+        self.found.filter(|_| self.taken.is_some()).map(|(relay, _)| relay)
     }
 
     fn on_echo(&mut self, now: Moment, relay: Option<NodeId>) {
