@@ -49,6 +49,10 @@ impl Standing {
         self.must_be_left = false;
     }
 
+    fn excuse(&mut self) {
+        (self.delays, self.must_be_left) = Default::default();
+    }
+
     fn sample(&mut self, now: Moment, last_check: Moment) -> Duration {
         self.times_next_packet = true;
         // A packet of the last check is not overdue. If this check is late, the edge itself has been held up.
@@ -72,6 +76,10 @@ impl Gateways {
             let delay = gateway.standing.sample(now, last_check);
             delays.entry(id.process()).and_modify(|least| *least = delay.min(*least)).or_insert(delay);
         }
+        // When most nodes stop, gateways find that out one after another. No move helps then, and each delays refusals (C8).
+        if self.are_all_stranded() {
+            return self.all.values_mut().for_each(|gateway| gateway.standing.excuse());
+        }
         let norm = Norm::of(delays.values().copied());
         let is_slow =
             |id: GatewayId| delays.get(&id.process()).is_some_and(|delay| norm.is_exceeded_by(*delay));
@@ -90,12 +98,15 @@ impl Gateways {
         }
     }
 
+    fn are_all_stranded(&self) -> bool {
+        let mut usable = self.all.values().filter(|gateway| gateway.is_usable()).peekable();
+        usable.peek().is_some() && usable.all(|gateway| gateway.standing.reach == Reach::Stranded)
+    }
+
     /// Whether the edge seems to be on the losing side of a partition: no gateway that it reaches can commit anything,
     /// and there is another that it does not reach. If it reaches all of them, no other edge can do better.
     pub fn is_stranded(&self) -> bool {
-        let mut usable = self.all.values().filter(|gateway| gateway.is_usable()).peekable();
-        usable.peek().is_some()
-            && usable.all(|gateway| gateway.standing.reach == Reach::Stranded)
+        self.are_all_stranded()
             && self
                 .all
                 .values()

@@ -54,6 +54,9 @@ fn a_gateway_that_reaches_the_nodes_badly_is_only_a_last_resort() {
 #[test]
 fn an_edge_is_stranded_only_if_it_misses_a_gateway_that_may_do_better() {
     let mut rig = Rig::new(2);
+    let first = rig.gateway_in_use();
+    rig.links[first].set_reach(Reach::Stranded);
+    rig.run(SECOND / 4);
     rig.links.iter_mut().for_each(|links| links.set_reach(Reach::Stranded));
     rig.run(3 * SECOND);
     assert!(!rig.edge.is_stranded() && rig.closed.is_none() && rig.hellos.len() == 1);
