@@ -210,7 +210,7 @@ impl Cluster {
         // What comes before the first map is that map, and each request would queue another copy of its game.
         let is_getting_map = std::mem::take(&mut self.is_receiving) && self.map.is_none();
         let was_told_the_time = self.time.end_round();
-        let is_served = was_told_the_time && !self.checkups.was_last_stranded();
+        let is_served = was_told_the_time && !answering.is_empty() && !self.checkups.was_last_stranded();
         if !is_getting_map && (!is_served || self.links.is_empty() || self.map.is_none()) {
             self.look_further(now, effects);
         }
