@@ -48,6 +48,7 @@ On a starved host, gateways whose pongs were stuck behind megabytes of feeds sti
 
 No server there can tell a partition from the death of the rest. If it closed its doors, a real loss of the majority would leave calls unanswered, where C8 wants them refused.
 So an edge acts only if it also misses a listed gateway, and then only advises: it fails `/ready` and asks clients to move, but serves those that come back.
+The simulator found two mistakes here. Closing clients that stayed broke L4. And a thread whose own nodes were all silent never learnt that it was stranded, so edges moved clients to it in the midst of an outage, which broke C8.
 
 ## The check
 
