@@ -50,7 +50,15 @@ A trap: when a query hid one of an update's columns, the update was packed anew 
 With 22 bytes of TLS a frame, the field has 53 kbit/s and the battle 106, before answers. An answer is 2 bytes with a frame, and 26 alone.
 In the country, most of what is left is payloads that the workload makes incompressible, and TLS. At a millimetre, a step of 25 cm would be 5 bytes and not 4.
 
-A `capacity.toml` of 16 zones at the same density took 10.8 kbit/s over TLS, on a machine so busy that players got 4.3 frames a second. Each further frame adds 29 bytes, so a tick of 60 ms would give about 13.7.
+Real processes over TLS ran smaller worlds of the same density, on a machine so busy that frames came far too rarely. The last column adds the missing frames and calls by arithmetic, with every answer sent alone. It is no measurement.
+
+| Workload | Frames a second | Calls refused | Measured kbit/s | At the intended rate |
+|---|--:|--:|--:|--:|
+| `capacity.toml` in 16 zones, the country | 4.3 | 0% | 10.8 | 13.7 at a tick of 60 ms |
+| The same, again | 6.4 | 0% | 11.5 | 13.9 |
+| `action.toml` in 4 zones, the field | 10 | 17% | 44.2 | 55 at 30 frames |
+
+So the country has no slack: each further frame a second costs it 0.23 kbit/s. Naming rows that leave by a handle would save about 0.3 more.
 
 ## What it costs
 
@@ -69,9 +77,10 @@ The gateway's pass is new work. I had guessed 5 ns an update.
 |---|--:|--:|--:|
 | As first written | 30 to 32 | 27 to 31 | 60 to 97 |
 | With its loop apart from what is rare, and cells parsed once | 19 to 22 | 14 to 26 | 53 to 82 |
-| With a prefetched table of our own ("Try a prefetched table for a client's handles") | 12 to 20 | 20 to 25 | 76 to 79 |
+| With a prefetched table of our own (`47f968a3`) | 12 to 20 | 20 to 25 | 76 to 79 |
 
-Half of the loop's samples wait for the client's map. The table should have hidden that, but the noise was larger than any gain, so the library's map stays. It is worth trying again on a quiet machine.
+Half of the loop's samples wait for the client's map. The table should have hidden that, but the noise was larger than any gain, so the library's map stays.
+Prefetching all of that table one client ahead gave 33 to 36 ns in the last column, against 33 to 70 for the map. That is the next thing to try in a gateway, on a quiet machine.
 
 ## Snapshots
 

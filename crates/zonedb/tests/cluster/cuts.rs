@@ -193,7 +193,7 @@ async fn a_zone_without_a_majority_stalls_its_own_clients_and_no_others_on_the_g
     stuck.is_told_of_stall(&[A]).await;
     assert!(matches!(stuck.answer(stuck.send(walk(at(51, 50)))).await, Answer::Refused(_)));
     for step in 1..=20 {
-        let point = zonedb_model::Point { x: there.x + step, ..there };
+        let point = zonedb_model::Point { x: there.x + 10 * step, ..there };
         free.commit(walk(point)).await;
         free.sees_at(around_free, &free, point).await;
     }

@@ -144,7 +144,7 @@ async fn a_token_does_not_reveal_a_position_that_the_query_hides() {
     let _health = spy.subscribe("health", json!({ "who": 2 })).await.unwrap();
 
     let mut lengths = Vec::new();
-    for hiding_place in [Point { x: 41_234, y: 87_654 }, Point { x: 1, y: 2 }] {
+    for hiding_place in [Point { x: 41_230, y: 87_650 }, Point { x: 10, y: 20 }] {
         let (x, y) = hiding_place.metres();
         let moved = victim.call("teleport", json!({ "to": { "x": x, "y": y } })).await.unwrap();
         let has_passed = |token: &Token| token.frontier.get(moved.shard) >= Some(moved.position);
