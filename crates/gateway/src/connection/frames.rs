@@ -442,7 +442,8 @@ impl Connection {
             feeds.pin(now, shard, position);
         }
         self.pace.asked.iter().for_each(|(shard, feed_filter)| feeds.keep(now, *shard, *feed_filter));
-        if self.pace.is_catching_up && !self.is_blocked {
+        // A client that has read nothing for a whole retention will be reset, and needs those mirrors no more.
+        if self.pace.is_catching_up && now - self.pace.beat < feeds.world().retention {
             let round = (now.0 / UPKEEP_EVERY.as_micros() as u64) as usize;
             let revisited = self.stream.mirrors_to_revisit(feeds, round);
             revisited.into_iter().for_each(|(shard, feed_filter)| feeds.keep(now, shard, feed_filter));

@@ -368,10 +368,8 @@ fn the_cost_of_filling_a_limit_is_linear_in_the_changes_since() {
     assert!(far < near * 10, "{near:?} and {far:?}");
 }
 
-/// The bug edges-911 is open in part: a limit is filled from an index of the head, which lacks the rows that have
-/// changed since.
+/// edges-911.
 #[test]
-#[should_panic(expected = "it cost more further behind")]
 fn a_limit_is_filled_at_the_same_cost_however_many_rows_have_changed_since() {
     let work_of_first_frame = |changed: usize| {
         let mut scene = Scene::with_sheep(20_000);

@@ -11,7 +11,6 @@ mod limits;
 mod logs;
 mod long_work;
 mod losses;
-mod open_bugs;
 mod own_writes;
 mod presence;
 mod publishing;

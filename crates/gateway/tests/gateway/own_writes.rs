@@ -208,7 +208,11 @@ fn a_snapshot_does_not_wait_for_a_row_transfer_that_was_answered_after_it_was_as
 /// Bug queries-1302.
 #[test]
 fn a_later_subscription_makes_no_earlier_one_wait_for_later_row_transfers() {
-    for (query, expected) in [("around", 2), ("first", 0)] {
+    let begun = |world: &World| {
+        let fresh = world.frames().flat_map(|frame| &frame.sections).filter(|section| section.fresh);
+        Vec::from_iter(fresh.map(|section| section.subscription.0))
+    };
+    for (query, at_once, expected) in [("around", &[2][..], &[2, 1][..]), ("first", &[], &[1])] {
         let (mut world, row_transfer, transit) = give(&[]);
         world.subscribe("first", []);
         world.land(WEST, transit);
@@ -218,19 +222,18 @@ fn a_later_subscription_makes_no_earlier_one_wait_for_later_row_transfers() {
         let call = Call { number: 2, name: "act".into(), args: Cells::default(), settled_below: 2, born };
         world.send(ClientMessage::Call(call));
         world.pass(1);
-        // One of the same owner's rows must have the later row transfer, and the two snapshots share a frame.
+        // One of the same owner's rows must have the later row transfer, so it alone goes on waiting.
         world.subscribe(query, []);
         world.pass(1);
-        assert_eq!(snapshots(&world), 0, "the snapshot lacks the write");
+        assert_eq!(begun(&world), at_once, "the snapshot lacks the write");
         finish_giving(&mut world, row_transfer);
         world.pass(1);
-        assert_eq!(snapshots(&world), expected);
+        assert_eq!(begun(&world), expected);
     }
 }
 
-/// What remains of bug queries-1302. Each row transfer lands a second after it was made, by when the client has made the next.
+/// Bug queries-1302. Each row transfer lands a second after it was made, by when the client has made the next.
 #[test]
-#[should_panic(expected = "the first subscription had no snapshot until its client paused")]
 fn a_subscription_gets_its_snapshot_while_its_client_keeps_giving_and_subscribing_to_that_owner() {
     let (mut world, mut row_transfer, mut transit) = give(&[]);
     let has_snapshot = |world: &World| {

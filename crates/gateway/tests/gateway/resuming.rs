@@ -637,7 +637,7 @@ fn a_frontier_keeps_the_zone_of_a_row_that_has_yet_to_follow_its_owner() {
 
 /// Whether a client that resumes needs the middle zone's mirror fetched twice, if its socket `is_full` for a while.
 /// The east's silence stands for the time that a feed snapshot with a large past takes.
-pub fn fetches_a_mirror_twice(is_full: bool) -> bool {
+fn fetches_a_mirror_twice(is_full: bool) -> bool {
     let mut world = World::new(GAME, |config| config.limits.changes_a_frame = 2);
     let sign = |world: &World, zone| world.row("sign", 7, &[("at", at(middle(zone))), ("text", text(""))]);
     world.insert(WEST, sign(&world, WEST));
@@ -670,6 +670,11 @@ pub fn fetches_a_mirror_twice(is_full: bool) -> bool {
 #[test]
 fn a_stream_that_catches_up_slowly_fetches_each_zone_that_its_row_passed_once() {
     assert!(!fetches_a_mirror_twice(false), "a mirror was fetched twice");
+}
+
+#[test]
+fn a_stream_that_catches_up_through_a_full_socket_fetches_each_zone_that_its_row_passed_once() {
+    assert!(!fetches_a_mirror_twice(true), "a mirror was fetched twice");
 }
 
 #[test]

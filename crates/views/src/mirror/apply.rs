@@ -185,8 +185,7 @@ impl Mirror {
             (_, None) => self.rows.remove(&id),
         };
         if !self.sorted.is_empty() {
-            let [old, new] = [old.as_ref(), self.rows.get(&id)].map(|row| row.map(|row| &row.cells));
-            self.sorted.update(id, old, new);
+            self.sorted.update(self.history.head().next(), id, [old.as_ref(), self.rows.get(&id)]);
         }
         let (from, slot) = old.as_ref().map_or((None, 0), |row| (Some(row.cells.place()), row.slot));
         self.reindex(id, [from, to], slot, since);

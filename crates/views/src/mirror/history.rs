@@ -366,7 +366,7 @@ impl History {
         work: &Work,
     ) {
         let Range { mut start, end } = self.span(position, self.head());
-        let (mut missing, mut stride) = (rows.len(), READ_IN_ORDER + rows.len() * STEP_BACK);
+        let (mut missing, mut stride) = (rows.len(), READ_IN_ORDER + rows.len());
         let next = |block| {
             work.add(Step::Change, 1);
             self.losses.next(block, position)

@@ -1,18 +1,23 @@
 //! Sorted indexes for the queries that have a limit. All the streams that read a mirror share them.
 //!
 //! An index covers one table's rows of one owner, or those that have a position. The first stream that needs it builds
-//! it, a slice at a time, and from then on the mirror keeps it up to date until it is empty. A mirror that no such
+//! it, a slice at a time, and from then on the mirror keeps it up to date until it is empty and idle. A mirror that no such
 //! query reads has none.
+//!
+//! An index can be read at any position of the history, at a cost that does not grow with the changes since. It keeps the
+//! ranks that rows have lost, in *generations* of those that lasted about equally long and ended at about the same time.
+//! Only two generations of each length can have a rank from a given position, and each has few ranks of any one row.
 //!
 //! Clients choose which filters a query has, and each set of them would get an index. So only a few are kept for the
 //! same rows, and any further query reads a coarser one, at its own expense.
 
-use super::Mirror;
+use super::{Clue, Mirror, Stored};
 use crate::work::{Step, Work};
+use itertools::Itertools;
 use serde::Serialize;
 use siphasher::sip::SipHasher13;
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::hash::Hasher;
 use std::ops::Bound;
 use std::time::Duration;
@@ -24,6 +29,8 @@ use zonedb_model::{Cells, FastMap, Moment, Place, Position, RowId, TableId, Valu
 const GROUPED_MAX: usize = 16;
 /// One that has not been read for this long gives way to a new one.
 const IDLE_AFTER: Duration = Duration::from_secs(15);
+/// The shortest generations span `1 << SHORTEST_BITS` positions, and each further length is four times the last.
+const SHORTEST_BITS: u32 = 6;
 
 /// The definition of an index.
 #[derive(Clone, PartialEq, Serialize)]
@@ -91,11 +98,27 @@ pub struct SortedIndexes {
 
 struct Sorted {
     by: SortedBy,
-    /// As of the mirror's head.
-    entries: BTreeSet<(u64, Rank)>,
+    /// As of the mirror's head, each with the position from which its row has had it.
+    entries: BTreeMap<(u64, Rank), Position>,
+    /// By the bits of their span, and then by the position at which their ranks ended, without those bits.
+    generations: BTreeMap<(u32, u64), Generation>,
+    /// The generations have every rank that was lost after this position.
+    known_from: Position,
     /// The rows that were there when the index was begun, and may not have been entered yet.
     unread: Vec<RowId>,
     last_used: Moment,
+}
+
+/// For each lost entry and the position from which its row had it: the position at which it was lost.
+type Generation = BTreeMap<((u64, Rank), Position), Position>;
+
+impl Sorted {
+    fn note_lost(&mut self, entry: (u64, Rank), since: Position, until: Position) {
+        let bits = (until.0 - since.0).next_power_of_two().ilog2().next_multiple_of(2).max(SHORTEST_BITS);
+        if since < until {
+            self.generations.entry((bits, until.0 >> bits)).or_default().insert((entry, since), until);
+        }
+    }
 }
 
 impl SortedIndexes {
@@ -104,33 +127,52 @@ impl SortedIndexes {
         self.all.get_mut().is_empty()
     }
 
-    /// Takes note of a row's change.
+    /// Takes note of a row's change at `position`.
     #[cold]
-    pub(super) fn update(&mut self, id: RowId, old: Option<&Cells>, new: Option<&Cells>) {
-        let (all, from, to) = (self.all.get_mut(), old.and_then(Extent::of), new.and_then(Extent::of));
+    pub(super) fn update(&mut self, position: Position, id: RowId, versions: [Option<&Stored>; 2]) {
+        let [from, to] = versions.map(|it| Extent::of(&it?.cells));
         for extent in from.into_iter().chain(to.filter(|to| Some(*to) != from)) {
-            let Some(indexes) = all.get_mut(&extent) else { continue };
-            for Sorted { by, entries, .. } in indexes.iter_mut().filter(|index| index.by.table == id.table())
-            {
-                let entry = |cells: Option<&Cells>, is_in| cells.filter(|_| is_in).map(|it| by.entry(id, it));
-                let (old, new) = (entry(old, from == Some(extent)), entry(new, to == Some(extent)));
-                if old != new {
-                    old.inspect(|old| _ = entries.remove(old));
-                    entries.extend(new);
+            let indexes = self.all.get_mut().get_mut(&extent).into_iter().flatten();
+            for index in indexes.filter(|index| index.by.table == id.table()) {
+                let [old, new] = [(versions[0], from), (versions[1], to)].map(|(version, its)| {
+                    version
+                        .filter(|_| its == Some(extent))
+                        .map(|it| (index.by.entry(id, &it.cells), it.since))
+                });
+                match old {
+                    // The row may be unread, and will no longer show how long it has had this rank.
+                    Some((entry, since)) if new.as_ref().is_some_and(|new| new.0 == entry) => {
+                        if !index.unread.is_empty() {
+                            index.entries.entry(entry).or_insert(since);
+                        }
+                        continue;
+                    }
+                    Some((entry, since)) => {
+                        let since = index.entries.remove(&entry).unwrap_or(since);
+                        index.note_lost(entry, since, position);
+                    }
+                    None => {}
                 }
-            }
-            indexes.retain(|index| !index.entries.is_empty());
-            if indexes.is_empty() {
-                all.remove(&extent);
+                index.entries.extend(new);
             }
         }
     }
 }
 
 impl Mirror {
-    /// Call it now and then, so that idle indexes can be told from the others.
+    /// Call it now and then, so that indexes that are empty and idle are dropped, and the others forget what is trimmed.
     pub fn set_time(&mut self, now: Moment) {
+        if now - self.sorted.now < IDLE_AFTER / 16 {
+            return;
+        }
         self.sorted.now = now;
+        self.sorted.all.get_mut().retain(|_, indexes| {
+            indexes.retain_mut(|index| {
+                index.generations.retain(|(bits, ended), _| *ended >= self.history.oldest().0 >> bits);
+                !index.entries.is_empty() || now - index.last_used <= IDLE_AFTER
+            });
+            !indexes.is_empty()
+        });
     }
 
     /// The index to read in place of `wanted`, if there is no room for that.
@@ -154,34 +196,56 @@ impl Mirror {
         Some(finest.unwrap_or_else(|| SortedBy { grouped_by: Vec::new(), ..wanted.clone() }))
     }
 
-    /// Builds an index, or about `rows` more rows of it. Returns whether it was complete already, or had no rows.
-    pub fn sort(&self, extent: Extent, by: &SortedBy, rows: usize, work: &Work) -> bool {
-        let mut all = self.sorted.all.borrow_mut();
+    /// Builds an index that can be read at `position`, or about `rows` more rows of it. Returns whether that was complete
+    /// already, or has no rows.
+    pub fn sort(&self, extent: Extent, by: &SortedBy, position: Position, rows: usize, work: &Work) -> bool {
+        let (mut all, last_used) = (self.sorted.all.borrow_mut(), self.sorted.now);
         work.add(Step::Change, 1);
         if all.get(&extent).is_none_or(|indexes| indexes.iter().all(|index| index.by != *by)) {
-            let unread = self.ids_in(extent, by.table);
-            if unread.is_empty() {
+            let (unread, known_from) = (self.ids_in(extent, by.table), self.head());
+            if unread.is_empty() && !self.history.has_changed(&[by.table], position) {
                 return true;
             }
             work.add(Step::Point, 2 * unread.len());
-            let index =
-                Sorted { by: by.clone(), entries: BTreeSet::new(), unread, last_used: self.sorted.now };
+            let (entries, generations) = Default::default();
+            let index = Sorted { by: by.clone(), entries, generations, known_from, unread, last_used };
             all.entry(extent).or_default().push(index);
         }
         let index = all.get_mut(&extent).and_then(|indexes| indexes.iter_mut().find(|index| index.by == *by));
-        let Sorted { entries, unread, last_used, .. } = index.expect("it has just been added");
-        *last_used = self.sorted.now;
-        let was_complete = unread.is_empty();
+        let index = index.expect("it has just been added");
+        index.last_used = last_used;
         // Entering a row costs about two lookups.
-        for id in unread.drain(unread.len().saturating_sub(rows.div_ceil(2))..) {
+        let (rows, is_covered) = (rows.div_ceil(2), |cells: &Cells| Extent::of(cells) == Some(extent));
+        if !index.unread.is_empty() {
+            for id in index.unread.drain(index.unread.len().saturating_sub(rows)..) {
+                work.add(Step::Lookup, 2);
+                if let Some(row) = self.rows.get(&id).filter(|it| is_covered(&it.cells)) {
+                    index.entries.entry(by.entry(id, &row.cells)).or_insert(row.since);
+                }
+            }
+            if index.unread.is_empty() {
+                index.unread.shrink_to_fit();
+            }
+            return false;
+        }
+        let (mut after, upto, tables) = (position, index.known_from, [by.table]);
+        while self.history.count(after, upto) > rows && after.next() < upto {
+            after = Position(after.0.midpoint(upto.0));
+        }
+        let clue =
+            if let Extent::OwnedBy(it) = extent { Clue::Owned(&tables, it) } else { Clue::Tables(&tables) };
+        let mut hits = self.history.hits(after, upto);
+        while let Some(number) = self.history.next_hit(&mut hits, &clue, work) {
+            let (_, event) = self.history.change(number);
             work.add(Step::Lookup, 2);
-            let row = self.rows.get(&id).filter(|row| Extent::of(&row.cells) == Some(extent));
-            entries.extend(row.map(|row| by.entry(id, &row.cells)));
+            if let Some(old) =
+                event.old.as_ref().filter(|it| event.id.table() == by.table && is_covered(&it.cells))
+            {
+                index.note_lost(by.entry(event.id, &old.cells), old.since, event.at.position);
+            }
         }
-        if unread.is_empty() {
-            unread.shrink_to_fit();
-        }
-        was_complete
+        index.known_from = after.min(upto);
+        position >= upto
     }
 
     fn ids_in(&self, extent: Extent, table: TableId) -> Vec<RowId> {
@@ -203,22 +267,37 @@ impl Mirror {
         ids
     }
 
-    /// The first `count` ranks from `start` on in one group of a complete index, as of the head.
+    /// The first `count` ranks from `start` on in one group of an index that is complete for `position`.
     pub fn ranks(
         &self,
-        extent: Extent,
-        by: &SortedBy,
-        group: u64,
+        (extent, by, group): (Extent, &SortedBy, u64),
+        position: Position,
         start: Bound<&Rank>,
         count: usize,
+        work: &Work,
     ) -> Vec<Rank> {
         let all = self.sorted.all.borrow();
         let Some(index) = all.get(&extent).and_then(|indexes| indexes.iter().find(|index| index.by == *by))
         else {
             return Vec::new();
         };
-        let entries = index.entries.range((start.map(|rank| (group, rank.clone())), Bound::Unbounded));
-        entries.take_while(|(other, _)| *other == group).take(count).map(|(_, rank)| rank.clone()).collect()
+        let start = start.map(|rank| (group, rank.clone()));
+        let tie = Position(if let Bound::Excluded(_) = start { u64::MAX } else { 0 });
+        let longest = index.generations.last_key_value().filter(|_| position < self.head());
+        let spans = (SHORTEST_BITS..=longest.map_or(0, |((bits, _), _)| *bits)).step_by(2);
+        let generations = spans.flat_map(|bits| {
+            index.generations.range((bits, position.0 >> bits)..=(bits, (position.0 >> bits) + 1))
+        });
+        let lost = generations.map(|(_, generation)| {
+            let entries = generation.range((start.clone().map(|entry| (entry, tie)), Bound::Unbounded));
+            entries.map(|((entry, since), until)| (entry, *since, *until))
+        });
+        let present = index.entries.range((start.clone(), Bound::Unbounded));
+        let present = present.map(|(entry, since)| (entry, *since, Position(u64::MAX)));
+        let entries = lost.kmerge().merge(present).take_while(|((other, _), ..)| *other == group);
+        let entries = entries.inspect(|_| work.add(Step::Change, 1));
+        let held = entries.filter(|(_, since, until)| (*since..*until).contains(&position));
+        held.take(count).map(|((_, rank), ..)| rank.clone()).collect()
     }
 
     /// A row's cells, if it has not changed since `position`.

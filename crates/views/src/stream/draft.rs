@@ -242,7 +242,7 @@ impl Draft {
             }
             room = room.saturating_sub(part.bytes());
             if index >= first_snapshot && index + 1 == self.parts.len() && !reader.is_probing() {
-                stream.check_row_transfers(end, &self.parts)?;
+                stream.check_row_transfers(end, &self.parts)?.into_iter().for_each(|id| self.remove(id));
             }
             request.check_budget()?;
         }

@@ -24,6 +24,9 @@ impl Stream {
         let may_have_strays = self.may_shrink && self.bindings().any(|(_, it)| it.target.owner().is_some());
         let is_entangled = |shard, position| {
             let Some(mirror) = mirrors.mirror(shard).filter(|_| !may_have_strays) else { return true };
+            if !mirror.may_have_transits(position) {
+                return false;
+            }
             let mut transits = mirror.transits_at(position, mirrors.work());
             transits.by_ref().take(TRANSITS_MAX).any(|transit| self.may_show(mirrors, shard, transit))
                 || transits.next().is_some()

@@ -19,6 +19,7 @@ use zonedb_format::FeedFilter;
 use zonedb_format::log::Transit;
 use zonedb_format::request::RowsSent;
 use zonedb_model::{Frontier, Grid, Position, ShardId, rare};
+use zonedb_protocol::SubscriptionId;
 
 /// No further source is forgotten at a time once this many of their dependencies have been noted. A forged `Hello` may name every
 /// zone, and each may need every other.
@@ -43,30 +44,37 @@ impl Stream {
         }
     }
 
-    /// Fails if the client has asked for the rows of an owner, and a row transfer of its own has not reached that owner by `end`.
-    pub(super) fn check_row_transfers(&self, end: &Cut, parts: &[Part]) -> Result<(), Wait> {
-        let mut owners = Vec::new();
-        for part in parts.iter().filter(|part| part.is_snapshot && !self.cut.contains(&part.id)) {
+    /// The snapshots that must be left for a later frame, because they are of an owner that a row transfer of the
+    /// client's own has not reached by `end`. Fails if that is all of them.
+    pub(super) fn check_row_transfers(&self, end: &Cut, parts: &[Part]) -> Result<Vec<SubscriptionId>, Wait> {
+        let (snapshots, mut owners, mut waiting) =
+            (parts.iter().filter(|it| it.is_snapshot), Vec::new(), Vec::new());
+        for part in snapshots.clone().filter(|part| !self.cut.contains(&part.id)) {
             let Some(answered) = self.query(part.id).answered.as_deref() else { continue };
-            owners.extend(part.bindings(self).filter_map(|(_, it)| Some((it.target.owner()?, answered))));
+            owners.extend(
+                part.bindings(self).filter_map(|(_, it)| Some((it.target.owner()?, part.id, answered))),
+            );
         }
-        owners.sort_unstable_by_key(|(owner, _)| *owner);
+        owners.sort_unstable_by_key(|(owner, ..)| *owner);
         for (mirror, position) in end.iter().filter(|_| !owners.is_empty()) {
             let Some(made) = self.answered_when_asked.as_ref().and_then(|it| it.get(mirror.shard)) else {
                 continue;
             };
-            for row_transfer in mirror.row_transfers.under_way(self.client, made, position) {
+            for transfer in mirror.row_transfers.under_way(self.client, made, position) {
                 end.work.add(Step::Change, 1);
-                let first = owners.partition_point(|(owner, _)| *owner < row_transfer.owner);
-                let mut readers =
-                    owners[first..].iter().take_while(|(owner, _)| *owner == row_transfer.owner);
-                if readers.any(|(_, answered)| answered.get(mirror.shard) >= Some(row_transfer.position)) {
-                    rare!("gateway: a snapshot waits for a row to reach its owner");
-                    return Err(Wait::RowTransfer(row_transfer.via));
+                let first = owners.partition_point(|(owner, ..)| *owner < transfer.owner);
+                for (_, id, answered) in owners[first..].iter().take_while(|(it, ..)| *it == transfer.owner) {
+                    if answered.get(mirror.shard) >= Some(transfer.position) && !waiting.contains(id) {
+                        rare!("gateway: a snapshot waits for a row to reach its owner");
+                        waiting.push(*id);
+                        if waiting.len() == snapshots.clone().count() {
+                            return Err(Wait::RowTransfer(transfer.via));
+                        }
+                    }
                 }
             }
         }
-        Ok(())
+        Ok(waiting)
     }
 
     /// Those that the next snapshots must read. No call sends a row to a shared table.
