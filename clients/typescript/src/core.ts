@@ -15,6 +15,7 @@ import {
   type Frame,
   Refusal,
   type ServerMessage,
+  PARTIAL_RESETS,
   SHORT_FORMS,
   type Welcome,
 } from "./messages.js";
@@ -113,7 +114,7 @@ export class Core {
       floors: stream.floors,
       answered: this.calls.answered,
       token: stream.token,
-      features: SHORT_FORMS | (canInflate() ? DEFLATE : 0),
+      features: SHORT_FORMS | PARTIAL_RESETS | (canInflate() ? DEFLATE : 0),
     });
     for (const change of changes) this.send(change);
     this.sendCalls(now);

@@ -200,12 +200,14 @@ export class Stream {
   /** After an error the rows are as they were, and the results must be discarded. */
   apply(frame: Frame, schema: Schema): void {
     this.checkEnd(frame);
-    const changes = frame.reset ? this.entries.flatMap(dropResult) : [];
+    const isReplaced = ({ request }: Entry): boolean =>
+      !!frame.reset || frame.sections.some((it) => it.fresh && it.subscription === request.id);
+    const changes = this.entries.filter(isReplaced).flatMap(dropResult);
     try {
       for (const section of frame.sections) {
         const entry = this.entry(section.subscription);
-        if (!entry || !entry.result !== section.fresh) {
-          throw new Violation("S6: a snapshot came without a reset, or changes without a snapshot");
+        if (!entry || !(entry.result || section.fresh)) {
+          throw new Violation("S6: changes came without a snapshot, or for no subscription");
         }
         const shown = shownBy(schema, entry.request.query);
         applySection(

@@ -145,9 +145,9 @@ pub struct Stream<'h> {
     pub link_full: Vec<(Moment, Moment)>,
     failed: Vec<SubscriptionId>,
     schema: Option<Arc<Schema>>,
-    /// A game that has come and gone on this connection, since the last frame, redefined one of its queries.
-    /// Or a query was redefined so that its subscription failed.
-    was_redefined: bool,
+    /// The subscriptions that were redefined by a game that has come and gone on this connection since the last frame,
+    /// or so that they failed.
+    was_redefined: Vec<SubscriptionId>,
     /// The history that its last hello's positions were of.
     claimed_history: Option<HistoryId>,
     /// The history of its first welcome. A record has only one, so what it saw there is never forgotten.
@@ -169,7 +169,8 @@ impl<'h> Stream<'h> {
                         look(Sight::Failure(&stream, id, error.code));
                         stream.asked.remove(&id);
                         let ended = stream.watches.remove(&id);
-                        stream.was_redefined |= ended.is_some_and(|(watch, _)| stream.is_outdated(&watch));
+                        let is_outdated = ended.is_some_and(|(watch, _)| stream.is_outdated(&watch));
+                        stream.was_redefined.extend(is_outdated.then_some(id));
                         stream.failed.push(id);
                     }
                     other => stream.on_received(other),
@@ -209,7 +210,7 @@ impl<'h> Stream<'h> {
             fast_since: Some(Moment(0)),
             failed: Vec::new(),
             schema: None,
-            was_redefined: false,
+            was_redefined: Vec::new(),
             claimed_history: None,
             first_history: None,
             marks: Vec::new(),
@@ -223,7 +224,13 @@ impl<'h> Stream<'h> {
 
     /// Whether the game now defines one of its queries otherwise than at its snapshot.
     pub fn is_redefined(&self) -> bool {
-        self.was_redefined || self.watches.values().any(|(watch, _)| self.is_outdated(watch))
+        self.redefined().next().is_some()
+    }
+
+    /// Those queries' subscriptions.
+    pub fn redefined(&self) -> impl Iterator<Item = SubscriptionId> {
+        let outdated = self.watches.iter().filter(|(_, (watch, _))| self.is_outdated(watch));
+        self.was_redefined.iter().chain(outdated.map(|(id, _)| id)).copied()
     }
 
     fn is_outdated(&self, watch: &Watch) -> bool {
@@ -269,7 +276,7 @@ impl<'h> Stream<'h> {
 
     fn on_hello(&mut self, now: Moment, hello: Hello) {
         (self.connected_at, self.away, self.answered_at_hello) = (now, false, self.answered.clone());
-        (self.was_redefined, self.floors) = (false, hello.floors.clone());
+        (self.was_redefined, self.floors) = (Vec::new(), hello.floors.clone());
         self.claimed_history = hello.known.map(|known| known.history);
         self.asked.clear();
         self.unsubscribed.clear();
@@ -335,7 +342,7 @@ impl<'h> Stream<'h> {
                 self.schema = welcome.schema.or(self.schema.take());
             }
             ServerMessage::Game { schema, .. } => {
-                (self.was_redefined, self.schema) = (self.is_redefined(), Some(schema));
+                (self.was_redefined, self.schema) = (self.redefined().collect(), Some(schema));
             }
             _ => {}
         }
@@ -385,7 +392,7 @@ impl<'h> Stream<'h> {
             self.floors.raise(shard, position);
         }
         (self.frontier, self.cut, self.presented) = (frame.frontier.clone(), to, Presented::Nothing);
-        self.was_redefined = false;
+        self.was_redefined.clear();
         let watches = self.watches.values().map(|(watch, _)| watch.clone()).collect();
         let mut seal = self.marks.last().map(|mark| mark.seal.clone()).unwrap_or_default();
         if !frame.seal.is_empty() {

@@ -73,7 +73,7 @@ pub struct Hello {
     pub features: Features,
 }
 
-/// The additions to the binary encoding that a client can read, one bit for each. A server ignores those that it lacks.
+/// The additions to the protocol that a client can read, one bit for each. A server ignores those that it lacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Features(pub u64);
@@ -83,7 +83,9 @@ impl Features {
     pub const SHORT_FORMS: Self = Self(1);
     /// `DeflatedPiece`.
     pub const DEFLATE: Self = Self(2);
-    pub const ALL: Self = Self(Self::SHORT_FORMS.0 | Self::DEFLATE.0);
+    /// A fresh section that replaces the result of a redefined query, without a reset of the others.
+    pub const PARTIAL_RESETS: Self = Self(4);
+    pub const ALL: Self = Self(Self::SHORT_FORMS.0 | Self::DEFLATE.0 | Self::PARTIAL_RESETS.0);
 
     #[inline]
     pub fn has(self, feature: Self) -> bool {

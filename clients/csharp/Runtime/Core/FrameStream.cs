@@ -199,13 +199,15 @@ namespace ZoneDb
         {
             CheckEnd(frame);
             if (frame.Reset.HasValue) DropResults();
+            foreach (var section in frame.Sections)
+                if (section.IsFresh && Find(section.Subscription) != null) DropResult(Find(section.Subscription));
             try
             {
                 foreach (var section in frame.Sections)
                 {
                     var entry = Find(section.Subscription);
-                    if (entry == null || (entry.Result == null) != section.IsFresh)
-                        throw new ViolationException("S6: a snapshot came without a reset, or changes without a snapshot");
+                    if (entry == null || entry.Result == null && !section.IsFresh)
+                        throw new ViolationException("S6: changes came without a snapshot, or for no subscription");
                     if (section.IsFresh) entry.Result = new Result();
                     entry.Result.Apply(section, Frontier, frame, schema, schema.Query(entry.Request.Query), changes);
                 }

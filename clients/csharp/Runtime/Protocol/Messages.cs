@@ -55,8 +55,8 @@ namespace ZoneDb
 
     internal static class ClientMessage
     {
-        /// <summary>The additions that this client reads: short forms, and deflated pieces.</summary>
-        const int Features = 1 | 2;
+        /// <summary>The additions that this client reads: short forms, deflated pieces and partial resets.</summary>
+        const int Features = 1 | 2 | 4;
 
         public static readonly byte[] Ping = { 4 };
 

@@ -215,9 +215,11 @@ fn needless_snapshot(step: &Step) -> Option<&'static str> {
     let stream = step.stream;
     match step.frame.reset {
         None => {
-            let is_renewed =
-                step.parts.iter().any(|part| part.is_fresh() && stream.watches.contains_key(&part.id()));
-            is_renewed.then_some("it was not told of a cut")
+            let mut renewed =
+                step.parts.iter().filter(|part| part.is_fresh() && stream.watches.contains_key(&part.id()));
+            renewed
+                .any(|part| stream.redefined().all(|id| id != part.id()))
+                .then_some("it was not told of a cut")
         }
         Some(_)
             if matches!(stream.presented, Presented::Bad | Presented::Outdated) || stream.is_redefined() =>

@@ -283,13 +283,18 @@ impl Stream {
         if frame.reset.is_some() {
             self.drop_results(observer);
         }
+        for section in frame.sections.iter().filter(|section| section.fresh) {
+            let replaced =
+                self.entries.iter_mut().find(|entry| entry.subscription.id == section.subscription);
+            replaced.map(|entry| entry.drop_rows(&self.schema, observer));
+        }
         if !Arc::ptr_eq(&self.schema, schema) {
             self.schema = schema.clone();
         }
         let order = Order::new(&self.frontier, frame);
         for section in &frame.sections {
             let id = section.subscription;
-            let entry = self.entry(id).filter(|entry| entry.rows.is_none() == section.fresh);
+            let entry = self.entry(id).filter(|entry| entry.rows.is_some() || section.fresh);
             let entry = entry.ok_or(Violation::BadSection(id))?;
             if O::ROWS {
                 observer.result(&entry.subscription, schema);

@@ -296,7 +296,7 @@ fn restores() -> [Scene; 4] {
     [same, other_query, other_player, unwanted]
 }
 
-fn publishes() -> [Scene; 2] {
+fn publishes() -> [Scene; 3] {
     let published = |name, old, new| {
         let sources = zonedb_script::Sources::single(&GAME.replace(old, new));
         let schema = zonedb_script::compile(&sources, None).unwrap().schema.into();
@@ -317,7 +317,11 @@ fn publishes() -> [Scene; 2] {
         error: error(ErrorCode::UnknownName),
     });
     dropped.frame(reset(vec![]));
-    [revealed, dropped]
+    let mut partial =
+        published("a redefined query's result is replaced alone", r#"hero.without("gold")"#, "hero");
+    partial.subscribe("mine", json!({})).frame(frame(&[(0, 6), (1, 5)], [snapshot(1, 1), snapshot(2, 1)]));
+    partial.frame(frame(&[(0, 7), (1, 5)], [snapshot(1, 2)])).step("closed").reconnect();
+    [revealed, dropped, partial]
 }
 
 fn stops() -> [Scene; 3] {
@@ -396,7 +400,7 @@ fn violations() -> impl Iterator<Item = Scene> {
         ),
         ("a row comes twice", changing(&[enter(1)])),
         ("a row that is lacking changes", changing(&[update(6, 2)])),
-        ("a snapshot comes unasked", frame(&[(0, 5), (1, 5)], [snapshot(1, 1)])),
+        ("a snapshot comes unasked", frame(&[(0, 5), (1, 5)], [snapshot(1, 2), snapshot(9, 1)])),
         ("an op is cut short", frame(&[(0, 5), (1, 5)], [cut_short])),
     ];
     broken.into_iter().map(|(name, frame)| {

@@ -96,6 +96,9 @@ impl Connection {
                 .filter(|(shard, _)| is_this_history && *shard <= world.grid.shared_shard())
                 .collect()
         };
+        let mut stream =
+            Stream::new((admitted.caller, hello.session), trusted(&hello.floors), trusted(&hello.answered));
+        stream.takes_partial_resets = hello.features.has(zonedb_protocol::Features::PARTIAL_RESETS);
         Self {
             id: ids.0,
             client: ids.1,
@@ -115,11 +118,7 @@ impl Connection {
             confirmed_at: Moment(0),
             leased: SmallVec::new(),
             leased_at: cx.now,
-            stream: Stream::new(
-                (admitted.caller, hello.session),
-                trusted(&hello.floors),
-                trusted(&hello.answered),
-            ),
+            stream,
             handles: Handles::new(hello.features),
             connected: (cx.now, cx.time()),
             calls: calls::Calls::new(limits),

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_model::rare;
 use zonedb_model::schema::Schema;
-use zonedb_protocol::{Error, ErrorCode, Reset, ServerMessage, Subscription, SubscriptionId, Token};
+use zonedb_protocol::{Error, ErrorCode, ServerMessage, Subscription, SubscriptionId, Token};
 use zonedb_views::plan::{Plan, Planner};
 use zonedb_views::stream::{Query, Resumed, Sealer};
 use zonedb_views::work::Step;
@@ -195,19 +195,14 @@ impl Connection {
             let plan = plan.map_err(|error| self.fail(cx, subscription.id, error)).ok();
             outdated.remove(&subscription.id);
             rare!("gateway: a query is redefined");
-            // A draft that resets the stream must have a snapshot of every subscription, as it is now defined.
-            self.stream.discard_draft();
-            // One that has had no snapshot has nothing to take back.
-            let was_live = self.stream.is_live(subscription.id);
-            if was_live && plan.is_some() {
-                self.stream.reset(Reset::Redefined);
-            } else if was_live {
-                // The next frame ends a result that has failed, without listing it. The others go on.
-                self.stream.report_ended(&[]);
-            }
-            self.stream.remove(subscription.id);
             if let Some(plan) = plan {
                 self.stream.redefine(subscription, plan);
+            } else {
+                // The next frame ends a result that has failed, without listing it. The others go on.
+                if self.stream.is_live(subscription.id) {
+                    self.stream.report_ended(&[]);
+                }
+                self.stream.remove(subscription.id);
             }
             self.wants_turn = true;
         }

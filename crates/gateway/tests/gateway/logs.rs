@@ -286,9 +286,9 @@ impl World {
 
     /// The client comes back on a gateway that has no mirrors.
     pub fn resume(&mut self, token: Token, floors: Frontier) {
-        let answered = std::mem::take(&mut self.rig.answered);
+        let kept = (std::mem::take(&mut self.rig.answered), self.rig.features);
         self.rig = Rig::among(vec![None; ZONES], self.schema.clone(), self.configure);
-        self.rig.answered = answered;
+        (self.rig.answered, self.rig.features) = kept;
         (self.rig.token, self.rig.floors, self.feeds, self.told) =
             (Some(token), floors, Vec::new(), Vec::new());
         self.rig.claims = access::Claims { roles: self.roles.clone(), values: Vec::new() }.into();

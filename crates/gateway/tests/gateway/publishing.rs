@@ -1,6 +1,7 @@
 //! Requests that are under way during a publish, and games that an earlier release should not have published.
 
 use crate::logs::{World, at, text};
+use crate::resuming::{EAST, WEST};
 use crate::rig::Rig;
 use std::time::Duration;
 use zonedb_format::request::{Ask, Decline};
@@ -256,4 +257,49 @@ fn whichever_query_is_removed_while_its_client_is_away_the_others_go_on_as_they_
         let (_, is_reset) = story(without.replace("keys(7)", "keys(6)").replace("limit(1)", "limit(2)"));
         assert!(is_reset, "a query that was redefined went on");
     }
+}
+
+/// A client that takes partial resets hears what is around it, and tracks a sign by the subscription 2.
+fn tracking() -> World {
+    let mut world = World::new(crate::resuming::GAME, |config| config.limits.changes_a_frame = 2);
+    world.insert(WEST, world.row("player", 1, &[("at", at(256))]));
+    for (key, words) in [(6, "new sign"), (7, "old sign")] {
+        world.insert(EAST, world.row("sign", key, &[("at", at(1200)), ("text", text(words))]));
+    }
+    ["around", "track"].into_iter().for_each(|query| world.subscribe(query, []));
+    world.pass(1);
+    world.rig.features = zonedb_protocol::Features::PARTIAL_RESETS;
+    world.resume(world.token(), Frontier::default());
+    world.pass(1);
+    world
+}
+
+#[test]
+fn a_publish_replaces_only_the_result_whose_query_it_changes_and_no_event_is_lost() {
+    for is_away in [false, true] {
+        let mut world = tracking();
+        let (token, shouts) = (world.token(), ["one", "two", "three", "four", "five"]);
+        shouts.into_iter().for_each(|words| crate::resuming::shout(&mut world, 256, words));
+        world.update(world.row("sign", 7, &[("text", text("no longer shown"))]));
+        world.schema = World::new(&crate::resuming::GAME.replace("keys(7)", "keys(6)"), |_| {}).schema;
+        match is_away {
+            true => world.resume(token, Frontier::default()),
+            false => world.rig.publish(world.schema.clone()),
+        }
+        world.pass(3);
+        assert_eq!(world.heard(), [&shouts[..], &["new sign"]].concat());
+        assert!(world.frames().all(|frame| frame.reset.is_none()));
+        let fresh = world.frames().flat_map(|frame| &frame.sections).filter(|section| section.fresh);
+        assert_eq!(Vec::from_iter(fresh.map(|section| section.subscription.0)), [2]);
+    }
+}
+
+#[test]
+fn a_query_that_the_client_has_swapped_is_not_taken_for_one_that_the_game_has_changed() {
+    let mut world = tracking();
+    let mut token = world.token();
+    token.subscriptions[1].query = "inbox".into();
+    world.resume(token, Frontier::default());
+    world.pass(2);
+    assert_eq!(world.frames().next().unwrap().reset, Some(zonedb_protocol::Reset::BadToken));
 }

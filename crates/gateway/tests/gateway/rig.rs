@@ -45,6 +45,7 @@ pub struct Rig {
     /// The history in which clients say that they met the game.
     pub known_history: HistoryId,
     pub floors: Frontier,
+    pub features: zonedb_protocol::Features,
     pub answered: Frontier,
     pub reports: Vec<GatewayReport>,
     /// What clients say that their connection's number is.
@@ -94,6 +95,7 @@ impl Rig {
             claimant: None,
             claims: Default::default(),
             token: None,
+            features: Default::default(),
             known_history: HISTORY,
             floors: Frontier::default(),
             answered: Frontier::default(),
@@ -171,7 +173,7 @@ impl Rig {
             floors: std::mem::take(&mut self.floors),
             answered: std::mem::take(&mut self.answered),
             token: self.token.take(),
-            features: Default::default(),
+            features: self.features,
         };
         self.gateway.on_connect(self.now, id, admitted, hello);
         id

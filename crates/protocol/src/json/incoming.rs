@@ -42,6 +42,7 @@ struct JsonHello {
     session: Option<SessionId>,
     connection: Option<u64>,
     redirected: bool,
+    partial_resets: bool,
     token: Option<String>,
     answered: BTreeMap<String, Position>,
     /// That of `answered`, for a client that has no token.
@@ -133,7 +134,7 @@ impl Translator {
             floors,
             answered,
             token,
-            features: Default::default(),
+            features: if hello.partial_resets { crate::Features::PARTIAL_RESETS } else { Default::default() },
         })
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use zonedb_format::feed::Since;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, rare};
-use zonedb_protocol::{Frame, Ops, Section, SubscriptionId};
+use zonedb_protocol::{Frame, Ops, Reset, Section, SubscriptionId};
 
 /// A frame spans at most this many times its limit on changes of all a shard's changes, whether they concern it or not.
 const STRIDE_TIMES_LIMIT: usize = 16;
@@ -167,11 +167,16 @@ impl Stream {
         }
     }
 
-    /// A frame that is cut short has no snapshots.
+    /// A frame that is cut short has no snapshots, so one that must replace a result is as long as it takes.
     fn first_terms(&mut self, request: &Request) -> Terms {
         let awaited = self.awaited.as_deref().cloned().unwrap_or_default();
         self.stride = self.stride.max(request.limits.changes_a_frame);
-        let cap = awaited.cap.into_iter().chain(self.end_of_stride(request)).min();
+        let cap = awaited
+            .cap
+            .into_iter()
+            .chain(self.end_of_stride(request))
+            .min()
+            .filter(|_| !self.awaits_snapshots());
         Terms { with_snapshots: cap.is_none() && self.has_snapshots_ready(), cap, ..awaited }
     }
 
@@ -250,6 +255,10 @@ impl Stream {
                     }
                 }
             }
+            if terms.cap.is_some() && self.awaits_snapshots() {
+                self.reset(Reset::Redefined);
+                *terms = Terms { with_snapshots: true, ..Terms::default() };
+            }
             *draft = None;
             request.check_budget()?;
         }
@@ -272,6 +281,10 @@ impl Stream {
         // own timestamp is later too, if its shard has a higher number.
         if self.unsent_until > Stamp(0) && first_step.is_some_and(|stamp| stamp <= self.unsent_until) {
             rare!("gateway: a binding changes before transactions that were passed in silence");
+            if self.awaits_snapshots() {
+                self.reset(Reset::Redefined);
+                return Progress { is_cut_short: true, waits, ..Progress::default() };
+            }
             draft.suspend(end);
             let (seal, ended) = (self.seal(request, workbench), std::mem::take(&mut self.ended));
             let frame = Frame { frontier: self.frontier.clone(), seal, ended, ..Frame::default() };

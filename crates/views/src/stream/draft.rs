@@ -286,7 +286,7 @@ impl Draft {
             }
             // A large snapshot may need a whole frame's room. It is the first of a later frame, with all that follow it.
             let taken: usize = self.parts[..index].iter().filter(|it| it.is_snapshot).map(Part::bytes).sum();
-            let may_wait = is_snapshot && taken > 0 && stream.reset.is_none();
+            let may_wait = is_snapshot && taken > 0 && !stream.awaits_snapshots();
             if std::mem::replace(&mut has_worked, true) && request.is_spent() {
                 return Err(Stop::Budget);
             }
@@ -318,7 +318,7 @@ impl Draft {
     /// How many more bytes of snapshots, or of changes, the frame may have. Each kind has its own allowance.
     fn room(&self, is_snapshot: bool, stream: &Stream, request: &Request) -> usize {
         let taken = self.parts.iter().filter(|part| part.is_snapshot == is_snapshot).map(Part::bytes).sum();
-        let times = if is_snapshot && stream.reset.is_some() { SNAPSHOTS_A_RESET } else { 1 };
+        let times = if is_snapshot && stream.awaits_snapshots() { SNAPSHOTS_A_RESET } else { 1 };
         request.limits.snapshot_bytes.saturating_mul(times).saturating_sub(taken)
     }
 }

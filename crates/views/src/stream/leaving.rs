@@ -13,7 +13,7 @@ use crate::plan::Selection;
 use smallvec::SmallVec;
 use zonedb_format::log::Transit;
 use zonedb_model::{Grid, Place, ShardId, rare};
-use zonedb_protocol::Frame;
+use zonedb_protocol::{Frame, Reset};
 
 /// A zone with more rows in transit than this counts as entangled, so that sealing takes little time.
 const TRANSITS_MAX: usize = 16;
@@ -82,6 +82,10 @@ impl Stream {
         let mut left = self.frontier.clone();
         left.retain(|shard| stopped.contains(&shard) && !is_needed(shard));
         if left.is_empty() {
+            return None;
+        }
+        if self.awaits_snapshots() {
+            self.reset(Reset::Redefined);
             return None;
         }
         rare!("gateway: a stream leaves a stopped zone without reading it");

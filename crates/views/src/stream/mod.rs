@@ -84,8 +84,10 @@ pub struct Stream {
     named: BTreeMap<RowId, Search>,
     ended: Vec<SubscriptionId>,
     reset: Option<Reset>,
-    /// The subscriptions whose results that reset will drop.
+    /// The subscriptions whose results the next frame must replace, because of that reset or of a new game.
     cut: Vec<SubscriptionId>,
+    /// The client lets a frame replace some of its results while the others go on.
+    pub takes_partial_resets: bool,
     /// Its last seal is good for no frontier with a later transaction than this.
     horizon: Stamp,
     /// The id of the keys of that seal, unless the token state has changed since.
@@ -120,6 +122,8 @@ pub struct Stream {
 pub struct Query {
     pub subscription: Subscription,
     pub plan: Plan,
+    /// Of the query's name and arguments. It tells a query that the game has changed from one that a client has.
+    checksum: [u8; 4],
     /// One for each selection, as of the stream's frontier. They match nothing until the snapshot.
     bindings: Vec<Binding>,
     /// By selection: the band of a nearest K, as of that frontier. A draft takes it, so it is lost if the draft is discarded.
@@ -129,6 +133,17 @@ pub struct Query {
 }
 
 impl Query {
+    fn new(subscription: Subscription, plan: Plan, bindings: Vec<Binding>) -> Self {
+        Self {
+            checksum: token::checksum(&subscription),
+            subscription,
+            plan,
+            bindings,
+            bands: SmallVec::new(),
+            answered: None,
+        }
+    }
+
     fn anchors(&self) -> impl Iterator<Item = RowId> {
         self.plan
             .selections
@@ -271,8 +286,15 @@ impl Stream {
         self.start(subscription, plan);
     }
 
-    /// Starts a subscription again under a new game. The client has not asked for the snapshot of one that is cut.
+    /// Starts a subscription again under a new game. If the client has a result for it, the next frame replaces that.
     pub fn redefine(&mut self, subscription: Subscription, plan: Plan) {
+        match self.is_live(subscription.id) {
+            true if self.takes_partial_resets => self.cut.push(subscription.id),
+            true => self.reset(Reset::Redefined),
+            false => {}
+        }
+        self.discard_work();
+        self.remove(subscription.id);
         match self.cut.contains(&subscription.id) {
             true => self.start(subscription, plan),
             false => self.subscribe(subscription, plan),
@@ -290,13 +312,8 @@ impl Stream {
             };
         }
         let bindings = vec![Binding::default(); plan.selections.len()];
-        self.starting.push(Query {
-            subscription,
-            plan,
-            bindings,
-            bands: SmallVec::new(),
-            answered: self.answered_when_asked.clone(),
-        });
+        let answered = self.answered_when_asked.clone();
+        self.starting.push(Query { answered, ..Query::new(subscription, plan, bindings) });
     }
 
     /// The next frame says that it has ended.
@@ -463,6 +480,6 @@ impl Stream {
 
     /// Whether it can have no frame without snapshots.
     fn awaits_snapshots(&self) -> bool {
-        self.reset.is_some() && !self.starting.is_empty()
+        self.starting.iter().any(|query| self.reset.is_some() || self.cut.contains(&query.subscription.id))
     }
 }

@@ -53,10 +53,10 @@ impl Stream {
         self.wait_to_go_on(mirrors).or_else(starting)
     }
 
-    /// Whether its next frame is a reset that would take away a result of shared tables, and could not bring it back.
+    /// Whether its next frame would take away a result of shared tables, and could not bring it back.
     pub(super) fn reset_waits_for_shared(&self, mirrors: &dyn Mirrors) -> bool {
         let cut = self.starting.iter().filter(|query| self.cut.contains(&query.subscription.id));
-        self.reset.is_some() && cut.into_iter().any(|query| self.wait_to_start(query, mirrors).is_some())
+        cut.into_iter().any(|query| !self.can_start(query, mirrors))
     }
 
     #[inline]

@@ -149,7 +149,7 @@ impl Stream {
     /// shard, so they leave the frame of a reset to those that it cuts (L3).
     pub fn put_reset_first(&mut self) {
         let is_cut = |query: &Query| self.cut.contains(&query.subscription.id);
-        if self.reset.is_none() || self.is_closing() || !self.starting.iter().any(is_cut) {
+        if self.is_closing() || !self.starting.iter().any(is_cut) {
             return;
         }
         let before = self.behind_reset.len();

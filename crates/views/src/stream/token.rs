@@ -94,6 +94,7 @@ struct TokenState {
 #[derive(Serialize, Deserialize)]
 struct SealedQuery {
     id: SubscriptionId,
+    checksum: [u8; 4],
     fingerprint: [u8; 8],
     /// What its bindings have beyond what follows from its plan and the mirrors.
     bindings: SmallVec<[u8; 24]>,
@@ -139,6 +140,11 @@ pub struct OpenedToken<'a> {
     state: TokenState,
     frontier: Frontier,
     keys: &'a TokenKeys,
+}
+
+/// It needs no key, since a client that finds a collision only gets a snapshot.
+pub(super) fn checksum(subscription: &Subscription) -> [u8; 4] {
+    (SipHasher13::new().hash(&codec::encode(subscription)) as u32).to_le_bytes()
 }
 
 /// Half of the cipher's authentication tag, which comes last.
@@ -253,7 +259,12 @@ impl Stream {
             scratch.clear();
             append_bindings(query, scratch);
             let fingerprint = keys.fingerprint(&query.plan).to_le_bytes();
-            SealedQuery { id: query.subscription.id, fingerprint, bindings: scratch[..].into() }
+            SealedQuery {
+                id: query.subscription.id,
+                checksum: query.checksum,
+                fingerprint,
+                bindings: scratch[..].into(),
+            }
         });
         TokenState {
             frontier: self.frontier.clone(),
@@ -265,8 +276,8 @@ impl Stream {
     }
 
     /// Takes up a token, which is `None` if it could not be opened. If it is not good for these queries, the stream is
-    /// reset instead, and says why. It then begins only those that `admits` allows. `ids` are all the token's
-    /// subscriptions, in order, and `queries` are those of them that can still be planned.
+    /// reset instead, and says why. A query that the game has redefined may get a snapshot by itself. Only those that `admits`
+    /// allows get one. `ids` are all the token's subscriptions, in order, and `queries` are those of them that can still be planned.
     pub fn resume(
         &mut self,
         token: Option<OpenedToken>,
@@ -284,11 +295,12 @@ impl Stream {
                 && queries.is_empty() == state.queries.is_empty();
             let bindings = queries.iter().map(|(subscription, plan)| {
                 let fingerprint = keys.fingerprint(plan).to_le_bytes();
-                let sealed = state
-                    .queries
-                    .iter()
-                    .find(|it| (it.id, it.fingerprint) == (subscription.id, fingerprint))?;
-                take_bindings(plan, &sealed.bindings, &anchors, grid)
+                let sealed = state.queries.iter().find(|it| it.id == subscription.id)?;
+                match sealed.fingerprint == fingerprint {
+                    true => take_bindings(plan, &sealed.bindings, &anchors, grid).map(Some),
+                    false => (self.takes_partial_resets && sealed.checksum == checksum(subscription))
+                        .then_some(None),
+                }
             });
             let bindings = bindings.collect::<Option<Vec<_>>>().filter(|_| is_for_these)?;
             anchors.is_sorted_by_key(|anchor| anchor.row).then_some((anchors, bindings, state))
@@ -304,7 +316,13 @@ impl Stream {
         let shards = self.frontier.shards().zip(state.entangled);
         self.entangled = shards.filter_map(|(shard, is_entangled)| is_entangled.then_some(shard)).collect();
         for ((subscription, plan), bindings) in queries.into_iter().zip(bindings) {
-            self.live.push(Query { subscription, plan, bindings, bands: SmallVec::new(), answered: None });
+            if let Some(bindings) = bindings {
+                self.live.push(Query::new(subscription, plan, bindings));
+            } else if admits(&subscription, &plan) {
+                rare!("gateway: a token has a query that has been redefined");
+                self.cut.push(subscription.id);
+                self.start(subscription, plan);
+            }
         }
         if Bug::ResumeOffByOne.is_planted() {
             self.frontier = self.frontier.iter().map(|(shard, position)| (shard, position.next())).collect();

@@ -134,7 +134,7 @@ async fn a_snapshot_that_is_interrupted_yields_no_token() {
 }
 
 #[tokio::test]
-async fn a_redefined_query_cuts_those_who_use_it_and_nobody_else() {
+async fn a_redefined_query_gets_a_new_snapshot_and_no_other_is_cut() {
     let mut stage = Stage::new().await;
     let walker = stage.player(at(95, 50)).await;
     let (online, away, other) = (stage.onlooker(0), stage.onlooker(0), stage.onlooker(0));
@@ -149,13 +149,15 @@ async fn a_redefined_query_cuts_those_who_use_it_and_nobody_else() {
     assert_ne!(source, zonedb_script::DRIFTMERE);
     let game = zonedb_script::compile(&Sources::single(&source), Some(stage.game())).unwrap();
     stage.operator.publish(game, 1).await.unwrap();
-    online.event("to be cut", |event| (*event == Event::Reset(Reset::Redefined)).then_some(())).await;
-    assert_eq!(online.row(followed, walker.id()).unwrap().view().iter().count(), 4, "gold is now shown");
+    let shows_gold = |cells: zonedb_model::Cells| cells.view().iter().count() == 4;
+    let look = async || online.row(followed, walker.id()).is_some_and(shows_gold).then_some(());
+    crate::harness::eventually("gold to be shown", look).await;
     away.go_online(stage.gateway(0));
-    assert!(away.came_back().await.is_some());
+    assert_eq!(away.came_back().await, None);
+    assert!(away.row(followed, walker.id()).is_some_and(shows_gold));
 
     walker.commit(walk(at(105, 50))).await;
-    assert_eq!(stage.finish().await.resets, 2);
+    assert_eq!(stage.finish().await.resets, 0);
 }
 
 /// etcd #15271 and #8411: after a member had been restored from a snapshot, its watches went back or stayed silent.
