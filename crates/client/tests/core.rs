@@ -152,7 +152,10 @@ fn a_frame_that_breaks_a_promise_is_reported_and_the_results_are_fetched_afresh(
         ),
         (frame(&[(0, 12)], false, &[enter(id)]), Violation::RowHeld(id)),
         (frame(&[(0, 12)], false, &[Op::Leave { id: other }]), Violation::RowLacked(other)),
-        (frame(&[(0, 12)], true, &[]), Violation::BadSection(FIRST)),
+        (
+            frame_with(&[(0, 12)], true, &[], |it| it.sections[0].subscription = SubscriptionId(9)),
+            Violation::BadSection(SubscriptionId(9)),
+        ),
         (frame_with(&[(0, 12)], false, &[], |it| it.sections[0].ops.0 = "\x07".into()), Violation::Malformed),
     ] {
         let mut rig = Rig::watching();

@@ -368,10 +368,10 @@ fn the_cost_of_filling_a_limit_is_linear_in_the_changes_since() {
     assert!(far < near * 10, "{near:?} and {far:?}");
 }
 
-/// edges-911.
+/// edges-911. The cost of filling the limit is what one deletion adds to the whole catching up.
 #[test]
 fn a_limit_is_filled_at_the_same_cost_however_many_rows_have_changed_since() {
-    let work_of_first_frame = |changed: usize| {
+    let work = |changed: usize, is_deleted: bool| {
         let mut scene = Scene::with_sheep(20_000);
         scene.subscribe(1, "eldest");
         let step =
@@ -380,17 +380,13 @@ fn a_limit_is_filled_at_the_same_cost_however_many_rows_have_changed_since() {
         let sheep = &scene.world.rows[&ZONE][..changed];
         let first = sheep.iter().find(is_near).unwrap();
         let others = sheep.iter().rev().filter(|it| it.id != first.id).map(|it| txn([step(it)]));
-        let txns: Vec<_> = [txn([Change::Delete(first.clone())])].into_iter().chain(others).collect();
+        let deletion = txn(is_deleted.then(|| Change::Delete(first.clone())));
+        let txns: Vec<_> = [deletion].into_iter().chain(others).collect();
         scene.micros_a_txn = 1000;
         scene.commit(ZONE, txns);
-        scene.world.told.clear();
-        let before = scene.world.work();
-        while scene.frames().next().is_none() {
-            scene.world.play(1);
-        }
-        scene.world.work() - before
+        scene.catch_up(ZONE)
     };
-    let [near, far] = [3000, 15_000].map(work_of_first_frame);
+    let [near, far] = [3000, 15_000].map(|changed| work(changed, true) - work(changed, false));
     assert!(far < near * 2, "it cost more further behind: {near:?} and {far:?}");
 }
 
