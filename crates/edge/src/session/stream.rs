@@ -180,6 +180,8 @@ impl Stream {
         self.floors.retain(|shard| !frame.frontier.contains(shard));
         self.head = head_of(frame.frontier.clone());
         frame.update_seal(&mut self.seal);
+        // The one that the client brought may have been padded to megabytes.
+        self.seal.shrink_to_fit();
         self.origin = Origin::Frame;
     }
 
