@@ -303,7 +303,13 @@ impl Stream {
                 mirror.history.count(after.max(mirror.history.oldest()), upto)
             };
             let spanned = draft.start.iter().map(count).max().unwrap_or_default();
-            let sent = draft.parts.iter().map(|part| part.changes).max().unwrap_or_default();
+            // A frame reads the changes along a view's whole path, so a view that has moved by its width counts as full.
+            let walked = draft.parts.iter().flat_map(|part| &part.walks).filter_map(|walk| {
+                let ((from, _), (to, (squared, _))) =
+                    walk.base.target.region().circle.zip(walk.binding.target.region().circle)?;
+                Some(limit * from.distance_squared(to).isqrt() as usize / (2 * squared.isqrt() as usize + 1))
+            });
+            let sent = draft.parts.iter().map(|part| part.changes).chain(walked).max().unwrap_or_default();
             self.stride =
                 spanned * STRIDE_TIMES_LIMIT * limit / (STRIDE_TIMES_LIMIT * sent).max(limit).max(1);
         }
