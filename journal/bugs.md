@@ -423,7 +423,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-891](bugs/backup-891-key-minted-again-loses-a-row.md) | After a loss of transactions, a row was deleted because another had the same minted key | fixed |
 | [calls-900](bugs/calls-900-first-connection-is-looked-up.md) | A refused call that could not have run was looked up, and could end as unknown | fixed |
 | [edges-910](bugs/edges-910-rows-by-key-cost-more-further-behind.md) | A query by keys with a limit costs more the further behind its client is | fixed |
-| [edges-911](bugs/edges-911-limit-costs-more-further-behind.md) | An area with an order and a limit costs more the more rows have changed since its client's position | partly fixed |
+| [edges-911](bugs/edges-911-limit-costs-more-further-behind.md) | An area with an order and a limit costs more the more rows have changed since its client's position | fixed |
 | [checks-920](bugs/checks-920-simulated-link-overflows-before-it-is-congested.md) | A simulated link drops messages before it counts as congested | fixed |
 | [hooks-930](bugs/hooks-930-wrong-clock-is-handed-its-writers-back.md) | A node that restarts quickly with a wrong clock is handed its writers back | fixed |
 | [backup-931](bugs/backup-931-restore-waits-for-a-wrong-clock.md) | `zonedb restore` and `zonedb found` wait for minutes and fail if one node's clock is wrong | fixed |
@@ -472,7 +472,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-1843](bugs/backup-1843-share-ignores-the-sign-of-zero.md) | `zonedb share` took -0.0 for 0.0, and kept the old value | fixed |
 | [calls-1300](bugs/calls-1300-exchanges-that-wait-for-gifts-take-all-room.md) | One caller's exchanges that wait for gifts take all of a zone's room for parked messages | fixed |
 | [calls-1301](bugs/calls-1301-acknowledgements-rescan-waiting-exchanges.md) | Every acknowledgement rescans all the exchanges that wait for gifts | fixed |
-| [queries-1302](bugs/queries-1302-later-subscription-delays-earlier-ones.md) | A new subscription makes earlier ones wait for later gifts | partly fixed |
+| [queries-1302](bugs/queries-1302-later-subscription-delays-earlier-ones.md) | A new subscription makes earlier ones wait for later gifts | fixed |
 | [edges-1320](bugs/edges-1320-last-chance-is-cut-short.md) | An edge took a player from a working gateway back to the one that had kept it waiting | fixed |
 | [edges-1321](bugs/edges-1321-reconnect-that-cannot-help.md) | An edge closed a client every 20 s for a clock that was not wrong | fixed |
 | [calls-1460](bugs/calls-1460-pause-starves-a-message.md) | A row's message to itself does not run while the row is being called | fixed |
@@ -573,6 +573,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-2470](bugs/queries-2470-forged-floor-stalls-a-gateway.md) | One hello with a forged floor stalled a gateway for seconds | fixed |
 | [queries-2471](bugs/queries-2471-forced-frame-skips-a-key-named-in-passing.md) | A forced frame skipped the changes of a key that a list named in passing | fixed |
 | [queries-2632](bugs/queries-2632-change-at-the-timestamp-of-a-crossing.md) | A change with the timestamp of a centre's crossing is sent as an entry | fixed |
+| [queries-2640](bugs/queries-2640-floor-hides-a-short-history.md) | A floor hides that a named row cannot be traced back | fixed |
 | [calls-2550](bugs/calls-2550-http-call-with-a-slow-first-step.md) | A call over HTTP with a slow first step was closed before its 504 | fixed |
 | [checks-2413](bugs/checks-2413-flipped-seals-use-up-a-rate.md) | The test of doctored tokens used up its own player's subscriptions | fixed |
 | [checks-2560](bugs/checks-2560-l3-forgets-a-query-that-was-given-up.md) | The check of L3 blames a stream whose client gave up the query that touched a stopped zone | fixed |

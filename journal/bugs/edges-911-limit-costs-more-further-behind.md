@@ -1,6 +1,6 @@
 # edges-911: An area with an order and a limit costs more the more rows have changed since its client's position
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -17,18 +17,17 @@ The cost stops growing once all the table's rows in the zone have changed, and i
 After a pass over the old values, the next one waits until the entries that have been read since have cost as much, or until enough rows are known to fill the limit. The matching rows that are found meanwhile are kept.
 So the cost is linear in the changes. With 4,000 and 32,000 changed rows and as many newer ones, a frame counted 2.9 and 44.7 ms, and now counts 1.5 and 12.1 ms.
 
-**What is left** is that each frame still passes over the old values at least once, and over the entries that are newer than its position.
-A full fix needs an index that keeps overwritten values in order of rank for the whole retention. That adds work and memory to each change of an ordered column, and could not be measured under load in time.
+Each frame still passed over the old values once. That pass is gone too, since an index now [keeps the ranks that rows have lost](../catching-up.md).
 
 ## Test
 
 `the_cost_of_filling_a_limit_is_linear_in_the_changes_since` in `crates/gateway/tests/gateway/long_work.rs` is the test of the fix.
 
-`a_limit_is_filled_at_the_same_cost_however_many_rows_have_changed_since` in `crates/gateway/tests/gateway/long_work.rs` is expected to fail. A frame counts 0.37 ms when 3,000 rows have changed since, and 1.97 ms when 15,000 have.
+`a_limit_is_filled_at_the_same_cost_however_many_rows_have_changed_since` in `crates/gateway/tests/gateway/long_work.rs` is the test of the second fix. Filling the limit counts 0.13 ms when 3,000 rows have changed since, and 0.18 ms when 15,000 have. The frame that did so used to count 0.37 and 1.97 ms.
 
 ## Cost
 
-A frame that is written over several turns keeps up to a limit's worth of rows between them.
+A change of an ordered column adds an entry to each index of that column, which stays for the retention.
 
 ## Review
 

@@ -1,6 +1,6 @@
 # queries-1302: A new subscription makes earlier ones wait for later gifts
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -15,8 +15,7 @@ A stream kept one record of how far its client had been answered when it asked f
 
 Each subscription keeps that record until it has had its snapshot, and waits only for the gifts to its own owners up to there (`check_gifts` in `crates/gateway/src/stream/sources.rs`).
 
-**What remains.** A client's new subscriptions still share one frame, as they did before the fix of queries-530. So a client that keeps giving to owners, and keeps subscribing to the rows of those same owners faster than its gifts land, waits until it pauses.
-That holds up its earlier subscriptions too, whose own gifts have long landed, and so breaks L1. A fix would have to send the snapshots that are ready in a frame of their own. That has not been tried.
+New subscriptions also shared one frame, so a client that kept giving to an owner and subscribing to its rows got no snapshot until it paused. A draft now leaves out the snapshots that wait for a gift, and sends the others.
 
 ## Test
 
@@ -24,7 +23,7 @@ That holds up its earlier subscriptions too, whose own gifts have long landed, a
 
 On real processes, the bag's snapshot now comes after 0.5 s.
 
-`a_subscription_gets_its_snapshot_while_its_client_keeps_giving_and_subscribing_to_that_owner`, in the same file, is expected to fail. Its first subscription has no snapshot for 30 s, and gets one as soon as the client pauses.
+`a_subscription_gets_its_snapshot_while_its_client_keeps_giving_and_subscribing_to_that_owner`, in the same file, is the test of the second part.
 
 ## Cost
 

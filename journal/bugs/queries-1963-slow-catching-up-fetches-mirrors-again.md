@@ -24,12 +24,12 @@ That may not be the whole cause: the paused gateways also opened their feeds aga
 A stream whose last frame was cut short keeps the mirror of a zone that it has left, if that mirror shows a later change of a row that it follows (`stream/wants.rs`). So it holds only mirrors that it will read again.
 Keeping every mirror that it has used was not built, since clients that stay behind could then make an overloaded gateway mirror every zone.
 
-A stream whose socket is full keeps no such mirror, so that a client which does not read costs nothing more. The feeds that were opened again have not been traced, and the table above has not been measured again.
+A stream whose socket is full keeps them too, until its client has read nothing for a whole retention. The feeds that were opened again have not been traced, and the table above has not been measured again.
 
 ## Test
 
 `a_stream_that_catches_up_slowly_fetches_each_zone_that_its_row_passed_once` in `crates/gateway/tests/gateway/resuming.rs` was the test that was expected to fail. It shows the mirror that was fetched twice, not the time that this took.
-`a_stream_that_catches_up_slowly_keeps_no_zone_that_its_row_has_left_for_good` is beside it. `a_stream_that_catches_up_through_a_full_socket_fetches_each_zone_that_its_row_passed_once` in `open_bugs.rs` is expected to fail.
+`a_stream_that_catches_up_slowly_keeps_no_zone_that_its_row_has_left_for_good` is beside it. `a_stream_that_catches_up_through_a_full_socket_fetches_each_zone_that_its_row_passed_once` is the same with a full socket.
 
 ## Cost
 

@@ -9,7 +9,8 @@ On a machine with a load of 220 to 300, that took 0.6 to 20 s in 11 tries, and o
 
 ## Cause
 
-It has not been traced. It may be that of [queries-1963](queries-1963-slow-catching-up-fetches-mirrors-again.md), with a smaller owner.
+It has been narrowed down. Four owners of 1,200 rows went round four zones, and one gateway of a debug build took ten subscriptions in turn. The first for each owner took 1.2 to 5.0 s, and each later one 0.1 to 0.4 s, while all went on moving.
+So neither the search for the owner nor the snapshot itself is slow. The likely cause is that a new owner widens the feed filter of each zone that it passes, one after another, and that each widening fetches the zone's whole table again. That has not been confirmed.
 
 ## Test
 

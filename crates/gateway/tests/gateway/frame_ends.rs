@@ -535,3 +535,35 @@ fn a_frame_that_needs_other_rows_once_a_zone_has_joined_it_does_not_search_for_e
     assert_eq!(world.heard(), ["welcome"], "the stream is stuck");
     assert!(world.frames().all(|frame| frame.reset.is_none()));
 }
+
+/// Bug queries-2640. The middle zone's history no longer shows where the sign came from, and a floor used to hide that.
+#[test]
+fn a_named_row_that_cannot_be_traced_back_is_not_passed_over_in_silence() {
+    let game = GAME.to_owned()
+        + "export const marked = query({}, (q) => q.from(sign).keys(q.row(player, q.caller).guild));";
+    let (mut world, key) = (World::new(&game, |_| {}), key_at_home_in(MIDDLE));
+    world.insert(WEST, world.row("player", 1, &[("at", at(middle(WEST)))]));
+    world.insert(WEST, world.row("sign", key, &[("at", at(middle(WEST))), ("text", text("first"))]));
+    world.subscribe("marked", []);
+    world.pass(1);
+    let token = world.token();
+    join(&mut world, Some(key));
+    world.update(world.row("sign", key, &[("text", text("second"))]));
+    let transit = world.depart(
+        WEST,
+        EAST,
+        world.row("sign", key, &[("at", at(middle(EAST))), ("text", text("third"))]),
+    );
+    world.land(WEST, transit);
+    world.travel(EAST, MIDDLE, world.row("sign", key, &[("at", at(middle(MIDDLE)))]));
+    let floor = world.head(MIDDLE);
+    world.log(MIDDLE).trimmed = floor.1.0 as usize;
+    world.resume(token, [floor].into_iter().collect());
+    world.pass(5);
+    assert_eq!(
+        world.frames().find_map(|frame| frame.reset),
+        Some(zonedb_protocol::Reset::Expired),
+        "{:?}",
+        world.heard()
+    );
+}

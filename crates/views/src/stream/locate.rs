@@ -75,7 +75,7 @@ impl<'a> Reader<'_, 'a> {
         if !is_there {
             return Ok(Located::Unknown);
         }
-        self.join(shard, time)?;
+        self.join_with_past(shard, time)?;
         let (mirror, reached) = cut.at(shard);
         if reached < position {
             return match time {
@@ -92,6 +92,17 @@ impl<'a> Reader<'_, 'a> {
         let found_at = [(shard, position)].into_iter().collect();
         let trace = Trace::from(&found_at, row, whereabouts, self.request.mirrors.grid());
         self.trace_forward(anchor, trace, cut).map_err(|_| Wait::Search(row))
+    }
+
+    /// Like `join`, but needs the history since `time` even if a floor keeps the shard from counting until later. Without
+    /// it a row that has come from a shard which does count could not be traced there.
+    fn join_with_past(&mut self, shard: ShardId, time: Time) -> Result<Time, Wait> {
+        let (counts_from, (mirror, _)) = (self.join(shard, time)?, self.end.at(shard));
+        let oldest = mirror.history.oldest();
+        if counts_from > time && Time::at(mirror, oldest) > time && self.dependency_on(shard) < oldest {
+            return Err(Wait::Past(shard, time.since()));
+        }
+        Ok(counts_from)
     }
 
     /// Follows a row's changes up to `cut`.
@@ -138,7 +149,7 @@ impl<'a> Reader<'_, 'a> {
                 is_complete = false;
                 continue;
             }
-            let ((mirror, reached), counts_from) = (cut.at(shard), self.join(shard, time)?);
+            let ((mirror, reached), counts_from) = (cut.at(shard), self.join_with_past(shard, time)?);
             if let Some(cells) = mirror.row_at(reached, row, cut.work) {
                 return Ok(at(Whereabouts::Held(shard), Some(cells)));
             }

@@ -54,7 +54,7 @@ impl Time {
     }
 
     /// The past that a mirror needs for the transactions after this time.
-    fn since(self) -> Since {
+    pub fn since(self) -> Since {
         Since::Stamp(Stamp(self.stamp.0.saturating_sub(1)))
     }
 

@@ -1,0 +1,23 @@
+# A publish cuts only what it changes
+
+## The problem
+
+One new column reset all of a client's subscriptions, so an unchanged chat query lost the events of that moment, or of the whole time that its client had been away.
+
+## The options
+
+| Option | What decided |
+|---|---|
+| A frame lists the results that it drops, and their snapshots follow like those of new subscriptions | Not built. It adds a field to every encoding, and the application would see a result empty for a moment |
+| Send a `Leave` for each old row and an `Enter` for each new one | Not built. It needs no change of the protocol, but a gateway to which a client resumes does not have the old query |
+| A fresh section replaces the result, in the very next frame | Chosen |
+
+The released JSON protocol promises that a section is fresh only if its subscription has no result. A client that relies on that would keep stale rows in silence, so a client must ask for partial resets in its `Hello`.
+
+A snapshot needs a frame that reaches the heads, so that frame is not cut short, however far behind the client is. If it must be, or another frame must come first, the stream gets a whole reset as before.
+
+A fingerprint that differs could mean that the game has changed a query, or that the client has swapped it. The token state therefore has four bytes of checksum for each subscription's name and arguments, and a swapped one is still a bad token.
+
+## Not covered
+
+Of the audit's programs only the fuzzer asks for partial resets. The others check that a client which does not ask still gets a whole reset.
