@@ -17,3 +17,19 @@ A call's time is spread over hundreds of small functions in several crates. `pac
 - QuickJS is compiled by the C compiler, without a profile. One game would train its interpreter badly for others.
 - The bench kills its servers, and a killed process writes no profile. LLVM's continuous mode (`%c`) wrote files that `llvm-profdata` called truncated, so the bench has `--stop-gently`.
 - `./test` does not run this build. `packaging/test.sh` packages a binary that exists already.
+
+## Measurements
+
+Three nodes took 95,000 calls a second from 48,000 players in 240 zones, which is the load of `capacity.toml` without crossings or props. A program stood in for the gateways, and the data was on tmpfs.
+The runs were by turns, on a host at a load average of about 85. The last two columns are one commit, and both had the C flag that [was then dropped](cheaper-calls.md).
+
+| | Before the cheaper binding | With it, and no planted bugs | Also LTO and the profile |
+|---|--:|--:|--:|
+| µs a call, over three replicas | 24.8, 24.8, 24.7 | 24.9, 21.8, 23.7 | 21.2, 19.2, 18.7 |
+| Transactions an entry | 6.0, 5.7, 6.0 | 5.1, 5.9, 3.8 | 3.5, 4.0, 3.5 |
+| Median ms to an acknowledgement | 29, 26, 26 | 20, 27, 13 | 11, 14, 13 |
+| µs for a monster's tick, in another game | 29.1, 30.4 (earlier) | 23.8, 24.1 | 21.1, 20.0 |
+
+A node spends part of any gain on shorter rounds, so the first row understates it. At two calls a second the last column is about 40 µs a player-second. Ticks gained too, although nothing trains them.
+LTO and the profile were not measured apart. Gateways and edges were too starved on that host to compare: in two pairs of runs the optimized ones made 64 and 71% more frames in about the same processor time.
+The whole script took 14 minutes, and 49 minutes of processor time.
