@@ -1,7 +1,8 @@
 //! Pins the bytes of each format. A line of a golden file is one value: its encoding in base64, and what that means.
 //!
 //! After a change to a type, run these tests with `GOLDEN=update`, and review the difference. That rewrites the meanings, and
-//! adds values for new variants and fields. It never drops a stored value.
+//! adds values for new variants and fields. It drops the messages that no longer decode, but never a stored value.
+//! If a release has sent those messages, raise `versions::MESSAGES` first.
 #![allow(clippy::disallowed_methods, reason = "the golden files are files")]
 
 mod search;
@@ -14,8 +15,8 @@ use std::fs;
 use std::path::PathBuf;
 use zonedb_format::fencing::IncarnationTable;
 use zonedb_format::replica::{Cover, Origin, Saved};
-use zonedb_format::versions::FOLDER;
-use zonedb_format::{log, map, record, shard, trust};
+use zonedb_format::versions::{FOLDER, MESSAGES};
+use zonedb_format::{Message, log, map, record, replication, shard, trust};
 use zonedb_model::codec;
 
 /// A value as this release encodes and displays it.
@@ -53,11 +54,16 @@ fn stored(name: &str, read: Reader) {
     }
 }
 
+fn sent(name: &str, read: Reader) {
+    check(path(format!("messages-{MESSAGES}"), name), read, Update::AddAndDrop);
+}
+
 /// What `GOLDEN=update` may do to a file.
 #[derive(PartialEq)]
 enum Update {
     Meanings,
     Add,
+    AddAndDrop,
 }
 
 fn check(path: PathBuf, read: Reader, update: Update) {
@@ -72,6 +78,7 @@ fn check(path: PathBuf, read: Reader, update: Update) {
                 "{path:?}: {line}\nnow means {}\nIf that is intended, run with GOLDEN=update",
                 found.meaning
             ),
+            None if is_updating && update == Update::AddAndDrop => {}
             None => panic!("{path:?}: this is no longer read and written as it was: {line}"),
         }
     }
@@ -118,4 +125,10 @@ fn a_nodes_small_values() {
     stored("incarnations", |bytes| {
         IncarnationTable::decode(bytes).ok().map(|it| Sample::new(it.encode(), it))
     });
+}
+
+#[test]
+fn messages_between_servers() {
+    sent("message", derived::<Message>);
+    sent("item", derived::<replication::Item>);
 }
