@@ -36,7 +36,7 @@ async fn a_client_that_does_not_read_costs_its_edge_and_its_link_a_bounded_amoun
 
 async fn load_props(cluster: &Cluster, count: usize, bytes: usize) {
     let table = cluster.game().schema.table_named("prop").unwrap().id;
-    let cells = Cells::numbered([Value::Point(at(150, 50)), Value::Bytes(vec![7; bytes])]);
+    let cells = Cells::numbered([Value::Point(at(150, 50)), crate::harness::stage::noise(bytes)]);
     cluster.operator.load(vec![NewRow { table, key: None, cells }; count]).await.unwrap();
 }
 

@@ -348,7 +348,14 @@ pub fn teleport(to: Point) -> Request {
 }
 
 pub fn say(bytes: usize, ttl_seconds: f64) -> Request {
-    request("say", [Value::Bytes(vec![b'!'; bytes]), Value::Float(ttl_seconds)])
+    request("say", [noise(bytes), Value::Float(ttl_seconds)])
+}
+
+/// Bytes that do not compress, so a snapshot of them is as long on the wire.
+pub fn noise(bytes: usize) -> Value {
+    let mut noise = vec![0u8; bytes];
+    rand::fill(&mut noise[..]);
+    Value::Bytes(noise)
 }
 
 pub fn attack(target: &Player) -> Request {
