@@ -39,7 +39,7 @@ A trap: when a query hid one of an update's columns, the update was packed anew 
 
 ## What each part gives
 
-`cargo run --release -p zonedb-views --example frame_cost` counts these bytes a second. Its scenes last only a few seconds, so the full updates are nearly all first namings.
+These are bytes a second in the views' `frame_cost` example, counted by a patch that was not kept. Its scenes last only a few seconds, so the full updates are nearly all first namings.
 
 | Scene | Frames | Changes | Short updates | Full updates | Other changes | Entries and exits | Seals | Heads, with the WebSocket's |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
