@@ -47,6 +47,13 @@ fn a_made_up_frontier_gets_a_reset_or_just_what_the_queries_show_from_there() {
     try_seeds(true);
 }
 
+/// The open bug queries-2641.
+#[test]
+#[should_panic(expected = "and should be None")]
+fn the_rows_of_an_owner_that_a_column_names_have_just_their_changes() {
+    judge::judge(&Play::run(1434, false), &mut Counts::default(), false).unwrap();
+}
+
 fn try_seeds(lies: bool) {
     let seeds = std::env::var("ORACLE_SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").expect("ORACLE_SEEDS is a range");
