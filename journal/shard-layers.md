@@ -22,4 +22,5 @@ So the sending half of each feature is in `txn`, and the features above it are t
 ## Meanings that were hidden
 
 - A shard searched a rejection for "for one transaction" to tell whether a run had met a limit. A game's `onConnect` that threw those words had its player turned away. A failure now has a kind.
+- A call whose name began with `?:` was an inquiry. Between servers it is now `Function::Inquiry`. The JSON translator still marks a call that must not run in that way, since it hands the gateway only the binary protocol's messages. The prefix is private to `protocol::Call`.
 - Most of the system state was skipped by serde and appended to a checkpoint by hand. A checkpoint is now all the fields in order under a number, and one migration reads the earlier layout. That adds about 30 bytes to each.

@@ -126,8 +126,7 @@ impl Ask {
 pub struct Call {
     pub id: CallId,
     pub row: RowId,
-    /// A short name takes no allocation.
-    pub name: SmolStr,
+    pub name: Function,
     pub args: Cells,
     /// The number of this session's previous call to `row`, if that is still unanswered. This one runs
     /// only once a call of that number or higher has.
@@ -146,6 +145,21 @@ pub struct Call {
     pub claims: Option<Arc<Claims>>,
     /// The gateway's game, against which it was checked, and for which `claims` were chosen.
     pub game_version: u64,
+}
+
+/// What a [`Call`] runs, unless a call with its id has run already.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Function {
+    /// The game's call of this name. A short name takes no allocation.
+    Named(SmolStr),
+    /// Nothing runs. The gateway wants only the first answer, if there is one.
+    Inquiry,
+}
+
+impl<T: Into<SmolStr>> From<T> for Function {
+    fn from(name: T) -> Self {
+        Self::Named(name.into())
+    }
 }
 
 /// Looks for a call in the records that a shard archived when the call's row left it.
@@ -374,7 +388,7 @@ pub enum Decline {
     NotConcluded,
     /// It has an arrival that has expired by the node's clock, which reads this.
     Late(NodeClock),
-    /// Answers an [inquiry](INQUIRY) about a call that has not run.
+    /// Answers an [inquiry](Function::Inquiry) about a call that has not run.
     NotRun,
 }
 

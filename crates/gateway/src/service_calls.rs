@@ -68,7 +68,7 @@ impl ServiceCalls {
         let call = request::Call {
             id: CallId { caller, session, number },
             row,
-            name,
+            name: if objection.is_some() { request::Function::Inquiry } else { name.into() },
             args,
             after: None,
             arrival: None,

@@ -12,10 +12,6 @@ use crate::query::QueryDef;
 use crate::{Cells, ColumnId, Key, Point, Row, RowId, TableId, Value};
 use serde::{Deserialize, Serialize};
 
-/// A call whose name has this in front is an *inquiry*. It gets the first answer of the call that has its id, and never
-/// runs. No game can export such a name.
-pub const INQUIRY: &str = "?:";
-
 /// A published game.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Game {

@@ -161,6 +161,22 @@ pub struct Call {
     pub born: Timestamp,
 }
 
+impl Call {
+    /// No game can export a name that begins like this.
+    const UNRUNNABLE: &str = "?:";
+
+    /// The name under which a JSON call is passed on if its arguments do not fit the game. No gateway runs such a call, but it
+    /// looks for an earlier answer.
+    pub(crate) fn unrunnable_name(name: &str) -> String {
+        [Self::UNRUNNABLE, name].concat()
+    }
+
+    /// The name that the caller gave, even if the call was passed on as one that cannot run.
+    pub fn given_name(&self) -> &str {
+        self.name.strip_prefix(Self::UNRUNNABLE).unwrap_or(&self.name)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ServerMessage {
     Frame(Frame),

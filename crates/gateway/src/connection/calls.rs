@@ -7,9 +7,8 @@ use crate::context::{Context, Services};
 use crate::rates::CALLS_AT_ONCE;
 use crate::router::{Finished, Refusal, Router};
 use std::time::Duration;
-use zonedb_format::request::{self, Ask, Limit, Outcome, RowsSent};
+use zonedb_format::request::{self, Ask, Function, Limit, Outcome, RowsSent};
 use zonedb_model::access::Claims;
-use zonedb_model::schema::INQUIRY;
 use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, prefetch, schema};
 use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
 
@@ -97,7 +96,7 @@ impl Connection {
                 return Ok(());
             }
         };
-        let call = self.take_up(cx, row, call);
+        let call = self.take_up(cx, row, call, objection.is_some());
         services.router.start_call(cx, self.client, call, self.all_claims(), objection);
         Ok(())
     }
@@ -107,24 +106,23 @@ impl Connection {
         let Some(row) = into_inquiry(cx, self.caller, &mut call) else {
             return self.answer(cx, call.number, cx.now, Answer::Unknown);
         };
-        let call = self.take_up(cx, row, call);
+        let call = self.take_up(cx, row, call, true);
         services.router.start_lookup(cx, self.client, call);
     }
 
     /// Counts a call as unanswered, and prepares it for its shard.
-    fn take_up(&mut self, cx: &Context, row: RowId, call: Call) -> request::Call {
+    fn take_up(&mut self, cx: &Context, row: RowId, call: Call, is_inquiry: bool) -> request::Call {
         self.calls.last_row = Some(row);
         self.calls.unanswered += 1;
         self.calls.unanswered_bytes += call.args.view().bytes().len();
         let Call { number, name, args, settled_below, born } = call;
         let id = CallId { caller: self.caller, session: self.session, number };
-        let arrival =
-            self.arrival.as_ref().filter(|news| news.row == row && !name.starts_with(INQUIRY)).cloned();
+        let arrival = self.arrival.as_ref().filter(|news| news.row == row && !is_inquiry).cloned();
         let claims = self.access.readable.clone();
         request::Call {
             id,
             row,
-            name,
+            name: if is_inquiry { Function::Inquiry } else { Function::Named(name) },
             args,
             after: None,
             arrival,
@@ -316,11 +314,11 @@ pub fn inquire(
     Ok((row, Some(error.into())))
 }
 
-/// Makes a call an inquiry and returns its row, if any version of the game gives it one.
+/// Drops the arguments that an inquiry does not need, and returns the call's row, if any version of the game gives it one.
 fn into_inquiry(cx: &Context, caller: Key, call: &mut Call) -> Option<RowId> {
-    let name = call.name.strip_prefix(INQUIRY).unwrap_or(&call.name);
+    let name = call.given_name();
     let row = cx.schema.calls_ever().find(|declared| declared.name == name)?.row(caller, &call.args)?;
-    (call.name, call.args) = (format!("{INQUIRY}{name}").into(), Cells::default());
+    call.args = Cells::default();
     Some(row)
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use zonedb_format::request::{self, Ask, Decline, Outcome};
 use zonedb_gateway::Effect;
 use zonedb_model::access::{Requirement, Rules};
-use zonedb_model::schema::{CallDef, Extension, INQUIRY, Schema};
+use zonedb_model::schema::{CallDef, Extension, Schema};
 use zonedb_model::{Cells, Position, ShardId, TableId, Timestamp, Value};
 use zonedb_protocol::{Answer, Call, ClientMessage, ErrorCode, ServerMessage};
 
@@ -163,7 +163,7 @@ fn a_resent_call_that_the_new_game_does_not_take_gets_its_first_answer_or_else_i
             rig.gateway.on_client(rig.now, id, join(number, Cells::numbered([value.clone()])))
         });
         let told = rig.pass(Duration::from_millis(200), |ask| match ask {
-            Ask::Call(call) if !call.name.starts_with(INQUIRY) => panic!("it could run"),
+            Ask::Call(call) if call.name != request::Function::Inquiry => panic!("it could run"),
             Ask::Call(call) if call.id.number == 1 => {
                 Ok(request::Answer::Done { shard, position, outcome: Outcome::Committed(value.clone()) })
             }
@@ -188,7 +188,7 @@ fn a_resent_call_whose_caller_has_lost_its_role_gets_its_first_answer_or_else_is
     let id = rig.connect(1, None);
     (1..=2).for_each(|number| rig.gateway.on_client(rig.now, id, join(number, Cells::default())));
     let told = rig.pass(Duration::from_millis(200), |ask| match ask {
-        Ask::Call(call) if !call.name.starts_with(INQUIRY) => panic!("it could run"),
+        Ask::Call(call) if call.name != request::Function::Inquiry => panic!("it could run"),
         Ask::Call(call) if call.id.number == 1 => Ok(first_answer()),
         _ => Err(Decline::NotRun),
     });
@@ -211,7 +211,7 @@ fn a_resent_call_that_was_born_by_a_clock_far_ahead_gets_its_first_answer_or_els
         );
     }
     let told = rig.pass(Duration::from_millis(200), |ask| match ask {
-        Ask::Call(call) if !call.name.starts_with(INQUIRY) => panic!("it could run"),
+        Ask::Call(call) if call.name != request::Function::Inquiry => panic!("it could run"),
         Ask::Call(call) if call.id.number == 1 => Ok(first_answer()),
         _ => Err(Decline::NotRun),
     });
@@ -288,7 +288,7 @@ fn an_edge_s_inquiry_outlasts_an_outage_and_holds_up_no_other_call() {
     rig.gateway.on_edge_input(rig.now, zonedb_edge::Input::Inquire(id, call));
     rig.gateway.on_client(rig.now, id, join(2, Cells::default()));
     let told = rig.pass(Duration::from_secs(8), |ask| match ask {
-        Ask::Call(call) if call.name.starts_with(INQUIRY) => Err(Decline::Overloaded),
+        Ask::Call(call) if call.name == request::Function::Inquiry => Err(Decline::Overloaded),
         Ask::Call(call) if call.id.number == 2 && call.after.is_none() => Ok(first_answer()),
         _ => panic!("{ask:?}"),
     });

@@ -14,7 +14,7 @@ use slab::Slab;
 use std::collections::VecDeque;
 use std::time::Duration;
 use zonedb_format::Peer;
-use zonedb_format::request::{AroundLoad, Ask, Request};
+use zonedb_format::request::{AroundLoad, Ask, Call, Function, Request};
 use zonedb_format::shared::edit_bytes;
 use zonedb_model::{Key, RowId, SessionId, ShardId};
 
@@ -263,7 +263,10 @@ fn size(request: &Request) -> usize {
     size_of::<Request>()
         + match &request.ask {
             Ask::Upload(upload) => upload.edits.iter().map(|(_, cells)| edit_bytes(cells.as_ref())).sum(),
-            Ask::Call(call) => call.name.len() + call.args.view().bytes().len(),
+            Ask::Call(Call { name: Function::Named(name), args, .. }) => {
+                name.len() + args.view().bytes().len()
+            }
+            Ask::Call(call) => call.args.view().bytes().len(),
             Ask::Load(load) | Ask::AroundLoad(AroundLoad::Try(load)) => {
                 load.rows.iter().map(|row| size_of_val(row) + row.cells.view().bytes().len()).sum()
             }

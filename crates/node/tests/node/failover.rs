@@ -3,9 +3,8 @@
 use crate::rig::{GATEWAY, Rig, Shape, ZONE, ms};
 use zonedb_format::map::GatewayReport;
 use zonedb_format::operator::Role;
-use zonedb_format::request::{Ask, Call, Decline, Request};
+use zonedb_format::request::{Ask, Call, Decline, Function, Request};
 use zonedb_format::{Message, Peer};
-use zonedb_model::schema::INQUIRY;
 use zonedb_model::{CallId, Cells, Key, RowId, SessionId, TableId, Timestamp};
 
 fn many_zones(seed: u64) -> Rig {
@@ -260,11 +259,11 @@ fn a_writer_that_has_been_replaced_does_not_say_that_a_call_has_not_run() {
     let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
     rig.players.active = false;
     rig.run(ms(500));
-    let ask = |rig: &mut Rig, node: usize, name: &str| {
+    let ask = |rig: &mut Rig, node: usize, name: &Function| {
         let call = Call {
             id: CallId { caller: Key(1000), session: SessionId(1), number: 1 },
             row: RowId::new(TableId(0), Key(1000)),
-            name: name.into(),
+            name: name.clone(),
             args: Cells::default(),
             after: None,
             arrival: None,
@@ -282,13 +281,13 @@ fn a_writer_that_has_been_replaced_does_not_say_that_a_call_has_not_run() {
             _ => None,
         })
     };
-    let ([old, ..], inquiry) = (rig.cast(), format!("{INQUIRY}move"));
+    let ([old, ..], inquiry) = (rig.cast(), Function::Inquiry);
     assert_eq!(ask(&mut rig, old, &inquiry), Some(Err(Decline::NotRun)));
 
     rig.hosts[old].paused = true;
     rig.until("it is replaced", ms(2000), |rig| !rig.nodes_that_are(Role::Writer).is_empty());
     let new = rig.nodes_that_are(Role::Writer)[0];
-    let first = ask(&mut rig, new, "move");
+    let first = ask(&mut rig, new, &"move".into());
     assert!(matches!(first, Some(Ok(_))));
 
     // It wakes, and the inquiry is the first that it hears.

@@ -8,7 +8,7 @@ use crate::{
 use serde::Deserialize;
 use serde_json::Value as Json;
 use std::collections::BTreeMap;
-use zonedb_model::schema::{Field, INQUIRY, Schema};
+use zonedb_model::schema::{Field, Schema};
 use zonedb_model::{Cells, Frontier, HistoryId, Position, SessionId, ShardId, Timestamp};
 
 #[derive(Deserialize)]
@@ -153,13 +153,13 @@ pub fn call_arguments(schema: Option<&Schema>, name: &str, args: &Json) -> Resul
     pack(schema, name, args, |schema| Some(&schema.call_named(name)?.params))
 }
 
-/// The name and the arguments of an [inquiry](INQUIRY) about this call, if any version of the game gives it a row.
+/// The name and the arguments of an inquiry about this call, if any version of the game gives it a row.
 pub fn inquiry(schema: Option<&Schema>, name: &str, args: &Json) -> Option<(String, Cells)> {
     let declared = schema?.calls_ever().find(|call| call.name == name)?;
     let key: Vec<_> =
         declared.params.iter().filter(|param| Some(param.id) == declared.key).cloned().collect();
     let given = key.iter().filter_map(|param| Some((param.name.clone(), args.get(&param.name)?.clone())));
-    Some((format!("{INQUIRY}{name}"), arguments(schema?, &key, &Json::Object(given.collect())).ok()?))
+    Some((Call::unrunnable_name(name), arguments(schema?, &key, &Json::Object(given.collect())).ok()?))
 }
 
 /// What to answer in place of `answer`, which is that of an inquiry. A gateway refuses one as an unknown name.

@@ -15,7 +15,9 @@ use crate::txn::effects::Scene;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use zonedb_format::log::{Cause, Receipt};
-use zonedb_format::request::{AroundLoad, Ask, Awaited, Call, Chase, Decline, Limit, Outcome, Request};
+use zonedb_format::request::{
+    AroundLoad, Ask, Awaited, Call, Chase, Decline, Function, Limit, Outcome, Request,
+};
 use zonedb_format::shard::calls::{Called, Calls};
 use zonedb_format::shard::payers::QuotaViolation;
 use zonedb_format::shard::sessions::Ran;
@@ -23,7 +25,6 @@ use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shard::timers::Timer;
 use zonedb_model::access::Claims;
 use zonedb_model::logic::Entry;
-use zonedb_model::schema::INQUIRY;
 use zonedb_model::{Key, Position, RowId, Value, rare};
 
 pub fn serve(tx: Transaction, context: &mut Context, request: &Request) -> Held {
@@ -96,10 +97,10 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
     if let Some(result) = screening::screen(calls, call, limits, tx.state.id, search_here) {
         return tx.reply(result);
     }
-    if call.name.starts_with(INQUIRY) {
+    let Function::Named(name) = &call.name else {
         // Only a commit shows that no later writer has run the call.
         return Held::new(tx.finish(Cause::Upkeep), Err(Decline::NotRun));
-    }
+    };
     if tx.state.is_withheld(call.row) {
         return tx.reply(Err(Decline::Early));
     }
@@ -117,7 +118,7 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
             .filter(|it| matches!(it, Decline::Limit(_)));
         return Held::new(Position(0), Err(limit.unwrap_or(Decline::Early)));
     }
-    if tx.must_wait(context, Entry::Call(&call.name), call.id.caller) {
+    if tx.must_wait(context, Entry::Call(name), call.id.caller) {
         rare!("shard: call of a throttled function");
         return tx.reply(Err(Decline::Early));
     }
@@ -127,7 +128,7 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
     }
     let keep_from = calls.keep_from(call, limits.outcomes_per_session);
 
-    let run = run_call(&mut tx, context, call);
+    let run = run_call(&mut tx, context, name, call);
     if tx.is_unserved {
         return tx.reply(Err(Decline::Early));
     }
@@ -184,7 +185,7 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
         row_transfers::open_row_transfers(&mut tx, &mut plan);
         tx.carry_out(plan, context.schema);
     }
-    let (name, args) = (call.name.clone(), call.args.clone());
+    let (name, args) = (name.clone(), call.args.clone());
     tx.answer(Cause::Call { id, row: call.row, name, args, outcome: outcome.clone() }, outcome)
 }
 
@@ -194,13 +195,18 @@ fn may_not_send(tx: &Transaction, caller: Key) -> bool {
         || tx.writer.payers.quota_violations.contains(&QuotaViolation::Messages(caller))
 }
 
-fn run_call(tx: &mut Transaction, context: &mut Context, call: &Call) -> Result<(Value, Plan), String> {
-    if context.schema.call_named(&call.name).is_none_or(|declared| declared.table != call.row.table()) {
-        return Err(format!("the game has no call named `{}`", call.name));
+fn run_call(
+    tx: &mut Transaction,
+    context: &mut Context,
+    name: &str,
+    call: &Call,
+) -> Result<(Value, Plan), String> {
+    if context.schema.call_named(name).is_none_or(|declared| declared.table != call.row.table()) {
+        return Err(format!("the game has no call named `{name}`"));
     }
     // The gateway has checked this too, but perhaps against an older game.
-    context.schema.access().check_call(&call.name, call.claims.as_deref().unwrap_or(Claims::NONE))?;
+    context.schema.access().check_call(name, call.claims.as_deref().unwrap_or(Claims::NONE))?;
     tx.claims.clone_from(&call.claims);
     let scene = Scene { row: call.row, caller: Some(call.id.caller), sender: None, origin: Some(call.id) };
-    tx.run(context, Entry::Call(&call.name), &call.args, scene)
+    tx.run(context, Entry::Call(name), &call.args, scene)
 }

@@ -6,7 +6,7 @@
 //! and are not taken before the receiver has it too. A request says which game its gateway had.
 
 use crate::txn::context::Context;
-use zonedb_format::request::{Ask, Call, Presence};
+use zonedb_format::request::{Ask, Call, Function, Presence};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema;
 
@@ -34,7 +34,8 @@ impl Context<'_> {
 
     /// Whether this game has the call, with parameters that its arguments fit.
     fn declares(&self, call: &Call) -> bool {
-        self.schema.call_named(&call.name).is_some_and(|it| schema::check(&it.params, &call.args).is_ok())
+        let Function::Named(name) = &call.name else { return false };
+        self.schema.call_named(name).is_some_and(|it| schema::check(&it.params, &call.args).is_ok())
     }
 
     /// A gateway sends only the claims that its own game reads.

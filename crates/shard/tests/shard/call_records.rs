@@ -6,8 +6,7 @@ use proptest::prelude::*;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_format::log::Cause;
-use zonedb_format::request::{Answer, ArchiveSearch, Ask, Call, Decline, Limit, Request};
-use zonedb_model::schema::INQUIRY;
+use zonedb_format::request::{Answer, ArchiveSearch, Ask, Call, Decline, Function, Limit, Request};
 use zonedb_model::{CallId, Key, SessionId, ShardId, Value};
 use zonedb_shard::Limits;
 
@@ -252,7 +251,7 @@ fn one_call_from_a_gateway_whose_clock_is_a_day_ahead_does_not_tie_a_row_to_its_
 fn an_inquiry_gets_a_call_s_first_answer_wherever_that_is_kept_and_never_runs() {
     let mut world = World::new(Limits { carried_call_bytes: 0, ..Limits::default() });
     let key = world.join(A, A);
-    let inquiry = |call: &Call| Call { name: format!("{INQUIRY}mark").into(), ..call.clone() };
+    let inquiry = |call: &Call| Call { name: Function::Inquiry, ..call.clone() };
     let call = mark(&mut world, key, VISITOR, 1);
     assert_eq!(offer(&mut world, A, inquiry(&call)), Err(Decline::NotRun));
     let first = world.send(&call);
