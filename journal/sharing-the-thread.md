@@ -30,6 +30,11 @@ Rows that each pay for one endless run would never wait as culprits. So at 1 s a
 
 A start hook's first try cannot wait like that, since its zone waits for it. Those get half of the thread ([logic-2412](bugs/logic-2412-first-tries-take-the-whole-thread.md)).
 
+## Placement
+
+Once writers were placed by processor time, slow timers or start hooks that began in all zones at once made the directory move writers. Each move wipes out a zone's debts, and gives its start hook another first try.
+So the time that a function owes does not count for placement. The price is that a zone whose calls are all slow looks lighter than it is, by up to a quarter of a core.
+
 ## Measured
 
 Three nodes had a core each, on a machine that was overloaded by other work. A zone on another node shows what that alone costs.

@@ -13,7 +13,7 @@ A hook's first try in a zone waited only for the node's next turn, because the z
 
 ## Fix
 
-A node's zones have one debt for their slow first tries, which is paid off at half of the time that passes. A try waits while that debt is over 25 ms, or over 500 ms if a request is waiting for it ([sharing the thread](../sharing-the-thread.md)).
+A node's zones have one debt for their slow first tries, which is paid off at half of the time that passes. A try waits until that debt is paid or, if a request is waiting for the try, until it is down to 500 ms ([sharing the thread](../sharing-the-thread.md)).
 
 ## Test
 

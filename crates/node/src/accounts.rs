@@ -34,7 +34,7 @@ pub fn tick_rate(log_bytes: usize, limits: &Limits) -> Option<usize> {
 pub struct Accounts {
     identities: Ledger<Key>,
     zones: Ledger<ShardId>,
-    /// All the time that each zone has been charged. The directory places writers by how fast it grows.
+    /// The time that each zone has taken. The directory places writers by how fast it grows.
     run_times: FastMap<ShardId, Duration>,
     /// The time of the last tick. Charges between two ticks share it, and so need not compute any decay.
     now: Moment,
@@ -56,7 +56,6 @@ impl Accounts {
 
     pub fn charge(&mut self, zone: ShardId, identity: Option<Key>, cost: Cost) {
         self.zones.charge(self.now, zone, cost);
-        *self.run_times.entry(zone).or_default() += cost.time;
         if let Some(identity) = identity {
             self.identities.charge(self.now, identity, cost);
         }
@@ -70,6 +69,11 @@ impl Accounts {
     /// Fetches an identity's account from memory. It has no effect but on speed.
     pub fn expect(&self, identity: Key) {
         self.identities.prefetch(identity);
+    }
+
+    /// `time` leaves out slow runs. Those are held to a share on any node, and a move would wipe out their debts.
+    pub fn add_run_time(&mut self, zone: ShardId, time: Duration) {
+        *self.run_times.entry(zone).or_default() += time;
     }
 
     pub fn run_time(&self, zone: ShardId) -> Duration {

@@ -244,7 +244,9 @@ impl NodeContext {
 
     /// Charges the script runs since the last charge, and `cost`. Returns the two together.
     pub fn charge(&mut self, zone: ShardId, identity: Option<Key>, mut cost: Cost) -> Cost {
-        cost.time += self.game.as_mut().map_or(Duration::ZERO, |game| game.scheduler.take_run_time());
+        let (ran, slow) = self.game.as_mut().map(|game| game.scheduler.take_run_time()).unwrap_or_default();
+        cost.time += ran;
+        self.accounts.add_run_time(zone, cost.time - slow);
         self.accounts.charge(zone, identity, cost);
         cost
     }

@@ -51,6 +51,8 @@ pub struct Scheduler {
     current: (ShardId, Work),
     /// The time that runs have taken since it was last charged to anyone.
     run_time: Duration,
+    /// The part of that which functions owe for slow runs.
+    slow_time: Duration,
     /// How much of the slice has been used.
     used: Duration,
     /// The slice was used up before this poll began.
@@ -72,6 +74,7 @@ impl Scheduler {
             logic,
             current: (ShardId(0), Work::Background),
             run_time: Duration::ZERO,
+            slow_time: Duration::ZERO,
             used,
             is_catching_up,
             yielding,
@@ -88,9 +91,9 @@ impl Scheduler {
         self.current = (shard, work);
     }
 
-    /// The time that runs have taken since this was last called.
-    pub fn take_run_time(&mut self) -> Duration {
-        std::mem::take(&mut self.run_time)
+    /// The time that runs have taken since this was last called, and the part of it that counts as slow.
+    pub fn take_run_time(&mut self) -> (Duration, Duration) {
+        (std::mem::take(&mut self.run_time), std::mem::take(&mut self.slow_time))
     }
 
     /// Whether the node must be polled, and its messages sent, before another script runs.
@@ -126,7 +129,7 @@ impl Scheduler {
     /// When a zone should next try the background work that it has had to leave.
     pub fn retry_at(&self, shard: ShardId, now: Moment) -> Moment {
         let is_throttled =
-            self.slow.has_debtor(shard) || self.runaway.has_debtor(shard) || self.first_tries > SLOW.allowed;
+            self.slow.has_debtor(shard) || self.runaway.has_debtor(shard) || !self.first_tries.is_zero();
         if is_throttled && !self.ticks.has_just_asked(shard) { now + RETRY_AFTER } else { now }
     }
 
@@ -140,6 +143,7 @@ impl Scheduler {
         let function = function_of(entry);
         // Ticks take fair turns, so their runs harm others only by what they add to the longest turn.
         let owed = if let Entry::Tick(_) = entry { took.saturating_sub(SLICE) } else { took };
+        self.slow_time += owed;
         if !owed.is_zero() && self.slow.charge(shard, function, owed) {
             rare!("node: a slow function was throttled");
             tracing::warn!(%shard, function, ?took, "a function takes more than its share of time, and has to wait");
@@ -187,7 +191,7 @@ impl Logic for Scheduler {
             (Work::Request(caller), Entry::Call(_) | Entry::Admit) if is_light(caller) => owed > DEBT_MAX,
             // The zones that players are waiting for start before the others.
             (Work::Request(_), Entry::ZoneStart { is_first_try: true, .. }) => self.first_tries > DEBT_MAX,
-            (_, Entry::ZoneStart { is_first_try: true, .. }) => self.first_tries > SLOW.allowed,
+            (_, Entry::ZoneStart { is_first_try: true, .. }) => !self.first_tries.is_zero(),
             (_, Entry::Tick(_)) => owed > SLOW.allowed || !self.ticks.ask(shard),
             _ => owed > SLOW.allowed,
         };
