@@ -28,8 +28,10 @@ The machine was overloaded by other work, which accounts for a p99 of 10 to 20 m
 | The same for 1.5M | Not run | 6 µs |
 | A move among 300 players, without a script: the writer's and a follower's least time in five runs | 2.74 and 0.41 µs | 2.74 and 0.42 µs |
 | The same among 30,000, where runs differed by over half | 2.94 and 1.03 µs | 3.33 and 1.06 µs |
-| A zone of 1.5M rows and 1,500 moving monsters, on three nodes with their data in memory, through two or three checkpoints each: p99 of a call | 35 ms | 20 ms |
-| Its slowest call | 179 ms | 28 ms |
+| A zone of 1.5M rows and 1,500 moving monsters, on three nodes with their data in memory, through two or three checkpoints each: p99 of a call | 35 ms | 20 and 13 ms |
+| Its slowest call | 179 ms | 28 and 32 ms |
+
+The target is 20 ms for the slowest call. Zones with no checkpoint had calls of 15 to 35 ms on that machine, so it has yet to be shown on a quiet one.
 
 ## Not covered
 

@@ -41,10 +41,12 @@ Three nodes had a core each, on a machine that was overloaded by other work. A z
 
 | | Before | After |
 |---|--:|--:|
-| 2,000 monsters with searches of 1,000 tiles, at 10 Hz | 1.3 Hz, core 47% busy | 9.8 Hz, 72% |
+| 2,000 monsters with searches of 1,000 tiles, at 10 Hz | 1.3 Hz, core 47% busy | 9.8, 9.9 and 9.7 Hz, at 62 to 72% |
 | 8,000 monsters that only move: processor time for a run | 9.4 µs | 10.0 µs |
-| 300 endless timers, from 4 s on: p99 of another zone on that node | 76 ms | 17 ms |
-| The same, of a zone on another node | 12 ms | 13 ms |
+| 300 endless timers, from 4 s on: p99 of another zone on that node | 76 ms | 17 and 8 ms |
+| The same, of a zone on another node | 12 ms | 13 and 9 ms |
+
+We have not traced the 1 to 4% of periods that the monsters still miss.
 
 ## Not covered
 
