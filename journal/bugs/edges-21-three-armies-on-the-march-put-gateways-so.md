@@ -51,3 +51,8 @@ What it found about the cost of catching up is in the review of [edges-483](edge
 
 One frame now passes any number of a player's steps ([frame-definition.md](../frame-definition.md)), and `a_gateway_that_can_afford_one_frame_a_turn_carries_a_crowd` passes.
 The bug stays open, because `three_armies.toml` has not been run with that, and a late gateway still takes calls while its streams fall behind.
+
+## Since the one scheduler
+
+A gateway now refuses calls by how late its streams are ([gateway-scheduler.md](../gateway-scheduler.md)). `a_flood_is_refused_before_streams_fall_behind_and_leaves_no_trace` and `zonedb-sim --focus overload` test that.
+The bug stays open until `three_armies.toml` has passed: 4,200 marchers on a gateway that got 0.56 of a core still broke L1.

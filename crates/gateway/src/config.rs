@@ -33,8 +33,8 @@ pub struct Config {
     pub presences_owed: usize,
     /// How many connections are served together, from the same positions, so that they share what they have in common.
     pub lane_connections: usize,
-    /// So many calls a second are taken from late clients beyond their rates, so that a short stall costs no call.
-    pub late_calls_a_second: u32,
+    /// However late frames are, this many calls a second are taken, and five times as many at once.
+    pub least_calls_a_second: u32,
     /// Long work, such as a snapshot, is done in slices of about this much, with live frames in between.
     pub slice: Duration,
     /// The work to which each identity is entitled in one tick of the sweep. Any more is done in spare time.
@@ -62,7 +62,7 @@ impl Config {
             steers: true,
             presences_owed: 200_000,
             lane_connections: 32,
-            late_calls_a_second: 1000,
+            least_calls_a_second: 1000,
             slice: Duration::from_micros(250),
             entitlement: Duration::from_micros(50),
             draft_bytes: 128 << 20,

@@ -634,6 +634,7 @@ impl Gateway {
     fn forget(&mut self, id: ConnectionId) {
         let Some(mut connection) = self.clients.remove(id) else { return };
         self.note_draft(connection.client, None);
+        self.cx.metrics.stalled_connections -= u64::from(connection.is_stalled());
         self.cx.scheduler.settle(self.cx.now, &mut connection.standing);
         connection.note_interrupted(&self.cx);
         connection.give_back_calls(&self.cx);
@@ -716,8 +717,6 @@ impl Gateway {
             connections: self.clients.len() as u64,
             mirrors: self.services.as_ref().map_or(0, |services| services.feeds.len() as u64),
             unanswered_calls: self.services.as_ref().map_or(0, |services| services.router.len() as u64),
-            stalled_connections: self.clients.iter().filter(|connection| connection.is_stalled()).count()
-                as u64,
             tick: self.cx.scheduler.round(self.cx.now),
             ..self.cx.metrics.clone()
         }

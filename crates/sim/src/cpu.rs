@@ -32,7 +32,7 @@ pub struct Cpu {
     /// To a node that paces its socket writes, each gateway counts as this many.
     pub writes_a_reader: u32,
     pub lane_connections: usize,
-    pub late_calls_a_second: u32,
+    pub least_calls_a_second: u32,
 }
 
 impl Cpu {
@@ -41,7 +41,7 @@ impl Cpu {
             shortest_round: Duration::from_micros(dice.pick(&[200, 1_500, 1_500])),
             writes_a_reader: dice.pick(&[1, 1, 20]),
             lane_connections: dice.pick(&[1, 2, 32, 32]),
-            late_calls_a_second: dice.pick(&[1, 1_000]),
+            least_calls_a_second: dice.pick(&[1, 1_000]),
         }
     }
 }

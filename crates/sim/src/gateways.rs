@@ -51,7 +51,7 @@ impl Sim {
         (config.steers, config.limits.changes_a_frame) = (scenario.steers, scenario.changes_a_frame);
         config.answers_wait = id.is_multiple_of(4);
         config.lane_connections = scenario.cpu.lane_connections;
-        config.late_calls_a_second = scenario.cpu.late_calls_a_second;
+        config.least_calls_a_second = scenario.cpu.least_calls_a_second;
         crate::cpu::shrink_shares(&mut config);
         let thread = |thread| {
             let id = config.id.thread(thread);

@@ -267,7 +267,7 @@ impl Scenario {
             Focus::Ticks => {}
             Focus::Overload => {
                 self.faults.push((Kind::Overload, all_faults));
-                self.cpu.late_calls_a_second = 1;
+                self.cpu.least_calls_a_second = 1;
             }
             // With many machines, the directory often works on while a shard's disks hang.
             Focus::PowerCuts => {

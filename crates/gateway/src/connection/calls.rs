@@ -252,7 +252,7 @@ impl Connection {
             self.stream.note_answer(shard, position);
         }
         cx.metrics.refusals += u64::from(matches!(answer, Answer::Refused(_)));
-        let may_wait = is_shed || self.standing.was_late || self.pace.can_answer_with_frame(came, cx.now);
+        let may_wait = is_shed || self.pace.can_answer_with_frame(came, cx.now);
         if cx.config.answers_wait || may_wait && self.calls.answers.len() < WAITING_ANSWERS_MAX {
             self.calls.answers.push((number, answer));
         } else {

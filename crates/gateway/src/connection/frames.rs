@@ -117,7 +117,7 @@ impl Connection {
         lane: &Lane,
     ) -> Result<(), Farewell> {
         if !self.is_welcomed() {
-            self.standing.note_served(cx.now, false, &cx.config);
+            self.standing.note_served(cx.now, &cx.config);
             return self.welcome_if_due(cx, services);
         }
         let frames = cx.metrics.frames;
@@ -135,18 +135,15 @@ impl Connection {
 
     /// Makes a live frame, unless the connection belongs in a queue. A frame that takes longer is finished from there.
     fn take_short_turn(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
-        // A client whose frames wait in a queue gets its answers with them, or at its upkeep.
-        if !self.standing.was_late || cx.now >= self.pace.next_upkeep {
-            self.tell_answers(cx);
-        }
+        self.tell_answers(cx);
         self.keep_house(cx, services)?;
-        if (self.standing.belongs_in_queue() || self.stream.is_starting()) && !self.is_blocked {
+        if (self.standing.is_heavy || self.stream.is_starting()) && !self.is_blocked {
             self.wants_turn |= !self.stream.is_current(&services.feeds);
         }
         if !self.wants_turn {
-            self.serve(cx, services, cx.config.entitlement)?;
+            self.serve(cx, services, cx.scheduler.budget(cx.now, &self.standing, &cx.config))?;
         }
-        self.note_whether_served(cx, false);
+        self.note_whether_served(cx);
         Ok(())
     }
 
@@ -161,14 +158,14 @@ impl Connection {
             return Ok(());
         }
         self.serve(cx, services, cx.config.slice)?;
-        self.note_whether_served(cx, true);
+        self.note_whether_served(cx);
         Ok(())
     }
 
     /// A client is not late while it waits for its own socket, a shard or a snapshot: refusing its calls would not help.
-    fn note_whether_served(&mut self, cx: &Context, by_queue: bool) {
+    fn note_whether_served(&mut self, cx: &Context) {
         if !(self.wants_turn || self.is_postponed) || self.stream.is_starting() {
-            self.standing.note_served(cx.now, by_queue, &cx.config);
+            self.standing.note_served(cx.now, &cx.config);
         }
     }
 
@@ -497,6 +494,8 @@ impl Connection {
             self.leave_stopped_zones(cx, services, &stalled);
         }
         if stalled != self.pace.stalled {
+            cx.metrics.stalled_connections += u64::from(!stalled.is_empty());
+            cx.metrics.stalled_connections -= u64::from(self.is_stalled());
             self.pace.stalled.clone_from(&stalled);
             cx.effects.tell(self.id, ServerMessage::Stalled(stalled));
         }

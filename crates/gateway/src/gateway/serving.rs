@@ -8,6 +8,9 @@ use std::time::Duration;
 use zonedb_model::{Moment, rare};
 use zonedb_views::work::Step;
 
+/// A lane that has taken this long is interrupted, since calls wait for it and edges would take the gateway for silent.
+const LANE_WORK_MAX: Duration = Duration::from_millis(8);
+
 impl Gateway {
     /// Makes frames for about one slice, or one lane if that is more. Returns when there is more to do.
     pub(super) fn make_frames(&mut self, feeds_version: u64) -> Option<Moment> {
@@ -51,6 +54,10 @@ impl Gateway {
         self.services.as_mut().expect("it has a map").workbench.tidy(self.cx.now);
         let mut spent = Step::Lookup.times(lane.places.len());
         for place in lane.places.clone() {
+            if place > lane.places.start && spent > LANE_WORK_MAX {
+                self.cx.scheduler.put_back(self.cx.now, line, place);
+                break;
+            }
             self.clients.prefetch_turns(|ahead| self.cx.scheduler.client_at(line, place + ahead));
             let client = self.cx.scheduler.client_at(line, place).expect("a lane is within its sweep");
             spent += self.with(client, |connection, cx, services| connection.on_sweep(cx, services, lane));

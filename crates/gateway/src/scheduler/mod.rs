@@ -23,13 +23,14 @@ use std::time::Duration;
 use sweep::Sweep;
 pub use sweep::{Lane, place_in_sweep};
 use zonedb_model::planted::Bug;
-use zonedb_model::usage::{Consumer, Cost, Ledger};
+use zonedb_model::usage::{Consumer, Cost, Ledger, WINDOW};
 use zonedb_model::{Key, Moment, ShardId, rare};
 
 /// A client is late if it has waited this much longer than the longest tick for a frame that brings it up to date.
 const LATE_AFTER: Duration = Duration::from_millis(200);
-/// A late client's calls must be half of its lateness apart, up to this.
-const CALL_GAP_MAX: Duration = Duration::from_secs(2);
+/// A late client's turn in a sweep grows by one entitlement for each time that it is this late, up to so many slices.
+const LATENESS_AN_ENTITLEMENT: Duration = Duration::from_millis(8);
+const SLICES_A_TURN_MAX: u32 = 12;
 /// Heavy identities' work counts this many times, so that it gets an eighth of a thread whose sweep never rests.
 const HEAVY_WEIGHT: u32 = 7;
 /// The other queue gets a third of such a thread, and half once it is late.
@@ -59,8 +60,6 @@ pub struct Standing {
     pub is_heavy: bool,
     /// It has a place in one of the queues.
     pub is_queued: bool,
-    /// Its last frame was late for having waited in a queue.
-    pub was_late: bool,
     /// When the gateway last owed it no work.
     served_at: Moment,
     /// A moving average of how late its last few frames were.
@@ -72,15 +71,9 @@ pub struct Standing {
 }
 
 impl Standing {
-    /// Whether the sweep should leave the whole of its next frame to the queue. A frame ends where the mirrors were when
-    /// it began, so one that the sweep began would be stale by the time that a long queue had finished it.
-    pub fn belongs_in_queue(&self) -> bool {
-        self.is_heavy || self.was_late
-    }
-
-    /// Whether a client that is so late may call now. One that has waited may make two calls at once.
+    /// Whether a client that is so late may call now. Its calls must be half of that apart, or come two at a time.
     fn take_late_call(&mut self, now: Moment, lateness: Duration) -> bool {
-        let gap = (lateness / 2).min(CALL_GAP_MAX);
+        let gap = lateness / 2;
         let due = (self.last_late_call + gap).max(Moment(now.0.saturating_sub(gap.as_micros() as u64)));
         if due <= now {
             self.last_late_call = due;
@@ -97,13 +90,12 @@ impl Standing {
     }
 
     fn lateness(&self, now: Moment, config: &Config) -> Duration {
-        now - (self.served_at + config.longest_tick)
+        (now - (self.served_at + config.longest_tick)).max(self.usual_lateness)
     }
 
     /// Notes that the client is up to date, or waits for something other than the gateway's time.
-    pub fn note_served(&mut self, now: Moment, by_queue: bool, config: &Config) {
-        let lateness = self.lateness(now, config);
-        self.was_late = by_queue && lateness > LATE_AFTER;
+    pub fn note_served(&mut self, now: Moment, config: &Config) {
+        let lateness = now - (self.served_at + config.longest_tick);
         self.usual_lateness = (self.usual_lateness + lateness) / 2;
         self.served_at = now;
     }
@@ -149,10 +141,6 @@ impl Class {
         self.queues[0].peek().map_or(Duration::ZERO, |Reverse((since, _))| now - *since)
     }
 
-    fn are_most_queued(&self) -> bool {
-        2 * self.queues[0].len() > self.sweeps.iter().map(Sweep::len).sum()
-    }
-
     /// When each line next has work, in the order of `LineKind`.
     fn due(&self, news: u64) -> [Option<Moment>; 4] {
         let [queue, heavy_queue] = self.queues.each_ref().map(|it| (!it.is_empty()).then_some(Moment(0)));
@@ -192,8 +180,9 @@ pub struct Scheduler {
     tick: Duration,
     /// The share of a core above which an identity is heavy.
     heavy_share: f64,
-    /// The calls that are taken from late clients beyond their rates.
+    /// The calls that are taken however late their clients are, and when a call last went beyond them.
     spare_calls: Allowance,
+    spare_ran_out: Option<Moment>,
     has_refused: bool,
     pub load: Load,
 }
@@ -201,9 +190,21 @@ pub struct Scheduler {
 impl Scheduler {
     pub fn new(config: &Config) -> Self {
         let (classes, shares, identities, zones, load) = Default::default();
-        let spare_calls = Allowance::new(config.late_calls_a_second, 5 * config.late_calls_a_second as usize);
+        let spare_calls =
+            Allowance::new(config.least_calls_a_second, 5 * config.least_calls_a_second as usize);
         let (tick, heavy_share, has_refused) = (config.shortest_tick, 1.0, false);
-        Self { classes, shares, identities, zones, tick, heavy_share, spare_calls, has_refused, load }
+        Self {
+            classes,
+            shares,
+            identities,
+            zones,
+            tick,
+            heavy_share,
+            spare_calls,
+            spare_ran_out: None,
+            has_refused,
+            load,
+        }
     }
 
     /// Sets the tick and the entitlement for so many connections. Call it every few tens of milliseconds.
@@ -248,17 +249,14 @@ impl Scheduler {
         let class = &mut self.classes[index];
         let kinds = [LineKind::Sweep, LineKind::FastSweep, LineKind::Queue, LineKind::HeavyQueue];
         let kind = kinds[class.shares.pick(|line| has_work[index][line])?];
-        // Otherwise the few whose frames are still short, for being frequent, would keep half of the thread.
-        let are_most_late = is_late && class.are_most_queued();
-        let least = config.shortest_tick.max(if are_most_late { 2 * self.tick } else { Duration::ZERO });
-        let (tick, fast_tick) = (self.tick.max(least), self.tick.min(sweep::FAST_TICK).max(least));
+        let fast_tick = self.tick.min(sweep::FAST_TICK).max(config.shortest_tick);
         let weight = match kind {
             LineKind::Queue if !is_late => PROMPT_QUEUE_WEIGHT,
             LineKind::HeavyQueue => HEAVY_WEIGHT,
             _ => 1,
         };
         let task = match kind {
-            LineKind::Sweep => Task::Lane(class.sweeps[0].next_lane(now, news, tick, config)),
+            LineKind::Sweep => Task::Lane(class.sweeps[0].next_lane(now, news, self.tick, config)),
             LineKind::FastSweep => Task::Lane(class.sweeps[1].next_lane(now, news, fast_tick, config)),
             LineKind::Queue => Task::Slice(class.queues[0].pop()?.0.1),
             LineKind::HeavyQueue => Task::Slice(class.queues[1].pop()?.0.1),
@@ -283,6 +281,11 @@ impl Scheduler {
     #[inline]
     pub fn client_at(&self, line: Line, place: usize) -> Option<ClientId> {
         self.classes[usize::from(line.is_guest)].sweeps[line.kind as usize].client_at(place)
+    }
+
+    /// Leaves the rest of a lane, from `place` on, for a later task.
+    pub fn put_back(&mut self, now: Moment, line: Line, place: usize) {
+        self.classes[usize::from(line.is_guest)].sweeps[line.kind as usize].put_back(now, place);
     }
 
     /// Takes what a lane's survey has found of one connection: its `place_in_sweep`, or that it has closed.
@@ -334,19 +337,36 @@ impl Scheduler {
         self.zones.charge(now, zone, cost);
     }
 
+    /// The work that a connection's turn in a sweep may do.
+    ///
+    /// A frame costs several times as much in a queue, where it shares nothing with its neighbours' frames. So a late
+    /// client gets the time to finish in its lane. That makes rounds longer, and is done only while there are calls to
+    /// refuse, which is what bounds them.
+    #[inline]
+    pub fn budget(&self, now: Moment, standing: &Standing, config: &Config) -> Duration {
+        let lateness = standing.lateness(now, config);
+        if lateness.is_zero() || self.spare_ran_out.is_none_or(|at| now - at > WINDOW) {
+            return config.entitlement;
+        }
+        let more = config.entitlement.mul_f64(lateness.div_duration_f64(LATENESS_AN_ENTITLEMENT));
+        config.entitlement + more.min(SLICES_A_TURN_MAX * config.slice)
+    }
+
     /// Whether a connection's frames are prompt enough for it to make another call.
     ///
     /// Calls are what make frames. The later those are, the fewer calls are let in, until the two are in balance.
     #[inline]
     pub fn admits_call(&mut self, now: Moment, standing: &mut Standing, config: &Config) -> bool {
         standing.calls_since_survey = standing.calls_since_survey.saturating_add(1);
-        let lateness = standing.lateness(now, config).max(standing.usual_lateness);
-        // While most clients are late, the calls of the others add to their work just as much.
-        let class = &self.classes[usize::from(standing.is_guest)];
-        let lateness = if class.are_most_queued() { lateness.max(class.queue_wait(now)) } else { lateness };
+        let is_spare = self.spare_calls.take(now);
+        self.spare_ran_out = if is_spare { self.spare_ran_out } else { Some(now) };
+        // A client that has just had its turn in a long round will be late for its next.
+        let [slow, fast] = &self.classes[usize::from(standing.is_guest)].sweeps;
+        let round = slow.round(now).max(fast.round(now));
+        let lateness = standing.lateness(now, config).max(round.saturating_sub(config.longest_tick));
         let is_due = lateness <= LATE_AFTER || standing.take_late_call(now, lateness);
         let is_shut = self.has_refused && Bug::AdmissionStaysClosed.is_planted();
-        if is_shut || !(is_due || self.spare_calls.take(now)) {
+        if is_shut || !(is_due || is_spare) {
             rare!("gateway: a call was refused because its client's frames were late");
             self.has_refused = true;
             self.load.note_flood();

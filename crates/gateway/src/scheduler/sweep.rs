@@ -50,10 +50,6 @@ pub struct Sweep {
 }
 
 impl Sweep {
-    pub fn len(&self) -> usize {
-        self.order.len()
-    }
-
     pub fn push(&mut self, client: ClientId) {
         self.order.push((NOWHERE, client));
     }
@@ -79,7 +75,8 @@ impl Sweep {
         if self.next == 0 {
             self.begin_round(now, news);
         }
-        let places = self.next..self.order.len().min(self.next + config.lane_connections);
+        let places =
+            self.next..self.order.len().min((self.next + 1).next_multiple_of(config.lane_connections));
         // Lanes that are a little late catch up. After a long delay, the round just goes on from now.
         let earliest = Moment(now.0.saturating_sub(tick.as_micros() as u64 / 4));
         let lanes = self.order.len().div_ceil(config.lane_connections).max(1);
@@ -95,6 +92,11 @@ impl Sweep {
             round => now + round.saturating_sub(ANSWER_WITHIN)..now + round,
         };
         Lane { places, is_surveyed: self.is_survey, answers_wait }
+    }
+
+    /// Makes the rest of the last lane, from `place` on, the next one, and due at once.
+    pub fn put_back(&mut self, now: Moment, place: usize) {
+        (self.next, self.due) = (place, self.due.min(now));
     }
 
     fn begin_round(&mut self, now: Moment, news: u64) {

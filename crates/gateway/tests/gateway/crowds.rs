@@ -399,7 +399,7 @@ fn an_answer_waits_for_a_frame_that_is_due_soon_and_for_no_other() {
 /// edges-21. The gateway took every call as long as its rounds were short, and left the frames to a queue.
 #[test]
 fn a_flood_is_refused_before_streams_fall_behind_and_leaves_no_trace() {
-    let mut crowd = Crowd::configured(Kind::Walkers, |config| config.late_calls_a_second = 1);
+    let mut crowd = Crowd::configured(Kind::Walkers, |config| config.least_calls_a_second = 1);
     let (calls, delay) = crowd.measure(50, 5, 16);
     assert!(delay < Duration::from_secs(3), "{delay:?}");
     assert!((calls / 10..calls * 9 / 10).contains(&crowd.refusals), "{} of {calls}", crowd.refusals);

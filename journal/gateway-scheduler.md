@@ -1,0 +1,65 @@
+# One scheduler for a gateway
+
+## The problem
+
+Three controllers each kept a setting: the tick, a ration of calls, and the guests' entitlement. All went by the sweep. But a turn in the sweep was capped at 50 µs, and the rest of a frame waited in a queue
+that none of them watched. So in `action.toml` gateways took 184,000 calls a second while they made 5,000 frames. And a gateway with time to spare spent it on frames, each of which is a packet.
+
+## The design
+
+`crates/gateway/src/scheduler` replaces them.
+
+- **Time.** Sweeps and queues are lines, which share the thread by fair queuing of counted work. Guests have their own lines, which replaces the controller of their entitlement.
+- **Calls.** A client whose frames are late must leave half of that lateness between its calls. This needs no idea of the usual rate, and it refuses the fastest callers first without a ledger of calls.
+- **The tick.** Most workloads allow 50 ms at the median and 100 at p99, beside their links. The way through a commit takes about 10 and 25, which leaves 72. `action.toml` must fit its link in too, which leaves 33.
+  A tick by the measured round trip was rejected on paper: it would give `internet.toml` about 10 ms, for which it has no cores. How often a player calls tells the two kinds of game apart.
+- **Edges.** A full window already makes turns wait, so the tick no longer follows an edge's load, or dropped packets.
+- **Answers** wait for a frame that is due within 30 ms of the call, since the bound on `ack_ms` is 50.
+- **Accounts** are settled once a second in a survey round, which also notes each client's place on a Hilbert curve while it is in the cache. The core's heartbeats are gone, since edges dropped them.
+
+## What was measured
+
+These are from `crates/gateway/tests/gateway/crowds.rs`, whose clock advances by counted work. It has 500 players.
+
+| A step every | Frames a second for each player | Answers that share a frame's packet |
+|---|--:|--:|
+| 600 ms | 13.9 | 40% |
+| 50 ms | 29.3 | 87% |
+
+Its flood is about six times what the gateway can carry. The table has the worst delay from 5 s to 10 s after the flood began. Each row adds to the one before.
+
+| Rule | Worst delay |
+|---|--:|
+| Each frame gives credit for calls, until lateness times calls comes to 2 s | 6.2 s |
+| The last frames' lateness is remembered, and the sweep leaves late clients to the queue | 6.4 s |
+| The sweep slows down while most clients are queued | 3.6 s |
+| Prompt clients then count as late too | 3.3 s |
+| A gap between calls that goes with the square of lateness, and a queue that counts as late later | 4.1 s |
+| A gap of half the lateness (`64c28956`) | Under 3 s |
+| Late clients finish in their lanes, and the three rules about queued clients are removed | 4.8 s |
+| A long round makes all its clients late (kept) | Under 3 s |
+
+Credit for each frame failed because about a tenth of the crowd stayed prompt: their frames were short for being frequent. They kept half of the thread, and called freely.
+
+**The queue is the wrong place for a late crowd.** Once lanes shared windows of changes, a frame from the queue filled its own, and `Window::fill` led every profile.
+So a late client's turn now grows. Single runs of real processes, on a machine with a load average of 140 to 210, where the one gateway got 0.3 to 0.6 of a core:
+
+| | `64c28956` | With longer turns |
+|---|---|---|
+| 3,333 players of `action.toml` | 180 frames and 11,752 commits a second, L1 broken | 903 and 8,854, no promise broken |
+| 4,200 marchers | 101 and 3,092, L1 broken | 322 and 798, L1 broken |
+| 9,600 players of `capacity.toml` | 1,313 and 6,004 on 0.54 of a core, no promise broken | 1,718 and 3,335 on 0.34, L1 broken |
+
+In the last of these many connections ended in silence. A lane of long turns is one possible cause, so a lane is now interrupted after 8 ms of counted work.
+
+## Wrong guesses
+
+- One fixed share for the queue. With a half, bystanders of a costly crowd waited 372 ms. With a third, clients that had been away did not catch up. It now gets a third, and half once it is late.
+- Counting calls since a sweep's last survey. A client that had just changed sweeps was surveyed again with no calls, and went back.
+
+## What is left
+
+- None of this has been run on a quiet machine, so the bounds of the workloads and the 22 µs budget for the gateway's own work are not shown to be met.
+- A frame with more changes than one window holds shares nothing, so beyond that length a later gateway is dearer and not cheaper.
+- Below 1,000 calls a second a thread refuses none for lateness. A crowd with very costly queries can then fall behind, while others stay prompt. Calls over HTTP are refused only for memory.
+- A frame's bytes are still copied from the engine's shelf to the link's packet and on from there, and each connection's upkeep still runs in its turn, every 400 ms.
