@@ -10,7 +10,7 @@ that none of them watched. So in `action.toml` gateways took 184,000 calls a sec
 `crates/gateway/src/scheduler` replaces them.
 
 - **Time.** Sweeps and queues are lines, which share the thread by fair queuing of counted work. Guests have their own lines, which replaces the controller of their entitlement.
-- **Calls.** A client whose frames are late must leave half of that lateness between its calls. This needs no idea of the usual rate, and it refuses the fastest callers first without a ledger of calls.
+- **Calls.** A client whose frames are late must leave a gap between its calls, which grows until none is taken at 900 ms. This needs no idea of the usual rate, and it refuses the fastest callers first without a ledger of calls.
 - **The tick.** Most workloads allow 50 ms at the median and 100 at p99, beside their links. The way through a commit takes about 10 and 25, which leaves 72. `action.toml` must fit its link in too, which leaves 33.
   A tick by the measured round trip was rejected on paper: it would give `internet.toml` about 10 ms, for which it has no cores. How often a player calls tells the two kinds of game apart.
 - **Edges.** A full window already makes turns wait, so the tick no longer follows an edge's load, or dropped packets.
@@ -52,8 +52,13 @@ So a late client's turn now grows. Single runs of real processes, on a machine w
 
 In the last of these many connections ended in silence. A lane of long turns is one possible cause, so a lane is now interrupted after 8 ms of counted work.
 
+**`64c28956` was worse than the old controllers** in `capacity.toml` on a quiet machine, at about three times the gateways' capacity. It had rounds of 2.4 to 3 s and 7,000 to 12,000 frames a second, and broke promises in three runs of three.
+They had 620 ms and 40,000, and did so in one of three. A gap of half the lateness hardly slows a player who calls twice a second, so the gap now becomes endless at 900 ms.
+
 ## Wrong guesses
 
+- That frames go on getting cheaper for each second of play as they get longer. Beyond about a second they do not.
+- That all answers should wait for a late frame. At a milder overload the p99 of `ack_ms` went from about 50 to over 400. Now only fast callers' answers and refusals do.
 - One fixed share for the queue. With a half, bystanders of a costly crowd waited 372 ms. With a third, clients that had been away did not catch up. It now gets a third, and half once it is late.
 - Counting calls since a sweep's last survey. A client that had just changed sweeps was surveyed again with no calls, and went back.
 

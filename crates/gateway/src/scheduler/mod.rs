@@ -28,6 +28,8 @@ use zonedb_model::{Key, Moment, ShardId, rare};
 
 /// A client is late if it has waited this much longer than the longest tick for a frame that brings it up to date.
 const LATE_AFTER: Duration = Duration::from_millis(200);
+/// Frames that are longer than this are no cheaper for each second of play, so only refusals can then help.
+const LATENESS_MAX: Duration = Duration::from_millis(900);
 /// A late client's turn in a sweep grows by one entitlement for each time that it is this late, up to so many slices.
 const LATENESS_AN_ENTITLEMENT: Duration = Duration::from_millis(8);
 const SLICES_A_TURN_MAX: u32 = 12;
@@ -71,9 +73,13 @@ pub struct Standing {
 }
 
 impl Standing {
-    /// Whether a client that is so late may call now. Its calls must be half of that apart, or come two at a time.
+    /// Whether a client that is so late may call now. Its calls, or pairs of them, must keep a gap that grows from half
+    /// of its lateness, and is endless at `LATENESS_MAX`.
     fn take_late_call(&mut self, now: Moment, lateness: Duration) -> bool {
-        let gap = lateness / 2;
+        if lateness >= LATENESS_MAX {
+            return false;
+        }
+        let gap = (lateness / 2).mul_f64(LATENESS_MAX.div_duration_f64(LATENESS_MAX - lateness));
         let due = (self.last_late_call + gap).max(Moment(now.0.saturating_sub(gap.as_micros() as u64)));
         if due <= now {
             self.last_late_call = due;

@@ -86,7 +86,10 @@ impl Sweep {
             (self.next, self.last_round) = (0, self.due.max(now) - self.began.0);
         }
         let answers_wait = match self.round(now).max(tick) {
-            round if round > config.longest_tick + LATE_AFTER => Moment(0)..Moment(u64::MAX),
+            // A slow caller has about one answer a round, so its waiting would save little.
+            round if tick <= FAST_TICK && round > config.longest_tick + LATE_AFTER => {
+                Moment(0)..Moment(u64::MAX)
+            }
             // The sorting that follows a survey can put a client anywhere in the next round.
             _ if self.is_survey => Range::default(),
             round => now + round.saturating_sub(ANSWER_WITHIN)..now + round,
