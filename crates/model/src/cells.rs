@@ -117,8 +117,11 @@ impl<'a> CellsRef<'a> {
     /// Where a row with these cells is.
     #[inline]
     pub fn place(self) -> Place {
+        self.point().map_or_else(|| self.place_without_point(), Place::At)
+    }
+
+    fn place_without_point(self) -> Place {
         match self.get(ColumnId::PLACE) {
-            Some(Value::Point(point)) => Place::At(point),
             Some(Value::Row(owner)) => Place::With(owner),
             _ => Place::Home,
         }

@@ -4,7 +4,7 @@
 //! exactly, so rounding decides nothing.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, f32x8, i32x8};
+use fearless_simd::{f32x8, i32x8};
 use zonedb_model::{Point, Rect};
 
 /// A squared distance is off by less than this part of itself.
@@ -75,37 +75,45 @@ impl Ring {
         }
     }
 
-    /// Sorts the points of up to eight blocks.
     #[inline]
-    pub fn sift<T>(&self, blocks: &[T], points_of: impl Fn(&T) -> &Points) -> Sifted {
+    pub fn sieve(&self) -> Sieve {
         let inner = ((self.inner - 1.0).max(0.0).powi(2) * (1.0 - ROUNDING)) as f32;
-        let outer = ((self.outer + 1.0).powi(2) * (1.0 + ROUNDING)) as f32;
-        dispatch!(Level::new(), simd => sift(simd, self.centre, [inner, outer], blocks.iter().map(&points_of)))
+        Sieve { centre: self.centre, inner, outer: ((self.outer + 1.0).powi(2) * (1.0 + ROUNDING)) as f32 }
     }
 }
 
-#[inline(always)]
-fn sift<'p, S: Simd>(
-    simd: S,
+/// A ring's squared radii, with room for rounding.
+pub struct Sieve {
     centre: Point,
-    [inner, outer]: [f32; 2],
-    blocks: impl DoubleEndedIterator<Item = &'p Points>,
-) -> Sifted {
-    let mut sifted = Sifted::default();
-    for points in blocks.rev() {
-        let x: f32x8<S> = (i32x8::load_array_ref(simd, &points.x) - centre.x).to_float();
-        let y: f32x8<S> = (i32x8::load_array_ref(simd, &points.y) - centre.y).to_float();
-        let squared = x * x + y * y;
-        sifted.inside = sifted.inside << Points::COUNT | squared.simd_lt(inner).to_bitmask();
-        sifted.near = sifted.near << Points::COUNT | squared.simd_lt(outer).to_bitmask();
-    }
-    sifted
+    inner: f32,
+    outer: f32,
 }
 
-/// The numbers of a word's set bits below `end`, lowest first.
+impl Sieve {
+    /// Sorts the points of up to eight blocks. Call it within `fearless_simd::dispatch`.
+    #[inline(always)]
+    pub fn sift<'p, S: Simd>(&self, simd: S, blocks: impl DoubleEndedIterator<Item = &'p Points>) -> Sifted {
+        let mut sifted = Sifted::default();
+        for points in blocks.rev() {
+            let x: f32x8<S> = (i32x8::load_array_ref(simd, &points.x) - self.centre.x).to_float();
+            let y: f32x8<S> = (i32x8::load_array_ref(simd, &points.y) - self.centre.y).to_float();
+            let squared = x * x + y * y;
+            sifted.inside = sifted.inside << Points::COUNT | squared.simd_lt(self.inner).to_bitmask();
+            sifted.near = sifted.near << Points::COUNT | squared.simd_lt(self.outer).to_bitmask();
+        }
+        sifted
+    }
+}
+
+/// A word with its lowest `count` bits set, or all.
 #[inline]
-pub fn bits(word: u64, end: usize) -> impl Iterator<Item = usize> {
-    let mut word = word & !u64::MAX.unbounded_shl(end.min(64) as u32);
+pub fn lowest(count: usize) -> u64 {
+    if count < 64 { (1 << count) - 1 } else { u64::MAX }
+}
+
+/// The numbers of a word's set bits, lowest first.
+#[inline]
+pub fn bits(mut word: u64) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {
         let bit = (word != 0).then(|| word.trailing_zeros() as usize)?;
         word &= word - 1;
@@ -116,6 +124,7 @@ pub fn bits(word: u64, end: usize) -> impl Iterator<Item = usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use fearless_simd::{Level, dispatch};
     use rand::{Rng, SeedableRng};
 
     #[test]
@@ -127,8 +136,9 @@ mod tests {
             let (exact, mut points) = (distance(centre, point), [Points::default(); 2]);
             points[1].set(3, point);
             let sides = |radius: f64| {
+                let sieve = Ring { centre, inner: radius, outer: radius }.sieve();
                 let Sifted { inside, near } =
-                    Ring { centre, inner: radius, outer: radius }.sift(&points, |it| it);
+                    dispatch!(Level::new(), simd => sieve.sift(simd, points.iter()));
                 [inside, near].map(|word| word >> 11 & 1 == 1)
             };
             assert_eq!(sides(exact), [false, true]);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::Part;
 use zonedb_model::*;
-use zonedb_protocol::{Frame, Op, Subscription, SubscriptionId, binary};
+use zonedb_protocol::{Features, Frame, Handles, Op, SectionBuffers, Subscription, SubscriptionId, binary};
 use zonedb_views::mirror::{FeedSnapshot, Litter, Mirror};
 use zonedb_views::plan::Planner;
 use zonedb_views::stream::{Outcome, Request, Sealer, Stream, TokenKeys, Workbench};
@@ -23,8 +23,8 @@ const OTHER_BYTES_A_TURN: usize = 6 << 10;
 
 #[derive(Default)]
 pub struct Costs {
-    /// The time of mirroring and of frames, for each lane or each client that catches up.
-    times: Vec<[Duration; 2]>,
+    /// The time of mirroring, of making frames and of abbreviating them, for each lane or each client that catches up.
+    times: Vec<[Duration; 3]>,
     player_seconds: usize,
     frames: usize,
     changes: usize,
@@ -46,7 +46,8 @@ impl std::fmt::Display for Costs {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let each = |total: f64| total / self.player_seconds as f64;
         let micros = |time: Duration| each(time.as_secs_f64() * 1e6);
-        let [mirroring, making] = [0, 1].map(|part| micros(self.times.iter().map(|it| it[part]).sum()));
+        let [mirroring, making, abbreviating] =
+            [0, 1, 2].map(|part| micros(self.times.iter().map(|it| it[part]).sum()));
         let (all, frames, changes) =
             (mirroring + making, each(self.frames as f64), each(self.changes as f64));
         write!(f, "{all:6.1} µs a player-second ({mirroring:.1} mirroring, {making:.1} frames, ")?;
@@ -56,7 +57,11 @@ impl std::fmt::Display for Costs {
             micros(self.estimate),
             self.bytes / self.frames
         )?;
-        write!(f, "{changes:.0} changes at {:.0} ns", 1e3 * all / changes)
+        write!(
+            f,
+            "{changes:.0} changes at {:.0} ns; {abbreviating:.1} µs more to abbreviate",
+            1e3 * all / changes
+        )
     }
 }
 
@@ -85,12 +90,15 @@ struct Gateway {
     keys: TokenKeys,
     workbench: Workbench,
     /// The frames of the present lane.
-    frames: Vec<Frame>,
+    frames: Vec<(Key, Frame)>,
+    /// By the caller's key.
+    handles: Vec<Handles>,
+    buffers: SectionBuffers,
     costs: Costs,
 }
 
 impl Gateway {
-    fn new(recording: &Recording) -> Self {
+    fn new(scene: &Scene, recording: &Recording) -> Self {
         let grid = recording.grid;
         let mirrors = grid.shards().zip(&recording.zones).map(|(shard, (outline, rows))| {
             let mut snapshot = FeedSnapshot::new(shard, FeedFilter::ALL, grid.area(shard));
@@ -104,6 +112,8 @@ impl Gateway {
             keys: TokenKeys::new(&[1; 16], &[1; 16]),
             workbench: Workbench::default(),
             frames: Vec::new(),
+            handles: (0..=scene.players).map(|_| Handles::new(Features::SHORT_FORMS)).collect(),
+            buffers: SectionBuffers::default(),
             costs: Costs::default(),
         }
     }
@@ -152,7 +162,7 @@ impl Gateway {
             match stream.advance(&request, &mut self.workbench) {
                 Outcome::Frame(progress) => {
                     has_more = progress.is_cut_short;
-                    self.frames.extend(progress.frame);
+                    self.frames.extend(progress.frame.map(|frame| (caller, frame)));
                 }
                 Outcome::Unfinished => {}
                 Outcome::Wait(waits) => panic!("a stream waits for {waits:?}"),
@@ -161,17 +171,20 @@ impl Gateway {
         }
     }
 
-    /// Counts the frames that have been made, and drops them.
-    fn send(&mut self) {
-        let mut wire = Vec::new();
-        for frame in self.frames.drain(..) {
-            binary::encode_frame(&frame, &mut wire);
-            let ops = frame.sections.iter().flat_map(|section| section.ops.iter());
-            self.costs.changes +=
-                ops.filter(|op| !matches!(op, Ok(Op::Enter { .. } | Op::Leave { .. }))).count();
-            self.costs.frames += 1;
-        }
+    /// Counts the frames that have been made, and drops them. Returns the time that it took to give them their short forms.
+    #[inline(never)]
+    fn send(&mut self) -> Duration {
+        let ops =
+            self.frames.iter().flat_map(|(_, frame)| &frame.sections).flat_map(|section| section.ops.iter());
+        self.costs.changes += ops.filter(|op| !matches!(op, Ok(Op::Enter { .. } | Op::Leave { .. }))).count();
+        self.costs.frames += self.frames.len();
+        let abbreviate = |(caller, frame): &mut (Key, Frame)| {
+            self.handles[caller.0 as usize].abbreviate(frame, &mut self.buffers)
+        };
+        let (time, mut wire) = (timed(|| self.frames.iter_mut().for_each(abbreviate)), Vec::new());
+        self.frames.drain(..).for_each(|(_, frame)| _ = binary::encode_frame(&frame, &mut wire));
         self.costs.bytes += wire.len();
+        time
     }
 }
 
@@ -183,7 +196,7 @@ fn timed(work: impl FnOnce()) -> Duration {
 
 /// Clients that `are_behind` have no turn until the recording's end, and only their frames are timed.
 pub fn replay(scene: &Scene, recording: &Recording, are_behind: bool) -> Costs {
-    let mut gateway = Gateway::new(recording);
+    let mut gateway = Gateway::new(scene, recording);
     let clients = recording.clients.iter().step_by(if are_behind { LATE_SAMPLE } else { 1 });
     let mut clients =
         Vec::from_iter(clients.map(|&(key, zone)| (key, gateway.open(scene, recording, key, zone))));
@@ -201,8 +214,8 @@ pub fn replay(scene: &Scene, recording: &Recording, are_behind: bool) -> Costs {
         for (caller, stream) in &mut clients {
             gateway.workbench.tidy(Moment(end));
             let time = timed(|| gateway.serve(*caller, stream));
-            gateway.costs.times.push([Duration::ZERO, time]);
-            gateway.send();
+            let abbreviating = gateway.send();
+            gateway.costs.times.push([Duration::ZERO, time, abbreviating]);
         }
         return gateway.costs;
     }
@@ -229,14 +242,14 @@ pub fn replay(scene: &Scene, recording: &Recording, are_behind: bool) -> Costs {
                     gateway.serve(*caller, stream);
                 }
             });
-            gateway.send();
+            let abbreviating = gateway.send();
             std::hint::black_box(other_memory).iter_mut().step_by(64).for_each(|byte| *byte ^= 1);
-            gateway.costs.times.push([mirroring, making]);
+            gateway.costs.times.push([mirroring, making, abbreviating]);
         }
     }
     // A gateway frees as much history as it makes.
     let trim = |mirror: &mut Mirror| mirror.trim(mirror.head(), &mut Litter::new());
     let freeing = timed(|| gateway.zones.mirrors.iter_mut().for_each(trim));
-    gateway.costs.times.push([freeing, Duration::ZERO]);
+    gateway.costs.times.push([freeing, Duration::ZERO, Duration::ZERO]);
     gateway.costs
 }

@@ -6,7 +6,7 @@ use super::{
 use zonedb_format::log::{Batch, Change, LoneUpdate, Receipt, Transit, Txn};
 use zonedb_format::sifting::take_blanks;
 use zonedb_model::codec::{self, Malformed};
-use zonedb_model::{CellsRef, ColumnSet, Moment, Place, Position, RowId, Stamp, prefetch, rare};
+use zonedb_model::{CellsBuf, CellsRef, ColumnSet, Moment, Place, Position, RowId, Stamp, prefetch, rare};
 use zonedb_protocol::{At, prepare_update};
 
 impl Mirror {
@@ -116,7 +116,9 @@ impl Mirror {
 
     fn update(&mut self, stamp: Stamp, id: RowId, patch: CellsRef) {
         let Some(row) = self.rows.get(&id) else { return self.pass_over(id, patch) };
-        let (at, new) = (self.next_at(), row.cells.view().patch(patch));
+        let mut patched = CellsBuf::from(row.cells.view());
+        patched.patch(patch);
+        let (at, new) = (self.next_at(), patched.view().to_cells());
         self.scratch.clear();
         prepare_update(at, id, row.cells.view(), patch, &mut self.scratch);
         let (changed, update) = (patch.columns(), Packed::new(&self.scratch));

@@ -1,7 +1,8 @@
 //! One table's rows in one zone, by where they are: a square grid that grows finer as the zone fills.
 
 use super::index::Stripes;
-use crate::ring::{Points, Ring, bits};
+use crate::ring::{Points, Sieve, Sifted, bits, lowest};
+use fearless_simd::{Level, dispatch};
 use zonedb_model::{Point, Position, Rect, RowId, prefetch};
 
 /// The grid is doubled above four times this many rows a bucket, and halved below a quarter of it.
@@ -115,26 +116,25 @@ impl Buckets {
     }
 
     /// Visits the rows that are in `area` and in `ring`, and some that are nearly so. Returns how many blocks it tested.
-    #[inline]
-    pub fn search(&self, area: Rect, ring: &Ring, mut visit: impl FnMut(Placed)) -> usize {
+    pub fn search(&self, area: Rect, sieve: &Sieve, visit: &mut dyn FnMut(Placed)) -> usize {
+        let (near, mut tested) = (self.near(area), 0);
         // The blocks of rows that never move have left the cache, and are waited for together.
-        for buckets in self.near(area).take(PREFETCHED_SIDE) {
+        for buckets in near.clone().take(PREFETCHED_SIDE) {
             for bucket in buckets.iter().take(PREFETCHED_SIDE) {
                 bucket.blocks.iter().take(64 / Points::COUNT).for_each(|block| prefetch(&block.points));
             }
         }
-        let mut tested = 0;
-        for buckets in self.near(area) {
+        dispatch!(Level::new(), simd => for buckets in near {
             for bucket in buckets {
                 tested += bucket.blocks.len();
                 for (word, blocks) in bucket.blocks.chunks(64 / Points::COUNT).enumerate() {
-                    let sifted = ring.sift(blocks, |block| &block.points);
-                    for bit in bits(sifted.near & !sifted.inside, bucket.len - 64 * word) {
+                    let Sifted { inside, near } = sieve.sift(simd, blocks.iter().map(|block| &block.points));
+                    for bit in bits(near & !inside & lowest(bucket.len - 64 * word)) {
                         visit(bucket.get(64 * word + bit));
                     }
                 }
             }
-        }
+        });
         tested
     }
 
@@ -151,7 +151,7 @@ impl Buckets {
 
     /// Each row of the buckets that `area` touches.
     #[inline]
-    fn near(&self, area: Rect) -> impl Iterator<Item = &[Bucket]> {
+    fn near(&self, area: Rect) -> impl Iterator<Item = &[Bucket]> + Clone {
         let ((left, top), (right, bottom)) = (self.stripes.of(area.min), self.stripes.of(area.max));
         let side = self.stripes.count();
         (top..bottom + 1).map(move |y| &self.buckets[y * side + left..=y * side + right])
@@ -197,7 +197,7 @@ mod tests {
                 model.extend(spot.map(|spot| (id, spot)));
                 if step % 1000 == 999 {
                     let mut found = BTreeMap::new();
-                    buckets.search(zone, &Ring::EVERYWHERE, |row| {
+                    buckets.search(zone, &crate::ring::Ring::EVERYWHERE.sieve(), &mut |row| {
                         assert!(found.insert(row.id, row.point).is_none())
                     });
                     assert!(found == model);

@@ -271,7 +271,7 @@ impl History {
     }
 
     /// Begins a pass over the changes after `after`, up to and including `upto`.
-    #[inline]
+    #[inline(always)]
     pub fn hits(&self, after: Position, upto: Position) -> Hits {
         let rest = if after < upto { self.boundary(after).events..self.boundary(upto).events } else { 0..0 };
         Hits { rest, word: 0, first: 0 }
@@ -293,7 +293,7 @@ impl History {
         Some(number)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn change(&self, number: usize) -> (&Mark, &Event) {
         (&self.marks[number - self.trimmed_events], &self.events[number - self.trimmed_events])
     }

@@ -74,9 +74,11 @@ impl Stripes {
     /// A point's column and row.
     #[inline]
     pub fn of(&self, point: Point) -> (usize, usize) {
-        let point = self.zone.nearest(point);
-        let along = |offset: i32| ((offset as u64 * self.scale) >> 32) as usize;
-        (along(point.x - self.zone.min.x), along(point.y - self.zone.min.y))
+        let Rect { min, max } = self.zone;
+        let along = |at: i32, min: i32, max: i32| {
+            (((at.min(max - 1).max(min) - min) as u64 * self.scale) >> 32) as usize
+        };
+        (along(point.x, min.x, max.x), along(point.y, min.y, max.y))
     }
 }
 

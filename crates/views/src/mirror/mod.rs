@@ -327,7 +327,7 @@ impl Mirror {
     ) {
         let (is_head, mut tested) = (position == self.head(), 0);
         for buckets in self.placed_in(tables) {
-            tested += buckets.search(area, ring, |Placed { id, point, since }| {
+            tested += buckets.search(area, &ring.sieve(), &mut |Placed { id, point, since }| {
                 if (since <= position) & wanted(point) {
                     visit(Found { id, point, source: Source::Current(self) });
                 }

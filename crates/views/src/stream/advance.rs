@@ -116,7 +116,7 @@ impl Stream {
     /// Works on the next frame for about the request's budget. The stream moves only with `Outcome::Frame`.
     pub fn advance(&mut self, request: &Request, workbench: &mut Workbench) -> Outcome {
         let mirrors = request.mirrors;
-        let mut waits = Vec::from_iter(self.shared_wait(mirrors));
+        let mut waits = self.shared_wait(mirrors).map_or(Vec::new(), |wait| vec![wait]);
         let needs_shared = || {
             Bug::WaitForSharedShard.is_planted()
                 || self.reset_waits_for_shared(mirrors)
@@ -132,7 +132,9 @@ impl Stream {
         };
         loop {
             let more = match self.work_on(&mut underway, request, workbench) {
-                Ok(end) => return Outcome::Frame(self.finish(underway, &end, waits, request, workbench)),
+                Ok(end) => {
+                    return Outcome::Frame(self.finish(&mut underway, &end, waits, request, workbench));
+                }
                 Err(Stop::Budget) => {
                     // The turn that finishes the frame may not be one that wants it even if it is empty.
                     self.owes_frame |= request.even_if_empty;
@@ -225,9 +227,7 @@ impl Stream {
                     if terms.with_snapshots {
                         self.thin_sources(mirrors, request.limits.anchors)?;
                     }
-                    let (new, end) = Draft::begin(self, start, terms, request)?;
-                    *draft = Some(new);
-                    end
+                    Draft::begin(self, start, terms, request, workbench, draft)?
                 }
             };
             let current = draft.as_mut().expect("it has an end");
@@ -267,7 +267,7 @@ impl Stream {
     /// Moves the stream to the end of a finished draft.
     fn finish(
         &mut self,
-        mut underway: Underway,
+        underway: &mut Underway,
         end: &Cut,
         mut waits: Vec<Wait>,
         request: &Request,
@@ -288,12 +288,11 @@ impl Stream {
             draft.suspend(end);
             let (seal, ended) = (self.seal(request, workbench), std::mem::take(&mut self.ended));
             let frame = Frame { frontier: self.frontier.clone(), seal, ended, ..Frame::default() };
-            self.underway = Some(underway.into());
+            self.underway = Some(std::mem::take(underway).into());
             return Progress { frame: Some(frame), is_cut_short: true, waits, ..Progress::default() };
         }
-        let Underway { terms, draft: Some(mut draft) } = underway else { unreachable!("it has a draft") };
-        waits.extend(terms.postponed);
-        let is_cut_short = terms.cap.is_some();
+        waits.append(&mut underway.terms.postponed);
+        let is_cut_short = underway.terms.cap.is_some();
         if is_cut_short {
             rare!("gateway: a frame is cut short");
             // The next frame spans as many changes as should give its busiest query the limit.
@@ -315,8 +314,10 @@ impl Stream {
         }
         let Resolution { mut frontier, anchors, may_shrink } =
             draft.resolution.take().expect("it is finished");
-        let mut left = draft.end.clone();
-        left.retain(|shard| !frontier.contains(shard));
+        let mut left = Frontier::default();
+        if frontier.len() < draft.end.len() {
+            left = draft.end.iter().filter(|(shard, _)| !frontier.contains(*shard)).collect();
+        }
         if !left.is_empty() && !self.sources.is_empty() {
             self.settle_sources(request.mirrors, &draft.end, &frontier);
         }
@@ -336,7 +337,8 @@ impl Stream {
         if let Some(anchors) = anchors {
             self.anchors = anchors;
         }
-        let sections = self.take_parts(&mut draft, is_reshaped);
+        let sections = self.take_parts(draft, is_reshaped);
+        workbench.recycle(&mut draft.parts);
         let has_snapshots = sections.iter().any(|section| section.fresh);
         // A followed row's step within its zone is not news by itself, since the query may hide its position.
         let is_news = !sections.is_empty() || first_step.is_some() || is_reshaped || anchors_travelled;
@@ -351,7 +353,7 @@ impl Stream {
         if has_snapshots || draft.has_lost_part {
             self.drop_unused_anchors();
         }
-        if self.starting.is_empty() || self.named.len() > request.limits.anchors {
+        if !self.named.is_empty() && (self.starting.is_empty() || self.named.len() > request.limits.anchors) {
             self.named.clear();
         }
 
@@ -374,7 +376,7 @@ impl Stream {
             is_cut_short,
             held_by: draft.held_by,
             anchors_travelled,
-            too_large: draft.too_large,
+            too_large: std::mem::take(&mut draft.too_large),
             waits,
         }
     }

@@ -5,6 +5,7 @@
 use super::area::{Reach, Region};
 use crate::mirror::Spot;
 use crate::plan::{Centre, Resolved, Scope, Selection};
+use smallvec::SmallVec;
 use std::sync::Arc;
 use zonedb_model::order::Rank;
 use zonedb_model::{Cells, Grid, Key, Point, RowId};
@@ -26,10 +27,13 @@ pub enum Target {
     /// For a full nearest K, the region ends at the K-th row.
     Area(Region),
     /// In order.
-    Keys(Arc<[RowId]>),
+    Keys(Keys),
     Owner(RowId),
     Shared,
 }
+
+/// A few are kept in place, since nearly every client follows its own player.
+pub type Keys = SmallVec<[RowId; 2]>;
 
 /// A row's value that has passed a selection's filters.
 pub struct Candidate<'a> {
@@ -41,7 +45,7 @@ pub struct Candidate<'a> {
 }
 
 impl<'a> Candidate<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn new(selection: &Selection, id: RowId, spot: Spot, cells: &'a Cells) -> Option<Self> {
         let rank = || selection.limit.as_ref().map(|limit| limit.rank(id, cells).into());
         selection.passes_filters(id, cells).then(|| Self { id, spot, cells, rank: rank() })
@@ -74,13 +78,13 @@ impl Target {
             (Scope::Rect(bounds), _) => {
                 Self::Area(Region { bounds: bounds.within(grid.world()), circle: None })
             }
-            (Scope::Keys(rows), _) => Self::Keys(rows.clone()),
+            (Scope::Keys(rows), _) => Self::Keys(Keys::from_slice(rows)),
             (Scope::OwnedBy(owner), _) => Self::Owner(*owner),
             (Scope::Shared(_), _) => Self::Shared,
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn covers(&self, selection: &Selection, id: RowId, spot: Spot) -> bool {
         match self {
             Self::Nothing => false,

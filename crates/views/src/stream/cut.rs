@@ -45,8 +45,8 @@ impl<'a> Cut<'a> {
         guards_access: bool,
     ) -> Result<Self, Wait> {
         let (shards, work) = (lowest, all.work());
-        let mirrors: SmallVec<[_; 4]> =
-            lowest.shards().map(|shard| all.mirror(shard).expect("it is mirrored")).collect();
+        let mut mirrors = SmallVec::<[_; 4]>::new();
+        lowest.shards().for_each(|shard| mirrors.push(all.mirror(shard).expect("it is mirrored")));
         if cap.is_none()
             && let Some(frontier) = consistent_heads(&mirrors, lowest)
         {
@@ -173,7 +173,17 @@ impl<'a> Cut<'a> {
     #[inline]
     pub fn has_changed(&self, tables: &[TableId], start: &Frontier) -> bool {
         !tables.is_empty()
-            && start.iter().any(|(shard, after)| self.at(shard).0.history.has_changed(tables, after))
+            && self
+                .since(start)
+                .any(|(it, after, _)| after.is_some_and(|after| it.history.has_changed(tables, after)))
+    }
+
+    /// Each mirror with its position in `start`, if that has it, and in the cut. `start` has no other shards.
+    #[inline(always)]
+    pub fn since(&self, start: &Frontier) -> impl Iterator<Item = (&'a Mirror, Option<Position>, Position)> {
+        let mut start = start.iter().peekable();
+        self.iter()
+            .map(move |(mirror, end)| (mirror, start.next_if(|it| it.0 == mirror.shard).map(|it| it.1), end))
     }
 
     #[inline]

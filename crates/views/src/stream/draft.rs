@@ -11,7 +11,7 @@ use super::resolution::Resolution;
 use super::scan::Cuts;
 use super::wants::{Reads, merge};
 use super::{Request, Search, Stream, Wait, Workbench};
-use crate::mirror::{Clue, Spot};
+use crate::mirror::{Clue, Mirror, Spot};
 use crate::work::Step;
 use crate::{Mirrors, Want};
 use zonedb_format::FeedFilter;
@@ -62,13 +62,15 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// Fixes the end of a frame from `start`.
+    /// Fixes the end of a frame from `start`, and puts its draft in `slot`.
     pub fn begin<'a>(
         stream: &Stream,
         start: Frontier,
         terms: &mut Terms,
         request: &Request<'a>,
-    ) -> Result<(Self, Cut<'a>), Wait> {
+        workbench: &mut Workbench,
+        slot: &mut Option<Self>,
+    ) -> Result<Cut<'a>, Wait> {
         let (mirrors, shared) = (request.mirrors, request.mirrors.grid().shared_shard());
         let is_held = start.len() < stream.frontier.len();
         let live = stream.live.iter().filter(|query| !(is_held && query.plan.is_shared()));
@@ -122,15 +124,21 @@ impl Draft {
 
         let is_steady = !terms.with_snapshots && !stream.may_shrink && start.len() == end.frontier.len();
         let anchors_rest = is_steady && anchors_rest(stream, &start, &end);
-        let mut parts = Vec::new();
-        for query in live.filter(|it| !anchors_rest || end.has_changed(&it.plan.searched_tables, &start)) {
-            parts.push(Part::new(query, false));
+        let mut parts = std::mem::take(&mut workbench.spare_parts);
+        for query in live {
+            let is_concerned = !anchors_rest || end.has_changed(&query.plan.searched_tables, &start);
+            if !query.was_concerned.replace(is_concerned) && is_concerned {
+                query.prefetch();
+            }
+            if is_concerned {
+                parts.push(Part::new(query, false));
+            }
         }
-        parts.extend(starting.map(|query| Part::new(query, true)));
+        starting.for_each(|query| parts.push(Part::new(query, true)));
         let anchor_count =
             if guards_access { stream.subscriptions().map(|query| query.anchor_count()).sum() } else { 0 };
         let is_sifted = end.iter().any(|(it, _)| it.feed_filter != FeedFilter::ALL && it.shard != shared);
-        let draft = Self {
+        *slot = Some(Self {
             end: end.frontier.clone(),
             start,
             held_by: end.held_by,
@@ -140,8 +148,8 @@ impl Draft {
             has_lost_part: false,
             findings: Findings { anchor_count, is_sifted, anchors_rest, ..Findings::default() },
             reads: Vec::new(),
-        };
-        Ok((draft, end))
+        });
+        Ok(end)
     }
 
     /// Notes what the next turn will need of the mirrors.
@@ -326,10 +334,17 @@ impl Draft {
 /// Whether no anchor changes from `start` to `end`, nor any row that one owns. No binding then turns to other rows or shards.
 #[inline]
 fn anchors_rest(stream: &Stream, start: &Frontier, end: &Cut) -> bool {
-    let rests = |row: RowId, (shard, after)| {
-        let mut marks = end.marks(shard, after, Clue::Anchor(row));
-        !marks.any(|(mark, _)| mark.id == row || [mark.from, mark.to].contains(&Spot::with(row)))
+    let rests = |row: RowId, (mirror, after, upto): (&Mirror, Option<Position>, Position)| {
+        let (history, clue, owned) = (&mirror.history, Clue::Anchor(row), Spot::with(row));
+        let mut hits = history.hits(after.unwrap_or(upto), upto);
+        while let Some(number) = history.next_hit(&mut hits, &clue, end.work) {
+            let (mark, _) = history.change(number);
+            if mark.id == row || mark.from == owned || mark.to == owned {
+                return false;
+            }
+        }
+        true
     };
     stream.anchors.len() <= RESTING_ANCHORS_MAX
-        && stream.anchors.iter().all(|anchor| start.iter().all(|entry| rests(anchor.row, entry)))
+        && stream.anchors.iter().all(|anchor| end.since(start).all(|span| rests(anchor.row, span)))
 }

@@ -1,7 +1,7 @@
 //! Follows one row through its changes, from shard to shard.
 
 use super::cut::Cut;
-use crate::mirror::{Event, Kind, Mirror};
+use crate::mirror::{Event, Kind, Mark, Mirror};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use zonedb_format::feed::Since;
@@ -21,8 +21,12 @@ pub struct Anchor {
 
 impl Anchor {
     #[inline]
-    pub fn after(event: &Event) -> Self {
-        Self { row: event.id, whereabouts: Whereabouts::after(event), point: point_of(event.new.as_ref()) }
+    pub fn after(mark: &Mark, event: &Event) -> Self {
+        Self {
+            row: mark.id,
+            whereabouts: Whereabouts::after(event),
+            point: Some(mark.to.point()).filter(|it| it.y >= 0),
+        }
     }
 
     /// Whether a planted bug keeps the stream from following it.

@@ -114,8 +114,8 @@ impl<'a> Reader<'_, 'a> {
                 return Ok(Located::Unknown);
             }
             let after = trace.start_in(cut.at(shard).0).ok_or(Wait::Past(shard, trace.since()))?;
-            for (_, event) in cut.marks(shard, after, Clue::Row(row)).filter(|(mark, _)| mark.id == row) {
-                (anchor, trace) = (Anchor::after(event), Trace::after(event));
+            for (mark, event) in cut.marks(shard, after, Clue::Row(row)).filter(|(mark, _)| mark.id == row) {
+                (anchor, trace) = (Anchor::after(mark, event), Trace::after(event));
                 if anchor.whereabouts.next_in(row, grid) != shard {
                     break;
                 }

@@ -128,6 +128,8 @@ pub struct Query {
     bindings: Vec<Binding>,
     /// By selection: the band of a nearest K, as of that frontier. A draft takes it, so it is lost if the draft is discarded.
     bands: SmallVec<[Cell<Option<Box<Band>>>; 2]>,
+    /// Whether the last frame had to walk it. The next then probably will.
+    was_concerned: Cell<bool>,
     /// Until its snapshot: how far the client had been answered when it asked. It waits for no later row transfers.
     answered: Option<Arc<Frontier>>,
 }
@@ -140,8 +142,16 @@ impl Query {
             plan,
             bindings,
             bands: SmallVec::new(),
+            was_concerned: Cell::new(true),
             answered: None,
         }
+    }
+
+    #[inline]
+    fn prefetch(&self) {
+        prefetch(&self.plan.selections[..]);
+        prefetch(&self.bindings[..]);
+        self.bands.iter().for_each(|band| band.set(band.take().inspect(|band| prefetch(&**band))));
     }
 
     fn anchors(&self) -> impl Iterator<Item = RowId> {
@@ -225,11 +235,7 @@ impl Stream {
     }
 
     pub fn prefetch_selections(&self) {
-        for query in &self.live {
-            prefetch(&query.plan.selections[..]);
-            prefetch(&query.bindings[..]);
-            query.bands.iter().for_each(|band| band.set(band.take().inspect(|band| prefetch(&**band))));
-        }
+        self.live.iter().filter(|query| query.was_concerned.get()).for_each(Query::prefetch);
     }
 
     /// How many subscriptions have ended since the last frame.

@@ -12,6 +12,8 @@ const UNFILTERED_TIMES: usize = 5;
 /// One bucket of a mirror's index may hold this many, and thinner strips would only read it again.
 const STRIP_ROWS_MIN: usize = 64;
 
+const SORTED_BY_INSERTION: usize = 48;
+
 /// A row, by its squared distance and its id, and where it is.
 type Ranked = (Reach, Point);
 
@@ -103,6 +105,12 @@ fn key((reach, _): &Ranked) -> Reach {
     *reach
 }
 
+/// Moves the last row to its place among rows that are otherwise in order.
+#[inline]
+fn sink_last(rows: &mut [Ranked]) {
+    super::window::sink_last(rows, |earlier, last| earlier.0 > last.0);
+}
+
 /// The band of a nearest K: the few rows around the K-th, and a count of the *core* within them.
 ///
 /// A row belongs to it by its distance from the *origin*, where the centre was at the search. So it serves through short
@@ -159,10 +167,16 @@ impl Rim {
         least..=(outer - apart).max(0.0).powi(2) as u64
     }
 
-    pub fn move_centre(&mut self, centre: Point) {
-        (self.centre, self.exact) = (centre, self.exact_from(centre));
+    /// After `None` the rim is of no more use.
+    pub fn move_centre(&mut self, centre: Point) -> Option<()> {
+        (self.centre, self.exact) = (centre, Some(self.exact_from(centre)).filter(|it| !it.is_empty())?);
         self.rows.iter_mut().for_each(|((squared, _), point)| *squared = centre.distance_squared(*point));
-        self.rows.sort_by_key(key);
+        // A step that the rim survives is short, so a small one is nearly in order.
+        match self.rows.len() {
+            count @ ..=SORTED_BY_INSERTION => (1..count).for_each(|last| sink_last(&mut self.rows[..=last])),
+            _ => self.rows.sort_unstable_by_key(key),
+        }
+        Some(())
     }
 
     /// Takes a row's move. A side is `None` if the selection cannot have it there. After `None` the rim is of no more use.
@@ -176,11 +190,23 @@ impl Rim {
             let point = point.filter(|it| listed.contains(&(origin.distance_squared(*it), id)))?;
             Some(((centre.distance_squared(point), id), point))
         };
-        if let Some(old) = rank(from) {
-            self.rows.remove(self.rows.binary_search_by_key(&key(&old), key).ok()?);
-        }
-        if let Some(new) = rank(to) {
-            self.rows.insert(self.rows.binary_search_by_key(&key(&new), key).err()?, new);
+        let rows = &mut self.rows;
+        match (rank(from), rank(to)) {
+            (Some(old), new) => {
+                let mut place = rows.binary_search_by_key(&key(&old), key).ok()?;
+                let Some(new) = new else {
+                    rows.remove(place);
+                    return Some(());
+                };
+                rows[place] = new;
+                while rows.get(place + 1).is_some_and(|next| next.0 < new.0) {
+                    rows.swap(place, place + 1);
+                    place += 1;
+                }
+                sink_last(&mut rows[..=place]);
+            }
+            (None, Some(new)) => rows.insert(rows.binary_search_by_key(&key(&new), key).err()?, new),
+            (None, None) => {}
         }
         (self.rows.len() <= 4 * margin(self.count)).then_some(())
     }

@@ -10,6 +10,7 @@ use super::{Query, Request, Stream, Workbench};
 use crate::plan::Selection;
 use crate::work::Step;
 use bytes::Bytes;
+use smallvec::SmallVec;
 use std::cell::Cell;
 use zonedb_model::Position;
 use zonedb_protocol::SubscriptionId;
@@ -39,15 +40,16 @@ enum Stage {
     Walked,
     /// What remains of each selection's scans, with the index of that selection. The next is last.
     Closing {
-        scans: Vec<(usize, Scan)>,
+        scans: SmallVec<[(usize, Scan); 2]>,
         out: Option<Output>,
     },
     Closed,
 }
 
 impl Part {
+    #[inline]
     pub fn new(query: &Query, is_snapshot: bool) -> Self {
-        let (id, walks) = (query.subscription.id, Vec::with_capacity(query.bindings.len()));
+        let (id, walks) = (query.subscription.id, Vec::new());
         Self {
             id,
             is_snapshot,
@@ -93,6 +95,7 @@ impl Part {
         let (plan, is_shareable) =
             (&query.plan, query.plan.is_fixed && !self.is_snapshot && !reader.is_probing());
         if self.is_new() {
+            self.walks = workbench.spare_walks.pop().unwrap_or_default();
             if is_shareable && let Some((ops, changes)) = workbench.crowds.same_section(plan, reader) {
                 self.walks.extend(query.bindings.iter().map(|binding| Walk::new(binding.clone(), Time::END)));
                 (self.ops, self.changes, self.stage) = (ops, changes, Stage::Walked);
@@ -128,7 +131,9 @@ impl Part {
         if out.bytes.len() > room {
             return Err(Stop::TooLarge);
         }
-        out.sort();
+        if plan.selections.len() > 1 {
+            out.sort();
+        }
         if let Some(logged) = *logged {
             workbench.crowds.extend_log(plan, reader, logged, out);
         }
@@ -145,13 +150,18 @@ impl Part {
     pub fn is_closed(&mut self, query: &Query, cuts: Cuts) -> bool {
         if let Stage::Walked = self.stage {
             let (mut scans, cuts) =
-                (Vec::new(), Cuts { is_reshaped: cuts.is_reshaped || self.is_snapshot, ..cuts });
+                (SmallVec::new(), Cuts { is_reshaped: cuts.is_reshaped || self.is_snapshot, ..cuts });
             for (index, (selection, walk)) in query.plan.selections.iter().zip(&self.walks).enumerate().rev()
             {
+                if !cuts.is_reshaped && walk.first_step.is_none() && walk.exceptions.len() == 0 {
+                    continue;
+                }
                 let between =
                     Scan::between(selection, [&walk.base, &walk.binding], || walk.keys().collect(), cuts);
-                scans.extend((walk.exceptions.len() > 0).then_some((index, Scan::Exceptions)));
-                scans.extend(between.into_iter().rev().map(|scan| (index, scan)));
+                if walk.exceptions.len() > 0 {
+                    scans.push((index, Scan::Exceptions));
+                }
+                between.into_iter().rev().for_each(|scan| scans.push((index, scan)));
             }
             self.stage = if scans.is_empty() { Stage::Closed } else { Stage::Closing { scans, out: None } };
         }

@@ -66,9 +66,11 @@ impl Resolution {
     /// The rows that the parts follow, in order and each once.
     pub fn anchors_of(parts: &[Part]) -> SmallVec<[Anchor; 1]> {
         let mut anchors = SmallVec::<[Anchor; 1]>::new();
-        for anchor in parts.iter().flat_map(|part| &part.walks).flat_map(|walk| walk.anchors()) {
-            anchors.extend(anchors.last().is_none_or(|last| last.row != anchor.row).then_some(anchor));
-        }
+        parts.iter().flat_map(|part| &part.walks).flat_map(|walk| walk.anchors()).for_each(|anchor| {
+            if anchors.last().is_none_or(|last| last.row != anchor.row) {
+                anchors.push(anchor);
+            }
+        });
         anchors.sort_by_key(|anchor| anchor.row);
         anchors.dedup_by_key(|anchor| anchor.row);
         anchors

@@ -18,7 +18,7 @@ use crate::mirror::{Found, Spot};
 use crate::plan::{Limit, Selection};
 use crate::ring::Ring;
 use crate::work::Step;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use std::ops::ControlFlow;
 use zonedb_model::order::Rank;
 use zonedb_model::{Frontier, Grid, Point, Rect, RowId, prefetch, rare};
@@ -71,13 +71,13 @@ impl Scan {
         [base, next]: [&Binding; 2],
         anchors: impl FnOnce() -> Vec<Anchor>,
         Cuts { is_reshaped, grid, .. }: Cuts,
-    ) -> Vec<Self> {
+    ) -> SmallVec<[Self; 2]> {
         let is_new = base.target != next.target;
         let may_gain = is_new || is_reshaped && !matches!(next.target, Target::Keys(_) | Target::Shared);
         match (&next.target, selection.limit.as_deref()) {
-            (Target::Nothing, _) => Vec::new(),
-            _ if !may_gain && base.cutoff == next.cutoff => Vec::new(),
-            (Target::Keys(_), _) => vec![Self::Keys(anchors())],
+            (Target::Nothing, _) => SmallVec::new(),
+            _ if !may_gain && base.cutoff == next.cutoff => SmallVec::new(),
+            (Target::Keys(_), _) => smallvec![Self::Keys(anchors())],
             (_, Some(limit)) if may_gain => {
                 let first = Self::ordered(Pass::Entering, limit, [None, None], Some(limit.count));
                 let held = Self::ordered(Pass::Leaving, limit, [None, base.cutoff.as_ref()], None);
@@ -85,16 +85,16 @@ impl Scan {
             }
             (_, Some(limit)) => {
                 let [old, new] = [base, next].map(|binding| binding.cutoff.as_ref());
-                vec![match new.is_none() || old.is_some() && old < new {
+                smallvec![match new.is_none() || old.is_some() && old < new {
                     true => Self::ordered(Pass::Entering, limit, [old, new], None),
                     false => Self::ordered(Pass::Leaving, limit, [new, old], None),
                 }]
             }
             (Target::Area(region), _) if selection.nearest().is_some() && is_reshaped => {
-                vec![Self::Nearest(Nearest::new(selection, *region, grid).into())]
+                smallvec![Self::Nearest(Nearest::new(selection, *region, grid).into())]
             }
             (Target::Area(region), _) => Self::of_areas(base.target.region(), *region, is_reshaped),
-            (Target::Owner(_) | Target::Shared, _) => vec![Self::listed(Pass::Entering)],
+            (Target::Owner(_) | Target::Shared, _) => smallvec![Self::listed(Pass::Entering)],
         }
     }
 
@@ -108,11 +108,11 @@ impl Scan {
     }
 
     /// The scans for a view that turns from `old` to `new`. One is enough if the two overlap well.
-    pub fn of_areas(old: Region, new: Region, is_reshaped: bool) -> Vec<Self> {
+    pub fn of_areas(old: Region, new: Region, is_reshaped: bool) -> SmallVec<[Self; 2]> {
         let both = old.bounds.joined(new.bounds);
         let are_close = both.size() < old.bounds.size() + new.bounds.size();
         if are_close && !is_reshaped && old.circle.is_some() && new.circle.is_some() {
-            return vec![Self::Area { pass: Pass::Both, rest: both }];
+            return smallvec![Self::Area { pass: Pass::Both, rest: both }];
         }
         let passes = [(Pass::Leaving, old.bounds), (Pass::Entering, new.bounds)];
         passes
@@ -274,10 +274,9 @@ impl<'a> Entering<'a> {
     }
 
     fn write(&mut self, section: &mut Section) {
-        let rows: SmallVec<[_; ENTERING_AT_ONCE]> =
-            self.0.drain(..).map(|row| (row.id, row.cells())).collect();
-        rows.iter().for_each(|(_, cells)| prefetch(cells.view().bytes()));
-        rows.into_iter().for_each(|(id, cells)| section.enter(id, cells));
+        self.0.iter().for_each(|row| prefetch(row.cells().view().bytes()));
+        self.0.iter().for_each(|row| section.enter(row.id, row.cells()));
+        self.0.clear();
     }
 }
 

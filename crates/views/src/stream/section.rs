@@ -31,12 +31,6 @@ impl Output {
         update.write(&mut self.bytes);
     }
 
-    /// Takes back the last `count` copies.
-    pub fn uncopy(&mut self, count: usize) {
-        self.changes -= count;
-        self.runs.drain(self.runs.len() - count..).for_each(|(_, start)| self.bytes.truncate(start));
-    }
-
     /// Puts the runs in the order of their times. Each selection has written its own in that order.
     pub fn sort(&mut self) {
         if self.runs.is_sorted_by_key(|(time, _)| *time) {
@@ -76,6 +70,11 @@ struct Exception {
 pub struct Exceptions(BTreeMap<RowId, Exception>);
 
 impl Exceptions {
+    #[inline]
+    pub fn contains(&self, id: RowId) -> bool {
+        self.0.contains_key(&id)
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }

@@ -1,17 +1,23 @@
 //! Room to work in, shared by all streams, so that a frame needs next to no memory of its own.
 
 use super::crowds::Crowds;
+use super::part::Part;
 use super::section::Output;
+use super::walk::Walk;
 use super::window::Windows;
 use bytes::{Bytes, BytesMut};
 use zonedb_model::Moment;
 
-const SHELF_BYTES: usize = 32 << 10;
+const SHELF_BYTES: usize = 128 << 10;
+const SPARE_LISTS_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Workbench {
     /// The buffers of the last section, for the next.
     spare: Output,
+    /// Empty lists that finished drafts have left.
+    pub(super) spare_parts: Vec<Part>,
+    pub(super) spare_walks: Vec<Vec<Walk>>,
     pub(super) shelf: Shelf,
     /// Room for a seal.
     pub(super) scratch: Vec<u8>,
@@ -25,6 +31,19 @@ impl Workbench {
         self.crowds.tidy(now);
         self.windows.clear();
         self.shelf.rewind();
+    }
+
+    /// Keeps the memory of a finished draft's parts.
+    #[inline]
+    pub(super) fn recycle(&mut self, parts: &mut Vec<Part>) {
+        for part in parts.iter_mut() {
+            part.walks.clear();
+            if self.spare_walks.len() < SPARE_LISTS_MAX {
+                self.spare_walks.push(std::mem::take(&mut part.walks));
+            }
+        }
+        parts.clear();
+        self.spare_parts = std::mem::take(parts);
     }
 
     /// Empty buffers for a section.

@@ -15,17 +15,16 @@ use super::follow::{Anchor, Whereabouts};
 use super::reader::{Reader, Stop, Time};
 use super::scan::{Cuts, Scan};
 use super::section::{Bindings, Change, Exceptions, Output, Section};
-use super::window::{Merge, Windows};
+use super::window::{Entry, Merge, Window, Windows};
 use crate::mirror::{Clue, Event, Mark, Spot};
 use crate::plan::Selection;
-use crate::ring::{Ring, bits};
+use crate::ring::{Ring, Sifted, bits};
 use crate::work::Step as Price;
 use ranking::Loader;
 use rebind::BindingRow;
 use smallvec::SmallVec;
 use state::{Carried, Followed};
-use std::ops::Range;
-use zonedb_model::{FastMap, FastSet, Rect, RowId, ShardId, Stamp, rare};
+use zonedb_model::{FastMap, FastSet, Point, Rect, RowId, ShardId, Stamp, rare};
 use zonedb_protocol::SubscriptionId;
 
 /// The changes of up to this many keys are found by the index of a history. For more, a pass over their tables is quicker.
@@ -34,7 +33,7 @@ const KEYS_BY_INDEX: usize = 64;
 /// The events of one transaction that may concern a selection.
 type Events<'a> = SmallVec<[(&'a Mark, &'a Event); 4]>;
 
-type Changes<'a> = SmallVec<[Change<'a>; 2]>;
+type Changes<'a> = SmallVec<[Change<'a>; 1]>;
 
 pub struct Walk {
     /// The binding of the frame's start, less what the selection has stopped naming since.
@@ -194,16 +193,17 @@ impl Walk {
             Target::Owner(owner) => Clue::Owned(tables, *owner),
             _ => Clue::Tables(tables),
         };
-        let mut merge = Merge::new(cx.reader, &self.joined, [self.cursor, limit], tables, clue);
+        let mut merge =
+            Merge::new(cx.reader, &self.joined, [self.cursor, limit], tables, clue, |mark: &Mark| {
+                let covers = |spot| target.covers(selection, mark.id, spot);
+                selection.reads(mark.id) && (covers(mark.to) || covers(mark.from))
+            });
         // Finding its place again costs a turn about this many transactions, so no turn takes fewer.
         let (mut least, mut events) = (2 * (cx.reader.start.len() + self.joined.len()), Events::new());
         while let Some(time) = Some(merge.time()).filter(|time| *time != Time::END) {
             events.clear();
-            while let Some((_, (mark, event))) = merge.next_at(time) {
-                let covers = |spot| target.covers(selection, mark.id, spot);
-                if selection.reads(mark.id) && (covers(mark.to) || covers(mark.from)) {
-                    events.push((mark, event));
-                }
+            while let Some((_, change)) = merge.next_at(time) {
+                events.push(change);
             }
             if !events.is_empty() && !self.take_transaction(time, &events, cx)? {
                 return Ok(Some(time));
@@ -229,35 +229,22 @@ impl Walk {
         }
         loop {
             let window = windows.after(self.cursor, self.watched, selection, &self.joined, cx.reader);
-            let Range { start, end: stop } = window.between(self.cursor, limit);
-            // The transaction that is being read, those of its changes that need judging, and how many have been copied.
-            let (mut time, mut events, mut copied) = (Time::START, Events::new(), 0);
-            for word in start / 64..stop.div_ceil(64) {
-                let (sifted, entries) = (window.sift(word, &self.ring), &window.entries[64 * word..stop]);
-                let near = sifted.near & u64::MAX << start.saturating_sub(64 * word);
+            let (sifted, mut taken) = (window.sift(self.cursor, limit, &self.ring), 0);
+            for (word, &Sifted { inside, near }) in sifted.iter().enumerate() {
                 end.work.add(Price::Point, 8 + 4 * near.count_ones() as usize);
-                for bit in bits(near, entries.len()) {
-                    let entry = &entries[bit];
-                    if entry.time != time {
-                        if !events.is_empty() && !self.take_transaction(time, &events, cx)? {
-                            cx.out.uncopy(copied);
-                            return Ok(Some(time));
+                for bit in bits(near) {
+                    let index = 64 * word + bit;
+                    match &window.entries[index] {
+                        Entry { time, update: Some(update), is_lone: true, .. } if inside >> bit & 1 == 1 => {
+                            cx.out.copy(*time, update)
                         }
-                        events.clear();
-                        (time, copied) = (entry.time, 0);
-                    }
-                    match &entry.update {
-                        Some(update) if sifted.inside >> bit & 1 == 1 => {
-                            cx.out.copy(time, update);
-                            copied += 1;
-                        }
-                        _ => events.push(entry.change(end)),
+                        _ if index < taken => {}
+                        entry => match self.take_entries(window, index, &sifted, cx)? {
+                            Some(end) => taken = end,
+                            None => return Ok(Some(entry.time)),
+                        },
                     }
                 }
-            }
-            if !events.is_empty() && !self.take_transaction(time, &events, cx)? {
-                cx.out.uncopy(copied);
-                return Ok(Some(time));
             }
             if cx.out.bytes.len() > cx.room {
                 return Err(Stop::TooLarge);
@@ -269,6 +256,67 @@ impl Walk {
             self.cursor = window.before.just_before();
             cx.reader.request.check_budget()?;
         }
+    }
+
+    /// Takes the rest of a transaction from the entry `first` on. Returns where its entries end, unless it is a step.
+    #[inline(never)]
+    fn take_entries(
+        &mut self,
+        window: &Window,
+        first: usize,
+        sifted: &[Sifted],
+        cx: &mut Context,
+    ) -> Result<Option<usize>, Stop> {
+        let Entry { time, id, ref update, is_lone, .. } = window.entries[first];
+        if let Some(update) = update.as_ref().filter(|_| is_lone)
+            && let Some(is_in_result) = self.take_short_move(id, window.points(first))
+        {
+            cx.reader.end.work.add(Price::Change, 1);
+            if is_in_result {
+                cx.out.copy(time, update);
+            }
+            return Ok(Some(first + 1));
+        }
+        let entries = (first..).zip(&window.entries[first..]).take_while(|(_, entry)| entry.time == time);
+        let is_set = |word: u64, index: usize| word >> (index % 64) & 1 == 1;
+        let (mut events, mut copies, mut end) = (Events::new(), Vec::new(), first);
+        for (index, entry) in entries {
+            match (&entry.update, sifted[index / 64]) {
+                (Some(update), Sifted { inside, .. }) if is_set(inside, index) => copies.push(update),
+                (_, Sifted { near, .. }) if is_set(near, index) => events.push(entry.change(cx.reader.end)),
+                _ => {}
+            }
+            end += 1;
+        }
+        if !self.take_transaction(time, &events, cx)? {
+            return Ok(None);
+        }
+        copies.into_iter().for_each(|update| cx.out.copy(time, update));
+        Ok(Some(end))
+    }
+
+    /// Takes a move that crosses neither the result's edge nor the base's. Returns whether it is within both, if it is such.
+    #[inline]
+    fn take_short_move(&mut self, id: RowId, [from, to]: [Point; 2]) -> Option<bool> {
+        let (Target::Area(base), Target::Area(region)) = (&self.base.target, &self.binding.target) else {
+            return None;
+        };
+        let is_within = region.covers(id, from);
+        if region.covers(id, to) != is_within
+            || base.covers(id, from) != is_within
+            || base.covers(id, to) != is_within
+            || region.reach().is_some_and(|(_, last)| last == id)
+            || self.exceptions.contains(id)
+            || !self.joined.is_empty()
+        {
+            return None;
+        }
+        if let Some(Band::Nearest(rim)) = self.band.as_deref_mut()
+            && rim.shift(id, Some(from), Some(to)).is_none()
+        {
+            self.band = None;
+        }
+        Some(is_within)
     }
 
     /// Returns false if the transaction is a step. It has then done nothing that the step cannot do again.

@@ -34,7 +34,7 @@ impl Walk {
         let Band::Nearest(rim) = &mut *band else { return None };
         let (centre, _) = before.target.region().circle.and(self.binding.target.region().circle)?;
         cx.reader.end.work.add(Step::Lookup, 1);
-        rim.move_centre(centre);
+        rim.move_centre(centre)?;
         band.apply(cx.selection, &self.binding.target, changes)?;
         band.agrees_with(&self.binding).filter(|_| self.joined.is_empty())?;
         rare!("gateway: a centre steps without a search");

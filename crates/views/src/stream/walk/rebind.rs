@@ -1,15 +1,16 @@
 //! Binds a selection anew when its centre moves, its owner travels or one of its columns changes.
 
 use super::super::Wait;
+use super::super::area::Region;
 use super::super::band::Band;
-use super::super::binding::{Binding, Target};
+use super::super::binding::{Binding, Keys, Target};
 use super::super::cut::Cut;
 use super::super::follow::{Anchor, Trace, find_all};
 use super::super::locate::Located;
 use super::super::reader::{Reader, Stop, Time};
 use super::state::Followed;
 use super::{Context, Walk};
-use crate::mirror::{Clue, Event};
+use crate::mirror::{Clue, Event, Mirror};
 use crate::plan::{Resolved, Selection};
 use crate::ring::Ring;
 use crate::work::Step;
@@ -45,9 +46,14 @@ impl BindingRow {
         let columns = || {
             selection.reference.iter().flat_map(|it| &it.columns).filter(|(table, _)| *table == row.table())
         };
-        let marks = reader.end.marks(shard, reader.position(shard, time), Clue::Row(row));
-        for (_, event) in marks.filter(|(mark, _)| mark.id == row) {
-            let next = Anchor::after(event);
+        let (Mirror { history, .. }, upto) = reader.end.at(shard);
+        let mut hits = history.hits(reader.position(shard, time), upto);
+        while let Some(number) = history.next_hit(&mut hits, &Clue::Row(row), reader.end.work) {
+            let (mark, event) = history.change(number);
+            if mark.id != row {
+                continue;
+            }
+            let next = Anchor::after(mark, event);
             let rebinds = next.point != self.anchor.point && selection.walks_with().is_some()
                 || next.whereabouts == self.anchor.whereabouts
                     && columns().any(|(_, column)| alters(event, column));
@@ -79,7 +85,8 @@ impl Walk {
         let anchor = |row| reader.stream.anchor(row).expect("a query's anchors are its stream's");
         if let Target::Keys(keys) = &binding.target {
             reader.end.work.add(Step::Change, 2 * keys.len());
-            self.keys.extend(keys.iter().map(|row| Followed { anchor: anchor(*row), changed: Time::START }));
+            keys.iter()
+                .for_each(|row| self.keys.push(Followed { anchor: anchor(*row), changed: Time::START }));
         }
         reader.end.work.add(Step::Change, 2);
         let read = binding.named.as_ref().map_or(&[][..], |named| &named.through);
@@ -99,8 +106,12 @@ impl Walk {
     pub fn rebind(&mut self, time: Time, cx: &mut Context) -> Result<(), Stop> {
         let (selection, grid, cut) = (cx.selection, cx.reader.request.mirrors.grid(), OnceCell::new());
         self.has_moved = true;
-        self.is_stirred |= !matches!(self.binding.target, Target::Area(_));
         self.move_binding_rows(time, cx)?;
+        if let Some(region) = self.step_within_zones(cx) {
+            self.binding.target = Target::Area(region);
+            return Ok(());
+        }
+        self.is_stirred = true;
         self.retry = Time::END;
         let mut in_use = SmallVec::<[RowId; 4]>::new();
         let named = self.resolve_columns(time, &cut, cx)?;
@@ -134,6 +145,16 @@ impl Walk {
             }
         }
         Ok(())
+    }
+
+    /// The region after a step of its centre, if that changes nothing of what the selection needs mirrored.
+    #[inline]
+    fn step_within_zones(&self, cx: &Context) -> Option<Region> {
+        let ((_, radius), grid) = (cx.selection.walks_with()?, cx.reader.request.mirrors.grid());
+        let (region, to) = (self.binding.target.region(), self.binding_row.first()?.anchor.point?);
+        let [old, new] = [region.circle?.0, to].map(|centre| Region::around(centre, radius, None, grid));
+        (!cx.reader.findings.is_sifted && old.has_zones_of(&new, grid))
+            .then(|| Region::around(to, radius, region.reach(), grid))
     }
 
     pub(super) fn watch(&mut self, area: Rect, ring: Ring) {
@@ -190,14 +211,7 @@ impl Walk {
             Target::Shared => shards.push(grid.shared_shard()),
             Target::Area(region) => {
                 let whole = region.reaching(selection, None, grid);
-                let is_same = self
-                    .binding
-                    .whole_region(selection, grid)
-                    .is_some_and(|it| it.has_zones_of(&whole, grid));
-                self.is_stirred |= !is_same;
-                if !is_same || cx.reader.findings.is_sifted {
-                    shards.extend(whole.zones(grid));
-                }
+                shards.extend(whole.zones(grid));
                 filter = whole.filter(selection, grid);
             }
             Target::Owner(owner) => {
@@ -222,7 +236,7 @@ impl Walk {
         time: Time,
         cut: &OnceCell<Cut<'a>>,
         cx: &mut Context<'_, '_, 'a>,
-    ) -> Result<Arc<[RowId]>, Stop> {
+    ) -> Result<Keys, Stop> {
         let mut followed = Vec::with_capacity(rows.len());
         for &row in rows {
             if let Err(index) = self.keys.binary_search_by_key(&row, |it| it.anchor.row) {

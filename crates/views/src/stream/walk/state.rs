@@ -81,9 +81,7 @@ impl Walk {
     #[inline]
     pub(super) fn follow_rows(&mut self, time: Time, events: &Events, cx: &mut Context) -> Result<(), Wait> {
         match self.binding.target {
-            Target::Keys(_) => {
-                events.iter().try_for_each(|(_, event)| self.follow_key(time, event, cx.reader))
-            }
+            Target::Keys(_) => events.iter().try_for_each(|change| self.follow_key(time, *change, cx.reader)),
             Target::Owner(owner) => events.iter().try_for_each(|it| self.follow_owned(owner, time, *it, cx)),
             _ => Ok(()),
         }
@@ -94,14 +92,19 @@ impl Walk {
     }
 
     /// Takes an event if it is the next in the life of a named row. A shard that lags may show an earlier one.
-    fn follow_key(&mut self, time: Time, event: &Event, reader: &mut Reader) -> Result<(), Wait> {
+    fn follow_key(
+        &mut self,
+        time: Time,
+        (mark, event): (&Mark, &Event),
+        reader: &mut Reader,
+    ) -> Result<(), Wait> {
         let Some(index) = self.key(event.id) else { return Ok(()) };
         let (row, grid) = (&mut self.keys[index], reader.request.mirrors.grid());
         let is_here = |anchor: Anchor| anchor.whereabouts.next_in(event.id, grid) == event.at.shard;
         if row.changed == time || !is_here(row.anchor) || row.anchor.is_ignored() {
             return Ok(());
         }
-        (*row, self.has_moved) = (Followed { anchor: Anchor::after(event), changed: time }, true);
+        (*row, self.has_moved) = (Followed { anchor: Anchor::after(mark, event), changed: time }, true);
         if !is_here(row.anchor)
             && let Some(shard) = reader.follow(Trace::after(event), time)?
         {
@@ -179,8 +182,10 @@ impl Walk {
         for &(mark, event) in events.iter().filter(|(mark, _)| is_taken(mark.id)) {
             // An owner's events are logged where it is, so none that the walk reads can come twice.
             let is_followed = is_keyed || event.kind == Kind::Emit && self.binding.target.owner().is_some();
+            let is_local = event.kind == Kind::Local && self.joined.is_empty();
             let side = |shards: [ShardId; 2], time, spot, cells: Option<&'a Cells>| {
-                let is_in_start = is_keyed || shards.iter().all(|shard| reader.start.contains(*shard));
+                let is_in_start =
+                    is_keyed || is_local || shards.iter().all(|shard| reader.start.contains(*shard));
                 let cells = cells.filter(|_| {
                     is_in_start || is_followed || self.is_in_state(mark.id, shards, time, reader)
                 })?;
