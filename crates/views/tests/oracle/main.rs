@@ -38,28 +38,33 @@ fn first_violation(play: &Play) -> Option<Violation> {
 
 #[test]
 fn frames_hold_what_the_definition_says() {
-    try_seeds(false);
+    try_seeds(false, false);
+}
+
+#[test]
+fn frames_hold_it_in_a_crowd_that_takes_short_steps() {
+    try_seeds(false, true);
 }
 
 /// The checker is left out, since it knows no frontiers but those of frames.
 #[test]
 fn a_made_up_frontier_gets_a_reset_or_just_what_the_queries_show_from_there() {
-    try_seeds(true);
+    try_seeds(true, false);
 }
 
 /// The open bug queries-2641.
 #[test]
 #[should_panic(expected = "and should be None")]
 fn the_rows_of_an_owner_that_a_column_names_have_just_their_changes() {
-    judge::judge(&Play::run(1434, false), &mut Counts::default(), false).unwrap();
+    judge::judge(&Play::run(1434, false, false), &mut Counts::default(), false).unwrap();
 }
 
-fn try_seeds(lies: bool) {
-    let seeds = std::env::var("ORACLE_SEEDS").unwrap_or("0..100".into());
+fn try_seeds(lies: bool, is_crowded: bool) {
+    let seeds = std::env::var("ORACLE_SEEDS").unwrap_or(if is_crowded { "0..20" } else { "0..100" }.into());
     let (first, end) = seeds.split_once("..").expect("ORACLE_SEEDS is a range");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     let try_seed = |seed| {
-        let (play, mut counts) = (Play::run(seed, lies), Counts::default());
+        let (play, mut counts) = (Play::run(seed, lies, is_crowded), Counts::default());
         let violation = if lies { None } else { first_violation(&play) };
         match (judge::judge(&play, &mut counts, seeds.end - seeds.start == 1).err(), violation) {
             (None, None) => Ok(counts),

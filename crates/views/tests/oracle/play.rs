@@ -1,7 +1,7 @@
 //! One seeded run: a world changes, feeds lag, and a client subscribes, leaves and resumes. It judges nothing.
 
 use crate::feeds::Feeds;
-use crate::queries::{Select, query};
+use crate::queries::{Select, query, query_of_crowd};
 use crate::rig::Rig;
 use crate::world::{GRID, KEYS, SHARDS, World};
 use rand::rngs::SmallRng;
@@ -80,8 +80,8 @@ fn gateway(world: &World, random: &mut SmallRng) -> Rig {
 }
 
 impl Play {
-    pub fn run(seed: u64, lies: bool) -> Self {
-        let mut play = Self::new(seed);
+    pub fn run(seed: u64, lies: bool, is_crowded: bool) -> Self {
+        let mut play = Self::new(seed, is_crowded);
         let (lags, resumes) = (play.random.random_bool(0.7), play.random.random_bool(0.7));
         for _ in 0..ROUNDS {
             match play.random.random_range(0..40) {
@@ -105,18 +105,21 @@ impl Play {
         play
     }
 
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, is_crowded: bool) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
+        let query = if is_crowded { query_of_crowd } else { query };
         let queries: Vec<_> = (0..QUERIES).map(|_| query(&mut random)).collect();
         let rootedness = *[1, 3, 10].choose(&mut random).unwrap();
         let mut source =
             format!("const KEYS = {KEYS}, ROOTEDNESS = {rootedness};\n{}", include_str!("game.ts"));
+        source += if is_crowded { include_str!("crowd.ts") } else { "" };
         for (index, selects) in queries.iter().enumerate() {
             let selects = Vec::from_iter(selects.iter().map(Select::source)).join(", ");
             source += &format!("export const q{index} = query({{}}, (q) => [{selects}]);\n");
         }
         let game = zonedb_script::compile(&Sources::single(&source), None).unwrap();
         let mut world = World::new(&game, &mut random);
+        world.is_crowded = is_crowded;
         for table in ["player", "guild", "thing"] {
             (1..=KEYS).for_each(|key| world.spawn(table, Key(key)));
         }

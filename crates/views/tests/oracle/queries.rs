@@ -56,6 +56,20 @@ pub fn query(random: &mut SmallRng) -> Vec<Select> {
     if fits && random.random_bool(0.5) { vec![first, second] } else { vec![first] }
 }
 
+/// A view of the crowd of `crowd.ts`. Most have the same tables, and so share their windows.
+pub fn query_of_crowd(random: &mut SmallRng) -> Vec<Select> {
+    let point = Point { x: 1000 * random.random_range(1000..1040), y: 1000 * random.random_range(0..30) };
+    let radius_mm = *[15_000, 30_000, 100_000].choose(random).unwrap();
+    let scope = match random.random_range(0..6) {
+        0 => Scope::Rect(point, Point { x: point.x + radius_mm, y: point.y + 30_000 }),
+        1 => Scope::Around(Centre::Point(point), radius_mm),
+        _ => Scope::Around(Centre::Row("player", random.random_range(1..=KEYS)), radius_mm),
+    };
+    let order = (matches!(scope, Scope::Around(..)) && random.random_bool(0.7)).then_some(Order::Nearest);
+    let (secret_below, count) = (random.random_bool(0.2).then_some(3), random.random_range(1..40));
+    vec![Select { tables: vec!["player", "thing"], scope, secret_below, order, count }]
+}
+
 impl Select {
     fn new(random: &mut SmallRng) -> Self {
         let mut key = || random.random_range(1..=KEYS);

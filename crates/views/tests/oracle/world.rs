@@ -23,6 +23,8 @@ pub struct World {
     /// What each shard has committed.
     pub logs: Vec<Vec<Batch>>,
     pub now: Moment,
+    /// Whether the game has the calls of `crowd.ts`.
+    pub is_crowded: bool,
     logic: Box<dyn Logic>,
     /// How far each writer's clock is ahead, in microseconds.
     skews: Vec<u64>,
@@ -44,6 +46,7 @@ impl World {
             shards,
             logs: vec![Vec::new(); SHARDS],
             now: Moment(0),
+            is_crowded: false,
             logic: zonedb_script::load(game).unwrap(),
             skews: (0..SHARDS).map(|_| 1000 * random.random_range(0..=most)).collect(),
             calls: 0,
@@ -85,7 +88,11 @@ impl World {
             (14, _) => self.call(GRID.shared_shard(), "restock", "ware", key, [Value::Int(key.0 as i64)]),
             _ => {
                 let absent = (100..).map(Key).find(|key| GRID.home(*key) == shard).unwrap();
-                self.call(shard, "stir", "player", absent, []);
+                if !self.is_crowded || random.random_bool(0.1) {
+                    return self.call(shard, "stir", "player", absent, []);
+                }
+                let name = if let 1 | 2 = shard.0 { "mill" } else { "gather" };
+                (0..4).for_each(|_| self.call(shard, name, "player", absent, []));
             }
         }
     }
