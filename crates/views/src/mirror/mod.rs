@@ -479,6 +479,12 @@ impl Mirror {
         self.dependencies.risen_after(position)
     }
 
+    /// Whether it has come to need more of any shard after `position`.
+    #[inline]
+    pub fn has_raised_dependencies_after(&self, position: Position) -> bool {
+        self.dependencies.has_risen_after(position)
+    }
+
     /// The last position that needs no more of `other` than `has`. It may be before the oldest.
     #[inline]
     pub fn last_content_with(&self, other: ShardId, has: Position) -> Position {

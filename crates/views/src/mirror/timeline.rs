@@ -8,6 +8,7 @@ pub struct Timeline {
     lines: FastMap<ShardId, Line>,
     /// The rises of all lines, in the order that they happened.
     log: VecDeque<(Position, ShardId)>,
+    last_rise: Position,
 }
 
 #[derive(Default)]
@@ -27,7 +28,7 @@ impl Timeline {
     /// For a receipt, which falls if its sender has lost transactions. `first_above` is then of no use.
     pub fn set(&mut self, shard: ShardId, position: Position, value: u64) {
         let line = self.lines.entry(shard).or_default();
-        line.latest = value;
+        (line.latest, self.last_rise) = (value, position);
         line.rises.push_back((position, value));
         self.log.push_back((position, shard));
     }
@@ -40,6 +41,11 @@ impl Timeline {
     /// The shard of each rise after `position`.
     pub fn risen_after(&self, position: Position) -> impl ExactSizeIterator<Item = ShardId> {
         self.log.range(self.log.partition_point(|(at, _)| *at <= position)..).map(|(_, shard)| *shard)
+    }
+
+    #[inline]
+    pub fn has_risen_after(&self, position: Position) -> bool {
+        self.last_rise > position
     }
 
     pub fn value_at(&self, shard: ShardId, position: Position) -> u64 {

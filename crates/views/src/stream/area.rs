@@ -3,7 +3,7 @@
 use super::cut::Cut;
 use crate::mirror::{Found, Mirror};
 use crate::plan::{Scope, Selection};
-use crate::ring::Ring;
+use crate::ring::{Ring, distance};
 use crate::work::Step;
 use zonedb_format::FeedFilter;
 use zonedb_format::log::Transit;
@@ -65,11 +65,16 @@ impl Region {
     pub fn has_zones_of(&self, other: &Self, grid: &Grid) -> bool {
         let span = |Rect { min, max }: Rect| [min.x, min.y, max.x - 1, max.y - 1].map(|it| it / grid.zone_mm);
         let (all, [left, top, right, bottom]) = (span(self.bounds), span(other.bounds));
-        // Within one row or column of zones, a circle around a point of the world overlaps all that its bounds do.
-        let is_plain = |it: &Self| it.circle.is_some_and(|(centre, _)| it.bounds.contains(centre));
+        // A circle around a point of the world overlaps all the zones that its bounds do, unless it misses a corner.
+        let corner = Point { x: right * grid.zone_mm, y: bottom * grid.zone_mm };
+        let fills_span = |it: &Self| {
+            let Ring { centre, inner, .. } = it.edge();
+            let holds_corner =
+                (left + 1, top + 1) == (right, bottom) && distance(centre, corner) + 2.0 < inner;
+            it.bounds.contains(centre) && (left == right || top == bottom || holds_corner)
+        };
         all == [left, top, right, bottom]
-            && ((left == right || top == bottom) && is_plain(self) && is_plain(other)
-                || self.zones(grid).eq(other.zones(grid)))
+            && (fills_span(self) && fills_span(other) || self.zones(grid).eq(other.zones(grid)))
     }
 
     pub fn overlaps(&self, shard: ShardId, grid: &Grid) -> bool {

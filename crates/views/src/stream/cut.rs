@@ -48,7 +48,7 @@ impl<'a> Cut<'a> {
         let mut mirrors = SmallVec::<[_; 4]>::new();
         lowest.shards().for_each(|shard| mirrors.push(all.mirror(shard).expect("it is mirrored")));
         if cap.is_none()
-            && let Some(frontier) = consistent_heads(&mirrors, lowest)
+            && let Some(frontier) = consistent_heads(&mirrors, known, lowest)
         {
             work.add(Step::Change, mirrors.len());
             return Ok(Self { frontier, mirrors, held_by: None, work });
@@ -246,11 +246,15 @@ impl<'a> Cut<'a> {
 
 /// The heads of a few mirrors, if they are consistent and nowhere below `lowest`. They nearly always are.
 #[inline]
-fn consistent_heads(mirrors: &[&Mirror], lowest: &Frontier) -> Option<Frontier> {
-    let mut heads = (mirrors.len() <= 2 * FEW_SHARDS).then(|| lowest.clone())?;
-    for (mirror, position) in mirrors.iter().zip(heads.positions_mut()) {
+fn consistent_heads(mirrors: &[&Mirror], known: &Frontier, lowest: &Frontier) -> Option<Frontier> {
+    let mut heads =
+        (mirrors.len() <= 2 * FEW_SHARDS && known.len() == lowest.len()).then(|| lowest.clone())?;
+    for ((mirror, position), (_, checked)) in mirrors.iter().zip(heads.positions_mut()).zip(known.iter()) {
         let head = mirror.head();
-        if head < *position || mirrors.iter().any(|it| it.last_content_with(mirror.shard, head) < it.head()) {
+        let is_ahead_of = |other: &&Mirror| mirror.last_content_with(other.shard, other.head()) < head;
+        if head < *position
+            || mirror.has_raised_dependencies_after(checked) && mirrors.iter().any(is_ahead_of)
+        {
             return None;
         }
         *position = head;

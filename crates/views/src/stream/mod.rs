@@ -7,7 +7,8 @@
 //! A frame is defined in `docs/guarantees.md`, and is made as a `draft`, in four stages:
 //! 1. `cut` picks its end: one logical timestamp, in all that the mirrors have heard.
 //! 2. `walk` takes each selection through the transactions up to there, and `section` writes its changes. `band` keeps the
-//!    last row of a nearest K or a limit, and `locate` finds the rows that columns come to name.
+//!    last row of a nearest K or a limit, and `locate` finds the rows that columns come to name. The streams of a lane
+//!    read an area's changes from one `window`.
 //! 3. `resolution` decides which shards stay in the frontier.
 //! 4. `scan` writes the rows that enter and leave each result, and the snapshots.
 
