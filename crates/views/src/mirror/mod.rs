@@ -31,6 +31,7 @@ use buckets::{Buckets, Placed};
 use history::Sought;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use timeline::Timeline;
 use zonedb_format::FeedFilter;
 use zonedb_format::log::{Expected, Transit};
@@ -44,11 +45,15 @@ const NEVER: Position = Position(u64::MAX);
 /// Up to this many rows are looked for in the past one by one. For more, one pass over it is quicker.
 const LOOKED_FOR_SINGLY: usize = 8;
 
+static MIRRORS_MADE: AtomicU64 = AtomicU64::new(0);
+
 pub struct Mirror {
     pub shard: ShardId,
     /// The rows that it is sure to have. It may have been made with more.
     pub feed_filter: FeedFilter,
     pub history: History,
+    /// It is higher for a mirror that was made later. One that replaces another numbers the same changes differently.
+    pub serial: u64,
     pub row_transfers: row_transfers::RowTransfers,
     area: Rect,
     rows: FastMap<RowId, Stored>,
@@ -144,6 +149,7 @@ impl Mirror {
         Self {
             shard,
             feed_filter,
+            serial: MIRRORS_MADE.fetch_add(1, Relaxed),
             history: History::new(area, position, stamp),
             row_transfers: Default::default(),
             area,

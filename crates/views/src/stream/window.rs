@@ -138,8 +138,8 @@ pub struct Window {
     start: Frontier,
     end: Frontier,
     joined: Vec<(ShardId, Time)>,
-    /// The `window_key` of the selections that it serves.
-    key: u64,
+    /// The `window_key` of the selections that it serves, and the sum of the mirrors' serial numbers.
+    key: [u64; 2],
     area: Rect,
     /// It has the changes after the first of these times and before the second.
     after: Time,
@@ -262,18 +262,16 @@ impl Windows {
         let widened = |part: i32| {
             area.grown((area.max.x - area.min.x) / 32 * part).within(reader.request.mirrors.grid().world())
         };
+        let key = [selection.window_key, reader.end.iter().map(|(mirror, _)| mirror.serial).sum()];
         let found = self.windows[..self.filled.min(WINDOWS_MAX)].iter().rposition(|it| {
-            it.key == selection.window_key
-                && it.start == *reader.start
-                && it.end == reader.end.frontier
-                && it.joined == joined
+            it.key == key && it.start == *reader.start && it.end == reader.end.frontier && it.joined == joined
         });
         let window = &mut self.windows[found.unwrap_or(self.filled % WINDOWS_MAX)];
         self.shared += usize::from(found.is_some() && cursor == Time::START);
         if found.is_none() {
             self.filled += 1;
             (window.start, window.end) = (reader.start.clone(), reader.end.frontier.clone());
-            (window.key, window.joined) = (selection.window_key, joined.to_vec());
+            (window.key, window.joined) = (key, joined.to_vec());
         } else if window.goes_on_from(cursor) && window.area.joined(area) != window.area {
             // Further neighbours, or further steps of this view, are likely to follow.
             rare!("gateway: a window is widened");

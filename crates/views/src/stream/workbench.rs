@@ -26,7 +26,7 @@ pub struct Workbench {
 }
 
 impl Workbench {
-    /// Call before each lane, by when the last one's frames are gone, and whenever a mirror may have been replaced.
+    /// Call before each lane, by when the last one's frames are gone.
     pub fn tidy(&mut self, now: Moment) {
         self.crowds.tidy(now);
         self.windows.clear();
