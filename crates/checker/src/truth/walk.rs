@@ -345,7 +345,10 @@ impl<'a, 'b> Walk<'a, 'b> {
     fn name_rows(&mut self) -> bool {
         self.query_binding = self.lens.scope(|id| self.row(id));
         let named = if let Shape::Rows(ids) = self.lens.shape(&self.query_binding) { &ids[..] } else { &[] };
-        self.debt.always_named = &self.debt.always_named & &BTreeSet::from_iter(named.iter().copied());
+        // A dropped row may still be followed, as the holder of a column.
+        let named = BTreeSet::from_iter(named);
+        self.debt.has_dropped_a_name |=
+            self.debt.always_named.extract_if(.., |id| !named.contains(id)).count() > 0;
         let is_unknown = |id: &RowId| self.followed.get(id).is_none_or(|it| !it.is_known);
         let mut knows_more = false;
         for id in Vec::from_iter(self.lens.anchors(&self.query_binding).filter(is_unknown)) {
