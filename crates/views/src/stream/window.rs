@@ -267,7 +267,10 @@ impl Windows {
             it.key == key && it.start == *reader.start && it.end == reader.end.frontier && it.joined == joined
         });
         let window = &mut self.windows[found.unwrap_or(self.filled % WINDOWS_MAX)];
-        self.shared += usize::from(found.is_some() && cursor == Time::START);
+        let is_first = cursor == Time::START;
+        self.shared += usize::from(found.is_some() && is_first && window.goes_on_from(cursor));
+        // Streams that are behind seldom begin at the same frontier, and each fills a window of its own.
+        self.expects_neighbours &= self.filled < self.shared + WINDOWS_MAX / 4;
         if found.is_none() {
             self.filled += 1;
             (window.start, window.end) = (reader.start.clone(), reader.end.frontier.clone());
@@ -275,11 +278,15 @@ impl Windows {
         } else if window.goes_on_from(cursor) && window.area.joined(area) != window.area {
             // Further neighbours, or further steps of this view, are likely to follow.
             rare!("gateway: a window is widened");
-            window.area = window.area.joined(widened(16));
+            (window.area, window.after) = match is_first || self.expects_neighbours {
+                true => (window.area.joined(widened(16)), window.after),
+                false => (widened(4), cursor),
+            };
             window.fill(selection, reader);
         }
         if found.is_none() || !window.goes_on_from(cursor) {
-            (window.area, window.after) = (widened(if self.expects_neighbours { 24 } else { 1 }), cursor);
+            (window.area, window.after) =
+                (widened(if self.expects_neighbours && is_first { 24 } else { 1 }), cursor);
             window.fill(selection, reader);
         }
         window
