@@ -67,16 +67,21 @@ struct Exception {
 
 /// The rows of one selection for which the rule above does not hold.
 #[derive(Default)]
-pub struct Exceptions(BTreeMap<RowId, Exception>);
+pub struct Exceptions {
+    rows: BTreeMap<RowId, Exception>,
+    /// Whether a change that was not sent has left a row in the result that the client lacks. It may be anywhere in the view,
+    /// as after an arrival from a shard that has joined, or a move that the query does not show.
+    pub may_be_anywhere: bool,
+}
 
 impl Exceptions {
     #[inline]
     pub fn contains(&self, id: RowId) -> bool {
-        self.0.contains_key(&id)
+        self.rows.contains_key(&id)
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.rows.len()
     }
 }
 
@@ -145,7 +150,7 @@ impl Section<'_> {
             Some(side) if side.is_in_start && matches(base, side) => Held::Current,
             _ => Held::Nothing,
         };
-        let mut held = self.exceptions.0.get(&id).map_or_else(|| by_rule(old), |it| it.held);
+        let mut held = self.exceptions.rows.get(&id).map_or_else(|| by_rule(old), |it| it.held);
         // A row that was in the state while in transit is the same after its arrival.
         let is_same = event.is_arrival() && old.is_some();
         let is_altered = || !is_same && !(selection.columns(id) & event.changed).is_empty();
@@ -166,11 +171,12 @@ impl Section<'_> {
         }
         let expected = by_rule(new);
         if held != expected {
+            self.exceptions.may_be_anywhere |= is && held != Held::Current;
             let value =
                 new.as_ref().filter(|_| expected == Held::Current).map(|side| side.value.cells.clone());
-            self.exceptions.0.insert(id, Exception { held, value });
-        } else if !self.exceptions.0.is_empty() {
-            self.exceptions.0.remove(&id);
+            self.exceptions.rows.insert(id, Exception { held, value });
+        } else if !self.exceptions.rows.is_empty() {
+            self.exceptions.rows.remove(&id);
         }
     }
 
@@ -198,7 +204,7 @@ impl Section<'_> {
     /// For a row of the final result that the client would not hold by the rule.
     #[inline]
     pub fn enter(&mut self, id: RowId, cells: &Cells) {
-        let held = self.exceptions.0.remove(&id).map_or(Held::Nothing, |it| it.held);
+        let held = self.exceptions.rows.remove(&id).map_or(Held::Nothing, |it| it.held);
         self.correct(id, held, Some(cells));
     }
 
@@ -206,16 +212,16 @@ impl Section<'_> {
     #[inline]
     pub fn leave(&mut self, id: RowId) {
         if self.is_closing {
-            let held = self.exceptions.0.remove(&id).map_or(Held::Current, |it| it.held);
+            let held = self.exceptions.rows.remove(&id).map_or(Held::Current, |it| it.held);
             self.correct(id, held, None);
         } else {
-            self.exceptions.0.entry(id).or_insert(Exception { held: Held::Outdated, value: None });
+            self.exceptions.rows.entry(id).or_insert(Exception { held: Held::Outdated, value: None });
         }
     }
 
     /// The selection has stopped naming these rows, and will not see their changes. Call it after `leave` for them.
     pub fn lose_sight_of(&mut self, is_lost: impl Fn(RowId) -> bool) {
-        self.exceptions.0.retain(|id, exception| {
+        self.exceptions.rows.retain(|id, exception| {
             if !is_lost(*id) {
                 return true;
             }
@@ -228,10 +234,10 @@ impl Section<'_> {
     /// Settles up to `count` of the exceptions that no scan has met. Returns whether none is left.
     pub fn settle(&mut self, binding: &Binding, count: usize) -> bool {
         for _ in 0..count {
-            let Some((id, Exception { held, value })) = self.exceptions.0.pop_first() else { break };
+            let Some((id, Exception { held, value })) = self.exceptions.rows.pop_first() else { break };
             self.correct(id, held, value.as_ref().filter(|cells| binding.shows(self.selection, id, cells)));
         }
-        self.exceptions.0.is_empty()
+        self.exceptions.rows.is_empty()
     }
 
     /// Makes the client hold this value of a row, or none.

@@ -65,7 +65,8 @@ pub struct Walk {
     carried: FastMap<RowId, Carried>,
     /// For an area: all that the base, the band and every binding so far have covered.
     watched: Rect,
-    /// All of those have their edges in this ring. So the client holds each row inside it, and each such row is in the result.
+    /// All of those have their edges in this ring. So each row inside it is in the result, and the client holds it
+    /// unless `exceptions.may_be_anywhere`.
     ring: Ring,
     pub band: Option<Box<Band>>,
     /// How many times the band has been loaded.
@@ -235,7 +236,9 @@ impl Walk {
                 for bit in bits(near) {
                     let index = 64 * word + bit;
                     match &window.entries[index] {
-                        Entry { time, update: Some(update), is_lone: true, .. } if inside >> bit & 1 == 1 => {
+                        Entry { time, update: Some(update), is_lone: true, .. }
+                            if (inside >> bit & 1 == 1) & !self.exceptions.may_be_anywhere =>
+                        {
                             cx.out.copy(*time, update)
                         }
                         _ if index < taken => {}
@@ -282,7 +285,11 @@ impl Walk {
         let (mut events, mut copies, mut end) = (Events::new(), Vec::new(), first);
         for (index, entry) in entries {
             match (&entry.update, sifted[index / 64]) {
-                (Some(update), Sifted { inside, .. }) if is_set(inside, index) => copies.push(update),
+                (Some(update), Sifted { inside, .. })
+                    if is_set(inside, index) && !self.exceptions.may_be_anywhere =>
+                {
+                    copies.push(update)
+                }
                 (_, Sifted { near, .. }) if is_set(near, index) => events.push(entry.change(cx.reader.end)),
                 _ => {}
             }
