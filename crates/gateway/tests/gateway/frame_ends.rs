@@ -76,6 +76,35 @@ fn a_frontier_has_the_zone_that_deleted_a_named_row_however_late_its_home_hears(
     assert!(knows(EAST) || knows(MIDDLE), "no shard of the frontier knows of the deletion");
 }
 
+#[test]
+fn a_row_that_arrives_mid_view_from_a_zone_that_has_just_joined_enters_before_its_update() {
+    let mut world = watching(WEST, None, &["around"]);
+    step(&mut world, 470);
+    world.insert(MIDDLE, world.row("sign", 7, &[("at", at(600)), ("text", text("a"))]));
+    world.pass(1);
+    let heard = missed(world, |world| {
+        let transit =
+            world.depart(MIDDLE, WEST, world.row("sign", 7, &[("at", at(484)), ("text", text("a"))]));
+        step(world, 485);
+        world.land(MIDDLE, transit);
+        world.update(world.row("sign", 7, &[("text", text("b"))]));
+    });
+    assert_eq!(heard, ["a", "b"]);
+}
+
+#[test]
+fn a_row_that_moves_mid_view_while_its_position_is_hidden_enters_before_its_update() {
+    let mut world = watching(WEST, None, &["hearsay"]);
+    sign(&mut world, 7, at(290), "a");
+    world.pass(1);
+    let heard = missed(world, |world| {
+        step(world, 266);
+        world.update(world.row("sign", 7, &[("at", at(265))]));
+        world.update(world.row("sign", 7, &[("text", text("b"))]));
+    });
+    assert_eq!(heard, ["a", "b"]);
+}
+
 /// What a client hears of sign 8, which takes the place of sign 7 in its result while it is away and then changes twice.
 fn missed_of_the_runner_up(
     query: &str,

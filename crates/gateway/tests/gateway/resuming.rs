@@ -17,6 +17,7 @@ export const notice = event({ to: t.owner(player), text: t.string() });
 export const decree = event({ to: t.owner(guild), text: t.string() });
 export const act = call(player, {}, () => {});
 export const around = query({}, (q) => q.from(sign, shout).within(30).of(player, q.caller));
+export const hearsay = query({}, (q) => q.from(sign.without("at")).within(30).of(player, q.caller));
 export const near = query({ at: t.point() }, (q, { at }) => q.from(sign).within(30).of(at));
 export const inbox = query({}, (q) => q.from(notice).ownedBy(player, q.caller));
 export const hall = query({}, (q) => q.from(decree).ownedBy(guild, q.row(player, q.caller).guild));
