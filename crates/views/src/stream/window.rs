@@ -144,6 +144,8 @@ pub struct Window {
     /// It has the changes after the first of these times and before the second.
     after: Time,
     pub before: Time,
+    /// Whether these frontiers have had too many changes for one window. Streams then share none.
+    has_overflowed: bool,
     pub entries: Vec<Entry>,
     /// Where the entries' rows came from, and where they went.
     points: Vec<[Points; 2]>,
@@ -181,7 +183,7 @@ impl Window {
     }
 
     #[inline(never)]
-    fn fill(&mut self, selection: &Selection, reader: &Reader) {
+    fn fill(&mut self, selection: &Selection, limit: Time, reader: &Reader) {
         let Self { entries, points, .. } = self;
         let (area, tables) = (self.area, &selection.tables);
         let is_wanted =
@@ -189,7 +191,7 @@ impl Window {
         let mut merge = Merge::new(
             reader,
             &self.joined,
-            [self.after, Time::END],
+            [self.after, limit],
             tables,
             Clue::Area(tables, area),
             is_wanted,
@@ -226,6 +228,8 @@ impl Window {
                 });
             }
         }
+        self.has_overflowed |= self.before != Time::END;
+        self.before = self.before.min(limit);
     }
 }
 
@@ -235,7 +239,7 @@ pub struct Windows {
     windows: [Window; WINDOWS_MAX],
     /// How many have been filled. The oldest is filled again first.
     filled: usize,
-    /// How many walks have begun with a window that another had filled.
+    /// How many walks have begun where another had.
     shared: usize,
     /// Whether that was usual in the last lane. A window is then made wide enough for neighbours at once.
     expects_neighbours: bool,
@@ -252,7 +256,7 @@ impl Windows {
     #[inline]
     pub fn after(
         &mut self,
-        cursor: Time,
+        [cursor, limit]: [Time; 2],
         area: Rect,
         selection: &Selection,
         joined: &[(ShardId, Time)],
@@ -268,27 +272,29 @@ impl Windows {
         });
         let window = &mut self.windows[found.unwrap_or(self.filled % WINDOWS_MAX)];
         let is_first = cursor == Time::START;
-        self.shared += usize::from(found.is_some() && is_first && window.goes_on_from(cursor));
-        // Streams that are behind seldom begin at the same frontier, and each fills a window of its own.
+        // Streams that are behind seldom begin at the same frontier.
         self.expects_neighbours &= self.filled < self.shared + WINDOWS_MAX / 4;
         if found.is_none() {
             self.filled += 1;
             (window.start, window.end) = (reader.start.clone(), reader.end.frontier.clone());
-            (window.key, window.joined) = (key, joined.to_vec());
-        } else if window.goes_on_from(cursor) && window.area.joined(area) != window.area {
-            // Further neighbours, or further steps of this view, are likely to follow.
+            (window.key, window.joined, window.has_overflowed) = (key, joined.to_vec(), false);
+        }
+        self.shared += usize::from(found.is_some() && is_first);
+        if found.is_some() && window.goes_on_from(cursor) && window.area.joined(area) == window.area {
+            return window;
+        }
+        if found.is_some() && (window.after, window.before) == (Time::START, Time::END) {
             rare!("gateway: a window is widened");
-            (window.area, window.after) = match is_first || self.expects_neighbours {
-                true => (window.area.joined(widened(16)), window.after),
-                false => (widened(4), cursor),
-            };
-            window.fill(selection, reader);
+            window.area = window.area.joined(widened(16));
+            window.fill(selection, Time::END, reader);
+            if window.goes_on_from(cursor) {
+                return window;
+            }
         }
-        if found.is_none() || !window.goes_on_from(cursor) {
-            (window.area, window.after) =
-                (widened(if self.expects_neighbours && is_first { 24 } else { 1 }), cursor);
-            window.fill(selection, reader);
-        }
+        // A window for one stream ends at its next step, after which it may need another area.
+        let is_for_all = is_first && !window.has_overflowed && (found.is_some() || self.expects_neighbours);
+        (window.area, window.after) = (if is_for_all { widened(24) } else { area }, cursor);
+        window.fill(selection, if is_for_all { Time::END } else { limit }, reader);
         window
     }
 }

@@ -229,7 +229,8 @@ impl Walk {
             return Ok(None);
         }
         loop {
-            let window = windows.after(self.cursor, self.watched, selection, &self.joined, cx.reader);
+            let window =
+                windows.after([self.cursor, limit], self.watched, selection, &self.joined, cx.reader);
             let (sifted, mut taken) = (window.sift(self.cursor, limit, &self.ring), 0);
             for (word, &Sifted { inside, near }) in sifted.iter().enumerate() {
                 end.work.add(Price::Point, 8 + 4 * near.count_ones() as usize);
