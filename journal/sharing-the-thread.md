@@ -33,7 +33,7 @@ A start hook's first try cannot wait like that, since its zone waits for it. Tho
 ## Placement
 
 Once writers were placed by processor time, slow timers or start hooks that began in all zones at once made the directory move writers. Each move wipes out a zone's debts, and gives its start hook another first try.
-So the time that a function owes does not count for placement. The price is that a zone whose calls are all slow looks lighter than it is, by up to a quarter of a core.
+So the time that a function owes does not count for placement, unless it is a call: [long searches by calls](placement.md#by-processor-time) are what that placement is for. The price is that a zone whose timers or messages are all slow looks lighter than it is, by up to a quarter of a core.
 
 ## Measured
 

@@ -71,7 +71,8 @@ impl Accounts {
         self.identities.prefetch(identity);
     }
 
-    /// `time` leaves out slow runs. Those are held to a share on any node, and a move would wipe out their debts.
+    /// `time` leaves out slow timers, messages and hooks. Their backlog takes its whole share on any node, and a move would
+    /// wipe out its debts. Slow calls are a steady load, and count.
     pub fn add_run_time(&mut self, zone: ShardId, time: Duration) {
         *self.run_times.entry(zone).or_default() += time;
     }

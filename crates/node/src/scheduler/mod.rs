@@ -51,7 +51,7 @@ pub struct Scheduler {
     current: (ShardId, Work),
     /// The time that runs have taken since it was last charged to anyone.
     run_time: Duration,
-    /// The part of that which functions owe for slow runs.
+    /// The part of that which functions other than calls owe for slow runs.
     slow_time: Duration,
     /// How much of the slice has been used.
     used: Duration,
@@ -91,7 +91,7 @@ impl Scheduler {
         self.current = (shard, work);
     }
 
-    /// The time that runs have taken since this was last called, and the part of it that counts as slow.
+    /// The time that runs have taken since this was last called, and the part of it that placement leaves out.
     pub fn take_run_time(&mut self) -> (Duration, Duration) {
         (std::mem::take(&mut self.run_time), std::mem::take(&mut self.slow_time))
     }
@@ -143,7 +143,9 @@ impl Scheduler {
         let function = function_of(entry);
         // Ticks take fair turns, so their runs harm others only by what they add to the longest turn.
         let owed = if let Entry::Tick(_) = entry { took.saturating_sub(SLICE) } else { took };
-        self.slow_time += owed;
+        if !matches!(entry, Entry::Call(_)) {
+            self.slow_time += owed;
+        }
         if !owed.is_zero() && self.slow.charge(shard, function, owed) {
             rare!("node: a slow function was throttled");
             tracing::warn!(%shard, function, ?took, "a function takes more than its share of time, and has to wait");
