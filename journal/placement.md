@@ -73,5 +73,6 @@ A writer now reports the time that each zone's requests and logic have taken, wh
 that a node cannot time by zone. A follower counts 3 µs a transaction and none of the logic. The thresholds are the old ones at 10 µs a transaction.
 
 The report has a total and not the node's decaying average. An average starts at zero on a new writer, so a zone would look light just after each move. With totals, the directory keeps the old rate until the new writer has reported twice.
+An idle zone's total is dropped, so that it adds nothing to the report. A first version had two bytes for every replica, and a second counted a waking zone one report late, which moved writers under an even load.
 
 On three real nodes the computing zone now gets its node to itself. Its neighbour's p99 was 130 ms before and 56 ms after, against 24 and 26 ms on another node. That is one pair of runs on a very busy host.

@@ -132,12 +132,23 @@ impl News {
         node.blank =
             report.replicas.iter().filter(|replica| replica.term == 0).map(|replica| replica.group).collect();
         for replica in report.replicas.into_iter().filter(|replica| replica.role == Role::Writer) {
-            self.on_writer(now, report.id, report.map_version, replica);
+            let run_time = match replica.group {
+                Group::Shard(shard) => report.run_times.get(&shard).copied(),
+                Group::Directory => None,
+            };
+            self.on_writer(now, report.id, report.map_version, replica, run_time.unwrap_or_default());
         }
     }
 
-    fn on_writer(&mut self, now: Moment, writer: NodeId, map_version: u64, report: ReplicaReport) {
-        let ReplicaReport { group, term, position, run_time, voters, .. } = report;
+    fn on_writer(
+        &mut self,
+        now: Moment,
+        writer: NodeId,
+        map_version: u64,
+        report: ReplicaReport,
+        run_time: Duration,
+    ) {
+        let ReplicaReport { group, term, position, voters, .. } = report;
         let load = match self.groups.get(&group) {
             // A deposed writer, unless the later one has long been silent: an override may take a term back.
             Some(old) if old.term > term && now - old.heard <= SILENT_AFTER => return,

@@ -130,6 +130,8 @@ pub struct NodeReport {
     pub stopping: bool,
     /// Every replica that it has.
     pub replicas: Vec<ReplicaReport>,
+    /// The time that this process has spent on each shard's requests and logic since the shard was last idle.
+    pub run_times: Box<std::collections::BTreeMap<ShardId, Duration>>,
     /// The identities and the zones that have lately cost it the most.
     pub heaviest: Vec<Consumer>,
     /// Only for an operator: the last transaction that each shard's log no longer has.
@@ -156,8 +158,6 @@ pub struct ReplicaReport {
     pub term: u64,
     /// Committed and applied. For the directory, the map's version.
     pub position: Position,
-    /// The processor time that this process has spent so far on the shard's requests and on its game's logic.
-    pub run_time: Duration,
     /// From a writer only, once no change of members is under way or uncommitted: the voters. Otherwise empty.
     pub voters: Vec<ReplicaId>,
     /// From a shard's writer only.

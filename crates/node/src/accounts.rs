@@ -20,6 +20,8 @@ const LOG_ROOM_DIVISOR: usize = 256;
 const FREE_PART_DIVISOR: usize = 8;
 /// A payer who has lately added less than this is not what has filled a log or a tail.
 pub const LITTLE_BYTES: usize = 256 << 10;
+/// A zone that takes less of a core is idle. It is a tenth of what the directory counts for any zone.
+const IDLE_CORES: f64 = 1e-4;
 const PRUNE_EVERY: Duration = Duration::from_secs(1);
 
 /// How many bytes a second each tick may add to a log of `log_bytes`, if that is over half full. With the default retention,
@@ -34,7 +36,7 @@ pub fn tick_rate(log_bytes: usize, limits: &Limits) -> Option<usize> {
 pub struct Accounts {
     identities: Ledger<Key>,
     zones: Ledger<ShardId>,
-    /// The time that each zone has taken. The directory places writers by how fast it grows.
+    /// The time that each zone has taken since it was last idle. The directory places writers by how fast it grows.
     run_times: FastMap<ShardId, Duration>,
     /// The time of the last tick. Charges between two ticks share it, and so need not compute any decay.
     now: Moment,
@@ -51,6 +53,7 @@ impl Accounts {
             (self.prune_at, self.retained_bytes) = (now + PRUNE_EVERY, retained_bytes());
             self.identities.prune(now);
             self.zones.prune(now);
+            self.run_times.retain(|zone, _| self.zones.usage(now, *zone).cores > IDLE_CORES);
         }
     }
 
@@ -77,8 +80,9 @@ impl Accounts {
         *self.run_times.entry(zone).or_default() += time;
     }
 
-    pub fn run_time(&self, zone: ShardId) -> Duration {
-        self.run_times.get(&zone).copied().unwrap_or_default()
+    /// The totals of the zones that have lately been busy. An idle zone thus adds nothing to a report.
+    pub fn run_times(&self) -> impl Iterator<Item = (ShardId, Duration)> {
+        self.run_times.iter().map(|(zone, time)| (*zone, *time)).filter(|(_, time)| !time.is_zero())
     }
 
     pub fn usage(&self, identity: Key) -> Usage {

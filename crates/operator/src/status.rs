@@ -404,7 +404,6 @@ mod tests {
             game: Arc::default(),
         });
         let writer = |group| ReplicaReport {
-            run_time: Default::default(),
             group,
             role: Role::Writer,
             term: 1,

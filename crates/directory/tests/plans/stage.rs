@@ -140,6 +140,7 @@ impl Stage {
         let map = self.directory.map();
         let is_up = |node: &NodeId| !self.silent.contains(node);
         let blank = |id| NodeReport {
+            run_times: Default::default(),
             trimmed: Box::default(),
             id,
             map_version: map.version,
@@ -164,8 +165,12 @@ impl Stage {
             let position = Position(position.copied().unwrap_or(0));
             let run_time = self.run_times.entry((group, writer)).or_default();
             *run_time += self.computing.get(&group).copied().unwrap_or_default();
+            if let Group::Shard(shard) = group
+                && self.computing.contains_key(&group)
+            {
+                reports.get_mut(&writer).unwrap().run_times.insert(shard, *run_time);
+            }
             let report = ReplicaReport {
-                run_time: *run_time,
                 group,
                 role: Role::Writer,
                 term: self.now.0,

@@ -465,6 +465,7 @@ impl Node {
         let mut replicas: Vec<_> = self.replicas.iter().map(|replica| replica.report(node)).collect();
         replicas.sort_unstable_by_key(|replica| replica.group);
         NodeReport {
+            run_times: Box::new(self.context.accounts.run_times().collect()),
             trimmed: Box::default(),
             backup: self.backup_report().map(Box::new),
             heaviest: node.accounts.heaviest(),

@@ -313,7 +313,6 @@ impl Replica {
             role,
             term: self.raft.term,
             position,
-            run_time: self.group.shard().map(|zone| node.accounts.run_time(zone)).unwrap_or_default(),
             voters,
             dead_letters,
             stall,
