@@ -7,6 +7,7 @@ mod clients;
 mod failures;
 mod grey;
 mod hostile;
+mod rebalancing;
 
 use crate::harness::stage::walk;
 use crate::harness::{Cluster, Player, Process, Shape, eventually};
