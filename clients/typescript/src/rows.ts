@@ -24,8 +24,35 @@ const FORMS = Array.from({ length: 32 }, (_, low) =>
   ].find(({ tag, tagBits }) => low % 2 ** tagBits === tag),
 );
 
+interface Name {
+  table: number;
+  key: Key;
+  shard: number;
+  unitMm?: number;
+  /** Steps are added to this copy of the position, because an application can alter the point in a row. */
+  pointMm?: Point;
+}
+
 /** What each of a result's handles stands for. */
-export type Names = Map<number, { table: number; key: Key; shard: number; unitMm?: number }>;
+export class Names {
+  private readonly byHandle = new Map<number, Name>();
+  private readonly byRow = new Map<string, Name>();
+
+  set(handle: number, name: Name): void {
+    const replaced = this.byHandle.get(handle);
+    if (replaced) this.byRow.delete(`${replaced.table}/${replaced.key}`);
+    this.byHandle.set(handle, name);
+    this.byRow.set(`${name.table}/${name.key}`, name);
+  }
+
+  get(handle: number): Name | undefined {
+    return this.byHandle.get(handle);
+  }
+
+  ofRow(table: number, key: Key): Name | undefined {
+    return this.byRow.get(`${table}/${key}`);
+  }
+}
 
 /** The gateway broke one of the promises of docs/guarantees.md. */
 export class Violation extends Error {}
@@ -95,6 +122,8 @@ class SectionReader {
     this.changes.push({ subscription, table: table.name, key, old, row });
     if (name !== undefined)
       this.names.set(name % HANDLES, { table: tableId, key, shard, unitMm: UNITS_MM[name >> 13] });
+    const named = old && row && this.names.ofRow(tableId, key);
+    if (named) notePoint(named, table, old, row);
   }
 
   /** Its word has up to 48 bits, so it is read as two halves. The first ends at most 4 bits after the handle. */
@@ -108,7 +137,7 @@ class SectionReader {
     const name = this.names.get((fields >> 6) % HANDLES);
     const table = name && this.shown(name.table);
     if (!table) throw new Violation("S3: a change has a handle that stands for no row of the result");
-    const { key, shard, unitMm } = name;
+    const { key, shard } = name;
     const least = this.least(shard);
     const ahead = (fields - (least % POSITION_SPAN)) & (POSITION_SPAN - 1);
     this.advance(table, key, shard, least, least + ahead + skipped * POSITION_SPAN);
@@ -117,7 +146,7 @@ class SectionReader {
     const old = rows.get(key);
     checkHeld(table, key, old, true);
     const row = { ...old };
-    if (form.stepBits) takeStep(row, table, unitMm, steps, form.stepBits);
+    if (form.stepBits) takeStep(row, table, name, steps, form.stepBits);
     if (form.hasCells) readCells(reader, table, row);
     rows.set(key, row);
     this.changes.push({ subscription: this.section.subscription, table: table.name, key, old, row });
@@ -144,19 +173,27 @@ function checkHeld(table: Table, key: Key, old: Row | undefined, mustBeHeld: boo
 }
 
 /** `steps` has two signed numbers of `bits` bits. The sum is in whole millimetres, so that no error builds up. */
-function takeStep(
-  row: Record<string, Value>,
-  table: Table,
-  unitMm: number | undefined,
-  steps: number,
-  bits: number,
-): void {
-  const column = table.columns.find(({ id }) => id === 0);
-  const from = column && (memberOf(row, column.name) as Point | null | undefined);
-  if (!unitMm || typeof from?.x !== "number") throw new Malformed();
-  const x = Math.round(from.x * 1000) + unitMm * ((steps << (32 - bits)) >> (32 - bits));
-  const y = Math.round(from.y * 1000) + unitMm * ((steps << (32 - 2 * bits)) >> (32 - bits));
-  setMember(row, column!.name, { x: x / 1000, y: y / 1000 });
+function takeStep(row: Record<string, Value>, table: Table, name: Name, steps: number, bits: number): void {
+  const [column, { unitMm, pointMm }] = [placeColumn(table), name];
+  if (column === undefined || !unitMm || !pointMm) throw new Malformed();
+  pointMm.x += unitMm * ((steps << (32 - bits)) >> (32 - bits));
+  pointMm.y += unitMm * ((steps << (32 - 2 * bits)) >> (32 - bits));
+  setMember(row, column, { x: pointMm.x / 1000, y: pointMm.y / 1000 });
+}
+
+/** Takes note of a row's position, if a full update has just brought one. */
+function notePoint(name: Name, table: Table, old: Row, row: Row): void {
+  const column = placeColumn(table);
+  if (column === undefined || memberOf(row, column) === memberOf(old, column)) return;
+  const point = memberOf(row, column) as Point | null;
+  name.pointMm =
+    typeof point?.x === "number"
+      ? { x: Math.round(point.x * 1000), y: Math.round(point.y * 1000) }
+      : undefined;
+}
+
+function placeColumn(table: Table): string | undefined {
+  return table.columns.find(({ id }) => id === 0)?.name;
 }
 
 /** A table's rows in a result, which gains that table if it lacks it. */

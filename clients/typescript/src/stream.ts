@@ -13,7 +13,7 @@ import {
   type Token,
 } from "./messages.js";
 import type { Renumber } from "./renumber.js";
-import { applySection, type Names, shownBy, tableIn, Violation } from "./rows.js";
+import { applySection, Names, shownBy, tableIn, Violation } from "./rows.js";
 import type { Sorting } from "./order.js";
 import type { Schema } from "./schema.js";
 import type { Key } from "./values.js";
@@ -212,7 +212,7 @@ export class Stream {
         const shown = shownBy(schema, entry.request.query);
         applySection(
           (entry.result ??= {}),
-          (entry.names ??= new Map()),
+          (entry.names ??= new Names()),
           section,
           { from: this.frontier, frame },
           shown,

@@ -47,6 +47,21 @@ test("on a running cluster", async (t) => {
     assert.equal(await deleted, bob.me);
   });
 
+  await t.test("a point that the application has altered does not shift later positions", async () => {
+    const own = bob.subscribe("follow", { players: [bob.me] });
+    await own.ready;
+    let x = 200;
+    // The step of 50.01 m is too long for a short update.
+    for (const step of [0.25, 0.5, 0.5, 50.01, 0.5]) {
+      const to = own.rows("player").get(bob.me).at;
+      to.x = x = Math.round((x + step) * 100) / 100;
+      const moved = new Promise((resolve) => own.on("update", (_, row) => resolve(row.at)));
+      await bob.call("move", { to });
+      assert.deepEqual(await moved, { x, y: 200 });
+    }
+    own.unsubscribe();
+  });
+
   await t.test("gifts in flight when the gateway dies arrive once each, and are each seen", async () => {
     const seen: number[] = [];
     purse.on("update", (_, row) => seen.push(row.gold));
