@@ -16,7 +16,7 @@ export function canInflate(): boolean {
   }
 }
 
-/** Passes on one socket's messages in order. A deflated piece becomes a heartbeat, and the last also brings its message. */
+/** Passes on one socket's messages in order. For each that it cannot pass on yet, it passes on a heartbeat at once. */
 export class Inflater {
   /** While it is set, a message is being decompressed, and all that has come since waits for it. */
   backlog?: Promise<void>;
@@ -25,6 +25,8 @@ export class Inflater {
   constructor(private readonly deliver: (message: Uint8Array) => void) {}
 
   onMessage(message: Uint8Array): void {
+    // Without this, a slow decompression would look like a silent server, and the client would begin it all again.
+    if (this.backlog || message[0] === DEFLATED_PIECE) this.deliver(HEARTBEAT);
     if (message[0] !== DEFLATED_PIECE) return this.inTurn(() => this.deliver(message));
     let whole;
     try {
@@ -34,7 +36,6 @@ export class Inflater {
     } catch {
       return this.onMessage(MALFORMED);
     }
-    this.onMessage(HEARTBEAT);
     if (whole) this.enqueue(async () => this.deliver(await inflate(whole).catch(() => MALFORMED)));
   }
 
