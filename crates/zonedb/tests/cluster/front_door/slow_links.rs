@@ -41,8 +41,10 @@ async fn trickle(
     Ok(())
 }
 
+/// Its bytes are random, or a snapshot of it would be compressed and arrive at once.
 fn line_of(bytes: usize) -> serde_json::Value {
-    json!({ "payload": BASE64_STANDARD.encode(vec![7; bytes]), "ttl": 1e6 })
+    let payload: Vec<u8> = (0..bytes).map(|_| zonedb_net::random() as u8).collect();
+    json!({ "payload": BASE64_STANDARD.encode(payload), "ttl": 1e6 })
 }
 
 #[tokio::test]
