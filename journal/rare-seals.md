@@ -31,3 +31,13 @@ The cipher is AES-128-GCM-SIV, from the crate `aes-gcm-siv`. It tolerates repeat
 - A stream that leaves a stopped zone does so before its token is verified. It went by the sealed centre, which may since have moved into reach of that zone. It now reads the centres first.
 - The same frame echoed a forged position, in 1 of 150 simulator seeds. A claim of 2^30 positions or more is now refused at once. A smaller false one can still be echoed there, to the client that made it.
 - The oracle has a run in which the client alters a position at every resume. In 800 seeds the gateway refused 3,758 such frontiers and accepted 170. Most of its queries have a limit or a column.
+
+## Review
+
+The query fuzzer was run with two edges, a signing secret that rotated, and eight clients each in TypeScript and C#. These went offline, restored older saves, and (in TypeScript) swapped in the seal of another frame.
+Samples of their results were held against the fuzzer's model. None differed, and no honest token was refused in a run without a publish.
+
+Reading the code found a leak. The horizon goes by the mirrors' heads, so the seal of a frame that was catching up allowed every position from that frame to the present, which may be the whole retention.
+A client could keep its player's zone where it stood long ago, claim the present in the next zone, and learn which rows were near that place now. A seal now has the frontier tag whenever the stream has an unread change that is over a second old.
+
+The simulator's and the audit's forgers now move an untagged position by 2^30 or more, which is refused before any mirror is read. Nearer claims are tested only by the oracle and by `seals.rs`.

@@ -87,3 +87,13 @@ Prefetching all of that table one client ahead gave 33 to 36 ns in the last colu
 Compressing a 4 MiB frame in one go would stop an edge's thread for tens of milliseconds, and a compressor for each connection has hundreds of kilobytes of tables. So an edge deflates 32 KiB in a turn,
 resets one shared compressor for each slice, and ends the slice with a flush. The slices are one ordinary DEFLATE stream, which browsers, .NET and Python read without a further library.
 Snapshots under 14 KiB are left alone. They fit in the first flight of packets, and a login wave would pay for each.
+
+## Review
+
+The runs in [rare-seals.md](rare-seals.md#review) also had steps at each form's limits, precisions that changed with each publish, and clients with 20 subscriptions. They found nothing. Three faults were found elsewhere:
+
+| Fault | Remedy |
+|---|---|
+| The TypeScript client added a step to the point in the row. A program that altered that point, say to pass it to a move, shifted every later position of the row | The handle keeps its own copy |
+| The TypeScript client held back heartbeats while it decompressed. A Node program that worked 10 ms in each turn of its event loop reconnected 14 times in 20 s, and never got a snapshot of 6 MB | A message that waits counts as a sign of life. That snapshot now takes 1.5 s, against 0.17 s without compression |
+| The test of a snapshot at 64 kbit/s sent one byte repeated, so compression had taken its slowness away | Its bytes are random |

@@ -1,6 +1,6 @@
 //! What a token's seal lets the next gateway do: one with other secrets, or without some zone.
 
-use crate::logs::{World, at, text};
+use crate::logs::{World, at, text, token_after};
 use crate::resuming::*;
 use std::time::Duration;
 use zonedb_model::Frontier;
@@ -152,4 +152,35 @@ fn a_stopped_zone_is_kept_for_a_view_that_has_reached_it_since_the_seal() {
     world.send(ClientMessage::Unsubscribe(SubscriptionId(2)));
     world.pass(5);
     assert!(world.frames().all(|frame| frame.frontier.contains(MIDDLE)));
+}
+
+/// A frame that is far behind is sealed in the present. Its client must not pair its old place with the next zone's present.
+#[test]
+fn a_client_that_is_catching_up_cannot_look_at_the_present_from_where_it_once_stood() {
+    let mut world = watching(WEST, None, &["around"]);
+    seal_after(&mut world, |world| step(world, 500));
+    let token = world.token();
+    world.pace = Duration::from_micros(10);
+    (0..5000).for_each(|_| shout(&mut world, 500, "a din"));
+    step(&mut world, 256);
+    world.pace = Duration::from_secs(1);
+    (0..10).for_each(|_| shout(&mut world, 700, "time passes"));
+    let ambush = world.row("sign", 7, &[("at", at(520)), ("text", text("an ambush"))]);
+    world.insert(MIDDLE, ambush.clone());
+
+    world.resume(token.clone(), Frontier::default());
+    world.pass(3);
+    let frames: Vec<_> = world.frames().cloned().collect();
+    let tokens =
+        (1..=frames.len()).map(|count| token_after(frames[..count].iter(), token.subscriptions.clone()));
+    let tokens: Vec<_> = tokens.filter(|token| token.frontier.contains(MIDDLE)).collect();
+    assert!(!tokens.is_empty(), "a frame ends before the player leaves");
+    for mut token in tokens {
+        assert!(!is_refused(&mut world, token.clone()));
+        token.frontier.set(MIDDLE, world.head(MIDDLE).1);
+        let was_refused = is_refused(&mut world, token);
+        let mut ops = world.frames().flat_map(|frame| &frame.sections).flat_map(|section| section.ops.iter());
+        assert!(!ops.any(|op| op.unwrap().id() == ambush.id), "it has learned of the ambush");
+        assert!(was_refused);
+    }
 }

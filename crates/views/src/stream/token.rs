@@ -6,11 +6,13 @@
 //!
 //! A claim is not enough for a stream with a limit, or with a query that a column aims. Its client could name a frontier
 //! at which the column's shard is early and a guild's is late, and read what it has lost access to (R7). Such a seal ends
-//! with a *frontier tag*, a MAC of the positions, and each frame brings a new one.
+//! with a *frontier tag*, a MAC of the positions, and each frame brings a new one. So does the seal of a stream that is
+//! catching up, whose client could otherwise look at a zone's present from where its player stood long ago.
 
 use super::binding::{Binding, Target};
 use super::follow::{Anchor, Whereabouts};
 use super::{Query, Request, Stream, Workbench};
+use crate::Mirrors;
 use crate::plan::{Plan, Resolved};
 use aes_gcm_siv::aead::{Aead, KeyInit, Payload};
 use aes_gcm_siv::{Aes128GcmSiv, Nonce};
@@ -239,7 +241,8 @@ impl Stream {
         out.clear();
         if self.sealed_with != Some(sealer.keys.id) || latest > Some(self.horizon) {
             self.horizon = latest.map_or(self.horizon, |it| self.horizon.max(Stamp(it.0 + SEAL_LASTS)));
-            let is_tagged = self.bindings().any(|(it, _)| it.reference.is_some() || it.limit.is_some());
+            let is_tagged = self.bindings().any(|(it, _)| it.reference.is_some() || it.limit.is_some())
+                || latest.map_or(self.is_unverified, |latest| self.is_behind(*mirrors, latest));
             sealer.encrypt(&self.token_state(sealer.keys, out), is_tagged, out);
             (self.sealed_with, self.tagged_seal) = (Some(sealer.keys.id), seal_id(out).filter(|_| is_tagged));
         }
@@ -247,6 +250,15 @@ impl Stream {
             out.extend(sealer.keys.tag_frontier(id, &self.frontier).to_le_bytes());
         }
         if out.is_empty() { Bytes::new() } else { workbench.shelf.put(out) }
+    }
+
+    /// Whether a change that the stream has yet to read may be over a second older than a seal with its horizon.
+    fn is_behind(&self, mirrors: &dyn Mirrors, latest: Stamp) -> bool {
+        let unread = self.frontier.iter().filter_map(|(shard, position)| {
+            let history = &mirrors.mirror(shard)?.history;
+            history.stamp_beyond(position.max(history.oldest()), history.head(), 0)
+        });
+        unread.chain([latest]).any(|stamp| stamp.0 + 2 * SEAL_LASTS < self.horizon.0)
     }
 
     /// Call it when the token state changes. The next frame then has a whole seal.

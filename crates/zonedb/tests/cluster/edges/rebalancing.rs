@@ -46,7 +46,8 @@ async fn a_busy_edge_moves_clients_unnoticed_and_only_to_a_listed_edge() {
     let (events, mut watchers) = (Events::default(), Vec::new());
     for key in (1000..1000 + WATCHERS).map(Key) {
         let client = events.record(builder(key)).connect().await.unwrap();
-        let view = patiently("a snapshot", client.subscribe("follow", json!({ "players": [1] }))).await.unwrap();
+        let view =
+            patiently("a snapshot", client.subscribe("follow", json!({ "players": [1] }))).await.unwrap();
         watchers.push((client, view));
     }
 
@@ -58,7 +59,8 @@ async fn a_busy_edge_moves_clients_unnoticed_and_only_to_a_listed_edge() {
     assert_eq!(crowd.audit(&cluster).await.resets, 0);
 
     let newcomer = builder(Key(999)).connect().await.unwrap();
-    let truth = patiently("a snapshot", newcomer.subscribe("follow", json!({ "players": [1] }))).await.unwrap();
+    let truth =
+        patiently("a snapshot", newcomer.subscribe("follow", json!({ "players": [1] }))).await.unwrap();
     let place = |view: &Subscription| view.row("player", Key(1)).unwrap().get("at").unwrap();
     for (_, view) in &watchers {
         eventually("a watcher to catch up", async || (place(view) == place(&truth)).then_some(())).await;
@@ -70,7 +72,8 @@ async fn a_busy_edge_moves_clients_unnoticed_and_only_to_a_listed_edge() {
     assert!(!events.such(|event| *event == Event::Resumed).is_empty());
     assert_eq!(unlisted.metric("edge_connections").await, Some(0.0));
     let are_counted = async || {
-        (busy.metric("edge_rebalanced_total").await? == listed.metric("edge_connections").await?).then_some(())
+        (busy.metric("edge_rebalanced_total").await? == listed.metric("edge_connections").await?)
+            .then_some(())
     };
     eventually("every move to be counted once", are_counted).await;
 }
