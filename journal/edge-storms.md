@@ -37,3 +37,9 @@ A busy edge learns the others' loads from a gateway, and sends a `Goodbye` with 
 
 One run of 1,500 players on two edges, before that last fix, moved 97 clients in the 17 s after an edge's return, with no reset and no disconnection reported.
 That edge was overloaded, so few of its clients were without an unanswered call, and only those are moved. The simulator pauses newcomers in some seeds, but has too few clients to rebalance.
+
+## Review
+
+An edge was kept busy with pings while 400 TypeScript clients, some of them guests, made about 24,000 calls, and five in C# watched. It moved 130 clients, and no library reported anything.
+In two more runs the other edge was killed or paused once the moves had begun. Its clients came back, and the moves stopped at 34. Every call ran once in all three, and the slowest took 1.04 s.
+The cluster test `edges::rebalancing` now repeats the first run with Rust clients.

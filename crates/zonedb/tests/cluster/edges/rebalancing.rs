@@ -69,7 +69,7 @@ async fn a_busy_edge_moves_clients_unnoticed_and_only_to_a_listed_edge() {
         matches!(event, Event::Disconnected(_) | Event::Reset(_) | Event::Violation(_) | Event::Stopped(_))
     };
     assert_eq!(events.such(is_noticed), []);
-    assert!(!events.such(|event| *event == Event::Resumed).is_empty());
+    assert!(watchers.iter().any(|(client, _)| client.with_core(|core, _| core.gateway() != entrance)));
     assert_eq!(unlisted.metric("edge_connections").await, Some(0.0));
     let are_counted = async || {
         (busy.metric("edge_rebalanced_total").await? == listed.metric("edge_connections").await?)
