@@ -41,3 +41,6 @@ Reading the code found a leak. The horizon goes by the mirrors' heads, so the se
 A client could keep its player's zone where it stood long ago, claim the present in the next zone, and learn which rows were near that place now. A seal now has the frontier tag whenever the stream has an unread change that is over a second old.
 
 The simulator's and the audit's forgers now move an untagged position by 2^30 or more, which is refused before any mirror is read. Nearer claims are tested only by the oracle and by `seals.rs`.
+
+In one of these runs, at 8df43c4b, a gateway panicked in `Limit::rank`, because a walk was given a change of a table that it does not read. A window that had outlived its mirror would do that, and d0022c3d has since tied windows to their mirrors.
+That cause is inferred from the code. The same mix (`fuzz.py 53 25 gateways=3 publish=false 'kinds=["row"]' bulk=5000 storm=400 pad=0 'faults=["two","gateway","pause"]'`, with the additions above) passed three more runs without that commit and nine with it.
