@@ -164,6 +164,8 @@ pub const SHUTDOWN_SPREAD: Duration = Duration::from_secs(4);
 pub const GATEWAY_SHUTDOWN_SPREAD: Duration = Duration::from_secs(1);
 /// The clients that an edge looks at in one go, for heartbeats and timeouts.
 pub const CLIENTS_A_SCAN: usize = 256;
+/// An edge whose turns are long looks at more, so that it gets round all its clients in this many polls.
+pub const POLLS_A_SCAN_ROUND_MAX: usize = 4;
 
 /// A client that has sent nothing for this long is closed. The edge looks once in so many checks.
 pub const IDLE_AFTER: Duration = zonedb_protocol::PING_EVERY.saturating_mul(6);

@@ -9,7 +9,8 @@ use crate::gateways::Gateways;
 use crate::limits::{
     BACKED_UP_LASTS, BUFFERED_BYTES_MAX, CHECK_EVERY, CLIENTS_A_SCAN, CUT_OFF_AFTER, CUT_OFF_CHECKS,
     DISCOVER_CHECKS, GATEWAY_SHUTDOWN_SPREAD, HEARTBEATS_END_AFTER, HELD_REFUSALS_CHECKS, IDLE_AFTER,
-    IDLE_CHECKS, Limits, REPORT_LOAD_CHECKS, SHUTDOWN_GRACE, SHUTDOWN_SPREAD, STRANDED_STAY, UNITS_A_TURN,
+    IDLE_CHECKS, Limits, POLLS_A_SCAN_ROUND_MAX, REPORT_LOAD_CHECKS, SHUTDOWN_GRACE, SHUTDOWN_SPREAD,
+    STRANDED_STAY, UNITS_A_TURN,
 };
 use crate::link::{Down, Received, Route, Turns, frame_bytes, units};
 use crate::session::{Output, Session};
@@ -304,8 +305,10 @@ impl Edge {
         if now >= self.last_check + CHECK_EVERY {
             self.check();
         }
-        if now >= self.next_scan.0 {
-            self.scan_clients();
+        for _ in 0..self.sessions.slots().len().div_ceil(CLIENTS_A_SCAN * POLLS_A_SCAN_ROUND_MAX).max(1) {
+            if now >= self.next_scan.0 {
+                self.scan_clients();
+            }
         }
         self.gateways.flush(now, &mut self.effects);
         if !self.turns.is_empty() || !self.to_credit.is_empty() {
@@ -592,9 +595,12 @@ impl Edge {
                 && self.now - self.heard_gateway < HEARTBEATS_END_AFTER
                 && !Bug::EdgeSendsNoHeartbeats.is_planted()
             {
-                self.with(slot, |session, out| match session.is_welcomed() && !session.is_blocked {
-                    true => session.reply(ServerMessage::Heartbeat, out),
-                    false => Ok(()),
+                let is_in_line = self.waits_in_line(slot);
+                self.with(slot, |session, out| {
+                    if (session.is_welcomed() || is_in_line) && !session.is_blocked {
+                        out.effects.push(Effect::Tell(session.id, ServerMessage::Heartbeat));
+                    }
+                    Ok(())
                 });
             }
             let turn = |since: Moment| {
@@ -617,6 +623,18 @@ impl Edge {
                 self.ask_to_leave(slot, "this server is cut off from most of the cluster");
             }
         }
+    }
+
+    /// Whether a binary client's `Welcome` waits for a gateway that works through a backlog. If the client gave up, it would
+    /// only join the back of that line again, and in a long line nobody would ever be served. JSON begins with a `Welcome`.
+    fn waits_in_line(&mut self, slot: Slot) -> bool {
+        let waiting = self.sessions.get(slot).filter(|session| {
+            !session.is_welcomed()
+                && !session.speaks_json()
+                && self.now - session.attached_at >= HEARTBEAT_AFTER
+        });
+        let gateway = waiting.and_then(|session| self.gateways.get(session.attachment.as_ref()?.gateway));
+        gateway.is_some_and(|gateway| !gateway.is_silent() && gateway.channel.sender.has_backlog())
     }
 
     /// The client keeps its frames and answers while it connects elsewhere.

@@ -23,8 +23,8 @@ pub struct Sender {
     recent_ops: RecentOps,
     sequence: u64,
     checks: u64,
-    /// The packets that cost anything and have not been acknowledged, by sequence number.
-    unacknowledged: VecDeque<(u64, Cost)>,
+    /// The packets that cost anything and have not been acknowledged, by sequence number, each with the checks before it.
+    unacknowledged: VecDeque<(u64, u64, Cost)>,
     /// The sum of those, and of `packet_cost`.
     in_flight: Cost,
     /// The encoded records of each route that has had to wait. None is empty.
@@ -113,6 +113,12 @@ impl Sender {
         };
         !self.awaiting_window.is_empty()
             && oldest().is_some_and(|(since, _)| self.checks - since >= BACKED_UP_CHECKS)
+    }
+
+    /// Whether the other end has left some records unread for a while.
+    pub fn has_backlog(&self) -> bool {
+        self.unacknowledged.front().is_some_and(|(_, since, _)| self.checks - since >= BACKED_UP_CHECKS)
+            || !self.awaiting_window.is_empty()
     }
 
     /// Every route for which `is_backed_up` is true.
@@ -270,7 +276,7 @@ impl Sender {
     }
 
     pub fn on_acknowledged(&mut self, sequence: u64) {
-        while let Some((_, cost)) = self.unacknowledged.pop_front_if(|(sent, _)| *sent <= sequence) {
+        while let Some((_, _, cost)) = self.unacknowledged.pop_front_if(|(sent, ..)| *sent <= sequence) {
             self.in_flight.frame_units -= cost.frame_units;
             self.in_flight.units -= cost.units;
             self.in_flight.chunks -= cost.chunks;
@@ -282,7 +288,7 @@ impl Sender {
         self.recent_ops.clear();
         let cost = std::mem::take(&mut self.packet_cost);
         let has_cost = cost.frame_units + cost.units + cost.chunks > 0;
-        self.unacknowledged.extend(has_cost.then_some((self.sequence, cost)));
+        self.unacknowledged.extend(has_cost.then_some((self.sequence, self.checks, cost)));
         let records = Bytes::copy_from_slice(&self.packet);
         self.packet.clear();
         self.packet.shrink_to(self.limits.chunk_window as usize * self.limits.chunk_bytes);

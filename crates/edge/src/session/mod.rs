@@ -262,7 +262,8 @@ impl Session {
         self.stream.open_requests().next().is_none()
     }
 
-    fn speaks_json(&self) -> bool {
+    /// Whether the client speaks the JSON encoding.
+    pub fn speaks_json(&self) -> bool {
         self.client.always_needs_schema
     }
 

@@ -62,3 +62,57 @@ fn a_busy_edge_sends_a_few_clients_to_the_listed_url_of_an_empty_one() {
         "none has arrived"
     );
 }
+
+/// Lets a second pass in which the gateway confirms packets, and reads their records or not. Returns the heartbeats.
+fn count_heartbeats(rig: &mut Rig, gateway_reads: bool) -> usize {
+    let mut heartbeats = 0;
+    for _ in 0..100 {
+        rig.now = rig.now + Duration::from_millis(10);
+        rig.edge.poll(rig.now);
+        for effect in rig.edge.effects() {
+            match effect {
+                Effect::Send(_, message) => rig.links[0].on_message(message),
+                Effect::Tell(CLIENT, ServerMessage::Heartbeat) => heartbeats += 1,
+                _ => {}
+            }
+        }
+        if gateway_reads {
+            rig.links[0].read();
+        }
+        rig.links[0].poll(rig.now);
+        rig.links[0].outgoing().for_each(|(_, message)| rig.edge.on_message(rig.now, message));
+    }
+    heartbeats
+}
+
+#[test]
+fn a_client_is_kept_waiting_for_its_welcome_only_while_its_gateway_has_a_backlog() {
+    let mut rig = Rig::new(1);
+    assert_eq!(count_heartbeats(&mut rig, true), 0);
+    rig.edge.on_client(rig.now, CLIENT, ClientMessage::Ping);
+    assert!(count_heartbeats(&mut rig, false) >= 2);
+    rig.run(Duration::from_millis(200));
+    assert_eq!(count_heartbeats(&mut rig, true), 0);
+}
+
+#[test]
+fn an_edge_whose_turns_are_long_still_has_a_heartbeat_for_each_client_in_each_second() {
+    const CLIENTS: u64 = 4000;
+    let mut rig = Rig::new(1);
+    rig.welcome();
+    for id in 2..=CLIENTS {
+        rig.connect_as(ConnectionId(id), None);
+        rig.welcome();
+        rig.edge.on_sign_of_life(rig.now, ConnectionId(CLIENTS + 1 - id));
+    }
+    let mut told = FastSet::default();
+    for turn in 1..=10 {
+        rig.edge.poll(rig.now + Duration::from_millis(100 * turn));
+        for effect in rig.edge.effects() {
+            if let Effect::Tell(id, ServerMessage::Heartbeat) = effect {
+                told.insert(id);
+            }
+        }
+    }
+    assert_eq!(told.len() as u64, CLIENTS);
+}

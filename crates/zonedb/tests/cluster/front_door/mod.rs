@@ -50,7 +50,7 @@ impl Wire {
     pub async fn greet(gateway: &Process, hello: Hello) -> Result<(Self, Welcome), ErrorCode> {
         let mut wire = Self::open(gateway, binary::SUBPROTOCOL).await;
         wire.send(ClientMessage::Hello(hello.into())).await;
-        match wire.receive().await {
+        match wire.find(|it| (!matches!(it, ServerMessage::Heartbeat)).then_some(it)).await {
             ServerMessage::Welcome(welcome) => Ok((wire, *welcome)),
             ServerMessage::Goodbye(error) => Err(error.code),
             other => panic!("{other:?} came before any welcome"),
