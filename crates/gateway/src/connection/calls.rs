@@ -6,6 +6,7 @@ use crate::allowance::Allowance;
 use crate::context::{Context, Services};
 use crate::rates::CALLS_AT_ONCE;
 use crate::router::{Finished, Refusal, Router};
+use std::cmp::Reverse;
 use std::time::Duration;
 use zonedb_format::request::{self, Ask, Function, Limit, Outcome, RowsSent};
 use zonedb_model::access::Claims;
@@ -16,6 +17,10 @@ use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
 const BORN_AHEAD_LIMIT: Duration = Duration::from_secs(30);
 /// Further answers do not wait for the connection's turn.
 const WAITING_ANSWERS_MAX: usize = 64;
+/// An answer waits this long for a frame that is overdue.
+const FRAME_SLACK: Duration = Duration::from_millis(4);
+/// No answer waits for longer than this, by when an edge would spend a packet on a heartbeat anyway.
+const ANSWER_WAIT_MAX: Duration = Duration::from_millis(350);
 
 pub struct Calls {
     last_number: u64,
@@ -28,6 +33,8 @@ pub struct Calls {
     reserved: usize,
     /// Those that wait for the connection's next turn.
     answers: Vec<(u64, Answer)>,
+    /// When they go even if that has not come.
+    answers_due: Option<Moment>,
 }
 
 impl Calls {
@@ -41,6 +48,7 @@ impl Calls {
             allowance,
             reserved: 0,
             answers: Vec::new(),
+            answers_due: None,
         }
     }
 }
@@ -252,15 +260,31 @@ impl Connection {
             self.stream.note_answer(shard, position);
         }
         cx.metrics.refusals += u64::from(matches!(answer, Answer::Refused(_)));
-        let may_wait = is_shed || self.pace.can_answer_with_frame(came, cx.now);
-        if cx.config.answers_wait || may_wait && self.calls.answers.len() < WAITING_ANSWERS_MAX {
+        let latest = cx.now + ANSWER_WAIT_MAX;
+        let frame = if is_shed { Some(latest) } else { self.pace.frame_to_answer_with(came, cx.now) };
+        if cx.config.answers_wait {
             self.calls.answers.push((number, answer));
+        } else if let Some(frame) = frame.filter(|_| self.calls.answers.len() < WAITING_ANSWERS_MAX) {
+            self.calls.answers.push((number, answer));
+            let due = frame.min(latest) + FRAME_SLACK;
+            if self.calls.answers_due.is_none_or(|others| due < others) {
+                self.calls.answers_due = Some(due);
+                cx.scheduler.answer_deadlines.push(Reverse((due, self.client)));
+            }
         } else {
             cx.effects.tell(self.id, ServerMessage::Answer { number, answer });
         }
     }
 
+    /// Tells the answers whose frame has not come in time.
+    pub fn tell_overdue_answers(&mut self, cx: &mut Context) {
+        if self.calls.answers_due.is_some_and(|due| due <= cx.now) {
+            self.tell_answers(cx);
+        }
+    }
+
     pub fn tell_answers(&mut self, cx: &mut Context) {
+        self.calls.answers_due = None;
         for (number, answer) in self.calls.answers.drain(..) {
             cx.effects.tell(self.id, ServerMessage::Answer { number, answer });
         }

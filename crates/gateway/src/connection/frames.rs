@@ -74,9 +74,9 @@ impl Pace {
         }
     }
 
-    /// Whether the answer to a call that came at `came` can wait for the client's next frame.
-    pub fn can_answer_with_frame(&self, came: Moment, now: Moment) -> bool {
-        self.answers_wait.start <= came && now < self.answers_wait.end
+    /// When the client's next frame should come, if the answer to a call that came at `came` can wait for it.
+    pub fn frame_to_answer_with(&self, came: Moment, now: Moment) -> Option<Moment> {
+        (self.answers_wait.start <= came && now < self.answers_wait.end).then_some(self.answers_wait.end)
     }
 
     fn note_asked(&mut self, shard: ShardId, feed_filter: FeedFilter) {
@@ -512,6 +512,7 @@ impl Connection {
 
 fn count(cx: &mut Context, work: &Work, frame: &Frame, age: Duration) {
     cx.metrics.frames += 1;
+    cx.scheduler.frames_with_changes += u32::from(!frame.sections.is_empty());
     let bytes: usize = frame.sections.iter().map(|section| section.ops.0.len()).sum();
     cx.metrics.frame_bytes += bytes as u64;
     work.add(Step::Frame, 1);

@@ -17,6 +17,9 @@ impl Gateway {
         let (now, mut spent) = (self.cx.now, Duration::ZERO);
         // Answers may be waiting for their clients' turns.
         let news = feeds_version + self.cx.metrics.answers + self.cx.metrics.refusals;
+        while let Some(client) = self.cx.scheduler.next_with_overdue_answers(now) {
+            self.clients.get(client).into_iter().for_each(|it| it.tell_overdue_answers(&mut self.cx));
+        }
         // The room that an edge has made goes to those who have waited for it.
         for _ in 0..self.cx.config.lane_connections {
             let Some(client) = self.cx.edges.next_overdue() else { break };

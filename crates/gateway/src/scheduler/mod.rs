@@ -30,13 +30,21 @@ use zonedb_model::{Key, Moment, ShardId, rare};
 const LATE_AFTER: Duration = Duration::from_millis(200);
 /// Frames that are longer than this are no cheaper for each second of play, so only refusals can then help.
 const LATENESS_MAX: Duration = Duration::from_millis(900);
+/// A late client may make this many calls in a row, since players' calls come unevenly.
+const LATE_CALLS_AT_ONCE: u32 = 4;
+/// A wave of newcomers lasts while the connections exceed their recent average by this factor.
+const WAVE_GROWTH: f64 = 1.04;
+/// A wave passes by itself, so no client counts as later than this in one. That leaves ordinary players all their calls.
+const WAVE_LATENESS_MAX: Duration = Duration::from_millis(250);
+/// A connection that gets no changes lengthens the tick by this part of what another does. It still has its turn.
+const IDLE_CONNECTION_WEIGHT: f64 = 0.1;
 /// A late client's turn in a sweep grows by one entitlement for each time that it is this late, up to so many slices.
 const LATENESS_AN_ENTITLEMENT: Duration = Duration::from_millis(8);
 const SLICES_A_TURN_MAX: u32 = 12;
 /// Heavy identities' work counts this many times, so that it gets an eighth of a thread whose sweep never rests.
 const HEAVY_WEIGHT: u32 = 7;
-/// The other queue gets a third of such a thread, and half once it is late.
-const PROMPT_QUEUE_WEIGHT: u32 = 2;
+/// The other queue gets a quarter of such a thread, and half once it is late.
+const PROMPT_QUEUE_WEIGHT: u32 = 3;
 /// In a queue, an identity is put back by this much for each doubling of its usage beyond a sixteenth of what is heavy.
 /// Ordinary neighbours so keep the order of their sweep.
 const HANDICAP_A_DOUBLING: Duration = Duration::from_millis(250);
@@ -73,14 +81,15 @@ pub struct Standing {
 }
 
 impl Standing {
-    /// Whether a client that is so late may call now. Its calls, or pairs of them, must keep a gap that grows from half
+    /// Whether a client that is so late may call now. Its calls must on average keep a gap that grows from half
     /// of its lateness, and is endless at `LATENESS_MAX`.
     fn take_late_call(&mut self, now: Moment, lateness: Duration) -> bool {
         if lateness >= LATENESS_MAX {
             return false;
         }
         let gap = (lateness / 2).mul_f64(LATENESS_MAX.div_duration_f64(LATENESS_MAX - lateness));
-        let due = (self.last_late_call + gap).max(Moment(now.0.saturating_sub(gap.as_micros() as u64)));
+        let saved = gap * (LATE_CALLS_AT_ONCE - 1);
+        let due = (self.last_late_call + gap).max(Moment(now.0.saturating_sub(saved.as_micros() as u64)));
         if due <= now {
             self.last_late_call = due;
         }
@@ -190,6 +199,16 @@ pub struct Scheduler {
     spare_calls: Allowance,
     spare_ran_out: Option<Moment>,
     has_refused: bool,
+    last_upkeep: Moment,
+    /// The frames since then that were not empty.
+    pub frames_with_changes: u32,
+    /// The recent peak of such frames in one round.
+    active_connections: f64,
+    /// A moving average of the connections, which follows any fall at once.
+    settled_connections: f64,
+    is_wave: bool,
+    /// When connections' waiting answers must go. Most will have gone with a frame by then.
+    pub answer_deadlines: BinaryHeap<Reverse<(Moment, ClientId)>>,
     pub load: Load,
 }
 
@@ -209,16 +228,32 @@ impl Scheduler {
             spare_calls,
             spare_ran_out: None,
             has_refused,
+            last_upkeep: Moment(0),
+            frames_with_changes: 0,
+            active_connections: 0.0,
+            settled_connections: 0.0,
+            is_wave: false,
+            answer_deadlines: BinaryHeap::new(),
             load,
         }
     }
 
     /// Sets the tick and the entitlement for so many connections. Call it every few tens of milliseconds.
     pub fn upkeep(&mut self, now: Moment, connections: usize, config: &Config) {
-        self.tick =
-            (config.tick_a_connection * connections as u32).clamp(config.shortest_tick, config.longest_tick);
+        let span = (now - std::mem::replace(&mut self.last_upkeep, now)).max(Duration::from_millis(1));
+        let (all, kept) = (connections as f64, 1.0 - span.div_duration_f64(WINDOW).min(1.0));
+        self.settled_connections = all - (all - self.settled_connections).max(0.0) * kept;
+        self.is_wave = all > self.settled_connections * WAVE_GROWTH;
+        let frames = f64::from(std::mem::take(&mut self.frames_with_changes));
+        let active = (frames * self.round(now).div_duration_f64(span)).max(self.active_connections * kept);
+        self.active_connections = active.clamp(all * IDLE_CONNECTION_WEIGHT, all);
+        let tick = config.tick_a_connection.mul_f64(self.active_connections);
+        self.tick = tick.clamp(config.shortest_tick, config.longest_tick);
+        // A tick that is short because others are idle entitles nobody to more.
+        let full_tick =
+            config.tick_a_connection.mul_f64(all).clamp(config.shortest_tick, config.longest_tick);
         let entitled =
-            config.entitlement.div_duration_f64(self.tick.clamp(Duration::from_millis(1), sweep::FAST_TICK));
+            config.entitlement.div_duration_f64(full_tick.clamp(Duration::from_millis(1), sweep::FAST_TICK));
         // When a whole crowd is costly, nobody in it is to blame.
         let usual = self.identities.total(now).share() / connections.max(1) as f64;
         self.heavy_share = entitled.max((TIMES_USUAL * usual).min(CROWD_SHARE_MAX));
@@ -241,9 +276,16 @@ impl Scheduler {
         Standing { identity, is_guest, served_at: now, surveyed_at: now, ..Standing::default() }
     }
 
-    /// When some line next has work. `news` changes whenever a sweep may find something to send.
+    /// When some line next has work, or answers are due. `news` changes whenever a sweep may find something to send.
     pub fn due(&self, news: u64) -> Option<Moment> {
-        self.classes.iter().flat_map(|class| class.due(news)).flatten().min()
+        let answers = self.answer_deadlines.peek().map(|Reverse((due, _))| *due);
+        self.classes.iter().flat_map(|class| class.due(news)).flatten().chain(answers).min()
+    }
+
+    /// The next connection whose answers may have waited for too long.
+    pub fn next_with_overdue_answers(&mut self, now: Moment) -> Option<ClientId> {
+        self.answer_deadlines.peek().filter(|Reverse((due, _))| *due <= now)?;
+        self.answer_deadlines.pop().map(|Reverse((_, client))| client)
     }
 
     /// Takes the next task that is due. Call `finish` once it is done.
@@ -368,8 +410,11 @@ impl Scheduler {
         self.spare_ran_out = if is_spare { self.spare_ran_out } else { Some(now) };
         // A client that has just had its turn in a long round will be late for its next.
         let [slow, fast] = &self.classes[usize::from(standing.is_guest)].sweeps;
-        let round = slow.round(now).max(fast.round(now));
-        let lateness = standing.lateness(now, config).max(round.saturating_sub(config.longest_tick));
+        let round_lateness = slow.round(now).max(fast.round(now)).saturating_sub(config.longest_tick);
+        let mut lateness = standing.lateness(now, config).max(round_lateness);
+        if self.is_wave && round_lateness < LATENESS_MAX {
+            lateness = lateness.min(WAVE_LATENESS_MAX);
+        }
         let is_due = lateness <= LATE_AFTER || standing.take_late_call(now, lateness);
         let is_shut = self.has_refused && Bug::AdmissionStaysClosed.is_planted();
         if is_shut || !(is_due || is_spare) {

@@ -42,6 +42,8 @@ enum Kind {
     Walkers,
     /// The same, but all are guests except the bystanders.
     Guests,
+    /// Everyone sees next to nothing, and only the bystanders walk.
+    Idlers,
     /// Bystanders walk and see next to nothing. The others watch the cheapest rocks that have ore. One of those loses
     /// and regains its ore with two bystanders' steps, and a query that loses it passes over all the bare rocks. Miners who
     /// walk also see the players around.
@@ -52,6 +54,7 @@ impl Kind {
     fn queries(self, player: u64) -> &'static [&'static str] {
         match self {
             Self::Walkers | Self::Guests => &["others", "trees"],
+            Self::Idlers => &["beside"],
             _ if player.is_multiple_of(BYSTANDER_ONE_IN) => &["beside"],
             Self::Miners { walk: false } => &["cheapest"],
             Self::Miners { walk: true } => &["cheapest", "others"],
@@ -59,7 +62,8 @@ impl Kind {
     }
 
     fn walks(self, player: u64) -> bool {
-        self != Self::Miners { walk: false } || player.is_multiple_of(BYSTANDER_ONE_IN)
+        !matches!(self, Self::Miners { walk: false } | Self::Idlers)
+            || player.is_multiple_of(BYSTANDER_ONE_IN)
     }
 }
 
@@ -106,6 +110,10 @@ impl Crowd {
     }
 
     fn configured(kind: Kind, configure: impl FnOnce(&mut Config)) -> Self {
+        Self::partly_connected(kind, PLAYERS, configure)
+    }
+
+    fn partly_connected(kind: Kind, connected: u64, configure: impl FnOnce(&mut Config)) -> Self {
         let schema = zonedb_script::compile(&Sources::single(GAME), None).unwrap().schema;
         let scatter = |table, count| {
             let id = |key| RowId::new(schema.table_named(table).unwrap().id, Key(key));
@@ -142,7 +150,7 @@ impl Crowd {
             bystanders_delay: Duration::ZERO,
             steps: vec![Vec::new(); PLAYERS as usize],
         };
-        for _ in 0..PLAYERS {
+        for _ in 0..connected {
             crowd.connect();
             crowd.play(Duration::from_millis(1), 1);
         }
@@ -414,4 +422,35 @@ fn guests_that_each_keep_within_their_entitlement_cannot_together_make_others_la
     let (_, guests_delay) = crowd.measure(600, 3, 42);
     assert!(guests_delay > Duration::from_millis(200), "{guests_delay:?}");
     assert!(crowd.bystanders_delay < guests_delay / 3, "{:?} {guests_delay:?}", crowd.bystanders_delay);
+}
+
+#[test]
+fn an_answer_does_not_wait_on_for_a_frame_that_turns_out_to_be_late() {
+    // Every answer waits for the lane that is being served, so lanes are short here.
+    let mut crowd = Crowd::configured(Kind::Walkers, |config| config.lane_connections = 2);
+    crowd.measure(600, 1, 0);
+    for slowness in [2, 48, 2, 48] {
+        crowd.play(Duration::from_millis(700), slowness);
+    }
+    assert!(crowd.bystanders_delay > Duration::from_millis(150), "{:?}", crowd.bystanders_delay);
+    assert!(crowd.longest_answer < Duration::from_millis(50), "{:?}", crowd.longest_answer);
+}
+
+#[test]
+fn the_clients_of_a_failed_gateway_bring_their_usual_calls_with_them() {
+    let mut crowd = Crowd::partly_connected(Kind::Walkers, PLAYERS / 2, |it| it.least_calls_a_second = 1);
+    crowd.play(Duration::from_secs(5), 16);
+    (0..PLAYERS / 2).for_each(|_| crowd.connect());
+    // The machine is busy with their handshakes and mirrors for a while, which the gateway does not count.
+    crowd.play(Duration::from_secs(2), 60);
+    crowd.play(Duration::from_secs(4), 16);
+    assert_eq!(crowd.refusals, 0);
+    assert!(crowd.longest_delay() < Duration::from_millis(500), "{:?}", crowd.longest_delay());
+}
+
+#[test]
+fn idle_connections_hardly_lengthen_the_tick() {
+    let mut crowd = Crowd::of(Kind::Idlers);
+    crowd.measure(600, 3, 1);
+    assert!(crowd.bystanders_delay < Duration::from_millis(25), "{:?}", crowd.bystanders_delay);
 }
