@@ -68,3 +68,34 @@ They had 620 ms and 40,000, and did so in one of three. A gap of half the latene
 - A frame with more changes than one window holds shares nothing, so beyond that length a later gateway is dearer and not cheaper.
 - Below 1,000 calls a second a thread refuses none for lateness. A crowd with very costly queries can then fall behind, while others stay prompt. Calls over HTTP are refused only for memory.
 - A frame's bytes are still copied from the engine's shelf to the link's packet and on from there, and each connection's upkeep still runs in its turn, every 400 ms.
+
+## Review
+
+**Connections that ended in silence** had three causes, none in the scheduler.
+
+- An edge looked at 256 clients a turn for heartbeats. With turns of 80 ms and 3,600 clients, it got round them less than once a second. It now gets round in four turns.
+- A client gives up a `Hello` after 2 s, and then joins the back of the same line. A binary client now gets heartbeats while its gateway has a backlog. JSON is released, and still begins with a `Welcome`.
+- The bench counts a TLS handshake that times out as silent too. On a machine with no core to spare, one edge had 16,384 handshakes waiting. That is unchanged.
+
+These are single runs at a load average of 135 to 220, so only the counts mean much:
+
+| Silent connections during play | Before | After |
+|---|---|---|
+| 9,600 players of `capacity.toml` on one gateway | 22,956 and 5,144, L1 broken | 40, L1 broken. Without TLS 0, and no promise broken |
+| 5,760 of them, on a gateway that ran for a tenth of the time | 1,130, L1 broken | 88, no promise broken |
+
+`crowds.rs` has a test for each of these faults of the scheduler:
+
+| Fault | Before | Now |
+|---|---|---|
+| An answer waited for its frame however late that came | 280 ms | Under 50 ms. Every waiting answer has a deadline |
+| A gateway whose clients doubled refused ordinary calls, which a deleted test of the ration had forbidden | 100 refusals | None. A wave is a net growth in connections, so reconnects and hand-overs cannot prolong it |
+| Idle connections lengthened the tick as much as busy ones | 72 ms for 10 players among 500 | Under 25 ms |
+
+The shorter tick showed that a costly crowd's first round could keep bystanders waiting for 301 ms, against the test's 300. So a prompt queue now gets a quarter of the thread.
+
+Still open:
+
+- In the run that broke L1, 45% of calls committed while views were 6 s late. The likely cause is an edge that is short of processor time. A client whose frame waits behind its answers on the link counts as blocked, and so not as late.
+- Under a heavy overload, rounds swing between 0.1 and 2.2 s, since all calls are taken again as soon as one is short.
+- Outside a wave, ordinary players lose some calls once frames are about 0.4 s late. The ration refused none of theirs below 0.9 s.
