@@ -18,11 +18,13 @@ pub struct GatewayRoster {
     listed: BTreeMap<GatewayId, Listed>,
     /// The URL of each missing process, and when it left, oldest first.
     missing: VecDeque<(String, Moment)>,
+    has_seen_a_map: bool,
 }
 
 struct Listed {
     url: String,
-    since: Moment,
+    /// `None` if it was on the node's first map, and so may have been there for any time.
+    since: Option<Moment>,
     has_replaced_one: bool,
 }
 
@@ -33,7 +35,10 @@ impl GatewayRoster {
         self.missing.retain(|(_, left)| now - *left < MISSED_FOR);
         for (_, gone) in Vec::from_iter(self.listed.extract_if(.., |id, _| !processes.contains_key(id))) {
             let successors = self.listed.values_mut().filter(|it| {
-                let is_newcomer = it.since - gone.since > TOGETHER_WITHIN && now - it.since < MISSED_FOR;
+                let is_newcomer = it.since.is_some_and(|since| {
+                    now - since < MISSED_FOR
+                        && gone.since.is_none_or(|earlier| since - earlier > TOGETHER_WITHIN)
+                });
                 !it.has_replaced_one && (it.url == gone.url || is_newcomer)
             });
             match successors.max_by_key(|it| (it.url == gone.url, it.since)) {
@@ -41,14 +46,11 @@ impl GatewayRoster {
                 None => self.missing.push_back((gone.url, now)),
             }
         }
+        let since = std::mem::replace(&mut self.has_seen_a_map, true).then_some(now);
         for (id, url) in processes {
             self.listed.entry(id).or_insert_with(|| {
                 let replaced = self.missing.iter().position(|(other, _)| other == url).unwrap_or(0);
-                Listed {
-                    url: url.into(),
-                    since: now,
-                    has_replaced_one: self.missing.remove(replaced).is_some(),
-                }
+                Listed { url: url.into(), since, has_replaced_one: self.missing.remove(replaced).is_some() }
             });
         }
     }
@@ -73,4 +75,14 @@ fn a_gateway_is_missed_until_it_is_replaced_or_five_minutes_have_passed() {
     assert_eq!(missing_at(40, &["b", "d", "e"]), "", "its replacement came first");
     assert_eq!(missing_at(50, &["d", "e"]), "b");
     assert_eq!(missing_at(350, &["d", "e"]), "");
+}
+
+#[test]
+fn a_gateway_that_starts_with_the_node_replaces_one_of_its_stored_map() {
+    let (mut roster, second) = (GatewayRoster::default(), 1_000_000);
+    let [old, new] = [(GatewayId(1 << 32), "old"), (GatewayId(2 << 32), "new")];
+    for (seconds, gateways) in (0..).zip([&[old][..], &[old, new], &[new]]) {
+        roster.follow(Moment(seconds * second), gateways.iter().copied());
+    }
+    assert!(roster.missing(Moment(2 * second)).is_empty());
 }
