@@ -2,7 +2,8 @@
 
 use crate::limits::{
     BUFFERED_BYTES_MAX, CHECK_EVERY, CONGESTED_BYTES, EDGE_SILENT_CHECKS, EDGE_URL_BYTES_MAX, LADEN_BYTES,
-    Limits, REPORT_LOAD_CHECKS, UNITS_A_TURN, UNITS_AN_OPEN, UNREAD_BYTES_MAX,
+    Limits, PROCESSOR_PERCENT_STEP, PROCESSOR_PERIOD, REPORT_LOAD_CHECKS, UNITS_A_TURN, UNITS_AN_OPEN,
+    UNREAD_BYTES_MAX,
 };
 use crate::link::{
     Admission, Channel, Down, EdgeLoad, Open, Reach, Received, Route, Turns, Up, frame_bytes, units,
@@ -10,6 +11,7 @@ use crate::link::{
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 use zonedb_format::edge::{ChannelId, EdgeMessage, GatewayList, Packet};
 use zonedb_format::map::{GatewayEntry, Map};
 use zonedb_model::schema::Schema;
@@ -65,6 +67,9 @@ pub struct EdgeLinks {
     is_ready: bool,
     may_delay: bool,
     reach: Reach,
+    processor_percent: u8,
+    /// When that was measured, and the thread's processor time until then.
+    processor_time: (Moment, Duration),
     links: FastMap<EdgeId, Link>,
     turns: Turns<EdgeId>,
     clients: FastMap<ConnectionId, Client>,
@@ -136,6 +141,8 @@ impl EdgeLinks {
             is_ready: false,
             may_delay: false,
             reach: Reach::default(),
+            processor_percent: 0,
+            processor_time: Default::default(),
             links: FastMap::default(),
             turns: Turns::default(),
             clients: FastMap::default(),
@@ -189,6 +196,20 @@ impl EdgeLinks {
     pub fn set_reach(&mut self, reach: Reach) {
         if std::mem::replace(&mut self.reach, reach) != reach {
             self.broadcast(&Down::Reach(reach));
+        }
+    }
+
+    /// Takes the processor time that the gateway's thread has used in all, and tells the edges how fast that grows.
+    pub fn note_processor_time(&mut self, now: Moment, total: Duration) {
+        let (then, before) = self.processor_time;
+        if now - then < PROCESSOR_PERIOD {
+            return;
+        }
+        self.processor_time = (now, total);
+        let percent = (100.0 * total.saturating_sub(before).div_duration_f32(now - then)) as u8;
+        let percent = percent - percent % PROCESSOR_PERCENT_STEP;
+        if std::mem::replace(&mut self.processor_percent, percent) != percent {
+            self.broadcast(&Down::ProcessorPercent(percent));
         }
     }
 
@@ -247,6 +268,7 @@ impl EdgeLinks {
         link.channel.sender.send_control(&Down::Gateways(self.list.clone()));
         link.channel.sender.send_control(&Down::MayDelay(self.may_delay));
         link.channel.sender.send_control(&Down::Reach(self.reach));
+        link.channel.sender.send_control(&Down::ProcessorPercent(self.processor_percent));
         link.channel.sender.send_control(&Down::Ready(self.is_ready));
         self.links.insert(id.edge, link);
     }

@@ -63,6 +63,10 @@ pub const CUT_OFF_CHECKS: u32 = 24;
 /// It also does so when it has no usable gateway and has heard none for this long by its clock. An overloaded edge's
 /// checks are late, and it must not hold clients whose leases are running out.
 pub const CUT_OFF_AFTER: Duration = CHECK_EVERY.saturating_mul(GATEWAY_SILENT_CHECKS + CUT_OFF_CHECKS);
+/// A gateway measures its use of a processor over this time.
+pub const PROCESSOR_PERIOD: Duration = Duration::from_millis(400);
+/// It rounds that down to this, so that an idle gateway has no change to tell its edges.
+pub const PROCESSOR_PERCENT_STEP: u8 = 5;
 /// A client that comes to an edge which is stranded is asked to try another after this long.
 pub const STRANDED_STAY: Duration = Duration::from_secs(2);
 /// An edge that is too overloaded even to find its gateways silent stops its heartbeats after this long without a packet.

@@ -408,6 +408,7 @@ impl Edge {
                 self.attach_detached();
             }
             Down::Reach(reach) => gateway.standing.reach = reach,
+            Down::ProcessorPercent(percent) => gateway.standing.processor_percent = percent,
             Down::MayDelay(may_delay) => gateway.may_delay = may_delay,
             Down::Gateways(list) => self.gateways.on_list(list, &mut self.effects),
         }

@@ -149,6 +149,8 @@ pub enum Down {
     MayDelay(bool),
     /// How well it reaches the cluster. That is the default until it says otherwise.
     Reach(Reach),
+    /// How much of a processor its thread has lately used. That is none until it says otherwise.
+    ProcessorPercent(u8),
     Gateways(GatewayList),
     /// These clients' answers are piling up for want of room in the window. It is repeated at each check while that lasts.
     BackedUp(Vec<Route>),

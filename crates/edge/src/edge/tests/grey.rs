@@ -38,6 +38,27 @@ fn a_client_leaves_a_gateway_with_little_processor_time_unless_all_are_alike() {
 }
 
 #[test]
+fn a_slow_gateway_keeps_its_clients_if_its_load_explains_the_wait() {
+    let moves = |[percent, others]: [u32; 2], reach: Reach| {
+        let mut rig = Rig::new(2);
+        let slow = rig.gateway_in_use();
+        rig.links[slow].set_reach(reach);
+        for second in 0..5 {
+            rig.throttle(&Vec::from_iter((second > 1).then_some(slow)), 1);
+            let elapsed = rig.now - Moment(0);
+            rig.links[slow].note_processor_time(rig.now, elapsed * percent / 100);
+            rig.links[1 - slow].note_processor_time(rig.now, elapsed * others / 100);
+        }
+        rig.hellos.len() - 1
+    };
+    // It has a crowd, or the other is new, or all share an overloaded machine.
+    assert_eq!([[100, 40], [100, 0], [15, 25]].map(|percents| moves(percents, Reach::default())), [0; 3]);
+    // It is held to a quota.
+    assert_eq!([[5, 5], [5, 60], [20, 60]].map(|percents| moves(percents, Reach::default())), [1; 3]);
+    assert_eq!(moves([60, 60], Reach::Within(Duration::from_millis(120))), 1);
+}
+
+#[test]
 fn a_gateway_that_reaches_the_nodes_badly_is_only_a_last_resort() {
     for reach in [Reach::Stranded, Reach::Within(Duration::from_millis(120))] {
         let mut rig = Rig::new(2);
