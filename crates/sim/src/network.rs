@@ -178,7 +178,8 @@ impl Sim {
         let weather = self.network.weather_for(self.now, &message);
         let is_report =
             matches!(message, Message::GatewayReport(_) | Message::PresenceReport(_) | Message::Relay(_));
-        let is_lost = is_report && self.now < self.network.reports_lost_until;
+        let is_lost = is_report && self.now < self.network.reports_lost_until
+            || self.scenario.loses_detours && matches!(message, Message::Detour(Detour::To(..)));
         let link = self.network.links.entry((sender, to)).or_default();
         if is_lost || self.now < link.cut_until || self.dice.chance(weather.loss) {
             return;

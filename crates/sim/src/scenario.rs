@@ -66,6 +66,8 @@ pub enum Focus {
     Clocks,
     /// Gateways are often far too slow for their clients, who flood them with calls. No seed draws this.
     Overload,
+    /// No node relays for another, so a cut link stays cut for as long as its fault lasts. No seed draws this.
+    NoDetours,
 }
 
 #[derive(Clone, Debug)]
@@ -118,6 +120,7 @@ pub struct Scenario {
     pub loses_kicks: bool,
     /// Every overload strikes a gateway.
     pub overloads_gateways: bool,
+    pub loses_detours: bool,
     /// Every player must claim its key.
     pub has_subjects: bool,
     /// The world was restored from a backup.
@@ -203,6 +206,7 @@ impl Scenario {
             has_stale_copies: focus == Some(Focus::StaleCopies),
             loses_kicks: focus == Some(Focus::LostKicks),
             overloads_gateways: focus == Some(Focus::Overload),
+            loses_detours: focus == Some(Focus::NoDetours),
             has_subjects: false,
             is_restored: false,
             has_keeper: replicas == 3
@@ -264,7 +268,7 @@ impl Scenario {
                 self.limits.piece_bytes = Limits::default().piece_bytes;
                 self.edges.limits = zonedb_edge::Limits::default();
             }
-            Focus::Ticks => {}
+            Focus::Ticks | Focus::NoDetours => {}
             Focus::Overload => {
                 self.faults.push((Kind::Overload, all_faults));
                 self.cpu.least_calls_a_second = 1;

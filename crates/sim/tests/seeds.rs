@@ -38,6 +38,17 @@ fn replicas_that_are_always_on_the_move_survive_ambushes() {
     }
 }
 
+/// Detours would hide from the cores any cut of one link that lasts for over half a second.
+#[test]
+fn cut_links_that_no_detour_goes_round_pass() {
+    for churn in [false, true] {
+        let options = Options { churn, focus: Some(Focus::NoDetours), ..Options::default() };
+        let summary = run_seeds(&Vec::from_iter(1..=75), threads(), options, |_| ControlFlow::Continue(()));
+        assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+        assert!(summary.never_reached().contains(&"messages go round a cut link"), "{summary}");
+    }
+}
+
 #[test]
 fn power_cuts_and_full_disks_that_are_aimed_at_moves_pass() {
     // About one seed in twenty-five takes the first path, so a hundred can miss it by chance. Each path is due once a hundred.
