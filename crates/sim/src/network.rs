@@ -163,6 +163,17 @@ pub fn node_index(id: NodeId) -> usize {
     id.0 as usize - 1
 }
 
+/// TCP repeats no message, and a refusal (C1) relies on that for calls, whichever way they go.
+fn may_come_twice(message: &Message) -> bool {
+    match message {
+        Message::Request(_) | Message::Edge(EdgeMessage::Up(_)) => false,
+        Message::Detour(
+            Detour::To(_, Content::Message(bytes)) | Detour::From(_, Content::Message(bytes)),
+        ) => zonedb_model::codec::decode(bytes).is_ok_and(|relayed| may_come_twice(&relayed)),
+        _ => true,
+    }
+}
+
 impl Sim {
     pub fn send(&mut self, (sender, from): (Host, Peer), addressee: Peer, message: Message) {
         let relayed = match &message {
@@ -197,9 +208,7 @@ impl Sim {
         }
         let (at, message) = self.network.meddle(self.now, to, at, message);
         let message = Box::new(message);
-        if self.dice.chance(weather.doubling)
-            && !matches!(*message, Message::Request(_) | Message::Edge(EdgeMessage::Up(_)))
-        {
+        if self.dice.chance(weather.doubling) && may_come_twice(&message) {
             let again = at + self.dice.up_to(weather.detour);
             self.agenda.add(again, Event::Deliver { to, from, message: message.clone(), addressee });
         }
