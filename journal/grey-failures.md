@@ -74,3 +74,24 @@ On the cores, with syncs and hops of 1 ms, 31 groups have writers again within 3
 `zonedb-bench` killed a writer five times among 800 players, on the same build and host, with the data in memory. The slowest answers took 55, 18, 72, 16 and 14 ms.
 Just before each kill they took 51, 37, 99, 10 and 17 ms. On the host's shared disk, where a commit took 10 to 20 ms, one kill cost 206 ms. That was not traced. A failover takes four syncs in a row.
 `workloads/grey_faults.toml` has not been run at its full size.
+
+## Review
+
+Real processes with connection hooks were put through three cut links at once, a relay that was killed or frozen, a restart behind the cuts, and nodes and gateways that were deaf or mute.
+No call failed, and no player was seen off. No node was found slow, and no detour was taken, with every server on one core, on equal quotas, or saturated by its logic. These faults were found and fixed:
+
+- **Saturated gateways passed their clients round.** Queues differ by more than twice under even overload. An edge emptied one gateway, which then became the norm by which the others were slow.
+  A gateway now reports its processor time, and a wait is not held against one that is at work. The time for which it is busy would not do, because a throttled process is busy too.
+  The price is that a gateway on a quota of a tenth of a core or more keeps its clients while any other is about as lightly used. The simulator's gateways report no processor time.
+- **An idle gateway was slow for the phase of its checks.** Only the mean wait for its next check was allowed for, but two timers of one period keep their distance.
+  With hops of 10 ms that moved clients in the midst of an outage, which broke C8 (seed 27332).
+- **The check failed for five minutes after a full restart** that gave the gateways new addresses. Nodes took the gateways on their stored maps for ones that had only just arrived.
+- **The simulator doubled relayed requests,** which it does to no direct one, and then reported C1 (seed 27285).
+- **Detours hid the simulator's lasting cuts of single links from the cores.** `--focus no-detours` brings them back.
+
+Three gateways and one edge were offered far more than they could take, on a development build and a starved host. Each figure is of one run of 30 s.
+
+| Players | Failovers before | After | Reconnections before | After |
+|--:|--:|--:|--:|--:|
+| 2,250 | 752 | 0 | 0 | 0 |
+| 4,500 | 2,481 | 0 | 3,652 | 530 |

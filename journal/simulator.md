@@ -94,6 +94,7 @@ nothing checked it, while the independent audit found one bug in leases after an
 | Disks that hang or fill up as a move commits, and power cuts after it ([changing-members.md](changing-members.md)) | `ambush.rs`, only with `--focus power-cuts` |
 | Late arrivals, old reports, jumps of the clock and first hooks, lined up with the ends of leases | `episodes.rs`, only with `--focus leases` |
 | One fault of 620 s, which outlasts every timeout in the servers but the day after which a wrong clock is believed. It has no planted bug | `episodes.rs`, only with `--focus long-outage` |
+| Cut links that no detour goes round | `--focus no-detours` |
 | More sessions of one player than a row has leases | `--focus sessions` |
 | Timers, which the checker follows from what the game asked for and never from what a shard holds (C9) | `crates/checker/src/promises/timers.rs` |
 

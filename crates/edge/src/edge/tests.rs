@@ -40,6 +40,8 @@ struct Rig {
     known: Option<Known>,
     /// The answers that the client has been told.
     answers: Vec<Answer>,
+    /// How often it has been asked to leave.
+    goodbyes: usize,
     /// The last message of its connection.
     closed: Option<ServerMessage>,
     /// The admissions that gateways have been shown.
@@ -78,6 +80,7 @@ impl Rig {
             known,
             schema: None,
             answers: Vec::new(),
+            goodbyes: 0,
             closed: None,
             paused: Vec::new(),
             admissions: Vec::new(),
@@ -147,6 +150,7 @@ impl Rig {
                     Effect::Tell(_, ServerMessage::Game { version, .. }) => {
                         self.known.iter_mut().for_each(|it| it.game_version = version)
                     }
+                    Effect::Tell(_, ServerMessage::Goodbye(_)) => self.goodbyes += 1,
                     Effect::Close(_, message) => self.closed = Some(message),
                     _ => {}
                 }

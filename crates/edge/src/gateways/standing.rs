@@ -68,8 +68,8 @@ impl Standing {
         let overdue = self.timed.front().filter(|(_, sent)| *sent < last_check);
         let waited = overdue.map_or(Duration::ZERO, |(_, sent)| now - *sent).max(self.round_trip);
         let delay = |waited: Duration| match self.reach {
-            // An idle gateway confirms a packet only at its own next check, which is half a period later on average.
-            Reach::Within(onward) => waited.saturating_sub(CHECK_EVERY / 2).saturating_add(onward),
+            // An idle gateway confirms a packet only at its own next check, which may be nearly a period later every time.
+            Reach::Within(onward) => waited.saturating_sub(CHECK_EVERY).saturating_add(onward),
             Reach::Stranded => Duration::MAX,
         };
         self.delays.record(delay(waited));

@@ -76,12 +76,30 @@ fn a_gateway_that_reaches_the_nodes_badly_is_only_a_last_resort() {
 fn an_edge_is_stranded_only_if_it_misses_a_gateway_that_may_do_better() {
     let mut rig = Rig::new(2);
     let first = rig.gateway_in_use();
+    rig.welcome();
     rig.links[first].set_reach(Reach::Stranded);
     rig.run(SECOND / 4);
     rig.links.iter_mut().for_each(|links| links.set_reach(Reach::Stranded));
     rig.run(3 * SECOND);
-    assert!(!rig.edge.is_stranded() && rig.closed.is_none() && rig.hellos.len() == 1);
+    assert!(!rig.edge.is_stranded() && rig.closed.is_none() && rig.hellos.len() == 1 && rig.goodbyes == 0);
     rig.paused.push(1 - rig.gateway_in_use());
     rig.run(SECOND);
-    assert!(rig.edge.is_stranded() && rig.closed.is_some());
+    assert!(rig.edge.is_stranded() && rig.goodbyes == 1);
+    rig.run(5 * SECOND);
+    assert!(rig.goodbyes == 1 && rig.closed.is_none(), "a client that stays is served (L4)");
+}
+
+/// An idle gateway confirms a packet at its own next check, and its checks keep their distance from the edge's.
+#[test]
+fn a_gateway_is_not_slow_for_the_phase_of_its_checks() {
+    for phase in 50..100 {
+        let mut rig = Rig::new(2);
+        let far = rig.gateway_in_use();
+        rig.links[far].set_reach(Reach::Within(Duration::from_millis(40)));
+        rig.paused.push(far);
+        rig.run(Duration::from_millis(phase));
+        rig.paused.clear();
+        rig.run(2 * SECOND);
+        assert_eq!(rig.hellos.len(), 1, "after a pause of {phase} ms");
+    }
 }
