@@ -1,6 +1,7 @@
 //! Nodes that run, and through which work gets slowly or only from some peers.
 
 use crate::rig::{GATEWAY, Rig, Shape, ms};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::Message;
 use zonedb_model::{GatewayId, NodeId};
@@ -30,14 +31,16 @@ fn a_node_with_a_slow_link_loses_its_writers_once_and_for_as_long_as_that_lasts(
         rig.until("its writers leave", ms(2000), |rig| rig.metrics(0).writers == 0);
         rig.run(ms(2000));
         let elections = rig.total(|metrics| metrics.elections_won);
-        let (mut wanted, mut moves) = (wanted_writers(&rig), 0);
+        let (mut wanted, mut moved) = (wanted_writers(&rig), BTreeSet::new());
         for _ in 0..300 {
             rig.run(ms(50));
             assert_eq!(rig.metrics(0).writers, 0, "with {delay} ms");
-            // The directory may spread the writers over the other nodes.
+            // The directory may spread the writers over the other nodes, but moves none twice.
             let before = std::mem::replace(&mut wanted, wanted_writers(&rig));
-            moves += before.iter().zip(&wanted).filter(|(old, new)| old != new).count() as u64;
+            let mut changed = (0..wanted.len()).filter(|group| before[*group] != wanted[*group]);
+            assert!(changed.all(|group| moved.insert(group)), "with {delay} ms");
         }
+        let moves = moved.len() as u64;
         assert!(
             moves <= 8 && rig.total(|metrics| metrics.elections_won) <= elections + moves,
             "with {delay} ms"
