@@ -86,6 +86,7 @@ No call failed, and no player was seen off. No node was found slow, and no detou
 - **An idle gateway was slow for the phase of its checks.** Only the mean wait for its next check was allowed for, but two timers of one period keep their distance.
   With hops of 10 ms that moved clients in the midst of an outage, which broke C8 (seed 27332).
 - **The check failed for five minutes after a full restart** that gave the gateways new addresses. Nodes took the gateways on their stored maps for ones that had only just arrived.
+  Exempting a node's first map did not help after `kill -9`, when that map can be older than the gateways. A node now misses no gateway that was listed before it heard the directory and leaves within 20 s.
 - **The simulator doubled relayed requests,** which it does to no direct one, and then reported C1 (seed 27285).
 - **Detours hid the simulator's lasting cuts of single links from the cores.** `--focus no-detours` brings them back.
 

@@ -6,51 +6,68 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use zonedb_model::{GatewayId, Moment};
+use zonedb_model::{GatewayId, LEASE, Moment};
 
 /// A gateway that has been missing for this long was taken away on purpose.
 const MISSED_FOR: Duration = Duration::from_secs(300);
 /// Gateways that arrive within this time were started together, and neither in order to replace the other.
 const TOGETHER_WITHIN: Duration = Duration::from_secs(3);
+/// A directory that has just started takes dead gateways off the map within this time.
+const CLEARED_WITHIN: Duration = LEASE.saturating_mul(2);
 
 #[derive(Default)]
 pub struct GatewayRoster {
     listed: BTreeMap<GatewayId, Listed>,
     /// The URL of each missing process, and when it left, oldest first.
     missing: VecDeque<(String, Moment)>,
-    has_seen_a_map: bool,
+    /// When this process first heard the directory, and the map's version then.
+    first_heard: Option<(Moment, u64)>,
 }
 
 struct Listed {
     url: String,
-    /// `None` if it was on the node's first map, and so may have been there for any time.
-    since: Option<Moment>,
+    since: Moment,
     has_replaced_one: bool,
+    /// It was listed before this process heard the directory, so it may have been dead all along.
+    is_inherited: bool,
 }
 
 impl GatewayRoster {
-    /// Takes the id and the URL of each gateway thread on the map.
-    pub fn follow<'a>(&mut self, now: Moment, threads: impl Iterator<Item = (GatewayId, &'a str)>) {
+    /// The directory's writer has named the map's present version.
+    pub fn hear_directory(&mut self, now: Moment, version: u64) {
+        self.first_heard.get_or_insert((now, version));
+    }
+
+    /// Takes the id and the URL of each gateway thread on this version of the map.
+    pub fn follow<'a>(
+        &mut self,
+        now: Moment,
+        version: u64,
+        threads: impl Iterator<Item = (GatewayId, &'a str)>,
+    ) {
         let processes = BTreeMap::from_iter(threads.map(|(id, url)| (id.process(), url)));
+        let is_clearing = self.first_heard.is_none_or(|(heard, _)| now - heard < CLEARED_WITHIN);
         self.missing.retain(|(_, left)| now - *left < MISSED_FOR);
         for (_, gone) in Vec::from_iter(self.listed.extract_if(.., |id, _| !processes.contains_key(id))) {
             let successors = self.listed.values_mut().filter(|it| {
-                let is_newcomer = it.since.is_some_and(|since| {
-                    now - since < MISSED_FOR
-                        && gone.since.is_none_or(|earlier| since - earlier > TOGETHER_WITHIN)
-                });
+                let is_newcomer = it.since - gone.since > TOGETHER_WITHIN && now - it.since < MISSED_FOR;
                 !it.has_replaced_one && (it.url == gone.url || is_newcomer)
             });
             match successors.max_by_key(|it| (it.url == gone.url, it.since)) {
                 Some(successor) => successor.has_replaced_one = true,
+                None if gone.is_inherited && is_clearing => {}
                 None => self.missing.push_back((gone.url, now)),
             }
         }
-        let since = std::mem::replace(&mut self.has_seen_a_map, true).then_some(now);
         for (id, url) in processes {
             self.listed.entry(id).or_insert_with(|| {
                 let replaced = self.missing.iter().position(|(other, _)| other == url).unwrap_or(0);
-                Listed { url: url.into(), since, has_replaced_one: self.missing.remove(replaced).is_some() }
+                Listed {
+                    url: url.into(),
+                    since: now,
+                    is_inherited: self.first_heard.is_none_or(|(_, first)| version <= first),
+                    has_replaced_one: self.missing.remove(replaced).is_some(),
+                }
             });
         }
     }
@@ -63,9 +80,10 @@ impl GatewayRoster {
 #[test]
 fn a_gateway_is_missed_until_it_is_replaced_or_five_minutes_have_passed() {
     let mut roster = GatewayRoster::default();
+    roster.hear_directory(Moment(0), 0);
     let mut missing_at = |seconds: u64, urls: &[&str]| {
         let id = |url: &str| GatewayId(u64::from(url.as_bytes()[0]) << 32);
-        roster.follow(Moment(seconds * 1_000_000), urls.iter().map(|url| (id(url), *url)));
+        roster.follow(Moment(seconds * 1_000_000), seconds + 1, urls.iter().map(|url| (id(url), *url)));
         roster.missing(Moment(seconds * 1_000_000)).concat()
     };
     assert_eq!(missing_at(0, &["a", "b", "c"]), "");
@@ -78,11 +96,14 @@ fn a_gateway_is_missed_until_it_is_replaced_or_five_minutes_have_passed() {
 }
 
 #[test]
-fn a_gateway_that_starts_with_the_node_replaces_one_of_its_stored_map() {
-    let (mut roster, second) = (GatewayRoster::default(), 1_000_000);
+fn a_gateway_that_died_before_the_node_started_is_not_missed() {
+    let (mut roster, at) = (GatewayRoster::default(), |seconds: u64| Moment(seconds * 1_000_000));
     let [old, new] = [(GatewayId(1 << 32), "old"), (GatewayId(2 << 32), "new")];
-    for (seconds, gateways) in (0..).zip([&[old][..], &[old, new], &[new]]) {
-        roster.follow(Moment(seconds * second), gateways.iter().copied());
-    }
-    assert!(roster.missing(Moment(2 * second)).is_empty());
+    roster.follow(at(0), 1, [old].into_iter());
+    roster.hear_directory(at(1), 2);
+    roster.follow(at(1), 2, [old, new].into_iter());
+    roster.follow(at(5), 3, [new].into_iter());
+    assert_eq!(roster.missing(at(5)).concat(), "");
+    roster.follow(at(60), 4, [].into_iter());
+    assert_eq!(roster.missing(at(60)).concat(), "new");
 }

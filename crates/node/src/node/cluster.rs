@@ -149,7 +149,7 @@ impl Node {
         let badge = &mut self.context.peers.badge;
         if badge.map_version != map.version {
             let gateways = map.gateways.iter().map(|(id, entry)| (*id, entry.url.as_str()));
-            self.cluster.gateway_roster.follow(self.context.now, gateways);
+            self.cluster.gateway_roster.follow(self.context.now, map.version, gateways);
         }
         (badge.history, badge.map_version) = (map.world.history, map.version);
         if self.context.map_reshaped {
@@ -502,6 +502,7 @@ impl Node {
             self.cluster.version_to_reach = Some(map_version);
         }
         self.cluster.report_taken_at = self.context.now;
+        self.cluster.gateway_roster.hear_directory(self.context.now, map_version);
         if is_stalled {
             self.doubt_map();
         }
