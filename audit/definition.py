@@ -102,7 +102,7 @@ class Frame:
             walk = Walk(self, select, is_late=False)
             early = walk.finish()
             for key in early.keys() | changes.keys():
-                is_new = key[1] > self.floors.get(key[0], 0) or key[0] in walk.entered
+                is_new = key[1] > self.floors.get(key[0], 0) or (key[0], key[2]) in walk.entered
                 if early.get(key) != changes.get(key) and (key in changes or is_new):
                     changes[key] = (changes.get(key) or early[key])._replace(required=False)
         return changes, sorted(late.visited - self.end.keys())
@@ -149,7 +149,8 @@ class Walk:
         self.is_after = self.has_waited = False
         self.counted, self.reached = set(frame.start), set(frame.start)
         self.visited: set[int] = set()
-        self.entered: set[int] = set()  # Where it has followed a key, an owner or its rows to. No floor counts there.
+        # Each key, owner and owned row, with the shards that it was followed to. No floor keeps its changes there back.
+        self.entered: set[tuple[int, Row]] = set()
         self.followed: dict[Row, Step | None] = {}  # The last step of each, which may be its deletion.
         self.unknown: set[Row] = set()  # Those of them that a column has come to name, until their shards count.
         self.owner: Row | None = None
@@ -182,6 +183,8 @@ class Walk:
             is_new = step.op != "event" and step.row not in self.owned and self.is_owned(step)
             if is_new and all(map(self.shows_owned_rows, self.shards_of(step.row, step))):
                 self.owned[step.row] = step
+                if (step.shard, self.owner) in self.entered and step.shard == self.shard_of_owner():
+                    self.entered.add((step.shard, step.row))
         if moves_bound:
             self.last_rank.clear()
         changes = {}
@@ -250,7 +253,7 @@ class Walk:
         """Moves a followed or owned row on. Returns whether the select must be aimed anew."""
         is_key = self.aim.kind == "keys" and step.row in self.followed
         if step.op == "arrive" and (is_key or step.row == self.owner or step.row in self.owned):
-            self.entered.add(step.shard)
+            self.entered.add((step.shard, step.row))
         is_reaching, following = False, self.shards_of(step.row, step)[1]
         if step.before and self.owned.get(step.row) is step.before:
             del self.owned[step.row]
@@ -272,8 +275,10 @@ class Walk:
         return bool(self.owner and step.value is not None and step.row[0] in self.aim.tables and self.aim.owns(step))
 
     def shows_owned_rows(self, shard: int) -> bool:
-        owner = self.owner
-        return bool(owner) and (shard in self.counted or shard == self.shards_of(owner, self.followed[owner])[1])
+        return bool(self.owner) and (shard in self.counted or shard == self.shard_of_owner())
+
+    def shard_of_owner(self) -> int:
+        return self.shards_of(self.owner, self.followed[self.owner])[1]
 
     def may_count(self, shard: int) -> bool:
         frame = self.frame

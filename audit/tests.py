@@ -2,9 +2,11 @@
 
 import os
 import unittest
+from types import SimpleNamespace
 from unittest import mock
 
 from check import planted_edges
+from definition import Aim, Frame, Logs
 from play import cluster
 
 EDGE = "127.0.0.1:9001"
@@ -29,6 +31,35 @@ class PlantedFaults(unittest.TestCase):
         seen = planted_edges.edges.check(notes, {"post": 0}, tape)
         self.assertEqual(seen["clients asked to move by a stopping edge"], 1)
         self.assertTrue(planted_edges.is_caught("an edge stopping without a word", notes, lambda _: tape))
+
+
+class Definition(unittest.TestCase):
+    def test_only_a_followed_row_may_come_from_below_a_floor(self):
+        """A column comes to name an absent row, which is then born into shard 1, and a row that is there already."""
+        holder, absent, settled = (("player", key) for key in (1, 2, 3))
+        lives, log, stamps = {holder: [], absent: [], settled: []}, {0: [[]], 1: [[]]}, {0: [0], 1: [0]}
+        story = [
+            (1, settled, "insert", {"hp": 1}, None),
+            (0, holder, "insert", {"friends": []}, None),
+            (0, holder, "update", {"friends": [absent, settled]}, None),
+            (0, absent, "depart", {"hp": 1}, 1),
+            (1, absent, "arrive", {"hp": 1}, None),
+            (1, absent, "update", {"hp": 2}, None),
+            (1, settled, "update", {"hp": 2}, None),
+        ]
+        for stamp, (shard, row, op, value, to) in enumerate(story, 1):
+            step = SimpleNamespace(row=row, op=op, shard=shard, position=len(log[shard]), to=to, value=value)
+            step.before = lives[row][-1] if lives[row] else None
+            lives[row].append(step), log[shard].append([step]), stamps[shard].append(stamp)
+
+        def select(known):
+            named = known[holder].value["friends"] if holder in known else []
+            return Aim("keys", ["player"], lambda step: step.row in named, lambda step: step.value, [holder, *named])
+
+        logs = Logs(stamps.get, lambda shard, at: log[shard][at], lambda *_: 0, lives.get, lambda _: 0, None)
+        owed, _ = Frame(logs, {holder: lives[holder][0]}, {0: 1}, {0: 3, 1: 4}, floors={1: 4}).owed(select)
+        self.assertFalse(owed[1, 3, absent].required)
+        self.assertNotIn((1, 4, settled), owed)
 
 
 class Ports(unittest.TestCase):

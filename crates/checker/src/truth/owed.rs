@@ -67,8 +67,8 @@ pub struct Debt<'a> {
     pub has_dropped_a_name: bool,
     /// The rows that a select has named by key throughout the frame.
     pub always_named: BTreeSet<RowId>,
-    /// The shards into which a select followed a key, its owner or one of that owner's rows.
-    pub(super) entered: Vec<ShardId>,
+    /// Each key, owner and owned row, with the shards into which a select followed it.
+    pub(super) entered: Vec<(ShardId, RowId)>,
 }
 
 impl<'a> Debt<'a> {
@@ -97,7 +97,7 @@ impl<'a> Debt<'a> {
             // No floor keeps back the changes of a row that is already followed.
             let is_unseen = |due: &Due| {
                 floors.get(due.at().shard) < Some(due.at().position)
-                    || early.entered.contains(&due.at().shard)
+                    || early.entered.contains(&(due.at().shard, due.id()))
             };
             late.dues.extend(others.into_values().filter(is_unseen).map(|due| Due { verb: None, ..due }));
             late.was_rebound = true;

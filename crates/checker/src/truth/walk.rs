@@ -238,7 +238,9 @@ impl<'a, 'b> Walk<'a, 'b> {
             Shape::Rows(ids) => ids.contains(&id),
             _ => self.owner == Some(id) || self.owned.contains_key(&id),
         };
-        self.debt.entered.extend((timeline.edit(index).is_arrival() && is_shown).then_some(timeline.shard));
+        if timeline.edit(index).is_arrival() && is_shown {
+            self.debt.entered.push((timeline.shard, id));
+        }
         let mut moves_binding = false;
         if self.owned.get(&id).is_some_and(|held| self.leads_to(Stage::Held(*held), at)) {
             self.owned.remove(&id);
@@ -268,6 +270,13 @@ impl<'a, 'b> Walk<'a, 'b> {
                 .all(|it| self.shows_owned_rows(*it))
         {
             self.own(held);
+            let shard = at.0.shard;
+            if let Some(owner) = self.owner
+                && self.debt.entered.contains(&(shard, owner))
+                && self.span.shards_of(owner, self.followed[&owner].stage)[1] == shard
+            {
+                self.debt.entered.push((shard, held.version.id));
+            }
         }
     }
 
