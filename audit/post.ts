@@ -128,3 +128,4 @@ const shown = courier.with("at", "came", "went", "got", "back", "rang", ...Objec
 
 export const round = query({}, (q) => q.from(shown).within(20 + EDITION).of(courier, q.caller));
 export const colleagues = query({ keys: t.list(t.key()) }, (q, { keys }) => q.from(shown).keys(keys));
+export const foremost = query({}, (q) => q.from(shown).keys(q.caller).orderBy("got").limit(1));

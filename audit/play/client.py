@@ -11,7 +11,7 @@ from typing import NamedTuple
 from websockets.asyncio.client import connect
 from websockets.exceptions import WebSocketException
 
-from .encodings import Json
+from wire.encodings import Json
 
 SILENCE_S = 2
 LINGER_S = 1

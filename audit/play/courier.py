@@ -6,9 +6,10 @@ import json
 from collections import deque
 from contextlib import suppress
 
+from wire.encodings import Binary, Json
+
 from .client import Client, Tape
 from .door import knock
-from .encodings import Binary, Json
 from .player import MOST_UNANSWERED, NOBODY, jwt
 
 FIRST_KEY = 4_000_000

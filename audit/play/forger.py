@@ -2,15 +2,19 @@
 
 import asyncio
 import struct
+import time
 from contextlib import suppress
 
 from websockets.asyncio.client import connect
 
+from wire.encodings import PIECE, RESETS
+from wire.postcard import Reader, sized, uint
+
 from .client import LOST
-from .encodings import PIECE, RESETS
-from .postcard import Reader, sized, uint
 
 FRAME = 0
+OUTLASTS_A_SEAL_S: float = 3
+LIMITED: bytes = uint(1) + sized(b"foremost") + sized(b"\x00")  # Subscription 1, with no arguments.
 
 
 def view(radius):
@@ -50,15 +54,16 @@ async def first_frame(urls, credential, random, token=b"\x00", then=()):
 
 
 async def forge(urls, credential, random, tried):
-    """Gets a true token, presents it as it is and altered in four ways, and adds what each got to `tried`."""
+    """Gets true tokens, presents them as they are and altered in six ways, and adds what each got to `tried`."""
 
-    async def present(how, *parts):
+    async def present(how, *parts, **facts):
         with suppress(*LOST):
             reset, _, _ = await first_frame(urls, credential, random, token(*parts))
-            tried.append({"how": how, "reset": reset})
+            tried.append({"how": how, "reset": reset} | facts)
 
     try:
         _, frontier, seal = await first_frame(urls, credential, random, then=[uint(2) + view(1)])
+        sealed_by = time.time()
     except LOST:
         return
     (shard, position), *rest = frontier
@@ -70,3 +75,11 @@ async def forge(urls, credential, random, tried):
         present("another query", view(2), frontier, seal),
         present("another seal", view(1), frontier, seal[:at] + bytes([seal[at] ^ 1]) + seal[at + 1 :]),
     )
+    with suppress(*LOST):
+        _, ((shard, position), *rest), tagged = await first_frame(urls, credential, random, then=[uint(2) + LIMITED])
+        await present("unaltered", LIMITED, [(shard, position), *rest], tagged)
+        await present("the next position, with a limit", LIMITED, [(shard, position + 1), *rest], tagged)
+    await asyncio.sleep(OUTLASTS_A_SEAL_S)
+    with suppress(*LOST):
+        _, later, _ = await first_frame(urls, credential, random, then=[uint(2) + view(1)])
+        await present("a later frontier", view(1), later, seal, sealed=frontier, sealed_by=sealed_by, claimed=later)

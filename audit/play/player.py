@@ -9,9 +9,10 @@ from collections import deque
 from contextlib import suppress
 from itertools import count
 
+from wire.encodings import Binary, Json
+
 from .client import Client, Tape
 from .cluster import PATIENCE_S
-from .encodings import Binary, Json
 
 FIRST_KEY = 1_000_001
 NOBODY = 999_999  # No player has this key, so gifts to it come back.

@@ -5,11 +5,12 @@ import json
 import time
 from random import Random
 
+from wire.encodings import Binary, Json
+
 from .cluster import PATIENCE_S, CannotRun, until
 from .courier import hire, read_dead_letters
 from .door import PAIRED, stay_on_one_of_two, stay_through_reloads, try_the_door
 from .edges import count_moves, try_tls
-from .encodings import Binary, Json
 from .flood import flood_as_a_guest
 from .forger import forge
 from .game import MOST_EDITIONS, publish, try_to_harm

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import os
+import random
 import re
 import shutil
 import signal
@@ -15,7 +16,7 @@ from pathlib import Path
 
 JWT_SECRET = "only-for-the-record-check-0123456789"
 OLD_SECRET, NEW_SECRET = "the-old-signing-secret-0123456789", "the-new-signing-secret-0123456789"
-EXTRAS = "growth", "moves", "io", "jumps", "backup", "guests", "loads"
+EXTRAS = "growth", "moves", "io", "jumps", "backup", "guests", "loads", "links"
 COLUMNS, ROWS, ZONE_METRES, WARES = 8, 4, 50, 200
 GATEWAYS, EDGES = 3, 2
 GAME = Path(__file__).with_name("game.ts").read_text()
@@ -395,10 +396,23 @@ async def cut_power_in_a_move(cluster, rng):
     await asyncio.sleep(3)  # Only a node that has been up for three seconds is given replicas.
 
 
+async def cut_links(cluster: Cluster, rng: random.Random, seconds: float) -> None:
+    """Some nodes each lose one other node or one gateway. The node through which they then talk may fail too."""
+    status = json.loads(await cluster.tool("status", "--json", seconds=5) or '{"nodes": [], "gateways": []}')
+    third, *victims = rng.sample(cluster.nodes, rng.randint(2, len(cluster.nodes)))
+    hits = [hit(cluster, third, rng.choice(["kill", "pause"]), seconds / 3, seconds / 2)] if rng.random() < 0.4 else []
+    for victim in victims:
+        peers = [f"node {node['id']}" for node in status["nodes"] if not node["address"].endswith(f":{victim.port}")]
+        peers += [f"gateway {gateway['id']}" for gateway in status["gateways"]]
+        hits += [hit(cluster, victim, f"cut {rng.choice(peers)}", seconds)] if peers else []
+    await asyncio.gather(*hits)
+
+
 def extra_faults(cluster, servers):
     faults = {"growth": ["lag and publish"] * 12}
     if servers is cluster.nodes:
         faults["moves"] = ["move and power"] * 24
+        faults["links"] = ["links"] * 40
         faults["io"] = [f"flaky {when} {percent}" for when in ("start", "run") for percent in (1, 3, 10, 30)] * 4
         faults["jumps"] = [f"clock_ahead {JUMP_SECONDS * 1000}"] * 16
     return [fault for extra in cluster.extras for fault in faults.get(extra, ())]
@@ -454,6 +468,8 @@ async def trouble(cluster, servers, rng, end):
         elif fault.startswith("flaky"):  # On most nodes at once, since one alone could lose all its files unnoticed.
             victims = rng.sample(servers, rng.choice([1, len(servers) - 1, len(servers), len(servers)]))
             await asyncio.gather(*(hit(cluster, server, fault, seconds) for server in victims))
+        elif fault == "links":
+            await cut_links(cluster, rng, 2 + seconds)
         elif fault == "move and power":
             await cut_power_in_a_move(cluster, rng)
         elif fault == "all power":

@@ -44,6 +44,9 @@ def servers(history, findings):
         if fact["what"] == "drain before a power cut":
             findings.seen["power cuts during drains"] += 1
     findings.seen["faults"] += len(history.record.faults)
+    findings.seen["cut links"] += sum(fault.startswith("cut ") for *_, fault in history.record.faults)
+    for fact in history.record.facts:
+        findings.seen.update(fact["counts"] if fact["what"] == "forms read" else {})
     findings.seen["transactions"] += len(history.record.log)
     findings.seen["moves"] += len(history.arrivals)
 

@@ -27,6 +27,8 @@ from cluster import (
     until,
 )
 
+from wire.encodings import Binary, Json, forms_read
+
 PLAYERS, GUILDS, TOTEMS = range(1, 25), range(101, 104), range(201, 205)
 OUTLAWS, TWO_TABS, NOBODY, MASTER, SERVICE = range(19, 25), (1, 2, 19, 20), 999, 900, 901
 QUITTERS = 2, 4, 6, 7, 9, 14
@@ -47,15 +49,21 @@ def jwt(key, roles):
 class Socket:
     """Just enough of a WebSocket."""
 
-    async def open(self, port):
+    async def open(self, port, encoding: type[Json | Binary] = Json):
+        self.encoding, self.unread = encoding(), collections.deque()
         self.reader, self.writer = await asyncio.open_connection("127.0.0.1", port, limit=1 << 18)
         self.writer.write(
             b"GET / HTTP/1.1\r\nHost: 127.0.0.1\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
-            b"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Protocol: zonedb.v2.json\r\n\r\n"
+            b"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Protocol: %s\r\n\r\n"
+            % encoding.subprotocol.encode()
         )
         if not (await self.reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 101"):
             raise ConnectionError("not upgraded")
         return self
+
+    def say(self, *messages: dict) -> None:
+        for data in self.encoding.ready(*messages):
+            self.send(data, self.encoding.opcode)
 
     def send(self, payload, opcode=1):
         size = len(payload)
@@ -69,7 +77,13 @@ class Socket:
         if not self.writer.is_closing():
             self.writer.write(bytes([128 + opcode]) + length + bytes(4) + payload)
 
-    async def receive(self):
+    async def receive(self) -> dict:
+        while not self.unread:
+            self.unread += self.encoding.decode(await self.receive_bytes())
+            self.say()
+        return json.loads(self.unread.popleft())
+
+    async def receive_bytes(self) -> bytes:
         message = b""
         while True:
             first, size = await self.reader.readexactly(2)
@@ -83,7 +97,7 @@ class Socket:
             elif first & 15 != 10:
                 message += payload
                 if first & 128:
-                    return json.loads(message)
+                    return message
 
 
 def somewhere(rng):
@@ -115,6 +129,7 @@ class Client:
         self.file = open(world.folder / "clients" / f"{name}.jsonl", "w")
         self.socket, self.frames, self.dials, self.tags, self.ids, self.history = None, 0, 0, 0, 0, None
         self.restless = key % 3 == 0  # The others never hang up, so that edges have to move them.
+        self.encoding, self.wants_partial_resets = Binary if key % 2 else Json, key % 4 < 2
         self.interrupt, self.away, self.deaf_until, self.failed, self.rejoin = None, 0, 0, {}, None
         self.corner, self.outcomes, self.frontier = self.rng.choice(CORNERS), {}, {}
         self.new_session()
@@ -132,7 +147,7 @@ class Client:
             if message["type"] == "call":
                 message = {**message, "settled_below": next(iter(self.unanswered))}
             self.record("send", m=message)
-            self.socket.send(json.dumps(message).encode())
+            self.socket.say(message)
 
     def tag(self):
         self.tags += 1
@@ -161,7 +176,7 @@ class Client:
             )
             began = time.time()
             try:
-                socket = await asyncio.wait_for(Socket().open(server.port), 1.5)
+                socket = await asyncio.wait_for(Socket().open(server.port, self.encoding), 1.5)
             except (OSError, EOFError, asyncio.TimeoutError):
                 self.failed[server.name] = time.time()
                 await asyncio.sleep(self.rng.uniform(0.02, 0.2))
@@ -196,11 +211,11 @@ class Client:
         frame, self.live = None, {}
         if self.tokens:
             frame, hello["token"], self.live = self.tokens[-1]
-        self.record(
-            "open", server=server.name, began=began, key=self.key, session=self.session, roles=roles, resumes=frame
-        )
+        hello["partial_resets"] = self.wants_partial_resets
+        opening = dict(server=server.name, began=began, key=self.key, session=self.session, roles=roles, resumes=frame)
+        self.record("open", **opening, partial_resets=self.wants_partial_resets)
         self.socket = socket
-        socket.send(json.dumps(hello).encode())
+        socket.say(hello)
         for id in self.live.keys() - self.wanted.keys():
             self.send(dict(type="unsubscribe", id=id))
         for id in sorted(self.wanted.keys() - self.live.keys()):
@@ -270,7 +285,7 @@ class Client:
         while True:
             await asyncio.sleep(2)
             if self.socket:
-                self.socket.send(b'{"type":"ping"}')
+                self.socket.say({"type": "ping"})
 
     def step(self):
         rng = self.rng
@@ -605,5 +620,6 @@ class World:
             server.look()
         await asyncio.sleep(3)  # The log must reach further than any client's record.
         cluster.note_panics()
+        cluster.note("forms read", counts=forms_read)
         cluster.note("end", follower=cluster.follower.poll())
         await cluster.wait_for_follower()

@@ -3,6 +3,7 @@
 import bisect
 import collections
 import math
+from collections.abc import Collection
 
 import queries
 from cluster import shunned
@@ -65,6 +66,8 @@ class Stream:
                 self.is_welcome, self.listening_since = True, max(self.listening_since, event["t"])
             elif kind == "deaf":
                 self.listening_since = max(self.listening_since, event["until"])
+            elif kind == "garbled":
+                self.fail("P1", f"a message cannot be read: {message}")
             elif kind == "redirect":
                 self.fail("L4", "a redirect, though no server here redirects")
             elif kind == "stalled":
@@ -94,10 +97,13 @@ class Stream:
     def is_redefined(self, ids):
         return self.held.shunned != self.shunned and any(self.asked[id][0] == "friends" for id in ids)
 
-    def has_new_column(self):
+    def has_new_column(self, ids):
         """A query that shows all of a table's columns means something else once a publish has added one."""
-        shows_all = any(self.asked[id][0] in ("bag", "inspect") for id in self.held.results)
+        shows_all = any(self.asked[id][0] in ("bag", "inspect") for id in ids)
         return "growth" in self.history.record.extras and self.held.edition != self.edition and shows_all
+
+    def may_be_cut(self, ids: Collection[int]) -> bool:
+        return self.is_redefined(ids) or self.has_new_column(ids)
 
     def lacks_role(self, id):
         return self.asked[id][0] == "inspect" and "gm" not in self.opening["roles"]
@@ -122,6 +128,12 @@ class Stream:
             }:
                 self.fail("R2", f"{shard}:{position} needs {behind}, and the frame ends at {end}")
         results = {id: result for id, result in held.results.items() if id not in self.failed}
+        if self.opening.get("partial_resets") and not frame["reset"]:
+            for id in (section["subscription"] for section in frame["sections"] if section["fresh"]):
+                if id in results and self.may_be_cut([id]):
+                    self.seen["results replaced alone"] += 1
+                    self.waiting[id] = {}
+                    del results[id]
         if frame["reset"]:
             self.reset(frame, time)
             self.waiting |= dict.fromkeys(results, {})
@@ -225,7 +237,7 @@ class Stream:
         shards, retention = self.history.shards, self.history.record.setup["retention"]
         missed = [shards[shard].times[at + 1] for shard, at in self.held.frontier.items() if at < shards[shard].end]
         behind = time - min(missed, default=time)
-        if frame["reset"] != "expired" and (self.is_redefined(self.held.results) or self.has_new_column()):
+        if frame["reset"] != "expired" and self.may_be_cut(self.held.results):
             return
         is_rotated = any(fact["what"] == "rotated" and fact["t"] < time for fact in self.history.record.facts)
         if is_rotated and (frame["reset"] == "bad_token" or (frame["reset"] == "expired" and behind < retention - 0.5)):

@@ -3,27 +3,32 @@
 import asyncio
 import json
 import zlib
+from collections import Counter
 
 from . import postcard
 from .postcard import Reader, counted, sized, uint
 
 FRONTIER_TAG_BYTES: int = 8
 RESETS = ["expired", "bad_token", "redefined"]
-OPS = ["insert", "update", "remove", "enter", "leave"]
+OPS = ["insert", "update", "remove", "enter", "leave", "event"]
 CODES = "protocol unauthorized unknown_name bad_arguments limit overloaded unavailable idle clock expired forbidden".split()
 PIECE, DEFLATED_PIECE = 9, 10
-FEATURES = 1 | 2
+FEATURES, PARTIAL_RESETS = 1 | 2, 4
 NAMING_UPDATE, SKIP = 0x30, 0x38
 # A short update's tag, the bits of that tag, the bits of each half of its step, and whether cells follow.
 FORMS = [(0b1, 1, 6, False), (0b010, 3, 9, False), (0b110, 3, 13, False), (0b00100, 5, 0, True), (0b01100, 5, 12, True)]
 schemas = {}  # By version, for all the clients of a process.
+forms_read: Counter[str] = Counter()  # By those clients, so that a run can show that it has met each form.
 
 
 class Json:
-    subprotocol = "zonedb.v2.json"
+    subprotocol, opcode = "zonedb.v2.json", 1
 
     async def encode(self, text):
         return text
+
+    def ready(self, *messages: dict) -> list[bytes]:
+        return [json.dumps(message).encode() for message in messages]
 
     def decode(self, text: str) -> list[str]:
         return [text]
@@ -32,13 +37,14 @@ class Json:
 class Binary:
     """Keeps the books that a gateway keeps for a JSON client, and makes a like token of them."""
 
-    subprotocol = "zonedb.v3.binary"
+    subprotocol, opcode = "zonedb.v3.binary", 2
 
     def __init__(self):
         self.history = self.version = None
         self.seal: bytes = b""
         self.floors, self.frontier, self.held, self.asked, self.failed = {}, {}, {}, {}, set()
         self.pieces, self.has_schema = [], asyncio.Event()
+        self.unsent: list[dict] = []
         self.last_call: dict | None = None
         self.last_answer = {"number": 0, "shard": 0, "position": 0}
         self.last_frontier: dict[str, int] = {}
@@ -48,6 +54,22 @@ class Binary:
 
     async def encode(self, text):
         message = json.loads(text)
+        if not self.can_pack(message):
+            await self.has_schema.wait()
+        return self.pack(message)
+
+    def ready(self, *messages: dict) -> list[bytes]:
+        """What can be sent now, for a client that cannot wait. It asks again for the rest once it has been welcomed."""
+        self.unsent += messages
+        packed = []
+        while self.unsent and self.can_pack(self.unsent[0]):
+            packed.append(self.pack(self.unsent.pop(0)))
+        return packed
+
+    def can_pack(self, message: dict) -> bool:
+        return "args" not in message or self.has_schema.is_set()
+
+    def pack(self, message: dict) -> bytes:
         match message["type"]:
             case "hello":
                 return uint(0) + self.hello(message)
@@ -55,7 +77,6 @@ class Binary:
                 return uint(3) + uint(message["id"])
             case "ping":
                 return uint(4)
-        await self.has_schema.wait()
         schema = schemas[self.version]
         if message["type"] == "subscribe":
             id, name = message["id"], message["query"]
@@ -88,8 +109,9 @@ class Binary:
             self.has_schema.set()
         known = b"\x01" + uint(self.history) + uint(self.version) if self.version else b"\x00"
         start = sized(hello["credential"].encode()) + uint(hello["session"]) + uint(hello["connection"])
-        positions = postcard.frontier(self.floors) + postcard.frontier(hello["answered"])
-        return start + bytes([hello["redirected"]]) + known + positions + token + uint(FEATURES)
+        positions = postcard.frontier(self.floors) + postcard.frontier(hello.get("answered", {}))
+        features = FEATURES | PARTIAL_RESETS * hello.get("partial_resets", False)
+        return start + bytes([hello.get("redirected", False)]) + known + positions + token + uint(features)
 
     def decode(self, data: bytes) -> list[str]:
         """The whole messages that a WebSocket message brings. One that cannot be read is recorded as such."""
@@ -108,6 +130,7 @@ class Binary:
                 if reader.byte():
                     pieces, self.pieces = self.pieces, []
                     whole = b"".join(pieces) if rest[0] == PIECE else zlib.decompress(b"".join(pieces), wbits=-15)
+                    forms_read["compressed frames"] += rest[0] == DEFLATED_PIECE
                     messages.append(self.message(whole) | {"pieces": len(pieces)})
             elif rest or not messages:
                 messages.append(self.message(rest))
@@ -156,7 +179,8 @@ class Binary:
         self.version = version
         calls = schemas.setdefault(version, schema).calls
         self.has_schema.set()
-        defaults = [{"name": name, "params": [{"default": p.default} for p in calls[name]]} for name in calls]
+        params = lambda name: [{"name": param.name, "default": param.default} for param in calls[name]]
+        defaults = [{"name": name, "params": params(name)} for name in calls]
         return {"game_version": version, "schema": {"calls": defaults}}
 
     def frame(self, reader):
@@ -177,6 +201,7 @@ class Binary:
         self.floors = {shard: at for shard, at in (self.floors | self.frontier | left).items() if shard not in frontier}
         self.frontier = self.last_frontier = frontier
         self.seal = seal if len(seal) > FRONTIER_TAG_BYTES else self.seal[: len(self.seal) - len(seal)] + seal
+        forms_read["frames with no whole seal"] += len(seal) <= FRONTIER_TAG_BYTES
         books = [[id, *query] for id, query in sorted(self.held.items())]
         token = json.dumps([self.history, self.version, self.floors, frontier, books, self.seal.hex()])
         frame = {"type": "frame", "reset": reset, "frontier": frontier, "left": left}
@@ -203,11 +228,11 @@ class Binary:
         id, key = reader.row()
         table, shown = reader.schema.tables[id], reader.schema.queries[self.asked[subscription][0]].shown
         op |= {"table": table.name, "key": key}
-        if kind in ("insert", "enter"):
+        if kind in ("insert", "enter", "event"):
             defaults = {column.name: column.default for column in table.columns.values() if shown[id] >> column.id & 1}
-            op["row"] = {table.key: key} | defaults | reader.cells(table)
+            op["row"] = ({} if kind == "event" else {table.key: key}) | defaults | reader.cells(table.columns)
         elif kind == "update":
-            op["row"] = {table.key: key} | reader.cells(table)
+            op["row"] = {table.key: key} | reader.cells(table.columns)
         if 0 in table.columns and table.columns[0].name in op.get("row", {}):
             self.points[subscription, id, key] = op["row"][table.columns[0].name]
         if name is not None:
@@ -220,13 +245,14 @@ class Binary:
         id, key, shard, unit = self.names[subscription, (word >> 6) % 2**13]
         table, start = reader.schema.tables[id], least.get(shard, 1)
         row = {table.key: key}
+        forms_read["short updates"] += 1
         if bits:
             old, millimetres = self.points[subscription, id, key], {1: 1, 2: 10, 3: 100, 4: 1000}[unit]
             steps = {"x": signed(word >> 19, bits), "y": signed(word >> 19 + bits, bits)}
             new = {axis: (round(old[axis] * 1000) + step * millimetres) / 1000 for axis, step in steps.items()}
             row[table.columns[0].name] = self.points[subscription, id, key] = new
         op = {"op": "update", "shard": shard, "position": start + (word - start) % 64 + 64 * skipped}
-        return op | {"table": table.name, "key": key, "row": row | (reader.cells(table) if has_cells else {})}
+        return op | {"table": table.name, "key": key, "row": row | (reader.cells(table.columns) if has_cells else {})}
 
 
 def signed(word: int, bits: int) -> int:
@@ -238,9 +264,9 @@ def subscription(id, name, args_in_hex):
 
 
 def answer(reader):
-    number, outcome = reader.uint(), ("committed", "rejected", "refused", "unknown")[reader.uint()]
+    number, outcome = reader.uint(), ("committed", "rejected", "refused", "unknown", "failed")[reader.uint()]
     answer = {"type": "answer", "number": number, "outcome": outcome}
-    if outcome in ("committed", "rejected"):
+    if outcome in ("committed", "rejected", "failed"):
         answer |= {"shard": reader.uint(), "position": reader.uint()}
         answer |= {"value": reader.value()} if outcome == "committed" else {"reason": reader.string()}
     return answer | ({"error": error(reader)} if outcome == "refused" else {})

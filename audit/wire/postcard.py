@@ -5,7 +5,7 @@ import io
 import struct
 from typing import NamedTuple
 
-BOOL, INT, FLOAT, TEXT, BYTES, KEY, POINT, PLACE, LIST = range(9)
+BOOL, INT, FLOAT, TEXT, BYTES, KEY, POINT, PLACE, LIST, STRUCT, ENUM = range(11)
 
 
 def uint(n):
@@ -40,6 +40,8 @@ def packed(type, value):
         return b"\x06" + sized(base64.b64decode(value))
     if kind == POINT:
         return b"\x07" + struct.pack("<ii", round(value["x"] * 1000), round(value["y"] * 1000))
+    if kind == ENUM:
+        return b"\x0b" + next(uint(id) for id, (name, _) in inner[0].items() if name == value) + cells([], {})
     return b"\x09" + counted([packed(inner, item) for item in value])
 
 
@@ -76,7 +78,7 @@ class Schema(NamedTuple):
 class Reader:
     def __init__(self, data, schema=None):
         self.stream, self.size, self.schema = io.BytesIO(data), len(data), schema
-        self.read = self.stream.read
+        self.read, self.table_id = self.stream.read, self.byte
 
     def is_at_end(self):
         return self.stream.tell() == self.size
@@ -109,9 +111,10 @@ class Reader:
 
     def row(self):
         w = self.uint()
-        return w & 255, (w >> 9) + (w >> 8 & 1) * 2**52
+        return (w & 255) + (w >> 61) * 256, (w >> 9) % 2**52 + (w >> 8 & 1) * 2**52
 
-    def packed(self):
+    def packed(self, type: tuple = ()):
+        """A struct or a variant can be read only by its type."""
         match self.byte():
             case tag if tag >= 128:
                 return tag - 128
@@ -132,55 +135,79 @@ class Reader:
                 table, key = self.row()
                 return {"table": self.schema.tables[table].name, "key": key}
             case 9:
-                return self.list(self.packed)
+                return self.list(lambda: self.packed(type[1:]))
+            case 10:
+                return self.struct(type[1])
+            case 11:
+                name, fields = type[1][self.uint()]
+                value = {"kind": name} | self.struct(fields)
+                return value if any(fields for _, fields in type[1].values()) else name
         raise ValueError("a value has an unknown tag")
 
-    def value(self):
-        return Reader(self.bytes(), self.schema).packed()
+    def value(self, type: tuple = ()):
+        return Reader(self.bytes(), self.schema).packed(type)
 
-    def cells(self, table):
+    def cells(self, fields: dict) -> dict:
         mask = self.uint()
-        return {table.columns[id].name: self.packed() for id in range(mask.bit_length()) if mask >> id & 1}
+        return {fields[id].name: self.packed(fields[id].type) for id in range(mask.bit_length()) if mask >> id & 1}
+
+    def struct(self, fields: dict) -> dict:
+        return {field.name: field.default for field in fields.values()} | self.cells(fields)
 
     def type(self):
         kind = self.uint()
         if kind == INT:
             self.int(), self.int()
         elif kind == PLACE:
-            self.byte(), self.maybe(self.byte)
+            self.byte(), self.maybe(self.table_id)
+        elif kind == STRUCT:
+            self.string()
+            return kind, self.fields()
+        elif kind == ENUM:
+            self.string()
+            return kind, dict(self.list(lambda: (self.uint(), (self.string(), self.fields()))))
         return (kind, *self.type()) if kind == LIST else (kind,)
 
     def field(self):
         id, name, type, _optional = self.byte(), self.string(), self.type(), self.byte()
-        return Field(id, name, type, self.maybe(self.value))
+        return Field(id, name, type, self.maybe(lambda: self.value(type)))
+
+    def fields(self) -> dict:
+        return {field.id: field for field in self.list(self.field)}
 
     def operand(self):
-        return (self.value, self.byte, lambda: None)[self.uint()]()
+        column = lambda: (self.table_id(), self.operand(), self.byte())
+        (self.bytes, self.byte, lambda: None, column)[self.uint()]()
 
     def select(self):
         """Its sources. The rest is read past."""
-        sources = self.list(lambda: (self.byte(), self.uint()))
+        sources = self.list(lambda: (self.table_id(), self.uint()))
         self.maybe(self.operand)
+        self.scope()
+        self.list(lambda: (self.string(), self.uint(), self.operand()))
+        return sources
+
+    def scope(self) -> None:
         match self.uint():
             case 0:
-                self.maybe(self.byte), self.operand(), self.operand(), self.maybe(self.operand)
+                self.maybe(self.table_id), self.operand(), self.operand(), self.maybe(self.operand)
             case 1:
                 self.operand(), self.operand()
             case 2:
                 self.operand()
             case 3:
-                self.byte(), self.operand()
-        self.list(lambda: (self.string(), self.uint(), self.operand()))
-        return sources
+                self.table_id(), self.operand()
+            case 4:
+                self.scope(), self.string(), self.byte(), self.maybe(self.operand)
 
     def table(self):
-        id, name, key, columns = self.byte(), self.string(), self.string(), self.list(self.field)
+        id, name, key, columns = self.table_id(), self.string(), self.string(), self.fields()
         self.list(self.byte)
-        return id, Table(name, key, {column.id: column for column in columns})
+        return id, Table(name, key, columns)
 
     def call(self):
         name, params = self.string(), self.list(self.field)
-        self.byte(), self.maybe(self.byte)
+        self.table_id(), self.maybe(self.byte)
         return name, params
 
     def query(self):
@@ -188,6 +215,13 @@ class Reader:
         return name, Query(params, dict(source for select in self.list(self.select) for source in select))
 
     def whole_schema(self):
-        schema = Schema(*(dict(self.list(read)) for read in (self.table, self.call, self.query)))
-        self.maybe(self.byte)
+        lists = lambda: Schema(*(dict(self.list(read)) for read in (self.table, self.call, self.query)))
+        schema, trailer = lists(), self.uint()
+        if trailer == 3:
+            self.table_id = self.uint
+            schema = lists()
+        if trailer == 1:
+            self.table_id()
+        elif trailer:
+            self.maybe(self.table_id), self.list(self.bytes)
         return schema
