@@ -23,4 +23,4 @@ Tracing asks for the history since the naming, whatever the floor (`join_with_pa
 ## The fourth seed
 
 In seed 805 the engine is right, and the oracle and the checker are too narrow. Both allow two outcomes: every joining shard counts at once, or each choice is made as late as it may be.
-Here a shard counted late, while an absent owner whose later life was in that shard was followed at once. A row that arrived for that owner came as an insert, which is true, and is in neither outcome.
+Here a shard counted late, while an absent owner whose later life was in that shard was followed at once. A row that arrived for that owner came as an insert, which is true, and is in neither outcome. [queries-2641](queries-2641-oracle-disagrees-on-owned-rows.md) added a third.

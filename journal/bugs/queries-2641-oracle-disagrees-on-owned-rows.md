@@ -1,23 +1,22 @@
 # queries-2641: The oracle disagrees with some frames of owned rows
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
-`ORACLE_SEEDS=1000..4000 cargo test -p zonedb-views --test oracle frames_hold` failed on these seeds, after the fix of queries-2640. Seed 1434 also fails on commit 23eaebad. A change to the engine's prices may shift the seeds.
+`ORACLE_SEEDS=1000..4000 cargo test -p zonedb-views --test oracle frames_hold` failed on six seeds after the fix of queries-2640, and seed 805 still failed. An `ownedBy` query got an insert that it was not owed, lacked one, or lost a shard that it still touched.
 
-| Seeds | What was wrong | Who says so |
-|---|---|---|
-| 1434, 3996 | An `ownedBy` query that a column aims got an insert that it was not owed. In 1434 the row was inserted, left, and was inserted again with the same value as it was forwarded to its owner | The evaluator and the checker |
-| 1567, 3494 | Such a query was not sent an insert in a shard that joined during a long frame | Both |
-| 3569, 3692 | A frame left a shard that a subscription still touched for an owned row | The checker alone |
+## Causes and fixes
 
-In the run with made-up frontiers, seed 833 had an insert that was not owed too.
+| Seeds | Who was wrong | Cause | Fix |
+|---|---|---|---|
+| 1434 | The engine | While a column names no owner, no feed need carry the query's tables. When it came to name one, the walk widened only the feeds of that owner's shards. In the frame's other zones it missed the changes of rows that were chasing the owner, and took a departure for an insert | The walk requires those tables in every zone of the frame's start (`reach_target`) |
+| 3692 | The engine | When another query brought a zone into the frontier, the stream looked for stray rows only if some row had entered the result. A stray that did not enter went unnoticed, and its zone was dropped later | The stream asks where the owner's rows are whenever its shards change (`Walk::has_strays`) |
+| 1567, 3494, 3996 | Both judges | A player who was its own pal named another pal and crossed a border in one transaction. The judges had the select reach the zone for which the former owner's rows left, so they expected changes there | Those rows lead nowhere, since the query no longer touches that zone (L3). `docs/guarantees.md` left this open and now says it |
+| 805 | Both judges | The guarantees say that an absent row *may* wait for the shards of its later life. The judges allowed it to be followed sooner only if every shard counted at once | They compute a third outcome, in which shards count late and such a row waits only for its home |
 
-## Cause
+Seed 3569 had the symptom of 3692, but another change had shifted its course before it could be traced.
 
-It has not been traced, and nor has whether the engine or its judges are wrong. The [fourth seed of queries-2640](queries-2640-floor-hides-a-short-history.md#the-fourth-seed) shows one way in which the judges are too narrow, but seed 1434 has no joining shard.
+## Tests
 
-## Test
-
-`the_rows_of_an_owner_that_a_column_names_have_just_their_changes` in `crates/views/tests/oracle/main.rs` is expected to fail.
+Four tests in `crates/views/tests/oracle/main.rs` run the seeds of the table. A change to the engine's prices may shift their course.

@@ -86,8 +86,8 @@ impl<'a> Debt<'a> {
         }
         let walk = |joining| Walk::new(lens, query_binding, from, floors, end, joining).finish();
         let (mut late, is_certain) = walk(Joining::Latest);
-        if !is_certain {
-            let (early, _) = walk(Joining::AtOnce);
+        let earlier = [Joining::AtOnce, Joining::LatestWithoutLaterLife];
+        for (early, _) in earlier.into_iter().filter(|_| !is_certain).map(walk) {
             let mut others: FastMap<_, _> =
                 early.dues.iter().map(|due| ((due.at(), due.edit), *due)).collect();
             for due in &mut late.dues {

@@ -17,6 +17,8 @@ pub enum Joining {
     AtOnce,
     /// Only after all that the client has seen of it, and all that the first frontier needs of it.
     Latest,
+    /// The same, except that a newly named row which does not exist waits for its home alone.
+    LatestWithoutLaterLife,
 }
 
 /// A row that the select names, is centred on or reads a column of.
@@ -157,11 +159,16 @@ impl<'a, 'b> Walk<'a, 'b> {
         let before: SmallVec<[_; 2]> = indexes.clone().map(|index| self.before((timeline, index))).collect();
 
         self.now.is_after = true;
-        let mut moves_binding = false;
+        let (mut moves_binding, mut leads, owner) = (false, Vec::new(), self.owner);
         for index in indexes.clone() {
-            moves_binding |= self.advance((timeline, index));
+            moves_binding |= self.advance((timeline, index), &mut leads);
         }
         if moves_binding {
+            self.bind_again();
+        }
+        // The rows of an owner that this transaction has stopped naming lead nowhere.
+        leads.retain(|shard| self.owner == owner && self.reach(*shard));
+        if !leads.is_empty() {
             self.bind_again();
         }
         indexes.clone().for_each(|index| self.gain((timeline, index)));
@@ -232,7 +239,8 @@ impl<'a, 'b> Walk<'a, 'b> {
     }
 
     /// Moves a followed or owned row on over an edit. Returns whether the select must be aimed anew.
-    fn advance(&mut self, at @ (timeline, index): EditAt<'a>) -> bool {
+    /// If an owned row keeps its owner, the shard of its next edit is added to `leads`.
+    fn advance(&mut self, at @ (timeline, index): EditAt<'a>, leads: &mut Vec<ShardId>) -> bool {
         let (id, stage) = (timeline.edit(index).id, Stage::after(at));
         let is_shown = match self.lens.shape(&self.query_binding) {
             Shape::Rows(ids) => ids.contains(&id),
@@ -246,7 +254,7 @@ impl<'a, 'b> Walk<'a, 'b> {
             self.owned.remove(&id);
             if let Some(kept) = stage.held().filter(|held| self.is_owned(held)) {
                 self.own(kept);
-                moves_binding = self.reach(self.span.shards_of(id, stage)[1]);
+                leads.push(self.span.shards_of(id, stage)[1]);
             }
         }
         if let Some(followed) = self.followed.get(&id).filter(|it| self.leads_to(it.stage, at)) {
@@ -318,7 +326,7 @@ impl<'a, 'b> Walk<'a, 'b> {
     }
 
     fn may_count(&mut self, shard: ShardId) -> bool {
-        let is_late = self.joining == Joining::Latest
+        let is_late = self.joining != Joining::AtOnce
             && self.span.last_before_joining(shard, self.floors) >= Time { is_after: false, ..self.now };
         self.is_certain &= !is_late;
         !is_late
@@ -363,7 +371,9 @@ impl<'a, 'b> Walk<'a, 'b> {
         for id in Vec::from_iter(self.lens.anchors(&self.query_binding).filter(is_unknown)) {
             let stage = self.followed.get(&id).map_or_else(|| self.span.locate(id, self.now), |it| it.stage);
             let mut shards = Vec::from(self.span.shards_of(id, stage));
-            if let Stage::Absent(deletion) = stage {
+            if let Stage::Absent(deletion) = stage
+                && self.joining != Joining::LatestWithoutLaterLife
+            {
                 // A gateway finds out that a row was absent by tracing it back from where it is later.
                 let later =
                     self.span.history().life(id).into_iter().filter(|it| it.stamp() >= self.now.stamp);

@@ -326,7 +326,7 @@ impl Stream {
         });
         let is_reshaped = !left.is_empty() || draft.start.len() != draft.end.len();
         self.may_shrink =
-            may_shrink || draft.has_lost_part || draft.parts.iter().any(|it| it.has_met_owned_rows);
+            may_shrink || draft.has_lost_part || draft.parts.iter().any(|it| it.may_have_strays);
         if let Some((shared, position)) =
             self.frontier.last().filter(|(shard, _)| !draft.start.contains(*shard))
         {

@@ -1,7 +1,7 @@
 //! One subscription's part of a draft: a walk for each of its selections, and the section that they write.
 
 use super::band::Band;
-use super::binding::{Binding, Target};
+use super::binding::Binding;
 use super::reader::{Reader, Stop, Time};
 use super::scan::{Cuts, Scan};
 use super::section::{Output, Section};
@@ -24,8 +24,8 @@ pub struct Part {
     pub ops: Bytes,
     /// How many changes and events those have.
     pub changes: usize,
-    /// Whether the end has brought it rows of an owner, which may be apart from that owner.
-    pub has_met_owned_rows: bool,
+    /// Whether the new frontier may have rows that are apart from their owner, in shards that its walks have not read.
+    pub may_have_strays: bool,
     stage: Stage,
 }
 
@@ -56,7 +56,7 @@ impl Part {
             walks,
             ops: Bytes::new(),
             changes: 0,
-            has_met_owned_rows: false,
+            may_have_strays: false,
             stage: Stage::New,
         }
     }
@@ -184,7 +184,7 @@ impl Part {
             out
         });
         while let Some((index, scan)) = scans.last_mut() {
-            let (index, written) = (*index, out.bytes.len());
+            let index = *index;
             let (selection, Walk { base, binding, exceptions, band, .. }) =
                 (&query.plan.selections[index], &mut self.walks[index]);
             let section = &mut Section { selection, out, room, exceptions, is_closing: true };
@@ -199,12 +199,14 @@ impl Part {
             if section.is_full() {
                 return Err(Stop::TooLarge);
             }
-            if let Target::Owner(_) = binding.target {
-                self.has_met_owned_rows |= self.is_snapshot || cuts.is_reshaped && out.bytes.len() > written;
-            }
             if is_over && let Some((_, Scan::Nearest(_))) = scans.pop() {
                 let areas = Scan::of_areas(base.target.region(), binding.target.region(), true);
                 scans.extend(areas.into_iter().rev().map(|scan| (index, scan)));
+            }
+            let walk = &self.walks[index];
+            if is_over && walk.binding.target.owner().is_some() {
+                self.may_have_strays |=
+                    self.is_snapshot || cuts.is_reshaped && walk.has_strays(selection, cuts.after);
             }
             if !scans.is_empty() && request.is_spent() {
                 return Err(Stop::Budget);

@@ -17,6 +17,16 @@ pub enum Owed {
 
 pub type Changes = BTreeMap<(ShardId, Position, RowId), Owed>;
 
+/// When a shard that joins begins to count.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Joining {
+    AtOnce,
+    /// As late as it may.
+    Latest,
+    /// The same, except that a newly named row which does not exist waits for its home alone.
+    LatestWithoutLaterLife,
+}
+
 /// The transactions of the shards that a frame reads, in order, from the first that its start lacks.
 pub fn transactions(truth: &Truth, received: &Received) -> Vec<(Time, Position)> {
     let (start, end) = (&received.before.token.frontier, received.end());
@@ -30,18 +40,18 @@ pub fn transactions(truth: &Truth, received: &Received) -> Vec<(Time, Position)>
     transactions.split_off(begins.unwrap_or(transactions.len()))
 }
 
-/// The changes that a select is owed in a frame, if the shards that join count at once, or if they count as late as they may.
+/// The changes that a select is owed in a frame.
 /// It also returns the shards into which it followed a key or an owner's rows, where no floor keeps changes back.
 pub fn changes(
     truth: &Truth,
     select: &Select,
     received: &Received,
-    are_late: bool,
+    joining: Joining,
 ) -> (Changes, Vec<ShardId>) {
     let (start, end) = (&received.before.token.frontier, received.end());
     let (cut, reached, known, owner, owned) = Default::default();
     let mut view =
-        View { truth, select, received, are_late, now: Time::default(), cut, reached, known, owner, owned };
+        View { truth, select, received, joining, now: Time::default(), cut, reached, known, owner, owned };
     view.cut = start.clone();
     view.known = view.anchors(&truth.state(start)).into_iter().collect();
     view.look();
@@ -87,7 +97,7 @@ struct View<'v> {
     truth: &'v Truth<'v>,
     select: &'v Select,
     received: &'v Received,
-    are_late: bool,
+    joining: Joining,
     now: Time,
     /// Over all the shards that the frame reads.
     cut: Frontier,
@@ -107,7 +117,9 @@ impl View<'_> {
             .iter()
             .filter_map(|(it, at)| self.truth.entry(it, at).dependencies.get(shard));
         let lowest = dependencies.chain(before.seen.get(shard)).max().unwrap_or_default();
-        before.token.frontier.contains(shard) || !self.are_late || self.truth.time(shard, lowest) < self.now
+        before.token.frontier.contains(shard)
+            || self.joining == Joining::AtOnce
+            || self.truth.time(shard, lowest) < self.now
     }
 
     fn counts(&self, shard: ShardId) -> bool {
@@ -151,12 +163,12 @@ impl View<'_> {
     /// A newly named row is followed once its shards are ready. If it is absent, so must be all those of its later life.
     fn follow(&mut self) {
         let may_follow = |view: &Self, id: RowId| {
-            let is_absent = view.values([&id]).is_empty();
+            let needs_later_life = view.values([&id]).is_empty() && view.joining == Joining::Latest;
             let life = view.truth.life(id);
             let since = life
                 .iter()
                 .rposition(|it| it.cells.is_some() && view.truth.time(it.shard, it.position) < view.now);
-            let later = life[since.unwrap_or(0)..].iter().filter(|_| is_absent).map(|step| step.shard);
+            let later = life[since.unwrap_or(0)..].iter().filter(|_| needs_later_life).map(|step| step.shard);
             later.chain(view.whereabouts(id)).all(|shard| view.is_ready(shard))
         };
         let named = |view: &Self| view.anchors(&view.values(&view.known));
@@ -194,7 +206,8 @@ impl View<'_> {
                     let held = life
                         .iter()
                         .rfind(|it| it.cells.is_some() && self.truth.time(it.shard, it.position) < self.now);
-                    self.reached.extend(held.filter(|_| !self.are_late).map(|step| step.next));
+                    self.reached
+                        .extend(held.filter(|_| self.joining == Joining::AtOnce).map(|step| step.next));
                 }
                 self.reached.extend(owner.map(|id| self.whereabouts(id)).into_iter().flatten());
             }
@@ -230,13 +243,18 @@ impl View<'_> {
         let ids = Vec::from_iter(changes.iter().map(Change::row).filter(|id| self.is_current(shard, *id)));
         let is_owned =
             |view: &Self, id: RowId| view.values([&id]).get(&id).is_some_and(|it| view.is_owned(id, it));
+        let (owner, mut leads) = (self.owner, Vec::new());
         for &id in &ids {
             if self.owned.remove(&id) && is_owned(self, id) {
                 self.owned.insert(id);
-                self.reached.insert(self.whereabouts(id)[1]);
+                leads.push(self.whereabouts(id)[1]);
             }
         }
         self.look();
+        if self.owner == owner && !leads.is_empty() {
+            self.reached.extend(leads);
+            self.look();
+        }
         let is_step =
             |view: &Self, id| view.last_step(id).is_some_and(|it| Some(it.position) == view.cut.get(shard));
         for id in ids {

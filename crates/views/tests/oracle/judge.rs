@@ -1,6 +1,6 @@
 //! Holds a run's frames against the definition.
 
-use crate::definition::{self, Changes, Owed};
+use crate::definition::{self, Changes, Joining, Owed};
 use crate::play::{Play, Received};
 use crate::queries::{Centre, Scope, Select};
 use crate::truth::{Rows, Truth};
@@ -100,13 +100,16 @@ fn section(
 ) -> Result<(), String> {
     let section = received.frame.sections.iter().find(|it| it.subscription == id);
     let live = if section.is_some_and(|it| it.fresh) { &[] } else { selects };
-    let (mut early, mut late, mut entered) = (Changes::new(), Changes::new(), Vec::new());
-    for select in live {
-        let (changes, shards) = definition::changes(truth, select, received, false);
-        early.extend(changes);
-        entered.extend(shards);
-        late.extend(definition::changes(truth, select, received, true).0);
-    }
+    let [(late, _), earlier @ ..] =
+        [Joining::Latest, Joining::AtOnce, Joining::LatestWithoutLaterLife].map(|joining| {
+            let (mut all, mut entered) = (Changes::new(), Vec::new());
+            for select in live {
+                let (changes, shards) = definition::changes(truth, select, received, joining);
+                all.extend(changes);
+                entered.extend(shards);
+            }
+            (all, entered)
+        });
     let mut rows = result(truth, live, &received.before.token.frontier);
     let (mut sent, mut last, mut has_entered) = (Changes::new(), None, false);
     for op in section.iter().flat_map(|it| it.ops.iter()).map(Result::unwrap) {
@@ -138,14 +141,18 @@ fn section(
         require(std::mem::replace(&mut last, time) <= time, || format!("{op:?} is out of order"))?;
         require(sent.insert((shard, position, id), change).is_none(), || format!("{op:?} came twice"))?;
     }
-    for key @ (shard, position, _) in early.keys().chain(late.keys()).chain(sent.keys()) {
-        let [early, late, sent] = [&early, &late, &sent].map(|changes| changes.get(key));
-        let is_new = received.before.seen.get(*shard) < Some(*position) || entered.contains(shard);
-        let is_optional = early != late && (late.is_some() || is_new);
+    let early_keys = earlier.iter().flat_map(|(early, _)| early.keys());
+    for key @ (shard, position, _) in early_keys.chain(late.keys()).chain(sent.keys()) {
+        let [late, sent] = [&late, &sent].map(|changes| changes.get(key));
+        let is_optional = earlier.iter().any(|(early, entered)| {
+            let is_new = received.before.seen.get(*shard) < Some(*position) || entered.contains(shard);
+            early.get(key) != late && (late.is_some() || is_new)
+        });
         require(is_optional || sent == late, || format!("{key:?} came as {sent:?}, and should be {late:?}"))?;
     }
     counts.changes += sent.len();
-    counts.optional_changes += early.iter().filter(|(key, change)| late.get(key) != Some(change)).count();
+    counts.optional_changes +=
+        earlier[0].0.iter().filter(|(key, change)| late.get(key) != Some(change)).count();
     let wanted = result(truth, selects, &received.frame.frontier);
     require(rows == wanted, || format!("the result is {rows:?}, and should be {wanted:?}"))
 }

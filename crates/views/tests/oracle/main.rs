@@ -52,11 +52,30 @@ fn a_made_up_frontier_gets_a_reset_or_just_what_the_queries_show_from_there() {
     try_seeds(true, false);
 }
 
-/// The open bug queries-2641.
+fn assert_both_judges_accept(seed: u64) {
+    let play = Play::run(seed, false, false);
+    judge::judge(&play, &mut Counts::default(), false).unwrap();
+    assert_eq!(first_violation(&play).map(|it| it.what), None);
+}
+
 #[test]
-#[should_panic(expected = "and should be None")]
-fn the_rows_of_an_owner_that_a_column_names_have_just_their_changes() {
-    judge::judge(&Play::run(1434, false, false), &mut Counts::default(), false).unwrap();
+fn a_query_that_comes_to_name_an_owner_reads_its_rows_in_every_zone_of_the_frontier() {
+    assert_both_judges_accept(1434);
+}
+
+#[test]
+fn a_zone_is_kept_for_a_stray_row_that_is_not_in_the_result() {
+    assert_both_judges_accept(3692);
+}
+
+#[test]
+fn rows_that_depart_as_a_column_stops_naming_their_owner_lead_to_no_zone() {
+    [1567, 3494, 3996].into_iter().for_each(assert_both_judges_accept);
+}
+
+#[test]
+fn an_absent_owner_may_be_followed_before_the_zones_of_its_later_life_count() {
+    assert_both_judges_accept(805);
 }
 
 fn try_seeds(lies: bool, is_crowded: bool) {

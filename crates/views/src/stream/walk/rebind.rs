@@ -217,6 +217,10 @@ impl Walk {
             Target::Owner(owner) => {
                 let Some(anchor) = self.bind_by(*owner, time, cut, cx)? else { return Ok(Target::Nothing) };
                 shards.extend(anchor.whereabouts.shards(*owner, grid));
+                // Its rows may be in any zone of the frame's start, whose feeds need not carry them while no owner is named.
+                if cx.reader.findings.is_sifted && self.binding.target.owner().is_none() {
+                    shards.extend(cx.reader.start.shards().filter(|shard| *shard != grid.shared_shard()));
+                }
             }
             Target::Keys(rows) => return self.follow_keys(rows, time, cut, cx).map(Target::Keys),
         }

@@ -5,12 +5,14 @@
 
 use super::super::Wait;
 use super::super::binding::{Candidate, Target};
+use super::super::cut::Cut;
 use super::super::follow::{Anchor, Trace};
 use super::super::owned::Owner;
 use super::super::reader::{Reader, Time};
 use super::super::section::{Change, Side};
 use super::{Changes, Context, Events, Walk};
 use crate::mirror::{Event, Kind, Mark, Spot};
+use crate::plan::Selection;
 use crate::work::Step;
 use zonedb_model::{Cells, RowId, ShardId, rare};
 
@@ -123,6 +125,17 @@ impl Walk {
             let cut = reader.cut_at(Time::END, reader.start.shards().chain(self.joined()));
             self.owned = Owner { row, selection }.whereabouts(&cut);
         }
+    }
+
+    /// Whether a row of its owner is apart from that owner at `cut`. One that a filter or a limit hides counts too, since it
+    /// may come into the result later.
+    pub fn has_strays(&self, selection: &Selection, cut: &Cut) -> bool {
+        self.anchors().find(|it| Some(it.row) == self.binding.target.owner()).is_some_and(|owner| {
+            Owner { row: owner.row, selection }
+                .whereabouts(cut)
+                .iter()
+                .any(|place| *place != owner.whereabouts)
+        })
     }
 
     fn follow_owned(
