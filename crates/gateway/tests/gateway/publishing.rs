@@ -303,3 +303,15 @@ fn a_query_that_the_client_has_swapped_is_not_taken_for_one_that_the_game_has_ch
     world.pass(2);
     assert_eq!(world.frames().next().unwrap().reset, Some(zonedb_protocol::Reset::BadToken));
 }
+
+#[test]
+fn a_frame_ends_a_result_whose_query_is_dropped_while_it_waits_to_be_replaced() {
+    let mut world = tracking();
+    let before = world.frames().count();
+    for (old, new) in [("keys(7)", "keys(6)"), ("const track", "const other")] {
+        world.schema = World::new(&crate::resuming::GAME.replace(old, new), |_| {}).schema;
+        world.rig.publish(world.schema.clone());
+    }
+    world.pass(3);
+    assert_eq!(world.frames().count(), before + 1);
+}

@@ -296,7 +296,11 @@ impl Stream {
     /// Starts a subscription again under a new game. If the client has a result for it, the next frame replaces that.
     pub fn redefine(&mut self, subscription: Subscription, plan: Plan) {
         match self.is_live(subscription.id) {
-            true if self.takes_partial_resets => self.cut.push(subscription.id),
+            true if self.takes_partial_resets => {
+                self.cut.push(subscription.id);
+                // A frame must end the old result even if the subscription fails before its snapshot.
+                self.owes_frame = true;
+            }
             true => self.reset(Reset::Redefined),
             false => {}
         }
