@@ -148,6 +148,8 @@ pub struct Stream<'h> {
     /// The subscriptions that were redefined by a game that has come and gone on this connection since the last frame,
     /// or so that they failed.
     was_redefined: Vec<SubscriptionId>,
+    /// Whether its last hello asked for partial resets.
+    pub takes_partial_resets: bool,
     /// The history that its last hello's positions were of.
     claimed_history: Option<HistoryId>,
     /// The history of its first welcome. A record has only one, so what it saw there is never forgotten.
@@ -211,6 +213,7 @@ impl<'h> Stream<'h> {
             failed: Vec::new(),
             schema: None,
             was_redefined: Vec::new(),
+            takes_partial_resets: false,
             claimed_history: None,
             first_history: None,
             marks: Vec::new(),
@@ -277,6 +280,7 @@ impl<'h> Stream<'h> {
     fn on_hello(&mut self, now: Moment, hello: Hello) {
         (self.connected_at, self.away, self.answered_at_hello) = (now, false, self.answered.clone());
         (self.was_redefined, self.floors) = (Vec::new(), hello.floors.clone());
+        self.takes_partial_resets = hello.features.has(zonedb_protocol::Features::PARTIAL_RESETS);
         self.claimed_history = hello.known.map(|known| known.history);
         self.asked.clear();
         self.unsubscribed.clear();

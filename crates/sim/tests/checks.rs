@@ -363,6 +363,17 @@ fn s6_allows_a_reset_for_a_token_from_before_a_query_was_redefined_and_not_for_a
 }
 
 #[test]
+fn s6_is_broken_by_a_partial_reset_that_the_client_has_not_asked_for() {
+    let mut scene = Scene::new(GAME);
+    scene.subscribe("me");
+    let redefined =
+        GAME.replace("q.from(player).keys(q.caller)", r#"q.from(player.without("friend")).keys(q.caller)"#);
+    scene.receive(ms(100), ServerMessage::Game { version: 2, schema: Arc::new(schema_of(&redefined)) });
+    scene.snapshot(ms(100), "me", None);
+    assert!(scene.breaks(Promise::S6));
+}
+
+#[test]
 fn a3_is_broken_by_a_kicked_session_that_is_welcomed_again_within_ten_seconds() {
     for (returns, is_broken) in [(ms(5000), true), (ms(12_000), false)] {
         let mut scene = Scene::new(GAME);

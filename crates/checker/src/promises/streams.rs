@@ -218,7 +218,7 @@ fn needless_snapshot(step: &Step) -> Option<&'static str> {
             let mut renewed =
                 step.parts.iter().filter(|part| part.is_fresh() && stream.watches.contains_key(&part.id()));
             renewed
-                .any(|part| stream.redefined().all(|id| id != part.id()))
+                .any(|part| !stream.takes_partial_resets || stream.redefined().all(|id| id != part.id()))
                 .then_some("it was not told of a cut")
         }
         Some(_)
