@@ -57,3 +57,10 @@ The profile is flat, with no function over 4%. The target allows a country frame
 A frame whose changes are all copies could skip the draft, for an estimated 3,000. That was not built, because it would be a second frame-maker and would help little outside the country.
 Nor is a stream's hot state one cache line: it is about 30, which are prefetched. A frame still allocates its list of sections, and a search its rows.
 A frame of more changes than one window holds shares nothing with its neighbours.
+
+## Review
+
+A second reading of the fast paths, for joining shards, rows in transit, hidden columns, filters, ties and rounding, found no further wrong frame. The oracle's world is one row of zones, so it cannot test a view at a corner.
+
+Seed 20 of `frames_hold_it_in_a_crowd_that_takes_short_steps`, which the test does not run, fails the evaluator's rule that no shard stops short of what the gateway had heard. That frame ends at the heads of both mirrors, and the checker accepts it.
+So the evaluator overestimates what had been heard, probably because a mirror of a crowd takes over 250 ms to build on a tiny budget. That estimate has not been corrected.

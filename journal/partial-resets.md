@@ -21,3 +21,12 @@ A fingerprint that differs could mean that the game has changed a query, or that
 ## Not covered
 
 Of the audit's programs only the fuzzer asks for partial resets. The others check that a client which does not ask still gets a whole reset.
+
+## Review
+
+Five runs of the fuzzer on real processes (seeds 71 to 75, with `publish=true`) had 191 results replaced alone in 10,329 frames, all as its model says. Their clients read slowly and resumed from old tokens, while nodes were paused, killed and cut off, also two at a time. No run went through an edge.
+
+Reading the change found two faults, and both are fixed:
+
+- A subscription that failed while it waited for its new snapshot got no frame, so in a quiet world its client kept the old rows.
+- The checker allowed a partial reset to a client that had not asked for one.
