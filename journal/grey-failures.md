@@ -87,6 +87,7 @@ No call failed, and no player was seen off. No node was found slow, and no detou
   With hops of 10 ms that moved clients in the midst of an outage, which broke C8 (seed 27332).
 - **The check failed for five minutes after a full restart** that gave the gateways new addresses. Nodes took the gateways on their stored maps for ones that had only just arrived.
   Exempting a node's first map did not help after `kill -9`, when that map can be older than the gateways. A node now misses no gateway that was listed before it heard the directory and leaves within 20 s.
+- **A node was slow just after one outage,** and gave up its writers, because its peers kept their samples of the silence. They now drop those when they lose touch.
 - **The simulator doubled relayed requests,** which it does to no direct one, and then reported C1 (seed 27285).
 - **Detours hid the simulator's lasting cuts of single links from the cores.** `--focus no-detours` brings them back.
 

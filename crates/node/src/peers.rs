@@ -371,6 +371,8 @@ impl Link {
             return false;
         }
         if down {
+            // One outage is no slowness, and its samples would unseat the peer's writers just as it has come back.
+            (self.delays, self.is_slow) = Default::default();
             rare!("node: a peer went down");
             tracing::info!(%node, "lost touch with a node");
         } else if silent {

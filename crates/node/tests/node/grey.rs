@@ -121,3 +121,18 @@ fn only_a_node_on_the_losing_side_tells_gateways_that_it_is_stranded() {
         assert!(answers.contains(&Message::CheckedUp { gateway, sent, is_stranded: node == 0 }));
     }
 }
+
+#[test]
+fn a_node_that_comes_back_from_one_outage_is_not_slow() {
+    let mut rig = cluster(3);
+    // The short outage earns it a grace period, so its peers wait for it longer in the next.
+    for outage in [450, 3000] {
+        (rig.hosts[0].deaf, rig.hosts[0].mute) = (true, true);
+        rig.run(ms(outage));
+        (rig.hosts[0].deaf, rig.hosts[0].mute) = (false, false);
+        for _ in 0..300 {
+            rig.run(ms(10));
+            assert_eq!(rig.total(|metrics| metrics.is_slow.into()), 0, "after {outage} ms");
+        }
+    }
+}
