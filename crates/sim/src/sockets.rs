@@ -73,7 +73,10 @@ impl Sim {
             self.absences.observe(self.now, id, self.connections[id].caller, &message);
         }
         let connection = &mut self.connections[id];
-        connection.told_at = Some(self.now);
+        // A heartbeat before the `Welcome` only lengthens the client's wait for that, and promises no more of them.
+        if connection.told_at.is_some() || !matches!(message, ServerMessage::Heartbeat) {
+            connection.told_at = Some(self.now);
+        }
         connection.unread += 1;
         if connection.unread > connection.room && connection.blocked_since.is_none() {
             connection.blocked_since = Some(self.now);
