@@ -408,3 +408,21 @@ fn a_caller_who_makes_a_call_run_away_waits_alone() {
     assert_eq!(World::logged(&world.rig, "0 ms"), 100);
     assert!((17..=20).contains(&World::logged(&world.rig, "30 ms")));
 }
+
+#[test]
+fn a_tick_that_rests_does_not_let_a_busy_one_starve_the_others() {
+    // Each of the two ticks is once the busy one, so that the order of the ticks does not matter.
+    for (first, second) in [(1, 0), (0, 1)] {
+        let more = format!(
+            "{MONSTERS}
+             export const first = everyRow(bomb, 100, (ctx) => work(ctx, {{ ms: {first} }}));
+             export const second = everyRow(bomb, 100, (ctx) => work(ctx, {{ ms: {second} }}));"
+        );
+        let mut world = World::new(3, &more);
+        world.call(ZONE, "light", &[Value::Int(200), Value::Int(0)]);
+        world.call(ZONE, "breed", &[Value::Int(300), Value::Int(30)]);
+        world.rig.run(ms(8000));
+        let [quick, busy] = world.runs_in(ms(3000), [0, 1]);
+        assert!(quick >= 28 * 200 && busy >= 2000, "{quick} quick runs, and {busy} of the busy tick");
+    }
+}

@@ -332,9 +332,10 @@ pub fn run_start_hooks(
 pub fn run_ticks(state: &mut State, writer: &mut Writer, ticks: &mut Ticks, context: &mut Context) -> usize {
     let ticks = &mut ticks.ticks;
     let counts: Vec<_> = ticks.iter_mut().map(|tick| tick.advance(state, writer, context)).collect();
-    // If a tick has used up the time for scripts, those that it kept waiting go first next time.
-    let is_waiting = |(tick, count): (&Tick, &usize)| *count == 0 && tick.due(context.wall) <= context.wall;
-    let first = ticks.iter().zip(&counts).position(is_waiting);
+    // If a tick has used up the time for scripts, those that it kept waiting go first next time. They are those after it,
+    // since one before it waits for a debt of its own.
+    let last_to_run = counts.iter().rposition(|count| *count > 0).unwrap_or(ticks.len());
+    let first = (last_to_run + 1..ticks.len()).find(|index| ticks[*index].due(context.wall) <= context.wall);
     ticks.rotate_left(first.unwrap_or(0));
     counts.into_iter().sum()
 }
