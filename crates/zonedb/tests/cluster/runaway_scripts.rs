@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use zonedb_client::{Client, Error, json};
 use zonedb_format::log::{Cause, Fate};
-use zonedb_model::{Key, ShardId};
+use zonedb_model::{Key, NodeId, ShardId};
 use zonedb_protocol::ErrorCode;
 use zonedb_script::Sources;
 
@@ -69,6 +69,16 @@ async fn elections(cluster: &Cluster) -> f64 {
     sum
 }
 
+/// Each zone's writer, once every one of them is the node that the directory has chosen.
+async fn writers(cluster: &Cluster) -> Vec<NodeId> {
+    let at_rest = async || {
+        let status = cluster.operator.status().await.ok()?;
+        let chosen = |zone| status.writer(zone).filter(|node| *node == status.map.placement(zone).writer);
+        cluster.shape.grid.shards().map(chosen).collect::<Option<Vec<_>>>()
+    };
+    eventually("the writers to be those on the map", at_rest).await
+}
+
 #[tokio::test]
 async fn hundreds_of_endless_timers_messages_and_calls_hold_up_nothing_else_and_none_is_lost() {
     let (cluster, players) = world().await;
@@ -80,7 +90,7 @@ async fn hundreds_of_endless_timers_messages_and_calls_hold_up_nothing_else_and_
     eventually("the culprit to join", join).await;
     let (attacker, is_over) = (cluster.client(owner).await, Arc::new(AtomicBool::new(false)));
     let writer = &cluster.nodes[cluster.writer(ShardId(0)).await];
-    let before = elections(&cluster).await;
+    let (elections_before, writers_before) = (elections(&cluster).await, writers(&cluster).await);
 
     culprit.call("flood", json!({})).await.unwrap();
     let hogs: tokio::task::JoinSet<_> =
@@ -113,7 +123,14 @@ async fn hundreds_of_endless_timers_messages_and_calls_hold_up_nothing_else_and_
     for answer in hogs.join_all().await {
         assert!(matches!(answer, Ok(_) | Err(Error::Rejected { .. } | Error::Refused(_))), "{answer:?}");
     }
-    assert_eq!(elections(&cluster).await, before);
+    // The flood makes its zone the busiest, so the directory may move other zones' writers. Each move is one election.
+    let writers = writers(&cluster).await;
+    let moves = writers.iter().zip(&writers_before).filter(|(now, before)| now != before).count();
+    assert_eq!(writers[0], writers_before[0], "the flooded zone has lost its writer");
+    let planned = elections_before + moves as f64;
+    let counted = async || Some(elections(&cluster).await).filter(|count| *count >= planned);
+    let elections = eventually("the metrics to show the moves", counted).await;
+    assert_eq!(elections, planned, "{writers_before:?} became {writers:?}");
 }
 
 #[tokio::test]
