@@ -59,3 +59,8 @@ Three nodes took 60,000 calls a second with a retention of 2 s, so that they pur
 But two of the eight worst windows had a purge and three a new file, which is far more than their share. Beginning a file takes six syncs in a row on the log's thread: the old file, the label, the folder,
 the manifest, the folder again and the header. That is 2 ms on a quiet disk, and multiplies any slow spell. Preparing the next file on the other thread would remove four. It changes what a crash can leave, and was not built.
 The counts are small, and no run has had a disk to itself.
+
+## Review
+
+We made 2,790 calls on real processes with this binding and with that of `b9551da5`. They gave 16 types of column odd values, such as getters that throw or insert, proxies, frozen objects and half a surrogate pair.
+Some ran out of steps, memory or stack inside a conversion. Outcomes, values and reasons were the same, with two exceptions. An error's `stack` now has a line for the function of `ctx`, and such a function has an empty `name` of its own.

@@ -25,3 +25,9 @@ A rename changes the texts and no bytes, which the difference shows. An update n
 - The records of an edge's link are in `edge`, since they embed the clients' messages. A token's state is in `views`, and the handshake's `Hello` in `net`.
 - The identity file, the log's manifest and the conversion of a format 2 folder's files are in `zonedb/disk`, because they are tied to file operations.
 - Some rules exist only for states that earlier releases could reach, such as a second founding in a log, or a game that a publish would now refuse. They are behaviour, and stay with it.
+
+## Review
+
+Each of `1f32755`, `501c02f`, `23e19fe7` and `b9551da5` ran a world with 20,000 timers, leases, messages and rows that crossed borders, and was killed. All but the first also had ticks, requests, ordered messages and a backup.
+This release opened the folders, and then met eight rounds of `kill -9` under calls, and a new node. We also restored each world from its old folders, its old backup and a new backup.
+Every row, timer, message and answered call was there once. One row had had a tick twice in a period, which `501c02f` had done before the upgrade. Messages that `23e19fe7` and `b9551da5` had set aside also ran once and in order.

@@ -53,3 +53,12 @@ We have not traced the 1 to 4% of periods that the monsters still miss.
 - Each endless run still delays the calls that come during it, by 30 to 250 ms. So does each of a function's first runs, for about 2 s.
 - A caller's first endless run in a minute does not wait. Many new guests can therefore still take a quarter of the thread.
 - Slow runs that stay within their budget keep their quarter.
+
+## Review
+
+- **A throttled tick stopped the rotation of its zone's ticks.** A busy tick behind it then took every slice, and a third made 128 of its 6,000 runs. The rotation now begins after the last tick that ran.
+- **Sound rows pay for rows that run away.** With one endless row in an `everyRow`, a sound row had 658 turns in 75 s. With 50, it had none for the last 62 s, where the earlier rules gave it one at least every 15 s.
+  Each endless run costs the pass 6 s or more, and a row's blame ends before the pass does. A publish ended the wait at once. This follows from the share of 0.5%, and is unchanged.
+- **The cluster test of endless scripts forbade all elections,** and failed in 4 runs of 6. The flood makes its zone the busiest, so the directory moves another zone's writer, as `b9551da5` also does under such a flood.
+  Leaving endless calls out of the load did not help (10 failures in 18). The test now allows one election for each writer that the map has moved, and none for the flooded zone.
+- Two zones with heavy ticks got a node each, and the counts of writers were the same after a kill and a restart.
