@@ -177,8 +177,14 @@ class Walk:
         shown = [old and self.is_within(old) and self.aim.show(old) for old in olds]
         moves_bound = self.aim.count is not None and any(map(self.may_move_bound, steps, olds))
         self.is_after = True
-        if [step for step in steps if self.advance(step)]:
+        owner, destinations = self.owner, set[int]()
+        if [step for step in steps if self.advance(step, destinations)]:
             self.aim_anew()
+        if self.owner == owner:  # The rows of an owner that this transaction has stopped naming lead nowhere.
+            self.visited |= destinations
+            if destinations - self.reached:
+                self.reached |= destinations
+                self.aim_anew()
         for step in steps:
             is_new = step.op != "event" and step.row not in self.owned and self.is_owned(step)
             if is_new and all(map(self.shows_owned_rows, self.shards_of(step.row, step))):
@@ -249,27 +255,26 @@ class Walk:
             return (self.logs.home(row),) * 2
         return step.shard, step.shard if step.to is None else step.to
 
-    def advance(self, step: Step) -> bool:
-        """Moves a followed or owned row on. Returns whether the select must be aimed anew."""
+    def advance(self, step: Step, destinations: set[int]) -> bool:
+        """Moves a followed or owned row on, and notes where an owned one goes. Returns whether to aim the select anew."""
         is_key = self.aim.kind == "keys" and step.row in self.followed
         if step.op == "arrive" and (is_key or step.row == self.owner or step.row in self.owned):
             self.entered.add((step.shard, step.row))
-        is_reaching, following = False, self.shards_of(step.row, step)[1]
+        following = self.shards_of(step.row, step)[1]
         if step.before and self.owned.get(step.row) is step.before:
             del self.owned[step.row]
             if self.is_owned(step):
-                self.owned[step.row], is_reaching = step, following not in self.reached
-                self.reached.add(following)
-                self.visited.add(following)
+                self.owned[step.row] = step
+                destinations.add(following)
         if step.row not in self.followed or step.op == "event":
-            return is_reaching
+            return False
         last = self.followed[step.row]
         is_birth = step.op != "arrive" and (not step.before or step.before.value is None)
         if step.before is last if last else is_birth and step.shard == self.logs.home(step.row):
             self.followed[step.row] = step
             self.visited |= set() if step.row in self.unknown else {following}
             return True
-        return is_reaching
+        return False
 
     def is_owned(self, step: Step) -> bool:
         return bool(self.owner and step.value is not None and step.row[0] in self.aim.tables and self.aim.owns(step))
