@@ -145,7 +145,7 @@ fn items_are_picked_up_and_dropped() {
 }
 
 #[test]
-fn row_transfers_go_to_their_group_by_skew_until_the_gold_runs_out() {
+fn gifts_go_to_their_group_by_skew_until_the_gold_runs_out() {
     let keys: Vec<_> = all_args("givers", "give", "to").iter().map(|key| key.as_int().unwrap()).collect();
     assert!(
         keys.iter().all(|key| (1..=10).contains(key))
@@ -225,7 +225,7 @@ fn the_warm_up_is_left_out_and_a_bot_does_not_time_its_own_calls() {
     let commits =
         calls.filter(|call| call.ending == Ending::Committed && RUN.time(call.scheduled) >= 1.0).count();
     assert_eq!(RUN.report["totals"]["commits"], commits as f64);
-    // Each row transfer changes its giver too, and each drop its dropper's inventory. Nobody else may see gold.
+    // Each gift changes its giver too, and each drop its dropper's inventory. Nobody else may see gold.
     let timed =
         |what: &str| RUN.report["latencies"].as_array().unwrap().iter().any(|spread| spread["what"] == what);
     assert!(timed("view_ms call=drop") && !timed("view_ms call=give") && timed("ack_ms call=give"));

@@ -46,33 +46,33 @@ pub async fn post(gateway: SocketAddr, name: &str, headers: &Headers, args: Json
 async fn a_request_gets_its_outcome_or_is_told_what_is_wrong_with_it() {
     let cluster = Cluster::start(Shape { edges: 0, ..shape() }).await;
     let _player = client(&cluster, 7, json!({})).await;
-    let (gateway, row_transfer) = (cluster.gateways[0].address, json!({ "who": 7, "gold": 5 }));
+    let (gateway, gift) = (cluster.gateways[0].address, json!({ "who": 7, "gold": 5 }));
     let service = |key: &str| headers(json!(["service"]), key);
     let ask = async |name, headers: Headers, args: &Json| {
         post(gateway, name, &headers, args.clone()).await.unwrap()
     };
 
-    let (status, first) = ask("grant", service("a"), &row_transfer).await;
+    let (status, first) = ask("grant", service("a"), &gift).await;
     assert_eq!((status, &first["outcome"], &first["value"]), (200, &json!("committed"), &json!(5)));
     let uuid = format!("{:08x}-{:04x}-7000-8000-000000000001", millis() >> 16, millis() & 0xffff);
     for _ in 0..2 {
-        assert_eq!(ask("grant", service(&uuid)[..2].to_vec(), &row_transfer).await.1["value"], 10);
+        assert_eq!(ask("grant", service(&uuid)[..2].to_vec(), &gift).await.1["value"], 10);
     }
     let (status, rejected) = ask("grant", service("b"), &json!({ "who": 8, "gold": 5 })).await;
     assert_eq!((status, &rejected["reason"]), (422, &json!("no such player")));
 
     let dated = |time: u128| [&service("c")[..2], &[("Idempotency-Time", time.to_string())]].concat();
     for (name, headers, args, status, says) in [
-        ("grant", service("c")[1..].to_vec(), &row_transfer, 401, "Authorization"),
+        ("grant", service("c")[1..].to_vec(), &gift, 401, "Authorization"),
         ("whoami", headers(json!(["gm"]), "c"), &json!({}), 401, "the role `service`"),
         ("pardon", service("c"), &json!({ "who": 7 }), 401, "the role `gm`"),
-        ("grant", service("c")[..1].to_vec(), &row_transfer, 400, "Idempotency-Key"),
-        ("grant", service("c")[..2].to_vec(), &row_transfer, 400, "Idempotency-Time"),
-        ("grant", dated(millis() + 3_600_000), &row_transfer, 400, "ahead"),
-        ("grant", dated(millis() / 1000), &row_transfer, 400, "milliseconds"),
-        ("grant", dated(0), &row_transfer, 400, "milliseconds"),
+        ("grant", service("c")[..1].to_vec(), &gift, 400, "Idempotency-Key"),
+        ("grant", service("c")[..2].to_vec(), &gift, 400, "Idempotency-Time"),
+        ("grant", dated(millis() + 3_600_000), &gift, 400, "ahead"),
+        ("grant", dated(millis() / 1000), &gift, 400, "milliseconds"),
+        ("grant", dated(0), &gift, 400, "milliseconds"),
         ("grant", service("c"), &json!({ "who": 7 }), 400, "gold"),
-        ("steal", service("c"), &row_transfer, 404, "steal"),
+        ("steal", service("c"), &gift, 404, "steal"),
     ] {
         let response = ask(name, headers, args).await;
         let message = response.1["error"]["message"].as_str().unwrap_or_default();

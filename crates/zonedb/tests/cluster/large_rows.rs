@@ -42,10 +42,10 @@ struct Scene {
 impl Scene {
     /// The hoarder owns 36 MB.
     async fn start() -> Self {
-        Self::with_row_transfers("hoard", HOARDS, 50).await
+        Self::with_gifts("hoard", HOARDS, 50).await
     }
 
-    async fn with_row_transfers(call: &str, calls: usize, rows_each: usize) -> Self {
+    async fn with_gifts(call: &str, calls: usize, rows_each: usize) -> Self {
         let sources = Sources::single(&format!("{}\n{CALLS}", zonedb_script::DRIFTMERE));
         let (game, relays) = (zonedb_script::compile(&sources, None).unwrap(), Relays::default());
         let grid = Grid { columns: 2, rows: 1, zone_mm: 100_000 };
@@ -54,7 +54,7 @@ impl Scene {
         let (hoarder, neighbour) = (cluster.client(Key(1)).await, cluster.client(Key(2)).await);
         commit(&hoarder, "join", json!({ "at": { "x": 50, "y": 50 } })).await;
         commit(&neighbour, "join", json!({ "at": { "x": 150, "y": 50 } })).await;
-        // A zone cannot refuse rows that arrive, so row transfers from another zone take a row past the limit on what it owns.
+        // A zone cannot refuse rows that arrive, so gifts from another zone take a row past the limit on what it owns.
         for _ in 0..calls {
             commit(&neighbour, call, json!({ "to": 1 })).await;
         }
@@ -114,7 +114,7 @@ async fn a_timer_deletes_a_row_that_owns_36_mb_over_links_of_100_mbit_s() {
 /// The cost of these transactions is in the number of rows and not in their bytes.
 #[tokio::test]
 async fn a_row_that_owns_65_000_small_rows_crosses_a_border_and_is_deleted_by_a_timer() {
-    let scene = Scene::with_row_transfers("litter", LITTERS, 5000).await;
+    let scene = Scene::with_gifts("litter", LITTERS, 5000).await;
     commit(&scene.hoarder, "move", json!({ "to": { "x": 110, "y": 50 } })).await;
     scene.until_hoard_is_in(EAST).await;
     commit(&scene.hoarder, "doom", json!({})).await;
@@ -124,7 +124,7 @@ async fn a_row_that_owns_65_000_small_rows_crosses_a_border_and_is_deleted_by_a_
 /// Row transfers have taken this row to four times the limit, which version 1f32755 also allowed. Its rows follow it in steps.
 #[tokio::test]
 async fn a_row_that_owns_250_000_small_rows_crosses_a_border_and_is_deleted_by_a_timer() {
-    let scene = Scene::with_row_transfers("litter", 50, 5000).await;
+    let scene = Scene::with_gifts("litter", 50, 5000).await;
     commit(&scene.hoarder, "move", json!({ "to": { "x": 110, "y": 50 } })).await;
     scene.until_hoard_is_in(EAST).await;
     commit(&scene.hoarder, "doom", json!({})).await;

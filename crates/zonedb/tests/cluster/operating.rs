@@ -64,16 +64,16 @@ async fn a_cluster_is_founded_filled_and_read_from_the_command_line() {
 
     let source = log(&cluster, &["0"]).await;
     assert!(source.iter().zip(1..).all(|(line, position)| line["position"] == position));
-    let [.., row_transfer, departure] =
+    let [.., gift, departure] =
         source.iter().filter(|line| line["cause"]["kind"] == "call").collect::<Vec<_>>()[..]
     else {
         panic!("two calls ran in {source:?}")
     };
     assert_eq!(
-        (&row_transfer["cause"]["args"], &row_transfer["sent"][0]["handler"]),
+        (&gift["cause"]["args"], &gift["sent"][0]["handler"]),
         (&json!({ "to": 2, "amount": 7 }), &json!("receive"))
     );
-    assert_eq!(row_transfer["changes"][0]["columns"], json!({ "gold": 993 }));
+    assert_eq!(gift["changes"][0]["columns"], json!({ "gold": 993 }));
     assert_eq!(departure["position"], moved.position.0);
     let leaves = |change: &&Json| change["op"] == "depart" && change["to"] == 1;
     assert_eq!(departure["changes"].as_array().unwrap().iter().filter(leaves).count(), 2);

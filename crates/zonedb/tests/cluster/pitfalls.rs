@@ -65,7 +65,7 @@ async fn further_crossings_may_be_asked_for_before_the_first_has_landed() {
 
 /// SpatialOS dropped updates that came while authority was being handed over.
 #[tokio::test]
-async fn blows_and_row_transfers_reach_a_player_who_keeps_crossing() {
+async fn blows_and_gifts_reach_a_player_who_keeps_crossing() {
     let mut stage = Stage::new().await;
     let (runner, giver) = (stage.player(at(95, 50)).await, stage.player(at(50, 50)).await);
     let carried = runner.subscribe(inventory()).await;

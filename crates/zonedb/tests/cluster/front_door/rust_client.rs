@@ -56,7 +56,7 @@ async fn a_call_whose_answer_was_lost_is_not_sent_again_as_another_account() {
     let client = Client::builder(cluster.urls().iter()).renew_credential(renew).connect().await.unwrap();
 
     client.set_reading(false);
-    let row_transfer = client.call("give", json!({ "to": 3, "amount": 100 }));
+    let gift = client.call("give", json!({ "to": 3, "amount": 100 }));
     eventually("the gift", async || (gold(&first).await == Some(Value::Int(900))).then_some(())).await;
     account.store(2, Ordering::Relaxed);
     client.with_core(|core, now| {
@@ -64,7 +64,7 @@ async fn a_call_whose_answer_was_lost_is_not_sent_again_as_another_account() {
         core.go_online(now);
     });
     client.set_reading(true);
-    assert_eq!(row_transfer.await, Err(Error::Unknown));
+    assert_eq!(gift.await, Err(Error::Unknown));
     client.call("give", json!({ "to": 3, "amount": 1 })).await.unwrap();
     assert_eq!((client.caller(), gold(&second).await), (Key(2), Some(Value::Int(999))));
 }

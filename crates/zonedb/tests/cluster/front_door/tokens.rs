@@ -123,11 +123,11 @@ async fn no_query_shows_anothers_gold_or_that_it_changed() {
         let frame = frame.await;
         assert!(frame.sections[0].ops.iter().count() > 0 && purses(&cluster, &frame).is_empty(), "{query}");
     }
-    let row_transfer = victim.call("give", json!({ "to": 3, "amount": 5 })).await.unwrap();
+    let gift = victim.call("give", json!({ "to": 3, "amount": 5 })).await.unwrap();
     spy.find(|message| {
         let ServerMessage::Frame(frame) = message else { return None };
         assert_eq!(frame.sections, []);
-        (frame.frontier.get(row_transfer.shard) >= Some(row_transfer.position)).then_some(())
+        (frame.frontier.get(gift.shard) >= Some(gift.position)).then_some(())
     })
     .await;
 }

@@ -1,6 +1,6 @@
 //! Players who give gold and cross borders without pause, and an audit of what they were told.
 //!
-//! A row transfer changes two purses, so one that is lost or doubled anywhere leaves some purse wrong.
+//! A gift changes two purses, so one that is lost or doubled anywhere leaves some purse wrong.
 
 use super::{Cluster, GOLD, eventually, patiently};
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -33,7 +33,7 @@ struct Shared {
 
 /// A player's n-th call has the number n.
 struct Made {
-    row_transfer_to: Option<Key>,
+    gift_to: Option<Key>,
     answer: Result<Committed, Error>,
 }
 
@@ -80,7 +80,7 @@ impl Crowd {
         eventually("calls to commit", all).await;
     }
 
-    /// Holds every answer against the shards' logs, and every purse against the row transfers in them.
+    /// Holds every answer against the shards' logs, and every purse against the gifts in them.
     pub async fn audit(mut self, cluster: &Cluster) -> Tally {
         let made = self.stop().await;
         let mut logged = logged_calls(cluster).await;
@@ -97,7 +97,7 @@ impl Crowd {
             give(
                 &mut purses,
                 caller,
-                call.row_transfer_to.filter(|_| found.is_some_and(|(.., committed)| committed)),
+                call.gift_to.filter(|_| found.is_some_and(|(.., committed)| committed)),
             );
         }
         assert!(logged.is_empty(), "nobody made these calls: {logged:?}");
@@ -109,7 +109,7 @@ impl Crowd {
         let (made, mut purses) = (self.stop().await, starting_purses());
         for (&(caller, _), call) in &made {
             assert_ne!(call.answer, Err(Error::Unknown));
-            give(&mut purses, caller, call.row_transfer_to.filter(|_| call.answer.is_ok()));
+            give(&mut purses, caller, call.gift_to.filter(|_| call.answer.is_ok()));
         }
         self.settle(cluster, &purses, &made).await
     }
@@ -162,22 +162,22 @@ async fn play(client: Client, grid: Grid, shared: Arc<Shared>) -> Vec<Made> {
     loop {
         let stopping = shared.stop.load(Relaxed);
         if !stopping {
-            let row_transfer_to =
+            let gift_to =
                 (!random().is_multiple_of(3)).then(|| Key((me + random() % (PLAYERS - 1)) % PLAYERS + 1));
             let anywhere = json!({ "x": random() % width as u64, "y": random() % height as u64 });
-            let answer = match row_transfer_to {
+            let answer = match gift_to {
                 Some(to) => client.call("give", json!({ "to": to, "amount": 1 })),
                 None => client.call("move", json!({ "to": anywhere })),
             };
-            unanswered.push_back((row_transfer_to, answer));
+            unanswered.push_back((gift_to, answer));
             tokio::time::sleep(CALL_EVERY).await;
         }
         if stopping || unanswered.len() == UNANSWERED_MAX {
-            let Some((row_transfer_to, answer)) = unanswered.pop_front() else { return made };
+            let Some((gift_to, answer)) = unanswered.pop_front() else { return made };
             let answer =
                 answer.await.inspect_err(|error| println!("player {me}, call {}: {error}", made.len() + 1));
             shared.commits[me as usize - 1].fetch_add(answer.is_ok().into(), Relaxed);
-            made.push(Made { row_transfer_to, answer });
+            made.push(Made { gift_to, answer });
         }
     }
 }

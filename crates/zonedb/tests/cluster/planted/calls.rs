@@ -32,8 +32,8 @@ impl Forgery {
         self.log(shard).push_mut((Txn { stamp: Stamp(u64::MAX), ..txn }, story))
     }
 
-    /// The row transfer between the two players of A.
-    fn row_transfer(&mut self) -> &mut Txn {
+    /// The gift between the two players of A.
+    fn gift(&mut self) -> &mut Txn {
         &mut self.last(A, |txn, cause| is_call(cause, "give") && txn.changes.len() == 2).0
     }
 }
@@ -105,7 +105,7 @@ fn c3_a_replica_that_has_lost_a_row() {
 
 #[test]
 fn c4_half_a_transaction_in_the_log() {
-    is_caught_as(Promise::C4, |forgery| drop(forgery.row_transfer().changes.pop()));
+    is_caught_as(Promise::C4, |forgery| drop(forgery.gift().changes.pop()));
 }
 
 #[test]
@@ -149,7 +149,7 @@ fn c6_a_call_that_ran_on_a_copy_that_had_left() {
 fn c7_gold_from_nowhere() {
     let verdict = is_caught_as(Promise::C7, |forgery| {
         let Some(Change::Update { new, .. }) = forgery
-            .row_transfer()
+            .gift()
             .changes
             .iter_mut()
             .find(|change| !matches!(change, Change::Update { id, .. } if *id == walker()))

@@ -80,6 +80,6 @@ fn deliveries_name_each_call_whose_change_a_client_was_owed() {
         *(if delivery.applied.is_some() { &mut came } else { &mut never_came }) += delivery.owed.len();
         crossings += delivery.owed.iter().filter(|owed| deeds.all()[owed.deed as usize].crossing).count();
     });
-    // Seven steps and a blow. Gold is private, so the row transfers show nothing.
+    // Seven steps and a blow. Gold is private, so the gifts show nothing.
     assert_eq!((came, crossings, never_came), (8, 2, 1));
 }
