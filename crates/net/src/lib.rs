@@ -5,8 +5,8 @@
 //! peer that has proved who it is. Within one connection, messages keep their order.
 //!
 //! ```no_run
-//! # async fn serve(mut net: crate::Net) {
-//! use {zonedb_format::Message, crate::Event};
+//! # async fn serve(mut net: zonedb_net::Net) {
+//! use {zonedb_format::Message, zonedb_net::Event};
 //! let mut events = Vec::new();
 //! loop {
 //!     net.receive(&mut events).await;
