@@ -174,6 +174,12 @@ fn may_come_twice(message: &Message) -> bool {
     }
 }
 
+impl crate::scenario::Scenario {
+    pub fn always_loses(&self, message: &Message) -> bool {
+        self.loses_detours && matches!(message, Message::Detour(Detour::To(..)))
+    }
+}
+
 impl Sim {
     pub fn send(&mut self, (sender, from): (Host, Peer), addressee: Peer, message: Message) {
         let relayed = match &message {
@@ -189,8 +195,8 @@ impl Sim {
         let weather = self.network.weather_for(self.now, &message);
         let is_report =
             matches!(message, Message::GatewayReport(_) | Message::PresenceReport(_) | Message::Relay(_));
-        let is_lost = is_report && self.now < self.network.reports_lost_until
-            || self.scenario.loses_detours && matches!(message, Message::Detour(Detour::To(..)));
+        let is_lost =
+            is_report && self.now < self.network.reports_lost_until || self.scenario.always_loses(&message);
         let link = self.network.links.entry((sender, to)).or_default();
         if is_lost || self.now < link.cut_until || self.dice.chance(weather.loss) {
             return;

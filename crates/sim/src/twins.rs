@@ -121,6 +121,7 @@ impl Sim {
             && let Some(core) = &twin.core
             && self.now >= twin.wakes_at
             && twin.reaches.contains(&sender)
+            && !self.scenario.always_loses(message)
             && [Peer::Node(node_id(twin.node)), core.peer()].contains(&addressee)
         {
             twin.inbox.push((from, message.clone()));
@@ -156,7 +157,7 @@ impl Sim {
                         Peer::Seed(seed) => usize::from(seed),
                         _ => continue,
                     };
-                    if twin.reaches.contains(&to) {
+                    if twin.reaches.contains(&to) && !self.scenario.always_loses(&message) {
                         let (to, from, message) = (Host::Node(to), core.peer(), Box::new(message));
                         self.agenda.add(
                             self.now + self.scenario.latency,

@@ -41,8 +41,12 @@ fn replicas_that_are_always_on_the_move_survive_ambushes() {
 /// Detours would hide from the cores any cut of one link that lasts for over half a second.
 #[test]
 fn cut_links_that_no_detour_goes_round_pass() {
-    let summary = all_pass_with(Some(Focus::NoDetours), &Vec::from_iter(1..=75));
-    assert!(summary.rare.get("messages go round a cut link").is_none_or(|it| it.0 == 0), "{summary}");
+    for churn in [false, true] {
+        let options = Options { churn, focus: Some(Focus::NoDetours), ..Options::default() };
+        let summary = run_seeds(&Vec::from_iter(1..=75), threads(), options, |_| ControlFlow::Continue(()));
+        assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+        assert!(summary.rare.get("messages go round a cut link").is_none_or(|it| it.0 == 0), "{summary}");
+    }
 }
 
 #[test]

@@ -78,6 +78,13 @@ fn an_absent_owner_may_be_followed_before_the_zones_of_its_later_life_count() {
     assert_both_judges_accept(805);
 }
 
+/// Bug queries-2642, which is open.
+#[test]
+#[should_panic(expected = "stops short of")]
+fn a_frame_in_a_crowd_ends_at_one_timestamp() {
+    judge::judge(&Play::run(20, false, true), &mut Counts::default(), false).unwrap();
+}
+
 fn try_seeds(lies: bool, is_crowded: bool) {
     let seeds = std::env::var("ORACLE_SEEDS").unwrap_or(if is_crowded { "0..20" } else { "0..100" }.into());
     let (first, end) = seeds.split_once("..").expect("ORACLE_SEEDS is a range");

@@ -127,6 +127,12 @@ async fn hundreds_of_endless_timers_messages_and_calls_hold_up_nothing_else_and_
     let writers = writers(&cluster).await;
     let moves = writers.iter().zip(&writers_before).filter(|(now, before)| now != before).count();
     assert_eq!(writers[0], writers_before[0], "the flooded zone has lost its writer");
+    assert!(
+        writers
+            .iter()
+            .zip(&writers_before)
+            .all(|(now, before)| now == before || *before == writers_before[0])
+    );
     let planned = elections_before + moves as f64;
     let counted = async || Some(elections(&cluster).await).filter(|count| *count >= planned);
     let elections = eventually("the metrics to show the moves", counted).await;

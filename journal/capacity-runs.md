@@ -1,0 +1,30 @@
+# Whole runs with the new engine, scheduler and encoding
+
+The parts were each measured on a machine that was full of other work. These runs put them together on a quiet 32-core machine, three times each and by turns, with the checker on.
+[The performance guide](../docs/performance.md) has those of `world.toml`. Here `capacity.toml` was cut to 25 s, so its bounds on commits do not apply.
+
+| `capacity.toml` | Commit | Commits a second, in thousands | View p99, ms | Ack p99, ms | Country, kbit/s | Runs that broke a promise |
+|---|---|---|---|---|---|--:|
+| As it is: 2 gateways, 93,000 calls a second | `14a22e4b`, the old controllers | 26, 29, 28 | 1,495, 1,706, 1,617 | about 1,400 | 7 | 1 |
+| | `64c28956`, the first scheduler | 36, 28, 34 | 9,355, and twice unfinished | 7,500 to 11,600 | 6 | 3 |
+| `--edges 5 --scale 0.7`: 4 gateways, 65,000 calls | `14a22e4b` | 65, 64, 65 | 363, 650, 479 | 53, 55, 45 | 10.5 | 0 |
+| | `e8dae8fd` | 65, 65, 65 | 436, 643, 497 | 426, 637, 495 | 9.7 | 0 |
+
+The output did not keep which promises broke. These commits have [a wrong frame](frame-cost.md#what-went-wrong) that has been fixed since, and unfinished views break L1.
+The runs led to later changes of [the scheduler](gateway-scheduler.md), and the engine has become cheaper too. **They have not been repeated on that code.**
+The bytes are at 6 to 8 frames a second or fewer, so they do not show that the bound of 14 holds at a full rate.
+
+## What they show
+
+- We expected an engine that is three times cheaper in one process to end the saturation of `world.toml`. It only won back what the exact frames had cost.
+  A gateway with its own sockets takes about 26 µs for each frame, all work included. In a profile on the busy machine, 48% of that was the kernel's.
+- Behind edges, 85% of a gateway's time is its own code, and no function has over 6%. The largest are copying, `Window::fill`, `read_strip`, `Walk::run` and the choice of short forms.
+  Four gateways were full at 119 µs a player-second, where the budget is 42.
+- Answers that wait for a frame have doubled the p99 of acknowledgements in `world.toml`, to about its bound.
+
+## What to try next
+
+1. Profile a real gateway on an idle machine. Eight builds at once made every latency meaningless, and probably inflated the cost of cache misses.
+2. Give a stream compact hot state, write a frame once, and take upkeep out of the turn. None of these is built.
+3. Let frames of more than one window share their windows, since a late gateway does not yet get cheaper for each second of play.
+4. Measure the build of `packaging/optimize`.
