@@ -39,9 +39,15 @@ def ops_of(event, *kinds):
     ]
 
 
+def changes_of_held_rows(event: dict, kind: str) -> list[tuple[list[dict], dict]]:
+    """Those of rows that do not enter. To lose any other would first show as an entry that is out of order."""
+    enters = lambda ops, key: any(it["op"] == "enter" and it["key"] == key for it in ops)
+    return [(ops, op) for ops, op in ops_of(event, kind) if not enters(ops, op["key"])]
+
+
 @plant(IN_STREAMS, "no gaps or repeats")
 def two_changes_merged(event):
-    for ops, op in ops_of(event, "update"):
+    for ops, op in changes_of_held_rows(event, "update"):
         later = [other for other in ops[ops.index(op) + 1 :] if other["key"] == op["key"]]
         if later and later[0]["op"] == "update" and later[0]["row"].keys() == op["row"].keys():
             ops.remove(op)
@@ -57,7 +63,7 @@ def a_change_sent_twice(event):
 
 @plant(IN_STREAMS, "no gaps or repeats")
 def a_change_passed_off_as_leaving(event):
-    for ops, op in ops_of(event, "remove"):
+    for ops, op in changes_of_held_rows(event, "remove"):
         if op is ops[-1]:
             op["op"] = "leave"
             return [event]
@@ -184,7 +190,7 @@ def a_change_lost_in_a_hand_over(event):
 
 @plant(IN_STREAMS, "no gaps or repeats")
 def a_change_lost_from_a_far_zone(event):
-    for ops, op in ops_of(event, "update"):
+    for ops, op in changes_of_held_rows(event, "update"):
         if op["shard"] in event["far"]:
             ops.remove(op)
             return [event]
