@@ -4,8 +4,9 @@ import copy
 import itertools
 import json
 import multiprocessing
+from collections.abc import Iterator
 
-from history import SHARED, Findings, History
+from history import SHARED, Findings, History, Record
 from parts import check_one
 
 PLANTS = []
@@ -55,6 +56,13 @@ def sections(record, names, is_fresh=False):
 def ops(record, names, kind, is_fresh=False):
     for client, _, section in sections(record, names, is_fresh):
         yield from ((client, section["ops"], op) for op in section["ops"] if op["op"] == kind)
+
+
+def lone_entries(record: Record, names: list[str]) -> Iterator[tuple[str, list[dict], dict]]:
+    """The rows that enter and have no other op. Any other may be gone again by the frame's end."""
+    for client, all_ops, op in ops(record, names, "enter"):
+        if sum(other["key"] == op["key"] for other in all_ops) == 1:
+            yield client, all_ops, op
 
 
 def answers(record, wanted):
@@ -292,7 +300,7 @@ def a_client_is_cut_without_cause(record):
 
 @plant("R1")
 def a_moved_row_is_shown_nowhere(record):
-    client, all_ops, op = next(ops(record, ["view"], "enter"))
+    client, all_ops, op = next(lone_entries(record, ["view"]))
     return all_ops.remove(op) or client
 
 
@@ -305,7 +313,7 @@ def a_frontier_lacks_a_shard(record):
 
 @plant("R6")
 def a_limit_is_not_filled(record):
-    client, all_ops, op = next(ops(record, ["leaders"], "enter"))
+    client, all_ops, op = next(lone_entries(record, ["leaders"]))
     return all_ops.remove(op) or client
 
 
