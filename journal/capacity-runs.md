@@ -14,6 +14,15 @@ The output did not keep which promises broke. These commits have [a wrong frame]
 The runs led to later changes of [the scheduler](gateway-scheduler.md), and the engine has become cheaper too. **They have not been repeated on that code.**
 The bytes are at 6 to 8 frames a second or fewer, so they do not show that the bound of 14 holds at a full rate.
 
+`three_armies.toml` ran on a busy host, where each run waited for 125 to 251 s. A first pair was cut off at 115 s and gave no figures. Every other run broke L1 and S5, and met 3 of 20 bounds.
+
+| `three_armies.toml` | Bots of 42,000 that found L1 broken | Calls that failed | The valley's view p99, ms |
+|---|---|---|---|
+| `23e19fe7` | 14,117 and 13,181 | 14% and 21% | 4,014 and 4,796 |
+| `b72ef9a5` | 690 and 7,242 | 44% and 46% | 1,977 and 1,647 |
+
+So the scheduler refuses more and strands fewer, but views still fall 20 s behind. Overload does not yet end by itself.
+
 ## What they show
 
 - We expected an engine that is three times cheaper in one process to end the saturation of `world.toml`. It only won back what the exact frames had cost.
