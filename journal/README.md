@@ -37,9 +37,9 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - A gateway shares its time among identities, but some work is still done in one go, such as copying one very large snapshot ([gateway-isolation.md](gateway-isolation.md#not-covered)).
 - A gateway that some node has never answered, or that has had no directory for 10 s, refuses the players whose own zone it cannot reach ([seeing-players-off.md](seeing-players-off.md#a-gateway-that-a-node-does-not-know)).
 - Messages go round a stopped home only once the directory or the sender's zone has noticed the stop, after about 3 s. Those sent earlier, and rows given to an owner in another zone, wait for that home ([keys-and-homes.md](keys-and-homes.md#when-the-home-has-stopped)).
-- `audit/run --short` once saw no `BadToken` reset for a token of another query. The audit's forger skipped frames that came in pieces, which would explain it, and it now joins them.
+- `testing/audit/run --short` once saw no `BadToken` reset for a token of another query. The audit's forger skipped frames that came in pieces, which would explain it, and it now joins them.
   The record does not show whether that was the cause ([independent-audit.md](independent-audit.md#four-checks-that-had-become-too-loose)).
-- The independent audit has passed through edges only on one machine ([independent-audit.md](independent-audit.md#whole-runs-with-edges)). It does not reach load balancers, public keys, `stop-waiting` or clocks that are far ahead: see [its README](../audit/README.md).
+- The independent audit has passed through edges only on one machine ([independent-audit.md](independent-audit.md#whole-runs-with-edges)). It does not reach load balancers, public keys, `stop-waiting` or clocks that are far ahead: see [its README](../testing/audit/README.md).
   It meets a row that is full of leases only by chance.
 - An exchange of requests has no timeout, and a client is told *unknown* after 30 s. If a game's `.replied()` fails, the two sides can disagree until an operator acts on the dead letter ([requests-and-replies.md](requests-and-replies.md#not-covered)).
 - The C# client has not been run in Unity, Godot or .NET, and Mono's TLS makes garbage for it ([csharp-client.md](csharp-client.md#not-covered)).

@@ -1,6 +1,6 @@
 # The checker
 
-A promise counts when something that could fail has checked it. `crates/checker` is that something, for the bench, the
+A promise counts when something that could fail has checked it. `testing/checker` is that something, for the bench, the
 simulator and the cluster tests alike. It was written from `docs/guarantees.md` before its author had read the gateway.
 
 ## What is recorded: the wire, and nothing else

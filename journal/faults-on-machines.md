@@ -58,7 +58,7 @@ That would explain the miss, but the code differs too, and the run was not repea
 
 ## The independent audit
 
-[The audit](independent-audit.md) has [a later run](independent-audit.md#the-last-runs-before-edges) on 13 machines. It first ran on the same kind of cluster at e0f25e6, with six nodes and three gateways: `audit/run --nodes ... --gateways ... --duration 120`.
+[The audit](independent-audit.md) has [a later run](independent-audit.md#the-last-runs-before-edges) on 13 machines. It first ran on the same kind of cluster at e0f25e6, with six nodes and three gateways: `testing/audit/run --nodes ... --gateways ... --duration 120`.
 Eight faults came one after another: a node's power, a partition, a one-way partition in each direction, a gateway's power, a paused node, every server's
 power, and a node that came back with an empty disk. **Every promise held**, over 103,240 transactions, 182,596 frames, 2.2 million changes and
 2,553 resumes, and it caught all 22 of its planted faults.

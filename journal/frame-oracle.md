@@ -27,9 +27,9 @@ That a frame ends at one timestamp cannot be seen from outside, because a feed m
 
 | Judge | Method | Runs on |
 |---|---|---|
-| `crates/checker`, `truth/walk.rs` | Visits only the transactions that could concern a select, and finds a cutoff again when a row crosses it | The simulator, the bench and the cluster tests |
+| `testing/checker`, `truth/walk.rs` | Visits only the transactions that could concern a select, and finds a cutoff again when a row crosses it | The simulator, the bench and the cluster tests |
 | `crates/views/tests/oracle` | Computes the whole result before and after every transaction | A real gateway over real shards, with random queries, lags, budgets, floors and resumes |
-| `audit/definition.py` | Like the checker, in Python | The audit, the record check and the fuzzer, which had three copies of the old rule |
+| `testing/audit/definition.py` | Like the checker, in Python | The audit, the record check and the fuzzer, which had three copies of the old rule |
 
 None shares code with the engine. One author wrote all three from one text, so they are not independent of each other: a misreading could be in all of them.
 

@@ -1,6 +1,6 @@
 # An independent audit
 
-**The problem.** The checker was written with the code and shares its blind spots. [audit/](../audit/README.md) was written
+**The problem.** The checker was written with the code and shares its blind spots. [audit/](../testing/audit/README.md) was written
 from the project's requirements, `docs/` and the game's source alone, in Python. A second reader of the documents then extended it to what the first had left out.
 
 ## Choices
@@ -40,7 +40,7 @@ from the project's requirements, `docs/` and the game's source alone, in Python.
 
 ## The release after 23e19fe7
 
-[The verdicts](../audit/verdicts.md) have the runs. This section has what they taught.
+[The verdicts](../testing/audit/verdicts.md) have the runs. This section has what they taught.
 
 - **The frozen list had been edited.** Row B1 had taken the weaker words of the new guarantee. It has its old text again, and new and changed promises have tables of their own.
   Comparing the documents found two new waits that the changelog lacked: a subject's later sign-ins, and a load while a zone is down. It has them now.
@@ -151,46 +151,46 @@ All are release builds. From `f76259d` on, each seed had a virtual machine of 8 
 | Commit | Command | Faults | Transactions | Frames | Resumes | Exit |
 |---|---|--:|--:|--:|--:|---|
 | `547f7fa` | On 13 machines, with `--seed 19` | 16 | 665,259 | 973,038 | 17,439 | 0 |
-| `547f7fa` | `audit/run --seed 27` | 53 | 811,774 | 934,651 | 12,749 | 0 |
+| `547f7fa` | `testing/audit/run --seed 27` | 53 | 811,774 | 934,651 | 12,749 | 0 |
 | `077a67e` | On 13 machines, with `--seed 18` | 16 | 652,478 | 915,810 | 16,738 | 0 |
-| `077a67e` | `audit/run --seed 8` | 53 | 790,609 | 904,104 | 12,711 | 0 |
-| `077a67e` | `audit/run --seed 26` | 53 | 813,484 | 919,088 | 12,787 | 0 |
+| `077a67e` | `testing/audit/run --seed 8` | 53 | 790,609 | 904,104 | 12,711 | 0 |
+| `077a67e` | `testing/audit/run --seed 26` | 53 | 813,484 | 919,088 | 12,787 | 0 |
 | `e6909ec` | On 13 machines, with `--seed 18` | 16 | 666,209 | 962,805 | 16,180 | **1: a connected player seen off** |
-| `e6909ec` | `audit/run --seed 1` | 53 | 797,570 | 919,730 | 13,110 | 0 |
-| `e6909ec` | `audit/run --seed 25` | 53 | 767,069 | 877,175 | 12,456 | 0 |
-| `e6909ec` | `audit/run --seed 8`, on 10 of 32 cores | 53 | 792,169 | 874,053 | 12,467 | 0 |
-| `e6909ec` | `audit/run --seed 24`, on 10 others at the same time | 53 | 750,756 | 834,880 | 11,845 | 0 |
-| `50c8a80` | `audit/run --seed 2`, on 10 of 32 cores, while the newcomers were being written | 52 | 783,025 | | | 0 |
-| `7b455a8` | `audit/run --only "gateway started, with no directory"` | 1 | | | | **1: connected players seen off.** 0 at `e6909ec` |
-| `7b455a8` | `audit/run` with five trials and the newcomers, twice | 10 | | | | **1, 1: one call and then four ran before `onConnect`** |
-| `f76259d` | `audit/run --only "node killed"`, with two uncounted connections of a session | 1 | | | | **1: a connected player seen off** |
-| `7b455a8` | `audit/run --seed 8`, with its choice of ports mended, on 12 of 32 cores | 52 | 804,589 | 955,289 | 13,100 | 0 |
-| `7b455a8` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 17 --duration 430 --faults ...` | 16 | 621,877 | 828,565 | 16,628 | 0 |
-| `7b455a8` | `audit/run --seed 1` | 52 | 693,150 | 813,595 | 12,302 | 0 |
-| `7b455a8` | `audit/run --seed 7` | 52 | 715,343 | 809,785 | 11,851 | 0 |
-| `7b455a8` | `audit/run --seed 23` | 52 | 738,556 | 834,660 | 11,943 | 0 |
-| `7b455a8` | `audit/run --seed 8` | 52 | 926,367 | 1,045,468 | 13,005 | **The check ran out of memory.** Checked again, **1: a new gateway's port was taken** |
+| `e6909ec` | `testing/audit/run --seed 1` | 53 | 797,570 | 919,730 | 13,110 | 0 |
+| `e6909ec` | `testing/audit/run --seed 25` | 53 | 767,069 | 877,175 | 12,456 | 0 |
+| `e6909ec` | `testing/audit/run --seed 8`, on 10 of 32 cores | 53 | 792,169 | 874,053 | 12,467 | 0 |
+| `e6909ec` | `testing/audit/run --seed 24`, on 10 others at the same time | 53 | 750,756 | 834,880 | 11,845 | 0 |
+| `50c8a80` | `testing/audit/run --seed 2`, on 10 of 32 cores, while the newcomers were being written | 52 | 783,025 | | | 0 |
+| `7b455a8` | `testing/audit/run --only "gateway started, with no directory"` | 1 | | | | **1: connected players seen off.** 0 at `e6909ec` |
+| `7b455a8` | `testing/audit/run` with five trials and the newcomers, twice | 10 | | | | **1, 1: one call and then four ran before `onConnect`** |
+| `f76259d` | `testing/audit/run --only "node killed"`, with two uncounted connections of a session | 1 | | | | **1: a connected player seen off** |
+| `7b455a8` | `testing/audit/run --seed 8`, with its choice of ports mended, on 12 of 32 cores | 52 | 804,589 | 955,289 | 13,100 | 0 |
+| `7b455a8` | On 13 machines: `testing/audit/run --nodes ... --gateways ... --seed 17 --duration 430 --faults ...` | 16 | 621,877 | 828,565 | 16,628 | 0 |
+| `7b455a8` | `testing/audit/run --seed 1` | 52 | 693,150 | 813,595 | 12,302 | 0 |
+| `7b455a8` | `testing/audit/run --seed 7` | 52 | 715,343 | 809,785 | 11,851 | 0 |
+| `7b455a8` | `testing/audit/run --seed 23` | 52 | 738,556 | 834,660 | 11,943 | 0 |
+| `7b455a8` | `testing/audit/run --seed 8` | 52 | 926,367 | 1,045,468 | 13,005 | **The check ran out of memory.** Checked again, **1: a new gateway's port was taken** |
 | `3485f01` | On 13 machines, with `--seed 16` | 16 | 656,291 | 979,672 | 17,839 | 0 |
-| `3485f01` | `audit/run --seed 1` | 52 | 712,121 | 858,448 | 12,674 | 0 |
-| `3485f01` | `audit/run --seed 7` | 52 | 707,558 | 857,537 | 11,874 | 0 |
-| `3485f01` | `audit/run --seed 8` | 52 | 764,235 | 881,408 | 12,503 | 0 |
-| `3485f01` | `audit/run --seed 22` | 52 | 770,781 | 912,106 | 12,299 | 0 |
-| `5fa0b84` | `audit/run --only "players come back to paused nodes"`, on 8 of 32 cores | 1 | | | | **1: connected players seen off** |
+| `3485f01` | `testing/audit/run --seed 1` | 52 | 712,121 | 858,448 | 12,674 | 0 |
+| `3485f01` | `testing/audit/run --seed 7` | 52 | 707,558 | 857,537 | 11,874 | 0 |
+| `3485f01` | `testing/audit/run --seed 8` | 52 | 764,235 | 881,408 | 12,503 | 0 |
+| `3485f01` | `testing/audit/run --seed 22` | 52 | 770,781 | 912,106 | 12,299 | 0 |
+| `5fa0b84` | `testing/audit/run --only "players come back to paused nodes"`, on 8 of 32 cores | 1 | | | | **1: connected players seen off** |
 | `f76259d` | The same | 1 | 68,857 | 60,789 | 577 | **1: connected players seen off** |
 | `f76259d` | On 13 machines, with `--seed 15` | 16 | 627,659 | 833,028 | 16,374 | 0 |
-| `f76259d` | `audit/run --seed 1`, `7`, `8` and `21`, in all | 204 | 2,798,346 | 3,218,194 | 47,173 | 0, 0, 0, 0 |
+| `f76259d` | `testing/audit/run --seed 1`, `7`, `8` and `21`, in all | 204 | 2,798,346 | 3,218,194 | 47,173 | 0, 0, 0, 0 |
 | `3eea7b1` | On 13 machines, with `--seed 14` | 16 | 657,005 | 1,018,923 | 18,145 | 0 |
-| `3eea7b1` | `audit/run --seed 8` | 51 | 719,328 | 812,655 | 11,679 | 0 |
-| `3eea7b1` | `audit/run --seed 7` | 51 | 687,032 | 791,497 | 11,455 | **1: a late `onDisconnect`** |
-| `3eea7b1` | `audit/run --seed 1` | 51 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
+| `3eea7b1` | `testing/audit/run --seed 8` | 51 | 719,328 | 812,655 | 11,679 | 0 |
+| `3eea7b1` | `testing/audit/run --seed 7` | 51 | 687,032 | 791,497 | 11,455 | **1: a late `onDisconnect`** |
+| `3eea7b1` | `testing/audit/run --seed 1` | 51 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
 | `704beff` | On 13 machines, with `--seed 13` | 16 | 643,082 | 971,564 | 17,211 | 0 |
-| `704beff` | `audit/run --seed 8` | 50 | 710,544 | 870,582 | 11,826 | 0 |
-| `704beff` | `audit/run --seed 7` | 50 | 675,103 | 838,829 | 12,035 | **1: a JWT was outlasted** |
-| `704beff` | `audit/run --seed 1` | 50 | 731,041 | 875,582 | 11,915 | **1: a guest's rate.** Checked again: 2, and then 0 |
+| `704beff` | `testing/audit/run --seed 8` | 50 | 710,544 | 870,582 | 11,826 | 0 |
+| `704beff` | `testing/audit/run --seed 7` | 50 | 675,103 | 838,829 | 12,035 | **1: a JWT was outlasted** |
+| `704beff` | `testing/audit/run --seed 1` | 50 | 731,041 | 875,582 | 11,915 | **1: a guest's rate.** Checked again: 2, and then 0 |
 | `796c3e2` | On 13 machines, with `--seed 12` | 16 | 640,726 | 1,005,953 | 17,264 | 0 |
-| `796c3e2` | `audit/run --seed 5` | 50 | 707,336 | 839,107 | 11,558 | 0 |
-| `796c3e2` | `audit/run --seed 6` | 50 | 660,574 | 784,669 | 11,218 | 2: a planted fault crashed the check. 0 with that mended |
-| `796c3e2` | `audit/run --seed 1` | 50 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
+| `796c3e2` | `testing/audit/run --seed 5` | 50 | 707,336 | 839,107 | 11,558 | 0 |
+| `796c3e2` | `testing/audit/run --seed 6` | 50 | 660,574 | 784,669 | 11,218 | 2: a planted fault crashed the check. 0 with that mended |
+| `796c3e2` | `testing/audit/run --seed 1` | 50 | | | | **2: `zonedb log` lost a shard,** so nothing was checked |
 
 - **A connected player was seen off, at `e6909ec`.** Every server lost its power for 4 s, and every zone committed steadily from 0.5 s after that. The player's session then went from gateway to gateway, in a dozen connections.
   The last had been open for 3.4 s, and had had a call committed 0.4 s before, when `onDisconnect` ran. That was 14.0 s after its zone came back, and in the same instant as for a player who had left before the cut.
@@ -238,7 +238,7 @@ The 13 were virtual machines: seven nodes, two more for the directory, three gat
 were cut off. Nodes were cut off one way in each direction, paused, wiped and added. Two were cut off together. The directory lost its power, and then a node
 too. A node's clock and a gateway's were 9 s wrong. Every server lost its power. A node was drained while another lost its disk, and was then switched off. Last, the clients and one gateway were cut off for a second.
 Power cuts dropped unsynced writes, and an edition was published about every minute. A zone's flood, the crowd and the damage were on one machine only.
-With the newcomers, `audit/run --short` passed three times of three on two cores in a debug build, in 132, 155 and 209 s. Without them it took 164 s.
+With the newcomers, `testing/audit/run --short` passed three times of three on two cores in a debug build, in 132, 155 and 209 s. Without them it took 164 s.
 
 ## Earlier runs
 
@@ -246,10 +246,10 @@ These were before the post, with 37 trials. None saw a promise broken.
 
 | Commit | Command | Faults | Transactions | Frames | Hand-overs | Resumes | Exit |
 |---|---|--:|--:|--:|--:|--:|---|
-| `605286a` | `audit/run --seed 1`, `2` and `3` | 111 | 1,004,300 | 1,111,001 | 5,092 | 17,117 | 0, 0, 2 |
+| `605286a` | `testing/audit/run --seed 1`, `2` and `3` | 111 | 1,004,300 | 1,111,001 | 5,092 | 17,117 | 0, 0, 2 |
 | `894be80` | The same | 111 | 981,213 | 1,076,001 | 4,844 | 16,867 | 0, 0, 2 |
-| `894be80` | On 13 machines: `audit/run --nodes ... --gateways ... --seed 11 --duration 430`, then `--check --faults` | 16 | 466,274 | 633,879 | 2,548 | 11,123 | 0 |
-| `9b430d5` | `audit/run --seed 1`, `2` and `3` | 111 | 1,003,340 | 1,144,396 | 5,063 | 17,301 | 0, 0, 0 |
+| `894be80` | On 13 machines: `testing/audit/run --nodes ... --gateways ... --seed 11 --duration 430`, then `--check --faults` | 16 | 466,274 | 633,879 | 2,548 | 11,123 | 0 |
+| `9b430d5` | `testing/audit/run --seed 1`, `2` and `3` | 111 | 1,003,340 | 1,144,396 | 5,063 | 17,301 | 0, 0, 0 |
 
 Each 2 was one planted fault of 40 that was not reported under the right promise, by a flaw of the audit's that is told below. With that mended,
 the same record exits with 0. `9b430d5` changes how full gateways share their regions, which so light a load is unlikely to reach. It was not run on
@@ -277,4 +277,4 @@ separate machines.
 
 ## Not shown
 
-See [the audit's README](../audit/README.md#the-promises).
+See [the audit's README](../testing/audit/README.md#the-promises).

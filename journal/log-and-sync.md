@@ -4,7 +4,7 @@
 acknowledges. A sync costs about 0.1 ms of processor and 0.3 ms of waiting, so there can be a few thousand a second,
 however many calls there are.
 
-**What we do** (`crates/zonedb/src/disk`). The core hands over one write a turn, for all its groups. A thread takes every
+**What we do** (`crates/storage/src`). The core hands over one write a turn, for all its groups. A thread takes every
 write that is waiting, makes one raft-engine batch of them, and syncs it. There is no timer and no batch size to tune:
 an idle node syncs at once, and a busy or slow one syncs more at a time. Checkpoints and the purging of old files have a
 second thread, at a lower priority. Messages to followers leave before the write is handed over, so that on one
@@ -83,7 +83,7 @@ Three nodes, each on a 200 MiB `tmpfs`, with 25 s of retention and a timer that 
 | Now | 165 MiB | 5,058, between pauses of up to 18 s | All up, with no failed write |
 
 The room was then looked at only once a second, and a purge could take the last of it. Now the log measures the room as it writes and keeps a reserve. A purge
-whose copies do not all fit beside that goes one file at a time (`crates/zonedb/src/disk/purger.rs`). The commit index is stored too, so nodes that all restart while cramped can still trim.
+whose copies do not all fit beside that goes one file at a time (`crates/storage/src/purger.rs`). The commit index is stored too, so nodes that all restart while cramped can still trim.
 A disk that something else fills still fails and waits for an operator.
 A node that is *started* on a full disk exits and says so.
 

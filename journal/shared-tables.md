@@ -63,7 +63,7 @@ It finds that bug in 8 of 40 seeds, and a reset that does not wait in 8 of 40, w
 
 - **C8.** Seeds 1 and 1354 of `--focus shared` reported acknowledgements from a shard without a majority, and for a time the scenario was changed so that no replica moved.
   The workload is restored, and the check was at fault. It took the voters from the map, which still listed a replica that had left the group 370 ms earlier, so it counted two of four nodes
-  as a lost majority. `crates/sim/src/outages.rs` now follows the memberships that the surviving nodes write. It judges every group, also one that is changing its members.
+  as a lost majority. `testing/sim/src/outages.rs` now follows the memberships that the surviving nodes write. It judges every group, also one that is changing its members.
 - **S6.** The checker let any cut leave out the snapshots of shared tables. It now lets none do so ([queries-4](bugs/queries-4-reset-empties-shared-results.md)), and a planted bug shows that.
   That bound says nothing about a cut late in a connection.
 - **L3.** An outage of any shard excused a slow call that had sent a request. Now only the shards that its messages passed through, and those that have known its rows, excuse it.

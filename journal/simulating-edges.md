@@ -23,7 +23,7 @@ and may not be silent for 600 ms. The check that `onDisconnect` needs ten second
 
 ## Planted bugs
 
-Each has a test in `crates/sim/tests/seeds.rs`. The counts are of `--focus moves`.
+Each has a test in `testing/sim/tests/seeds.rs`. The counts are of `--focus moves`.
 
 | The edge | Caught as | Seeds |
 |---|---|---|

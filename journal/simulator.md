@@ -77,7 +77,7 @@ reach obituaries, dead letters or leases. The checker knows no rules for that ga
 **A quarter of those end in a parting.** Half the clients leave, and each must be seen off in its time, and nobody else. Before that, 41 seeds in 100,000 saw anyone off, and
 nothing checked it, while the independent audit found one bug in leases after another. The first 6,000 seeds with a parting found one more.
 
-**It was widened after it missed most of what attacks from outside found.** Each addition has a planted bug, which a test in `crates/sim/tests/seeds.rs` must find, except for large rows, whose test checks the sizes reached.
+**It was widened after it missed most of what attacks from outside found.** Each addition has a planted bug, which a test in `testing/sim/tests/seeds.rs` must find, except for large rows, whose test checks the sizes reached.
 
 | Addition | Where |
 |---|---|
@@ -96,7 +96,7 @@ nothing checked it, while the independent audit found one bug in leases after an
 | One fault of 620 s, which outlasts every timeout in the servers but the day after which a wrong clock is believed. It has no planted bug | `episodes.rs`, only with `--focus long-outage` |
 | Cut links that no detour goes round | `--focus no-detours` |
 | More sessions of one player than a row has leases | `--focus sessions` |
-| Timers, which the checker follows from what the game asked for and never from what a shard holds (C9) | `crates/checker/src/promises/timers.rs` |
+| Timers, which the checker follows from what the game asked for and never from what a shard holds (C9) | `testing/checker/src/promises/timers.rs` |
 
 ## What I learnt
 
@@ -105,7 +105,7 @@ nothing checked it, while the independent audit found one bug in leases after an
   two faults that pick on one shard, holding its feed back and losing its mail, 23 of 300 found it. Planting bugs tested the simulator, as intended.
 - **Two bugs never failed a seed.** One showed as a run with 300,000 events in place of 60,000, and one as the slowest seed to
   heal, at 30.9 s against a limit of 90. Read the outliers. The limit is now 28 s.
-- **The simulator and the checker were often the ones at fault.** `crates/sim/failed-seeds.txt` lists all three kinds.
+- **The simulator and the checker were often the ones at fault.** `testing/sim/failed-seeds.txt` lists all three kinds.
 - **A path that one seed in 85,000 reached got a fault of its own.** A deposed writer was sent a row from its successor's time. With a node that
   wakes to hear everything but its own replacement, 56 of 6,000 seeds get there.
 - **A seed is tied to the code.** Any change in what is sent gives another run, so an old seed is a weak regression test. The client's and the

@@ -37,7 +37,7 @@ A shard is founded only before the world has a game. So a shard whose replicas h
 The `power_loss` switch drops what the node *believes* is unsynced, so removing `fdatasync` failed no test. `crates/zonedb/tests/cluster/syncs.rs` preloads a small library that copies each file
 and folder as the process syncs it, and then starts the node on those copies alone.
 
-`crates/zonedb/src/disk/fault_tests` goes further, within one process. It stands in for the C library's file functions, and records every change and sync. Its scenes are a first start, a recovery with purges,
+`crates/storage/src/fault_tests` goes further, within one process. It stands in for the C library's file functions, and records every change and sync. Its scenes are a first start, a recovery with purges,
 a repair, a reopening and a start at a new address. In each it cuts the power before every sync, keeping unsynced pages at random, and again during the recovery. It also makes every call fail in turn.
 The disk must then hold exactly what it has acknowledged, or that and the one write that was under way. The log's sizes are divided by 128 for this.
 

@@ -37,7 +37,7 @@ A run that updates one row is also the shape of transaction that followers and g
 
 ## Ten thousand NPCs
 
-[The benchmark](../crates/bench/examples/npcs/main.rs) has one zone with three replicas, and 100 players who watch the NPCs and make 1,000 calls a second. It wants 9.8 steps a second from every sampled NPC,
+[The benchmark](../testing/bench/examples/npcs/main.rs) has one zone with three replicas, and 100 players who watch the NPCs and make 1,000 calls a second. It wants 9.8 steps a second from every sampled NPC,
 and a p99 of the calls under 50 ms. **Every run below was on a shared host with 32 cores and a load average of 25 to 45**, and none is left out, but for one under the profiler (9.91 steps, 49 ms).
 
 | NPCs | Style | Build | Seconds | Steps a second | p99 of calls, ms | Writer's cores |

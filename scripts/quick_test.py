@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 # Their tests start processes, use real time, or run thousands of seeds.
-SLOW_CRATES = {"bench", "net", "operator", "sim", "zonedb"}
+SLOW_CRATES = {"bench", "net", "operator", "server", "sim", "storage", "zonedb"}
 SEEDS = 32
 
 

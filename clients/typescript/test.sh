@@ -31,7 +31,7 @@ export CHROMIUM
 PATH=$here/node_modules/.bin:$PATH
 [ "$(node -p 'parseInt(process.versions.node)')" -ge 20 ] || npm install --no-save --loglevel=error node@20
 
-prettier --ignore-path ../../.prettierignore --check --log-level warn src test ../react/{src,template,test} ../../games ../../crates/script/js ../../crates/testbed/js ../../crates/zonedb/console
+prettier --ignore-path ../../.prettierignore --check --log-level warn src test ../react/{src,template,test} ../../games ../../crates/script/js ../../crates/testbed/js ../../crates/server/console
 rm -rf dist
 tsc
 # One cluster and one browser at a time, which two cores can bear.

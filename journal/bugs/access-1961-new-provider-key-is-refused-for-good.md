@@ -20,7 +20,7 @@ A provider that signs with a key before it lists that key can still get its play
 
 ## Test
 
-`a_key_is_refused_for_good_only_by_a_fetch_that_began_after_it_was_first_named`, in `crates/zonedb/src/gateway/sign_in/key_set.rs`. With the new condition taken out, it fails at its first assertion.
+`a_key_is_refused_for_good_only_by_a_fetch_that_began_after_it_was_first_named`, in `crates/server/src/gateway/sign_in/key_set.rs`. With the new condition taken out, it fails at its first assertion.
 
 ## Cost
 

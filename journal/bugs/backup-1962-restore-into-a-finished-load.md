@@ -41,4 +41,4 @@ The fix caused [backup-2140](backup-2140-missed-release-swallows-a-later-load.md
 ## Review
 
 An independent tester made eight restores into a finished load of 90,000 rows. All of them resumed exactly, and none did on the old code.
-The tester also checked that the change to `audit/record/loads.py` is as strict as before, and found backup-2140 and [backup-2141](backup-2141-concurrent-loads-overwrite-their-record.md).
+The tester also checked that the change to `testing/audit/record/loads.py` is as strict as before, and found backup-2140 and [backup-2141](backup-2141-concurrent-loads-overwrite-their-record.md).

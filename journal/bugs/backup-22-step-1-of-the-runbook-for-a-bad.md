@@ -19,4 +19,4 @@ Running earlier logic on a later schema would be a new feature. A game's program
 
 ## Test
 
-[`backup/last_good_source_refused.py`](../../known-bugs/backup/last_good_source_refused.py), which is expected to fail.
+[`backup/last_good_source_refused.py`](../../testing/known-bugs/backup/last_good_source_refused.py), which is expected to fail.

@@ -20,7 +20,7 @@ A zone that has used the lost version then waits for the shared shard to regain 
 
 ## Test
 
-`known-bugs/backup/node_keeps_lost_shared_tables.py` is expected to fail. With `--control` it follows the runbook, and holds.
+`testing/known-bugs/backup/node_keeps_lost_shared_tables.py` is expected to fail. With `--control` it follows the runbook, and holds.
 
 ## How it ended
 

@@ -17,7 +17,7 @@ An HTTP request has 45 s. The first fix gave it 35 s, which was [too little](cal
 
 ## Test
 
-`a_request_outlasts_the_wait_for_an_exchange` in `crates/zonedb/src/sockets/opening.rs`, on a simulated clock. The case with real processes now gets its 504.
+`a_request_outlasts_the_wait_for_an_exchange` in `crates/server/src/sockets/opening.rs`, on a simulated clock. The case with real processes now gets its 504.
 
 ## Cost
 

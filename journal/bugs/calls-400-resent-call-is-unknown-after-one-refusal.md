@@ -6,7 +6,7 @@
 
 The record check ran with no faults, on one core that it shared with 40 busy loops (seed 7122). Of 77 calls that ended *unknown*, 73 came through edges, and 13 of those had already run when their client sent them again.
 Those 13 ended after 3 to 4 s. No call ran twice. An earlier run, on a debug build and a machine with a load average of 150, had also ended three calls so after 3 s.
-This is the first part of exception W7 to C5, in [the audit's list](../../audit/promises.md).
+This is the first part of exception W7 to C5, in [the audit's list](../../testing/audit/promises.md).
 
 ## Cause
 

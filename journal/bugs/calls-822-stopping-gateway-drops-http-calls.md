@@ -17,7 +17,7 @@ The hub of a stopping gateway gives no more requests to its threads. A request t
 
 ## Test
 
-`a_request_that_a_stopping_gateway_drops_is_unknown_only_if_a_thread_had_taken_it_up`, in `crates/zonedb/src/gateway/http_calls.rs`. That the hub refuses at once was checked only by hand, with the scene above.
+`a_request_that_a_stopping_gateway_drops_is_unknown_only_if_a_thread_had_taken_it_up`, in `crates/server/src/gateway/http_calls.rs`. That the hub refuses at once was checked only by hand, with the scene above.
 
 ## Cost
 

@@ -17,7 +17,7 @@ Once a later leader has been seen, the twin stays deposed for that term. This on
 
 ## Test
 
-`a_twin_that_wakes_after_its_groups_have_chosen_other_leaders_excuses_nothing` in `crates/sim/src/twins.rs` failed without the fix, and is unchanged. Whether it meets such a moment depends on the course of its seed.
+`a_twin_that_wakes_after_its_groups_have_chosen_other_leaders_excuses_nothing` in `testing/sim/src/twins.rs` failed without the fix, and is unchanged. Whether it meets such a moment depends on the course of its seed.
 
 ## Cost
 

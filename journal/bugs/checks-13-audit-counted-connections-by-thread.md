@@ -16,7 +16,7 @@ At a gateway it opens five connections, and demands that the oldest is closed an
 
 ## Test
 
-`one_connection_too_many` in `audit/play/door.py`, which every run of the audit has.
+`one_connection_too_many` in `testing/audit/play/door.py`, which every run of the audit has.
 
 ## Cost
 

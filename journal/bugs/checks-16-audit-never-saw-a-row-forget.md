@@ -16,7 +16,7 @@ The trial keeps those sessions, and then repeats its calls in a world of one nod
 
 ## Test
 
-`audit/run --only "a row forgets its sessions"` now counts three calls sent again to a row that had forgotten them.
+`testing/audit/run --only "a row forgets its sessions"` now counts three calls sent again to a row that had forgotten them.
 
 ## Cost
 
@@ -24,4 +24,4 @@ The small world has no faults, and its logs are not read: a call that ran twice 
 
 ## Review
 
-An independent review found the trial stricter than before: the old part still runs and is judged by the logs. `audit/run --short` does not have this trial.
+An independent review found the trial stricter than before: the old part still runs and is judged by the logs. `testing/audit/run --short` does not have this trial.

@@ -17,7 +17,7 @@ The trial moves the boot clock along with the wall clock, so the node takes each
 
 ## Test
 
-With `audit/run --only "a row forgets its sessions"`, the three calls are answered *unknown* again, and none runs twice. The audit exits with 2 if no row forgets.
+With `testing/audit/run --only "a row forgets its sessions"`, the three calls are answered *unknown* again, and none runs twice. The audit exits with 2 if no row forgets.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Those meet the same checks, and the zone must recover a second time. The audit s
 
 ## Test
 
-With `audit/run --only flood`, 15,638 of the quick calls were refused as `overloaded`, and the rest committed.
+With `testing/audit/run --only flood`, 15,638 of the quick calls were refused as `overloaded`, and the rest committed.
 
 ## Cost
 

@@ -17,7 +17,7 @@ The other nodes' logs show it: "node 5 is at that address now", where no node of
 
 ## Test
 
-`test_ports_come_from_the_given_range` in [audit/tests.py](../../audit/tests.py) fails if the variable is ignored.
+`test_ports_come_from_the_given_range` in [audit/tests.py](../../testing/audit/tests.py) fails if the variable is ignored.
 
 ## Cost
 

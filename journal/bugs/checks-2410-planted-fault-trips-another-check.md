@@ -17,7 +17,7 @@ The fault is planted only in the connection whose edge stopped. The checker is u
 
 ## Test
 
-`test_a_goodbye_is_taken_only_from_the_connection_whose_edge_stopped` in [audit/tests.py](../../audit/tests.py) failed before the fix.
+`test_a_goodbye_is_taken_only_from_the_connection_whose_edge_stopped` in [audit/tests.py](../../testing/audit/tests.py) failed before the fix.
 
 ## Cost
 

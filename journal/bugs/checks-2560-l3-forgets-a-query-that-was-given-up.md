@@ -28,7 +28,7 @@ Zone 6 was in neither of the frame's frontiers, so the check saw no reason for t
 
 ## Test
 
-`l3_excuses_a_stream_until_it_gives_up_the_query_that_touches_a_stopped_zone`, in `crates/sim/tests/checks.rs`, failed before the fix.
+`l3_excuses_a_stream_until_it_gives_up_the_query_that_touches_a_stopped_zone`, in `testing/sim/tests/checks.rs`, failed before the fix.
 `l3_is_broken_if_a_query_was_given_up_long_before_or_touched_no_stopped_zone` shows two cases that the check must still report.
 
 ## Cost

@@ -17,7 +17,7 @@ Whether the frame was allowed to pass the first change is still judged by `promi
 
 ## Test
 
-`ticks_and_searches_over_borders_pass` in `crates/sim/tests/seeds.rs`, which has that seed.
+`ticks_and_searches_over_borders_pass` in `testing/sim/tests/seeds.rs`, which has that seed.
 
 ## Cost
 

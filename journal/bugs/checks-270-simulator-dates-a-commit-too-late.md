@@ -21,7 +21,7 @@ The checks themselves have not changed.
 
 ## Test
 
-`a_batch_counts_as_committed_when_anybody_is_first_fed_it` in `crates/sim/src/auditor.rs`.
+`a_batch_counts_as_committed_when_anybody_is_first_fed_it` in `testing/sim/src/auditor.rs`.
 
 ## Cost
 

@@ -4,11 +4,11 @@
 
 ## How it showed
 
-`audit/run --short` failed with "the first message is a answer". Two connections to a gateway that could not confirm their players had got only refusals of their calls, and then a `Goodbye`.
+`testing/audit/run --short` failed with "the first message is a answer". Two connections to a gateway that could not confirm their players had got only refusals of their calls, and then a `Goodbye`.
 
 ## Cause
 
-The protocol allows just that, and did so in release 0.2 (P1 in [the audit's list](../../audit/promises.md)). The audit allowed nothing before a `Welcome` or a `Goodbye`, so it failed whenever a run reached this case.
+The protocol allows just that, and did so in release 0.2 (P1 in [the audit's list](../../testing/audit/promises.md)). The audit allowed nothing before a `Welcome` or a `Goodbye`, so it failed whenever a run reached this case.
 
 ## Fix
 

@@ -16,7 +16,7 @@ The fix of [edges-540](edges-540-edge-replays-an-admission.md) raised that time 
 
 ## Test
 
-`admitted_players_keep_their_connections_at_gateways_that_have_long_been_known` and `it_finds_a_move_that_waits_for_the_players_shard` in `crates/sim/tests/seeds.rs`. The planted bug `IgnoreEarlierAdmission` shows in 4 of the first 20 seeds.
+`admitted_players_keep_their_connections_at_gateways_that_have_long_been_known` and `it_finds_a_move_that_waits_for_the_players_shard` in `testing/sim/tests/seeds.rs`. The planted bug `IgnoreEarlierAdmission` shows in 4 of the first 20 seeds.
 
 ## Cost
 

@@ -35,7 +35,7 @@ It is a crash of one machine, two or all, a pause, a full disk, a partition, los
 
 ## Test
 
-These failed with the looser checks. All but the last are in `crates/sim/tests/checks.rs`.
+These failed with the looser checks. All but the last are in `testing/sim/tests/checks.rs`.
 
 - `c9_lets_a_repeating_timer_go_back_only_as_far_as_the_clock_has`
 - `t1_lets_the_order_of_rows_begin_again_only_after_the_late_end_of_an_earlier_pass`
@@ -87,7 +87,7 @@ The two excuses of S6 would have let a needless reset pass, but no wrong result.
 - A client that was ahead of a column was excused if it lacked any change of what the column named. That change must now be earlier than the one by which the column stops naming it, and a joining zone must force the frame past the latter, by the client's floor or by what the frontier needs of it.
 - A zone that had lost the past was an excuse if it might join, which always included the home of a followed row. Now a committed change must bring it in, and what it has lost must be later than that change. A followed row's home joins only at the row's deletion. A row that a column comes to name also brings in its home and every zone that it has been in since, because the gateway traces it back through those.
 
-These tests in `crates/sim/tests/checks.rs` failed with the wider excuses:
+These tests in `testing/sim/tests/checks.rs` failed with the wider excuses:
 
 - `s6_allows_no_reset_for_a_change_that_came_after_its_column_dropped_the_row`
 - `s6_allows_no_reset_for_a_change_of_a_row_that_its_column_goes_on_naming`

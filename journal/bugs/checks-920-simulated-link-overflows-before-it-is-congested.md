@@ -18,7 +18,7 @@ A simulated link is also congested while its queue is half full. That is still m
 
 ## Test
 
-`pictures_that_are_larger_than_a_links_queue_arrive` in `crates/sim/tests/seeds.rs` runs that seed.
+`pictures_that_are_larger_than_a_links_queue_arrive` in `testing/sim/tests/seeds.rs` runs that seed.
 
 ## Cost
 

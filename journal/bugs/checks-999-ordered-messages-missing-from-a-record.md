@@ -20,7 +20,7 @@ Every test that ends with `Stage::finish` now waits for such messages. `a_call_s
 
 ## Test
 
-`l1_is_broken_by_a_message_that_is_still_being_passed_on_if_it_was_first_sent_before_it_was_due`, in `crates/sim/tests/checks.rs`. With the same pauses, the first test passed in 12 of 12 runs.
+`l1_is_broken_by_a_message_that_is_still_being_passed_on_if_it_was_first_sent_before_it_was_due`, in `testing/sim/tests/checks.rs`. With the same pauses, the first test passed in 12 of 12 runs.
 
 ## Cost
 

@@ -17,7 +17,7 @@ Only the edge judges idleness now. It counts it as a sign of life when a socket 
 
 ## Test
 
-`a_client_that_is_not_being_read_is_alive_while_it_takes_what_it_was_sent` in `crates/zonedb/src/sockets/reading.rs`, `a_client_is_not_idle_while_its_driver_answers_it_or_sees_it_at_work` in `crates/edge/src/edge/tests/recovery.rs`, and `a_gateway_leaves_it_to_the_edge_to_say_that_a_client_is_idle` in `crates/gateway/tests/gateway/rebalancing.rs`.
+`a_client_that_is_not_being_read_is_alive_while_it_takes_what_it_was_sent` in `crates/server/src/sockets/reading.rs`, `a_client_is_not_idle_while_its_driver_answers_it_or_sees_it_at_work` in `crates/edge/src/edge/tests/recovery.rs`, and `a_gateway_leaves_it_to_the_edge_to_say_that_a_client_is_idle` in `crates/gateway/tests/gateway/rebalancing.rs`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The secrets file may list a `leaked-signing-secret`. It lets its guests in, who 
 
 ## Test
 
-`a_leaked_signing_secret_lets_its_guests_in_and_opens_no_token` in `crates/zonedb/src/gateway/sign_in/mod.rs`.
+`a_leaked_signing_secret_lets_its_guests_in_and_opens_no_token` in `crates/server/src/gateway/sign_in/mod.rs`.
 
 ## Cost
 

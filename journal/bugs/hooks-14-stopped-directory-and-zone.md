@@ -34,7 +34,7 @@ One narrow case has not been tried. A gateway that hears a majority of the direc
 - `a_gateway_that_hears_only_some_node_keeps_its_players_for_ten_seconds_after_the_directory_heard_it` (gateway) shows the present behaviour
 - `a_gateway_that_hears_most_nodes_keeps_its_players_while_the_directory_is_stopped` (gateway) is the first case of the table, and is expected to fail
 
-[`hooks/stopped_directory_drops_players.py`](../../known-bugs/hooks/stopped_directory_drops_players.py) shows what is still open, and is expected to fail.
+[`hooks/stopped_directory_drops_players.py`](../../testing/known-bugs/hooks/stopped_directory_drops_players.py) shows what is still open, and is expected to fail.
 
 ## Cost
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-`audit/record/run --seed 5122 --with jumps` reported `C9 (clock)` 34 times. Nodes' clocks jumped 25 s ahead for up to 4 s, and back.
+`testing/audit/record/run --seed 5122 --with jumps` reported `C9 (clock)` 34 times. Nodes' clocks jumped 25 s ahead for up to 4 s, and back.
 A timer of 250 ms fired for its 33rd time while the clock was ahead, and again when the true time got there. In that run 26 times of timers had two firings.
 After the jump the timers also fired between their original times. Timers that do not repeat were not affected.
 

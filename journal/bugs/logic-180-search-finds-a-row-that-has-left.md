@@ -4,7 +4,7 @@
 
 ## How it showed
 
-After the fix of promises-4, `audit/record/run --seed 5124 --with growth loads --set '{"churn": 0.3}'` reported `T3 (older)` in one run of about 40.
+After the fix of promises-4, `testing/audit/record/run --seed 5124 --with growth loads --set '{"churn": 0.3}'` reported `T3 (older)` in one run of about 40.
 A search read one neighbour at a position where it still held a player. It read another at a position where that player had arrived, 0.4 s later, and had walked beyond the border's reach. It found the older version.
 
 ## Cause
@@ -26,4 +26,4 @@ Each arrival, release and deletion of a visible row sends a few bytes to each of
 
 ## Review
 
-An independent review read the fix, and found the checker stricter than before. 500 new seeds of `--focus ticks` passed, and `audit/short` no longer excuses the bug.
+An independent review read the fix, and found the checker stricter than before. 500 new seeds of `--focus ticks` passed, and `testing/audit/short` no longer excuses the bug.

@@ -20,4 +20,4 @@ Waiting at every empty table would instead hold up right hooks, and all those af
 
 ## Test
 
-[`logic/start_hook_misses_new_table.py`](../../known-bugs/logic/start_hook_misses_new_table.py), which is expected to fail.
+[`logic/start_hook_misses_new_table.py`](../../testing/known-bugs/logic/start_hook_misses_new_table.py), which is expected to fail.

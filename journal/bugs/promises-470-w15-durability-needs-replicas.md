@@ -4,7 +4,7 @@
 
 ## How it showed
 
-C3 says that a committed call outlives any one machine with its disk. The documents made four exceptions, which [the audit's list](../../audit/promises.md) calls W15.
+C3 says that a committed call outlives any one machine with its disk. The documents made four exceptions, which [the audit's list](../../testing/audit/promises.md) calls W15.
 
 ## Cause
 

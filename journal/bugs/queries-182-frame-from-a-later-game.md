@@ -4,7 +4,7 @@
 
 ## How it showed
 
-`audit/record/run --seed 5152 --with growth loads --set '{"churn": 0.3}'` reported R1 and S2 for one change.
+`testing/audit/record/run --seed 5152 --with growth loads --set '{"churn": 0.3}'` reported R1 and S2 for one change.
 A publish added a variant and a column, and a call used both at once. A client whose gateway still had the older game was sent that change, with `""` for the variant and without the column.
 The new game and a reset followed 50 ms later, and the result was then true again.
 
@@ -29,4 +29,4 @@ At a publish, the streams of a gateway that hears of it late pause until it has,
 
 ## Review
 
-An independent review read the fix, and ran 60 new seeds of games that grow at each publish, which passed. So did `audit/record/run --seed 28001 --seconds 40 --with growth jumps`.
+An independent review read the fix, and ran 60 new seeds of games that grow at each publish, which passed. So did `testing/audit/record/run --seed 28001 --seconds 40 --with growth jumps`.

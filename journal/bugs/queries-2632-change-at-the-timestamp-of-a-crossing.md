@@ -20,4 +20,4 @@ A tie now counts as earlier. If it was not, the cost is one empty frame.
 
 ## Test
 
-`a_change_that_has_the_timestamp_of_a_centres_crossing_is_sent` in `crates/sim/tests/seeds.rs` runs both seeds.
+`a_change_that_has_the_timestamp_of_a_centres_crossing_is_sent` in `testing/sim/tests/seeds.rs` runs both seeds.

@@ -53,7 +53,7 @@ The tester found three regressions in availability, [calls-1300](calls-1300-exch
 The tester also reviewed the checks that this fix had changed, and found two that had become weaker.
 
 - The check of C7 had come to accept any raised step in any shard, in a message that had waited for a gift or had been sent before the record began. It now accepts none beyond the needs that the forwarding shard's log has stated by then, or beyond that shard's own position. The same bound now holds for the shards to which the step sent rows.
-  `a_message_that_has_waited_for_a_gift_gains_no_step_beyond_what_its_shard_needs` in `crates/checker/src/promises/post.rs` tests this.
+  `a_message_that_has_waited_for_a_gift_gains_no_step_beyond_what_its_shard_needs` in `testing/checker/src/promises/post.rs` tests this.
 - No test asserted any longer that the answer to a call says that it has sent rows. `an_answer_says_whether_its_call_has_sent_rows` in `crates/shard/tests/shard/moves.rs` does so again.
 
 The check of C7 now also requires that a gift is logged once, and that each landing is of a gift that is on its way. It does not require that a landing is logged in the end, beyond what the checks of progress ask of exchanges and snapshots.

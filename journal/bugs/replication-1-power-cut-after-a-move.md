@@ -23,7 +23,7 @@ The other way was to retire a replica only once a majority had stored the news. 
 
 - In `crates/node/tests/node/promotions.rs`: `a_shard_comes_back_from_a_power_cut_that_erased_all_news_of_a_moves_end` and `after_such_a_power_cut_an_operator_can_end_the_wait_for_a_lost_voter`.
 - In the model of memberships: `it_finds_a_shard_that_waits_for_ever_after_a_power_cut`, and new bounds in `the_rule_holds`.
-- In the simulator: `power_cuts_and_full_disks_that_are_aimed_at_moves_pass`. Every seed now also checks that no committed entry is replaced (`crates/sim/src/commits.rs`).
+- In the simulator: `power_cuts_and_full_disks_that_are_aimed_at_moves_pass`. Every seed now also checks that no committed entry is replaced (`testing/sim/src/commits.rs`).
 
 ## Cost
 

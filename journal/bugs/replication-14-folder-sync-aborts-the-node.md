@@ -16,7 +16,7 @@ The project has its own copy of raft-engine, in `vendor/`, which leaves that syn
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `an_error_in_the_sync_of_a_folder_does_not_end_the_process`
 - The sweeps `loses_nothing_for_want_of_descriptors`

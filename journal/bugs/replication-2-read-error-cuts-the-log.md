@@ -16,7 +16,7 @@ raft-engine took any error in the newest file for its torn end.
 
 ## Test
 
-The sweeps `loses_nothing_to_a_failed_read`, in `crates/zonedb/src/disk/fault_tests`.
+The sweeps `loses_nothing_to_a_failed_read`, in `crates/storage/src/fault_tests`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ It requires every byte that it has just synced. Otherwise the disk has failed, a
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `a_log_that_is_deleted_at_the_end_of_its_repair_is_not_taken_for_a_new_one`
 

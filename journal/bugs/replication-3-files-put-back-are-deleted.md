@@ -16,7 +16,7 @@ An intact manifest that the log did not write is never written over. A node that
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `a_log_that_is_put_back_under_a_node_that_holds_nothing_is_there_at_its_next_start`
 - `a_log_that_is_put_back_under_a_node_with_other_data_is_set_aside_whole`

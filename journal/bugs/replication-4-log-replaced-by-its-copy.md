@@ -16,7 +16,7 @@ It compares the device and the inode of each open log file, and of the lock. A r
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `a_file_that_is_replaced_by_its_copy_is_noticed`
 - `an_older_copy_of_a_checkpoint_is_replaced_by_the_repair`

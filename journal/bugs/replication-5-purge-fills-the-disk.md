@@ -20,7 +20,7 @@ If every file holds something that no other does, the disk is too small for its 
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `a_purge_leaves_the_room_to_open_the_disk_again_though_more_is_wanted_than_it_was_told`
 - `a_disk_that_has_no_room_for_all_that_is_wanted_is_purged_a_file_at_a_time`

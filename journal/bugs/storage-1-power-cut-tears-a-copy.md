@@ -20,7 +20,7 @@ Nothing brings back calls that a cluster has already replaced by going on from a
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `a_copy_that_a_power_cut_has_torn_gives_way_to_its_original`
 - `so_does_one_that_an_earlier_release_has_since_listed_as_synced`

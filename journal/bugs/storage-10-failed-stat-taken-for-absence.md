@@ -16,7 +16,7 @@ The disk's code no longer uses it. Unsynced bytes are dropped through the open f
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `a_failed_stat_does_not_make_a_node_forget_what_it_failed_to_sync`
 - `a_failed_stat_does_not_delete_the_new_log_of_a_repair_that_a_crash_cut_short`

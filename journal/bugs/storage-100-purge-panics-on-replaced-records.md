@@ -16,7 +16,7 @@ Our copy of raft-engine discards such copies.
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `records_that_are_replaced_while_a_purge_copies_them_do_not_end_the_process`
 

@@ -16,7 +16,7 @@ A trim that leaves no record stores a trim point that hides all of them. The nex
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `copied_records_that_were_replaced_do_not_come_back`
 - `purges_neither_lose_records_nor_bring_any_back`

@@ -16,7 +16,7 @@ The switch fails the medium first, and the scrubber already ignores the files of
 
 ## Test
 
-`the_switch_for_a_power_loss_raises_no_alarm_about_what_it_drops`, in `crates/zonedb/src/disk/fault_tests`.
+`the_switch_for_a_power_loss_raises_no_alarm_about_what_it_drops`, in `crates/storage/src/fault_tests`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A new data folder's ancestors on the same file system are synced before its iden
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `the_parents_that_a_node_makes_for_its_folder_are_durable`
 

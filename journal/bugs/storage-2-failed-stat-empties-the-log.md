@@ -16,7 +16,7 @@ Our copy of raft-engine returns the error. `LogFiles::create` also refuses any n
 
 ## Test
 
-`a_failed_stat_of_a_log_file_does_not_leave_it_out` and the sweeps `loses_nothing_to_a_failed_stat`, in `crates/zonedb/src/disk/fault_tests`.
+`a_failed_stat_of_a_log_file_does_not_leave_it_out` and the sweeps `loses_nothing_to_a_failed_stat`, in `crates/storage/src/fault_tests`.
 
 ## Cost
 

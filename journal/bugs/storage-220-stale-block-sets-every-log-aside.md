@@ -16,7 +16,7 @@ A seal counts only if a batch of this very file follows it. The checksum of a ba
 
 ## Test
 
-`a_torn_batch_that_shows_a_page_of_an_earlier_file_is_only_torn`, in `crates/zonedb/src/disk/fault_tests`.
+`a_torn_batch_that_shows_a_page_of_an_earlier_file_is_only_torn`, in `crates/storage/src/fault_tests`.
 
 ## Cost
 

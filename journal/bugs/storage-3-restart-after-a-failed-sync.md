@@ -16,7 +16,7 @@ A start writes all that the manifest does not cover in the two newest files agai
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `a_node_that_restarts_after_a_failed_sync_keeps_what_it_syncs_afterwards`
 - The sweeps `loses_nothing_if_the_node_is_restarted_after_a_failure`

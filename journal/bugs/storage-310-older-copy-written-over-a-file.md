@@ -17,7 +17,7 @@ That check, which also runs before a node stops, now reads each checkpoint's lab
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `a_log_file_that_an_older_copy_is_written_over_is_noticed`
 - `an_older_copy_of_a_checkpoint_is_noticed`

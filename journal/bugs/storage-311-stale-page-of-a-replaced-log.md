@@ -20,7 +20,7 @@ Going on from the old log's numbers was rejected: a node that has lost its log d
 
 ## Test
 
-`so_is_one_that_shows_a_page_of_an_earlier_file_of_the_same_name`, in `crates/zonedb/src/disk/fault_tests/aimed.rs`.
+`so_is_one_that_shows_a_page_of_an_earlier_file_of_the_same_name`, in `crates/storage/src/fault_tests/aimed.rs`.
 
 ## Cost
 

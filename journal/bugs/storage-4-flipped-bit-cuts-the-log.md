@@ -23,7 +23,7 @@ Guessing from the shape of the damage was rejected, because it would risk settin
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `damage_before_the_last_batch_is_not_taken_for_a_torn_write`
 - `nor_is_damage_to_the_last_batch_after_a_clean_stop`

@@ -16,7 +16,7 @@ A purge reports damage as the scrubber does, and the log is written again under 
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `damage_that_a_purge_finds_is_reported_and_does_not_fail_the_disk`
 - `damage_that_a_reopening_finds_is_written_again_from_memory`

@@ -18,7 +18,7 @@ A folder that an earlier release has left in this state is mended from other nod
 
 ## Test
 
-The sweeps `a_start_at_a_new_address`, in `crates/zonedb/src/disk/fault_tests`. In `crates/zonedb/src/disk/loss_tests.rs`:
+The sweeps `a_start_at_a_new_address`, in `crates/storage/src/fault_tests`. In `crates/storage/src/loss_tests.rs`:
 
 - `files_that_an_earlier_release_skipped_at_a_new_address_are_taken_back_if_their_disk_is_named`
 - `so_is_a_checkpoint_that_it_skipped_in_a_folder_of_format_2`

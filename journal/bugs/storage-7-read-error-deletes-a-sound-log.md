@@ -16,7 +16,7 @@ The old log is deleted only after a new one has failed for want of room, and aft
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `a_log_is_not_deleted_because_it_cannot_be_read`
 

@@ -18,7 +18,7 @@ Files that an earlier release set aside in this way are intact. [The guide](../.
 
 ## Test
 
-In `crates/zonedb/src/disk/fault_tests`:
+In `crates/storage/src/fault_tests`:
 
 - `an_interrupted_read_is_made_again`
 - The sweeps `loses_nothing_to_a_failed_read`

@@ -6,12 +6,12 @@
 //!
 //! clap does not count a default as given, so a flag that needs another must be checked after parsing.
 
-use crate::secrets::{Secrets, parse_toml};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgAction, Command, Parser};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use toml::{Table, Value};
+use zonedb_server::secrets::{Secrets, parse_toml};
 
 /// Where `zonedb dev` keeps its data unless told otherwise.
 pub const DEV_DATA: &str = "zonedb-data";

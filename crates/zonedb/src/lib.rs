@@ -1,32 +1,16 @@
-//! The `zonedb` command: one module for each verb, and the plumbing that they share.
-//!
-//! Sockets, files, threads and clocks live here. Every decision about data is made by a core.
+//! The `zonedb` command line, with one module for each verb. The servers themselves are in `zonedb-server`.
 
-pub mod access;
 mod backup;
-pub mod clock;
 mod config;
 mod dev;
-pub mod disk;
-mod edge;
-mod gateway;
-mod logging;
-pub mod monitor;
-mod node;
 pub mod operate;
 mod play;
 mod project;
-pub mod secrets;
-pub mod signals;
-mod site;
-pub mod sockets;
-pub mod switches;
-mod threads;
-mod workers;
 
 use clap::{Parser, Subcommand};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use zonedb_server::{edge, gateway, logging, node};
 
 #[derive(Parser)]
 #[command(name = "zonedb", version, about)]

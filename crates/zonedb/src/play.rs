@@ -1,6 +1,5 @@
 //! `zonedb call` and `zonedb subscribe`: a player at the command line, through the public protocol.
 
-use crate::signals::Stop;
 use anyhow::{Context, Result, bail};
 use serde_json::{Value as Json, json};
 use std::io::Write;
@@ -10,6 +9,7 @@ use tokio::sync::mpsc;
 use zonedb_client::{Builder, Client, Event, Traffic, sign_jwt_with};
 use zonedb_model::schema::Schema;
 use zonedb_protocol::{Expander, Frame, ServerMessage, json};
+use zonedb_server::signals::Stop;
 
 /// How long to try for a gateway.
 const PATIENCE: Duration = Duration::from_secs(5);

@@ -1,8 +1,6 @@
 //! The backup agent's loop: it gives the core its sockets, its store and the time.
 
 use super::blocking;
-use crate::access::Access;
-use crate::clock::Clock;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Semaphore;
@@ -12,6 +10,8 @@ use zonedb_backup::{Agent, Effect, Error, Result, Resumption, Settings, Store, U
 use zonedb_format::Peer;
 use zonedb_format::map::Map;
 use zonedb_net::{Event, Net};
+use zonedb_server::access::Access;
+use zonedb_server::clock::Clock;
 
 /// How long the nodes have to say which timeline they are in, and what it means if none does.
 pub const SURVEY_WITHIN: Duration = Duration::from_secs(1);

@@ -4,7 +4,6 @@
 
 use super::driver::{Driver, NO_TIMELINE, SURVEY_WITHIN};
 use super::{When, blocking, store};
-use crate::access::Access;
 use crate::project::SHARED_TABLES;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Value as Json, json};
@@ -19,6 +18,7 @@ use zonedb_model::minting::Source;
 use zonedb_model::schema::{Schema, Table};
 use zonedb_model::{ColumnSet, Row};
 use zonedb_protocol::json::row_to_json;
+use zonedb_server::access::Access;
 use zonedb_shard::Shard;
 
 /// An export of the present gives up once the same thing has held it up for this long.

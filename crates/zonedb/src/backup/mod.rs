@@ -8,8 +8,6 @@ mod salvage;
 mod store;
 mod verify;
 
-pub use run::publish_status;
-
 use anyhow::{Context, Result, ensure};
 use std::time::UNIX_EPOCH;
 use zonedb_backup::{Location, Store, Target};

@@ -3,7 +3,6 @@
 //! The whole world is rebuilt in this process first, so a flaw in its source is found before any node is touched.
 
 use super::{LOCATIONS, When, blocking, salvage, store};
-use crate::access::Access;
 use anyhow::{Context, Result};
 use serde_json::json;
 use std::path::PathBuf;
@@ -13,6 +12,7 @@ use zonedb_backup::{Restored, Store, show_time};
 use zonedb_format::map::World;
 use zonedb_model::{HistoryId, Key, Position, ShardId};
 use zonedb_operator::ShardImage;
+use zonedb_server::access::Access;
 
 const READY_WITHIN: Duration = Duration::from_secs(300);
 const UNCHANGED: &str = "nothing was restored";

@@ -2,11 +2,6 @@
 
 use super::driver::{Driver, NO_TIMELINE, SURVEY_WITHIN};
 use super::{LOCATIONS, blocking, store};
-use crate::access::Access;
-use crate::clock::Clock;
-use crate::monitor::Monitor;
-use crate::secrets::Uses;
-use crate::signals::Stop;
 use anyhow::{Context, Result, ensure};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -19,8 +14,13 @@ use zonedb_format::backup::BackupStatus;
 use zonedb_format::map::Map;
 use zonedb_model::TimelineId;
 use zonedb_operator::Operator;
+use zonedb_server::access::Access;
+use zonedb_server::clock::Clock;
+use zonedb_server::monitor::Monitor;
+use zonedb_server::secrets::Uses;
+use zonedb_server::signals::Stop;
+use zonedb_server::status::backup::{AGE, publish_status};
 
-const AGE: &str = "backup_age_seconds";
 const FORKED: &str = "backup_forked";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const METRICS_EVERY: Duration = Duration::from_millis(250);
@@ -72,7 +72,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let (store, mut stop, monitor) = (store::open(&args.to, true)?, Stop::watch()?, Monitor::default());
     args.access.secrets_file.follow(monitor.clone(), Uses::ClusterSecrets, |_| Ok(()))?;
-    let _switches = crate::switches::Switches::new(args.testing);
+    let _switches = zonedb_server::switches::Switches::new(args.testing);
     if let Some(address) = args.metrics {
         let listener = tokio::net::TcpListener::bind(address).await;
         let listener =
@@ -328,17 +328,6 @@ fn publish_own(monitor: &Monitor, driver: &Driver) {
     monitor.gauge("backup_buffered_bytes", "What the agent holds until the store takes it", buffered);
     monitor.counter("backup_stored_bytes_total", "Bytes written to the store", driver.stored_bytes);
     monitor.counter("backup_store_failures_total", "Writes to the store that failed", driver.failures);
-}
-
-/// The metrics that the agent and every node have.
-pub fn publish_status(monitor: &Monitor, status: &BackupStatus) {
-    let help = "How old the newest moment is that the backup can restore";
-    monitor.gauge(AGE, help, status.age.as_secs_f64());
-    monitor.counter(
-        "backup_gaps_total",
-        "Periods that the backup cannot restore, since it began",
-        status.gap_count,
-    );
 }
 
 #[cfg(test)]

@@ -1,12 +1,12 @@
 //! `zonedb restore --from-folders`: rebuilds a world from the data folders of its stopped nodes.
 
-use crate::disk::Remains;
 use anyhow::{Result, anyhow, ensure};
 use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 use zonedb_backup::Restored;
 use zonedb_model::{ShardId, Timestamp};
 use zonedb_node::salvage::{Salvage, Salvaged};
+use zonedb_storage::Remains;
 
 /// Reads one folder at a time, and changes none. The shards in `empty` have no copy, and begin with nothing.
 pub fn rebuild(folders: &[PathBuf], empty: &[ShardId]) -> Result<Restored> {

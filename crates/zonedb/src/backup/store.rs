@@ -36,7 +36,7 @@ pub fn open(location: &str, may_create: bool) -> anyhow::Result<Arc<dyn Store>> 
     let objects: Box<dyn ObjectStore> = match location.split_once("://") {
         Some(("s3", rest)) => {
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-            _ = Arc::unwrap_or_clone(crate::sockets::crypto_provider()).install_default();
+            _ = Arc::unwrap_or_clone(zonedb_server::sockets::crypto_provider()).install_default();
             let retry = RetryConfig { max_retries: RETRIES, ..RetryConfig::default() };
             let s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build();
             Box::new(PrefixStore::new(s3.with_context(|| format!("cannot use {location}"))?, prefix))

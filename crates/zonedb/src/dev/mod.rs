@@ -8,12 +8,8 @@ mod scenery;
 mod servers;
 mod settings;
 
-pub use servers::kill_node;
-
 use crate::config::{DEV_CONFIG, DEV_DATA};
-use crate::disk::Folder;
 use crate::project::GridArgs;
-use crate::signals::Stop;
 use anyhow::{Result, ensure};
 use game::Source;
 use servers::Servers;
@@ -24,6 +20,8 @@ use std::time::Duration;
 use zonedb_format::map::{Holds, Member, World};
 use zonedb_model::{Grid, HistoryId, Key, NodeId};
 use zonedb_operator::{Error, Operator};
+use zonedb_server::signals::Stop;
+use zonedb_storage::Folder;
 
 const NODES: usize = 3;
 const GATEWAYS: usize = 2;
@@ -126,7 +124,9 @@ async fn accept_time(settings: &Settings) {
 
 /// An earlier run may have been stopped halfway through this, so one node with a map is enough.
 async fn found(operator: &Operator, grid: Grid, settings: &Settings) -> Result<()> {
-    let member = |(address, id)| (NodeId(id), Member::new(address, servers::node_name(id), Holds::Both));
+    let member = |(address, id)| {
+        (NodeId(id), Member::new(address, zonedb_server::dev_processes::node_name(id), Holds::Both))
+    };
     let members = settings.join.iter().zip(1..).map(member).collect();
     let history = HistoryId(zonedb_net::random() % Key::LIMIT);
     let world = World { history, grid, replicas: NODES as u8, retention: RETENTION };

@@ -1,11 +1,9 @@
 //! The processes of a development cluster. One that dies is started again.
 
 use super::Settings;
-use crate::disk;
 use crate::project::{BUILT_PAGE, PAGE, SHARED, uses_vite};
 use anyhow::{Context, Result, ensure};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::sys::signal::Signal;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -14,7 +12,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::process::{Child, ChildStderr, Command};
 use tokio::time::{Instant, sleep, timeout};
-use zonedb_model::NodeId;
+use zonedb_server::dev_processes::{node_name, pid_file};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Long enough to see the world carry on without it.
@@ -37,22 +35,6 @@ enum State {
     Down { until: Instant },
 }
 
-pub fn node_name(id: u32) -> String {
-    format!("node-{id}")
-}
-
-fn pid_file(data: &Path, name: &str) -> PathBuf {
-    data.join(format!("{name}.pid"))
-}
-
-/// For the console's button. The node is started again like any that dies.
-pub fn kill_node(data: &Path, node: NodeId) -> Result<()> {
-    let pid =
-        std::fs::read_to_string(pid_file(data, &node_name(node.0))).ok().and_then(|pid| pid.parse().ok());
-    let pid = pid.filter(|pid| *pid > 1).with_context(|| format!("node {node} is not running"))?;
-    Ok(kill(Pid::from_raw(pid), Signal::SIGKILL)?)
-}
-
 impl Servers {
     /// `folder` has the game's page, and the code that the page shares with the game.
     pub fn start(data: &Path, folder: &Path, settings: &Settings) -> Result<Self> {
@@ -60,7 +42,9 @@ impl Servers {
         for ((address, monitor), id) in settings.join.iter().zip(&settings.monitors).zip(1..) {
             let name = node_name(id);
             // Nobody else runs these nodes, so their folders are the latest wherever they have been moved or copied.
-            if let Err(error) = disk::adopt(&data.join(&name), address, zonedb_node::trust::adopt_with_all) {
+            if let Err(error) =
+                zonedb_storage::adopt(&data.join(&name), address, zonedb_node::trust::adopt_with_all)
+            {
                 tracing::debug!("{name} starts without being adopted: {error:#}");
             }
             let mut command = command("node", address, settings)?;

@@ -1,10 +1,10 @@
 //! `zonedb accept-time`: lets a world go on by a time to which most of its clocks have stepped.
 
-use crate::access::Access;
 use anyhow::{Result, ensure};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use zonedb_backup::show_time;
+use zonedb_server::access::Access;
 
 /// Nodes that have only just started or woken are given this long to hear each other's clocks.
 const SETTLED_WITHIN: Duration = Duration::from_secs(3);

@@ -1,10 +1,9 @@
 //! `zonedb adopt`: the operator's word that a folder which has been moved or copied is its node's latest.
 
-use crate::disk;
-use crate::node::fence::Fence;
 use anyhow::{Result, ensure};
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use zonedb_server::node::fence::Fence;
 
 const HELP: &str = "\
 A node cannot tell a folder that has been moved or copied from an old copy of it. So a shard waits if most of its
@@ -25,9 +24,9 @@ pub struct Args {
 }
 
 pub fn run(Args { folder, address }: &Args) -> Result<()> {
-    disk::keep_new_files_private();
+    zonedb_storage::keep_new_files_private();
     Fence::refuse_copy(folder)?;
-    let node = disk::adopt(folder, address, zonedb_node::trust::adopt)?;
+    let node = zonedb_storage::adopt(folder, address, zonedb_node::trust::adopt)?;
     println!("{} is adopted as the latest folder of node {node}. Start it at {address}.", folder.display());
     Ok(())
 }

@@ -1,12 +1,12 @@
 //! `zonedb commands`: lists publishes and operators' other commands, with their times.
 
-use crate::access::Access;
 use anyhow::Result;
 use serde_json::json;
 use std::io::Write;
 use std::time::Duration;
 use zonedb_backup::show_time;
 use zonedb_operator::Operator;
+use zonedb_server::access::Access;
 
 /// A command that works without the directory waits only this long for it to take a record.
 const RECORD_WITHIN: Duration = Duration::from_secs(5);

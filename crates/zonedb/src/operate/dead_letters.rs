@@ -1,10 +1,10 @@
 //! `zonedb dead-letters`: prints the messages that nobody would take, and clears them.
 
 use super::log_json;
-use crate::access::Access;
 use anyhow::{Result, ensure};
 use std::io::Write;
 use zonedb_model::{Position, ShardId};
+use zonedb_server::access::Access;
 
 const FORMAT: &str = "\
 Each line is a message, with the shard that keeps it, the position at which it died, and why.

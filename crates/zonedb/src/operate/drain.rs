@@ -1,8 +1,8 @@
 //! `zonedb drain`: empties nodes, so that they can be taken away.
 
-use crate::access::Access;
 use anyhow::Result;
 use indicatif::ProgressBar;
+use zonedb_server::access::Access;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -1,11 +1,11 @@
 //! `zonedb found`: makes a cluster of running nodes. No node ever does that by itself.
 
-use crate::access::Access;
 use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::map::World;
 use zonedb_model::{Grid, HistoryId, Key, Point};
+use zonedb_server::access::Access;
 
 const READY_WITHIN: Duration = Duration::from_secs(120);
 

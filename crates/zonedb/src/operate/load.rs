@@ -2,7 +2,6 @@
 //!
 //! The command means one thing: that the world is to have this job's rows once. Only the zones record how far a job has come.
 
-use crate::access::Access;
 use anyhow::{Context, Result, anyhow};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Map, Value as Json};
@@ -15,6 +14,7 @@ use zonedb_model::schema::Schema;
 use zonedb_model::{HistoryId, NewRow};
 use zonedb_operator::{Error, ParsedRow};
 use zonedb_protocol::json;
+use zonedb_server::access::Access;
 
 const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
   {"table": "player", "row": {"id": 7, "at": {"x": 10, "y": 20.5}, "gold": 100}}

@@ -1,7 +1,6 @@
 //! `zonedb log`: prints shards' committed transactions as JSON lines.
 
 use super::log_json;
-use crate::access::Access;
 use anyhow::{Context, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{ErrorKind, Write};
@@ -10,6 +9,7 @@ use zonedb_model::schema::Schema;
 use zonedb_model::{Position, ShardId};
 use zonedb_operator::{Error, TailFrom, Tailed};
 use zonedb_script::Signatures;
+use zonedb_server::access::Access;
 
 /// The game is fetched again after this time, whether or not a name is lacking.
 const SCHEMA_STALE_AFTER: Duration = Duration::from_secs(1);

@@ -12,12 +12,8 @@ mod log_json;
 pub mod publish;
 pub mod share;
 pub mod status;
-mod status_backup;
 pub mod stop_waiting;
 
-use crate::access::Access;
-use crate::monitor::Monitor;
-use crate::secrets::Uses;
 use anyhow::{Result, bail, ensure};
 use std::time::Duration;
 use tokio::time::timeout;
@@ -25,6 +21,9 @@ use zonedb_format::Peer;
 use zonedb_format::map::Map;
 use zonedb_model::NodeId;
 use zonedb_operator::Operator;
+use zonedb_server::access::Access;
+use zonedb_server::monitor::Monitor;
+use zonedb_server::secrets::Uses;
 
 const SAY_AFTER: Duration = Duration::from_secs(1);
 

@@ -1,11 +1,11 @@
 //! `zonedb publish`: swaps the game's logic while the players play on.
 
-use crate::access::Access;
 use anyhow::{Result, anyhow};
 use std::path::PathBuf;
 use zonedb_directory::ORDER_KEPT_FOR;
 use zonedb_model::schema::Game;
 use zonedb_script::Sources;
+use zonedb_server::access::Access;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -1,11 +1,11 @@
 //! `zonedb share`: sets the rows of shared tables from a file.
 
-use crate::access::Access;
 use crate::project::SHARED_TABLES;
 use anyhow::{Context, Result, anyhow, ensure};
 use std::path::{Path, PathBuf};
 use zonedb_operator::{Operator, Shared};
 use zonedb_protocol::json;
+use zonedb_server::access::Access;
 
 const FORMAT: &str = r#"The file is one JSON object, with a list of rows for each table:
   { "itemKind": [{ "id": 1, "name": "sword", "damage": 7 }, { "id": 2, "name": "bow", "damage": 4 }] }

@@ -1,11 +1,11 @@
 //! `zonedb stop-waiting`: lets restarted replicas go on without nodes that are gone.
 
-use crate::access::Access;
 use anyhow::{Result, bail};
 use std::time::Duration;
 use zonedb_format::operator::StallCause;
 use zonedb_model::NodeId;
 use zonedb_operator::Status;
+use zonedb_server::access::Access;
 
 /// A group that has no writer this long after the order waits for something else.
 const WRITERS_WITHIN: Duration = Duration::from_secs(30);

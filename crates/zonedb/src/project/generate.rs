@@ -82,7 +82,7 @@ fn usual_place(game: &Path) -> PathBuf {
 pub fn write_types(folder: &Path) -> Result<()> {
     write(&folder.join(TYPES).join("zonedb.d.ts"), zonedb_script::TYPES)?;
     write(&folder.join(TYPES).join("test.d.ts"), zonedb_testbed::TYPES)?;
-    unpack(&crate::site::CLIENT, &folder.join(TYPES).join("client"))
+    unpack(&zonedb_server::site::CLIENT, &folder.join(TYPES).join("client"))
 }
 
 /// Adds the React hooks to what `write_types` writes, and makes them and the client packages that npm can install from

@@ -43,8 +43,8 @@ pub fn run(args: Args) -> Result<()> {
         shared_tables: shared_tables.map(Into::into),
         game: Arc::new(game),
         grid: args.grid.over(GridArgs::DEFAULT),
-        time_limit: crate::node::RUN_LIMIT,
-        sign_in: crate::gateway::admit_unsigned,
+        time_limit: zonedb_server::node::RUN_LIMIT,
+        sign_in: zonedb_server::gateway::admit_unsigned,
     };
     let (mut passed, mut failed) = (0, 0);
     for path in test_files(&folder)? {

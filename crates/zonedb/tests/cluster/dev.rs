@@ -291,7 +291,7 @@ async fn it_goes_on_after_a_week_away_and_after_a_suspension() {
     let (args, path) = (["--port", &port.address.port().to_string()], |name| folder.path().join(name));
     fs::write(path("index.ts"), GAME).unwrap();
     // The library puts the wall clock of dev and its servers so many seconds ahead.
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../audit/clock.c");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/audit/clock.c");
     let built =
         Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(path("clock.so")).status();
     assert!(built.unwrap().success());

@@ -52,7 +52,7 @@ fn issue_certificate(cluster: &Cluster) -> Arc<ClientConfig> {
     std::fs::write(cluster.folder().join("key.pem"), identity.signing_key.serialize_pem()).unwrap();
     let mut roots = RootCertStore::empty();
     roots.add(identity.cert.der().clone()).unwrap();
-    let builder = ClientConfig::builder_with_provider(zonedb::sockets::crypto_provider());
+    let builder = ClientConfig::builder_with_provider(zonedb_server::sockets::crypto_provider());
     Arc::new(
         builder
             .with_safe_default_protocol_versions()

@@ -15,8 +15,8 @@ use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
 use tokio_rustls::rustls::version::{TLS12, TLS13};
 use tokio_rustls::rustls::{self, ClientConfig, HandshakeKind, NamedGroup, SupportedProtocolVersion};
-use zonedb::sockets::crypto_provider;
 use zonedb_client::Client;
+use zonedb_server::sockets::crypto_provider;
 
 const HEALTH: &[u8] = b"GET /health HTTP/1.1\r\nHost: gateway\r\n\r\n";
 const UPGRADE: &str =

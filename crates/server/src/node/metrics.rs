@@ -1,0 +1,94 @@
+//! What a node tells Prometheus.
+
+use crate::monitor::Monitor;
+use zonedb_net::Traffic;
+use zonedb_node::{Metrics, Node};
+
+pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: bool) {
+    let gauges = [
+        ("replicas", "Replicas on this node", core.replicas),
+        ("writers", "Replicas that are their group's writer", core.writers),
+        ("recovering_replicas", "Replicas that have restarted and not yet caught up", core.recovering),
+        ("feeds", "Open feeds", core.feeds),
+        ("backfills", "Feeds that are behind, or have yet to get their picture", core.backfills),
+        (
+            "dead_letters",
+            "Messages that nobody would take, in the shards that this node writes",
+            core.dead_letters,
+        ),
+        (
+            "throttled_functions",
+            "Calls, handlers and hooks that have to wait because their runs are slow, once for each zone",
+            core.throttled_functions,
+        ),
+        (
+            "troubled_ticks",
+            "Ticks, repeating timers and start hooks that have lately failed or been late, once for each zone",
+            core.troubled_ticks,
+        ),
+        ("node_slow", "1 while most of this node's peers find it slow", core.is_slow.into()),
+        ("cut_links", "Servers that this node reaches only through another node", core.cut_links),
+        ("log_bytes", "The retained log", core.log_bytes),
+        ("disk_failed", "1 while the disk is full or failing", u64::from(!disk_works)),
+        ("links", "Connections to other servers and operators", traffic.links as u64),
+    ];
+    let counters = [
+        ("requests_total", "Calls and other requests", core.requests),
+        ("declined_total", "Requests that were declined, for any reason", core.declined),
+        ("overloaded_total", "Requests that were declined for a full queue", core.overloaded),
+        (
+            "pictures_refused_total",
+            "Pictures that were refused for a full queue",
+            core.feed_snapshots_refused,
+        ),
+        ("answers_total", "Replies that waited for a commit", core.answers),
+        (
+            "answer_microseconds_total",
+            "Their time from the request to its commit",
+            core.answer_time.as_micros() as u64,
+        ),
+        ("transactions_total", "Transactions made by this node's writers", core.transactions),
+        ("tick_runs_total", "Runs of ticks, repeating timers and start hooks", core.ticks.runs),
+        ("tick_failures_total", "Those of them that failed", core.ticks.failed),
+        (
+            "tick_late_total",
+            "Those that began an interval, or a second, after they were due",
+            core.ticks.late,
+        ),
+        ("entries_total", "Raft entries that carried them", core.entries),
+        ("elections_started_total", "Elections that this node stood in", core.elections_started),
+        ("elections_won_total", "Elections that this node won", core.elections_won),
+        ("checkpoints_total", "Checkpoints written", core.checkpoints),
+        ("snapshots_sent_total", "Snapshots sent to replicas that were behind", core.snapshots_sent),
+        ("snapshots_installed_total", "Snapshots taken from other nodes", core.snapshots_installed),
+        ("link_writes_total", "Writes to the sockets of other servers and operators", traffic.writes),
+        ("link_sent_bytes_total", "Bytes to other servers and operators", traffic.sent_bytes),
+        ("link_received_bytes_total", "Bytes from other servers and operators", traffic.received_bytes),
+        ("link_dropped_messages_total", "Messages dropped for a full queue", traffic.dropped_messages),
+        ("link_refusals_total", "Connections refused, as for a wrong secret", traffic.refused_connections),
+    ];
+    for (name, help, value) in gauges {
+        monitor.gauge(name, help, value as f64);
+    }
+    for (name, help, total) in counters {
+        monitor.counter(name, help, total);
+    }
+    monitor.doubling_micros("commit_seconds", "From proposing an entry to its commit", &core.commit_micros);
+}
+
+/// Publishes what should raise an alarm at once.
+pub fn publish_troubles(monitor: &Monitor, node: &Node) {
+    node.backup_report().inspect(|report| crate::status::backup::publish_status(monitor, &report.status));
+    let stalls = node.stalls();
+    let help = "1 while files on the disk are damaged or missing, and not yet repaired";
+    monitor.gauge("disk_damaged", help, u8::from(node.is_damaged()).into());
+    let help = "1 while other machines' clocks bear this node's out, without which it may not write";
+    monitor.gauge("clock_confirmed", help, u8::from(node.is_time_confirmed()).into());
+    monitor.gauge("stalled_shards", "Groups that have work and are not committing it", stalls.len() as f64);
+    let series = stalls.into_iter().map(|(group, stall)| {
+        let shard = group.shard().map_or("directory".into(), |shard| shard.to_string());
+        ([shard, stall.cause.name().to_owned()], stall.span.as_secs_f64())
+    });
+    let help = "How long a group has not been committing, and why";
+    monitor.labelled_gauges("shard_stalled_seconds", help, ["shard", "cause"], series);
+}

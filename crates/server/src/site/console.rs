@@ -1,0 +1,115 @@
+//! The console's data. Every route needs the admin token, since it shows all rows and all their columns.
+
+use crate::access::Access;
+use crate::status::Summary;
+use axum::extract::{Path, Request, State};
+use axum::http::StatusCode;
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use ring::digest::{SHA256, digest};
+use serde_json::{Value, json};
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use zonedb_format::Peer;
+use zonedb_model::{ColumnSet, ShardId};
+use zonedb_operator::{Operator, TailFrom, Tailed};
+use zonedb_protocol::json::row_to_json;
+
+const ROWS_SHOWN: usize = 100;
+const FEED_SNAPSHOT_WITHIN: Duration = Duration::from_secs(3);
+
+type Failure = (StatusCode, String);
+type Reply = Result<Json<Value>, Failure>;
+
+struct Console {
+    access: Access,
+    dev_data: Option<PathBuf>,
+    /// Most gateways never show a console, and then dial nobody for it.
+    operator: OnceLock<Operator>,
+}
+
+impl Console {
+    fn operator(&self) -> &Operator {
+        let me = Peer::Operator(zonedb_net::random());
+        self.operator.get_or_init(|| Operator::with_config(self.access.net_config(me)))
+    }
+}
+
+pub fn routes(access: &Access, dev_data: Option<PathBuf>) -> Router {
+    let console = Arc::new(Console { access: access.clone(), dev_data, operator: OnceLock::new() });
+    Router::new()
+        .route("/status", get(status))
+        .route("/zones/{shard}/tables/{table}", get(rows))
+        .route("/zones/{shard}/kill-writer", post(kill_writer))
+        .layer(middleware::from_fn_with_state(console.clone(), admit))
+        .with_state(console)
+}
+
+async fn admit(State(console): State<Arc<Console>>, request: Request, next: Next) -> Response {
+    let given =
+        request.headers().get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    // Digests, so that how long a comparison takes says nothing about the token.
+    let same = |a: &[u8], b: &[u8]| digest(&SHA256, a).as_ref() == digest(&SHA256, b).as_ref();
+    let tokens = console.access.admin_tokens();
+    if tokens.iter().all(String::is_empty) {
+        (StatusCode::FORBIDDEN, "start this gateway with --admin-token to use its console").into_response()
+    } else if given.is_some_and(|given| tokens.iter().any(|token| same(given, token.as_bytes()))) {
+        next.run(request).await
+    } else {
+        (StatusCode::UNAUTHORIZED, "the console needs the cluster's admin token").into_response()
+    }
+}
+
+fn unavailable(why: impl Display) -> Failure {
+    (StatusCode::SERVICE_UNAVAILABLE, why.to_string())
+}
+
+async fn status(State(console): State<Arc<Console>>) -> Reply {
+    let status = console.operator().status().await.map_err(unavailable)?;
+    let mut reply = json!(Summary::of(&status));
+    reply["zone_size"] = json!(f64::from(status.map.world.grid.zone_mm) / 1000.0);
+    reply["tables"] = status.map.game.schema.tables.iter().map(|table| table.name.as_str()).collect();
+    reply["trouble"] = json!(status.trouble());
+    reply["may_kill"] = json!(console.dev_data.is_some());
+    Ok(Json(reply))
+}
+
+async fn rows(State(console): State<Arc<Console>>, Path((shard, table)): Path<(ShardId, String)>) -> Reply {
+    let map = console.operator().map().await.map_err(unavailable)?;
+    let schema = &map.game.schema;
+    let table = schema.table_named(&table).ok_or((StatusCode::NOT_FOUND, "there is no such table".into()))?;
+    let mut tail = console.operator().tail([(shard, TailFrom::FeedSnapshot)]);
+    let first = tokio::time::timeout(FEED_SNAPSHOT_WITHIN, tail.next())
+        .await
+        .ok()
+        .transpose()
+        .map_err(unavailable)?;
+    let Some(Tailed::FeedSnapshot { mut rows, outline, .. }) = first else {
+        return Err(unavailable("no replica of this zone answers"));
+    };
+    rows.retain(|row| row.id.table() == table.id);
+    rows.sort_unstable_by_key(|row| row.id);
+    let shown =
+        rows.iter().take(ROWS_SHOWN).map(|row| row_to_json(schema, row.id, row.cells.view(), ColumnSet::ALL));
+    let columns = std::iter::once(&*table.key_name).chain(table.columns.iter().map(|column| &*column.name));
+    Ok(Json(json!({
+        "position": outline.position,
+        "count": rows.len(),
+        "columns": Value::from_iter(columns),
+        "rows": Value::from_iter(shown),
+    })))
+}
+
+async fn kill_writer(State(console): State<Arc<Console>>, Path(shard): Path<ShardId>) -> Reply {
+    let data =
+        console.dev_data.as_ref().ok_or((StatusCode::FORBIDDEN, "only `zonedb dev` kills writers".into()))?;
+    let status = console.operator().status().await.map_err(unavailable)?;
+    let node = status.writer(shard).ok_or_else(|| unavailable("this zone has no writer just now"))?;
+    crate::dev_processes::kill_node(data, node).map_err(unavailable)?;
+    Ok(Json(json!({ "killed": node })))
+}

@@ -1,0 +1,311 @@
+//! The threads of a process that uses several cores, and the queues between them.
+//!
+//! A process has one [`Hub`], which owns the links to other servers, and some workers, each of which runs a core on
+//! a thread of its own. Workers talk only to the hub. The hub has its own thread if there are several workers.
+//! A single worker runs it inline, so a message then crosses no thread and takes no lock.
+//!
+//! Queues carry batches. A sender takes the lock once for all that it has gathered, and makes a system call only if
+//! the receiver is asleep. The queues have no bound of their own, because only a hub knows what may be left out:
+//! see [`Outboxes::is_caught_up`].
+
+use anyhow::{Context, Result, ensure};
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::{JoinSet, LocalSet};
+use tokio::time::{Instant, Sleep};
+use zonedb_gateway::hub::THREADS_MAX;
+
+/// A hub's turns are short, and asking for a short time slice lets it interrupt a worker when it wakes.
+const HUB_SLICE: Duration = Duration::from_micros(300);
+
+/// A worker wakes this often at most, on average. Each turn costs a context switch, two polls and a write on each link,
+/// which is several times what one call costs, and the peers then pay to read those writes.
+const WAKE_EVERY: Duration = Duration::from_micros(500);
+/// So many wake-ups in a row are not delayed, so a quiet server answers at once.
+const WAKE_BURST: u32 = 8;
+
+/// The part of a process that its workers share.
+pub trait Hub {
+    /// What a worker tells the hub.
+    type Up: Send + 'static;
+    /// What the hub tells a worker.
+    type Down: Send + 'static;
+
+    /// Takes one message from a worker.
+    fn on_worker(&mut self, worker: usize, message: Self::Up, workers: &mut Outboxes<Self::Down>);
+
+    /// Writes what the workers' messages have left to send.
+    fn flush(&mut self);
+
+    /// Waits until something happens outside the process, and handles it. It must be cancel safe.
+    async fn receive(&mut self, workers: &mut Outboxes<Self::Down>);
+}
+
+/// How many workers a process has.
+#[derive(clap::Args)]
+#[group(id = "workers")]
+pub struct Args {
+    /// The threads that serve clients, or 0 for one on each core that the process may use. They share its links.
+    #[arg(long, env = "ZONEDB_THREADS", default_value_t = 0, value_name = "N")]
+    threads: usize,
+}
+
+impl Args {
+    pub fn count(&self) -> Result<usize> {
+        ensure!(self.threads <= THREADS_MAX, "--threads is at most {THREADS_MAX}");
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Ok(if self.threads == 0 { cores.min(THREADS_MAX) } else { self.threads })
+    }
+}
+
+/// Runs a hub and one worker for each of `workers`, until all of them have ended or one has failed.
+///
+/// `work` is called on the worker's own thread, within a tokio runtime, so its future need not be `Send`.
+pub async fn run<H: Hub + 'static, W: Send + 'static>(
+    name: &str,
+    hub: H,
+    mut workers: Vec<W>,
+    work: impl AsyncFn(W, Port<H>) -> Result<()> + Copy + Send + 'static,
+) -> Result<()> {
+    if workers.len() == 1 {
+        let outboxes = Outboxes { batches: vec![Vec::new()], queues: Vec::new() };
+        return work(workers.remove(0), Port::new(Route::Inline(Box::new(hub), outboxes))).await;
+    }
+    let (to_hub, mut running) = (Arc::new(Queue::new()), JoinSet::new());
+    let mut outboxes = Outboxes { batches: Vec::new(), queues: Vec::new() };
+    for (index, worker) in workers.into_iter().enumerate() {
+        let (to_hub, inbox, (finish, finished)) =
+            (to_hub.clone(), Arc::new(Queue::new()), oneshot::channel());
+        outboxes.batches.push(Vec::new());
+        outboxes.queues.push(inbox.clone());
+        let main = move || {
+            let port = Port::new(Route::Queued { index, batch: Vec::new(), to_hub, inbox });
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            LocalSet::new().block_on(&runtime, work(worker, port))
+        };
+        std::thread::Builder::new().name(format!("{name}-{index}")).spawn(move || finish.send(main()))?;
+        running.spawn(finished);
+    }
+    serve(hub, &to_hub, outboxes, running).await
+}
+
+/// The loop of a hub that has its own thread.
+async fn serve<H: Hub>(
+    mut hub: H,
+    inbox: &Queue<(usize, H::Up)>,
+    mut outboxes: Outboxes<H::Down>,
+    mut running: JoinSet<Result<Result<()>, oneshot::error::RecvError>>,
+) -> Result<()> {
+    // The workers may keep every core busy, and each call passes through a hub several times.
+    zonedb_storage::threads::go_before_others(HUB_SLICE);
+    let mut messages = Vec::new();
+    while !running.is_empty() {
+        if !inbox.is_empty() {
+            // Only so does the runtime look at the sockets, while the workers keep the hub busy.
+            tokio::task::yield_now().await;
+        }
+        tokio::select! {
+            biased;
+            Some(ended) = running.join_next() => ended?.context("a worker thread has panicked")??,
+            () = hub.receive(&mut outboxes) => {}
+            () = inbox.ready() => {}
+        }
+        inbox.take(&mut messages);
+        messages.drain(..).for_each(|(worker, message)| hub.on_worker(worker, message, &mut outboxes));
+        outboxes.flush();
+        hub.flush();
+    }
+    Ok(())
+}
+
+/// A worker's way to its hub.
+pub struct Port<H: Hub> {
+    route: Route<H>,
+    wake_ups: WakeUps,
+}
+
+enum Route<H: Hub> {
+    Inline(Box<H>, Outboxes<H::Down>),
+    Queued {
+        index: usize,
+        batch: Vec<(usize, H::Up)>,
+        to_hub: Arc<Queue<(usize, H::Up)>>,
+        inbox: Arc<Queue<H::Down>>,
+    },
+}
+
+impl<H: Hub> Port<H> {
+    fn new(route: Route<H>) -> Self {
+        Self { route, wake_ups: WakeUps { earned: Instant::now() } }
+    }
+
+    /// Queues a message until the next `flush`.
+    pub fn send(&mut self, message: H::Up) {
+        match &mut self.route {
+            Route::Inline(hub, outboxes) => hub.on_worker(0, message, outboxes),
+            Route::Queued { index, batch, .. } => batch.push((*index, message)),
+        }
+    }
+
+    /// Sends what is queued. It never waits.
+    pub fn flush(&mut self) {
+        match &mut self.route {
+            Route::Inline(hub, _) => hub.flush(),
+            Route::Queued { batch, to_hub, .. } => to_hub.put(batch),
+        }
+    }
+
+    /// A worker's wait between two turns: until the hub has added to `messages`, `woken` is ready, or it is `due`.
+    /// An inline hub runs only in here. The worker keeps `timer`, because setting a new one for each turn is dear.
+    pub async fn wait(
+        &mut self,
+        messages: &mut Vec<H::Down>,
+        woken: impl Future<Output = ()>,
+        mut timer: Pin<&mut Sleep>,
+        due: Instant,
+    ) {
+        let now = Instant::now();
+        let is_busy = due <= now;
+        if is_busy {
+            // Only so does the runtime look at the sockets.
+            tokio::task::yield_now().await;
+        } else {
+            // The runtime's timers count whole milliseconds, and each packet would wake its thread meanwhile.
+            std::thread::sleep(self.wake_ups.pause(now).min(due - now));
+            if timer.deadline() != due {
+                timer.as_mut().reset(due);
+            }
+        }
+        tokio::select! {
+            biased;
+            () = self.receive(messages) => {}
+            () = woken => {}
+            () = std::future::ready(()), if is_busy => {}
+            () = timer => {}
+        }
+    }
+
+    /// Waits until it has added all that the hub has for this worker, at least one message. Cancel safe.
+    async fn receive(&mut self, messages: &mut Vec<H::Down>) {
+        match &mut self.route {
+            Route::Inline(hub, outboxes) => {
+                while outboxes.batches[0].is_empty() {
+                    hub.receive(outboxes).await;
+                }
+                shift(&mut outboxes.batches[0], messages);
+            }
+            Route::Queued { inbox, .. } => {
+                inbox.ready().await;
+                inbox.take(messages);
+            }
+        }
+    }
+}
+
+/// Limits the rate of a worker's wake-ups, as interrupt coalescing does for a network card.
+struct WakeUps {
+    /// When all wake-ups so far will have been earned.
+    earned: Instant,
+}
+
+impl WakeUps {
+    /// Counts a wake-up, and returns how long the worker must first sleep.
+    fn pause(&mut self, now: Instant) -> Duration {
+        let burst_ends = now + WAKE_EVERY * WAKE_BURST;
+        self.earned = self.earned.clamp(now, burst_ends) + WAKE_EVERY;
+        self.earned.saturating_duration_since(burst_ends)
+    }
+}
+
+/// A hub's way to its workers.
+pub struct Outboxes<T> {
+    /// For each worker, what has been gathered since the last flush.
+    batches: Vec<Vec<T>>,
+    /// There are none for an inline worker, which takes its batch itself.
+    queues: Vec<Arc<Queue<T>>>,
+}
+
+impl<T> Outboxes<T> {
+    /// The number of workers.
+    pub fn len(&self) -> usize {
+        self.batches.len()
+    }
+
+    /// Queues a message for one worker.
+    pub fn send(&mut self, worker: usize, message: T) {
+        self.batches[worker].push(message);
+    }
+
+    /// Queues a message for every worker.
+    pub fn broadcast(&mut self, message: impl Fn() -> T) {
+        self.batches.iter_mut().for_each(|batch| batch.push(message()));
+    }
+
+    /// Whether the worker has taken all that it was sent.
+    pub fn is_caught_up(&self, worker: usize) -> bool {
+        self.batches[worker].is_empty() && self.queues.get(worker).is_none_or(|queue| queue.is_empty())
+    }
+
+    /// Hands the workers what is queued. This is done after each of the hub's turns anyway.
+    pub fn flush(&mut self) {
+        self.queues.iter().zip(&mut self.batches).for_each(|(queue, batch)| queue.put(batch));
+    }
+}
+
+/// Messages on their way from any number of threads to one.
+struct Queue<T> {
+    messages: Mutex<Vec<T>>,
+    filled: Notify,
+}
+
+impl<T> Queue<T> {
+    fn new() -> Self {
+        Self { messages: Mutex::new(Vec::new()), filled: Notify::new() }
+    }
+
+    fn put(&self, batch: &mut Vec<T>) {
+        if !batch.is_empty() {
+            shift(batch, &mut self.messages());
+            self.filled.notify_one();
+        }
+    }
+
+    fn take(&self, into: &mut Vec<T>) {
+        shift(&mut self.messages(), into);
+    }
+
+    /// Waits until there is a message. Cancel safe.
+    async fn ready(&self) {
+        while self.is_empty() {
+            self.filled.notified().await;
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.messages().is_empty()
+    }
+
+    fn messages(&self) -> MutexGuard<'_, Vec<T>> {
+        self.messages.lock().expect("no holder of this lock panics")
+    }
+}
+
+/// Appends `from` to `to`, without copying if `to` is empty.
+fn shift<T>(from: &mut Vec<T>, to: &mut Vec<T>) {
+    if to.is_empty() { std::mem::swap(from, to) } else { to.append(from) }
+}
+
+#[test]
+fn only_a_worker_that_keeps_waking_is_made_to_pause() {
+    let start = Instant::now();
+    let (mut wake_ups, mut now) = (WakeUps { earned: start }, start);
+    for _ in 0..WAKE_BURST + 1000 {
+        now += wake_ups.pause(now);
+    }
+    assert_eq!(now - start, WAKE_EVERY * 1000);
+    assert!((0..100).all(|_| wake_ups.pause(now) == WAKE_EVERY), "pauses that were cut short leave no debt");
+    now += WAKE_EVERY * (WAKE_BURST + 1);
+    assert!((0..WAKE_BURST).all(|_| wake_ups.pause(now).is_zero()));
+}

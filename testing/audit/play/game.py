@@ -1,0 +1,49 @@
+"""The game that is played: Driftmere with post.ts, in editions that follow one another."""
+
+import re
+import shutil
+import time
+from pathlib import Path
+
+from .cluster import until
+
+AUDIT = Path(__file__).resolve().parents[1]
+MOST_EDITIONS = 9
+HARMS = {
+    "a column dropped": ("  ...marks(),\n", ""),
+    "a type narrowed": ("t.int(-(2 ** 50), 2 ** 50)", "t.int(0, 2 ** 50)"),
+    "a default changed": ("t.bool().default(false)", "t.bool().default(true)"),
+    "a handler removed": ("export const unwrap =", "export const unpack ="),
+    "a handler's parameter changed": ("ring = handler({ serial: t.u32() }", "ring = handler({ serial: t.string() }"),
+}
+
+
+def write(cluster, edition, harm=("", "")):
+    handlers = "".join(f"export const express_{n} = express(); " for n in range(1, edition + 1))
+    source = (AUDIT / "post.ts").read_text().replace("EDITION = 1;", f"EDITION = {edition};").replace(*harm)
+    source = re.sub("export const express_1 .*", f"{handlers}const newest = express_{edition};", source)
+    folder = cluster.folder / "game"
+    folder.mkdir(exist_ok=True)
+    shutil.copy(AUDIT.parents[1] / "games/driftmere/index.ts", folder / "driftmere.ts")
+    (folder / "index.ts").write_text(source)
+    return folder
+
+
+async def publish(cluster):
+    """The next edition. It tries until the directory takes it."""
+    cluster.edition += 1
+    began, folder = time.time(), write(cluster, cluster.edition)
+
+    async def is_published():
+        return await cluster.tool("zonedb", "publish", folder) is not None
+
+    cluster.note("published", edition=cluster.edition, began=began, returned=await until(is_published))
+
+
+async def try_to_harm(cluster):
+    """Games that would lose data or letters. That each is sound in itself shows by `zonedb generate`."""
+    for name, harm in HARMS.items():
+        folder = write(cluster, cluster.edition, harm)
+        is_sound = await cluster.tool("zonedb", "generate", folder) is not None
+        is_taken = await cluster.tool("zonedb", "publish", folder) is not None
+        cluster.note("harmful game", harm=name, is_sound=is_sound, is_taken=is_taken)
