@@ -56,6 +56,12 @@ async fn a_busy_edge_moves_clients_unnoticed_and_only_to_a_listed_edge() {
     eventually("several batches of clients to arrive", arrived).await;
     drop(flood);
     crowd.carry_on().await;
+    // The crowd's clients may have been moved too, and its audit disconnects them.
+    let are_counted = async || {
+        (busy.metric("edge_rebalanced_total").await? == listed.metric("edge_connections").await?)
+            .then_some(())
+    };
+    eventually("every move to be counted once", are_counted).await;
     assert_eq!(crowd.audit(&cluster).await.resets, 0);
 
     let newcomer = builder(Key(999)).connect().await.unwrap();
@@ -71,9 +77,4 @@ async fn a_busy_edge_moves_clients_unnoticed_and_only_to_a_listed_edge() {
     assert_eq!(events.such(is_noticed), []);
     assert!(watchers.iter().any(|(client, _)| client.with_core(|core, _| core.gateway() != entrance)));
     assert_eq!(unlisted.metric("edge_connections").await, Some(0.0));
-    let are_counted = async || {
-        (busy.metric("edge_rebalanced_total").await? == listed.metric("edge_connections").await?)
-            .then_some(())
-    };
-    eventually("every move to be counted once", are_counted).await;
 }
