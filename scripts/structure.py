@@ -19,7 +19,9 @@ METHODS_MAX = 100
 
 Name = tuple[str, ...]
 USE = re.compile(r"^ *(?:pub(?:\(\w+\))? )?use ([\w\s:,*{}]+);", re.MULTILINE)
-INHERENT_IMPL = re.compile(r"^impl(?:<[^\n]*?>)? (\w+)(?:<[^\n ]*(?:, [^\n ]*)*>)? \{\n(.*?)^\}", re.M | re.S)
+INHERENT_IMPL = re.compile(
+    r"^impl(?:<[^\n]*?>)? (\w+)(?:<[^\n ]*(?:, [^\n ]*)*>)? \{\n(.*?)^\}", re.MULTILINE | re.DOTALL
+)
 METHOD = re.compile(r"^    (?:pub(?:\(\w+\))? )?(?:const |async |unsafe )*fn ", re.MULTILINE)
 
 

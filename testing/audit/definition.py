@@ -164,7 +164,8 @@ class Walk:
 
     def finish(self) -> Changes:
         changes: Changes = {}
-        for self.now, steps in self.frame.transactions:
+        for now, steps in self.frame.transactions:
+            self.now = now
             if steps := [step for step in steps if step.row[0] in self.aim.tables or step.row in self.followed]:
                 changes |= self.take(steps)
         return changes

@@ -61,6 +61,8 @@ function write(store: Store | null | undefined, credentials: string[]): void {
   try {
     store?.setItem(GUESTS, [...new Set(credentials)].join(" "));
   } catch (cause) {
-    throw new Error(`cannot keep this guest: ${cause} (pass \`storage: null\` to play without keeping it)`);
+    throw new Error(`cannot keep this guest: ${cause} (pass \`storage: null\` to play without keeping it)`, {
+      cause,
+    });
   }
 }

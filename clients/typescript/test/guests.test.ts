@@ -6,6 +6,7 @@ import type { Page } from "playwright-core";
 import { Dev, until } from "./dev.js";
 
 /** In a tab: the page's `connect`, and the last client that it made. */
+// eslint-disable-next-line @typescript-eslint/no-explicit-any -- The bindings exist only in the browser.
 declare const connect: (options?: object) => Promise<any>, db: any;
 
 test("in a browser", async (t) => {
@@ -17,7 +18,7 @@ test("in a browser", async (t) => {
     await tab.evaluate(`import("/bindings.js").then(({ connect }) => void (window.connect = connect))`);
     return tab;
   };
-  const play = (tab: Page) => tab.evaluate(async () => ((window as any).db = await connect()).me);
+  const play = (tab: Page) => tab.evaluate(async () => Object.assign(window, { db: await connect() }).db.me);
   const inNewBrowser = (name: string, body: (tab: Page) => Promise<void>) =>
     t.test(name, async () => {
       const tab = await open();

@@ -11,7 +11,19 @@ from .postcard import Reader, counted, sized, uint
 FRONTIER_TAG_BYTES: int = 8
 RESETS = ["expired", "bad_token", "redefined"]
 OPS = ["insert", "update", "remove", "enter", "leave", "event"]
-CODES = "protocol unauthorized unknown_name bad_arguments limit overloaded unavailable idle clock expired forbidden".split()
+CODES = [
+    "protocol",
+    "unauthorized",
+    "unknown_name",
+    "bad_arguments",
+    "limit",
+    "overloaded",
+    "unavailable",
+    "idle",
+    "clock",
+    "expired",
+    "forbidden",
+]
 PIECE, DEFLATED_PIECE = 9, 10
 FEATURES, PARTIAL_RESETS = 1 | 2, 4
 NAMING_UPDATE, SKIP = 0x30, 0x38
@@ -193,9 +205,13 @@ class Binary:
         frontier = {shard: at + reader.uint() for shard, at in self.last_frontier.items()}
         seal = reader.bytes() if first & 0x10 else b""
         reads = [reader.bytes if following else reader.read for following in reversed(range(first & 0x0F))]
-        return self.keep_books(None, frontier, {}, seal, [self.section(reader.uint(), False, read()) for read in reads], [])
+        return self.keep_books(
+            None, frontier, {}, seal, [self.section(reader.uint(), False, read()) for read in reads], []
+        )
 
-    def keep_books(self, reset: str | None, frontier: dict, left: dict, seal: bytes, sections: list, ended: list) -> dict:
+    def keep_books(
+        self, reset: str | None, frontier: dict, left: dict, seal: bytes, sections: list, ended: list
+    ) -> dict:
         held = ({} if reset else self.held) | {s["subscription"]: self.asked[s["subscription"]] for s in sections}
         self.held = {id: query for id, query in held.items() if id not in ended and id not in self.failed}
         self.floors = {shard: at for shard, at in (self.floors | self.frontier | left).items() if shard not in frontier}

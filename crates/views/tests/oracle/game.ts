@@ -1,5 +1,6 @@
 // A game whose calls do random things to a few rows, so that every kind of change meets every kind of query often.
 
+// eslint-disable-next-line @typescript-eslint/no-unused-vars -- The test appends its queries to this file.
 import { call, event, query, shared, t, table } from "zonedb";
 
 const marks = { score: t.int(0, 4).optional(), secret: t.u8() };
