@@ -37,7 +37,7 @@ pub mod turn;
 pub use config::{Config, Limits};
 pub use effects::{Admitted, ConnectionId, Effect};
 pub use gateway::Gateway;
-pub use metrics::{Metrics, Spans};
+pub use metrics::Metrics;
 pub use rates::IdentityRates;
 pub use service_calls::ServiceCall;
 pub use signing_record::SigningVerdict;

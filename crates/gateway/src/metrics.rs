@@ -2,6 +2,7 @@
 
 use std::ops::AddAssign;
 use std::time::Duration;
+use zonedb_model::Spans;
 
 #[derive(Clone, Debug, Default)]
 pub struct Metrics {
@@ -55,23 +56,5 @@ impl AddAssign<&Self> for Metrics {
             frames, frame_bytes, frame_wait, holds, resumes, resets, redirects, mirrored_txns, feed_snapshots,
             feeds_reopened, refused_connections, kicks, work_nanos, heavy_work_nanos
         }
-    }
-}
-
-/// A histogram: entry `i` counts the spans of up to `1 << i` microseconds, and over half that.
-#[derive(Clone, Debug, Default)]
-pub struct Spans(pub [u64; 27]);
-
-impl AddAssign<&Self> for Spans {
-    fn add_assign(&mut self, other: &Self) {
-        self.0.iter_mut().zip(other.0).for_each(|(own, other)| *own += other);
-    }
-}
-
-impl AddAssign<Duration> for Spans {
-    #[inline]
-    fn add_assign(&mut self, span: Duration) {
-        let bucket = span.as_micros().next_power_of_two().ilog2() as usize;
-        self.0[bucket.min(self.0.len() - 1)] += 1;
     }
 }

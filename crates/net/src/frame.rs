@@ -2,8 +2,10 @@
 //!
 //! A frame is its payload's length and CRC-32, four little-endian bytes each, and then the payload:
 //! any number of `postcard` messages. An empty frame says only that the sender is listening.
+//! A [`Mark`] is a header alone, with a length that no frame has.
 
 use std::sync::LazyLock;
+use std::time::Duration;
 use zonedb_format::Message;
 use zonedb_format::edge::EdgeMessage;
 use zonedb_model::EdgeId;
@@ -20,6 +22,21 @@ const EDGE_PAYLOAD_BYTES_MAX: usize = crate::QUEUE_BYTES_MAX;
 const HEADER_BYTES: usize = 8;
 /// A buffer that has grown beyond this is given back once it is empty.
 const SPARE_BYTES_MAX: usize = 1 << 20;
+
+const PROBE: u32 = 0xFFFF_0001;
+/// In place of the checksum it has a number of microseconds.
+const ECHO: u32 = 0xFFFF_0002;
+/// A header with one of these lengths has no payload. It times the link's round trip.
+pub const MARK_LENGTHS: [u32; 2] = [PROBE, ECHO];
+
+/// What the ends of a link say to time its round trip.
+pub(crate) enum Mark {
+    Probe,
+    /// The answer to the last probe, which was read this long before.
+    Echo {
+        held: Duration,
+    },
+}
 
 /// Frames on their way to a socket.
 #[derive(Default)]
@@ -59,6 +76,15 @@ impl Outbox {
         fits
     }
 
+    pub fn mark(&mut self, mark: Mark) {
+        self.seal();
+        let header = match mark {
+            Mark::Probe => [PROBE, 0],
+            Mark::Echo { held } => [ECHO, held.as_micros().try_into().unwrap_or(u32::MAX)],
+        };
+        self.bytes.extend(header.into_iter().flat_map(u32::to_le_bytes));
+    }
+
     pub fn unwritten(&mut self) -> &[u8] {
         self.seal();
         &self.bytes[self.written..]
@@ -87,17 +113,19 @@ pub(crate) struct Inbox {
     partial: Vec<u8>,
     /// Edges face the internet, so what only other servers may say is not even decoded.
     pub is_from_edge: bool,
+    /// The marks that have come. The link empties it after each `take`.
+    pub marks: Vec<Mark>,
 }
 
 impl Inbox {
     /// After an error the connection is of no more use.
     pub fn take(&mut self, bytes: &[u8], deliver: impl FnMut(Message)) -> Result<(), Malformed> {
         if self.partial.is_empty() {
-            let used = decode_frames(bytes, self.is_from_edge, deliver)?;
+            let used = decode_frames(bytes, self.is_from_edge, &mut self.marks, deliver)?;
             self.partial.extend_from_slice(&bytes[used..]);
         } else {
             self.partial.extend_from_slice(bytes);
-            let used = decode_frames(&self.partial, self.is_from_edge, deliver)?;
+            let used = decode_frames(&self.partial, self.is_from_edge, &mut self.marks, deliver)?;
             discard(&mut self.partial, used);
         }
         Ok(())
@@ -117,12 +145,19 @@ impl Inbox {
 fn decode_frames(
     bytes: &[u8],
     is_from_edge: bool,
+    marks: &mut Vec<Mark>,
     mut deliver: impl FnMut(Message),
 ) -> Result<usize, Malformed> {
     let mut rest = bytes;
     while let Some((header, body)) = rest.split_first_chunk::<HEADER_BYTES>() {
         let header = u64::from_le_bytes(*header);
         let (length, checksum) = (header as u32 as usize, (header >> 32) as u32);
+        if let kind @ (PROBE | ECHO) = header as u32 {
+            let held = Duration::from_micros(checksum.into());
+            marks.push(if kind == PROBE { Mark::Probe } else { Mark::Echo { held } });
+            rest = body;
+            continue;
+        }
         if length > if is_from_edge { EDGE_PAYLOAD_BYTES_MAX } else { PAYLOAD_BYTES_MAX } {
             return Err(Malformed);
         }

@@ -25,12 +25,13 @@ mod frame;
 mod handshake;
 mod link;
 mod net;
+mod round_trip;
 mod tls;
 mod wakeups;
 
 pub use config::{Config, EdgeLinks, Encryption, SECRETS_MAX, Secret, random, random_secret};
 pub use faults::Fault;
-pub use frame::MESSAGE_BYTES_MAX;
+pub use frame::{MARK_LENGTHS, MESSAGE_BYTES_MAX};
 pub use handshake::{Refusal, has_namesake_at};
 pub use link::QUEUE_BYTES_MAX;
 pub use net::{Event, Net, Traffic};

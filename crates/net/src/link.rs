@@ -6,14 +6,15 @@
 
 use crate::frame::{Inbox, Outbox};
 use crate::handshake::Proved;
+use crate::round_trip::RoundTrip;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use zonedb_format::{Message, Peer};
-use zonedb_model::HistoryId;
+use zonedb_model::{HistoryId, Spans};
 
 /// Messages to a peer that is this far behind are dropped.
 pub const QUEUE_BYTES_MAX: usize = 64 << 20;
@@ -41,6 +42,7 @@ pub(crate) struct Link {
     /// The address, if this end made the connection.
     pub dialled: Option<String>,
     inbox: Inbox,
+    round_trip: RoundTrip,
     waker: Waker,
     owes_answer: bool,
     /// Since the first message that nothing has been heard after.
@@ -66,6 +68,7 @@ impl Link {
             listed: false,
             dialled: None,
             inbox: Inbox::default(),
+            round_trip: RoundTrip::default(),
             waker,
             owes_answer: false,
             silent_checks: None,
@@ -82,7 +85,10 @@ impl Link {
 
     /// Writes what the socket takes, and returns how much that was. The link is woken for the rest.
     pub fn write(&mut self) -> io::Result<usize> {
-        let Self { stream: Some(stream), outbox, waker, .. } = self else { return Ok(0) };
+        let Self { stream: Some(stream), outbox, waker, round_trip, .. } = self else { return Ok(0) };
+        if outbox.len() > 0 {
+            round_trip.add_marks(Instant::now, outbox);
+        }
         let before = outbox.len();
         attempt(waker, |cx| {
             while outbox.len() > 0 {
@@ -100,9 +106,12 @@ impl Link {
     pub fn read(
         &mut self,
         scratch: &mut [u8],
+        round_trips: &mut Spans,
         mut deliver: impl FnMut(Message),
     ) -> io::Result<(usize, bool)> {
-        let Self { stream: Some(stream), inbox, waker, peer, .. } = self else { return Ok((0, false)) };
+        let Self { stream: Some(stream), inbox, waker, peer, round_trip, .. } = self else {
+            return Ok((0, false));
+        };
         inbox.is_from_edge = matches!(peer, Peer::Edge(_));
         let (mut total, mut spoken_to) = (0, false);
         let more = attempt(waker, |cx| {
@@ -118,6 +127,8 @@ impl Link {
                     deliver(message);
                 });
                 taken.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+                let timed = inbox.marks.drain(..).filter_map(|mark| round_trip.on_mark(Instant::now(), mark));
+                timed.for_each(|span| *round_trips += span);
             }
             Poll::Ready(Ok(()))
         })?;
@@ -142,6 +153,7 @@ impl Link {
         if std::mem::take(&mut self.owes_answer) && self.outbox.len() == 0 {
             self.outbox.push(|_| {});
         }
+        self.round_trip.is_due = true;
         self.idle_checks += 1;
         self.silent_checks = self.silent_checks.map(|checks| checks + 1);
         match (self.silent_checks, self.idle_checks) {

@@ -22,7 +22,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 use zonedb_format::fencing::Fencing;
 use zonedb_format::map::Map;
 use zonedb_format::{Message, Peer};
-use zonedb_model::{FastMap, FastSet, GatewayId, HistoryId, NodeId, codec};
+use zonedb_model::{FastMap, FastSet, GatewayId, HistoryId, NodeId, Spans, codec};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(50);
 const REDIAL_REFUSED_AFTER: Duration = Duration::from_secs(1);
@@ -49,6 +49,8 @@ pub struct Traffic {
     /// For a full queue, or for being too large.
     pub dropped_messages: u64,
     pub refused_connections: u64,
+    /// Each link that is in use is timed four times a second.
+    pub round_trips: Spans,
 }
 
 pub struct Net {
@@ -297,7 +299,7 @@ impl Net {
         list(&mut self.to_write, id, link);
         let (peer, deaf) = (link.peer, self.faults.is_deaf_to(link.peer));
         let deliver = |message| events.extend((!deaf).then(|| Event::Message(peer, message)));
-        match link.read(&mut self.scratch, deliver) {
+        match link.read(&mut self.scratch, &mut self.traffic.round_trips, deliver) {
             Ok((count, more)) => {
                 self.traffic.received_bytes += count as u64;
                 if count > 0 && !deaf && link.is_mid_large_frame() {

@@ -1,12 +1,11 @@
 //! What a node is given, and what it asks for in return.
 
 use crate::disk::{CheckpointJob, Write};
-use std::time::Duration;
 use zonedb_format::map::Holds;
 use zonedb_format::replica::GroupId;
 use zonedb_format::{Message, Peer};
 use zonedb_model::ticks::TickCounts;
-use zonedb_model::{NodeId, ShardId};
+use zonedb_model::{NodeId, ShardId, Spans};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -105,9 +104,9 @@ pub struct Metrics {
     pub declined: u64,
     pub overloaded: u64,
     pub feed_snapshots_refused: u64,
-    /// Replies that waited for a commit, and for how long in all since their requests were taken.
+    /// Replies that waited for a commit, and for how long since their requests were taken.
     pub answers: u64,
-    pub answer_time: Duration,
+    pub answer_time: Spans,
     /// Transactions and Raft entries that this node proposed.
     pub transactions: u64,
     pub entries: u64,
@@ -116,6 +115,6 @@ pub struct Metrics {
     pub checkpoints: u64,
     pub snapshots_sent: u64,
     pub snapshots_installed: u64,
-    /// How many entries took up to `1 << i` microseconds, and over half that, from proposal to commit.
-    pub commit_micros: [u64; 24],
+    /// From proposing an entry to its commit.
+    pub commit_time: Spans,
 }

@@ -7,10 +7,11 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::get;
 use prometheus::core::Collector;
-use prometheus::{Gauge, GaugeVec, Histogram, HistogramOpts, IntCounter, Opts, Registry, TextEncoder, proto};
+use prometheus::{Gauge, GaugeVec, IntCounter, Opts, Registry, TextEncoder, proto};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
+use zonedb_model::Spans;
 
 const STUCK_AFTER: Duration = Duration::from_secs(5);
 
@@ -29,7 +30,7 @@ struct State {
     counters: HashMap<&'static str, IntCounter>,
     gauges: HashMap<&'static str, Gauge>,
     labelled_gauges: HashMap<&'static str, GaugeVec>,
-    doubling: BTreeMap<&'static str, (&'static str, Vec<u64>)>,
+    histograms: BTreeMap<&'static str, (&'static str, Spans)>,
 }
 
 impl Monitor {
@@ -76,18 +77,9 @@ impl Monitor {
         }
     }
 
-    /// Makes a histogram of seconds, from 0.1 ms to 13 s. Call it once for a name, and keep the result.
-    pub fn latency(&self, name: &str, help: &str) -> Histogram {
-        let buckets = (0..18).map(|power| 0.0001 * f64::from(1 << power)).collect();
-        self.register(Histogram::with_opts(
-            HistogramOpts::new(format!("zonedb_{name}"), help).buckets(buckets),
-        ))
-    }
-
-    /// Publishes a histogram that a core keeps: `counts[i]` took up to `1 << i` microseconds, and over half
-    /// that. The sum is estimated from the buckets.
-    pub fn doubling_micros(&self, name: &'static str, help: &'static str, counts: &[u64]) {
-        self.state().doubling.insert(name, (help, counts.to_vec()));
+    /// Publishes a histogram, in seconds.
+    pub fn spans(&self, name: &'static str, help: &'static str, spans: &Spans) {
+        self.state().histograms.insert(name, (help, *spans));
     }
 
     pub fn routes(&self) -> Router {
@@ -110,7 +102,7 @@ impl Monitor {
     pub fn text(&self) -> String {
         let mut families = self.registry.gather();
         families
-            .extend(self.state().doubling.iter().map(|(name, (help, counts))| family(name, help, counts)));
+            .extend(self.state().histograms.iter().map(|(name, (help, spans))| family(name, help, spans)));
         TextEncoder::new().encode_to_string(&families).expect("metrics can be written to memory")
     }
 
@@ -132,20 +124,19 @@ fn answer(state: Result<(), &str>, well: &str) -> (StatusCode, String) {
     }
 }
 
-fn family(name: &str, help: &str, counts: &[u64]) -> proto::MetricFamily {
-    let (mut total, mut sum) = (0, 0.0);
-    let bucket = |(&count, power): (&u64, i32)| {
+fn family(name: &str, help: &str, spans: &Spans) -> proto::MetricFamily {
+    let mut total = 0;
+    let bucket = |(bound, count): (Duration, u64)| {
         let mut bucket = proto::Bucket::default();
-        let seconds = 2f64.powi(power) / 1e6;
-        (total, sum) = (total + count, sum + count as f64 * seconds * 0.75);
-        bucket.set_upper_bound(seconds);
+        total += count;
+        bucket.set_upper_bound(bound.as_micros() as f64 / 1e6);
         bucket.set_cumulative_count(total);
         bucket
     };
     let mut histogram = proto::Histogram::default();
-    histogram.set_bucket(counts.iter().zip(0..).map(bucket).collect());
-    histogram.set_sample_count(total);
-    histogram.set_sample_sum(sum);
+    histogram.set_bucket(spans.buckets().map(bucket).collect());
+    histogram.set_sample_count(spans.count());
+    histogram.set_sample_sum(spans.sum().as_secs_f64());
     let mut metric = proto::Metric::default();
     metric.set_histogram(histogram);
     let mut family = proto::MetricFamily::default();

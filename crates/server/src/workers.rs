@@ -8,6 +8,8 @@
 //! the receiver is asleep. The queues have no bound of their own, because only a hub knows what may be left out:
 //! see [`Outboxes::is_caught_up`].
 
+use crate::clock::Clock;
+use crate::monitor::Monitor;
 use anyhow::{Context, Result, ensure};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -16,7 +18,9 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{Instant, Sleep};
 use zonedb_gateway::hub::THREADS_MAX;
+use zonedb_model::{QueueTimer, Spans};
 
+const PUBLISH_EVERY: Duration = Duration::from_millis(100);
 /// A hub's turns are short, and asking for a short time slice lets it interrupt a worker when it wakes.
 const HUB_SLICE: Duration = Duration::from_micros(300);
 
@@ -65,6 +69,7 @@ impl Args {
 /// `work` is called on the worker's own thread, within a tokio runtime, so its future need not be `Send`.
 pub async fn run<H: Hub + 'static, W: Send + 'static>(
     name: &str,
+    monitor: Monitor,
     hub: H,
     mut workers: Vec<W>,
     work: impl AsyncFn(W, Port<H>) -> Result<()> + Copy + Send + 'static,
@@ -88,7 +93,7 @@ pub async fn run<H: Hub + 'static, W: Send + 'static>(
         std::thread::Builder::new().name(format!("{name}-{index}")).spawn(move || finish.send(main()))?;
         running.spawn(finished);
     }
-    serve(hub, &to_hub, outboxes, running).await
+    serve(hub, &to_hub, outboxes, running, monitor).await
 }
 
 /// The loop of a hub that has its own thread.
@@ -97,10 +102,11 @@ async fn serve<H: Hub>(
     inbox: &Queue<(usize, H::Up)>,
     mut outboxes: Outboxes<H::Down>,
     mut running: JoinSet<Result<Result<()>, oneshot::error::RecvError>>,
+    monitor: Monitor,
 ) -> Result<()> {
     // The workers may keep every core busy, and each call passes through a hub several times.
     zonedb_storage::threads::go_before_others(HUB_SLICE);
-    let mut messages = Vec::new();
+    let (mut messages, mut next_publication) = (Vec::new(), inbox.clock.now());
     while !running.is_empty() {
         if !inbox.is_empty() {
             // Only so does the runtime look at the sockets, while the workers keep the hub busy.
@@ -116,6 +122,21 @@ async fn serve<H: Hub>(
         messages.drain(..).for_each(|(worker, message)| hub.on_worker(worker, message, &mut outboxes));
         outboxes.flush();
         hub.flush();
+        if inbox.clock.now() >= next_publication {
+            next_publication = inbox.clock.now() + PUBLISH_EVERY;
+            let (up, mut down) = (inbox.waits(), Spans::default());
+            outboxes.queues.iter().for_each(|queue| down += &queue.waits());
+            monitor.spans(
+                "hub_queue_seconds",
+                "From a thread's sending a message to the hub's taking it",
+                &up,
+            );
+            monitor.spans(
+                "worker_queue_seconds",
+                "From the hub's sending a message to a thread's taking it",
+                &down,
+            );
+        }
     }
     Ok(())
 }
@@ -256,24 +277,36 @@ impl<T> Outboxes<T> {
 
 /// Messages on their way from any number of threads to one.
 struct Queue<T> {
-    messages: Mutex<Vec<T>>,
+    messages: Mutex<(Vec<T>, QueueTimer)>,
+    clock: Clock,
     filled: Notify,
 }
 
 impl<T> Queue<T> {
     fn new() -> Self {
-        Self { messages: Mutex::new(Vec::new()), filled: Notify::new() }
+        Self { messages: Mutex::default(), clock: Clock::start(), filled: Notify::new() }
     }
 
     fn put(&self, batch: &mut Vec<T>) {
         if !batch.is_empty() {
-            shift(batch, &mut self.messages());
+            self.change(|messages| shift(batch, messages));
             self.filled.notify_one();
         }
     }
 
     fn take(&self, into: &mut Vec<T>) {
-        shift(&mut self.messages(), into);
+        self.change(|messages| shift(messages, into));
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Vec<T>)) {
+        let now = self.clock.now();
+        let (messages, timer) = &mut *self.messages();
+        change(messages);
+        timer.set_length(now, messages.len());
+    }
+
+    fn waits(&self) -> Spans {
+        self.messages().1.waits
     }
 
     /// Waits until there is a message. Cancel safe.
@@ -284,10 +317,10 @@ impl<T> Queue<T> {
     }
 
     fn is_empty(&self) -> bool {
-        self.messages().is_empty()
+        self.messages().0.is_empty()
     }
 
-    fn messages(&self) -> MutexGuard<'_, Vec<T>> {
+    fn messages(&self) -> MutexGuard<'_, (Vec<T>, QueueTimer)> {
         self.messages.lock().expect("no holder of this lock panics")
     }
 }

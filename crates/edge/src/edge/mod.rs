@@ -679,6 +679,12 @@ impl Edge {
         self.stopping_since.is_some() && self.sessions.len() == 0
     }
 
+    /// How many of the gateways' packets wait to be read.
+    pub fn unread_packets(&mut self) -> usize {
+        let unread = |id: &GatewayId| Some(self.gateways.get(*id)?.channel.receiver.unread_packets());
+        self.turns.iter().filter_map(unread).sum()
+    }
+
     /// Its counters and its state.
     pub fn metrics(&self) -> Metrics {
         Metrics {

@@ -65,6 +65,10 @@ impl<K: PartialEq> Turns<K> {
         self.0.pop_front()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &K> {
+        self.0.iter()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

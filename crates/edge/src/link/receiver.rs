@@ -48,6 +48,11 @@ impl Receiver {
         Ok(())
     }
 
+    /// How many packets have not been read to their ends.
+    pub fn unread_packets(&self) -> usize {
+        self.packets.len()
+    }
+
     pub fn has_records(&self) -> bool {
         !self.packets.is_empty()
     }

@@ -127,6 +127,10 @@ impl Backlog {
         self.enqueue(from, request, light_time)
     }
 
+    pub fn len(&self) -> usize {
+        self.unsorted.len() + self.waiting.len()
+    }
+
     /// Moves the unsorted requests to their callers' queues.
     fn sort(&mut self) {
         while let Some((from, request)) = self.unsorted.pop_front() {

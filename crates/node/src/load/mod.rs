@@ -16,7 +16,7 @@ use pace::Pace;
 use std::time::Duration;
 use zonedb_format::{Message, Peer};
 use zonedb_model::planted::Bug;
-use zonedb_model::{Moment, Timestamp, rare};
+use zonedb_model::{Moment, QueueTimer, Spans, Timestamp, rare};
 
 /// The node prefetches the rows of this many requests at a time.
 const REQUESTS_EXPECTED: usize = 16;
@@ -43,13 +43,22 @@ pub struct LoadControl {
     pace: Pace,
     outgoing: Outgoing,
     requests_run: u64,
+    backlog_timer: QueueTimer,
+    outgoing_timer: QueueTimer,
 }
 
 impl LoadControl {
     /// An idle node proposes a batch at most once in `shortest_round`.
     pub fn new(shortest_round: Duration) -> Self {
-        let (backlog, outgoing) = Default::default();
-        Self { backlog, pace: Pace::new(shortest_round), outgoing, requests_run: 0 }
+        let (backlog, outgoing, backlog_timer, outgoing_timer) = Default::default();
+        Self {
+            backlog,
+            pace: Pace::new(shortest_round),
+            outgoing,
+            requests_run: 0,
+            backlog_timer,
+            outgoing_timer,
+        }
     }
 
     /// Gives the node a message, except that a request is queued for a turn, or declined if its caller's queue is too long.
@@ -87,6 +96,22 @@ impl LoadControl {
         self.requests_run
     }
 
+    /// How long requests have waited to be run.
+    pub fn request_waits(&self) -> &Spans {
+        &self.backlog_timer.waits
+    }
+
+    /// How long messages for gateways and operators have waited.
+    pub fn outgoing_waits(&self) -> &Spans {
+        &self.outgoing_timer.waits
+    }
+
+    /// Notes the lengths of the queues. A driver calls it after `receive`, with the time at which it read.
+    pub fn time_queues(&mut self, now: Moment) {
+        self.backlog_timer.set_length(now, self.backlog.len());
+        self.outgoing_timer.set_length(now, self.outgoing.len());
+    }
+
     /// How long the driver should sleep after a turn that lasted from `began` to `now` and asked for another at `next`.
     pub fn rest_after(&mut self, began: Moment, now: Moment, next: Moment) -> Option<Duration> {
         self.pace.rest_after(began, now).filter(|_| next > now)
@@ -108,11 +133,13 @@ pub fn turn(driver: &mut impl Driver) -> Moment {
     driver.carry_out_effects();
 
     let sent_at = driver.now();
+    driver.parts().1.time_queues(sent_at);
     if driver.parts().1.outgoing.due_at().is_some_and(|due| due <= sent_at) {
         let writes = driver.send_held();
         driver.parts().1.outgoing.pause_after(sent_at, writes, round);
     }
     let load = driver.parts().1;
+    load.time_queues(sent_at);
     if load.backlog.is_empty() { load.outgoing.due_at().map_or(next, |due| due.min(next)) } else { now }
 }
 
@@ -126,6 +153,7 @@ fn run_requests(driver: &mut impl Driver) {
     while now < until && !driver.parts().1.backlog.is_empty() {
         let (node, load) = driver.parts();
         if prefetched == 0 {
+            load.time_queues(now);
             node.expect(load.backlog.upcoming().take(REQUESTS_EXPECTED));
             prefetched = REQUESTS_EXPECTED;
         }
@@ -143,5 +171,7 @@ fn run_requests(driver: &mut impl Driver) {
         prefetched -= 1;
         now = driver.now();
     }
-    driver.parts().1.backlog.end_slice();
+    let load = driver.parts().1;
+    load.backlog.end_slice();
+    load.time_queues(now);
 }

@@ -23,6 +23,10 @@ impl Outgoing {
         self.waiting.push((to, message));
     }
 
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
     /// When the messages that wait may be sent, if there are any.
     pub fn due_at(&self) -> Option<Moment> {
         (!self.waiting.is_empty()).then_some(self.release_at)

@@ -364,9 +364,7 @@ impl Replica {
         while self.applied < commit {
             self.applied += 1;
             let slot = self.log().slot(self.applied).expect("the log reaches back to what is applied");
-            let micros = (node.now - slot.at).as_micros() as u64;
-            let buckets = &mut node.metrics.commit_micros;
-            buckets[(micros.next_power_of_two().ilog2() as usize).min(buckets.len() - 1)] += 1;
+            node.metrics.commit_time += node.now - slot.at;
             position = Some(slot.position);
         }
         let shard = self.machine.shard();

@@ -1,6 +1,7 @@
 //! One thread's edge core, joined to its clients' sockets. Edges and gateways both have one in each thread.
 
 use super::network::{News, Request};
+use super::stages::{CallTimer, Stages};
 use super::storm::StormDetector;
 use crate::sockets::{Counts, Input, Sockets};
 use std::io;
@@ -9,8 +10,8 @@ use std::time::Duration;
 use zonedb_edge::{Client, Edge, Effect, Metrics};
 use zonedb_format::Peer;
 use zonedb_model::schema::Game;
-use zonedb_model::{Moment, PREFETCH_BATCH, Timestamp};
-use zonedb_protocol::{ErrorCode, ServerMessage};
+use zonedb_model::{Moment, PREFETCH_BATCH, QueueTimer, Timestamp};
+use zonedb_protocol::{ClientMessage, ErrorCode, ServerMessage};
 
 const CHECK_SOCKETS_EVERY: Duration = Duration::from_millis(100);
 /// About what the listener has spent on a new connection, on the same cores. It counts as this edge's load, so that
@@ -22,11 +23,15 @@ pub struct Clients {
     sockets: Sockets,
     storm: StormDetector,
     next_check: Moment,
+    calls: CallTimer,
+    packets: QueueTimer,
+    frames: QueueTimer,
 }
 
 impl Clients {
     pub fn new(core: Edge, sockets: Sockets) -> Self {
-        Self { core, sockets, storm: StormDetector::default(), next_check: Moment(0) }
+        let (calls, packets, frames) = Default::default();
+        Self { core, sockets, calls, packets, frames, storm: StormDetector::default(), next_check: Moment(0) }
     }
 
     /// Waits until some socket may have news for `read`. Cancel safe.
@@ -47,6 +52,7 @@ impl Clients {
         if now >= self.next_check {
             self.next_check = now + CHECK_SOCKETS_EVERY;
             self.sockets.check(now);
+            self.calls.forget_unanswered(now);
         }
         self.sockets.read(now, wall)
     }
@@ -62,11 +68,16 @@ impl Clients {
         }
         self.core.set_storm(self.storm.is_storm(now));
         self.core.set_frame_backlog(self.sockets.frame_backlog());
+        self.packets.set_length(now, self.core.unread_packets());
         let due = self.core.poll(now);
+        self.packets.set_length(now, self.core.unread_packets());
         let effects = self.core.effects();
         for effect in effects.as_slice() {
             if let Effect::Tell(id, _) | Effect::TellEncoded(id, _) = effect {
                 self.sockets.prefetch(*id);
+            }
+            if let Effect::Tell(id, ServerMessage::Answer { number, .. }) = effect {
+                self.calls.on_answer(now, *id, *number);
             }
         }
         for effect in effects {
@@ -87,6 +98,8 @@ impl Clients {
                 }
             }
         }
+        self.frames.set_length(now, self.sockets.unwritten_frames());
+        self.frames.set_length(now, self.sockets.frame_backlog());
         if self.sockets.frame_backlog() > 0 { now } else { due }
     }
 
@@ -108,13 +121,22 @@ impl Clients {
                 let client = Client { address, always_needs_schema: self.sockets.speaks_json(id) };
                 self.core.on_connect(now, id, client, *hello);
             }
-            Input::Message(id, message) => self.core.on_client(now, id, message),
+            Input::Message(id, message) => {
+                if let ClientMessage::Call(call) = &message {
+                    self.calls.on_call(now, id, call.number);
+                }
+                self.core.on_client(now, id, message);
+            }
             Input::Untranslatable(id, reply) => self.core.reply(id, *reply),
             Input::Alive(id) => self.core.on_sign_of_life(now, id),
             Input::Blocked(id) => self.core.set_blocked(id, true),
             Input::Drained(id) => self.core.set_blocked(id, false),
             Input::Gone(id) => self.core.on_disconnect(id),
         }
+    }
+
+    pub fn stages(&self) -> Stages {
+        Stages { answers: self.calls.answers, packets: self.packets.waits, frames: self.frames.waits }
     }
 
     pub fn figures(&self) -> (Metrics, Counts) {

@@ -68,7 +68,7 @@ impl workers::Hub for Hub {
                 let now = self.clock.now();
                 self.metrics.record(now, worker, *figures);
                 if worker == 0 {
-                    self.metrics.publish(now, &self.listener, self.network.net.traffic());
+                    self.metrics.publish(now, &self.listener, &self.network);
                 }
             }
         }
@@ -163,6 +163,7 @@ impl Driver {
             false => (!self.clients.core.is_ready()).then_some("no gateway is usable"),
         };
         (self.figures.core, self.figures.sockets) = self.clients.figures();
+        self.figures.stages = self.clients.stages();
         self.hub.send(Up::Figures(Box::new(self.figures.clone())));
     }
 }

@@ -1,11 +1,11 @@
 //! An edge's figures, under their names in Prometheus.
 
+use super::network::Network;
+use super::stages::Stages;
 use crate::monitor::Monitor;
 use crate::sockets::{Counts, Listener};
 use std::time::Duration;
-use zonedb_gateway::Spans;
-use zonedb_model::Moment;
-use zonedb_net::Traffic;
+use zonedb_model::{Moment, Spans};
 
 /// While one thread has sent no figures for this long, the process does not tell the monitor that it is running.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
@@ -18,6 +18,7 @@ pub struct Figures {
     pub core: zonedb_edge::Metrics,
     pub sockets: Counts,
     pub turns: Spans,
+    pub stages: Stages,
 }
 
 pub struct Metrics {
@@ -37,19 +38,23 @@ impl Metrics {
     }
 
     #[rustfmt::skip]
-    pub fn publish(&self, now: Moment, listener: &Listener, net: Traffic) {
+    pub fn publish(&self, now: Moment, listener: &Listener, network: &Network) {
         let threads = || self.threads.iter().map(|(_, figures)| figures);
         if self.threads.iter().all(|(came, _)| now - *came < STUCK_AFTER) {
             self.monitor.set_ready(threads().find_map(|thread| thread.unready).map_or(Ok(()), Err));
         }
         let (mut sockets, mut turns, listener) = (Counts::default(), Spans::default(), listener.counts());
+        let (mut stages, net) = (Stages::default(), network.net.traffic());
         for thread in threads() {
+            stages += &thread.stages;
             sockets += thread.sockets;
             turns += &thread.turns;
         }
         let sum = |figure: fn(&zonedb_edge::Metrics) -> u64| threads().map(|thread| figure(&thread.core)).sum::<u64>();
         let usable = threads().map(|thread| thread.core.usable_gateways).min().unwrap_or(0);
-        self.monitor.doubling_micros("edge_turn_seconds", "Turns of a thread's loop, which all else waits for", &turns.0);
+        stages.publish(&self.monitor);
+        network.publish(&self.monitor);
+        self.monitor.spans("edge_turn_seconds", "Turns of a thread's loop, which all else waits for", &turns);
         for (name, help, value) in [
             ("edge_threads", "Threads that serve clients", self.threads.len() as u64),
             ("edge_handshakes", "Sockets that have not yet sent a whole HTTP request", listener.handshakes as u64),

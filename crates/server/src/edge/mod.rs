@@ -7,6 +7,7 @@ pub mod clients;
 mod driver;
 mod metrics;
 pub mod network;
+pub mod stages;
 mod storm;
 
 use crate::access::ticket_secret;
@@ -111,10 +112,10 @@ pub async fn run(args: Args) -> Result<()> {
         listener,
         stop,
         switches,
-        metrics: Metrics::new(monitor, threads),
+        metrics: Metrics::new(monitor.clone(), threads),
         clock,
     };
-    workers::run("edge", hub, workers, work).await
+    workers::run("edge", monitor, hub, workers, work).await
 }
 
 fn websocket_url(url: &str) -> Result<String> {

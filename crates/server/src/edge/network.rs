@@ -4,6 +4,8 @@
 //! listen. A gateway's process does both, because each of its threads has an edge for the clients that come directly.
 
 use crate::access::{derive_key, is_strong};
+use crate::clock::Clock;
+use crate::monitor::Monitor;
 use crate::secrets::{Secrets, or_flag};
 use anyhow::{Result, ensure};
 use std::net::SocketAddr;
@@ -11,7 +13,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 use zonedb_format::edge::EdgeMessage;
 use zonedb_format::{Message, Peer};
-use zonedb_model::{EdgeId, FastMap, GatewayId};
+use zonedb_model::{EdgeId, FastMap, GatewayId, QueueTimer};
 use zonedb_net::{Config, EdgeLinks, Encryption, Event, Net, Secret};
 
 /// A write costs far more than the bytes in it, and a machine can send only so many packets. So writes wait until
@@ -96,6 +98,8 @@ pub struct Network {
     events: Vec<Event>,
     /// What waits for the next write. The channels' windows bound it.
     held: Vec<(Peer, Message)>,
+    held_timer: QueueTimer,
+    clock: Clock,
     next_write: Instant,
     /// The address of each peer that this process dials, and when it may next be logged as unreachable.
     dialled: FastMap<Peer, (String, Instant)>,
@@ -120,7 +124,17 @@ impl Network {
         let mut net =
             Net::new(Config { me, seeds, cluster_secret: secret, admin_token, encryption, edge_links });
         net.dial_as(Peer::Edge(EdgeId(process)));
-        Self { net, process, threads, events: Vec::new(), held: Vec::new(), next_write: now, dialled }
+        Self {
+            net,
+            process,
+            threads,
+            events: Vec::new(),
+            held: Vec::new(),
+            held_timer: QueueTimer::default(),
+            clock: Clock::start(),
+            next_write: now,
+            dialled,
+        }
     }
 
     /// `deliver` is given what is for another thread of this process.
@@ -141,11 +155,28 @@ impl Network {
 
     /// Writes what is held, unless the last writes were too recent. `receive` then writes it later.
     pub fn flush(&mut self) {
+        self.held_timer.set_length(self.clock.now(), self.held.len());
         if self.held.is_empty() || Instant::now() < self.next_write {
             return;
         }
         self.held.drain(..).for_each(|(to, message)| self.net.send(to, &message));
         self.next_write = Instant::now() + (PAUSE_A_LINK * self.net.flush()).min(LONGEST_PAUSE);
+        self.held_timer.set_length(self.clock.now(), 0);
+    }
+
+    /// Publishes the time that packets spend on these links.
+    pub fn publish(&self, monitor: &Monitor) {
+        let round_trips = self.net.traffic().round_trips;
+        monitor.spans(
+            "edge_link_queue_seconds",
+            "From the hub's taking a packet to its write",
+            &self.held_timer.waits,
+        );
+        monitor.spans(
+            "edge_link_round_trip_seconds",
+            "There and back, until each end has read",
+            &round_trips,
+        );
     }
 
     /// Waits until something has come or is due to be written. Call `dispatch` then. Cancel safe.

@@ -231,6 +231,7 @@ impl Driver {
             false => Some("out of touch with the cluster"),
         };
         (self.figures.edge, self.figures.sockets) = self.own_edge.figures();
+        self.figures.edge_stages = self.own_edge.stages();
         self.figures.sockets.held_bytes += self.edges.buffered_bytes();
         self.figures.core = self.core.metrics();
         self.hub.send(Up::Figures(Box::new(self.figures.clone())));

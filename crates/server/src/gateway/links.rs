@@ -144,7 +144,7 @@ impl Links {
             return;
         }
         self.next_publication = now + PUBLISH_EVERY;
-        self.metrics.publish(now, self.net.traffic(), self.edges.net.traffic(), self.hub.shared_feeds());
+        self.metrics.publish(now, self.net.traffic(), &self.edges, self.hub.shared_feeds());
         // Part of a message is no event, so `receive` does not return for it.
         self.net.take_receiving().into_iter().for_each(|peer| self.hub.on_progress(peer));
     }

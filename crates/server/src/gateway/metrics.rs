@@ -1,10 +1,11 @@
 //! A gateway's figures, under their names in Prometheus.
 
+use crate::edge::network::Network;
+use crate::edge::stages::Stages;
 use crate::monitor::Monitor;
 use crate::sockets::{Counts, Listener};
 use std::time::Duration;
-use zonedb_gateway::Spans;
-use zonedb_model::Moment;
+use zonedb_model::{Moment, Spans};
 use zonedb_net::Traffic;
 
 /// While one thread has sent no figures for this long, the process does not tell the monitor that it is running.
@@ -19,6 +20,7 @@ pub struct Figures {
     /// Those of its own edge, and of that edge's sockets.
     pub edge: zonedb_edge::Metrics,
     pub sockets: Counts,
+    pub edge_stages: Stages,
     pub turns: Spans,
     pub feed_lag: Spans,
     pub refused_sign_ins: u64,
@@ -30,6 +32,7 @@ impl Figures {
         self.core += &other.core;
         self.edge.redirects += other.edge.redirects;
         self.sockets += other.sockets;
+        self.edge_stages += &other.edge_stages;
         self.turns += &other.turns;
         self.feed_lag += &other.feed_lag;
         self.refused_sign_ins += other.refused_sign_ins;
@@ -55,19 +58,23 @@ impl Metrics {
     }
 
     #[rustfmt::skip]
-    pub fn publish(&self, now: Moment, net: Traffic, edges: Traffic, shared_feeds: usize) {
+    pub fn publish(&self, now: Moment, net: Traffic, edge_links: &Network, shared_feeds: usize) {
         let all = self.threads.iter().fold(Figures::default(), |all, (_, figures)| all.plus(figures));
         let (core, sockets, listener) = (&all.core, all.sockets, self.listener.counts());
         if self.threads.iter().all(|(came, _)| now - *came < STUCK_AFTER) {
             self.monitor.set_ready(all.unready.map_or(Ok(()), Err));
         }
+        all.edge_stages.publish(&self.monitor);
+        edge_links.publish(&self.monitor);
+        let edges = edge_links.net.traffic();
         for (name, help, spans) in [
             ("gateway_answer_seconds", "From taking a call to answering it", &core.answer_time),
             ("gateway_feed_lag_seconds", "From a transaction to its coming here, by two clocks", &all.feed_lag),
             ("gateway_delivery_seconds", "From a frame's oldest change coming here to the frame", &core.frame_wait),
+            ("link_round_trip_seconds", "There and back, until each end has read", &net.round_trips),
             ("gateway_turn_seconds", "Turns of the loop, which all else waits for", &all.turns),
         ] {
-            self.monitor.doubling_micros(name, help, &spans.0);
+            self.monitor.spans(name, help, spans);
         }
         for (name, help, value) in [
             ("gateway_sockets", "Clients' WebSockets, also those signing in or closing", sockets.open as f64),

@@ -13,7 +13,6 @@ use crate::monitor::Monitor;
 use crate::signals::Stop;
 use crate::switches::{Switch, Switches, freeze};
 use anyhow::{Context, Result, bail};
-use prometheus::Histogram;
 use std::pin::{Pin, pin};
 use std::time::Duration;
 use tokio::task::{JoinHandle, spawn_blocking, yield_now};
@@ -64,10 +63,9 @@ pub struct Driver {
     is_repairing_log: bool,
     clock: Clock,
     monitor: Monitor,
-    sync_seconds: Histogram,
+    timings: metrics::Timings,
     welcome: Welcome,
     load: LoadControl,
-    turns: u64,
     /// The version of the map which the network was last given, whether the node held its id then, and whether its disk
     /// had a map.
     followed: (u64, bool, bool),
@@ -138,11 +136,10 @@ impl Driver {
             scrubber,
             is_repairing_log: false,
             clock,
-            sync_seconds: monitor.latency("sync_seconds", "Writing and syncing one batch of the log"),
+            timings: metrics::Timings::default(),
             monitor,
             welcome: Welcome::default(),
             load: LoadControl::new(shortest_round),
-            turns: 0,
             followed: (0, false, false),
             moved_nodes: Vec::new(),
             next_chores: clock.now(),
@@ -167,6 +164,7 @@ impl Driver {
                 self.do_chores()?;
             }
             let now = self.clock.now();
+            self.timings.turns += now - began;
             if let Some(rest) = self.load.rest_after(began, now, next) {
                 // Asleep in tokio, the thread would still be woken by every packet.
                 std::thread::sleep(rest);
@@ -285,7 +283,7 @@ impl Driver {
                 Event::Broken(_) | Event::Refused(..) => {}
             }
         }
-        self.turns += 1;
+        self.load.time_queues(now);
         load::turn(self)
     }
 
@@ -359,7 +357,7 @@ impl Driver {
         let now = self.clock.now();
         match report {
             Report::Synced(id, took) => {
-                self.sync_seconds.observe(took.as_secs_f64());
+                self.timings.syncs += took;
                 self.node.on_synced(now, id);
             }
             Report::Checkpointed(group, bytes) => self.node.on_checkpointed(now, group, bytes),
@@ -433,7 +431,7 @@ impl Driver {
         metrics::publish_troubles(&self.monitor, &self.node);
         let help = "Heartbeats that the watchdog sent because a turn of the loop took over 55 ms";
         self.monitor.counter("watchdog_heartbeats_total", help, self.net.heartbeats());
-        self.monitor.counter("turns_total", "Turns of the node's loop", self.turns);
+        self.timings.publish(&self.monitor, &self.load);
         self.monitor.gauge(
             "round_seconds",
             "How long calls now gather before they are proposed",

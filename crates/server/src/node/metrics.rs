@@ -1,7 +1,9 @@
 //! What a node tells Prometheus.
 
 use crate::monitor::Monitor;
+use zonedb_model::Spans;
 use zonedb_net::Traffic;
+use zonedb_node::load::LoadControl;
 use zonedb_node::{Metrics, Node};
 
 pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: bool) {
@@ -45,7 +47,7 @@ pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: 
         (
             "answer_microseconds_total",
             "Their time from the request to its commit",
-            core.answer_time.as_micros() as u64,
+            core.answer_time.sum().as_micros() as u64,
         ),
         ("transactions_total", "Transactions made by this node's writers", core.transactions),
         ("tick_runs_total", "Runs of ticks, repeating timers and start hooks", core.ticks.runs),
@@ -73,7 +75,30 @@ pub fn publish(monitor: &Monitor, core: &Metrics, traffic: Traffic, disk_works: 
     for (name, help, total) in counters {
         monitor.counter(name, help, total);
     }
-    monitor.doubling_micros("commit_seconds", "From proposing an entry to its commit", &core.commit_micros);
+    monitor.spans("commit_seconds", "From proposing an entry to its commit", &core.commit_time);
+    monitor.spans("answer_seconds", "From running a request to its commit", &core.answer_time);
+    monitor.spans("link_round_trip_seconds", "There and back, until each end has read", &traffic.round_trips);
+}
+
+/// The histograms that a node's driver keeps.
+#[derive(Default)]
+pub struct Timings {
+    pub syncs: Spans,
+    pub turns: Spans,
+}
+
+impl Timings {
+    pub fn publish(&self, monitor: &Monitor, load: &LoadControl) {
+        monitor.spans("sync_seconds", "Writing and syncing one batch of the log", &self.syncs);
+        monitor.spans("turn_seconds", "Turns of the node's loop, which all else waits for", &self.turns);
+        monitor.counter("turns_total", "Turns of the node's loop", self.turns.count());
+        monitor.spans("request_queue_seconds", "From reading a request to running it", load.request_waits());
+        monitor.spans(
+            "reply_queue_seconds",
+            "From making a reply or a feed's batch to writing it",
+            load.outgoing_waits(),
+        );
+    }
 }
 
 /// Publishes what should raise an alarm at once.

@@ -88,6 +88,11 @@ impl Sockets {
         connection.list_frame(id, &mut self.to_write, &mut self.frames_to_write);
     }
 
+    /// How many clients have frames that wait for a `flush`.
+    pub fn unwritten_frames(&self) -> usize {
+        self.frames_to_write.len()
+    }
+
     /// How many clients' frames will still be waiting after the next `flush`.
     pub fn frame_backlog(&self) -> usize {
         self.frames_to_write.len().saturating_sub(FRAMES_A_FLUSH)

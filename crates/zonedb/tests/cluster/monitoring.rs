@@ -24,6 +24,15 @@ async fn servers_export_every_metric_that_the_alerts_and_the_dashboard_name() {
     agent.start();
     agent.wait_ready().await;
     let _crowd = Crowd::start(&cluster).await;
+    for (server, stages) in [
+        (&cluster.edges[0], &["edge_link_queue", "edge_link_round_trip"][..]),
+        (&cluster.edges[0], &["edge_answer", "edge_packet_queue", "edge_frame_queue"]),
+        (&cluster.nodes[0], &["link_round_trip", "turn"]),
+    ] {
+        for name in stages.iter().map(|stage| format!("{stage}_seconds_count")) {
+            eventually(&name, async || (server.metric(&name).await > Some(0.0)).then_some(())).await;
+        }
+    }
     // One metric has series only while a shard is stalled.
     for follower in cluster.followers(ShardId(0)).await {
         cluster.nodes[follower].switch_now("slow_disk 600000").await;

@@ -1,5 +1,6 @@
 //! The processor time, memory and disk that each process used, sampled as it runs.
 
+use super::histograms::{Histogram, Histograms};
 use crate::cluster::Instance;
 use crate::host::{self, Usage};
 use serde::{Deserialize, Serialize};
@@ -39,7 +40,11 @@ pub struct Footprint {
     pub given_cores: usize,
     pub peak_memory_bytes: u64,
     /// Of a server's own metrics, from the warm-up's end to the calls' end.
-    pub readings: Vec<Reading>,
+    readings: Vec<Reading>,
+    /// What its histograms gained in that time.
+    pub stages: Histograms,
+    #[serde(skip)]
+    last_histograms: Histograms,
     samples: Vec<Sample>,
     last: Option<(u32, Duration)>,
 }
@@ -98,13 +103,37 @@ impl Reading {
 
 impl Footprint {
     pub fn new(name: String, trade: Trade) -> Self {
-        let (host, readings, samples) = Default::default();
-        Self { name, host, trade, given_cores: 1, peak_memory_bytes: 0, readings, samples, last: None }
+        let (host, readings, samples, stages, last_histograms) = Default::default();
+        Self {
+            name,
+            host,
+            trade,
+            given_cores: 1,
+            peak_memory_bytes: 0,
+            readings,
+            stages,
+            last_histograms,
+            samples,
+            last: None,
+        }
     }
 
     pub fn of_server(instance: &Instance) -> Self {
         let (host, given_cores) = (instance.host.clone(), instance.cores.len());
         Self { host, given_cores, ..Self::new(instance.name.clone(), instance.trade) }
+    }
+
+    /// Takes a page of the server's metrics.
+    pub fn read_metrics(&mut self, at: f64, pid: u32, page: &str) {
+        let earlier = std::mem::replace(&mut self.last_histograms, Histogram::parse_all(page));
+        if self.readings.last().is_some_and(|last| last.pid == pid) {
+            for (histograms, times) in [(&self.last_histograms, 1.0), (&earlier, -1.0)] {
+                for (name, histogram) in histograms {
+                    self.stages.entry(name.clone()).or_default().add(histogram, times);
+                }
+            }
+        }
+        self.readings.push(Reading::parse(at, pid, page));
     }
 
     /// The highest that one of its gauges was read at.

@@ -4,6 +4,7 @@
 
 mod crew;
 mod footprint;
+mod histograms;
 mod logs;
 mod machine;
 mod servers;
@@ -11,6 +12,7 @@ mod spool;
 
 pub use crew::work;
 pub use footprint::{Footprint, Trade};
+pub use histograms::Histogram;
 pub use logs::{Recorder, await_stillness};
 pub use machine::{InterfaceLoad, MachineLoad, MachineWatch};
 pub use servers::ServerWatch;

@@ -1,6 +1,6 @@
 //! Watching the servers that run on this machine: what they use, what their own metrics say, and whether they live.
 
-use super::footprint::{Footprint, Reading};
+use super::footprint::Footprint;
 use crate::bots::trusting;
 use crate::certificate::SERVER_NAME;
 use crate::cluster::{Cluster, Instance};
@@ -68,7 +68,7 @@ impl ServerWatch {
             self.footprints.iter_mut().zip(&cluster.borrow().servers).zip(pages)
         {
             if let (Ok(Ok(page)), Some(pid)) = (page, server.pid()) {
-                footprint.readings.push(Reading::parse(at, pid, &page));
+                footprint.read_metrics(at, pid, &page);
                 // It is only an aid to whoever looks into a run afterwards.
                 let _ = std::fs::write(server.file("metrics"), page);
             }

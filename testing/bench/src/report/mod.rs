@@ -3,6 +3,7 @@
 mod gateways;
 mod html;
 mod machines;
+mod stages;
 mod text;
 
 use crate::bots::diary::{SLOT_US, Traffic};
@@ -14,6 +15,7 @@ use crate::workload::{Expect, Metric, Options};
 use anyhow::{Context, Result, ensure};
 use gateways::GatewayRow;
 use serde::{Serialize, Serializer};
+use stages::StageRow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use zonedb_checker::Counts;
@@ -57,6 +59,7 @@ pub struct Report {
     per_second: Rates,
     groups: Vec<GroupRow>,
     by_gateway: Vec<GatewayRow>,
+    stages: Vec<StageRow>,
     processes: Vec<ProcessRow>,
     /// The machines of a run on separate machines.
     hosts: Vec<MachineLoad>,
@@ -260,6 +263,7 @@ impl Report {
             per_second: Rates::of(&outcome, calls, &totals, &window),
             groups: group_rows(&plan, &outcome, &totals),
             totals,
+            stages: StageRow::all(&outcome.footprints),
             by_gateway: GatewayRow::all(&outcome.tally, &window),
             micros_per_player_second: micros_per_player_second(&processes, outcome.players),
             processes,

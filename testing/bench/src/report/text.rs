@@ -1,6 +1,6 @@
 //! The report for a terminal. What matters most comes last, and the very last line sums it up.
 
-use super::{Amount, Expectation, GatewayRow, Grade, Report, Spread};
+use super::{Amount, Expectation, GatewayRow, Grade, Report, Spread, StageRow};
 use crate::part::Trade;
 use std::fmt::{Display, Formatter, Result};
 
@@ -49,6 +49,7 @@ impl Display for Report {
         if let Some((start, p99)) = self.worst_five_seconds {
             writeln!(f, "the worst five seconds, from {start} s: view_ms p99 {p99}")?;
         }
+        StageRow::write_all(&self.stages, f)?;
         self.write_load(f)?;
         self.write_processes(f)?;
         GatewayRow::write_all(if self.edges > 0 { "edge" } else { "gateway" }, &self.by_gateway, f)?;

@@ -116,7 +116,12 @@ impl Relays {
         mut to: OwnedWriteHalf,
     ) -> std::io::Result<()> {
         loop {
-            let mut payload = vec![0; from.read_u64_le().await? as u32 as usize];
+            let header = from.read_u64_le().await?;
+            if zonedb_net::MARK_LENGTHS.contains(&(header as u32)) {
+                to.write_u64_le(header).await?;
+                continue;
+            }
+            let mut payload = vec![0; header as u32 as usize];
             from.read_exact(&mut payload).await?;
             let holds = self.holds.lock().unwrap().clone();
             if !holds.is_empty() {

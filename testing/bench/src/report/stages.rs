@@ -1,0 +1,75 @@
+//! Where a call's time goes, from the histograms in the servers' own metrics. Each stage is timed on one clock.
+
+use super::Amount;
+use crate::part::Trade::{self, Edge, Gateway, Node};
+use crate::part::{Footprint, Histogram};
+use serde::Serialize;
+use std::fmt::{Formatter, Result};
+
+/// In the order in which a call meets them. An indented stage is part of the one above it. Each has its role and its metric.
+const STAGES: [(&str, Trade, &str); 25] = [
+    ("edge: call to answer", Edge, "edge_answer"),
+    ("own edge: call to answer", Gateway, "edge_answer"),
+    ("  edge: thread to hub", Edge, "hub_queue"),
+    ("  edge: held for the link", Edge, "edge_link_queue"),
+    ("  edge link: round trip", Edge, "edge_link_round_trip"),
+    ("  gateway: call to answer", Gateway, "gateway_answer"),
+    ("    gateway: thread to hub", Gateway, "hub_queue"),
+    ("    node link: round trip", Gateway, "link_round_trip"),
+    ("    node: read to run", Node, "request_queue"),
+    ("    node: run to commit", Node, "answer"),
+    ("      node: proposal to commit", Node, "commit"),
+    ("        node: its links' round trip", Node, "link_round_trip"),
+    ("        node: sync", Node, "sync"),
+    ("    node: held for the link", Node, "reply_queue"),
+    ("    gateway: hub to thread", Gateway, "worker_queue"),
+    ("  gateway: held for the link", Gateway, "edge_link_queue"),
+    ("  edge: hub to thread", Edge, "worker_queue"),
+    ("  edge: packet waits", Edge, "edge_packet_queue"),
+    ("  own edge: packet waits", Gateway, "edge_packet_queue"),
+    ("gateway: oldest change to frame", Gateway, "gateway_delivery"),
+    ("edge: frame waits", Edge, "edge_frame_queue"),
+    ("own edge: frame waits", Gateway, "edge_frame_queue"),
+    ("edge: a turn", Edge, "edge_turn"),
+    ("gateway: a turn", Gateway, "gateway_turn"),
+    ("node: a turn", Node, "turn"),
+];
+
+/// One stage over all servers of its role, in milliseconds.
+#[derive(Serialize)]
+pub(super) struct StageRow {
+    what: &'static str,
+    mean: f64,
+    p50: Amount,
+    p99: Amount,
+    p999: Amount,
+    /// The highest mean of any one server, and that server.
+    worst_mean: f64,
+    worst_server: String,
+}
+
+impl StageRow {
+    /// The stages that have samples.
+    pub(super) fn all(footprints: &[Footprint]) -> Vec<Self> {
+        let rows = STAGES.into_iter().filter_map(|(what, role, metric)| {
+            let servers = footprints.iter().filter(|server| server.trade == role);
+            let each = servers.filter_map(|server| Some((server.stages.get(metric)?, &server.name)));
+            let mut all = Histogram::default();
+            each.clone().for_each(|(histogram, _)| all.add(histogram, 1.0));
+            let means = each.filter_map(|(histogram, name)| Some((histogram.mean()? * 1000.0, name.clone())));
+            let (worst_mean, worst_server) = means.max_by(|a, b| a.0.total_cmp(&b.0))?;
+            let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|at| Amount(Some(all.quantile(at) * 1000.0)));
+            Some(Self { what, mean: all.mean()? * 1000.0, p50, p99, p999, worst_mean, worst_server })
+        });
+        rows.collect()
+    }
+
+    pub(super) fn write_all(rows: &[Self], f: &mut Formatter) -> Result {
+        if !rows.is_empty() {
+            writeln!(f, "\n{:<38}    mean     p50     p99   p99.9  highest mean", "stages, in milliseconds")?;
+        }
+        rows.iter().try_for_each(|Self { what, mean, p50, p99, p999, worst_mean, worst_server }| {
+            writeln!(f, "| {what:<36} {mean:7.2} {p50:>7} {p99:>7} {p999:>7} {worst_mean:7.2} {worst_server}")
+        })
+    }
+}
