@@ -2,7 +2,7 @@
 
 **Problem.** The rule for [restarts](restart-rule.md) during [changes of members](changing-members.md) had had the most bugs, and the last that lost data was
 found by reading. Its bad cases take five or six rare events in one order, which 50,000 churning seeds had not met. So we tried every order, at small
-bounds, with `stateright`. The model is `crates/node/tests/membership`.
+bounds, with `stateright`. The model is `crates/consensus/tests/membership`.
 
 ## What is real in it
 

@@ -196,7 +196,7 @@ pub enum Item {
         from: ReplicaId,
         to: ReplicaId,
         replica_message: ReplicaMessage,
-        /// Empty, unless the note must not be acted on without it: see `Replica::needs_crash_vector`.
+        /// Empty, unless the note must not be acted on without it: see `Consensus::needs_crash_vector`.
         vector: CrashVector,
     },
     /// Consecutive envelopes of one queue, for the writer of `to`.

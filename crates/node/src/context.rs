@@ -5,7 +5,6 @@ use crate::api::{Config, Effect, Metrics};
 use crate::backfill::Backfills;
 use crate::gateways::GatewayReports;
 use crate::incarnations::Incarnations;
-use crate::log::Allowance;
 use crate::peers::Peers;
 use crate::quota_violations::QuotaViolations;
 use crate::scheduler::{Scheduler, Work};
@@ -18,6 +17,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::sync::Arc;
 use std::time::Duration;
+use zonedb_consensus::{Allowance, Output};
 use zonedb_format::map::{Atlas, Edit, Map, MapUpdate, Placement};
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{Health, Item};
@@ -96,6 +96,8 @@ pub struct NodeContext {
     pub trust: Trust,
     pub writes: Writes,
     pub effects: Vec<Effect>,
+    /// What one replica's consensus has asked for during its present input.
+    pub outputs: Vec<Output>,
     /// Items from this node to itself.
     pub loopback: Vec<Item>,
     /// Where each group's writer was last heard of.
@@ -142,6 +144,7 @@ impl NodeContext {
             trust: Trust::default(),
             writes: Writes::default(),
             effects: Vec::new(),
+            outputs: Vec::new(),
             loopback: Vec::new(),
             writers: FastMap::default(),
             detours: Detours::default(),

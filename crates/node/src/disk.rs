@@ -5,11 +5,10 @@
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::fmt;
+use zonedb_consensus::Change;
 use zonedb_format::replica::GroupId;
 
-/// Rises by one with each write. The first is 1.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct WriteId(pub u64);
+pub use zonedb_consensus::WriteId;
 
 /// Changes to the log that all groups share. Writes are carried out in order, and a crash leaves each
 /// whole or absent, and none after an absent one. Several may share a sync. One without operations only tests that
@@ -37,6 +36,17 @@ pub enum DiskOp {
     Incarnations(Bytes),
     /// Replaces the record that the node stores once a second.
     Trust(Bytes),
+}
+
+impl DiskOp {
+    pub(crate) fn of(group: GroupId, change: Change) -> Self {
+        match change {
+            Change::Append { first, records } => Self::Append { group, first, records },
+            Change::Trim { below } => Self::Trim { group, below },
+            Change::Clear => Self::Clear(group),
+            Change::State(state) => Self::State(group, state),
+        }
+    }
 }
 
 /// All that a disk held at start. The default is an empty disk.

@@ -1,10 +1,10 @@
 //! The start of a feed: a shard's rows at one position and the past that led there, given out a part at a time.
 
 use crate::context::NodeContext;
-use crate::log::Log;
 use crate::parcel::{Detail, Digests, OVERHEAD_BYTES, Parcel};
 use std::ops::Range;
 use std::time::Duration;
+use zonedb_consensus::Log;
 use zonedb_format::feed::{Outline, Part, RETENTION_SLACK, Since};
 use zonedb_model::{Row, prefetch};
 use zonedb_shard::{Rows, Shard};

@@ -4,8 +4,8 @@
 //! after more input, or at the moment that `poll` returned. Inputs between two polls share one batch, one
 //! write and one packet to each peer. [`load::turn`] does that in the order that keeps an overloaded node responsive.
 //!
-//! To follow a call, read `node/routing.rs`, and then in `replica/`: `writer.rs`, `consensus.rs`, `storage.rs`
-//! and `feeds.rs`. To follow a failure: `peers.rs`, and then `elections.rs`, `restart.rs` and `snapshots.rs`.
+//! To follow a call, read `node/routing.rs`, and then in `replica/`: `writer.rs`, `host.rs`, `apply.rs` and `feeds.rs`.
+//! To follow a failure: `peers.rs`, then the crate `consensus`, and `replica/snapshots.rs`.
 //! For two processes with one id: `incarnations.rs`, and then `node/identity.rs`.
 
 mod accounts;
@@ -16,13 +16,9 @@ mod disk;
 mod feed_snapshot;
 mod gateway_roster;
 mod gateways;
-pub mod hearing;
 mod incarnations;
 pub mod load;
-mod log;
-mod log_view;
 mod machine;
-pub mod members;
 mod node;
 mod parcel;
 mod peers;
@@ -40,5 +36,5 @@ mod writes;
 
 pub use api::{Config, Effect, Limits, Metrics};
 pub use disk::{CheckpointJob, DiskOp, Recovered, RecoveredGroup, Write, WriteId};
-pub use log_view::LogView;
 pub use node::{Fenced, Node};
+pub use zonedb_consensus::LogView;

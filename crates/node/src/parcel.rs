@@ -2,7 +2,7 @@
 //!
 //! Every transaction keeps its place and its position: only the boundaries between batches go.
 
-use crate::log::Slot;
+use zonedb_consensus::Slot;
 use zonedb_format::FeedFilter;
 use zonedb_format::log::Batch;
 use zonedb_format::record::{BatchRef, Payload};

@@ -5,10 +5,10 @@
 //! what other groups had committed, so applying them too keeps the cut consistent.
 
 use crate::disk::{Recovered, RecoveredGroup};
-use crate::log::Log;
 use crate::machine::Machine;
 use crate::replica::Stored;
 use std::collections::{BTreeMap, BTreeSet};
+use zonedb_consensus::{Durable, Log};
 use zonedb_directory::Directory;
 use zonedb_format::map::Map;
 use zonedb_format::record::Payload;
@@ -140,7 +140,7 @@ impl Salvage {
     ) -> Result<(), String> {
         let (copies, checkpoint) = (self.groups.entry(group).or_default(), disk.checkpoint.clone());
         let stored = Stored::read(group, grid, disk, Default::default(), Moment::default());
-        let is_doubted = stored.as_ref().is_ok_and(|it| it.doubt.is_some());
+        let is_doubted = stored.as_ref().is_ok_and(|it| it.durable.doubt.is_some());
         match stored.and_then(|stored| Replayed::new(name, stored)) {
             Ok(Some(found)) if found.log.end().index == 0 => return Ok(()),
             Ok(Some(found)) => {
@@ -191,7 +191,7 @@ impl Copies {
 impl Replayed {
     /// Returns `None` if the log does not lead on from the checkpoint.
     fn new(disk: &str, stored: Stored) -> Result<Option<Self>, Malformed> {
-        let Stored { log, mut machine, applied, commit, .. } = stored;
+        let Stored { durable: Durable { log, commit, .. }, mut machine, applied, .. } = stored;
         if !leads_on_from(&log, applied, &machine) {
             return Ok(None);
         }

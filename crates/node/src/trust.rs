@@ -1,4 +1,4 @@
-//! Whether this node's disk is its latest. `replica/restart.rs` says what a replica does if it may not be.
+//! Whether this node's disk is its latest. The consensus's `restart.rs` says what a replica does if it may not be.
 //!
 //! A disk is doubted if it is a copy, if it has come to another address, or if it has gone back. Only its peers can show
 //! the last. Once a replica has taken part, the disk's version rises once a second. Peers store the greatest that they

@@ -316,7 +316,7 @@ impl Node {
             match (on_map && !is_foreign).then(recover) {
                 Some(Ok(mut replica)) => {
                     if self.context.trust.is_adopted() {
-                        replica.adopt(&mut self.context);
+                        replica.drive(&mut self.context, |consensus, host| consensus.adopt(host));
                     }
                     self.context.peers.clock.recall(replica.last_stamp());
                     self.replicas.insert(group, replica);

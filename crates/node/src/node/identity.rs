@@ -453,7 +453,7 @@ impl Node {
         let order = self.context.incarnations.learn(node, incarnation, self.context.writes.next_id());
         if order.is_gt() {
             // What an earlier process told a starting replica does not cover what the later one may have done.
-            self.replicas.iter_mut().for_each(|replica| replica.forget_answer_of(node));
+            self.replicas.iter_mut().for_each(|replica| replica.consensus.forget_answer_of(node));
             // A node that was away when the rest of the cluster moved has come back where it was.
             let is_back = |(other, address): &(NodeId, String)| {
                 *other == node && Incarnation::hash(address) == incarnation.address

@@ -545,7 +545,7 @@ impl Node {
     }
 
     pub fn logs(&self) -> impl Iterator<Item = crate::LogView<'_>> {
-        self.replicas.iter().map(Replica::log_view)
+        self.replicas.iter().map(|replica| replica.consensus.log_view())
     }
 
     /// Whether its clock is confirmed, without which it begins no transaction.

@@ -5,7 +5,7 @@ use crate::accounts::REQUEST_OVERHEAD;
 use crate::parcel::Detail;
 use crate::replica::{Replica, Versions};
 use zonedb_format::feed::{Ending, FeedEvent, FeedId, FeedRequest};
-use zonedb_format::members::GroupMember;
+use zonedb_format::members::{GroupMember, NO_REPLICA};
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{Header, Item, ReplicaMessage};
 use zonedb_format::request::{Ask, Decline, Reply, Request};
@@ -186,7 +186,7 @@ impl Node {
         let exist = |from: ShardId, to: ShardId| usize::from(from.max(to).0) < zones;
         match item {
             Item::ReplicaMessage { group, from, to, replica_message, .. }
-                if from != to && from.0 != raft::INVALID_ID =>
+                if from != to && from != NO_REPLICA =>
             {
                 self.on_replica_message(
                     group,

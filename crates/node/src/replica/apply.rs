@@ -23,8 +23,8 @@ const PUT_OFF_FOR: Duration = Duration::from_millis(100);
 impl Replica {
     /// When what is committed must be applied, if any is not.
     pub(super) fn apply_at(&self, now: Moment) -> Option<Moment> {
-        let commit = Some(self.raft.raft_log.committed).filter(|commit| self.applied < *commit)?;
-        let is_unwatched = self.caught_up && self.leading.is_none() && self.feeds.is_empty();
+        let commit = Some(self.consensus.committed()).filter(|commit| self.applied < *commit)?;
+        let is_unwatched = self.caught_up && !self.consensus.is_leader() && self.feeds.is_empty();
         let Machine::Shard(shard) = &self.machine else { return Some(now) };
         let slot = |index| self.log().slot(index).expect("the log reaches back to what is applied");
         if !is_unwatched || slot(commit).position.0 - shard.committed().0 >= BULK {
@@ -36,7 +36,7 @@ impl Replica {
 
     /// Returns when to go on, if anything is left.
     pub(super) fn apply(&mut self, node: &mut NodeContext) -> Option<Moment> {
-        let commit = self.raft.raft_log.committed;
+        let commit = self.consensus.committed();
         if self.writer.is_some() {
             self.commit_own(node, commit);
         }
@@ -56,9 +56,10 @@ impl Replica {
                 return Some(node.now);
             }
         }
-        let starting = self.leading.is_some() && self.writer.is_none() && self.planner.is_none();
-        if (starting || !self.caught_up) && self.is_level() {
-            self.note_caught_up();
+        let starting = self.consensus.is_leader() && self.writer.is_none() && self.planner.is_none();
+        if (starting || !self.caught_up) && self.applied == commit && self.consensus.is_level() {
+            self.caught_up = true;
+            self.consensus.note_caught_up();
             match &self.machine {
                 Machine::Shard(_) if starting && node.peers.clock.timeline().is_some() => {
                     self.start_writing(node)
@@ -81,19 +82,9 @@ impl Replica {
         }));
     }
 
-    /// Whether it has applied all that the present leader is known to have committed, and an entry of its term.
-    fn is_level(&self) -> bool {
-        let commit = self.raft.raft_log.committed;
-        self.raft.leader_id != raft::INVALID_ID
-            && self.applied == commit
-            && self.raft.commit_to_current_term()
-            && (self.leading.is_some()
-                || commit >= self.following.commit && self.standing.admits(self.log().end()))
-    }
-
     /// Returns how much work it was, in transactions.
     fn apply_entry(&mut self, node: &mut NodeContext, index: u64) -> usize {
-        let slot = self.raft.store().slot(index).expect("the log reaches back to what is applied");
+        let slot = self.consensus.log().slot(index).expect("the log reaches back to what is applied");
         match (slot.payload(), &mut self.machine) {
             (Payload::Batch(batch), Machine::Shard(shard)) => {
                 shard

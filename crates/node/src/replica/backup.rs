@@ -9,6 +9,7 @@ use crate::machine::Machine;
 use bytes::Bytes;
 use rand::Rng;
 use std::time::Duration;
+use zonedb_consensus::Durable;
 use zonedb_format::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Tip};
 use zonedb_format::members::Members;
 use zonedb_format::record::{BatchRef, Payload};
@@ -57,18 +58,24 @@ fn quorums(members: &Members) -> impl Iterator<Item = Vec<NodeId>> {
 
 impl Replica {
     fn committed_base(&self) -> Base {
-        self.log().base_at(self.raft.raft_log.committed).expect("a log holds its commit index")
+        self.log().base_at(self.consensus.committed()).expect("a log holds its commit index")
     }
 
     /// This replica's line in a survey, with the game that it has used and the keys that it has minted.
     pub fn survey(&self, now: Moment) -> Option<(ReplicaSurvey, u64, u64)> {
-        let (Machine::Shard(shard), true) = (&self.machine, self.standing.is_trusted()) else { return None };
+        let (Machine::Shard(shard), true) = (&self.machine, self.has_started()) else { return None };
         let memberships = std::iter::once(self.log().settled_members()).chain(self.log().proposed_members());
         let quorums = memberships.filter(|_| self.writer.is_some()).flat_map(quorums).collect();
         let Base { position: committed, stamp, .. } = self.committed_base();
         let takeover = self.writer.as_ref().map(|it| (it.began.0, it.began.1, now - it.began.2));
-        let survey =
-            ReplicaSurvey { shard: shard.id(), term: self.raft.term, committed, stamp, quorums, takeover };
+        let survey = ReplicaSurvey {
+            shard: shard.id(),
+            term: self.consensus.term(),
+            committed,
+            stamp,
+            quorums,
+            takeover,
+        };
         Some((survey, shard.game_version(), shard.minted()))
     }
 
@@ -85,7 +92,7 @@ impl Replica {
             Some(_) => {}
         }
         let mut batches = Vec::new();
-        for slot in (first..=self.raft.raft_log.committed).filter_map(|index| log.slot(index)) {
+        for slot in (first..=self.consensus.committed()).filter_map(|index| log.slot(index)) {
             if let Payload::Batch(batch) = slot.payload() {
                 append_batch(batch, &mut batches);
                 tip = Tip::new(slot.position, slot.stamp);
@@ -151,12 +158,12 @@ impl Replica {
             .iter()
             .find(|group_member| group_member.node == node.me())
             .ok_or(Malformed)?;
-        let state = Some(Self::first_state(me.replica, origin.base, origin.members.clone()));
+        let state = Some(Durable::first_state(me.replica, origin.base, origin.members.clone()));
         let mut replica = Self::recover(node, group, RecoveredGroup { state, ..staged })?;
         if replica.position() != origin.base.position {
             return Err(Malformed);
         }
-        replica.save(node);
+        replica.drive(node, |consensus, host| consensus.save(host));
         Ok(replica)
     }
 }

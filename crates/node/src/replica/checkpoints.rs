@@ -6,7 +6,7 @@
 use super::{Replica, UPKEEP_EVERY};
 use crate::api::Effect;
 use crate::context::NodeContext;
-use crate::disk::{CheckpointJob, DiskOp};
+use crate::disk::CheckpointJob;
 use bytes::Bytes;
 use rand::Rng;
 use std::collections::VecDeque;
@@ -153,7 +153,7 @@ impl Replica {
         // nearly full cannot wait for that, since its replicas catch up only once it has room.
         self.checkpoints.note_service(node.now, self.may_serve(node) || node.writes.is_cramped);
         if self.caught_up || node.writes.is_cramped {
-            self.checkpoints.note_commit(node.now, self.raft.raft_log.committed, keep - UPKEEP_EVERY);
+            self.checkpoints.note_commit(node.now, self.consensus.committed(), keep - UPKEEP_EVERY);
         }
         let retained = self.checkpoints.first_retained();
         self.end_feeds_before(
@@ -164,16 +164,13 @@ impl Replica {
         let expired = |age: Duration| log.first_not(|slot| node.now - slot.at > age) - 1;
         let for_followers = self.oldest_awaited(node, expired(keep + GRACE));
         let for_feeds = self.oldest_fed().map_or(u64::MAX, |next| next - 1);
-        let durable =
-            self.checkpoints.index.min(self.raft.raft_log.committed).min(self.raft.raft_log.persisted);
+        let durable = self.checkpoints.index.min(self.consensus.committed()).min(self.consensus.persisted());
         let through = expired(keep).min(retained - 1).min(durable).min(for_feeds);
         self.checkpoints.expired = through;
         let through = through.min(for_followers);
         if through > self.log().base().id.index {
             rare!("node: a log was trimmed");
-            self.raft.mut_store().trim(through);
-            self.save(node);
-            self.store(node, DiskOp::Trim { group: self.group, below: through + 1 });
+            self.drive(node, |consensus, host| consensus.trim(host, through));
         }
     }
 
@@ -187,13 +184,16 @@ impl Replica {
     /// The last entry that no live follower is waiting for. Those up to `overdue` are kept only for a follower that is
     /// making progress, since its snapshot would otherwise begin again for ever, and only while there is room for them.
     fn oldest_awaited(&self, node: &NodeContext, overdue: u64) -> u64 {
-        let Some(leading) = &self.leading else { return u64::MAX };
+        if !self.consensus.is_leader() {
+            return u64::MAX;
+        }
         let has_room = !node.writes.is_cramped && self.counted_log_bytes() < node.config.limits.log_bytes / 2;
         let followers =
             self.log().members().group_members().filter(|group_member| node.peers.is_up(group_member.node));
         let awaited = followers.filter_map(|group_member| {
-            let matched = self.raft.prs().get(group_member.replica.0)?.matched;
-            let is_advancing = leading.last_advance(group_member).is_some_and(|at| node.now - at < GRACE);
+            let matched = self.consensus.matched(group_member)?;
+            let is_advancing =
+                self.consensus.last_advance(group_member).is_some_and(|at| node.now - at < GRACE);
             Some(if is_advancing && has_room { matched } else { matched.max(overdue) })
         });
         awaited.min().unwrap_or(u64::MAX)

@@ -8,9 +8,9 @@ use super::{Replica, on_grid};
 use crate::backfill::{Job, Owed};
 use crate::context::NodeContext;
 use crate::feed_snapshot::{FeedSnapshot, start_of_past};
-use crate::log::Log;
 use crate::parcel::{Detail, Digests, Parcel};
 use std::time::Duration;
+use zonedb_consensus::Log;
 use zonedb_format::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, Part, Since, Start};
 use zonedb_format::replication::Health;
 use zonedb_format::{Message, Peer};
@@ -109,18 +109,18 @@ impl Replica {
 
     /// A follower on an unwell node would lag, so it leaves its readers to the writer.
     pub(super) fn may_serve(&self, node: &NodeContext) -> bool {
-        let has_better = self.leading.is_none() && self.leader().is_some();
+        let has_better = !self.consensus.is_leader() && self.leader().is_some();
         self.caught_up && !(node.health() >= Health::Unwell && has_better)
     }
 
     /// Why it may never hear of another commit. Nobody tells a follower that it has left its group, so one that is
     /// being replaced cannot know whether the shard is quiet.
     pub(super) fn why_stranded(&self, node: &NodeContext) -> Option<Ending> {
-        if self.leaderless_for(node.now) >= LEADERLESS_MAX {
+        if self.consensus.leaderless_for(node.now) >= LEADERLESS_MAX {
             return Some(Ending::Leaderless);
         }
         let is_leaving = node.placement(self.group).leaving.iter().any(|(id, _)| *id == self.id);
-        (is_leaving && self.leading.is_none()).then(|| Ending::NotHere(self.writer_hint(node)))
+        (is_leaving && !self.consensus.is_leader()).then(|| Ending::NotHere(self.writer_hint(node)))
     }
 
     pub fn close_feed(&mut self, node: &mut NodeContext, reader: Peer, id: FeedId) {
@@ -142,12 +142,17 @@ impl Replica {
     }
 
     pub(super) fn end_feeds(&mut self, node: &mut NodeContext) {
-        let why = Ending::NotHere(self.writer_hint(node));
+        self.end_feeds_for(node, self.writer_hint(node));
+    }
+
+    /// Ends every feed, and sends its reader to `hint`.
+    pub(super) fn end_feeds_for(&mut self, node: &mut NodeContext, hint: Option<zonedb_model::NodeId>) {
+        let why = Ending::NotHere(hint);
         self.feeds.drain(..).for_each(|feed| end(node, feed.reader, feed.id, why));
     }
 
     pub(super) fn tend_feeds(&mut self, node: &mut NodeContext) {
-        let (log, applied) = (self.raft.store(), self.applied);
+        let (log, applied) = (self.consensus.log(), self.applied);
         for feed in self.feeds.extract_if(.., |feed| feed.has_diverged(log, applied)) {
             rare!("node: a reader has transactions that the shard has lost");
             end(node, feed.reader, feed.id, Ending::Diverged);
@@ -210,7 +215,7 @@ impl Replica {
 
     /// Sends one piece to a feed that is not level, and returns what it is owed after that.
     pub fn backfill(&mut self, node: &mut NodeContext, job: Job) -> Option<Owed> {
-        let (log, upto, game_version) = (self.raft.store(), self.last_to_feed(), self.game_met());
+        let (log, upto, game_version) = (self.consensus.log(), self.last_to_feed(), self.game_met());
         let feed =
             self.feeds.iter_mut().find(|feed| (feed.reader, feed.id.track) == (job.reader, job.track))?;
         let work = match &mut feed.stage {

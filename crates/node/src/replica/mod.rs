@@ -9,20 +9,16 @@ mod backup;
 mod borders;
 mod chasers;
 mod checkpoints;
-mod consensus;
-mod elections;
 mod feeds;
+mod host;
 mod inbound;
-mod leading;
 mod outbox_senders;
 mod planning;
 mod progress;
 mod reshape;
-mod restart;
 mod shared;
 mod snapshots;
 mod storage;
-mod tails;
 mod writer;
 
 pub use inbound::Versions;
@@ -30,46 +26,35 @@ pub use shared::Extraction;
 pub use storage::Stored;
 
 use crate::context::NodeContext;
-use crate::log::Log;
-use crate::log_view::LogView;
 use crate::machine::Machine;
-use raft::Raft;
-use std::collections::VecDeque;
 use std::time::Duration;
+use zonedb_consensus::{Consensus, Log};
 use zonedb_directory::Planner;
 use zonedb_format::members::GroupMember;
-use zonedb_format::operator::{ReplicaReport, Role};
+use zonedb_format::operator::{Doubt, ReplicaReport, Role};
+use zonedb_format::record::Payload;
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{Health, Item, ReplicaMessage};
+use zonedb_format::replication::{Health, ReplicaMessage};
 use zonedb_model::{Moment, NodeId, Position, ReplicaId, Stamp};
 
 /// How often a replica looks at what is outstanding.
 const TEND_EVERY: Duration = Duration::from_millis(25);
 const UPKEEP_EVERY: Duration = Duration::from_secs(1);
-/// How long anything between replicas may go unanswered before it is asked again.
-const RETRY_AFTER: Duration = Duration::from_millis(200);
-const CONTACTS_MAX: usize = 16;
 
 pub struct Replica {
     pub id: ReplicaId,
     group: GroupId,
-    raft: Raft<Log>,
+    pub consensus: Consensus,
     machine: Machine,
     /// The last entry in `machine`'s committed state. After a snapshot it is ahead of the log for a while.
     applied: u64,
     /// It has been level with a writer since it started or took a snapshot, so it may serve feeds.
     caught_up: bool,
-    /// Where the replicas that it has heard from are, since its membership may not name them yet.
-    contacts: VecDeque<GroupMember>,
+    /// The disk still has parts of a copy that could not be recovered.
+    has_remains: bool,
+    /// While it leads: the group is not yet as the map wants it.
+    is_reshaping: bool,
 
-    storage: storage::Storage,
-    standing: restart::Standing,
-    following: consensus::Following,
-    election: elections::Election,
-    /// The life of the candidate that it is answering.
-    vote_requester: u64,
-    /// While Raft says that it leads.
-    leading: Option<leading::Leading>,
     /// One of these two, once it leads and has applied an entry of its own term.
     writer: Option<writer::Writer>,
     planner: Option<Box<Planner>>,
@@ -96,79 +81,48 @@ impl Replica {
     }
 
     fn log(&self) -> &Log {
-        self.raft.store()
-    }
-
-    fn group_member(&self, node: &NodeContext) -> GroupMember {
-        GroupMember { replica: self.id, node: node.me() }
-    }
-
-    fn group_member_of(&self, replica: u64) -> Option<GroupMember> {
-        let mut known = self.log().members().group_members().chain(self.contacts.iter().copied());
-        known.find(|group_member| group_member.replica.0 == replica)
+        self.consensus.log()
     }
 
     pub fn leader(&self) -> Option<GroupMember> {
-        self.group_member_of(self.raft.leader_id).filter(|_| self.raft.leader_id != raft::INVALID_ID)
+        self.consensus.leader()
     }
 
-    fn item(&self, node: &NodeContext, to: GroupMember, replica_message: ReplicaMessage) -> Item {
-        let vector =
-            if self.needs_crash_vector(&replica_message) { node.incarnations.vector() } else { Vec::new() };
-        Item::ReplicaMessage { group: self.group, from: self.id, to: to.replica, replica_message, vector }
+    /// Whether it has ended its first inquiry.
+    pub fn has_started(&self) -> bool {
+        self.consensus.has_started()
     }
 
-    /// For notes that promise nothing about the disk.
-    fn tell(&self, node: &mut NodeContext, to: GroupMember, replica_message: ReplicaMessage) {
-        node.post(to.node, self.item(node, to, replica_message));
+    pub fn is_handing_over(&self) -> bool {
+        self.consensus.transferee().is_some()
     }
 
-    pub fn on_replica_message(
-        &mut self,
-        node: &mut NodeContext,
-        from: GroupMember,
-        replica_message: ReplicaMessage,
-    ) {
-        if self.group_member_of(from.replica.0).is_none() {
-            self.contacts.push_front(from);
-            self.contacts.truncate(CONTACTS_MAX);
+    fn propose(&mut self, node: &mut NodeContext, payload: &Payload) {
+        self.drive(node, |consensus, host| consensus.propose(host, payload));
+        node.metrics.entries += 1;
+    }
+
+    pub fn on_replica_message(&mut self, node: &mut NodeContext, from: GroupMember, message: ReplicaMessage) {
+        if let Some(message) = self.drive(node, |consensus, host| consensus.on_message(host, from, message)) {
+            self.on_snapshot_message(node, from, message);
         }
-        match replica_message {
-            ReplicaMessage::Inquiry { nonce, doubt } => self.on_inquiry(node, from, nonce, doubt),
-            ReplicaMessage::TailWanted { after } => self.on_tail_wanted(node, from, after),
-            _ if node.health() == Health::Gone => {}
-            ReplicaMessage::RecoveryResponse { nonce, recovery_response } => {
-                self.on_recovery_response(node, from, nonce, *recovery_response)
-            }
-            _ if !self.standing.is_trusted() => {}
-            ReplicaMessage::Append { term, after, commit, records } => {
-                self.on_append(node, from, term, after, commit, records);
-            }
-            ReplicaMessage::Commit { term, commit } => self.on_commit(node, from, term, commit),
-            ReplicaMessage::Appended { term, index, watched } => {
-                self.on_appended(node, from, term, index, watched)
-            }
-            ReplicaMessage::Rejected { term, index, hint } => self.on_rejected(node, from, term, index, hint),
-            ReplicaMessage::Nudge { term, end } => self.on_nudge(node, from, term, end),
-            ReplicaMessage::NotLeading { term } => self.on_not_leading(node, from, term),
-            ReplicaMessage::VoteRequest { term, trial, end, life } => {
-                self.vote_requester = life;
-                self.on_vote_request(node, from, term, trial, end);
-            }
-            ReplicaMessage::Ballot { life, .. } if life != self.standing.life => {}
-            ReplicaMessage::Ballot { term, trial, granted, .. } => {
-                self.on_ballot(node, from, term, trial, granted)
-            }
-            ReplicaMessage::TakeOver { term } => self.on_take_over(node, term),
-            ReplicaMessage::Offer { term, base } => self.on_offer(node, from, term, base),
-            ReplicaMessage::Fetch { snapshot, offset, applied, count } => {
-                self.on_fetch(node, from, (snapshot, offset), applied, count)
-            }
-            ReplicaMessage::Piece(piece) => self.on_piece(node, from, *piece),
-            ReplicaMessage::PiecesLate { index, asked } => self.on_pieces_late(node, from, index, asked),
-            ReplicaMessage::PiecesSent { asked } => self.on_pieces_sent(node, from, asked),
-            ReplicaMessage::Tail { after, records, end } => self.on_tail(node, from, after, records, end),
+    }
+
+    pub fn on_synced(&mut self, node: &mut NodeContext) {
+        self.drive(node, |consensus, host| consensus.on_synced(host));
+    }
+
+    /// Its node's disk may not be the latest.
+    pub fn doubt(&mut self, node: &mut NodeContext, doubt: Doubt) {
+        if self.drive(node, |consensus, host| consensus.doubt(host, doubt)) {
+            self.start_afresh(node);
         }
+    }
+
+    /// Takes no more part until it has inquired again, as if the process had restarted.
+    pub fn start_afresh(&mut self, node: &mut NodeContext) {
+        self.withdraw(node);
+        self.drive(node, |consensus, host| consensus.start_afresh(host));
     }
 
     /// Something that it rests on has changed: a peer's life, the node's health or the map.
@@ -198,8 +152,10 @@ impl Replica {
         let chasing = self.expire_chasers(node);
         let bordering = self.tend_borders(node);
         let planning = self.plan(node);
-        self.continue_handover(node);
-        self.announce_commit(node);
+        if self.consensus.is_leader() {
+            let applied = self.applied;
+            self.drive(node, |consensus, host| consensus.on_applied(host, applied));
+        }
         let feeding = self.pump_feeds(node);
         let tending = (!self.is_settled(node)).then_some(self.tend_at);
         [applying, writing, chasing, bordering, planning, feeding, tending]
@@ -212,11 +168,8 @@ impl Replica {
         if node.health() == Health::Gone {
             return self.withdraw(node);
         }
-        self.tend_inquiry(node);
-        if self.standing.is_trusted() {
-            self.tend_leading(node);
-            self.tend_following(node);
-            self.tend_election(node);
+        self.drive(node, |consensus, host| consensus.tend(host));
+        if self.has_started() {
             self.tend_fetch(node);
             self.tend_outbox_senders(node);
             self.reshape(node);
@@ -226,52 +179,40 @@ impl Replica {
 
     /// Whether `tend` has nothing to wait for.
     fn is_settled(&self, node: &NodeContext) -> bool {
-        let level = self.raft.raft_log.committed >= self.log().end().index.max(self.following.commit);
-        let quiet = match &self.leading {
-            Some(_) => self.followers_are_settled(node) && self.outbox_senders_are_settled(),
-            None => {
-                let is_followed = self.leader().is_some_and(|leader| !node.peers.is_silent(leader.node));
-                is_followed && self.caught_up && (self.feeds.is_empty() || self.why_stranded(node).is_none())
-            }
+        let quiet = if self.consensus.is_leader() {
+            !self.is_reshaping && self.outbox_senders_are_settled()
+        } else {
+            self.caught_up && (self.feeds.is_empty() || self.why_stranded(node).is_none())
         };
-        level && quiet && !self.snapshots.is_fetching() || node.health() == Health::Gone
+        quiet && !self.snapshots.is_fetching() && self.consensus.is_settled(&self.view(node))
+            || node.health() == Health::Gone
     }
 
     fn upkeep(&mut self, node: &mut NodeContext) {
-        self.share(node);
+        self.drive(node, |consensus, host| consensus.watch_members(host));
         self.expire_feeds(node);
         self.snapshots.expire(node.now);
         self.backup.expire(node.now);
         self.sample_progress(node);
         if node.health() != Health::Gone {
             self.trim(node);
-            self.save_commit(node);
+            self.drive(node, |consensus, host| consensus.save_commit(host));
             self.consider_checkpoint(node);
-            self.ask_for_tails(node);
+            self.drive(node, |consensus, host| consensus.ask_for_tails(host));
         }
         self.rouse(node.now);
-    }
-
-    fn share(&self, node: &mut NodeContext) {
-        self.log()
-            .members()
-            .group_members()
-            .chain(self.leader())
-            .for_each(|group_member| node.peers.share_with(group_member.node));
     }
 
     /// The node has stopped, so this replica leads nothing, follows nobody and serves no feed.
     fn withdraw(&mut self, node: &mut NodeContext) {
         self.end_feeds(node);
         self.caught_up = false;
-        if self.raft.leader_id != raft::INVALID_ID {
-            self.stand_down(node);
-        }
+        self.drive(node, |consensus, host| consensus.withdraw(host));
     }
 
     /// Who to ask instead of this node.
     pub fn writer_hint(&self, node: &NodeContext) -> Option<NodeId> {
-        let transferee = self.leading.as_ref().and_then(|leading| leading.transferee());
+        let transferee = self.consensus.transferee();
         transferee
             .or(self.leader())
             .map(|group_member| group_member.node)
@@ -279,15 +220,15 @@ impl Replica {
     }
 
     pub fn role(&self) -> Role {
-        if !self.standing.is_trusted() {
+        if !self.has_started() {
             Role::Starting
         } else if self.writer.is_some() || self.planner.is_some() {
             Role::Writer
-        } else if !self.may_lead() {
+        } else if !self.consensus.may_lead(self.snapshots.is_fetching()) {
             Role::CatchingUp
-        } else if self.leader().is_none() || self.leading.is_some() {
+        } else if self.leader().is_none() || self.consensus.is_leader() {
             Role::Electing
-        } else if self.has_caught_up_on_disk() {
+        } else if self.caught_up && self.consensus.is_catch_up_durable() {
             Role::Follower
         } else {
             Role::CatchingUp
@@ -311,7 +252,7 @@ impl Replica {
         ReplicaReport {
             group: self.group.into(),
             role,
-            term: self.raft.term,
+            term: self.consensus.term(),
             position,
             voters,
             dead_letters,
@@ -323,21 +264,6 @@ impl Replica {
     /// Its shard, unless it is a replica of the directory.
     pub fn shard(&self) -> Option<&zonedb_shard::Shard> {
         if let Machine::Shard(shard) = &self.machine { Some(shard) } else { None }
-    }
-
-    pub fn log_view(&self) -> LogView<'_> {
-        let (term, committed, is_leader) =
-            (self.raft.term, self.raft.raft_log.committed, self.leading.is_some());
-        LogView {
-            is_doubted: self.standing.doubt.is_some(),
-            has_started: self.has_started(),
-            group: self.group,
-            replica: self.id,
-            term,
-            is_leader,
-            committed,
-            log: self.log(),
-        }
     }
 
     pub fn feed_count(&self) -> usize {

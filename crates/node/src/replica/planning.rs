@@ -16,7 +16,7 @@ impl Replica {
         if matches!(self.machine, Machine::Directory(None)) && node.map().is_first() {
             self.propose(node, &Payload::Founding(&Directory::new(node.map().clone()).snapshot()));
         }
-        tracing::info!(term = self.raft.term, "now the directory's writer");
+        tracing::info!(term = self.consensus.term(), "now the directory's writer");
         let mut planner = Planner::new(node.config.planning.clone(), node.now);
         if node.lists_vacated_replicas() {
             // No gateway has been given this cluster's map yet, so those on it may be serving the original of a copy.
@@ -42,7 +42,7 @@ impl Replica {
 
     /// Its term, if this replica writes the directory.
     pub fn planning_term(&self) -> Option<u64> {
-        self.planner.is_some().then_some(self.raft.term)
+        self.planner.is_some().then_some(self.consensus.term())
     }
 
     /// Proposes a start of the logical clock. Returns false if this replica takes no new entry just now.

@@ -43,11 +43,11 @@ impl Replica {
     pub(super) fn sample_progress(&mut self, node: &NodeContext) {
         let (position, obstacle, now) = (self.position(), self.obstacle(node), node.now);
         let progress = &mut self.progress;
-        if progress.term.0 != self.raft.term {
-            progress.term = (self.raft.term, now);
+        if progress.term.0 != self.consensus.term() {
+            progress.term = (self.consensus.term(), now);
         }
         // Between two of its own terms as leader, a replica cannot see what is waiting.
-        let is_blind = self.leading.is_none() && now - progress.term.1 < STALLED_AFTER;
+        let is_blind = !self.consensus.is_leader() && now - progress.term.1 < STALLED_AFTER;
         let follow = |since: Option<Moment>, is_waiting: bool, has_advanced: bool| match since {
             _ if has_advanced => None,
             _ if is_waiting => since.or(Some(now)),
@@ -73,7 +73,7 @@ impl Replica {
 
     /// Counts a request that was declined, for whatever reason.
     pub fn note_declined(&mut self) {
-        self.progress.was_asked |= self.leading.is_some();
+        self.progress.was_asked |= self.consensus.is_leader();
     }
 
     /// Says why the group is not committing, if it is stalled and this replica is the one to know.
@@ -82,7 +82,7 @@ impl Replica {
         let long =
             |since: Option<Moment>| since.map(|it| node.now - it).filter(|span| *span >= STALLED_AFTER);
         let waiting = long(waiting_since).filter(|_| position == self.position());
-        let unanswered = long(unanswered_since).filter(|_| self.leading.is_some() && !has_answered);
+        let unanswered = long(unanswered_since).filter(|_| self.consensus.is_leader() && !has_answered);
         if let Some(sign) = self.shard().and_then(|shard| shard.lost_history()) {
             let span = waiting.max(unanswered).unwrap_or_default();
             return Some(Stall { span, cause: StallCause::HistoryLost(sign.into()) });
@@ -94,8 +94,8 @@ impl Replica {
 
     /// What keeps waiting work from being committed at this moment. It is often something that passes at once.
     fn obstacle(&self, node: &NodeContext) -> Option<StallCause> {
-        if self.leading.is_none() {
-            return self.obstacle_to_start(node);
+        if !self.consensus.is_leader() {
+            return self.consensus.obstacle_to_start(&self.view(node));
         }
         if self.planner.is_some() && self.is_behind_map(node) {
             return Some(StallCause::MapLost);
@@ -103,17 +103,17 @@ impl Replica {
         if node.writes.has_failed() || node.writes.is_cramped {
             return Some(StallCause::DiskFull);
         }
-        let index = self.raft.raft_log.committed + 1;
+        let index = self.consensus.committed() + 1;
         if let Some(slot) = self.log().slot(index) {
-            let lacks = |replica| self.raft.prs().get(replica).is_none_or(|it| it.matched < index);
+            let lacks = |voter| self.consensus.matched(voter).is_none_or(|matched| matched < index);
             let voters = self.log().members().voters.iter();
             let lacking = voters
-                .filter(|group_member| lacks(group_member.replica.0))
+                .filter(|group_member| lacks(**group_member))
                 .map(|group_member| group_member.node)
                 .collect();
             return Some(StallCause::Unreplicated { bytes: slot.record.len() as u64, lacking });
         }
-        if self.lacks_disks() {
+        if self.consensus.lacks_disks() {
             return Some(StallCause::FollowersDisks);
         }
         // The directory has no calls, and nor has a world without a game.

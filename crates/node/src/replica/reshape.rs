@@ -3,8 +3,8 @@
 
 use super::Replica;
 use crate::context::NodeContext;
-use crate::members::Beliefs;
 use std::time::Duration;
+use zonedb_consensus::members::Beliefs;
 use zonedb_format::members::{GroupMember, Members};
 use zonedb_format::record::Payload;
 use zonedb_format::replication::Health;
@@ -23,29 +23,28 @@ impl Replica {
             return;
         }
         let is_unwell = node.health() >= Health::Unwell;
-        let reshaping = if (is_unwell || node.time.is_doubt_lasting()) && self.flee(node, !is_unwell) {
+        self.is_reshaping = if (is_unwell || node.time.is_doubt_lasting()) && self.flee(node, !is_unwell) {
             true
         } else {
             self.change_members(node) || self.restore_writer(node)
         };
-        self.leading.as_mut().expect("a writer leads").reshaping = reshaping;
     }
 
     fn is_fit(&self, node: &NodeContext, group_member: GroupMember) -> bool {
         let is_level = |lag: u64| {
             let matched = self.log().end().index - lag;
-            matched + LAG_MAX >= self.raft.raft_log.committed
+            matched + LAG_MAX >= self.consensus.committed()
                 || self.log().slot(matched + 1).is_some_and(|slot| node.now - slot.at <= DELAY_MAX)
         };
         group_member.replica != self.id
             && node.peers.is_up(group_member.node)
-            && self.lag_of(group_member).is_some_and(is_level)
+            && self.consensus.lag_of(group_member).is_some_and(is_level)
     }
 
     /// Whether entries are flowing to it, however far behind it is.
     fn is_following(&self, node: &NodeContext, group_member: GroupMember) -> bool {
         group_member.replica == self.id
-            || node.peers.is_up(group_member.node) && self.lag_of(group_member).is_some()
+            || node.peers.is_up(group_member.node) && self.consensus.lag_of(group_member).is_some()
     }
 
     /// Hands over to the best voter there is. Returns whether there is one, now or soon. A writer that leaves only
@@ -71,7 +70,7 @@ impl Replica {
         };
         let transferee =
             voters.iter().copied().filter(|group_member| self.is_fit(node, *group_member)).min_by_key(merit);
-        if transferee.is_some_and(|transferee| self.hand_over(node, transferee)) {
+        if transferee.is_some_and(|transferee| self.consensus.hand_over(node.now, transferee)) {
             rare!("node: a writer left its node");
         }
         transferee.is_some()
@@ -87,7 +86,7 @@ impl Replica {
         else {
             return false;
         };
-        if node.budgets.handovers > 0 && self.hand_over(node, transferee) {
+        if node.budgets.handovers > 0 && self.consensus.hand_over(node.now, transferee) {
             rare!("node: a writer moved to where the map wants it");
             node.budgets.handovers -= 1;
         }
@@ -107,7 +106,7 @@ impl Replica {
         if stale_map || as_wanted || node.writes.has_failed() {
             return false;
         }
-        let (me, wanted) = (self.group_member(node), wanted.collect::<Vec<_>>());
+        let (me, wanted) = (GroupMember { replica: self.id, node: node.me() }, wanted.collect::<Vec<_>>());
         match self.next_members(node, &wanted) {
             // A leader never removes itself: it hands over, and is removed by its transferee.
             Some(next) if !next.is_voter(self.id) => _ = self.flee(node, false),
@@ -128,9 +127,8 @@ impl Replica {
 
     fn next_members(&self, node: &NodeContext, wanted: &[GroupMember]) -> Option<Members> {
         let members = self.log().members();
-        let has_members = |group_member: GroupMember| {
-            self.raft.prs().get(group_member.replica.0).is_some_and(|it| it.matched >= members.index)
-        };
+        let has_members =
+            |group_member: GroupMember| self.consensus.matched(group_member) >= Some(members.index);
         let machine = |group_member: GroupMember| {
             node.map().nodes.get(&group_member.node).map(|member| &member.machine)
         };
@@ -139,6 +137,6 @@ impl Replica {
             is_ready: &|group_member| self.is_fit(node, group_member) && has_members(group_member),
             share_a_machine: &|one, other| machine(one) == machine(other),
         };
-        crate::members::next(members, wanted, &beliefs)
+        zonedb_consensus::members::next(members, wanted, &beliefs)
     }
 }

@@ -7,14 +7,14 @@
 //! On a slow link a piece may be long on its way, and a second copy would only hold up the next. So the follower asks
 //! again only once a small note has gone there and back behind it, which shows that it was lost.
 
+use super::Replica;
 use super::checkpoints::GRACE;
-use super::{RETRY_AFTER, Replica, consensus};
 use crate::context::NodeContext;
-use crate::disk::{CheckpointJob, DiskOp};
-use crate::log::Log;
+use crate::disk::CheckpointJob;
 use crate::machine::Machine;
 use bytes::Bytes;
 use std::time::Duration;
+use zonedb_consensus::RETRY_AFTER;
 use zonedb_format::members::GroupMember;
 use zonedb_format::replica::{Base, Cover, EntryId};
 use zonedb_format::replication::{Piece, ReplicaMessage, SnapshotId};
@@ -75,7 +75,29 @@ impl Snapshots {
 }
 
 impl Replica {
-    pub(super) fn on_fetch(
+    pub(super) fn on_snapshot_message(
+        &mut self,
+        node: &mut NodeContext,
+        from: GroupMember,
+        message: ReplicaMessage,
+    ) {
+        match message {
+            ReplicaMessage::Offer { term, base } => self.on_offer(node, from, term, base),
+            ReplicaMessage::Fetch { snapshot, offset, applied, count } => {
+                self.on_fetch(node, from, (snapshot, offset), applied, count)
+            }
+            ReplicaMessage::Piece(piece) => self.on_piece(node, from, *piece),
+            ReplicaMessage::PiecesLate { index, asked } => self.on_pieces_late(node, from, index, asked),
+            ReplicaMessage::PiecesSent { asked } => self.on_pieces_sent(node, from, asked),
+            _ => unreachable!("the consensus takes every other message"),
+        }
+    }
+
+    fn tell(&mut self, node: &mut NodeContext, to: GroupMember, message: ReplicaMessage) {
+        self.drive(node, |consensus, host| consensus.tell(host, to, message));
+    }
+
+    fn on_fetch(
         &mut self,
         node: &mut NodeContext,
         from: GroupMember,
@@ -86,7 +108,7 @@ impl Replica {
         let base = self.log().base();
         self.snapshots.outgoing.take_if(|outgoing| outgoing.id.index < base.id.index.max(applied));
         let Some(outgoing) = &mut self.snapshots.outgoing else {
-            if self.leading.is_some() {
+            if self.consensus.is_leader() {
                 self.snapshots.asker = Some(from);
                 self.begin_checkpoint(node);
             }
@@ -94,7 +116,7 @@ impl Replica {
         };
         outgoing.used = node.now;
         if wanted == outgoing.id {
-            self.leading.iter_mut().for_each(|leading| leading.note_advance(from.replica.0, node.now));
+            self.consensus.note_advance(from, node.now);
         }
         let total = outgoing.bytes.len();
         let start = if wanted == outgoing.id { offset.min(total as u64) as usize } else { 0 };
@@ -107,13 +129,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_pieces_late(
-        &mut self,
-        node: &mut NodeContext,
-        from: GroupMember,
-        index: u64,
-        asked: Moment,
-    ) {
+    fn on_pieces_late(&mut self, node: &mut NodeContext, from: GroupMember, index: u64, asked: Moment) {
         if let Some(outgoing) =
             self.snapshots.outgoing.as_mut().filter(|it| [0, it.id.index].contains(&index))
         {
@@ -130,17 +146,9 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_offer(&mut self, node: &mut NodeContext, from: GroupMember, term: u64, base: EntryId) {
-        if !self.follow(node, from, term) || self.snapshots.is_fetching() {
+    fn on_offer(&mut self, node: &mut NodeContext, from: GroupMember, term: u64, base: EntryId) {
+        if !self.drive(node, |consensus, host| consensus.on_offer(host, from, term, base)) {
             return;
-        }
-        if self.log().holds(base) || self.raft.raft_log.committed >= base.index {
-            // What the leader has trimmed is committed, so there is no mistaking where to go on from.
-            self.raft.raft_log.commit_to(base.index);
-            self.absorb(node);
-            let (index, watched) = (self.raft.raft_log.committed, !self.feeds.is_empty());
-            self.vouch(node, from, ReplicaMessage::Appended { term, index, watched });
-            return self.nudge(node, from);
         }
         self.caught_up = false;
         self.end_feeds(node);
@@ -181,7 +189,7 @@ impl Replica {
     }
 
     pub(super) fn tend_fetch(&mut self, node: &mut NodeContext) {
-        let (leader, leaderless) = (self.leader(), self.leaderless_for(node.now));
+        let (leader, leaderless) = (self.leader(), self.consensus.leaderless_for(node.now));
         let Some(Incoming::Fetching { from, id, asked, heard, misses, ref mut inquired, .. }) =
             self.snapshots.incoming
         else {
@@ -199,7 +207,7 @@ impl Replica {
     }
 
     /// If this is about its last request, what has not come of that was lost, or never sent.
-    pub(super) fn on_pieces_sent(&mut self, node: &mut NodeContext, sender: GroupMember, about: Moment) {
+    fn on_pieces_sent(&mut self, node: &mut NodeContext, sender: GroupMember, about: Moment) {
         if let Some(Incoming::Fetching { from, asked, misses, .. }) = &mut self.snapshots.incoming
             && (sender, about) == (*from, *asked)
         {
@@ -213,7 +221,7 @@ impl Replica {
         self.snapshots.incoming.take()
     }
 
-    pub(super) fn on_piece(&mut self, node: &mut NodeContext, sender: GroupMember, piece: Piece) {
+    fn on_piece(&mut self, node: &mut NodeContext, sender: GroupMember, piece: Piece) {
         let Some(Incoming::Fetching { from, id, bytes, count, awaited, asked, heard, misses, .. }) =
             &mut self.snapshots.incoming
         else {
@@ -261,25 +269,10 @@ impl Replica {
         tracing::debug!(group = %self.group, index = cover.index, "installed a snapshot");
         node.metrics.snapshots_installed += 1;
         self.checkpoints.stored(cover.index, bytes);
-        // It cannot have won an election meanwhile, but it may have asked for votes before.
-        let leader = self.leader().filter(|_| self.leading.is_none());
-        self.stand_down(node);
         if cover.index > self.applied {
             (self.machine, self.applied, self.caught_up) = (machine, cover.index, false);
-            self.end_feeds(node);
+            self.end_feeds_for(node, None);
         }
-        // A log that has come to reach the base may hold entries that were acknowledged. Any other holds none that count.
-        if !self.log().holds(base.id) && self.raft.raft_log.committed < base.id.index {
-            let mut log =
-                Log::new(base, self.log().settled_members().clone(), node.budgets.catch_up_bytes.clone());
-            log.settle(cover.members);
-            self.raft = consensus::new_raft(self.id, log, self.raft.term, self.raft.vote);
-            self.store(node, DiskOp::Clear(self.group));
-            self.save(node);
-        }
-        if let Some(leader) = leader {
-            self.follow(node, leader, self.raft.term);
-            self.nudge(node, leader);
-        }
+        self.drive(node, |consensus, host| consensus.on_snapshot_stored(host, base, cover.members));
     }
 }

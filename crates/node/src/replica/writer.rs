@@ -83,12 +83,8 @@ impl Replica {
     }
 
     pub fn is_stalled(&self, now: Moment) -> bool {
-        let oldest = self.log().slot(self.raft.raft_log.committed + 1);
-        oldest.is_some_and(|slot| now - slot.at > STALLED_AFTER) || self.lacks_disks()
-    }
-
-    pub(super) fn lacks_disks(&self) -> bool {
-        self.leading.as_ref().is_some_and(|leading| leading.lacks_disks)
+        let oldest = self.log().slot(self.consensus.committed() + 1);
+        oldest.is_some_and(|slot| now - slot.at > STALLED_AFTER) || self.consensus.lacks_disks()
     }
 
     /// Whether it may begin a transaction now.

@@ -1,4 +1,4 @@
-//! What a starting replica has heard from the others, and whether that is enough. `replica/restart.rs` has the reasons.
+//! What a starting replica has heard from the others, and whether that is enough. `restart.rs` has the reasons.
 //!
 //! It stands apart from the replica so that `tests/membership` can model-check this very code.
 

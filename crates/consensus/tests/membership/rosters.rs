@@ -2,9 +2,9 @@
 
 use crate::bounds::{Bounds, Flaw, Sequel};
 use std::ops::Range;
+use zonedb_consensus::members::Beliefs;
 use zonedb_format::members::{GroupMember, Members};
 use zonedb_model::{NodeId, ReplicaId};
-use zonedb_node::members::Beliefs;
 
 /// A replica, counted from 0. The first three are the founders.
 pub type Who = usize;
@@ -94,7 +94,9 @@ fn successors(members: &Members, wanted: &[GroupMember], bounds: &Bounds) -> Vec
             is_ready: &|group_member| has(following & ready, who(group_member)),
             share_a_machine: &|one, other| bounds.machines[who(one)] == bounds.machines[who(other)],
         };
-        all.extend(zonedb_node::members::next(members, wanted, &beliefs).filter(|next| !all.contains(next)));
+        all.extend(
+            zonedb_consensus::members::next(members, wanted, &beliefs).filter(|next| !all.contains(next)),
+        );
     }
     all
 }

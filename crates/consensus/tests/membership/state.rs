@@ -5,8 +5,8 @@
 
 use crate::rosters::{Set, Who};
 use std::sync::Arc;
+use zonedb_consensus::hearing::Hearing;
 use zonedb_format::replica::EntryId;
-use zonedb_node::hearing::Hearing;
 
 pub const REPLICAS_MAX: usize = 5;
 

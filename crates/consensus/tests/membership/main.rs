@@ -2,7 +2,7 @@
 //! `journal/membership-model.md` says what is real code here, what is not covered, and what it has found.
 //!
 //! The wide bounds take some minutes on all cores, and several GiB:
-//! `WIDE_BOUNDS=1 cargo test --release -p zonedb-node --test membership holds -- --nocapture`
+//! `WIDE_BOUNDS=1 cargo test --release -p zonedb-consensus --test membership holds -- --nocapture`
 //! A higher number begins at that place in their list.
 
 mod bounds;

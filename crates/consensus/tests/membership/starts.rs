@@ -5,9 +5,9 @@ use crate::model::{Group, Step};
 use crate::rosters::{Roster, Set, Who, group_member, has, who};
 use crate::state::{End, Replica, Role, State};
 use std::sync::Arc;
+use zonedb_consensus::hearing::{Hearing, Outlook};
 use zonedb_format::members::Members;
 use zonedb_format::replication::RecoveryResponse;
-use zonedb_node::hearing::{Hearing, Outlook};
 
 impl Group {
     pub fn fault_steps(&self, state: &State, steps: &mut Vec<Step>) {

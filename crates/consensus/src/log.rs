@@ -30,6 +30,7 @@ pub struct Slot {
 }
 
 impl Slot {
+    #[inline]
     pub fn payload(&self) -> Payload<'_> {
         record::decode(&self.record).expect("it was read when it was appended").1
     }
@@ -57,6 +58,11 @@ impl Log {
         Self { base, slots: VecDeque::new(), bytes: 0, settled, proposed: Vec::new(), committed, allowance }
     }
 
+    /// A log without entries that begins after `base`, and has the same settled members.
+    pub(crate) fn emptied(&self, base: Base) -> Self {
+        Self::new(base, self.settled.clone(), self.allowance.clone())
+    }
+
     pub fn base(&self) -> Base {
         self.base
     }
@@ -72,16 +78,19 @@ impl Log {
             .map_or(0, |(slot, last)| self.bytes - (last.offset - slot.offset))
     }
 
+    #[inline]
     pub fn end(&self) -> EntryId {
         let term = self.slots.back().map_or(self.base.id.term, |slot| slot.term);
         EntryId { term, index: self.base.id.index + self.slots.len() as u64 }
     }
 
+    #[inline]
     pub fn slot(&self, index: u64) -> Option<&Slot> {
         self.slots.get(usize::try_from(index.checked_sub(self.base.id.index + 1)?).ok()?)
     }
 
     /// What the base would be if the log were trimmed through `index`.
+    #[inline]
     pub fn base_at(&self, index: u64) -> Option<Base> {
         if index == self.base.id.index {
             return Some(self.base);
@@ -90,10 +99,12 @@ impl Log {
         Some(Base { id: EntryId { term, index }, position, stamp })
     }
 
+    #[inline]
     pub fn id_at(&self, index: u64) -> Option<EntryId> {
         self.base_at(index).map(|base| base.id)
     }
 
+    #[inline]
     pub fn holds(&self, id: EntryId) -> bool {
         self.id_at(id.index) == Some(id)
     }
@@ -123,6 +134,7 @@ impl Log {
     }
 
     /// The membership in force.
+    #[inline]
     pub fn members(&self) -> &Members {
         self.proposed.last().unwrap_or(&self.settled)
     }

@@ -27,11 +27,12 @@
 //!
 //! Whether it has heard enough is decided in `hearing.rs`.
 
-use super::{RETRY_AFTER, Replica};
-use crate::context::NodeContext;
+use crate::consensus::{Consensus, RETRY_AFTER};
+use crate::founding::{founders, mapped_voters, may_be_new};
 use crate::hearing::{Hearing, Outlook};
+use crate::host::{Host, Output, View};
 use raft::eraftpb::Entry;
-use rand::Rng;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_format::members::{GroupMember, Members};
@@ -71,14 +72,14 @@ struct Inquiry {
 }
 
 impl Standing {
-    pub fn suspect(node: &mut NodeContext) -> Self {
-        let inquiry = Inquiry::new(node);
+    pub fn suspect(host: &mut impl Host, doubt: Option<Doubt>) -> Self {
+        let inquiry = Inquiry::new(host);
         Self {
             life: inquiry.nonce,
             floor: None,
             inquiry: Some(inquiry),
-            concluded: node.now,
-            doubt: Some(Doubt::Empty),
+            concluded: host.now(),
+            doubt,
             askers: BTreeMap::new(),
         }
     }
@@ -93,13 +94,13 @@ impl Standing {
 }
 
 impl Inquiry {
-    fn new(node: &mut NodeContext) -> Self {
+    fn new(host: &mut impl Host) -> Self {
         Self {
-            nonce: node.random.random(),
+            nonce: host.nonce(),
             hearing: Hearing::default(),
             mapped: Vec::new(),
-            ask_at: node.now,
-            asked_all: node.now,
+            ask_at: host.now(),
+            asked_all: host.now(),
         }
     }
 
@@ -129,13 +130,7 @@ impl Inquiry {
     }
 }
 
-fn is_beside(node: &NodeContext, group_member: GroupMember) -> bool {
-    let machine = |id| node.map().nodes.get(&id).map(|member| &member.machine);
-    machine(group_member.node)
-        .is_some_and(|other| *other == node.config.machine || Some(other) == machine(node.me()))
-}
-
-impl Replica {
+impl Consensus {
     fn recovery_response(&self) -> RecoveryResponse {
         let log = self.log();
         let (settled, proposed) = (log.settled_members().clone(), log.proposed_members().to_vec());
@@ -143,40 +138,37 @@ impl Replica {
         RecoveryResponse { term: self.raft.term, end: log.end(), settled, proposed, is_sound }
     }
 
-    /// Whether it has ended its first inquiry.
-    pub fn has_started(&self) -> bool {
-        self.standing.is_trusted()
-    }
-
-    /// Its node's disk may not be the latest. That no longer matters to a replica that has caught up since it started.
-    pub fn doubt(&mut self, node: &mut NodeContext, doubt: Doubt) {
-        if !self.caught_up && self.standing.doubt.is_none_or(|known| known == Doubt::Moved) {
-            self.set_doubt(node, Some(doubt));
-            self.start_afresh(node);
+    /// Its node's disk may not be the latest. Returns whether it must therefore start afresh, which a replica that has caught
+    /// up since it started need not.
+    pub fn doubt(&mut self, host: &mut impl Host, doubt: Doubt) -> bool {
+        let is_news = !host.is_caught_up() && self.standing.doubt.is_none_or(|known| known == Doubt::Moved);
+        if is_news {
+            self.set_doubt(host, Some(doubt));
         }
+        is_news
     }
 
     /// An operator has said that its node's disk is the latest.
-    pub fn adopt(&mut self, node: &mut NodeContext) {
-        self.set_doubt(node, self.standing.doubt.filter(|doubt| *doubt != Doubt::Moved));
+    pub fn adopt(&mut self, host: &mut impl Host) {
+        self.set_doubt(host, self.standing.doubt.filter(|doubt| *doubt != Doubt::Moved));
     }
 
-    fn set_doubt(&mut self, node: &mut NodeContext, doubt: Option<Doubt>) {
+    fn set_doubt(&mut self, host: &mut impl Host, doubt: Option<Doubt>) {
         if std::mem::replace(&mut self.standing.doubt, doubt) != doubt {
-            self.save(node);
+            self.save(host);
         }
     }
 
     /// Call it when the log or the floor has changed. The doubt then leaves the disk in the write that ends it.
-    pub(super) fn review_doubt(&mut self, node: &mut NodeContext) {
+    pub(crate) fn review_doubt(&mut self, host: &mut impl Host) {
         if self.standing.admits(self.log().end()) {
-            self.set_doubt(node, None);
+            self.set_doubt(host, None);
         }
     }
 
     /// Whether the receiver must first learn which processes this node ignores. These notes pass that knowledge to
     /// every replica that may come to count a superseded process's vote, though the later one never asked it.
-    pub(super) fn needs_crash_vector(&self, replica_message: &ReplicaMessage) -> bool {
+    pub(crate) fn needs_crash_vector(&self, replica_message: &ReplicaMessage) -> bool {
         match replica_message {
             // The asker may have lost its disk.
             ReplicaMessage::RecoveryResponse { .. } => true,
@@ -199,70 +191,69 @@ impl Replica {
     }
 
     /// Takes no more part until it has inquired again, as if the process had restarted.
-    pub fn start_afresh(&mut self, node: &mut NodeContext) {
-        self.withdraw(node);
-        self.stand_down(node);
-        self.discard_held();
-        self.standing = Standing { doubt: self.standing.doubt, ..Standing::suspect(node) };
+    pub fn start_afresh(&mut self, host: &mut impl Host) {
+        self.stand_down(host);
+        self.durability.discard_held();
+        self.standing = Standing::suspect(host, self.standing.doubt);
     }
 
-    pub(super) fn on_inquiry(
+    pub(crate) fn on_inquiry(
         &mut self,
-        node: &mut NodeContext,
+        host: &mut impl Host,
         from: GroupMember,
         nonce: u64,
         doubt: Option<Doubt>,
     ) {
-        self.standing.askers.insert(from, (doubt, node.now));
+        self.standing.askers.insert(from, (doubt, host.now()));
         self.tell(
-            node,
+            host,
             from,
             ReplicaMessage::RecoveryResponse { nonce, recovery_response: Box::new(self.recovery_response()) },
         );
         if self.raft.leader_id == from.replica.0 {
-            self.stand_down(node);
-            self.rouse(node.now);
+            self.stand_down(host);
+            host.emit(Output::Rouse);
         }
-        self.probe_afresh(node, from, u64::MAX);
+        self.probe_afresh(host, from, u64::MAX);
     }
 
-    pub(super) fn on_recovery_response(
+    pub(crate) fn on_recovery_response(
         &mut self,
-        node: &mut NodeContext,
+        host: &mut impl Host,
         from: GroupMember,
         nonce: u64,
         recovery_response: RecoveryResponse,
     ) {
         let Some(inquiry) = &mut self.standing.inquiry else { return };
         let must_ask_again = inquiry.hear(from, nonce, recovery_response);
-        self.try_to_conclude(node);
+        self.try_to_conclude(host);
         if must_ask_again {
-            self.inquire(node);
+            self.inquire(host);
         }
     }
 
-    pub(super) fn tend_inquiry(&mut self, node: &mut NodeContext) {
+    pub(crate) fn tend_inquiry(&mut self, host: &mut impl Host) {
         if self.leader().is_some() {
             self.standing.inquiry = None;
             self.standing.askers.clear();
-        } else if self.leaderless_for(node.now).min(node.now - self.standing.concluded) >= INQUIRE_AGAIN {
+        } else if self.leaderless_for(host.now()).min(host.now() - self.standing.concluded) >= INQUIRE_AGAIN {
             // Its floor may be an unsynced entry that its witness has since lost. Asking again is as safe as a restart.
             let floored = !self.standing.admits(self.log().end());
-            if self.standing.inquiry.is_none() && (floored || !self.may_lead()) {
+            if self.standing.inquiry.is_none() && (floored || !self.may_lead(host.is_fetching())) {
                 rare!("node: a replica inquired again");
-                self.standing.inquiry = Some(Inquiry::new(node));
+                self.standing.inquiry = Some(Inquiry::new(host));
             }
         }
-        if self.standing.inquiry.as_ref().is_some_and(|inquiry| node.now >= inquiry.ask_at) {
-            self.try_to_conclude(node);
-            self.inquire(node);
+        if self.standing.inquiry.as_ref().is_some_and(|inquiry| host.now() >= inquiry.ask_at) {
+            self.try_to_conclude(host);
+            self.inquire(host);
         }
     }
 
-    fn inquire(&mut self, node: &mut NodeContext) {
+    fn inquire(&mut self, host: &mut impl Host) {
         let Some(inquiry) = &mut self.standing.inquiry else { return };
-        inquiry.ask_at = node.now + RETRY_AFTER;
-        let placement = node.placement(self.group);
+        inquiry.ask_at = host.now() + RETRY_AFTER;
+        let placement = host.placement();
         let mut witnesses: Vec<GroupMember> =
             placement.replicas.iter().chain(&placement.leaving).map(GroupMember::from).collect();
         witnesses.extend(inquiry.hearing.voters());
@@ -271,9 +262,9 @@ impl Replica {
         // Those who have answered may know more later: that the group is founded, that whoever is silent has been
         // replaced, or that this replica is no longer the nominee.
         let asks_again =
-            inquiry.hearing.sum().settled.index == 0 || node.now - inquiry.asked_all >= INQUIRE_AGAIN;
+            inquiry.hearing.sum().settled.index == 0 || host.now() - inquiry.asked_all >= INQUIRE_AGAIN;
         if asks_again {
-            inquiry.asked_all = node.now;
+            inquiry.asked_all = host.now();
         }
         let (nonce, doubt, hearing) = (inquiry.nonce, self.standing.doubt, &inquiry.hearing);
         let is_done = |group_member: GroupMember| {
@@ -283,17 +274,17 @@ impl Replica {
             group_member.replica != self.id && (asks_again || !is_done(*group_member))
         });
         for witness in witnesses {
-            node.peers.share_with(witness.node);
-            if node.peers.is_up(witness.node) || node.peers.has_stopped(witness.node) {
-                self.tell(node, witness, ReplicaMessage::Inquiry { nonce, doubt });
+            host.watch(witness.node);
+            if host.is_up(witness.node) || host.has_stopped(witness.node) {
+                self.tell(host, witness, ReplicaMessage::Inquiry { nonce, doubt });
             }
         }
     }
 
-    fn try_to_conclude(&mut self, node: &mut NodeContext) {
-        let (me, own) = (self.group_member(node), self.recovery_response());
-        let (founders, mapped) = (self.founders(node), self.mapped_voters(node));
-        let may_be_new = self.may_be_new(node);
+    fn try_to_conclude(&mut self, host: &mut impl Host) {
+        let (me, own) = (GroupMember { replica: self.id, node: host.me() }, self.recovery_response());
+        let (founders, mapped) = (founders(host, self.group, self.id), mapped_voters(host));
+        let may_be_new = may_be_new(host, self.group);
         let Some(inquiry) = &mut self.standing.inquiry else { return };
         inquiry.follow_map(me, mapped);
         inquiry.hear(me, inquiry.nonce, own);
@@ -303,31 +294,31 @@ impl Replica {
             is_doubted: self.standing.doubt.is_some() && !is_founding,
             founders: founders.as_ref(),
             mapped: &inquiry.mapped,
-            is_retired: &|group_member| node.is_retired(self.group, group_member.replica),
-            is_waived: &|group_member| node.trust.is_waived(group_member.node),
-            is_beside: &|group_member| is_beside(node, group_member),
+            is_retired: &|group_member| host.is_retired(group_member.replica),
+            is_waived: &|group_member| host.is_waived(group_member.node),
+            is_beside: &|group_member| host.is_beside(group_member.node),
         };
         // A peer in another group may be the only one to know that this disk has gone back.
-        let is_checked = self.standing.doubt.is_some() || node.trust.check.unanswered.is_empty();
+        let is_checked = self.standing.doubt.is_some() || host.is_disk_checked();
         if is_checked && inquiry.hearing.is_enough(&outlook) {
             if outlook.is_doubted && inquiry.hearing.begin_second_round(me) {
                 inquiry.nonce = inquiry.nonce.wrapping_add(1);
-                return self.inquire(node);
+                return self.inquire(host);
             }
             let hearing = self.standing.inquiry.take().expect("it was there just now").hearing;
             let sum = hearing.sum();
             let first = sum.proposed.iter().find(|members| members.index == FOUNDED_AT);
             // Once entry 1 has committed it is taken from a leader, since in a restored shard it stands for a state.
             let is_first = |it: &Members| sum.settled.index == 0 && first.is_none_or(|first| first == it);
-            self.conclude(node, sum, founders.filter(is_first));
+            self.conclude(host, sum, founders.filter(is_first));
         }
     }
 
-    fn conclude(&mut self, node: &mut NodeContext, sum: &RecoveryResponse, founders: Option<Members>) {
+    fn conclude(&mut self, host: &mut impl Host, sum: &RecoveryResponse, founders: Option<Members>) {
         if sum.end > self.log().end() && sum.end.index > 1 {
             rare!("node: a starting replica was below its floor");
         }
-        if sum.settled.voters.iter().any(|group_member| node.is_retired(self.group, group_member.replica)) {
+        if sum.settled.voters.iter().any(|group_member| host.is_retired(group_member.replica)) {
             rare!("node: a start went by the map's word that a move had ended");
         }
         let term = sum.term.max(1);
@@ -342,59 +333,19 @@ impl Replica {
             let data = record::encode(1, &Payload::Members(founders));
             self.raft.raft_log.append(&[Entry { term: 1, index: 1, data, ..Entry::default() }]);
         }
-        self.absorb(node);
-        (self.standing.floor, self.standing.concluded) = (Some(sum.end), node.now);
-        self.review_doubt(node);
-        self.rouse(node.now);
-    }
-
-    /// The voters of the last membership that the map knows to have committed. The map drops replicas only when it
-    /// learns of such a commit, and all that it has added since have higher ids.
-    fn mapped_voters(&self, node: &NodeContext) -> Vec<GroupMember> {
-        let placement = node.placement(self.group);
-        let mut voters: Vec<GroupMember> =
-            placement.replicas.iter().chain(&placement.leaving).map(GroupMember::from).collect();
-        voters.sort_by_key(|group_member| group_member.replica);
-        voters.truncate(node.map().world.replicas.into());
-        voters
-    }
-
-    /// The first membership, if this replica is in it and the map still names them all.
-    fn founders(&self, node: &NodeContext) -> Option<Members> {
-        let (count, mut voters) = (u64::from(node.map().world.replicas), self.mapped_voters(node));
-        // The shared shard is placed afresh, with new ids, if it loses a founder.
-        voters.retain(|group_member| group_member.replica.0 <= count || self.is_shared_shard(node));
-        let is_founder = voters.iter().any(|group_member| group_member.replica == self.id);
-        (self.may_be_new(node) && is_founder && voters.len() as u64 == count).then_some(Members {
-            index: 1,
-            voters,
-            ..Members::default()
-        })
-    }
-
-    /// The directory takes a world's first game only once every shard has had a writer. The same goes for the shared shard and
-    /// the first game with a shared table.
-    fn may_be_new(&self, node: &NodeContext) -> bool {
-        if self.is_shared_shard(node) {
-            return node.map().game.schema.shared_tables().is_empty();
-        }
-        match self.group.shard() {
-            Some(_) => node.map().game_version == 0 || node.map().version == 1,
-            None => node.map().is_first(),
-        }
-    }
-
-    fn is_shared_shard(&self, node: &NodeContext) -> bool {
-        self.group.shard() == Some(node.map().world.grid.shared_shard())
+        self.absorb(host);
+        (self.standing.floor, self.standing.concluded) = (Some(sum.end), host.now());
+        self.review_doubt(host);
+        host.emit(Output::Rouse);
     }
 
     /// Why the group cannot start, if that is for want of sound replicas.
-    pub(super) fn obstacle_to_start(&self, node: &NodeContext) -> Option<StallCause> {
+    pub fn obstacle_to_start(&self, host: &impl View) -> Option<StallCause> {
         let end = self.standing.inquiry.as_ref().map_or(self.log().end(), |it| it.hearing.sum().end);
-        if self.leader().is_some() || self.may_be_new(node) && end.index <= FOUNDED_AT {
+        if self.leader().is_some() || may_be_new(host, self.group) && end.index <= FOUNDED_AT {
             return None;
         }
-        let mut placed = node.placement(self.group).replicas.iter().map(GroupMember::from);
+        let mut placed = host.placement().replicas.iter().map(GroupMember::from);
         if let Some(Inquiry { hearing, .. }) = &self.standing.inquiry
             && hearing.has_found_nothing()
             && placed.all(|group_member| hearing.has_heard(group_member))
@@ -404,22 +355,21 @@ impl Replica {
         let heard = self.standing.inquiry.iter().flat_map(|it| it.hearing.memberships());
         let swaps = heard.chain([self.log().members()]).filter_map(|it| Some((it, it.swap?)));
         let sides = swaps.flat_map(|(it, swap)| [swap.old, swap.new].map(|gone| it.without(gone).voters));
-        let may_be_last = |it: &Vec<GroupMember>| {
-            !it.iter().any(|group_member| node.is_retired(self.group, group_member.replica))
-        };
-        let mut electorates = std::iter::once(self.mapped_voters(node)).chain(sides.filter(may_be_last));
-        electorates.find_map(|voters| self.doubted_majority(node, &voters))
+        let may_be_last =
+            |it: &Vec<GroupMember>| !it.iter().any(|group_member| host.is_retired(group_member.replica));
+        let mut electorates = std::iter::once(mapped_voters(host)).chain(sides.filter(may_be_last));
+        electorates.find_map(|voters| self.doubted_majority(host, &voters))
     }
 
-    fn doubted_majority(&self, node: &NodeContext, voters: &[GroupMember]) -> Option<StallCause> {
+    fn doubted_majority(&self, host: &impl View, voters: &[GroupMember]) -> Option<StallCause> {
         let (mut doubted, mut absent) = (Vec::new(), Vec::new());
         for group_member in voters {
             let asked =
-                self.standing.askers.get(group_member).filter(|(_, at)| node.now - *at < 3 * INQUIRE_AGAIN);
+                self.standing.askers.get(group_member).filter(|(_, at)| host.now() - *at < 3 * INQUIRE_AGAIN);
             let own = self.standing.doubt.filter(|_| group_member.replica == self.id);
             match asked.and_then(|(doubt, _)| *doubt).or(own) {
                 Some(doubt) => doubted.push((group_member.node, doubt)),
-                None => absent.extend(Some(group_member.node).filter(|it| !node.peers.is_up(*it))),
+                None => absent.extend(Some(group_member.node).filter(|it| !host.is_up(*it))),
             }
         }
         doubted.sort_unstable();

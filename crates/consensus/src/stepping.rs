@@ -1,35 +1,25 @@
-//! The seam to raft-rs, and the follower's half of replication.
+//! The seam to raft-rs.
 //!
-//! We use its state machine alone, with no `RawNode`, ticks or snapshots. After every step, [`Replica::absorb`]
-//! moves new entries to our log and to the disk, and turns its messages into notes.
+//! We use its state machine alone, with no `RawNode`, ticks or snapshots. After every step, [`Consensus::absorb`]
+//! moves new entries to our log and to the disk, and turns its messages into ours.
 
-use super::{RETRY_AFTER, Replica};
-use crate::context::NodeContext;
-use crate::disk::DiskOp;
+use crate::consensus::Consensus;
+use crate::host::{Change, Host, View};
 use crate::log::Log;
 use bytes::Bytes;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, Entry, Message, MessageType};
 use raft::{Changer, Progress, Raft, StateRole};
-use zonedb_format::feed::RETENTION_SLACK;
 use zonedb_format::members::{GroupMember, Swap};
 use zonedb_format::record::{self, Payload};
 use zonedb_format::replica::EntryId;
 use zonedb_format::replication::ReplicaMessage;
-use zonedb_model::{Moment, ReplicaId, rare};
+use zonedb_model::{ReplicaId, rare};
 
 /// Together these bound what a follower has been sent and has not acknowledged.
 const APPENDS_IN_FLIGHT_MAX: usize = 64;
 pub const APPEND_BYTES: u64 = 128 << 10;
 /// Raft's buffer of new entries keeps room for this many, which is enough for a follower that is not catching up.
 const UNSTABLE_ENTRIES_KEPT: usize = 16;
-
-#[derive(Default)]
-pub struct Following {
-    /// The highest commit that a leader has spoken of.
-    pub commit: u64,
-    /// Its own commit, and since when that has been too low.
-    waiting: Option<(u64, Moment)>,
-}
 
 pub fn new_raft(id: ReplicaId, log: Log, term: u64, vote: u64) -> Raft<Log> {
     let config = raft::Config {
@@ -89,53 +79,53 @@ pub fn install_members(raft: &mut Raft<Log>) {
     raft.post_conf_change();
 }
 
-impl Replica {
-    pub(super) fn message(&self, msg_type: MessageType, from: GroupMember, term: u64) -> Message {
+impl Consensus {
+    pub(crate) fn message(&self, msg_type: MessageType, from: GroupMember, term: u64) -> Message {
         Message { msg_type, from: from.replica.0, to: self.id.0, term, ..Message::default() }
     }
 
-    pub(super) fn step(&mut self, node: &mut NodeContext, message: Message) {
+    pub(crate) fn step(&mut self, host: &mut impl Host, message: Message) {
         // Raft takes term 0 to mean a message from itself.
         if message.term != 0 {
             self.raft.step(message).expect("only proposals are refused");
-            self.absorb(node);
+            self.absorb(host);
         }
     }
 
-    pub(super) fn propose(&mut self, node: &mut NodeContext, payload: &Payload) {
+    /// Appends an entry. Only the leader may.
+    pub fn propose(&mut self, host: &mut impl Host, payload: &Payload) {
         assert_eq!(self.raft.state, StateRole::Leader);
         let data = record::encode(self.raft.term, payload);
         assert!(self.raft.append_entry(&mut [Entry { data, ..Entry::default() }]));
-        self.take_entries(node);
+        self.take_entries(host);
         self.raft.bcast_append();
-        self.absorb(node);
-        node.metrics.entries += 1;
+        self.absorb(host);
     }
 
     /// Becomes a follower of nobody, in the same term.
-    pub(super) fn stand_down(&mut self, node: &mut NodeContext) {
+    pub fn stand_down(&mut self, host: &mut impl Host) {
         let term = self.raft.term;
         self.raft.become_follower(term, raft::INVALID_ID);
-        self.absorb(node);
+        self.absorb(host);
     }
 
-    pub(super) fn absorb(&mut self, node: &mut NodeContext) {
-        self.save_vote(node);
-        self.take_entries(node);
-        self.review_doubt(node);
-        let commit = self.raft.raft_log.committed;
+    pub(crate) fn absorb(&mut self, host: &mut impl Host) {
+        self.save_vote(host);
+        self.take_entries(host);
+        self.review_doubt(host);
+        let commit = self.committed();
         if self.raft.mut_store().commit(commit) {
-            self.save(node);
+            self.save(host);
         }
         // Our memberships are ordinary entries, so Raft need not look out for its own kind.
         self.raft.pending_conf_index = 0;
-        self.note_leadership(node);
+        self.note_role(host);
         let mut messages = std::mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
             if let Some(to) = self.group_member_of(message.to)
-                && let Some(replica_message) = self.note_for(message)
+                && let Some(replica_message) = self.translate(host, message)
             {
-                self.vouch(node, to, replica_message);
+                self.vouch(host, to, replica_message);
             }
         }
         self.raft.msgs = messages;
@@ -146,7 +136,7 @@ impl Replica {
         );
     }
 
-    fn take_entries(&mut self, node: &mut NodeContext) {
+    fn take_entries(&mut self, host: &mut impl Host) {
         let Some((first, records)) = take_unstable(&mut self.raft) else { return };
         let log = self.raft.mut_store();
         let members_before = log.members().index;
@@ -155,21 +145,24 @@ impl Replica {
             log.truncate(first);
         }
         for record in &records {
-            log.push(record.clone(), node.now).expect("an entry follows on from the one before it");
+            log.push(record.clone(), host.now()).expect("an entry follows on from the one before it");
         }
         if members_before.max(log.members().index) >= first {
             install_members(&mut self.raft);
-            self.share(node);
+            self.watch_members(host);
         }
-        self.store(node, DiskOp::Append { group: self.group, first, records });
+        self.store(host, Change::Append { first, records });
     }
 
-    fn note_for(&mut self, message: Message) -> Option<ReplicaMessage> {
+    fn translate(&mut self, host: &impl View, message: Message) -> Option<ReplicaMessage> {
         let Message { term, index, commit, reject, .. } = message;
         let (id, life) = (EntryId { term: message.log_term, index }, self.standing.life);
         Some(match message.msg_type {
             MessageType::MsgAppend => {
-                self.leading.as_mut()?.told(message.to, commit);
+                self.role.leading()?;
+                if let Some(follower) = self.role.follower(message.to) {
+                    follower.told = commit;
+                }
                 ReplicaMessage::Append {
                     term,
                     after: id,
@@ -181,7 +174,7 @@ impl Replica {
                 ReplicaMessage::Rejected { term, index, hint: EntryId { index: message.reject_hint, ..id } }
             }
             MessageType::MsgAppendResponse => {
-                ReplicaMessage::Appended { term, index, watched: !self.feeds.is_empty() }
+                ReplicaMessage::Appended { term, index, watched: host.is_watched() }
             }
             MessageType::MsgSnapshot => ReplicaMessage::Offer { term, base: self.log().base().id },
             MessageType::MsgRequestPreVote => {
@@ -198,95 +191,6 @@ impl Replica {
             }
             _ => return None,
         })
-    }
-
-    pub(super) fn on_append(
-        &mut self,
-        node: &mut NodeContext,
-        from: GroupMember,
-        term: u64,
-        after: EntryId,
-        commit: u64,
-        records: Vec<Bytes>,
-    ) {
-        // A nearly full disk gets room only by trimming, so it must go on learning what has committed. For that it still
-        // answers probes, and takes a new leader's first entry.
-        // That cannot commit without the entries that the leader has inherited. If trimming all that was known to have
-        // committed has not made room, it takes those too.
-        let takes_inherited = after.index >= commit && has_trimmed_in_vain(node);
-        let is_needed =
-            |(of_term, payload)| matches!(payload, Payload::Empty) || takes_inherited && of_term < term;
-        let takes_room = || records.iter().any(|data| !record::decode(data).is_ok_and(is_needed));
-        let is_full = node.writes.is_full(node.config.limits.unsynced_bytes);
-        if is_full && (takes_room() || !node.writes.is_cramped) || node.writes.has_failed() {
-            self.follow(node, from, term);
-            return rare!("node: an append was dropped for want of a disk");
-        }
-        if is_full && records.is_empty() && commit > after.index && self.log().holds(after) {
-            // An answer would only bring entries that it has no room for.
-            self.following.commit = self.following.commit.max(commit);
-            return self.on_commit(node, from, term, after);
-        }
-        let Some(entries) = entries_after(after, records) else { return };
-        if (after.term == 0) != (after.index == 0) {
-            return;
-        }
-        self.following.commit = self.following.commit.max(commit);
-        let mut message = self.message(MessageType::MsgAppend, from, term);
-        (message.log_term, message.index, message.commit) = (after.term, after.index, commit);
-        message.entries = entries.into();
-        self.step(node, message);
-    }
-
-    /// Takes `from` for the leader of `term`, unless that term is over, in which case it is told so.
-    pub(super) fn follow(&mut self, node: &mut NodeContext, from: GroupMember, term: u64) -> bool {
-        let wanted = (term, from.replica.0);
-        if (self.raft.term, self.raft.leader_id) != wanted {
-            self.step(node, self.message(MessageType::MsgHeartbeat, from, term));
-        }
-        (self.raft.term, self.raft.leader_id) == wanted
-    }
-
-    /// Unlike Raft's heartbeat this names the entry's term, so it is safe for a follower that has lost entries.
-    pub(super) fn on_commit(
-        &mut self,
-        node: &mut NodeContext,
-        from: GroupMember,
-        term: u64,
-        commit: EntryId,
-    ) {
-        if self.follow(node, from, term) {
-            self.following.commit = self.following.commit.max(commit.index);
-            if self.log().holds(commit) {
-                self.raft.raft_log.commit_to(commit.index);
-                self.absorb(node);
-            }
-        }
-    }
-
-    /// Gives up a leader whose node is silent, and nudges one that has gone quiet with something outstanding.
-    pub(super) fn tend_following(&mut self, node: &mut NodeContext) {
-        let Some(leader) = self.leader().filter(|_| self.leading.is_none()) else { return };
-        // A leader that has left the group will never say so, though its node is up.
-        if node.peers.is_silent(leader.node) || node.is_retired(self.group, leader.replica) {
-            return self.stand_down(node);
-        }
-        let commit = self.raft.raft_log.committed;
-        let level = self.caught_up && commit >= self.log().end().index.max(self.following.commit);
-        match self.following.waiting {
-            _ if level || self.snapshots.is_fetching() => self.following.waiting = None,
-            Some((seen, since)) if seen == commit && node.now - since < RETRY_AFTER => {}
-            waiting => {
-                if waiting.is_some_and(|(seen, _)| seen == commit) {
-                    self.nudge(node, leader);
-                }
-                self.following.waiting = Some((commit, node.now));
-            }
-        }
-    }
-
-    pub(super) fn nudge(&self, node: &mut NodeContext, leader: GroupMember) {
-        self.tell(node, leader, ReplicaMessage::Nudge { term: self.raft.term, end: self.log().end().index });
     }
 }
 
@@ -309,11 +213,6 @@ pub fn entries_after(after: EntryId, records: Vec<Bytes>) -> Option<Vec<Entry>> 
         Some(Entry { term, index: after.index.checked_add(offset)?, data, ..Entry::default() })
     };
     records.into_iter().zip(1..).map(entry).collect()
-}
-
-/// Whether a disk that is nearly full has been so for long enough to have been trimmed and purged.
-fn has_trimmed_in_vain(node: &NodeContext) -> bool {
-    node.now - node.writes.cramped_since > 2 * (node.map().world.retention + RETENTION_SLACK)
 }
 
 /// Raft makes a leader's first entry itself, with no data.
