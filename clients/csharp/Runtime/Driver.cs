@@ -39,6 +39,7 @@ namespace ZoneDb
             this.core = core;
             this.options = options;
             this.tellEvents = tellEvents;
+            core.Link.RenewsCredential = options.GetToken != null;
         }
 
         public double Now => options.Clock?.Invoke() ?? clock.Elapsed.TotalMilliseconds;

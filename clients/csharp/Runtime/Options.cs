@@ -40,11 +40,11 @@ namespace ZoneDb
         public int AttemptsAtOnce = 4;
         /// <summary>When a server has sent nothing for this long, the client dials others.</summary>
         public double SilenceLimit = 1000;
-        /// <summary>How long a socket may take to open, and then a server to send its first message.</summary>
+        /// <summary>How long a socket may take to open, and then a server to send its first message. A slow path gets up to four times as long.</summary>
         public double ConnectLimit = 2000;
         /// <summary>A client that has never been welcomed stops after this time. After a welcome it tries for ever.</summary>
         public double FirstWelcomeLimit = 15000;
-        /// <summary>How long a call may go unanswered. It then ends as unknown, or as refused if it was never sent.</summary>
+        /// <summary>How long a call may go unanswered, apart from the time that long messages take to arrive. It then ends as unknown, or as refused if it was never sent.</summary>
         public double CallLimit = 60000;
         /// <summary>While this many calls are unanswered, new ones are refused.</summary>
         public int UnansweredLimit = 4096;

@@ -138,6 +138,7 @@ namespace ZoneDb.Tests
                 case "save": saved = core.Stream.Save(); break;
                 case "restore": core.GoOffline(); core.Stream.Restore(saved); break;
                 case "discard": core.GoOffline(); core.Stream.Discard(); break;
+                case "renewing": core.Link.RenewsCredential = true; break;
                 case "restart": Restart(); break;
                 case "credential": core.RenewCredential(first.Text); break;
                 case "awaiting credential": core.Link.SetAwaitingCredential(now, first.Bool); break;

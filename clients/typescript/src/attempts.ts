@@ -2,6 +2,8 @@
 //
 // Attempts are made in rounds. A round starts one attempt, and adds another whenever the last has been slow, as
 // Happy Eyeballs does (RFC 8305). The first socket to open wins. If all of them fail, the client backs off.
+//
+// A slow path looks like a dead server, so the time that an attempt may take follows the path, as TCP's timeout does.
 
 import type { Config, Effect } from "./events.js";
 
@@ -15,6 +17,8 @@ const STAGGER = 250;
 const FIRST_STAGGER = 500;
 /** For this long after a failure, an address is tried only after the others. */
 const FAILURES_REMEMBERED = 60_000;
+/** An attempt gets at most this many times `connectLimit`. That outlasts the 5 s for which Chromium may hold a socket back. */
+const LIMIT_GROWTH_MAX = 4;
 
 /** A socket that has not opened yet. */
 export interface Attempt {
@@ -40,6 +44,8 @@ export class Attempts {
   private leftInRound = 0;
   /** How long the first attempt of a round has to itself. */
   private stagger = FIRST_STAGGER;
+  /** How long an attempt may need on this path, going by those that have opened or timed out. */
+  private needed = 0;
   /** Each address that has failed lately, and when it last did. */
   private readonly failures = new Map<string, number>();
 
@@ -47,6 +53,12 @@ export class Attempts {
     private readonly config: Config,
     private readonly effects: Effect[],
   ) {}
+
+  /** How long a socket may take to open. */
+  get limit(): number {
+    const { connectLimit } = this.config;
+    return Math.min(Math.max(this.needed, connectLimit), connectLimit * LIMIT_GROWTH_MAX);
+  }
 
   /**
    * Starts an attempt at the most promising address: one that has no socket yet and has not failed, or else the
@@ -77,8 +89,21 @@ export class Attempts {
     this.cancel();
     // On a slow path every attempt is slow, and a second one would only cost the servers a handshake.
     this.stagger = Math.max(STAGGER, (now - winner.started) * 1.5);
+    this.needed = (now - winner.started) * 3;
     this.url = winner.url;
     return winner;
+  }
+
+  /**
+   * Doubles the limit, because the oldest attempt has reached it. If the limit grows, that attempt had less time
+   * than the others will, so a round that goes on may start another in its place.
+   */
+  onTimeout(now: number): void {
+    const { limit } = this;
+    this.needed = limit * 2;
+    if (this.limit === limit || this.pending.length < 2) return;
+    this.leftInRound++;
+    this.nextAt = Math.min(this.nextAt, now + this.config.connectLimit / 2);
   }
 
   /**
@@ -140,7 +165,7 @@ export class Attempts {
 
   /** The wait doubles with each pending attempt, since they may be slow because the servers have too many handshakes. */
   private scheduleNext(now: number): void {
-    const stagger = Math.min(this.stagger * 2 ** (this.pending.length - 1), this.config.connectLimit / 2);
+    const stagger = Math.min(this.stagger * 2 ** (this.pending.length - 1), this.limit / 2);
     this.nextAt = this.leftInRound > 0 ? now + stagger : Infinity;
   }
 }

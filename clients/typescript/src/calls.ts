@@ -11,6 +11,7 @@
 // limit is counted for each row by itself, so that a stopped zone does not hold up the calls to other zones.
 
 import type { Config, Effect, Event } from "./events.js";
+import { LossProbe } from "./loss-probe.js";
 import { type Answer, raise, Refusal } from "./messages.js";
 import type { Renumber } from "./renumber.js";
 import { rowOfCall, type Schema } from "./schema.js";
@@ -28,6 +29,9 @@ interface Unanswered {
   born?: number;
   row?: string;
   attempts: number;
+  /** When its latest attempt was sent. */
+  sent: number;
+  /** It is given up `excused` after this. */
   expires: number;
 }
 
@@ -51,6 +55,11 @@ export class Calls {
   private unknownBorn = 0;
   /** The last birth that a gateway has refused. */
   private refusedBorn = 0;
+  /** All the time that long messages have taken to arrive. It counts against no call. */
+  private excused = 0;
+  /** When the latest part of an unfinished message came. */
+  private lastPart?: number;
+  private probe = new LossProbe();
 
   constructor(
     private readonly config: Config,
@@ -60,7 +69,8 @@ export class Calls {
   add(now: number, name: string, args: Uint8Array): number {
     if (this.unanswered.size >= this.config.unansweredLimit)
       throw new Refusal("limit", "too many calls are unanswered");
-    this.unanswered.set(++this.lastNumber, { name, args, attempts: 0, expires: now + this.config.callLimit });
+    const expires = now - this.excused + this.config.callLimit;
+    this.unanswered.set(++this.lastNumber, { name, args, attempts: 0, sent: now, expires });
     return this.lastNumber;
   }
 
@@ -90,6 +100,7 @@ export class Calls {
       const settledBelow = call.row === undefined ? oldest : Math.min(oldestIn(call.row), oldestIn());
       this.sentThrough = number;
       call.attempts++;
+      call.sent = now;
       const born = (call.born ??= this.lastBorn);
       effects.push({
         type: "send",
@@ -108,9 +119,10 @@ export class Calls {
     return latest;
   }
 
-  onAnswer(number: number, answer: Answer): void {
+  onAnswer(now: number, number: number, answer: Answer): void {
     if ("position" in answer) raise(this.answered, answer.shard, answer.position);
     const call = this.unanswered.get(number);
+    if (call) this.probe.onAnswer(now - call.sent);
     if (call && answer.outcome === "refused" && answer.error.code === "clock")
       this.refusedBorn = call.born ?? 0;
     // A refusal ends a call, so any earlier attempt went unanswered, and may have run.
@@ -119,7 +131,7 @@ export class Calls {
   }
 
   onDisconnect(): void {
-    this.sentThrough = 0;
+    [this.sentThrough, this.lastPart, this.probe] = [0, undefined, new LossProbe()];
     if (!this.config.resend) this.giveUp((call) => call.attempts > 0);
   }
 
@@ -137,8 +149,30 @@ export class Calls {
     }
   }
 
+  onReceived(now: number, isMidMessage: boolean): void {
+    this.excused += now - (this.lastPart ?? now);
+    this.lastPart = isMidMessage ? now : undefined;
+  }
+
   get deadline(): number {
-    return this.unanswered.values().next().value?.expires ?? Infinity;
+    const [oldest] = this.unanswered.values();
+    return oldest ? Math.min(oldest.expires + this.excused, this.pingAt) : Infinity;
+  }
+
+  /** Only the last call that was sent needs a ping, and only if the server has answered all earlier ones. */
+  private get pingAt(): number {
+    const [oldest] = this.unanswered.keys();
+    return oldest === this.sentThrough ? this.unanswered.get(oldest)!.sent + this.probe.wait : Infinity;
+  }
+
+  pingIfLate(now: number, effects: Effect[]): void {
+    if (now < this.pingAt) return;
+    this.probe.onPing();
+    effects.push({ type: "send", message: { type: "ping" } });
+  }
+
+  expire(now: number): void {
+    this.giveUp((call) => call.expires + this.excused <= now);
   }
 
   /** Ends the oldest calls, for as long as they are `due`. Those that were never sent are refused with `why`. */

@@ -46,7 +46,7 @@ export class Decoder {
   private frontier: Frontier = new Map();
   /** The number of the last answer, and the last transaction that an answer has named. */
   private commit = { number: 0, shard: 0, position: 0 };
-  private readonly pieces = new Pieces();
+  readonly pieces = new Pieces();
 
   /** Takes the next message of a WebSocket message. There is none after a piece that is not the last. */
   next(reader: Reader): ServerMessage | undefined {
@@ -99,6 +99,10 @@ export class Decoder {
 export class Pieces {
   private readonly parts: Uint8Array[] = [];
   private length = 0;
+
+  get isMidMessage(): boolean {
+    return this.length > 0;
+  }
 
   /** Returns the whole after its last part. */
   add(bytes: Uint8Array, last: boolean): Uint8Array<ArrayBuffer> | undefined {

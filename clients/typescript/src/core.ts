@@ -52,9 +52,8 @@ export class Core {
 
   goOnline(now: number): void {
     if (this.link.isOnline) return;
-    this.link.isOnline = true;
     this.stopped = undefined;
-    this.link.connect(now);
+    this.link.goOnline(now);
   }
 
   /** Keeps the token, the results and the unanswered calls. */
@@ -126,12 +125,14 @@ export class Core {
     else this.failAttempt(now, socket, "closed");
   }
 
-  onBytes(now: number, bytes: Uint8Array): void {
+  /** `isInflating` says that the driver holds part of a compressed message. */
+  onBytes(now: number, bytes: Uint8Array, isInflating = false): void {
     if (!this.link.isOpen) return;
     this.link.heard(now);
     const reader = new Reader(bytes);
     do this.takeMessage(now, reader);
     while (!reader.done && this.link.isOpen);
+    this.calls.onReceived(now, this.link.isOpen && (isInflating || this.decoder.pieces.isMidMessage));
   }
 
   private takeMessage(now: number, reader: Reader): void {
@@ -157,15 +158,19 @@ export class Core {
     const due = this.link.due(now);
     if (due === "connect") this.link.connect(now);
     if (due === "suspect") this.link.suspect(now);
-    if (due === "give up attempt") this.failAttempt(now, this.link.attempts.pending[0].socket, "silent");
+    if (due === "give up attempt") {
+      this.link.attempts.onTimeout(now);
+      this.failAttempt(now, this.link.attempts.pending[0].socket, "silent");
+    }
     if (due === "give up move") {
       this.link.isMoving = false;
       this.events.push({ type: "disconnected", why: "silent" });
     }
     if (due === "ping") this.send({ type: "ping" });
     if (due === "give up") this.fail(now, "silent");
-    this.calls.giveUp((call) => call.expires <= now);
+    this.calls.expire(now);
     this.sendCalls(now);
+    this.calls.pingIfLate(now, this.effects);
   }
 
   private onMessage(now: number, message: ServerMessage): void {
@@ -173,7 +178,7 @@ export class Core {
       case "frame":
         return this.onFrame(message);
       case "answer":
-        this.calls.onAnswer(message.number, message.answer);
+        this.calls.onAnswer(now, message.number, message.answer);
         return this.sendCalls(now);
       case "welcome":
         return this.onWelcome(now, message);
@@ -259,6 +264,7 @@ export class Core {
     // The last player's token may be too large for this one. The next hello goes without it.
     if (error.code === "protocol" && this.hasOfferedToken && !this.stream.token)
       return this.fail(now, "goodbye");
+    if (error.code === "unauthorized" && !this.link.isRefusedForGood(now)) return this.fail(now, "goodbye");
     const isFinal =
       error.code === "limit"
         ? this.link.isWelcomed && this.link.isEvictedAgain(now)

@@ -31,7 +31,9 @@ export class Driver {
     private readonly Socket: WebSocketClass,
     private readonly renewCredential: (() => string | Promise<string>) | undefined,
     private readonly tell: (event: Event) => void,
-  ) {}
+  ) {
+    core.link.renewsCredential = renewCredential !== undefined;
+  }
 
   /** Gives the core an input, and carries out what follows. Events are told later, never from inside. */
   act<T>(input: (now: number) => T): T {
@@ -82,10 +84,10 @@ export class Driver {
           this.connection = socket;
           this.core.onOpen(now, id);
         });
-      const inflater = new Inflater((message) =>
+      const inflater = new Inflater((message, isInflating) =>
         unlessClosed((now) => {
-          this.core.onBytes(now, message);
-          // A hidden tab's timers may run once a minute, but its heartbeats still come.
+          this.core.onBytes(now, message, isInflating);
+          // A hidden tab's timers run once a second at best, but its heartbeats still come.
           this.core.poll(now);
         }),
       );
@@ -116,8 +118,8 @@ export class Driver {
   private wakeAt(at: number): void {
     if (this.timer && this.timer.at <= at && at !== Infinity) return;
     clearTimeout(this.timer?.id);
-    this.timer =
-      at === Infinity ? undefined : { at, id: setTimeout(() => this.wake(at), at - performance.now()) };
+    const unchained = () => outsideTimer(() => this.timer?.at === at && this.wake(at));
+    this.timer = at === Infinity ? undefined : { at, id: setTimeout(unchained, at - performance.now()) };
   }
 
   private wake(at: number): void {
@@ -129,4 +131,18 @@ export class Driver {
       this.core.poll(now);
     });
   }
+}
+
+/**
+ * In a hidden tab, Chromium runs a chain of timers that set one another only once a minute, which is longer than a
+ * game waits for a player. A timer that a message's handler sets is no part of such a chain.
+ */
+function outsideTimer(act: () => void): void {
+  if (!globalThis.document?.hidden) return act();
+  const { port1, port2 } = new MessageChannel();
+  port1.onmessage = () => {
+    port1.close();
+    act();
+  };
+  port2.postMessage(null);
 }

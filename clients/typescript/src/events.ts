@@ -27,9 +27,12 @@ export interface Config {
    * link, it instead waits half a second more, and then gives the gateway up before it dials.
    */
   silenceLimit: number;
-  /** How long a socket may take to open, and then a gateway to send its first message. */
+  /** How long a socket may take to open, and then a gateway to send its first message. A slow path gets up to four times as long. */
   connectLimit: number;
-  /** How long a call may go unanswered. It then ends as unknown, or as refused if it was never sent. */
+  /**
+   * How long a call may go unanswered. It then ends as unknown, or as refused if it was never sent.
+   * The time that a long message takes to arrive is not counted, since the answer may be behind it.
+   */
   callLimit: number;
   unansweredLimit: number;
 }

@@ -22,11 +22,11 @@ export class Inflater {
   backlog?: Promise<void>;
   private readonly pieces = new Pieces();
 
-  constructor(private readonly deliver: (message: Uint8Array) => void) {}
+  constructor(private readonly deliver: (message: Uint8Array, isInflating?: boolean) => void) {}
 
   onMessage(message: Uint8Array): void {
     // Without this, a slow decompression would look like a silent server, and the client would begin it all again.
-    if (this.backlog || message[0] === DEFLATED_PIECE) this.deliver(HEARTBEAT);
+    if (this.backlog || message[0] === DEFLATED_PIECE) this.deliver(HEARTBEAT, true);
     if (message[0] !== DEFLATED_PIECE) return this.inTurn(() => this.deliver(message));
     let whole;
     try {

@@ -13,7 +13,10 @@ const LEASE = 10_000;
 /** A client that is evicted twice within this time is competing with live connections, and not with dead ones. */
 const EVICTIONS_APART = 60_000;
 const SLOWEST_LINK_BYTES_A_SECOND = 4096;
-/** How long a silent connection is kept beyond `silenceLimit` by a client that dials nothing meanwhile. */
+/**
+ * How long a silent connection is kept beyond `silenceLimit` by a client that dials nothing meanwhile.
+ * It is kept for as long as its handshake took if that is longer, since a lost packet costs round trips too.
+ */
 const SILENCE_GRACE = 500;
 /**
  * A handshake or a silence that is longer than this shows that the link is slow. For the next `SLOW_LINK_FOR` the
@@ -25,14 +28,18 @@ const SLOW_LINK_FOR = 10_000;
 const MOVES_APART = 1000;
 /** For this long after a move, a redirect is part of it. Gateways are still sharing out the stopped one's region. */
 const MOVE_SETTLES = 15_000;
+/** How long a sign-in library may go on giving a stale credential, as after the device has slept. */
+const STALE_CREDENTIAL_FOR = 60_000;
 
 /** The one socket on which the client has said hello. */
 interface Connection {
   socket: number;
   url: string;
   isWelcomed: boolean;
-  /** How much longer than `connectLimit` its hello may take. */
+  /** How much longer than an attempt its hello may take. */
   sendingTime: number;
+  /** At least `SILENCE_GRACE`. */
+  grace: number;
   lastHeard: number;
   lastPinged: number;
   /** When the client noticed its silence. */
@@ -51,6 +58,12 @@ export class Link {
   isMoving = false;
   /** The last welcome named another history than the one before it. */
   hasChangedHistory = false;
+  /** The driver gets a credential from the application for each round of attempts. */
+  renewsCredential = false;
+  /** Whether the client has been welcomed since it went online. */
+  private wasWelcomed = false;
+  /** When the first credential since then, or since the last welcome, was refused. */
+  private firstRefused?: number;
   private connections = 0;
   private movedAt = -Infinity;
   /** When a gateway last closed this client's connection to make room for another of the same player. */
@@ -79,6 +92,11 @@ export class Link {
 
   get isDialling(): boolean {
     return this.attempts.pending.length > 0;
+  }
+
+  goOnline(now: number): void {
+    [this.isOnline, this.wasWelcomed, this.firstRefused] = [true, false, undefined];
+    this.connect(now);
   }
 
   connect(now: number): void {
@@ -128,6 +146,7 @@ export class Link {
       url,
       isWelcomed: false,
       sendingTime,
+      grace: Math.max(SILENCE_GRACE, now - started),
       slowUntil,
       lastHeard: now,
       lastPinged: now,
@@ -142,7 +161,17 @@ export class Link {
     return again;
   }
 
+  /**
+   * Notes that a credential was refused, and returns whether no better one is to be expected.
+   * An application that has only just gone online is waiting for the verdict, and gets it sooner.
+   */
+  isRefusedForGood(now: number): boolean {
+    const patience = this.wasWelcomed ? STALE_CREDENTIAL_FOR : this.config.connectLimit;
+    return !this.renewsCredential || now - (this.firstRefused ??= now) >= patience;
+  }
+
   onWelcome(): void {
+    [this.wasWelcomed, this.firstRefused] = [true, undefined];
     this.connection!.isWelcomed = true;
     this.isMoving = this.hasChangedHistory = false;
     this.attempts.failuresInARow = 0;
@@ -191,7 +220,7 @@ export class Link {
     else if (this.isMoving && isAwaitingCredential)
       timers.push([this.movedAt + this.config.connectLimit, "give up move"]);
     if (!isAwaitingCredential && this.isDialling)
-      timers.push([attempts.pending[0].started + this.config.connectLimit, "give up attempt"]);
+      timers.push([attempts.pending[0].started + attempts.limit, "give up attempt"]);
     if (!isAwaitingCredential || !this.isDialling) timers.push([attempts.nextAt, "connect"]);
     if (connection) timers.push([connection.lastPinged + PING_EVERY, "ping"]);
     return timers;
@@ -201,14 +230,15 @@ export class Link {
     isWelcomed,
     lastHeard,
     sendingTime,
+    grace,
     suspected,
     slowUntil,
   }: Connection): [number, Due] {
-    const { silenceLimit, connectLimit, attemptsAtOnce } = this.config;
-    if (!isWelcomed) return [lastHeard + connectLimit + sendingTime, "give up"];
+    const { silenceLimit, attemptsAtOnce } = this.config;
+    if (!isWelcomed) return [lastHeard + this.attempts.limit + sendingTime, "give up"];
     if (suspected !== undefined)
-      return [suspected + (suspected < slowUntil ? SILENCE_GRACE : connectLimit), "give up"];
+      return [suspected + (suspected < slowUntil ? grace : this.attempts.limit), "give up"];
     const limit = lastHeard + silenceLimit;
-    return attemptsAtOnce < 2 ? [limit + SILENCE_GRACE, "give up"] : [limit, "suspect"];
+    return attemptsAtOnce < 2 ? [limit + grace, "give up"] : [limit, "suspect"];
   }
 }

@@ -82,6 +82,7 @@ function player({ session, resend, gateways, attempts_at_once }: Scene) {
     save: () => (saved = core.stream.save()),
     restore: () => (core.goOffline(), core.stream.restore(saved)),
     discard: () => (core.goOffline(), core.stream.discard()),
+    renewing: () => (core.link.renewsCredential = true),
     restart: () => (core = start()),
     credential: (credential) => core.setCredential(credential),
     "awaiting credential": (isAwaiting) => core.link.setAwaitingCredential(now, isAwaiting),

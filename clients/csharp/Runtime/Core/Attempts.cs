@@ -16,6 +16,7 @@ namespace ZoneDb
     /// <summary>
     /// Decides which addresses to try, and when. A round starts one attempt, and adds another whenever the last has been
     /// slow, as Happy Eyeballs does (RFC 8305). The first socket to open wins. If all of them fail, the client backs off.
+    /// A slow path looks like a dead server, so the time that an attempt may take follows the path, as TCP's timeout does.
     /// </summary>
     internal sealed class Attempts
     {
@@ -29,6 +30,8 @@ namespace ZoneDb
         const double FirstStagger = 500;
         /// <summary>For this long after a failure, an address is tried only after the others.</summary>
         const double FailuresRemembered = 60000;
+        /// <summary>An attempt gets at most this many times the connect limit.</summary>
+        const double LimitGrowthMax = 4;
 
         /// <summary>Oldest first.</summary>
         public readonly List<Attempt> Pending = new List<Attempt>();
@@ -46,6 +49,8 @@ namespace ZoneDb
         readonly Dictionary<string, double> failures = new Dictionary<string, double>();
         int leftInRound;
         double stagger = FirstStagger;
+        /// <summary>How long an attempt may need on this path, going by those that have opened or timed out.</summary>
+        double needed;
 
         public Attempts(Options options, Func<double> random, List<Effect> effects)
         {
@@ -53,6 +58,9 @@ namespace ZoneDb
             this.random = random;
             this.effects = effects;
         }
+
+        /// <summary>How long a socket may take to open.</summary>
+        public double Limit => Math.Min(Math.Max(needed, options.ConnectLimit), options.ConnectLimit * LimitGrowthMax);
 
         /// <summary>
         /// Starts an attempt at the most promising address: one that has no socket yet and has not failed, or else the one
@@ -85,8 +93,22 @@ namespace ZoneDb
             Cancel();
             // On a slow path every attempt is slow, and a second one would only cost the servers a handshake.
             stagger = Math.Max(LeastStagger, (now - winner.Started) * 1.5);
+            needed = (now - winner.Started) * 3;
             LatestUrl = winner.Url;
             return winner;
+        }
+
+        /// <summary>
+        /// Doubles the limit, because the oldest attempt has reached it. If the limit grows, that attempt had less time
+        /// than the others will, so a round that goes on may start another in its place.
+        /// </summary>
+        public void OnTimeout(double now)
+        {
+            double limit = Limit;
+            needed = limit * 2;
+            if (Limit == limit || Pending.Count < 2) return;
+            leftInRound++;
+            NextAt = Math.Min(NextAt, now + options.ConnectLimit / 2);
         }
 
         /// <summary>
@@ -155,7 +177,7 @@ namespace ZoneDb
         /// <summary>The wait doubles with each pending attempt, since they may be slow because the servers have too many handshakes.</summary>
         void ScheduleNext(double now)
         {
-            double wait = Math.Min(stagger * Math.Pow(2, Pending.Count - 1), options.ConnectLimit / 2);
+            double wait = Math.Min(stagger * Math.Pow(2, Pending.Count - 1), Limit / 2);
             NextAt = leftInRound > 0 ? now + wait : double.PositiveInfinity;
         }
 

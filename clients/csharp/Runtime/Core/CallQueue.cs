@@ -24,6 +24,9 @@ namespace ZoneDb
             /// <summary>These two are fixed when the call is first sent.</summary>
             public long Born, Row = UnknownRow;
             public int Attempts;
+            /// <summary>When its latest attempt was sent.</summary>
+            public double Sent;
+            /// <summary>It is given up once the excused time has passed after this.</summary>
             public double Expires;
         }
 
@@ -43,6 +46,11 @@ namespace ZoneDb
         long lastBorn, latestUnknownBorn;
         /// <summary>The last birth that a gateway has refused. New calls wait for those that have it, or each would pass it on to the next.</summary>
         long refusedBorn;
+        /// <summary>All the time that long messages have taken to arrive. It counts against no call.</summary>
+        double excused;
+        /// <summary>When the latest part of an unfinished message came.</summary>
+        double? lastPart;
+        LossProbe probe = new LossProbe();
 
         public CallQueue(Options options, List<Event> events)
         {
@@ -53,12 +61,12 @@ namespace ZoneDb
         public long Add(double now, string name, byte[] arguments)
         {
             if (unanswered.Count >= options.UnansweredLimit) throw new Refusal(ErrorCode.Limit, "too many calls are unanswered");
-            unanswered[++newest] = new Unanswered { Name = name, Arguments = arguments, Expires = now + options.CallLimit };
+            unanswered[++newest] = new Unanswered { Name = name, Arguments = arguments, Expires = now - excused + options.CallLimit };
             return newest;
         }
 
         /// <summary>Sends the calls that this connection has not carried, in order, up to the first whose row's window is full.</summary>
-        public void Send(long gatewayTime, Welcome world, List<Effect> effects)
+        public void Send(double now, long gatewayTime, Welcome world, List<Effect> effects)
         {
             if (unanswered.Count == 0) return;
             lastBorn = NextBirth(gatewayTime);
@@ -79,15 +87,17 @@ namespace ZoneDb
                 long settledBelow = call.Row == UnknownRow ? oldest : Math.Min(OldestIn(call.Row), OldestIn(UnknownRow));
                 sentThrough = number;
                 call.Attempts++;
+                call.Sent = now;
                 effects.Add(Effect.Send(encoder.Encode(number, call.Name, call.Arguments, settledBelow, call.Born)));
             }
         }
 
-        public void OnAnswer(long number, Answer answer)
+        public void OnAnswer(double now, long number, Answer answer)
         {
             if (answer.Outcome != Outcome.Refused && answer.Outcome != Outcome.Unknown) Answered.Raise(answer.Shard, answer.Position);
             Unanswered call;
             if (!unanswered.TryGetValue(number, out call)) return;
+            probe.OnAnswer(now - call.Sent);
             if (answer.Outcome == Outcome.Refused && answer.Error.Code == ErrorCode.Clock) refusedBorn = call.Born;
             // A refusal ends a call, so any earlier attempt went unanswered, and may have run.
             End(number, answer.Outcome == Outcome.Refused && call.Attempts > 1 ? Answer.Unknown : answer);
@@ -96,13 +106,24 @@ namespace ZoneDb
         public void OnDisconnect()
         {
             sentThrough = 0;
+            lastPart = null;
+            probe = new LossProbe();
             encoder = new CallEncoder();
             while (!options.Resend && unanswered.Count > 0 && unanswered[oldest].Attempts > 0) End(oldest, Answer.Unknown);
         }
 
+        public void OnReceived(double now, bool isMidMessage)
+        {
+            excused += now - (lastPart ?? now);
+            lastPart = isMidMessage ? now : (double?)null;
+        }
+
+        /// <summary>Only the last call that was sent needs a ping, and only if the server has answered all earlier ones.</summary>
+        public bool TakePing(double now) => oldest == sentThrough && probe.TakePing(now - unanswered[oldest].Sent);
+
         public void GiveUpExpired(double now)
         {
-            while (unanswered.Count > 0 && unanswered[oldest].Expires <= now)
+            while (unanswered.Count > 0 && unanswered[oldest].Expires + excused <= now)
                 GiveUpOldest(new Refusal(ErrorCode.Unavailable, "no server could be reached"));
         }
 

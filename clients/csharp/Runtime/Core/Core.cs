@@ -52,9 +52,8 @@ namespace ZoneDb
         public void GoOnline(double now)
         {
             if (Link.IsOnline) return;
-            Link.IsOnline = true;
             stopped = null;
-            Link.Connect(now);
+            Link.GoOnline(now);
         }
 
         /// <summary>Keeps the token, the results and the unanswered calls.</summary>
@@ -131,6 +130,7 @@ namespace ZoneDb
             var reader = new Reader(bytes);
             do TakeMessage(now, ref reader);
             while (!reader.IsDone && Link.IsOpen);
+            Calls.OnReceived(now, pieces.Length > 0);
         }
 
         void TakeMessage(double now, ref Reader reader)
@@ -157,9 +157,12 @@ namespace ZoneDb
             {
                 case Due.Connect: Link.Connect(now); break;
                 case Due.Suspect: Link.Suspect(now); break;
-                case Due.GiveUpAttempt: FailAttempt(now, Link.Attempts.Pending[0].Socket, Disconnect.Silent); break;
                 case Due.GiveUp: Fail(now, Disconnect.Silent); break;
                 case Due.Ping: Send(ClientMessage.Ping); break;
+                case Due.GiveUpAttempt:
+                    Link.Attempts.OnTimeout(now);
+                    FailAttempt(now, Link.Attempts.Pending[0].Socket, Disconnect.Silent);
+                    break;
                 case Due.GiveUpMove:
                     Link.IsMoving = false;
                     Tell(EventKind.Disconnected, Disconnect.Silent);
@@ -167,6 +170,7 @@ namespace ZoneDb
             }
             Calls.GiveUpExpired(now);
             SendCalls(now);
+            if (Calls.TakePing(now)) Send(ClientMessage.Ping);
         }
 
         void OnMessage(double now)
@@ -180,7 +184,7 @@ namespace ZoneDb
                 case ServerMessageKind.Piece:
                 case ServerMessageKind.DeflatedPiece: OnPiece(now); break;
                 case ServerMessageKind.Answer:
-                    Calls.OnAnswer(message.CallNumber, message.Answer);
+                    Calls.OnAnswer(now, message.CallNumber, message.Answer);
                     SendCalls(now);
                     break;
                 case ServerMessageKind.Game:
@@ -270,9 +274,10 @@ namespace ZoneDb
             if (error.Code == ErrorCode.Unavailable && Link.BeginMove(now)) return;
             bool isFinal = error.Code == ErrorCode.Limit
                 ? Link.IsWelcomed && Link.IsEvictedAgain(now)
-                : error.Code == ErrorCode.Protocol || error.Code == ErrorCode.Unauthorized || error.Code == ErrorCode.Forbidden;
+                : error.Code == ErrorCode.Protocol || error.Code == ErrorCode.Forbidden;
             // The last player's token may be too large for this one. The next hello goes without it.
             if (error.Code == ErrorCode.Protocol && hasOfferedToken && Stream.MakeToken() == null) isFinal = false;
+            if (error.Code == ErrorCode.Unauthorized) isFinal = Link.IsRefusedForGood(now);
             if (isFinal)
             {
                 Stop(error, Disconnect.Goodbye);
@@ -315,7 +320,7 @@ namespace ZoneDb
             bool mayGoEarly = options.Resend && offeredCredential == acceptedCredential;
             bool isSettled = Link.IsWelcomed && !Link.IsMoving;
             if (World != null && (isSettled || (Link.IsOpen && mayGoEarly)))
-                Calls.Send(World.Time + (long)Math.Round((now - welcomedAt) * 1000), World, Effects);
+                Calls.Send(now, World.Time + (long)Math.Round((now - welcomedAt) * 1000), World, Effects);
         }
 
         /// <summary>The open connection has failed. Attempts that are under way go on, and so does a move.</summary>

@@ -10,8 +10,10 @@ namespace ZoneDb
         public int Socket;
         public string Url;
         public bool IsWelcomed;
-        /// <summary>How much longer than the connect limit its hello may take.</summary>
+        /// <summary>How much longer than an attempt its hello may take.</summary>
         public double SendingTime;
+        /// <summary>The silence grace, or the time that its handshake took if that is longer, since a lost packet costs round trips too.</summary>
+        public double Grace;
         public double LastHeard, LastPinged;
         /// <summary>When the client noticed its silence.</summary>
         public double? Suspected;
@@ -41,6 +43,8 @@ namespace ZoneDb
         const double MovesApart = 1000;
         /// <summary>For this long after a move, a redirect is part of it. Gateways are still sharing out the stopped one's region.</summary>
         const double MoveSettles = 15000;
+        /// <summary>How long a sign-in library may go on giving a stale credential, as after the device has slept.</summary>
+        const double StaleCredentialFor = 60000;
 
         public readonly Attempts Attempts;
         public Connection Connection;
@@ -49,11 +53,17 @@ namespace ZoneDb
         public bool IsMoving;
         /// <summary>The last welcome named another history than the one before it.</summary>
         public bool HasChangedHistory;
+        /// <summary>The driver gets a credential from the application for each round of attempts.</summary>
+        public bool RenewsCredential;
 
         readonly Options options;
         int connections;
         double movedAt = double.NegativeInfinity, evictedAt = double.NegativeInfinity;
         bool isAwaitingCredential;
+        /// <summary>Whether the client has been welcomed since it went online.</summary>
+        bool wasWelcomed;
+        /// <summary>When the first credential since then, or since the last welcome, was refused.</summary>
+        double? firstRefused;
 
         public Link(Options options, Func<double> random, List<Effect> effects)
         {
@@ -66,6 +76,14 @@ namespace ZoneDb
         public bool IsOpen => Connection != null;
         public bool IsWelcomed => IsOpen && Connection.IsWelcomed;
         public bool IsDialling => Attempts.Pending.Count > 0;
+
+        public void GoOnline(double now)
+        {
+            IsOnline = true;
+            wasWelcomed = false;
+            firstRefused = null;
+            Connect(now);
+        }
 
         public void Connect(double now) => Attempts.Start(now, Connection?.Url);
 
@@ -113,6 +131,7 @@ namespace ZoneDb
                 Url = attempt.Url,
                 SendingTime = 1000.0 * Math.Min(bytes / SlowestLinkBytesASecond, mostSeconds),
                 SlowUntil = now - attempt.Started > SlowLinkAfter ? now + SlowLinkFor : now,
+                Grace = Math.Max(SilenceGrace, now - attempt.Started),
                 LastHeard = now,
                 LastPinged = now,
             };
@@ -127,8 +146,20 @@ namespace ZoneDb
             return isAgain;
         }
 
+        /// <summary>
+        /// Notes that a credential was refused, and returns whether no better one is to be expected.
+        /// An application that has only just gone online is waiting for the verdict, and gets it sooner.
+        /// </summary>
+        public bool IsRefusedForGood(double now)
+        {
+            firstRefused = firstRefused ?? now;
+            return !RenewsCredential || now - firstRefused.Value >= (wasWelcomed ? StaleCredentialFor : options.ConnectLimit);
+        }
+
         public void OnWelcome()
         {
+            wasWelcomed = true;
+            firstRefused = null;
             Connection.IsWelcomed = true;
             IsMoving = HasChangedHistory = false;
             Attempts.FailuresInARow = 0;
@@ -167,7 +198,7 @@ namespace ZoneDb
             var silence = IsOpen ? DueToSilence(now) : Due.Nothing;
             if (silence != Due.Nothing) return silence;
             if (IsMoving && !IsOpen && isAwaitingCredential && movedAt + options.ConnectLimit <= now) return Due.GiveUpMove;
-            if (!isAwaitingCredential && IsDialling && Attempts.Pending[0].Started + options.ConnectLimit <= now) return Due.GiveUpAttempt;
+            if (!isAwaitingCredential && IsDialling && Attempts.Pending[0].Started + Attempts.Limit <= now) return Due.GiveUpAttempt;
             if ((!isAwaitingCredential || !IsDialling) && Attempts.NextAt <= now) return Due.Connect;
             if (!IsOpen || now < Connection.LastPinged + PingEvery) return Due.Nothing;
             Connection.LastPinged = now;
@@ -177,13 +208,13 @@ namespace ZoneDb
         Due DueToSilence(double now)
         {
             double giveUpAt, suspectAt = Connection.LastHeard + options.SilenceLimit;
-            if (!IsWelcomed) giveUpAt = Connection.LastHeard + options.ConnectLimit + Connection.SendingTime;
+            if (!IsWelcomed) giveUpAt = Connection.LastHeard + Attempts.Limit + Connection.SendingTime;
             else if (Connection.Suspected.HasValue)
             {
                 double suspected = Connection.Suspected.Value;
-                giveUpAt = suspected + (suspected < Connection.SlowUntil ? SilenceGrace : options.ConnectLimit);
+                giveUpAt = suspected + (suspected < Connection.SlowUntil ? Connection.Grace : Attempts.Limit);
             }
-            else if (options.AttemptsAtOnce < 2) giveUpAt = suspectAt + SilenceGrace;
+            else if (options.AttemptsAtOnce < 2) giveUpAt = suspectAt + Connection.Grace;
             else return suspectAt <= now ? Due.Suspect : Due.Nothing;
             return giveUpAt <= now ? Due.GiveUp : Due.Nothing;
         }

@@ -55,7 +55,7 @@ impl Builder {
     }
 
     /// Is asked for a JWT before each connection, and holds up the client while it runs. A connection ends when its
-    /// JWT expires, and only with a new one can the client resume.
+    /// JWT expires, and only with a new one can the client resume. If a JWT is refused, it is asked again for a while.
     pub fn renew_credential(mut self, renew: impl FnMut() -> String + Send + 'static) -> Self {
         self.hooks.renew = Some(Box::new(renew));
         self
@@ -96,8 +96,12 @@ impl Builder {
         // Other players choose some of the keys that a client holds. An earlier client may have drawn the seed.
         let _ = zonedb_model::seed_tables([(); 2].map(|()| u64::from_le_bytes(super::socket::random())));
         let dialler = Dialler::new(&self.config.gateways, &self.authorities).map_err(Error::Unreachable)?;
+        let mut core = Core::new(self.config);
+        if self.hooks.renew.is_some() {
+            core.expect_renewals();
+        }
         let state = State {
-            core: Core::new(self.config),
+            core,
             reading: true,
             abandoned: false,
             answers: Default::default(),

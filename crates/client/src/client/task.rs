@@ -219,7 +219,9 @@ impl Task {
                 return Ok(());
             }
         }
-        self.shared.lock().core.on_activity(self.shared.now());
+        let (core, now) = (&mut self.shared.lock().core, self.shared.now());
+        core.on_activity(now);
+        core.on_decoded(now, self.connection.codec.is_mid_message());
         Ok(())
     }
 

@@ -2,6 +2,8 @@
 //!
 //! Attempts are made in rounds. A round starts one attempt, and adds another whenever the last has been slow, as
 //! Happy Eyeballs does (RFC 8305). The first socket to open wins. If all of them fail, the client backs off.
+//!
+//! A slow path looks like a dead server, so the time that an attempt may take follows the path, as TCP's timeout does.
 
 use super::link::NEVER;
 use super::{Config, Effect, SocketId};
@@ -20,6 +22,8 @@ const STAGGER: Duration = Duration::from_millis(250);
 const FIRST_STAGGER: Duration = Duration::from_millis(500);
 /// For this long after a failure, an address is tried only after the others.
 const FAILURES_REMEMBERED: Duration = Duration::from_secs(60);
+/// An attempt gets at most this many times `Config::connect_limit`.
+const LIMIT_GROWTH_MAX: u32 = 4;
 
 pub(super) struct Attempts {
     random: SmallRng,
@@ -31,6 +35,8 @@ pub(super) struct Attempts {
     next_at: Moment,
     /// How long the first attempt of a round has to itself.
     stagger: Duration,
+    /// How long an attempt may need on this path, going by those that have opened or timed out.
+    needed: Duration,
     /// Each address that has failed lately, and when it last did.
     failures: Vec<(String, Moment)>,
     /// How many rounds and connections have failed since the last `Welcome`.
@@ -58,6 +64,7 @@ impl Attempts {
             left_in_round: 0,
             next_at: NEVER,
             stagger: FIRST_STAGGER,
+            needed: Duration::ZERO,
             failures: Vec::new(),
             failures_in_a_row: 0,
             sockets: 0,
@@ -67,6 +74,11 @@ impl Attempts {
 
     pub fn are_pending(&self) -> bool {
         !self.pending.is_empty()
+    }
+
+    /// How long a socket may take to open.
+    pub fn limit(&self, config: &Config) -> Duration {
+        self.needed.clamp(config.connect_limit, config.connect_limit.saturating_mul(LIMIT_GROWTH_MAX))
     }
 
     /// Starts an attempt at the most promising address: one that has no socket yet and has not failed, or else the
@@ -110,7 +122,7 @@ impl Attempts {
 
     /// The wait doubles with each pending attempt, since they may be slow because the servers have too many handshakes.
     fn schedule_next(&mut self, now: Moment, config: &Config) {
-        let stagger = (self.stagger * (1 << (self.pending.len() - 1).min(16))).min(config.connect_limit / 2);
+        let stagger = (self.stagger * (1 << (self.pending.len() - 1).min(16))).min(self.limit(config) / 2);
         self.next_at = if self.left_in_round > 0 { now + stagger } else { NEVER };
     }
 
@@ -128,8 +140,20 @@ impl Attempts {
         self.cancel(effects);
         // On a slow path every attempt is slow, and a second one would only cost the servers a handshake.
         self.stagger = STAGGER.max((now - winner.started) * 3 / 2);
+        self.needed = (now - winner.started) * 3;
         self.url.clone_from(&winner.url);
         Some(winner)
+    }
+
+    /// Doubles the limit, because the oldest attempt has reached it. If the limit grows, that attempt had less time
+    /// than the others will, so a round that goes on may start another in its place.
+    pub fn on_timeout(&mut self, now: Moment, config: &Config) {
+        let limit = self.limit(config);
+        self.needed = limit * 2;
+        if self.limit(config) > limit && self.pending.len() > 1 {
+            self.left_in_round += 1;
+            self.next_at = self.next_at.min(now + config.connect_limit / 2);
+        }
     }
 
     /// Ends a pending attempt, and goes straight on to an address that has not failed, if the round has room.
@@ -200,6 +224,6 @@ impl Attempts {
 
     /// The oldest pending attempt, and when it is to be given up.
     pub fn next_timeout(&self, config: &Config) -> Option<(SocketId, Moment)> {
-        self.pending.first().map(|attempt| (attempt.socket, attempt.started + config.connect_limit))
+        self.pending.first().map(|attempt| (attempt.socket, attempt.started + self.limit(config)))
     }
 }

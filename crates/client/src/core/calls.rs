@@ -11,6 +11,7 @@
 //! limit is counted for each row by itself, so that a stopped zone does not hold up the calls to other zones (L3).
 
 use super::link::NEVER;
+use super::loss_probe::LossProbe;
 use super::renumber::Renumbering;
 use super::{Config, Effect, Event, TooManyCalls};
 use std::collections::{BTreeMap, VecDeque};
@@ -41,6 +42,11 @@ pub(super) struct Calls {
     /// The last birth that a gateway has refused.
     refused_born: Timestamp,
     answered: Frontier,
+    /// All the time that long messages have taken to arrive. It counts against no call.
+    excused: Duration,
+    /// When the latest part of an unfinished message came.
+    last_part: Option<Moment>,
+    probe: LossProbe,
 }
 
 struct Unanswered {
@@ -51,6 +57,9 @@ struct Unanswered {
     born: Option<Timestamp>,
     row: Option<RowId>,
     attempts: u32,
+    /// When its latest attempt was sent.
+    sent: Moment,
+    /// It is given up `Calls::excused` after this.
     expires: Moment,
 }
 
@@ -82,7 +91,8 @@ impl Calls {
             return Err(TooManyCalls);
         }
         self.last_number += 1;
-        let (number, expires) = (self.last_number, now + config.call_limit);
+        let counted = Moment(now.0.saturating_sub(self.excused.as_micros() as u64));
+        let (number, expires) = (self.last_number, counted + config.call_limit);
         self.unanswered.push_back(Unanswered {
             number,
             name,
@@ -90,6 +100,7 @@ impl Calls {
             born: None,
             row: None,
             attempts: 0,
+            sent: now,
             expires,
         });
         Ok(number)
@@ -124,7 +135,7 @@ impl Calls {
             let oldest_in = |row| self.windows.get(&row).and_then(VecDeque::front).copied().unwrap_or(number);
             let settled_below = call.row.map_or(oldest, |row| oldest_in(Some(row)).min(oldest_in(None)));
             self.sent_through = number;
-            call.attempts += 1;
+            (call.attempts, call.sent) = (call.attempts + 1, now);
             effects.push_back(Effect::Send(ClientMessage::Call(Call {
                 number,
                 name: call.name.as_str().into(),
@@ -161,12 +172,13 @@ impl Calls {
         Event::Answer { number: call.number, answer }
     }
 
-    pub fn on_answer(&mut self, number: u64, mut answer: Answer) -> Option<Event> {
+    pub fn on_answer(&mut self, now: Moment, number: u64, mut answer: Answer) -> Option<Event> {
         if let Some((shard, position)) = answer.position() {
             self.answered.raise(shard, position);
         }
         let index = self.unanswered.binary_search_by_key(&number, |call| call.number).ok()?;
         let call = self.unanswered.remove(index)?;
+        self.probe.on_answer(now - call.sent);
         if matches!(&answer, Answer::Refused(why) if why.code == ErrorCode::Clock) {
             self.refused_born = call.born.unwrap_or_default();
         }
@@ -179,7 +191,7 @@ impl Calls {
     }
 
     pub fn on_disconnect(&mut self, resend: bool, events: &mut VecDeque<Event>) {
-        self.sent_through = 0;
+        (self.sent_through, self.last_part, self.probe) = Default::default();
         while let Some(call) = self.unanswered.pop_front_if(|call| !resend && call.attempts > 0) {
             events.push_back(self.end(call, Answer::Unknown));
         }
@@ -216,12 +228,31 @@ impl Calls {
         }
     }
 
+    pub fn on_received(&mut self, now: Moment, is_mid_message: bool) {
+        if let Some(before) = std::mem::replace(&mut self.last_part, is_mid_message.then_some(now)) {
+            self.excused += now - before;
+        }
+    }
+
     pub fn deadline(&self) -> Moment {
-        self.unanswered.front().map_or(NEVER, |call| call.expires)
+        self.unanswered.front().map_or(NEVER, |call| (call.expires + self.excused).min(self.ping_at()))
+    }
+
+    /// Only the last call that was sent needs a ping, and only if the server has answered all earlier ones.
+    fn ping_at(&self) -> Moment {
+        let call = self.unanswered.front().filter(|call| call.number == self.sent_through);
+        call.and_then(|call| Some(call.sent + self.probe.wait()?)).unwrap_or(NEVER)
+    }
+
+    pub fn ping_if_late(&mut self, now: Moment, effects: &mut VecDeque<Effect>) {
+        if self.ping_at() <= now {
+            self.probe.on_ping();
+            effects.push_back(Effect::Send(ClientMessage::Ping));
+        }
     }
 
     pub fn expire(&mut self, now: Moment, events: &mut VecDeque<Event>) {
-        while let Some(call) = self.unanswered.pop_front_if(|call| call.expires <= now) {
+        while let Some(call) = self.unanswered.pop_front_if(|call| call.expires + self.excused <= now) {
             let answer = match call.attempts {
                 0 => Answer::Refused(Error::new(ErrorCode::Unavailable, "no gateway could be reached")),
                 _ => Answer::Unknown,

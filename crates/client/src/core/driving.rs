@@ -66,6 +66,11 @@ impl Core {
         self.link.heard(now, &mut self.effects);
     }
 
+    /// For a driver that decodes by itself: a WebSocket message came, after which a long message is unfinished or not.
+    pub fn on_decoded(&mut self, now: Moment, is_mid_message: bool) {
+        self.calls.on_received(now, is_mid_message);
+    }
+
     /// While the driver is not reading, silence means nothing.
     pub fn set_reading(&mut self, now: Moment, reading: bool) {
         self.link.set_reading(now, reading, &self.config);
@@ -92,7 +97,7 @@ impl Core {
         while self.link.is_open() {
             match self.codec.next_message() {
                 Ok(Some(message)) => self.on_message(now, message, observer),
-                Ok(None) => return,
+                Ok(None) => return self.on_decoded(now, self.codec.is_mid_message()),
                 Err(_) => self.violated(now, Violation::Malformed, observer),
             }
         }
@@ -106,7 +111,7 @@ impl Core {
         match message {
             ServerMessage::Frame(frame) => self.on_frame(now, &frame, observer),
             ServerMessage::Answer { number, answer } => {
-                self.events.extend(self.calls.on_answer(number, answer));
+                self.events.extend(self.calls.on_answer(now, number, answer));
                 self.send_calls(now);
             }
             ServerMessage::Heartbeat => {}
@@ -119,11 +124,14 @@ impl Core {
             }
             ServerMessage::Redirect { url } => self.on_redirect(now, url),
             ServerMessage::Goodbye(error) => self.on_goodbye(now, error),
-            ServerMessage::Piece { bytes, last } => match self.codec.on_piece(&bytes, last) {
-                Ok(Some(whole)) => self.on_message(now, whole, observer),
-                Ok(None) => {}
-                Err(_) => self.violated(now, Violation::Malformed, observer),
-            },
+            ServerMessage::Piece { bytes, last } => {
+                self.on_decoded(now, !last);
+                match self.codec.on_piece(&bytes, last) {
+                    Ok(Some(whole)) => self.on_message(now, whole, observer),
+                    Ok(None) => {}
+                    Err(_) => self.violated(now, Violation::Malformed, observer),
+                }
+            }
         }
     }
 
@@ -138,7 +146,10 @@ impl Core {
             Some(Due::Connect) => self.link.connect(now, &self.config, &mut self.effects),
             Some(Due::Suspect) => self.link.suspect(now, &self.config, &mut self.effects),
             Some(Due::Ping) => self.effects.push_back(Effect::Send(ClientMessage::Ping)),
-            Some(Due::GiveUpAttempt(socket)) => self.fail_attempt(now, socket, Disconnect::Silent),
+            Some(Due::GiveUpAttempt(socket)) => {
+                self.link.attempts.on_timeout(now, &self.config);
+                self.fail_attempt(now, socket, Disconnect::Silent);
+            }
             Some(Due::GiveUpMove) => {
                 self.link.is_moving = false;
                 self.events.push_back(Event::Disconnected(Disconnect::Silent));
@@ -151,6 +162,7 @@ impl Core {
         }
         self.calls.expire(now, &mut self.events);
         self.send_calls(now);
+        self.calls.ping_if_late(now, &mut self.effects);
         self.deadline()
     }
 
@@ -249,7 +261,8 @@ impl Core {
         let is_final = match error.code {
             // The last player's token may be too large for this one. The next `Hello` goes without it.
             ErrorCode::Protocol if self.has_offered_token => self.stream.token().is_some(),
-            ErrorCode::Protocol | ErrorCode::Unauthorized | ErrorCode::Forbidden => true,
+            ErrorCode::Protocol | ErrorCode::Forbidden => true,
+            ErrorCode::Unauthorized => self.link.is_refused_for_good(now, &self.config),
             ErrorCode::Limit => self.link.is_welcomed() && self.link.is_evicted_again(now),
             _ => false,
         };

@@ -15,6 +15,7 @@ pub(super) const NEVER: Moment = Moment(u64::MAX);
 /// A client that is evicted twice within this time is competing with live connections, and not with dead ones.
 const EVICTIONS_APART: Duration = Duration::from_secs(60);
 /// How long a silent connection is kept beyond `Config::silence_limit` by a client that dials nothing meanwhile.
+/// It is kept for as long as its handshake took if that is longer, since a lost packet costs round trips too.
 const SILENCE_GRACE: Duration = Duration::from_millis(500);
 /// A handshake or a silence that is longer than this shows that the link is slow. For the next `SLOW_LINK_FOR` the
 /// client then dials nothing before it gives a silent connection up, because the handshakes would share that link.
@@ -24,6 +25,8 @@ const SLOW_LINK_FOR: Duration = Duration::from_secs(10);
 const MOVES_APART: Duration = Duration::from_secs(1);
 /// For this long after a move, a `Redirect` is part of it. Gateways are still sharing out the stopped one's region.
 const MOVE_SETTLES: Duration = Duration::from_secs(15);
+/// How long a sign-in library may go on giving a stale credential, as after the device has slept.
+const STALE_CREDENTIAL_FOR: Duration = Duration::from_secs(60);
 
 pub(super) struct Link {
     pub attempts: Attempts,
@@ -32,6 +35,12 @@ pub(super) struct Link {
     pub is_moving: bool,
     /// The last `Welcome` named another history than the one before it.
     pub has_changed_history: bool,
+    /// The driver gets a credential from the application for each round of attempts.
+    pub renews_credential: bool,
+    /// Whether the client has been welcomed since it went online.
+    was_welcomed: bool,
+    /// When the first credential since then, or since the last `Welcome`, was refused.
+    first_refused: Option<Moment>,
     connection: Option<Connection>,
     connections: u64,
     last_move: Option<Moment>,
@@ -46,8 +55,10 @@ struct Connection {
     socket: SocketId,
     url: String,
     is_welcomed: bool,
-    /// How much longer than `Config::connect_limit` its `Hello` may take.
+    /// How much longer than an attempt its `Hello` may take.
     sending_time: Duration,
+    /// At least `SILENCE_GRACE`.
+    grace: Duration,
     last_heard: Moment,
     last_pinged: Moment,
     /// When the client noticed its silence.
@@ -72,6 +83,9 @@ impl Link {
             is_online: false,
             is_moving: false,
             has_changed_history: false,
+            renews_credential: false,
+            was_welcomed: false,
+            first_refused: None,
             connection: None,
             connections: 0,
             last_move: None,
@@ -97,6 +111,11 @@ impl Link {
 
     pub fn is_welcomed(&self) -> bool {
         self.connection.as_ref().is_some_and(|connection| connection.is_welcomed)
+    }
+
+    pub fn go_online(&mut self, now: Moment, config: &Config, effects: &mut VecDeque<Effect>) {
+        (self.is_online, self.was_welcomed, self.first_refused) = (true, false, None);
+        self.connect(now, config, effects);
     }
 
     pub fn connect(&mut self, now: Moment, config: &Config, effects: &mut VecDeque<Effect>) {
@@ -174,6 +193,7 @@ impl Link {
             url: attempt.url,
             is_welcomed: false,
             sending_time: Duration::from_secs((bytes / SLOWEST_LINK_BYTES_A_SECOND).min(most_seconds) as u64),
+            grace: SILENCE_GRACE.max(now - attempt.started),
             last_heard: now,
             last_pinged: now,
             suspected: None,
@@ -195,7 +215,15 @@ impl Link {
         self.evicted.replace(now).is_some_and(|before| now - before < EVICTIONS_APART)
     }
 
+    /// Notes that a credential was refused, and returns whether no better one is to be expected.
+    /// An application that has only just gone online is waiting for the verdict, and gets it sooner.
+    pub fn is_refused_for_good(&mut self, now: Moment, config: &Config) -> bool {
+        let patience = if self.was_welcomed { STALE_CREDENTIAL_FOR } else { config.connect_limit };
+        !self.renews_credential || now - *self.first_refused.get_or_insert(now) >= patience
+    }
+
     pub fn on_welcome(&mut self) {
+        (self.was_welcomed, self.first_refused) = (true, None);
         self.connection.iter_mut().for_each(|connection| connection.is_welcomed = true);
         (self.is_moving, self.has_changed_history, self.attempts.failures_in_a_row) = (false, false, 0);
     }
@@ -246,7 +274,8 @@ impl Link {
     /// What will be due when, in the order of precedence. While the driver is not reading, no socket is late.
     fn timers(&self, config: &Config) -> impl Iterator<Item = (Moment, Due)> + use<> {
         let (connection, attempts) = (self.connection.as_ref(), &self.attempts);
-        let silence = connection.filter(|_| self.reading).map(|connection| connection.silence_timer(config));
+        let silence =
+            connection.filter(|_| self.reading).map(|connection| connection.silence_timer(attempts, config));
         let is_stranded = self.is_moving && connection.is_none() && self.is_awaiting_credential;
         let stranded =
             self.last_move.filter(|_| is_stranded).map(|at| (at + config.connect_limit, Due::GiveUpMove));
@@ -261,15 +290,15 @@ impl Link {
 }
 
 impl Connection {
-    fn silence_timer(&self, config: &Config) -> (Moment, Due) {
+    fn silence_timer(&self, attempts: &Attempts, config: &Config) -> (Moment, Due) {
         let limit = self.last_heard + config.silence_limit;
         match self.suspected {
             _ if !self.is_welcomed => {
-                (self.last_heard + config.connect_limit + self.sending_time, Due::GiveUp)
+                (self.last_heard + attempts.limit(config) + self.sending_time, Due::GiveUp)
             }
-            Some(since) if since < self.slow_until => (since + SILENCE_GRACE, Due::GiveUp),
-            Some(since) => (since + config.connect_limit, Due::GiveUp),
-            None if config.attempts_at_once < 2 => (limit + SILENCE_GRACE, Due::GiveUp),
+            Some(since) if since < self.slow_until => (since + self.grace, Due::GiveUp),
+            Some(since) => (since + attempts.limit(config), Due::GiveUp),
+            None if config.attempts_at_once < 2 => (limit + self.grace, Due::GiveUp),
             None => (limit, Due::Suspect),
         }
     }

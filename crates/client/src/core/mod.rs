@@ -8,6 +8,7 @@ mod attempts;
 mod calls;
 mod driving;
 mod link;
+mod loss_probe;
 mod renumber;
 mod rows;
 mod stream;
@@ -87,8 +88,8 @@ impl Core {
     /// Connects at once if it was offline, and from then on keeps connected.
     pub fn go_online(&mut self, now: Moment) {
         if !self.link.is_online {
-            (self.link.is_online, self.stopped) = (true, None);
-            self.link.connect(now, &self.config, &mut self.effects);
+            self.stopped = None;
+            self.link.go_online(now, &self.config, &mut self.effects);
         }
     }
 
@@ -138,6 +139,11 @@ impl Core {
         if !credential.is_empty() {
             self.config.credential = credential;
         }
+    }
+
+    /// The driver will call `set_credential` before each round of attempts, so one that is refused may only be stale.
+    pub fn expect_renewals(&mut self) {
+        self.link.renews_credential = true;
     }
 
     /// The token with the results that it stands for.

@@ -28,9 +28,11 @@ pub struct Config {
     /// another socket opens, or after `connect_limit`, unless it hears from it first. With one socket, or on a slow
     /// link, it instead waits half a second more, and then gives the gateway up before it dials.
     pub silence_limit: Duration,
-    /// How long a socket may take to open, and then a gateway to send its first bytes.
+    /// How long a socket may take to open, and then a gateway to send its first bytes. On a slow path the client
+    /// allows up to four times as long.
     pub connect_limit: Duration,
     /// How long a call may go unanswered. It then ends as unknown, or as refused if it was never sent.
+    /// The time that a long message takes to arrive is not counted, since the answer may be behind it.
     pub call_limit: Duration,
     /// How many calls may be unanswered or waiting for a connection.
     pub unanswered_limit: usize,

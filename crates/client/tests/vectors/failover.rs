@@ -34,7 +34,9 @@ fn silences() -> [Scene; 5] {
     paused.delayed(9000).wait(999).wait(1).delayed(9000).wait(0).wait(249).receive(ServerMessage::Heartbeat);
 
     let mut balancer = watching("a lone address is dialled again at once, and raced against itself", true, 1);
-    for ms in [1000, 249, 1, 499, 1, 999, 1, 249, 1, 0, 250, 500, 1000, 0] {
+    for ms in
+        [1000, 249, 1, 499, 1, 999, 1, 249, 1, 0, 250, 500, 1000, 0, 500, 0, 1000, 3500, 1000, 3000, 3000, 0]
+    {
         balancer.wait(ms);
     }
     balancer.step("open").welcome(7);

@@ -6,6 +6,7 @@ mod failover;
 mod histories;
 mod misfits;
 mod ordered;
+mod real_links;
 mod recorder;
 mod short_forms;
 mod version_2;
@@ -441,6 +442,7 @@ fn the_shared_vectors_are_what_this_client_does() {
         .chain(slow_starts())
         .chain([bad_arguments(), settling(), rare_seals()])
         .chain(failover::scenes())
+        .chain(real_links::scenes())
         .chain(version_2::scenes())
         .chain([ordered::scene()])
         .chain(histories::scenes())

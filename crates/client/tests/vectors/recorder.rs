@@ -180,6 +180,7 @@ impl Scene {
             "closed" => self.core.on_closed(self.now, self.core.latest_socket()),
             "save" => self.saved = Some(self.core.save()),
             "restore" => self.core.restore(self.saved.take().unwrap()),
+            "renewing" => self.core.expect_renewals(),
             "discard" => self.core.discard_token(),
             _ => panic!("there is no step {what}"),
         }

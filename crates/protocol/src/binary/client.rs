@@ -76,6 +76,11 @@ impl ClientCodec {
         }
     }
 
+    /// Whether some pieces of a long message have come, and not its last.
+    pub fn is_mid_message(&self) -> bool {
+        !self.pieces.0.is_empty()
+    }
+
     /// For a driver that has decoded a `Piece` by itself.
     pub fn on_piece(&mut self, bytes: &[u8], last: bool) -> Result<Option<ServerMessage>, Malformed> {
         self.pieces.add(bytes, last)?.map(|whole| self.decode_joined(&whole)).transpose()
