@@ -35,7 +35,9 @@ fn fetch<T: DeserializeOwned>(store: &dyn Store, name: &str) -> Result<Found<(Hi
 
 fn decode<T: DeserializeOwned>(name: &str, object: Found<Bytes>) -> Result<Found<(HistoryId, T)>> {
     match object.and_then(|object| objects::decode(name, &object)) {
-        Err(newer @ Defect::Newer(_)) => Err(Error::Unusable(format!("the backup's `{name}` {newer}"))),
+        Err(newer @ (Defect::Newer(_) | Defect::Unsupported(_))) => {
+            Err(Error::Unusable(format!("the backup's `{name}` {newer}")))
+        }
         other => Ok(other),
     }
 }

@@ -4,6 +4,7 @@ use crate::replay::{Attempt, Culprit, Failure};
 use crate::{Backup, Error, Result, show_time};
 use zonedb_format::backup::objects::Landmark;
 use zonedb_format::map::{Map, World};
+use zonedb_format::versions::{ClusterVersion, Release};
 use zonedb_model::Timestamp;
 use zonedb_model::schema::Game;
 use zonedb_shard::Shard;
@@ -27,6 +28,8 @@ pub struct Restored {
     pub time: Timestamp,
     /// That of the world's map. A backup of an earlier release has none.
     pub ticks_from: Option<Timestamp>,
+    /// The version that the cluster had.
+    pub cluster_version: ClusterVersion,
     /// The version of `game`. No shard has used a later one.
     pub game_version: u64,
     /// The game at that time.
@@ -41,8 +44,16 @@ impl Restored {
     /// The world that `shards` make, which were read from the disks of the cluster with this map. It mends them.
     pub fn salvaged(map: &Map, shards: Vec<Shard>, time: Timestamp, warnings: Vec<String>) -> Self {
         let (world, game_version, game) = (map.world.clone(), map.game_version, Game::clone(&map.game));
-        let mut restored =
-            Self { world, time, ticks_from: map.ticks_from, game_version, game, shards, warnings };
+        let mut restored = Self {
+            world,
+            time,
+            ticks_from: map.ticks_from,
+            cluster_version: map.cluster_version,
+            game_version,
+            game,
+            shards,
+            warnings,
+        };
         restored.warnings.extend(Shard::reconcile(&mut restored.shards));
         restored
     }
@@ -51,6 +62,7 @@ impl Restored {
     pub fn complete_map(&self, map: &mut Map) {
         (map.game_version, map.game) = (self.game_version, self.game.clone().into());
         map.ticks_from = self.ticks_from;
+        map.cluster_version = self.cluster_version.max(Release::running().oldest);
         // The shared shard, if there is one, begins beside the first zone.
         map.placements.resize(self.shards.len(), map.placements[0].clone());
         // At version 1 the founders of a shard would begin it empty if none of them had its state.
@@ -213,6 +225,7 @@ impl Backup<'_> {
                         world,
                         time: point.time,
                         ticks_from: segment.ticks_from,
+                        cluster_version: segment.cluster_version,
                         game_version,
                         game,
                         shards,

@@ -3,6 +3,7 @@
 use crate::{curve, placement};
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::map::{Group, Holds, Map, Member, Placement, World};
+use zonedb_format::versions::Release;
 use zonedb_model::{NodeId, Point, ReplicaId, ShardId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,6 +38,7 @@ pub fn found(world: World, nodes: BTreeMap<NodeId, Member>) -> Result<Map, Found
     let mut map = Map {
         version: 1,
         ticks_from: Some(Timestamp(0)),
+        cluster_version: Release::running().newest,
         world,
         nodes,
         gateways: BTreeMap::new(),

@@ -15,6 +15,7 @@ mod placement;
 mod planner;
 mod regions;
 mod state;
+mod upgrades;
 
 pub use founding::{FoundingError, found};
 pub use planner::{Effect, ORDER_KEPT_FOR, Planner, Settings};

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_format::map::{GatewayReport, Group, Map, Placement};
 use zonedb_format::operator::{Disk, NodeReport, ReplicaReport, Role};
+use zonedb_format::versions::Release;
 use zonedb_model::clocks::ClockDoubt;
 use zonedb_model::{FastMap, GatewayId, Moment, NodeId, Position, ReplicaId, ShardId};
 
@@ -39,6 +40,7 @@ pub enum Health {
 
 struct NodeNews {
     heard: Moment,
+    release: Release,
     /// When it last reported a disk that could be written to.
     useful: Moment,
     well_from: Moment,
@@ -89,6 +91,8 @@ pub struct News {
     nodes: FastMap<NodeId, NodeNews>,
     groups: FastMap<Group, GroupNews>,
     gateways: BTreeMap<GatewayId, (Moment, GatewayReport)>,
+    /// The backup agent's release, when a node last heard it, and until when the agent counts as running.
+    backup: Option<(Release, Moment, Moment)>,
 }
 
 impl News {
@@ -99,6 +103,7 @@ impl News {
             groups: FastMap::default(),
             gateways: BTreeMap::new(),
             signs_of_life: BTreeMap::new(),
+            backup: None,
         }
     }
 
@@ -106,8 +111,16 @@ impl News {
         if self.nodes.len() >= REPORTERS_MAX {
             return;
         }
+        if let Some(backup) = report.backup.as_deref().filter(|it| it.silence <= it.status.age_limit) {
+            let heard = Moment(now.0.saturating_sub(backup.silence.as_micros() as u64));
+            let until = Moment(heard.0.saturating_add(backup.status.age_limit.as_micros() as u64));
+            if self.backup.is_none_or(|(_, known, _)| known < heard) {
+                self.backup = Some((backup.status.release, heard, until));
+            }
+        }
         let first = NodeNews {
             heard: now,
+            release: report.release,
             useful: self.listening_since,
             well_from: now + STEADY_AFTER,
             disk: report.disk,
@@ -126,6 +139,7 @@ impl News {
             node.useful = now;
         }
         (node.heard, node.disk, node.is_joining) = (now, report.disk, report.is_joining);
+        node.release = report.release;
         // A node that has only heard too few clocks is likely to hear more soon, and its writers flee meanwhile.
         node.writes_badly = report.is_slow
             || report.clock_doubt.as_deref().is_some_and(|it| !matches!(it, ClockDoubt::Unheard { .. }));
@@ -242,6 +256,21 @@ impl News {
     /// Each gateway's last report.
     pub fn gateways(&self) -> impl Iterator<Item = &GatewayReport> + Clone {
         self.gateways.values().map(|(_, report)| report)
+    }
+
+    /// The same, with when each came.
+    pub fn gateway_reports(&self) -> impl Iterator<Item = &(Moment, GatewayReport)> {
+        self.gateways.values()
+    }
+
+    /// A node's release, and when it last reported that.
+    pub fn node_release(&self, node: NodeId) -> Option<(Release, Moment)> {
+        self.nodes.get(&node).map(|news| (news.release, news.heard))
+    }
+
+    /// The same for the backup agent, if one is running.
+    pub fn backup_release(&self, now: Moment) -> Option<(Release, Moment)> {
+        self.backup.filter(|(.., until)| now <= *until).map(|(release, heard, _)| (release, heard))
     }
 
     pub fn has_heard(&self, gateway: GatewayId) -> bool {

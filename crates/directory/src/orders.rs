@@ -144,6 +144,7 @@ pub fn as_command(map: &Map, order: &DirectoryOrder) -> Option<Command> {
             "drain",
             format!("{} {} to be emptied", names(nodes), if nodes.len() == 1 { "is" } else { "are" }),
         ),
+        DirectoryOrder::Finalize(version) => ("finalize", format!("cluster version {version}")),
         _ => return None,
     };
     Some(Command::new(map.version + 1, name, &details))

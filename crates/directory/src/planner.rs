@@ -6,6 +6,7 @@ use crate::news::{Health, News, SILENT_AFTER};
 use crate::orders::{self, Verdict};
 use crate::placement::Placer;
 use crate::regions::Surveyor;
+use crate::upgrades::{self, Finalizing};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use zonedb_format::Peer;
 use zonedb_format::command::Command;
 use zonedb_format::map::{Delta, Edit, GATEWAY_HOLD, GatewayEntry, GatewayReport, Map, PARTITION_HOLD};
 use zonedb_format::operator::{DirectoryOrder, GatewayLoad, NodeReport, Overview, Response};
+use zonedb_format::rehearsal::Novelty;
 use zonedb_model::schema::Game;
 use zonedb_model::{GatewayId, Grid, LEASE, Moment, NodeId, ShardId, Timestamp, codec, rare};
 
@@ -58,6 +60,7 @@ pub struct Planner {
     news: News,
     placer: Placer,
     surveyor: Surveyor,
+    finalizing: Finalizing,
     orders: Vec<OpenOrder>,
     /// The version that was last proposed, and when to give up on it.
     proposed: (u64, Moment),
@@ -96,6 +99,7 @@ impl Planner {
             news: News::new(now),
             placer: Placer::default(),
             surveyor: Surveyor::default(),
+            finalizing: Finalizing::default(),
             orders: Vec::new(),
             proposed: (0, now),
             listing_version: 0,
@@ -193,6 +197,7 @@ impl Planner {
             edits.extend(self.placer.plan(now, map, &self.news, &self.settings));
         }
         if !edits.is_empty() {
+            edits.extend(Novelty::allowed_at(map.cluster_version).map(Edit::Rehearsal));
             let delta = Delta { history: map.world.history, version: map.version + 1, edits };
             if delta.edits.iter().any(|edit| matches!(edit, Edit::Gateway(_, Some(_)))) {
                 self.listing_version = delta.version;
@@ -224,6 +229,7 @@ impl Planner {
                 },
                 DirectoryOrder::Drain { node, draining } => orders::drain(map, &[*node], *draining, is_lost),
                 DirectoryOrder::DrainAll(nodes) => orders::drain(map, nodes, true, is_lost),
+                DirectoryOrder::Finalize(version) => self.finalizing.judge(now, map, &self.news, *version),
                 DirectoryOrder::Record(Command { id, name, details, .. }) => {
                     edits.push(self.record(map, Command::new(*id, name, details)));
                     Verdict::Answer(Response::Pending)
@@ -351,6 +357,7 @@ impl Planner {
             self.news.gateways().filter(|report| self.news.gateway_silence(now, report.id) <= SILENT_AFTER);
         Overview {
             map_version: map.version,
+            releases: upgrades::releases(now, map, &self.news),
             loads: map.shards().filter_map(load).filter(|(_, load)| *load > 0).collect(),
             gateways: heard
                 .map(|it| GatewayLoad {

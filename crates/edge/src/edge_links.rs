@@ -53,6 +53,8 @@ pub enum Input {
     Usable(EdgeId, Vec<GatewayId>),
     /// A client of this edge that no region claims belongs to the one of these that bids highest for its session.
     Spread(EdgeId, Vec<GatewayId>),
+    /// The URL and the release of this edge's process.
+    Release(EdgeId, String, zonedb_format::versions::Release),
     /// This edge's channel has ended, and so have all its clients.
     EdgeGone(EdgeId),
 }
@@ -343,6 +345,10 @@ impl EdgeLinks {
             }
             Up::Usable(gateways) => self.inputs.push_back(Input::Usable(edge, gateways)),
             Up::Spread(gateways) => self.inputs.push_back(Input::Spread(edge, gateways)),
+            Up::Release(mut url, release) => {
+                url.truncate(url.floor_char_boundary(EDGE_URL_BYTES_MAX));
+                self.inputs.push_back(Input::Release(edge, url, release))
+            }
             Up::EdgeLoad(load) if load.url.len() > EDGE_URL_BYTES_MAX => {}
             Up::EdgeLoad(load) => self.on_load(edge, load),
         }

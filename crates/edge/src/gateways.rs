@@ -10,11 +10,14 @@ use std::sync::Arc;
 use zonedb_format::Peer;
 use zonedb_format::edge::{ChannelId, EdgeMessage, GatewayList};
 use zonedb_format::map::{EDGE_HOLD, GatewayEntry, Share};
+use zonedb_format::versions::Release;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::{EdgeId, GatewayId, HistoryId, Moment, SessionId};
 
 pub struct Gateways {
+    /// Where clients reach the edge.
+    pub own_url: String,
     edge: EdgeId,
     limits: Limits,
     all: BTreeMap<GatewayId, Gateway>,
@@ -106,6 +109,7 @@ impl Gateways {
         let all = BTreeMap::new();
         Self {
             edge,
+            own_url: String::new(),
             limits,
             all,
             map_version: 0,
@@ -262,6 +266,9 @@ impl Gateways {
             let [usable, spread] = lists.clone();
             gateway.channel.sender.send_control(&Up::Usable(usable));
             gateway.channel.sender.send_control(&Up::Spread(spread));
+            if self.home.is_none() && self.edge.thread_index() == 0 {
+                gateway.channel.sender.send_control(&Up::Release(self.own_url.clone(), Release::running()));
+            }
         }
     }
 

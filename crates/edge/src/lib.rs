@@ -27,4 +27,6 @@ pub use edge_links::{EdgeLinks, Input};
 pub use limits::{CLOCKS_DIFFER_BY, Limits};
 pub use link::Admission;
 pub use link::Reach;
+#[doc(hidden)]
+pub use link::{Down, Up};
 pub use session::{household, is_first, is_move, key_unconfirmed};

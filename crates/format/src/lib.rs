@@ -7,7 +7,7 @@
 //! | A replica's log | [`record`], whose batches are in [`log`] and whose commands for the directory are in [`map`] |
 //! | The rest of a data folder | [`label`], [`replica`], [`map::checkpoint`], [`trust`], [`fencing::IncarnationTable`] |
 //! | A backup | [`backup::objects`] |
-//! | The messages between servers | [`Message`], and [`replication`] for those between nodes |
+//! | The messages between servers | [`handshake`], then [`Message`], and [`replication`] for those between nodes |
 //!
 //! Values are encoded by position, so a stored enum gains variants only at its end, and a stored struct needs a
 //! [migration](migrations) to gain a field. [`versions`] numbers the formats, and `tests/golden` pins their bytes.
@@ -19,6 +19,7 @@ pub mod edge;
 pub mod feed;
 mod feed_filter;
 pub mod fencing;
+pub mod handshake;
 pub mod label;
 pub mod leg;
 pub mod log;
@@ -30,6 +31,7 @@ pub mod minting;
 pub mod operator;
 pub mod record;
 pub mod registry;
+pub mod rehearsal;
 pub mod replica;
 pub mod replication;
 pub mod request;

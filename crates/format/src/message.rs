@@ -60,7 +60,7 @@ pub enum Message {
     PresenceReport(PresenceReport),
     PresenceAck(PresenceAck),
     /// To the directory's writer, which answers `ReportTaken`.
-    NodeReport(NodeReport),
+    NodeReport(Box<NodeReport>),
     ReportTaken {
         map_version: u64,
         /// The directory has a gateway to put on the map, and cannot commit that.
@@ -99,6 +99,10 @@ pub enum Message {
         session: SessionId,
         number: u64,
     },
+    /// The sender's cluster has this version. It comes before anything of that version, and the network itself takes it.
+    ClusterVersion(zonedb_model::HistoryId, crate::versions::ClusterVersion),
+    /// Reserved for tests of upgrades. It asks nothing of its receiver.
+    Rehearsal(crate::rehearsal::Novelty),
     Detour(crate::detour::Detour),
     /// From a gateway's thread to a node, which answers `CheckedUp`. `sent` is by the gateway's steady clock, in microseconds.
     Checkup {

@@ -6,6 +6,7 @@ use crate::backup::{BackupOrder, BackupReport, BackupResponse};
 use crate::command::Command;
 use crate::map::{Group, Map, Member};
 use crate::shared::{Page, PageRequest};
+use crate::versions::{ClusterVersion, Release};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
@@ -60,6 +61,8 @@ pub enum DirectoryOrder {
     DrainAll(Vec<NodeId>),
     /// Gives the world its shared shard before it has a shared table. Answered with `Done` once that is on the map.
     AddSharedShard,
+    /// Raises the cluster's version to this one, if every server supports it. Answered with `Done` once that is on the map.
+    Finalize(ClusterVersion),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,6 +76,7 @@ pub enum Response {
         node: NodeId,
         member: Member,
         map_version: u64,
+        release: Release,
     },
     Report(Box<NodeReport>),
     Clock {
@@ -102,6 +106,7 @@ pub enum Response {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeReport {
     pub id: NodeId,
+    pub release: Release,
     pub map_version: u64,
     /// The game that it runs now.
     pub game_version: u64,
@@ -335,6 +340,8 @@ pub struct Overview {
     /// Transactions a second, for each shard that has any.
     pub loads: Vec<(ShardId, u32)>,
     pub gateways: Vec<GatewayLoad>,
+    /// The name and the release of each server that has lately been heard.
+    pub releases: Vec<(String, Release)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,8 +1,9 @@
 //! What a gateway knows of the edges through which its clients come.
 
 use crate::connection::ClientId;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use zonedb_format::map::Share;
+use zonedb_format::versions::Release;
 use zonedb_model::{EdgeId, FastMap, GatewayId, SessionId};
 
 #[derive(Default)]
@@ -11,6 +12,8 @@ pub struct Edges {
     usable: FastMap<EdgeId, Vec<GatewayId>>,
     /// The gateways over which each edge spreads the clients that no region claims.
     spread: FastMap<EdgeId, Vec<GatewayId>>,
+    /// The URL and the release of each edge process.
+    pub releases: BTreeMap<EdgeId, (String, Release)>,
     /// The edges whose windows are full, each with the clients whose turns have come meanwhile.
     congested: FastMap<EdgeId, Vec<ClientId>>,
     /// The same for the edges that can take no more long frames.
@@ -62,6 +65,7 @@ impl Edges {
     pub fn forget(&mut self, edge: EdgeId) {
         self.usable.remove(&edge);
         self.spread.remove(&edge);
+        self.releases.remove(&edge);
         self.congested.remove(&edge);
         self.laden.remove(&edge);
     }

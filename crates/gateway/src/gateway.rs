@@ -451,6 +451,7 @@ impl Gateway {
             Input::Usable(edge, gateways) => self.cx.edges.set_usable(edge, gateways),
             Input::Laden(edge, is_laden) => self.cx.edges.set_laden(edge, is_laden),
             Input::Spread(edge, gateways) => self.cx.edges.set_spread(edge, gateways),
+            Input::Release(edge, url, release) => _ = self.cx.edges.releases.insert(edge, (url, release)),
             Input::EdgeGone(edge) => self.cx.edges.forget(edge),
         }
     }
@@ -554,10 +555,13 @@ impl Gateway {
             .iter()
             .filter_map(Connection::zone)
             .for_each(|zone| *crowds.entry(zone).or_default() += 1);
+        let lists_edges = self.cx.config.id.thread_index() == 0;
         let report = GatewayReport {
             id: self.cx.config.id,
             url: if self.stopping_since.is_some() { String::new() } else { self.cx.config.url.clone() },
             edge_address: self.cx.config.edge_address.clone(),
+            release: zonedb_format::versions::Release::running(),
+            edges: self.cx.edges.releases.values().filter(|_| lists_edges).cloned().collect(),
             clients: self.clients.len() as u32,
             mirrors: self.services.as_ref().map_or(0, |services| services.feeds.len() as u32),
             client_cost,

@@ -15,6 +15,7 @@ pub fn context() -> Context {
     let map = Map {
         version: 1,
         ticks_from: None,
+        cluster_version: Default::default(),
         world: World { history: HistoryId(1), grid, replicas: 3, retention: Duration::from_secs(60) },
         nodes: BTreeMap::new(),
         gateways: BTreeMap::new(),

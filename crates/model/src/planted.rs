@@ -112,6 +112,10 @@ pub enum Bug {
     ForgetEventsInNewMirror,
     /// A restore takes a cut in which a sender has forgotten an envelope that its receiver has not taken.
     CutIgnoresAcks,
+    /// A new release writes its new record and message before the upgrade is finalized.
+    WriteNewRecordBeforeFinalizing,
+    /// The directory finalizes an upgrade without waiting for the servers that it has not heard.
+    FinalizeWithoutSilentServers,
     /// A call or query that requires a role takes any caller.
     IgnoreRequiredRoles,
     /// A gateway welcomes a client without waiting for `onAdmit`.
@@ -141,7 +145,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 66] = [
+    pub const ALL: [Self; 68] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -197,6 +201,8 @@ impl Bug {
         Self::LogEventWhereEmitted,
         Self::ForgetEventsInNewMirror,
         Self::CutIgnoresAcks,
+        Self::WriteNewRecordBeforeFinalizing,
+        Self::FinalizeWithoutSilentServers,
         Self::IgnoreRequiredRoles,
         Self::WelcomeBeforeAdmission,
         Self::SendKickOnce,

@@ -2,25 +2,27 @@
 //!
 //! ```text
 //! dialler ── Hello ──────────────▶ node
-//!         ◀─ Hello ───────────────
-//!         ── proof ──────────────▶
+//!         ◀─ Hello, Versions ─────
+//!         ── Versions, proof ────▶
 //!         ◀─ proof, or a refusal ─
 //! ```
 //!
-//! A proof is an HMAC of both hellos, its sender's side and the TLS session, so it cannot be replayed,
+//! A proof is an HMAC of all those notes, its sender's side and the TLS session, so it cannot be replayed,
 //! reflected or relayed. Its key is the admin token if the dialler is an operator, and otherwise the
 //! cluster's secret. The dialler goes first, so that a stranger is given nothing to guess against.
 //!
 //! While a secret is rotated, the dialler sends a proof for each one that it holds, and the node answers for those that
 //! it holds too.
+//!
+//! Each end compares the versions only once it has the other's proof, since a server stops on hearing that it is too old.
 
 use crate::link::Stream;
 use crate::tls::{self, Binding};
 use crate::{Config, Secret, random};
 use ring::digest::SHA256_OUTPUT_LEN;
 use ring::hmac;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -29,8 +31,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use zonedb_format::{Peer, versions};
-use zonedb_model::{HistoryId, NodeId, codec};
+use zonedb_format::Peer;
+use zonedb_format::handshake::{Hello, Refusal, Versions};
+use zonedb_format::versions::{ClusterVersion, HANDSHAKE, Release};
+use zonedb_model::{HistoryId, codec};
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 /// If a name has several addresses, each has this head start over the next.
@@ -38,36 +42,6 @@ const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(100);
 const GREET_WITHIN: Duration = Duration::from_secs(5);
 /// Not `tls::FIRST_BYTE`.
 const NOTE_MARK: u8 = b'z';
-
-/// Trying again will not help until somebody changes something.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Refusal {
-    #[error("the two ends are releases of zonedb that cannot work together: upgrade the older")]
-    Version,
-    #[error("the cluster's secret is wrong or missing: give the same --secret to every node and gateway")]
-    Secret,
-    #[error("the admin token is wrong or missing: give the cluster's with --admin-token")]
-    AdminToken,
-    #[error("the two ends are of different clusters: check --join, and that --data is this cluster's folder")]
-    OtherCluster,
-    #[error("the node takes only encrypted connections: use --encrypt always")]
-    Unencrypted,
-    #[error("node {0} is at that address now: check --id and --advertise")]
-    OtherNode(NodeId),
-    #[error("both ends have the same id: give each node its own --id")]
-    SameId,
-    #[error("the edge secret is wrong or missing: give the same --edge-secret to every edge and gateway")]
-    EdgeSecret,
-    #[error(
-        "that address is of another kind of server: --join takes nodes, and --gateways takes gateways' --edge-listen"
-    )]
-    WrongPort,
-    #[error(
-        "other machines can reach this edge, and anybody could forge that gateway's credentials: give the gateway a \
-         --secret or a --signing-secret of 16 characters or more, and no shorter --jwt-secret"
-    )]
-    WeakKeys,
-}
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Failure {
@@ -98,6 +72,7 @@ pub(crate) struct Greeted {
     pub peer: Peer,
     pub history: Option<HistoryId>,
     pub proved: Proved,
+    pub versions: Versions,
 }
 
 /// The secrets that a peer has shown that it knows.
@@ -120,20 +95,11 @@ pub(crate) struct Identity {
     pub config: Arc<Config>,
     /// Known once there is a map.
     pub history: Option<HistoryId>,
+    pub versions: Versions,
     /// Drawn at random at each start.
     pub process: u64,
     /// `config.me`, unless this is a node that does not hold its id yet.
     pub dials_as: Peer,
-}
-
-/// Its layout must never change, or releases could not tell each other that they differ.
-#[derive(Serialize, Deserialize)]
-struct Hello {
-    version: u16,
-    peer: Peer,
-    history: Option<HistoryId>,
-    process: u64,
-    nonce: [u64; 2],
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -145,6 +111,8 @@ enum Side {
 struct Transcript<'a> {
     dialler: &'a Hello,
     node: &'a Hello,
+    /// The dialler's and the node's. A release with another handshake sends none.
+    versions: Option<[Versions; 2]>,
     binding: Binding,
     config: &'a Config,
 }
@@ -160,7 +128,9 @@ impl Transcript<'_> {
     }
 
     fn text(&self, side: Side) -> Vec<u8> {
-        codec::encode(&("zonedb handshake", side, self.dialler, self.node, self.binding))
+        let mut text = codec::encode(&("zonedb handshake", side, self.dialler, self.node, self.binding));
+        self.versions.iter().for_each(|versions| codec::append(versions, &mut text));
+        text
     }
 
     /// One tag after another, for each of `secrets`.
@@ -201,9 +171,27 @@ pub async fn has_namesake_at(config: Config, address: &str) -> bool {
     matches!(Identity::new(config).dial(address.to_owned(), me).await, Err(Failure::Refused(Refusal::SameId)))
 }
 
+/// Whether the node at `address` would have a process with this configuration, which knows this of its cluster. `None` if no
+/// node answers there.
+pub async fn ask_admission(
+    config: Config,
+    cluster: Option<(HistoryId, ClusterVersion)>,
+    address: String,
+) -> Option<Result<(), Refusal>> {
+    let mut identity = Identity::new(config);
+    (identity.history, identity.versions.cluster) = cluster.unzip();
+    let ours = identity.versions;
+    match identity.dial(address, Peer::Seed(0)).await {
+        Ok(greeted) => Some(ours.admit(greeted.versions)),
+        Err(Failure::Refused(refusal)) => Some(Err(refusal)),
+        Err(Failure::Io(_) | Failure::Myself) => None,
+    }
+}
+
 impl Identity {
     pub fn new(config: Config) -> Self {
-        Self { dials_as: config.me, config: config.into(), history: None, process: random() }
+        let versions = Versions { release: Release::running(), cluster: None };
+        Self { dials_as: config.me, config: config.into(), history: None, versions, process: random() }
     }
 
     /// `wanted` is the node that should answer, or a seed if any may.
@@ -262,7 +250,13 @@ impl Identity {
             (_, Peer::Node(_), _) => {}
             _ => return Err(nonsense().into()),
         }
-        let transcript = Transcript { dialler: &dialler, node: &node, binding, config: &self.config };
+        let mut versions = None;
+        if node.version == HANDSHAKE {
+            versions = Some([self.versions, read_note(&mut stream).await?]);
+            write_note(&mut stream, &self.versions).await?;
+        }
+        let transcript =
+            Transcript { dialler: &dialler, node: &node, versions, binding, config: &self.config };
         write_note(&mut stream, &transcript.prove(Side::Dialler, &transcript.secret().0.current())).await?;
         let answer: Result<(Vec<u8>, bool), Refusal> = read_note(&mut stream).await?;
         let (proof, has_weak_keys) = answer?;
@@ -270,7 +264,8 @@ impl Identity {
         if has_weak_keys && self.config.edge_links.is_public {
             return Err(Refusal::WeakKeys.into());
         }
-        Ok(Greeted { stream, peer: node.peer, history: node.history, proved })
+        let [_, versions] = versions.ok_or(Refusal::Version)?;
+        Ok(Greeted { stream, peer: node.peer, history: node.history, proved, versions })
     }
 
     async fn admit(&self, socket: TcpStream) -> Result<Greeted, Failure> {
@@ -286,7 +281,13 @@ impl Identity {
         }
         let node = self.hello();
         write_note(&mut stream, &node).await?;
-        let transcript = Transcript { dialler: &dialler, node: &node, binding, config: &self.config };
+        let mut versions = None;
+        if dialler.version == HANDSHAKE {
+            write_note(&mut stream, &self.versions).await?;
+            versions = Some([read_note(&mut stream).await?, self.versions]);
+        }
+        let transcript =
+            Transcript { dialler: &dialler, node: &node, versions, binding, config: &self.config };
         let proof: Vec<u8> = read_note(&mut stream).await?;
         // Only edges come in at a gateway's port, and they come in nowhere else.
         let verdict = match matches!(dialler.peer, Peer::Edge(_)) == matches!(node.peer, Peer::Gateway(_)) {
@@ -298,18 +299,13 @@ impl Identity {
             (transcript.prove(Side::Node, &proved.secrets), self.config.edge_links.has_weak_keys)
         });
         write_note(&mut stream, &answer).await?;
-        Ok(Greeted { stream, peer: dialler.peer, history: dialler.history, proved: verdict? })
+        let (proved, [versions, _]) = (verdict?, versions.ok_or(Refusal::Version)?);
+        Ok(Greeted { stream, peer: dialler.peer, history: dialler.history, proved, versions })
     }
 
     fn hello(&self) -> Hello {
         let Self { history, process, .. } = *self;
-        Hello {
-            version: versions::MESSAGES,
-            peer: self.config.me,
-            history,
-            process,
-            nonce: [random(), random()],
-        }
+        Hello { version: HANDSHAKE, peer: self.config.me, history, process, nonce: [random(), random()] }
     }
 }
 
@@ -342,6 +338,7 @@ fn nonsense() -> io::Error {
 
 #[tokio::test]
 async fn a_dial_gets_past_addresses_that_are_closed_frozen_or_another_nodes() {
+    use zonedb_model::NodeId;
     let identity = |me| Identity::new(Config { me, ..Config::operator(Vec::new(), "token") });
     let bind = async || tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let listeners = [bind().await, bind().await, bind().await, bind().await];

@@ -32,6 +32,7 @@ mod wakeups;
 pub use config::{Config, EdgeLinks, Encryption, SECRETS_MAX, Secret, random, random_secret};
 pub use faults::Fault;
 pub use frame::{MARK_LENGTHS, MESSAGE_BYTES_MAX};
-pub use handshake::{Refusal, has_namesake_at};
+pub use handshake::{ask_admission, has_namesake_at};
 pub use link::QUEUE_BYTES_MAX;
 pub use net::{Event, Net, Traffic};
+pub use zonedb_format::handshake::Refusal;

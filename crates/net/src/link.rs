@@ -13,6 +13,7 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use zonedb_format::handshake::Versions;
 use zonedb_format::{Message, Peer};
 use zonedb_model::{HistoryId, Spans};
 
@@ -33,6 +34,8 @@ pub(crate) struct Link {
     pub peer: Peer,
     /// The cluster that the peer said it is of.
     pub history: Option<HistoryId>,
+    /// What the peer has said of its release and its cluster. `None` while dialling.
+    pub versions: Option<Versions>,
     pub proved: Proved,
     /// `None` while dialling.
     pub stream: Option<Stream>,
@@ -62,6 +65,7 @@ impl Link {
         Self {
             peer,
             history: None,
+            versions: None,
             proved: Proved::default(),
             stream: None,
             outbox: Outbox::default(),

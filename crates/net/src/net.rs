@@ -6,7 +6,10 @@
 //! Bytes that a socket has taken are never sent again, which is why no message comes twice. The newest
 //! connection from a peer becomes the way to it, since the peer may have given up on any older one.
 
+mod versions;
+
 use crate::faults::Faults;
+use crate::frame::Outbox;
 use crate::handshake::{Failure, Greeted, Identity};
 use crate::link::{CHECK_EVERY, Condition, Link};
 use crate::wakeups::{LinkId, Wakeups};
@@ -14,13 +17,15 @@ use crate::{Config, Fault, Refusal};
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use tokio::time::{Interval, MissedTickBehavior};
+use tokio::time::{Instant, Interval, MissedTickBehavior};
 use zonedb_format::fencing::Fencing;
 use zonedb_format::map::Map;
+use zonedb_format::versions::Unsupported;
 use zonedb_format::{Message, Peer};
 use zonedb_model::{FastMap, FastSet, GatewayId, HistoryId, NodeId, Spans, codec};
 
@@ -65,6 +70,9 @@ pub struct Net {
     pauses: FastMap<Peer, Duration>,
     /// The peers whose last dial found no process, and which have not connected since.
     absent: FastSet<Peer>,
+    /// Since when it has had no link, and has been told that its release is too new.
+    too_new_since: Option<Instant>,
+    unsupported: Arc<OnceLock<Unsupported>>,
     listener: Option<TcpListener>,
     dials: JoinSet<(LinkId, Result<Greeted, Failure>)>,
     strangers: JoinSet<(SocketAddr, Result<Greeted, Failure>)>,
@@ -97,6 +105,8 @@ impl Net {
             routes: FastMap::default(),
             pauses: FastMap::default(),
             absent: FastSet::default(),
+            too_new_since: None,
+            unsupported: Arc::default(),
             listener: None,
             dials: JoinSet::new(),
             strangers: JoinSet::new(),
@@ -125,6 +135,7 @@ impl Net {
             self.set_address(node, &member.address);
         }
         self.set_history(map.world.history);
+        self.raise_cluster_version(map.cluster_version);
     }
 
     /// From now on no peer of another cluster is heard.
@@ -135,6 +146,9 @@ impl Net {
             for id in foreign.map(|(&id, _)| id).collect::<Vec<_>>() {
                 self.close(id, &Refusal::OtherCluster.into());
             }
+            Vec::from_iter(self.links.keys().copied())
+                .into_iter()
+                .for_each(|id| self.learn_cluster_version(id));
         }
     }
 
@@ -298,8 +312,12 @@ impl Net {
         // It may as well have been woken for having room to write.
         list(&mut self.to_write, id, link);
         let (peer, deaf) = (link.peer, self.faults.is_deaf_to(link.peer));
-        let deliver = |message| events.extend((!deaf).then(|| Event::Message(peer, message)));
-        match link.read(&mut self.scratch, &mut self.traffic.round_trips, deliver) {
+        let mut announced = None;
+        let deliver = |message| match message {
+            Message::ClusterVersion(history, version) => announced = Some((history, version)),
+            message => events.extend((!deaf).then(|| Event::Message(peer, message))),
+        };
+        let has_more = match link.read(&mut self.scratch, &mut self.traffic.round_trips, deliver) {
             Ok((count, more)) => {
                 self.traffic.received_bytes += count as u64;
                 if count > 0 && !deaf && link.is_mid_large_frame() {
@@ -313,7 +331,11 @@ impl Net {
                 self.close(id, &error.into());
                 false
             }
+        };
+        if let Some((history, version)) = announced {
+            self.on_announcement(id, history, version);
         }
+        has_more
     }
 
     fn queue(&mut self, to: Peer, encode: impl FnOnce(&mut Vec<u8>)) {
@@ -356,7 +378,7 @@ impl Net {
 
     fn on_dialled(&mut self, id: LinkId, result: Result<Greeted, Failure>) {
         let wanted = self.links[&id].peer;
-        match result.and_then(|greeted| self.check_history(greeted)) {
+        match result.and_then(|greeted| self.check_cluster(greeted)) {
             Ok(greeted) => {
                 self.pauses.remove(&wanted);
                 // A seed may lead to a node whose address on the map is dead.
@@ -366,7 +388,7 @@ impl Net {
                 if waiting.is_some() {
                     *route = id;
                 }
-                self.open(id, greeted).outbox.append(waiting.unwrap_or_default());
+                self.open(id, greeted, waiting.unwrap_or_default());
             }
             Err(failure) => {
                 let pause =
@@ -374,6 +396,9 @@ impl Net {
                 self.pauses.insert(wanted, pause);
                 if failure.shows_absence() {
                     self.absent.insert(wanted);
+                }
+                if let Failure::Refused(Refusal::Unsupported(why)) = failure {
+                    self.on_unsupported(why);
                 }
                 self.close(id, &failure);
             }
@@ -392,14 +417,14 @@ impl Net {
     }
 
     fn on_accepted(&mut self, address: SocketAddr, result: Result<Greeted, Failure>) {
-        match result.and_then(|greeted| self.check_history(greeted)) {
+        match result.and_then(|greeted| self.check_cluster(greeted)) {
             Ok(greeted) => {
                 let id = self.add_link(greeted.peer);
                 // What waits for our own dial need wait no longer.
                 let old = self.routes.insert(greeted.peer, id).and_then(|old| self.links.get_mut(&old));
                 let waiting =
                     old.filter(|old| old.stream.is_none()).map(|old| std::mem::take(&mut old.outbox));
-                self.open(id, greeted).outbox = waiting.unwrap_or_default();
+                self.open(id, greeted, waiting.unwrap_or_default());
             }
             Err(Failure::Refused(refusal)) => {
                 self.traffic.refused_connections += 1;
@@ -410,10 +435,10 @@ impl Net {
     }
 
     /// We may have learnt our cluster since the handshake began.
-    fn check_history(&self, greeted: Greeted) -> Result<Greeted, Failure> {
+    fn check_cluster(&self, greeted: Greeted) -> Result<Greeted, Failure> {
         match greeted.history.zip(self.identity.history) {
             Some((theirs, ours)) if theirs != ours => Err(Refusal::OtherCluster.into()),
-            _ => Ok(greeted),
+            _ => Ok(self.identity.versions.admit(greeted.versions).map(|()| greeted)?),
         }
     }
 
@@ -423,15 +448,22 @@ impl Net {
         self.last_link
     }
 
-    fn open(&mut self, id: LinkId, greeted: Greeted) -> &mut Link {
+    /// `waiting` has the messages that were queued for the peer on another link.
+    fn open(&mut self, id: LinkId, greeted: Greeted, waiting: Outbox) {
         self.to_read.push(id);
         if self.absent.remove(&greeted.peer) || self.pauses.get(&greeted.peer) == Some(&REDIAL_AFTER) {
             self.pauses.remove(&greeted.peer);
         }
         let link = self.links.get_mut(&id).expect("a link outlasts its handshake");
         (link.peer, link.history, link.stream) = (greeted.peer, greeted.history, Some(greeted.stream));
-        link.proved = greeted.proved;
-        link
+        (link.proved, link.versions) = (greeted.proved, Some(greeted.versions));
+        // The cluster's version may have risen since the handshake began.
+        let queued = std::mem::take(&mut link.outbox);
+        versions::announce(&self.identity, link);
+        link.outbox.append(queued);
+        link.outbox.append(waiting);
+        self.too_new_since = None;
+        self.learn_cluster_version(id);
     }
 
     fn close(&mut self, id: LinkId, why: &Failure) {

@@ -5,6 +5,8 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, timeout};
+use zonedb_format::rehearsal::{self, NEXT, Novelty, play_in_thread};
+use zonedb_format::versions::{ClusterVersion, Release, Unsupported};
 use zonedb_format::{Message, Peer};
 use zonedb_model::{GatewayId, HistoryId, NodeId};
 use zonedb_net::{Config, Encryption, Event, Fault, Net, QUEUE_BYTES_MAX, Refusal, Secret};
@@ -144,6 +146,57 @@ async fn two_nodes_that_dial_each_other_at_once_lose_and_double_nothing() {
         at_two.extend(hear(1 - at_two.len(), &mut two, &mut one).await.0);
         assert_eq!(at_one, [Event::Message(TWO, numbered(round))]);
         assert_eq!(at_two, [Event::Message(ONE, numbered(round))]);
+    }
+}
+
+#[tokio::test]
+async fn a_new_message_brings_its_version_and_old_peers_are_shut_out_before_it_is_delivered() {
+    play_in_thread(Some(NEXT));
+    let (mut one, address) = node(config(ONE)).await;
+    let mut two = dialler(config(TWO), &address);
+    play_in_thread(None);
+    let mut old = dialler(config(GATEWAY), &address);
+    play_in_thread(Some(NEXT));
+    for net in [&mut one, &mut two, &mut old] {
+        net.set_history(HistoryId(5));
+        net.raise_cluster_version(ClusterVersion::NEWEST);
+    }
+    for net in [&mut two, &mut old] {
+        net.send(ONE, &numbered(1));
+        hear(1, &mut one, net).await;
+    }
+
+    let new = Message::Rehearsal(Novelty::allowed_at(rehearsal::VERSION).unwrap());
+    two.raise_cluster_version(rehearsal::VERSION);
+    two.send(ONE, &new);
+    let why = Unsupported { release: Release::BUILT, cluster: rehearsal::VERSION };
+    let expected = [Event::Message(TWO, new), Event::Refused(GATEWAY, Refusal::PeerUnsupported(why))];
+    assert_eq!(hear(1, &mut one, &mut two).await.0, expected);
+    assert_eq!(one.cluster_version(), Some(rehearsal::VERSION));
+
+    assert_eq!(hear(1, &mut old, &mut one).await.0, [Event::Broken(ONE)]);
+    old.send(ONE, &numbered(2));
+    assert_eq!(
+        hear(1, &mut old, &mut one).await,
+        (vec![Event::Refused(ONE, Refusal::Unsupported(why))], vec![])
+    );
+    assert_eq!((old.unsupported().get(), one.unsupported().get()), (Some(&why), None));
+}
+
+#[tokio::test]
+async fn neither_a_stranger_nor_another_cluster_can_tell_a_server_that_it_is_too_old() {
+    for (secret, history, refusal) in [("another", 5, Refusal::Secret), ("secret", 6, Refusal::OtherCluster)]
+    {
+        play_in_thread(Some(NEXT));
+        let (mut other, address) = node(Config { cluster_secret: Secret::new(secret), ..config(ONE) }).await;
+        other.set_history(HistoryId(history));
+        other.raise_cluster_version(rehearsal::VERSION);
+        play_in_thread(None);
+        let mut old = dialler(config(GATEWAY), &address);
+        old.set_history(HistoryId(5));
+        old.send(ONE, &numbered(1));
+        assert_eq!(hear(1, &mut old, &mut other).await.0, [Event::Refused(ONE, refusal)]);
+        assert_eq!((old.unsupported().get(), old.cluster_version()), (None, None));
     }
 }
 

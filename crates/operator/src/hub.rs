@@ -114,10 +114,12 @@ impl Hub {
         some((0..self.seeds.len() as u16).map(Peer::Seed).collect()).chain(some(nodes)).collect()
     }
 
-    /// Fails if a node has turned us away and none has let us in.
+    /// Fails if a node has turned us away and none has let us in, or if the cluster has outgrown this release.
     pub fn check_refusal(&self) -> Result<()> {
         let known = self.known.borrow();
-        known.refusal.filter(|_| known.pongs == 0).map_or(Ok(()), |refusal| Err(refusal.into()))
+        let is_final =
+            |it: &Refusal| known.pongs == 0 || matches!(it, Refusal::Unsupported(why) if why.is_too_old());
+        known.refusal.filter(is_final).map_or(Ok(()), |refusal| Err(refusal.into()))
     }
 
     /// `None` if the connection broke, or no answer came in time.

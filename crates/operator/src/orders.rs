@@ -11,6 +11,7 @@ use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, Survey};
 use zonedb_format::command::Command;
 use zonedb_format::map::{Holds, Map, Member};
 use zonedb_format::operator::{DirectoryOrder, Order, Response};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::schema::Game;
 use zonedb_model::{FastSet, NodeId};
 
@@ -55,7 +56,30 @@ impl Operator {
 
     /// Gives the first seed the cluster's first map. It fails if that seed is of another cluster already.
     pub async fn found(&self, map: Map) -> Result<()> {
+        self.check_founders(&map).await?;
         match self.order_seed(0, Order::Found(Box::new(map))).await? {
+            Response::Done { .. } => Ok(()),
+            other => Err(failure(other)),
+        }
+    }
+
+    /// Fails if a seed that answers cannot run at the version of this first map.
+    pub(crate) async fn check_founders(&self, map: &Map) -> Result<()> {
+        for (seed, address) in (0..).zip(&self.config.seeds) {
+            if let Some(Response::Introduced { release, .. }) =
+                self.hub.order(Peer::Seed(seed), Order::Introduce, ANSWER_WITHIN).await
+            {
+                release
+                    .check(map.cluster_version)
+                    .map_err(|why| Error::Failed(format!("on the node at {address}, {why}")))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Raises the cluster's version for good. It fails, and changes nothing, unless every server supports that version.
+    pub async fn finalize(&self, version: ClusterVersion) -> Result<()> {
+        match self.direct(DirectoryOrder::Finalize(version)).await? {
             Response::Done { .. } => Ok(()),
             other => Err(failure(other)),
         }
@@ -228,7 +252,10 @@ impl Operator {
         }
         let changes_map = matches!(
             order,
-            DirectoryOrder::Publish { .. } | DirectoryOrder::Drain { .. } | DirectoryOrder::DrainAll(_)
+            DirectoryOrder::Publish { .. }
+                | DirectoryOrder::Drain { .. }
+                | DirectoryOrder::DrainAll(_)
+                | DirectoryOrder::Finalize(_)
         );
         Err(if changes_map && was_unanswered { Error::InDoubt(Box::new(error)) } else { error })
     }

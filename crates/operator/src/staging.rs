@@ -32,6 +32,7 @@ impl Operator {
     /// when the cluster is founded with `map`, and count for nothing otherwise. A node of any cluster refuses them.
     pub async fn stage(&self, map: &Map, images: Vec<ShardImage>) -> Result<()> {
         // A node may restart or lose its disk meanwhile, so this ends only with a pass that finds nothing to do.
+        self.check_founders(map).await?;
         loop {
             self.claim_nodes(map).await?;
             if !self.stage_missing(map, &images).await? {

@@ -394,6 +394,7 @@ mod tests {
         let map = Arc::new(Map {
             version: 1,
             ticks_from: None,
+            cluster_version: Default::default(),
             world: World { history: HistoryId(1), grid, replicas: 1, retention: Duration::ZERO },
             nodes: [(id, Member::new("node", "machine", Holds::Both))].into(),
             gateways: BTreeMap::new(),

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! lock           held by the process that is using the folder
-//! identity.toml  the format, the node, the disk, the cluster and the secrets' fingerprints, under a checksum
+//! identity.toml  the format, the node, the disk, the cluster, its version and the secrets' fingerprints, under a checksum
 //! log/           the shared log, the manifest that lists its files, and perhaps a mark of how far it is synced
 //! checkpoints/   one file a group
 //! pulse          one byte, which an idle node syncs to see that its disk works
@@ -23,7 +23,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use zonedb_format::label::Owner;
 use zonedb_format::migrations::folder::{IdentityOfFormat2, UNLABELLED};
-use zonedb_format::versions::FOLDER;
+use zonedb_format::versions::{ClusterVersion, FOLDER, Release};
 use zonedb_model::{HistoryId, NodeId};
 
 pub(super) const IDENTITY: &str = "identity.toml";
@@ -43,6 +43,8 @@ struct Identity {
     format: u32,
     node: NodeId,
     cluster: Option<HistoryId>,
+    /// The latest version whose records the folder may hold, unless that is the first.
+    cluster_version: Option<ClusterVersion>,
     disk: u64,
     /// Where the node was when `disk` was drawn.
     address: String,
@@ -57,8 +59,28 @@ struct Identity {
 
 /// All that can be expected of another release's identity.
 #[derive(Deserialize)]
-struct Format {
+pub struct Marks {
     format: u32,
+    cluster: Option<HistoryId>,
+    cluster_version: Option<ClusterVersion>,
+}
+
+impl Marks {
+    /// Reads them without changing the folder. It fails if this release cannot open the folder.
+    pub fn read(folder: &Path) -> Result<Option<Self>> {
+        let bytes = if_found(fs::read(folder.join(IDENTITY))).with_context(|| cannot_read(folder))?;
+        bytes.map(|bytes| Ok(parse_marks(folder, bytes)?.0)).transpose()
+    }
+
+    /// The cluster that the folder has joined, and the version that it last knew that to have.
+    pub fn cluster(&self) -> Option<(HistoryId, ClusterVersion)> {
+        Some((self.cluster?, self.cluster_version.unwrap_or_default()))
+    }
+
+    /// Whether a claim would convert the folder, so that the release which wrote it could no longer read it.
+    pub fn needs_conversion(&self) -> bool {
+        self.format < FOLDER.current
+    }
 }
 
 impl Folder {
@@ -180,6 +202,22 @@ impl Folder {
         self.store(identity)
     }
 
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.identity.cluster_version.unwrap_or_default()
+    }
+
+    /// From now on a release that lacks this version refuses the folder. It would take the new records for damage, so call
+    /// this before any is stored. It writes only if the version has risen.
+    pub fn raise_cluster_version(&mut self, version: ClusterVersion) -> Result<()> {
+        if version > self.cluster_version() {
+            Release::running().check(version)?;
+            self.store(Identity { cluster_version: Some(version), ..self.identity.clone() }).with_context(
+                || format!("cannot record cluster version {version} in {}", self.path.display()),
+            )?;
+        }
+        Ok(())
+    }
+
     /// Fails if the folder has left the world with this secret to run in a copy of it. The two share a cluster's id
     /// and its early history, so no node could tell that their later logs, maps and incarnations do not belong together.
     ///
@@ -255,6 +293,7 @@ impl Identity {
             format: FOLDER.current,
             node,
             cluster,
+            cluster_version: None,
             disk,
             address: address.to_owned(),
             previous_disk: None,
@@ -369,19 +408,21 @@ fn read_identity(folder: &Path) -> Result<Option<Identity>> {
     bytes.map(|bytes| parse_identity(folder, bytes)).transpose()
 }
 
-fn parse_identity(folder: &Path, bytes: Vec<u8>) -> Result<Identity> {
-    let path = folder.join(IDENTITY);
-    let damaged = || {
-        format!(
-            "{} is damaged or has been edited: delete it, and the node will make it again from its log",
-            path.display()
-        )
-    };
+fn damaged(folder: &Path) -> String {
+    format!(
+        "{} is damaged or has been edited: delete it, and the node will make it again from its log",
+        folder.join(IDENTITY).display()
+    )
+}
+
+/// Returns the file's text too.
+fn parse_marks(folder: &Path, bytes: Vec<u8>) -> Result<(Marks, String)> {
+    let damaged = || damaged(folder);
     let text = String::from_utf8(bytes).with_context(damaged)?;
     if let Some(end) = text.rfind("checksum = ") {
         ensure!(text[end..] == checksum_line(&text[..end]), damaged());
     }
-    let Format { format } = toml::from_str(&text).with_context(damaged)?;
+    let marks @ Marks { format, cluster_version, .. } = toml::from_str(&text).with_context(damaged)?;
     ensure!(
         format <= FOLDER.current,
         "{} is in format {format}, and this release reads only up to {}: upgrade zonedb, or choose \
@@ -396,6 +437,14 @@ fn parse_identity(folder: &Path, bytes: Vec<u8>) -> Result<Identity> {
          another --data",
         folder.display()
     );
+    if let Some(Err(why)) = cluster_version.map(|version| Release::running().check(version)) {
+        ensure!(!why.is_too_old(), "cannot open {}: {why}", folder.display());
+    }
+    Ok((marks, text))
+}
+
+fn parse_identity(folder: &Path, bytes: Vec<u8>) -> Result<Identity> {
+    let ((Marks { format, .. }, text), damaged) = (parse_marks(folder, bytes)?, || damaged(folder));
     if format == IdentityOfFormat2::FORMAT {
         let IdentityOfFormat2 { node, cluster, .. } = toml::from_str(&text).with_context(damaged)?;
         // No node has this address, so the folder is given a disk number and labels like one that has moved.

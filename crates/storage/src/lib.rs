@@ -37,7 +37,7 @@ mod tests;
 pub mod threads;
 
 pub use adopt::adopt;
-pub use folder::{Folder, keep_new_files_private};
+pub use folder::{Folder, Marks, keep_new_files_private};
 pub use medium::Medium;
 pub use repair::{Memory, is_blank};
 pub use salvage::Remains;

@@ -24,6 +24,8 @@ pub struct Remains {
     pub node: NodeId,
     /// `None` if the node never joined one.
     pub cluster: Option<HistoryId>,
+    /// The folder's mark, which may be ahead of its map.
+    pub cluster_version: zonedb_format::versions::ClusterVersion,
     pub recovered: Recovered,
     /// Why its log cannot be used. Its checkpoints are then all that is left.
     pub damage: Option<String>,
@@ -64,7 +66,13 @@ impl Remains {
             other => (other.with_context(cannot_read)?.1, None),
         };
         Checkpoints::open(scratch, &medium, &mut recovered).with_context(cannot_read)?;
-        Ok(Self { node: folder.node(), cluster: folder.cluster(), recovered, damage })
+        Ok(Self {
+            node: folder.node(),
+            cluster: folder.cluster(),
+            cluster_version: folder.cluster_version(),
+            recovered,
+            damage,
+        })
     }
 }
 

@@ -69,6 +69,8 @@ enum Verb {
     Commands(operate::commands::Args),
     /// Move everything off a node, so that it can be taken away.
     Drain(operate::drain::Args),
+    /// End an upgrade, once every server runs this release. No server can go back afterwards.
+    Finalize(operate::finalize::Args),
     /// Let a world go on after most of its clocks have stepped, a suspension, or over a day switched off.
     AcceptTime(operate::accept_time::Args),
     /// Let restarted replicas go on without nodes that are gone for good. It loses no data.
@@ -101,6 +103,7 @@ impl Verb {
             Self::Export(args) => backup::export::run(args).await,
             Self::Commands(args) => operate::commands::run(args).await,
             Self::Drain(args) => operate::drain::run(args).await,
+            Self::Finalize(args) => operate::finalize::run(args).await,
             Self::Adopt(args) => operate::adopt::run(&args),
             Self::AcceptTime(args) => operate::accept_time::run(args).await,
             Self::StopWaiting(args) => operate::stop_waiting::run(args).await,
@@ -118,7 +121,20 @@ pub fn main() -> ExitCode {
     }
 }
 
+/// Lets a test start this build as a later release.
+#[cfg(debug_assertions)]
+fn take_rehearsed_role() {
+    use zonedb_format::rehearsal::{AFTER_NEXT, NEXT, play_in_process};
+    match std::env::var("ZONEDB_REHEARSE").as_deref() {
+        Ok("next") => play_in_process(NEXT),
+        Ok("after-next") => play_in_process(AFTER_NEXT),
+        _ => {}
+    }
+}
+
 fn run() -> anyhow::Result<()> {
+    #[cfg(debug_assertions)]
+    take_rehearsed_role();
     let cli: Cli = config::parse(std::env::args_os().collect())?;
     // A game's tests must repeat from run to run, and no player reaches them.
     if !matches!(cli.verb, Verb::Test(_)) {

@@ -54,6 +54,7 @@ mod sockets;
 mod strikes;
 mod ticking;
 mod twins;
+mod upgrades;
 
 pub use campaign::{Summary, current_seed, run_seeds};
 pub use report::{Options, Report, run};

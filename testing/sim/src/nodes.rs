@@ -72,6 +72,7 @@ impl Sim {
         let (now, wall) = (node.process.steady(self.now), node.process.wall(self.now));
         node.core = Some(Box::new(Node::new(config, node.disk.read(), Box::new(game::load), now, wall)));
         node.load = Some(LoadControl::new(self.scenario.cpu.shortest_round));
+        self.choose_release(Host::Node(index));
         self.poll_soon(Host::Node(index));
     }
 
@@ -110,6 +111,7 @@ impl Sim {
         }
         let had_clock = core.timeline().is_some();
         let has_sent = self.take_node_turn(index);
+        self.check_finalizing(index);
         if !had_clock {
             self.check_one_clock(index);
         }

@@ -64,6 +64,7 @@ pub fn run(seed: u64, options: Options) -> Report {
         report
     }));
     planted::plant(None);
+    zonedb_format::rehearsal::play_in_thread(None);
     let report = report.unwrap_or_else(|panic| {
         let text =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());

@@ -155,6 +155,9 @@ impl Sim {
         if !self.operator.is_idle() {
             return Err("the operator has not been answered".into());
         }
+        if self.scenario.upgrades && !self.upgrade.is_finalized {
+            return Err("the upgrade is not finalized".into());
+        }
         self.ticks_have_finished()?;
         self.hoards_are_whole()?;
         if matches!(self.phase, Phase::Healed { since } if !self.backup_has_passed(since)) {

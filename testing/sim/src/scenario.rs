@@ -68,6 +68,8 @@ pub enum Focus {
     Overload,
     /// No node relays for another, so a cut link stays cut for as long as its fault lasts. No seed draws this.
     NoDetours,
+    /// Servers go to the next release and back, and the operator finalizes the upgrade as soon as it can. No seed draws this.
+    Upgrade,
 }
 
 #[derive(Clone, Debug)]
@@ -121,6 +123,8 @@ pub struct Scenario {
     /// Every overload strikes a gateway.
     pub overloads_gateways: bool,
     pub loses_detours: bool,
+    /// Its servers run two releases.
+    pub upgrades: bool,
     /// Every player must claim its key.
     pub has_subjects: bool,
     /// The world was restored from a backup.
@@ -207,6 +211,7 @@ impl Scenario {
             loses_kicks: focus == Some(Focus::LostKicks),
             overloads_gateways: focus == Some(Focus::Overload),
             loses_detours: focus == Some(Focus::NoDetours),
+            upgrades: focus == Some(Focus::Upgrade),
             has_subjects: false,
             is_restored: false,
             has_keeper: replicas == 3
@@ -268,7 +273,7 @@ impl Scenario {
                 self.limits.piece_bytes = Limits::default().piece_bytes;
                 self.edges.limits = zonedb_edge::Limits::default();
             }
-            Focus::Ticks | Focus::NoDetours => {}
+            Focus::Ticks | Focus::NoDetours | Focus::Upgrade => {}
             Focus::Overload => {
                 self.faults.push((Kind::Overload, all_faults));
                 self.cpu.least_calls_a_second = 1;

@@ -122,6 +122,7 @@ impl Sim {
         process.troubled_until = process.troubled_until.max(self.now);
         let server = self.server_mut(host);
         *server = Server { process, id, threads, hub, ..Server::default() };
+        self.choose_release(host);
         self.poll_soon(host);
     }
 

@@ -82,6 +82,7 @@ pub struct Sim {
     pub commits: crate::commits::Commits,
     pub backup: SimBackup,
     pub staging: Staging,
+    pub upgrade: crate::upgrades::Upgrade,
     /// The machine whose disks have lost something that has not yet been made good.
     pub harmed: Option<usize>,
     pub disaster: Option<crate::disasters::Disaster>,
@@ -163,6 +164,7 @@ impl Sim {
             began: Moment(0),
             backup: SimBackup::default(),
             staging: Staging::default(),
+            upgrade: Default::default(),
             now: Moment(0),
             agenda: Agenda::default(),
             phase: Phase::Founding,
@@ -236,14 +238,19 @@ impl Sim {
         }
     }
 
-    fn backlog_for(&mut self, event: &Event) -> Option<&mut Vec<Event>> {
-        let host = match *event {
+    /// The process whose input an event is.
+    fn receiver(&self, event: &Event) -> Option<Host> {
+        Some(match *event {
             Event::Deliver { to: Host::Operator, .. } => return None,
             Event::Deliver { to: host, .. } | Event::LinkBroken { to: host, .. } | Event::Wake(host) => host,
             Event::Sync { node, .. } | Event::Checkpoint { node, .. } => Host::Node(node),
             Event::Up(connection, _) => self.connections[connection].server,
             _ => return None,
-        };
+        })
+    }
+
+    fn backlog_for(&mut self, event: &Event) -> Option<&mut Vec<Event>> {
+        let host = self.receiver(event)?;
         self.process(host).pause.as_mut().map(|(_, backlog)| backlog)
     }
 
@@ -268,6 +275,14 @@ impl Sim {
     }
 
     fn handle(&mut self, event: Event) {
+        self.as_release_of(self.receiver(&event), |sim| {
+            if !sim.shuts_out(&event) {
+                sim.dispatch(event);
+            }
+        });
+    }
+
+    fn dispatch(&mut self, event: Event) {
         if !matches!(
             event,
             Event::Wake(_) | Event::WakeClient(_) | Event::WakeTwin | Event::Act(_) | Event::Round
@@ -317,6 +332,7 @@ impl Sim {
                 self.operate();
                 self.audit();
                 self.look_after_backup();
+                self.look_after_upgrade();
                 self.look_after_harm();
                 self.look_after_clocks();
                 self.check_silences();

@@ -129,7 +129,7 @@ impl Sim {
         }
     }
 
-    fn restart(&mut self, host: Host, until: Moment) {
+    pub fn restart(&mut self, host: Host, until: Moment) {
         let away = until - self.now;
         let is_paused = self.process(host).pause.is_some();
         match host {

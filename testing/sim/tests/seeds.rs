@@ -50,6 +50,21 @@ fn cut_links_that_no_detour_goes_round_pass() {
 }
 
 #[test]
+fn upgrades_with_mixed_releases_pass() {
+    all_pass_with(Some(Focus::Upgrade), &Vec::from_iter(1..=60));
+}
+
+#[test]
+fn it_finds_a_new_record_that_is_written_before_the_finalizing() {
+    is_found_with(Some(Focus::Upgrade), Bug::WriteNewRecordBeforeFinalizing, &["and cannot read"]);
+}
+
+#[test]
+fn it_finds_a_finalizing_that_overlooks_a_silent_server() {
+    is_found_with(Some(Focus::Upgrade), Bug::FinalizeWithoutSilentServers, &["never run the next release"]);
+}
+
+#[test]
 fn power_cuts_and_full_disks_that_are_aimed_at_moves_pass() {
     // About one seed in twenty-five takes the first path, so a hundred can miss it by chance. Each path is due once a hundred.
     let summary = all_pass_with(Some(Focus::PowerCuts), &Vec::from_iter(1..=400));

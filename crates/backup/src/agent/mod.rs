@@ -27,6 +27,7 @@ use zonedb_format::backup::{BackupOrder, BackupResponse, BackupStatus, Gap, Tip}
 use zonedb_format::command::Command;
 use zonedb_format::map::{Map, MapUpdate};
 use zonedb_format::operator::{Order, Response};
+use zonedb_format::versions::{ClusterVersion, Release};
 use zonedb_format::{Message, Peer};
 use zonedb_model::{Moment, NodeId, ShardId, TimelineId, Timestamp, codec, rare};
 
@@ -122,6 +123,8 @@ pub struct Legacy {
 
 /// Copies one timeline of a cluster to one store, continuously.
 pub struct Agent {
+    /// The cluster's version as the network knows it, which may be ahead of the map.
+    announced_version: ClusterVersion,
     settings: Settings,
     map: Map,
     timeline: TimelineId,
@@ -185,6 +188,7 @@ impl Agent {
         let lost = catalog.newest.filter(|newest| restorable != Some(newest.time));
         let lost_since = lost.and_then(|_| restorable.or(oldest_kept(&catalog, settings.keep)));
         let mut agent = Self {
+            announced_version: map.cluster_version,
             settings,
             map,
             timeline,
@@ -405,7 +409,16 @@ impl Agent {
         let (gaps, gap_count) = (self.stored.gaps.clone(), self.stored.gap_count);
         let (location, age_limit) =
             (self.settings.location.clone().unwrap_or_default(), self.settings.gap_min());
-        BackupStatus { location, newest, age, age_limit, gaps, gap_count, trouble }
+        BackupStatus {
+            location,
+            newest,
+            age,
+            age_limit,
+            gaps,
+            gap_count,
+            trouble,
+            release: Release::running(),
+        }
     }
 
     /// Whether the store is failing or slow to take what the agent has for it. A new agent would not have that.
@@ -445,9 +458,23 @@ impl Agent {
         self.hand_to_driver(object);
     }
 
+    /// Call it before the agent is given a message that was sent at this version.
+    pub fn set_announced_version(&mut self, version: ClusterVersion) {
+        self.announced_version = version;
+    }
+
+    fn cluster_version(&self) -> ClusterVersion {
+        self.announced_version.max(self.map.cluster_version)
+    }
+
     fn hand_to_driver(&mut self, object: Object) {
         let (cluster, timeline) = (self.catalog.world.history, self.timeline);
-        self.effects.push(Effect::Upload(Upload { cluster, timeline, object }));
+        self.effects.push(Effect::Upload(Upload {
+            cluster,
+            cluster_version: self.cluster_version(),
+            timeline,
+            object,
+        }));
     }
 
     /// A shard that is added to the world begins empty, so it needs no snapshot before the next base.
@@ -675,8 +702,14 @@ impl Agent {
             self.note_point(point);
         }
         let (logs, limits) = (std::mem::take(&mut self.logs), limits.unwrap_or_default());
-        let segment =
-            Segment { catalog: self.catalog.clone(), point, logs, limits, ticks_from: self.map.ticks_from };
+        let segment = Segment {
+            catalog: self.catalog.clone(),
+            point,
+            logs,
+            limits,
+            ticks_from: self.map.ticks_from,
+            cluster_version: self.cluster_version(),
+        };
         self.upload(Object::Segment(self.next_segment, Arc::new(segment)));
         (self.next_segment, self.log_bytes) = (self.next_segment + 1, 0);
     }

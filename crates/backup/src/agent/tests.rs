@@ -39,6 +39,7 @@ impl Rig {
         let map = Map {
             version: 1,
             ticks_from: None,
+            cluster_version: Default::default(),
             world,
             nodes: (1..=3).map(|id| (NodeId(id), Member::new("", "", Holds::Both))).collect(),
             gateways: BTreeMap::new(),

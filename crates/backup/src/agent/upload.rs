@@ -14,6 +14,7 @@ use zonedb_model::{HistoryId, ShardId, TimelineId};
 #[derive(Clone)]
 pub struct Upload {
     pub(super) cluster: HistoryId,
+    pub(super) cluster_version: zonedb_format::versions::ClusterVersion,
     pub(super) timeline: TimelineId,
     pub(super) object: Object,
 }
@@ -54,24 +55,25 @@ impl Upload {
     /// dropped.
     pub fn store(&self, root: &dyn Store) -> Result<usize> {
         let store = &Folder { root, timeline: self.timeline };
+        let origin = (self.cluster, self.cluster_version);
         let put = |name: &str, bytes: Bytes| store.put(name, bytes.clone()).map(|()| bytes.len());
         match &self.object {
             Object::Snapshot(base, shard, image) => {
                 let name = base.snapshot_name(*shard);
-                put(&name, objects::encode(&name, self.cluster, image))
+                put(&name, objects::encode_at(&name, origin, image))
             }
-            Object::Game(name, game) => put(&name.name(), objects::encode(&name.name(), self.cluster, game)),
+            Object::Game(name, game) => put(&name.name(), objects::encode_at(&name.name(), origin, game)),
             Object::Diverged(why) => {
                 put(objects::DIVERGED, objects::encode(objects::DIVERGED, self.cluster, why))
             }
             Object::Commands(commands) => {
                 let [first, last] = [0, commands.len() - 1].map(|index| &commands[index]);
                 let name = format!("{}/{:020}-{:020}", objects::COMMANDS, first.time.0, last.time.0);
-                put(&name, objects::encode(&name, self.cluster, commands))
+                put(&name, objects::encode_at(&name, origin, commands))
             }
             Object::Segment(number, segment) => {
                 let name = objects::segment_name(*number);
-                let bytes = objects::encode(&name, self.cluster, segment);
+                let bytes = objects::encode_at(&name, origin, segment);
                 // An earlier attempt may have succeeded without saying so.
                 if !store.create(&name, bytes.clone())? && store.get(&name)?.as_ref() != Some(&bytes) {
                     return Err(Error::Superseded);

@@ -101,6 +101,7 @@ impl Rig {
         let map = Map {
             version: 1,
             ticks_from: Some(Timestamp(7)),
+            cluster_version: Default::default(),
             world,
             nodes: [(NODE, Member::new("", "", Holds::Both))].into(),
             gateways: BTreeMap::new(),

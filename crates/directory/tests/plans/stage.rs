@@ -209,6 +209,8 @@ impl Stage {
                 Some(Duration::from_micros(20).mul_f64(self.slowness.get(&id).copied().unwrap_or(1.0)));
             let crowds = crowds.into_iter().collect();
             let report = GatewayReport {
+                release: Default::default(),
+                edges: Vec::new(),
                 id,
                 url,
                 edge_address: String::new(),

@@ -90,6 +90,7 @@ impl Rebalancer {
 impl Edge {
     /// Sets the URL under which this edge reports its load, and the URLs to which it may send clients.
     pub fn set_urls(&mut self, own: String, allowed: Vec<String>) {
+        self.gateways.own_url.clone_from(&own);
         (self.rebalancer.own_url, self.rebalancer.allowed_urls) = (own, allowed);
     }
 

@@ -1,4 +1,4 @@
-//! What edges and gateways tell each other on a channel.
+//! What edges and gateways tell each other on a channel. The golden files of `zonedb-format` pin these records.
 
 use super::tag;
 use bytes::Bytes;
@@ -36,6 +36,7 @@ pub struct Route {
 
 /// A record from an edge to a gateway.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "it is public only for the golden files")]
 pub enum Up {
     Open(Route, Box<Open>),
     Message(Route, ClientMessage),
@@ -58,6 +59,8 @@ pub enum Up {
     Inquire(Route, zonedb_protocol::Call),
     /// Those of them over which it spreads the clients that no region claims, each to the highest bid for its session.
     Spread(Vec<GatewayId>),
+    /// The URL and the release of the edge's process, from its first thread.
+    Release(String, zonedb_format::versions::Release),
     /// What other edges may be told of this one. An edge that is busy is answered with `Down::EdgeLoads`.
     EdgeLoad(EdgeLoad),
 }
@@ -121,6 +124,7 @@ impl Default for Reach {
 
 /// A record from a gateway to an edge.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "it is public only for the golden files")]
 pub enum Down {
     /// A `Goodbye` ends the route. A `Welcome` leaves its schema out, which is the channel's latest.
     Message(Route, ServerMessage),

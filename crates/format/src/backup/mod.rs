@@ -213,6 +213,8 @@ pub struct BackupStatus {
     pub gap_count: u64,
     /// What is holding the backup up, if anything is.
     pub trouble: Option<String>,
+    /// The agent's own.
+    pub release: crate::versions::Release,
 }
 
 impl BackupStatus {

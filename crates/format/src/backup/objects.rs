@@ -7,7 +7,7 @@
 //! ID/lineage                 the timelines from which it descends, and its nodes' addresses
 //! ID/log/GROUP/NUMBER        segments, numbered from 0 without holes, a thousand to a group
 //! ID/bases/SEGMENT-ID/SHARD  a snapshot of each shard, which the segments from SEGMENT on continue
-//! ID/games/BACKUP.current-CHECKSUM  each game that a restore point may need
+//! ID/games/VERSION-CHECKSUM  each game that a restore point may need
 //! ID/commands/TIME-TIME      the publishes and other commands of that period, which may overlap with other periods
 //! ID/newest                  the number of a segment that was stored, so that the loss of the last ones is noticed
 //! ID/oldest                  the first segment that the retention has kept, so that the loss of later ones is noticed
@@ -25,19 +25,20 @@
 //! ```text
 //! magic     4 bytes, "ZDBK"
 //! checksum  4 bytes, a CRC-32 of the object's name and of all that follows
-//! version   4 bytes
+//! format    2 bytes
+//! upgrades  2 bytes, by how much the cluster's version exceeded the first
 //! cluster   8 bytes
 //! length    8 bytes, of the body once it is decompressed
 //! body      an LZ4 block of postcard data
 //! ```
 //!
 //! Any change to the types in this file needs a new set of files in `crates/backup/tests/golden`, and the earlier sets must still be read.
-//! It also needs a new [version](BACKUP) if a release has written the present one.
+//! Once a release has written them, it also needs a new [`ClusterVersion`].
 
 use crate::backup::{Gap, TimelineStart, Tip};
 use crate::map::World;
 use crate::migrations;
-use crate::versions::BACKUP;
+use crate::versions::{BACKUP, ClusterVersion, Release, Unsupported};
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -89,6 +90,9 @@ pub struct Segment {
     pub limits: Vec<Limit>,
     /// That of the world's map. Formats 1 and 2 have none.
     pub ticks_from: Option<Timestamp>,
+    /// No batch so far is of a later version. It is stored in the frame, where a release that cannot decode the body finds it.
+    #[serde(skip_serializing)]
+    pub cluster_version: ClusterVersion,
 }
 
 /// Where a timeline comes from.
@@ -231,6 +235,8 @@ pub enum Defect {
     Foreign(HistoryId),
     #[error("is in format {0}, and this release reads only up to format {newest}: use a newer zonedb", newest = BACKUP.current)]
     Newer(u32),
+    #[error("cannot be read, because {0}")]
+    Unsupported(Unsupported),
 }
 
 fn checksum(name: &str, rest: &[u8]) -> u32 {
@@ -240,11 +246,20 @@ fn checksum(name: &str, rest: &[u8]) -> u32 {
     hasher.finalize()
 }
 
-/// The object that stores `value` under `name`.
+/// The object that stores `value` under `name`, for a value that every cluster version has.
 pub fn encode(name: &str, cluster: HistoryId, value: &impl Serialize) -> Bytes {
+    encode_at(name, (cluster, ClusterVersion::FIRST), value)
+}
+
+/// The same for a value that has come from a cluster at this version.
+pub fn encode_at(
+    name: &str,
+    (cluster, version): (HistoryId, ClusterVersion),
+    value: &impl Serialize,
+) -> Bytes {
     let body = codec::encode(value);
-    let numbers =
-        [&BACKUP.current.to_le_bytes()[..], &cluster.0.to_le_bytes(), &(body.len() as u64).to_le_bytes()];
+    let versions = BACKUP.current | u32::from(version.0 - ClusterVersion::FIRST.0) << 16;
+    let numbers = [&versions.to_le_bytes()[..], &cluster.0.to_le_bytes(), &(body.len() as u64).to_le_bytes()];
     let mut object = [MAGIC, &[0; 4], &numbers.concat(), &lz4_flex::compress(&body)].concat();
     let checksum = checksum(name, &object[8..]);
     object[4..8].copy_from_slice(&checksum.to_le_bytes());
@@ -264,7 +279,13 @@ pub fn unframe(name: &str, object: &[u8]) -> Result<(HistoryId, Vec<u8>), Defect
     if rest.get_u32_le() != checksum(name, rest) {
         return Err(Defect::Damaged);
     }
-    let (version, cluster, length) = (rest.get_u32_le(), HistoryId(rest.get_u64_le()), rest.get_u64_le());
+    let (version, upgrades) = (u32::from(rest.get_u16_le()), rest.get_u16_le());
+    let cluster_version = ClusterVersion(ClusterVersion::FIRST.0.saturating_add(upgrades));
+    let (cluster, length) = (HistoryId(rest.get_u64_le()), rest.get_u64_le());
+    // A release reads the backups of versions at which it can no longer run.
+    if let Some(why) = Release::running().check(cluster_version).err().filter(|why| why.is_too_old()) {
+        return Err(Defect::Unsupported(why));
+    }
     if !BACKUP.reads(version) {
         return Err(Defect::Newer(version));
     }
@@ -272,7 +293,11 @@ pub fn unframe(name: &str, object: &[u8]) -> Result<(HistoryId, Vec<u8>), Defect
         return Err(Defect::Damaged);
     }
     let body = lz4_flex::decompress(rest, length as usize).map_err(|_| Defect::Damaged)?;
-    Ok((cluster, migrations::backup::upgrade(version, name, body).map_err(|_| Defect::Damaged)?))
+    let mut body = migrations::backup::upgrade(version, name, body).map_err(|_| Defect::Damaged)?;
+    if name.starts_with(LOG) {
+        codec::append(&cluster_version, &mut body);
+    }
+    Ok((cluster, body))
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 use super::{GatewayEntry, Group, Map, Member, Placement, Share};
 use crate::command::Command;
+use crate::versions::ClusterVersion;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -41,6 +42,10 @@ pub enum Edit {
     Command(Command),
     /// It changes only a map that has no such time.
     TicksFrom(Timestamp),
+    /// Finalizes an upgrade. The rest of its delta is still of the version before.
+    ClusterVersion(ClusterVersion),
+    /// Reserved for tests of upgrades. It changes nothing.
+    Rehearsal(crate::rehearsal::Novelty),
 }
 
 impl Delta {
@@ -99,7 +104,8 @@ impl Map {
             }
             Edit::Region(zone, shares) if shares.is_empty() => _ = self.regions.remove(&zone),
             Edit::Region(zone, shares) => _ = self.regions.insert(zone, shares),
-            Edit::Command(_) => {}
+            Edit::Command(_) | Edit::Rehearsal(_) => {}
+            Edit::ClusterVersion(version) => self.cluster_version = version,
             Edit::TicksFrom(time) => _ = self.ticks_from.get_or_insert(time),
             Edit::Game(game) => {
                 self.game_version += 1;

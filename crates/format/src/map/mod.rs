@@ -7,6 +7,7 @@ mod member;
 pub use changes::{Atlas, Delta, Edit, MapUpdate};
 pub use member::{Host, Member, name_machines};
 
+use crate::versions::{ClusterVersion, Release};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -15,7 +16,7 @@ use std::time::Duration;
 use zonedb_model::schema::Game;
 use zonedb_model::{GatewayId, Grid, HistoryId, LEASE, NodeId, ReplicaId, SessionId, ShardId, Timestamp};
 
-/// `migrations/map.rs` writes its first two fields, and then those that are derived here.
+/// `migrations/map.rs` writes its first three fields, and then those that are derived here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Map {
@@ -26,6 +27,9 @@ pub struct Map {
     /// record. It is zero in a new world. An earlier release's map has none until the directory adds it, and none runs until then.
     #[serde(skip)]
     pub ticks_from: Option<Timestamp>,
+    /// Which records and messages the servers may write.
+    #[serde(skip)]
+    pub cluster_version: ClusterVersion,
     pub world: World,
     pub nodes: BTreeMap<NodeId, Member>,
     pub gateways: BTreeMap<GatewayId, GatewayEntry>,
@@ -230,6 +234,9 @@ pub struct GatewayReport {
     pub crowds: Vec<(ShardId, u32)>,
     /// The identities and the zones that have lately cost it the most.
     pub heaviest: Vec<zonedb_model::usage::Consumer>,
+    pub release: Release,
+    /// The URL and the release of each edge process that uses it. Only the first thread of a process lists them.
+    pub edges: Vec<(String, Release)>,
 }
 
 /// In a game with hooks, a gateway serves a player for at most this long after sending the last message that the

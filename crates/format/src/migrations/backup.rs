@@ -14,5 +14,12 @@ pub fn upgrade(version: u32, name: &str, body: Vec<u8>) -> Result<Vec<u8>, Malfo
     let (catalog, point, logs): (Catalog, Option<Point>, Vec<(ShardId, Bytes)>) = codec::take(&mut rest)?;
     let limits = if version == 1 { Vec::new() } else { codec::take(&mut rest)? };
     // A retired field may follow in format 2.
-    Ok(codec::encode(&Segment { catalog, point, logs, limits, ticks_from: None }))
+    Ok(codec::encode(&Segment {
+        catalog,
+        point,
+        logs,
+        limits,
+        ticks_from: None,
+        cluster_version: Default::default(),
+    }))
 }

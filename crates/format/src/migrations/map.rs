@@ -1,15 +1,16 @@
 //! How a map is stored and sent.
 //!
 //! In folders of formats 2 to 4 a map begins with its version, which is never 0. A map now begins with a 0, which says that
-//! `ticks_from` follows the version.
+//! `ticks_from` follows the version. A second 0 says that the cluster's version follows too, unless that is the first.
 
 use crate::map::{GatewayEntry, Holds, Host, Map, Member};
+use crate::versions::ClusterVersion;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
-use zonedb_model::Timestamp;
 
 const HAS_TICKS_FROM: u64 = 0;
+const HAS_CLUSTER_VERSION: u64 = 0;
 
 /// The fields whose encoding is derived.
 struct Rest<M>(M);
@@ -28,13 +29,19 @@ impl<'de> Deserialize<'de> for Rest<Map> {
 
 impl Serialize for Map {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (HAS_TICKS_FROM, (self.version, self.ticks_from), Rest(self)).serialize(serializer)
+        let Self { version, ticks_from, cluster_version, .. } = self;
+        if *cluster_version == ClusterVersion::FIRST {
+            (HAS_TICKS_FROM, version, ticks_from, Rest(self)).serialize(serializer)
+        } else {
+            (HAS_TICKS_FROM, HAS_CLUSTER_VERSION, (version, ticks_from, cluster_version), Rest(self))
+                .serialize(serializer)
+        }
     }
 }
 
 impl<'de> Deserialize<'de> for Map {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(3, Parts)
+        deserializer.deserialize_tuple(4, Parts)
     }
 }
 
@@ -48,15 +55,20 @@ impl<'de> Visitor<'de> for Parts {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Map, A::Error> {
-        let cut_short = || A::Error::custom("the map is cut short");
-        let (version, ticks_from): (u64, Option<Timestamp>) =
-            match parts.next_element()?.ok_or_else(cut_short)? {
-                HAS_TICKS_FROM => parts.next_element()?.ok_or_else(cut_short)?,
-                version => (version, None),
-            };
-        let Rest::<Map>(rest) = parts.next_element()?.ok_or_else(cut_short)?;
-        Ok(Map { version, ticks_from, ..rest })
+        let (version, ticks_from, cluster_version) = match next(&mut parts)? {
+            HAS_TICKS_FROM => match next(&mut parts)? {
+                HAS_CLUSTER_VERSION => next(&mut parts)?,
+                version => (version, next(&mut parts)?, ClusterVersion::FIRST),
+            },
+            version => (version, None, ClusterVersion::FIRST),
+        };
+        let Rest::<Map>(rest) = next(&mut parts)?;
+        Ok(Map { version, ticks_from, cluster_version, ..rest })
     }
+}
+
+fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(parts: &mut A) -> Result<T, A::Error> {
+    parts.next_element()?.ok_or_else(|| A::Error::custom("the map is cut short"))
 }
 
 /// Joins a member's host to its machine's name in stored data. No argument and no host's name can contain it.

@@ -2,7 +2,7 @@
 //!
 //! After a change to a type, run these tests with `GOLDEN=update`, and review the difference. That rewrites the meanings, and
 //! adds values for new variants and fields. It drops the messages that no longer decode, but never a stored value.
-//! If a release has sent those messages, raise `versions::MESSAGES` first.
+//! If a release has sent those messages, raise `ClusterVersion::NEWEST` first.
 #![allow(clippy::disallowed_methods, reason = "the golden files are files")]
 
 mod search;
@@ -15,8 +15,8 @@ use std::fs;
 use std::path::PathBuf;
 use zonedb_format::fencing::IncarnationTable;
 use zonedb_format::replica::{Cover, Origin, Saved};
-use zonedb_format::versions::{FOLDER, MESSAGES};
-use zonedb_format::{Message, log, map, record, replication, shard, trust};
+use zonedb_format::versions::{ClusterVersion, FOLDER};
+use zonedb_format::{Message, handshake, log, map, record, replication, shard, trust};
 use zonedb_model::codec;
 
 /// A value as this release encodes and displays it.
@@ -54,14 +54,20 @@ fn stored(name: &str, read: Reader) {
     }
 }
 
+/// Checks the values of every cluster version at which this release can run.
 fn sent(name: &str, read: Reader) {
-    check(path(format!("messages-{MESSAGES}"), name), read, Update::AddAndDrop);
+    for version in ClusterVersion::OLDEST.0..=ClusterVersion::NEWEST.0 {
+        let update = if version == ClusterVersion::NEWEST.0 { Update::AddAndDrop } else { Update::Released };
+        check(path(format!("messages-{version}"), name), read, update);
+    }
 }
 
 /// What `GOLDEN=update` may do to a file.
 #[derive(PartialEq)]
 enum Update {
     Meanings,
+    /// The same, for values that must also still be written as they were.
+    Released,
     Add,
     AddAndDrop,
 }
@@ -83,7 +89,7 @@ fn check(path: PathBuf, read: Reader, update: Update) {
         }
     }
     if is_updating {
-        if update != Update::Meanings {
+        if matches!(update, Update::Add | Update::AddAndDrop) {
             search::extend(&mut samples, read);
         }
         let lines =
@@ -131,4 +137,19 @@ fn a_nodes_small_values() {
 fn messages_between_servers() {
     sent("message", derived::<Message>);
     sent("item", derived::<replication::Item>);
+}
+
+#[test]
+fn records_between_edges_and_gateways() {
+    sent("edge-up", derived::<zonedb_edge::Up>);
+    sent("edge-down", derived::<zonedb_edge::Down>);
+}
+
+/// No value is ever dropped, since every release must understand every other's.
+#[test]
+fn the_handshake() {
+    let fixed = |name, read| check(path("handshake".into(), name), read, Update::Add);
+    fixed("hello", derived::<handshake::Hello> as Reader);
+    fixed("versions", derived::<handshake::Versions>);
+    fixed("refusal", derived::<handshake::Refusal>);
 }

@@ -126,6 +126,7 @@ impl Rig {
         let map = Map {
             version: self.map_version,
             ticks_from: None,
+            cluster_version: Default::default(),
             world: World { history: HISTORY, grid, replicas: 1, retention: Duration::from_secs(60) },
             nodes: BTreeMap::from([(NODE, Member::new("node", "machine", Holds::Both))]),
             gateways: gateways.map(|id| (id, GatewayEntry::from(id.0.to_string()))).collect(),

@@ -20,6 +20,7 @@ use zonedb_format::map::{GatewayReport, Holds, Map, MapUpdate, Member};
 use zonedb_format::operator::{DirectoryOrder, NodeReport, Order, REPORT_EVERY, Response};
 use zonedb_format::replica::{GroupId, Origin};
 use zonedb_format::replication::Item;
+use zonedb_format::versions::Release;
 use zonedb_format::{Message, Peer};
 use zonedb_model::logic::{BeginLoading, LoadLogic, Loading, Logic};
 use zonedb_model::schema::Game;
@@ -429,7 +430,7 @@ impl Node {
                 let join = Fencing::Join(self.context.peers.badge.incarnation, self.member());
                 self.context.send(Peer::Node(writer), Message::Fencing(join));
             }
-            self.context.send(Peer::Node(writer), Message::NodeReport(report));
+            self.context.send(Peer::Node(writer), Message::NodeReport(report.into()));
             self.ask_who_has_returned(writer);
         }
     }
@@ -470,6 +471,7 @@ impl Node {
             backup: self.backup_report().map(Box::new),
             heaviest: node.accounts.heaviest(),
             id: node.me(),
+            release: Release::running(),
             map_version: node.atlas.version(),
             game_version: node.game_version(),
             shared_version: node.shared.version(),
@@ -576,6 +578,7 @@ impl Node {
             Order::Introduce => Response::Introduced {
                 node: self.context.me(),
                 member: self.member(),
+                release: Release::running(),
                 map_version: self.context.atlas.version(),
             },
             Order::Directory(DirectoryOrder::Publish { ref game, .. })

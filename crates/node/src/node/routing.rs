@@ -6,6 +6,7 @@ use crate::parcel::Detail;
 use crate::replica::{Replica, Versions};
 use zonedb_format::feed::{Ending, FeedEvent, FeedId, FeedRequest};
 use zonedb_format::members::{GroupMember, NO_REPLICA};
+use zonedb_format::rehearsal::Novelty;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{Header, Item, ReplicaMessage};
 use zonedb_format::request::{Ask, Decline, Reply, Request};
@@ -29,6 +30,9 @@ impl Node {
                 }
                 let (map_version, time) = (self.context.atlas.version(), self.context.time.confirmed());
                 self.context.send(from, Message::Pong { map_version, time });
+                if let Some(novelty) = self.map().and_then(|map| Novelty::allowed_at(map.cluster_version)) {
+                    self.context.send(from, Message::Rehearsal(novelty));
+                }
             }
             (Message::Checkup { gateway, sent }, _) => {
                 self.context.send(from, Message::CheckedUp { gateway, sent, is_stranded: self.is_stranded() })
@@ -48,7 +52,7 @@ impl Node {
                 self.on_report_taken(from, map_version, is_stalled)
             }
             (Message::Response { response, .. }, Peer::Node(from)) => self.on_response(from, response),
-            (Message::NodeReport(report), Peer::Node(from)) => self.on_node_report(from, report),
+            (Message::NodeReport(report), Peer::Node(from)) => self.on_node_report(from, *report),
             (Message::GatewayReport(report), _) => self.on_gateway_report(from, report),
             (Message::FindRows(rows), _) => self.on_find_rows(from, &rows),
             (Message::RowsFound(found), Peer::Node(_)) => self.on_rows_found(&found),

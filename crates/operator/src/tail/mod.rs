@@ -142,6 +142,9 @@ impl Task {
                 _ = out.send(Ok(std::mem::take(&mut self.ready))).await;
             }
             taken?;
+            if let Some(why) = self.net.unsupported().get() {
+                return Err(zonedb_net::Refusal::Unsupported(*why).into());
+            }
             if Instant::now() >= next_renewal {
                 next_renewal = Instant::now() + RENEW_EVERY;
                 self.renew();

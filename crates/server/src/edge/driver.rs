@@ -41,6 +41,12 @@ pub struct Hub {
 }
 
 impl Hub {
+    fn begin_shutdown(&mut self, workers: &mut Outboxes<Down>) {
+        tracing::info!("sending clients elsewhere, and stopping");
+        self.listener.stop_accepting();
+        workers.broadcast(|| Down::Stop);
+    }
+
     fn on_switch(&mut self, switch: Switch, workers: &mut Outboxes<Down>) {
         match switch {
             Switch::Net(fault) => self.network.net.inject(fault),
@@ -79,15 +85,15 @@ impl workers::Hub for Hub {
     }
 
     async fn receive(&mut self, workers: &mut Outboxes<Down>) {
+        let was_supported = self.network.net.unsupported().get().is_none();
         tokio::select! {
             biased;
-            () = self.stop.requested() => {
-                tracing::info!("sending clients elsewhere, and stopping");
-                self.listener.stop_accepting();
-                workers.broadcast(|| Down::Stop);
-            }
+            () = self.stop.requested() => self.begin_shutdown(workers),
             switch = self.switches.next() => self.on_switch(switch, workers),
             () = self.network.receive() => self.network.dispatch(|to, news| workers.send(to, Down::Link(news))),
+        }
+        if was_supported && self.network.net.unsupported().get().is_some() {
+            self.begin_shutdown(workers);
         }
     }
 }

@@ -115,7 +115,9 @@ pub async fn run(args: Args) -> Result<()> {
         metrics: Metrics::new(monitor.clone(), threads),
         clock,
     };
-    workers::run("edge", monitor, hub, workers, work).await
+    let unsupported = hub.network.net.unsupported().clone();
+    workers::run("edge", monitor, hub, workers, work).await?;
+    Ok(unsupported.get().copied().map_or(Ok(()), Err)?)
 }
 
 fn websocket_url(url: &str) -> Result<String> {

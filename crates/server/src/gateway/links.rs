@@ -124,6 +124,12 @@ impl Links {
             self.map_version = map.version;
             self.net.set_map(map);
         }
+        if let Some(version) = self.net.cluster_version() {
+            self.edges.net.raise_cluster_version(version);
+        }
+        if self.net.unsupported().get().is_some() && !std::mem::replace(&mut self.is_stopping, true) {
+            workers.broadcast(|| Down::Stop);
+        }
         self.carry_out(workers);
     }
 

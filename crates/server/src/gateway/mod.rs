@@ -146,6 +146,7 @@ pub async fn run(args: Args) -> Result<()> {
     let workers = inlets.into_iter().enumerate().map(worker).collect();
     let net = Net::new(args.access.net_config(Peer::Gateway(id)));
     let metrics = metrics::Metrics::new(monitor.clone(), listener, threads);
+    let unsupported = net.unsupported().clone();
     let edge_secret = rotating_edge_secret(args.edge_secret, args.access.clone());
     let mut edges =
         Network::new(Peer::Gateway(id), threads, Vec::new(), edge_secret, edge_links, args.access.encrypt);
@@ -159,6 +160,7 @@ pub async fn run(args: Args) -> Result<()> {
         Links::new(threads, (net, edges), http_calls, stop, Switches::new(args.testing), metrics, clock);
     let diverged = links.diverged();
     workers::run("gateway", monitor, links, workers, Worker::run).await?;
+    unsupported.get().copied().map_or(Ok(()), Err)?;
     match diverged.get() {
         None => Ok(()),
         Some(shard) => anyhow::bail!(

@@ -73,6 +73,8 @@ pub struct Driver {
     moved_nodes: Vec<(NodeId, String)>,
     next_chores: Moment,
     stop_by: Option<Moment>,
+    /// Why the node cannot go on at the cluster's version. No effect is carried out once this is set.
+    version_error: Option<anyhow::Error>,
     effects: Vec<Effect>,
 }
 
@@ -123,6 +125,7 @@ impl Driver {
         })?;
         if let Some(cluster) = folder.cluster() {
             net.set_history(cluster);
+            net.raise_cluster_version(folder.cluster_version());
         }
         let clock = Clock::start();
         Ok(Self {
@@ -144,6 +147,7 @@ impl Driver {
             moved_nodes: Vec::new(),
             next_chores: clock.now(),
             stop_by: None,
+            version_error: None,
             effects: Vec::new(),
         })
     }
@@ -157,6 +161,9 @@ impl Driver {
             let began = self.clock.now();
             self.net.begin_turn(began);
             let next = self.turn(&mut events);
+            if let Some(error) = self.version_error.take() {
+                return Err(error);
+            }
             if let Some(why) = self.node.fenced() {
                 return Ok(Some(why));
             }
@@ -295,6 +302,10 @@ impl Driver {
     /// the followers' syncs would follow ours instead of overlapping it.
     fn carry_out_effects(&mut self) {
         self.follow_map();
+        self.version_error = self.version_error.take().or_else(|| self.follow_cluster_version().err());
+        if self.version_error.is_some() {
+            return;
+        }
         let mut net = self.net.lock();
         for effect in self.node.effects() {
             match effect {
@@ -318,6 +329,18 @@ impl Driver {
                 (Effect::Send(..), _) | (_, None) => {}
             }
         }
+    }
+
+    /// Marks the folder with the version that the map or a peer has named, before any record of that version is stored.
+    fn follow_cluster_version(&mut self) -> Result<()> {
+        let net = self.net.lock();
+        if let Some(why) = net.unsupported().get() {
+            return Err((*why).into());
+        }
+        let version = net.cluster_version().unwrap_or_default();
+        // The watchdog needs the network while the disk syncs.
+        drop(net);
+        self.folder.raise_cluster_version(version)
     }
 
     fn follow_map(&mut self) {
@@ -468,7 +491,7 @@ impl Driver {
         // The old log is first given every write that memory already reflects.
         self.node.flush();
         self.carry_out_effects();
-        let Some(disk) = self.storage.working() else { return };
+        let Some(disk) = self.storage.working().filter(|_| self.version_error.is_none()) else { return };
         tracing::warn!("writing the damaged log again from memory: this node acknowledges nothing meanwhile");
         let mut checkpoints = self.node.freeze_checkpoints();
         // The one that is being stored may be a snapshot, which is newer than the replica's state.

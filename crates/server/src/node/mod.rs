@@ -102,6 +102,7 @@ pub async fn run(args: Args) -> Result<()> {
     let local = socket.local_addr()?;
     let address = args.advertise.clone().unwrap_or_else(|| local.to_string());
     let hashed = NodeId(crc32fast::hash(address.as_bytes()).max(1));
+    welcome::check_release(&args.data, args.access.net_config(Peer::Starting(zonedb_net::random()))).await?;
     keep_new_files_private();
     args.previous_disk.map_or(Ok(()), |disk| Folder::resume_relabelling(&args.data, disk))?;
     let folder = Folder::claim(&args.data, args.id.map(NodeId), hashed, &address)?;

@@ -3,13 +3,57 @@
 //! A node with the wrong secret, or another cluster's folder, should stop and say so rather than sit there.
 //! But one stranger among its seeds must not stop a good node, so it gives up only if nobody has it.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use std::path::Path;
 use std::time::Duration;
+use tokio::task::JoinSet;
+use zonedb_format::versions::Release;
 use zonedb_format::{Message, Peer};
 use zonedb_model::Moment;
-use zonedb_net::{Event, Net, Refusal};
+use zonedb_net::{Config, Event, Net, Refusal, ask_admission};
+use zonedb_storage::Marks;
 
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The longest that silent seeds delay a start, unless the folder is to be converted.
+const ASK_WITHIN: Duration = Duration::from_millis(500);
+
+/// Fails if this release must not open the folder, by its marks or by what the seeds say. It changes nothing.
+pub async fn check_release(folder: &Path, config: Config) -> Result<()> {
+    let unchanged = || format!("this node has not started, and {} is unchanged", folder.display());
+    let marks = Marks::read(folder)?;
+    let cluster = marks.as_ref().and_then(Marks::cluster);
+    cluster.map_or(Ok(()), |(_, version)| Release::running().check(version)).with_context(unchanged)?;
+    let ask = |seed: &String| ask_admission(config.clone(), cluster, seed.clone());
+    let answers = JoinSet::from_iter(config.seeds.iter().map(ask));
+    if marks.is_some_and(|marks| marks.needs_conversion()) {
+        check_conversion(answers.join_all().await.into_iter().flatten().collect())
+    } else {
+        tokio::time::timeout(ASK_WITHIN, check_age(answers)).await.unwrap_or(Ok(()))
+    }
+    .with_context(unchanged)
+}
+
+/// There is no way back from a conversion. If no seed answers, the whole cluster has been stopped for it.
+fn check_conversion(answers: Vec<Result<(), Refusal>>) -> Result<()> {
+    if answers.contains(&Err(Refusal::Version)) {
+        bail!(
+            "a node of an earlier release is running, which cannot work with this one: stop every server first"
+        );
+    }
+    Ok(answers.into_iter().reduce(Result::or).unwrap_or(Ok(()))?)
+}
+
+/// Finds out whether an upgrade was finalized while this node was away.
+async fn check_age(mut answers: JoinSet<Option<Result<(), Refusal>>>) -> Result<()> {
+    while let Some(answer) = answers.join_next().await {
+        match answer? {
+            Some(Ok(())) => break,
+            Some(Err(Refusal::Unsupported(why))) if why.is_too_old() => return Err(why.into()),
+            _ => {}
+        }
+    }
+    Ok(())
+}
 
 #[derive(Default)]
 pub struct Welcome {

@@ -1,12 +1,14 @@
 //! The summary of a cluster that `zonedb status` and the console show.
 
 pub mod backup;
+mod versions;
 
 use backup::BackupSummary;
 use comfy_table::{Table, presets};
 use serde::Serialize;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use versions::Versions;
 use zonedb_format::map::Group;
 use zonedb_format::operator::{Disk, NodeReport, Role};
 use zonedb_model::clocks::ClockDoubt;
@@ -32,6 +34,8 @@ pub struct Summary {
     replicas: u8,
     map_version: u64,
     game_version: u64,
+    #[serde(flatten)]
+    versions: Versions,
     /// Whom the world waits for, after all its nodes have restarted.
     wait_for_clock: Option<String>,
     /// Each link between two servers that is known to be cut.
@@ -151,6 +155,7 @@ impl Summary {
             replicas: map.world.replicas,
             map_version: map.version,
             game_version: map.game_version,
+            versions: Versions::of(status),
             wait_for_clock: status.wait_for_clock(),
             cut_links: status.cut_links(),
             lack_of_gateways: status.lack_of_gateways(),
@@ -207,6 +212,7 @@ impl Summary {
             hottest.into_iter().take(LISTED_MAX).map(zone),
         ));
         parts.extend(["player", "zone"].into_iter().filter_map(|kind| self.heaviest_of(kind)));
+        parts.push(self.versions.text());
         parts.push(BackupSummary::text(self.backup.as_ref(), self.cluster));
         parts.extend(self.dead_letters());
         parts.extend(self.tick_troubles());

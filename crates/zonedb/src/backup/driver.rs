@@ -71,6 +71,10 @@ impl Driver {
             () = self.net.receive(&mut events) => {}
             () = sleep_until(self.clock.instant(next)) => {}
         }
+        if let Some(why) = self.net.unsupported().get() {
+            return Err(Error::Unusable(why.to_string()));
+        }
+        self.agent.set_announced_version(self.net.cluster_version().unwrap_or_default());
         for event in events {
             match event {
                 Event::Message(from, message) => self.agent.on_message(self.clock.now(), from, message),

@@ -75,6 +75,8 @@ async fn serve(data: &Path, grid: &GridArgs, settings: &Settings, mut source: So
     );
     source.publish_first(&operator).await?;
     servers::wait_for_gateways(settings, READY_WITHIN).await?;
+    // All of its servers are this very binary, so an upgrade is complete as soon as they run.
+    operator.finalize(zonedb_format::versions::Release::running().newest).await?;
 
     println!("\nzonedb is running {source} on {NODES} nodes and {GATEWAYS} gateways.\n");
     // Driftmere's page has a link to the console. A developer's own page is never given the token.

@@ -5,6 +5,7 @@ pub mod adopt;
 pub mod commands;
 pub mod dead_letters;
 pub mod drain;
+pub mod finalize;
 pub mod found;
 pub mod load;
 pub mod log;

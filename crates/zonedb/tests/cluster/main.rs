@@ -52,4 +52,5 @@ mod threads;
 mod ticks;
 mod trade;
 mod types;
+mod upgrades;
 mod wolfmarch;

@@ -61,6 +61,32 @@ async fn so_do_folders_of_format_4() {
     open_in_place(4).await;
 }
 
+/// The seed stands for a node of release 0.2. It greets as that does, and refuses the version of whoever has dialled.
+#[tokio::test]
+async fn a_folder_is_not_converted_while_a_node_of_its_release_is_running() {
+    use tokio::io::AsyncWriteExt;
+    use zonedb_format::handshake::{Hello, Refusal};
+    let folder = tempfile::tempdir().unwrap();
+    unpack(4, folder.path());
+    let seed = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut node = crate::harness::Process::new("node", "node-1".into(), folder.path());
+    let identity = node.data.join("identity.toml");
+    let before = std::fs::read(&identity).unwrap();
+    node.set("--join", seed.local_addr().unwrap());
+    node.start();
+    let (mut socket, _) = patiently("the node to dial", seed.accept()).await.unwrap();
+    let peer = zonedb_format::Peer::Node(zonedb_model::NodeId(2));
+    let hello = Hello { version: 5, peer, history: None, process: 1, nonce: [1, 2] };
+    for note in
+        [zonedb_model::codec::encode(&hello), zonedb_model::codec::encode(&Err::<(), _>(Refusal::Version))]
+    {
+        socket.write_all(&[&[b'z', note.len() as u8], &note[..]].concat()).await.unwrap();
+    }
+    assert_eq!(node.wait().await.code(), Some(1));
+    assert!(node.log().contains("stop every server first"), "{}", node.log());
+    assert_eq!(std::fs::read(identity).unwrap(), before);
+}
+
 async fn open_in_place(format: u32) {
     let _turn = take_turn().await;
     let (mut cluster, _ports) = old_cluster(format).await;

@@ -116,6 +116,8 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
         Message::FeedRequest(FeedRequest::Close(feed(1))),
         Message::MapWanted { have: round % 4 },
         Message::GatewayReport(GatewayReport {
+            release: Default::default(),
+            edges: Vec::new(),
             edge_address: String::new(),
             is_full: true,
             client_cost: None,

@@ -20,6 +20,7 @@ fn publish(rig: &mut Rig, gateway: usize, game_version: u64) {
     let map = Map {
         version: game_version,
         ticks_from: None,
+        cluster_version: Default::default(),
         world: World { history, grid, replicas: 1, retention: Duration::from_secs(60) },
         nodes: Default::default(),
         gateways: [0, 1].map(|id| (GatewayId(id), entry.clone())).into(),

@@ -17,7 +17,7 @@ use zonedb_model::Timestamp;
 
 const S3_KEY: &str = "a-test-key";
 
-fn now() -> Timestamp {
+pub fn now() -> Timestamp {
     Timestamp::default() + UNIX_EPOCH.elapsed().unwrap()
 }
 
@@ -26,12 +26,12 @@ fn parse_time(text: &Json) -> Timestamp {
     Timestamp::default() + time.duration_since(UNIX_EPOCH).unwrap()
 }
 
-fn stdout(output: Output) -> String {
+pub fn stdout(output: Output) -> String {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
 }
 
-fn stderr_of_failure(output: Output) -> String {
+pub fn stderr_of_failure(output: Output) -> String {
     assert!(!output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
     String::from_utf8(output.stderr).unwrap()
 }
@@ -39,7 +39,7 @@ fn stderr_of_failure(output: Output) -> String {
 /// A place for a backup, which outlives the clusters of a test.
 pub struct Store {
     folder: TempDir,
-    location: String,
+    pub location: String,
     environment: Vec<(&'static str, PathBuf)>,
     s3: Option<(Child, Port)>,
 }
@@ -126,7 +126,7 @@ impl Drop for Store {
 }
 
 /// Waits until the cluster says that a moment after `time` can be restored, and returns that moment.
-async fn backed_up_past(cluster: &Cluster, time: Timestamp) -> Timestamp {
+pub async fn backed_up_past(cluster: &Cluster, time: Timestamp) -> Timestamp {
     let newest = async || cluster.operator.status().await.ok()?.backup()?.status.newest;
     eventually("the backup to catch up", async || newest().await.filter(|newest| *newest > time)).await
 }
