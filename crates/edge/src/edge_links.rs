@@ -1,5 +1,6 @@
 //! A gateway's end of its channels to edges.
 
+use crate::ConnectionTable;
 use crate::limits::{
     BUFFERED_BYTES_MAX, CHECK_EVERY, CONGESTED_BYTES, EDGE_SILENT_CHECKS, EDGE_URL_BYTES_MAX, LADEN_BYTES,
     Limits, PROCESSOR_PERCENT_STEP, PROCESSOR_PERIOD, REPORT_LOAD_CHECKS, UNITS_A_TURN, UNITS_AN_OPEN,
@@ -14,8 +15,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use zonedb_format::edge::{ChannelId, EdgeMessage, GatewayList, Packet};
 use zonedb_format::map::{GatewayEntry, Map};
+use zonedb_model::codec::Malformed;
 use zonedb_model::schema::Schema;
-use zonedb_model::{EdgeId, FastMap, GatewayId, HistoryId, Moment, pop_and_rewind, prefetch, rare};
+use zonedb_model::{EdgeId, FastMap, GatewayId, HistoryId, Moment, pop_and_rewind, rare};
 use zonedb_protocol::{ClientMessage, ConnectionId, Error, ErrorCode, Hello, ServerMessage, SubscriptionId};
 
 /// What a gateway learns from its edges. For each connection there is a `Hello`, then any others, then one `Gone`, and
@@ -74,9 +76,10 @@ pub struct EdgeLinks {
     processor_time: (Moment, Duration),
     links: FastMap<EdgeId, Link>,
     turns: Turns<EdgeId>,
-    clients: FastMap<ConnectionId, Client>,
-    last_client: u64,
+    clients: ConnectionTable<Client>,
     inputs: VecDeque<Input>,
+    /// Within `read`: the routes of the last inputs, which are messages whose connections are yet to be filled in.
+    senders: Vec<Route>,
     outgoing: Vec<(EdgeId, EdgeMessage)>,
     next_check: Moment,
 }
@@ -147,9 +150,9 @@ impl EdgeLinks {
             processor_time: Default::default(),
             links: FastMap::default(),
             turns: Turns::default(),
-            clients: FastMap::default(),
-            last_client: 0,
+            clients: ConnectionTable::default(),
             inputs: VecDeque::new(),
+            senders: Vec::new(),
             outgoing: Vec::new(),
             next_check: Moment(0),
         }
@@ -283,7 +286,7 @@ impl EdgeLinks {
     fn close_link(&mut self, edge: EdgeId) -> Option<ChannelId> {
         let link = self.links.remove(&edge)?;
         for &id in link.routes.values() {
-            self.clients.remove(&id);
+            self.clients.remove(id);
             self.inputs.push_back(Input::Gone(id));
         }
         let released = link.routes.into_values().chain(link.ended.into_values());
@@ -305,10 +308,7 @@ impl EdgeLinks {
             && let Some(edge) = self.turns.next()
         {
             let turn_ends = spent + UNITS_A_TURN;
-            while spent < turn_ends
-                && let Some(received) =
-                    self.links.get_mut(&edge).and_then(|link| link.channel.receiver.next())
-            {
+            while let Some(received) = self.read_messages(edge, &mut spent, turn_ends) {
                 let Ok(Received { record, bytes }) = received else {
                     self.reset_link(edge);
                     break;
@@ -320,19 +320,47 @@ impl EdgeLinks {
         }
     }
 
+    /// Turns a run of clients' messages into inputs. Returns the item that has ended it, unless the turn is over.
+    fn read_messages(
+        &mut self,
+        edge: EdgeId,
+        spent: &mut u32,
+        turn_ends: u32,
+    ) -> Option<Result<Received<Up>, Malformed>> {
+        let (link, mut place) = (self.links.get_mut(&edge)?, self.inputs.len());
+        let other = loop {
+            if *spent >= turn_ends {
+                break None;
+            }
+            match link.channel.receiver.next() {
+                Some(Ok(Received { record: Some(Up::Message(route, message)), bytes })) => {
+                    *spent += units(bytes);
+                    self.senders.push(route);
+                    self.inputs.push_back(Input::Message(ConnectionId(0), message));
+                }
+                other => break other,
+            }
+        };
+        // In a loop of their own, the lookups wait for their cache misses together.
+        for route in self.senders.drain(..) {
+            match (link.routes.get(&route), &mut self.inputs[place]) {
+                (Some(id), Input::Message(sender, _)) => (*sender, place) = (*id, place + 1),
+                _ => _ = self.inputs.remove(place),
+            }
+        }
+        other
+    }
+
     fn on_record(&mut self, edge: EdgeId, record: Up) {
         let link = self.links.get_mut(&edge).expect("its channel has just been read");
         match record {
-            Up::Message(route, message) => {
-                let Some(&id) = link.routes.get(&route) else { return };
-                self.inputs.push_back(Input::Message(id, message));
-            }
+            Up::Message(..) => unreachable!("`read` takes the messages"),
             Up::Inquire(route, call) => {
                 self.inputs.extend(link.routes.get(&route).map(|id| Input::Inquire(*id, call)))
             }
             Up::Credit(route, credit) => {
                 let Some(&id) = link.routes.get(&route) else { return };
-                let client = self.clients.get_mut(&id).expect("a route has a client");
+                let client = self.clients.get(id).expect("a route has a client");
                 client.credit = credit;
                 client.note_blocking(id, &link.channel, &mut self.inputs);
             }
@@ -368,11 +396,9 @@ impl EdgeLinks {
 
     fn open(&mut self, edge: EdgeId, route: Route, open: Open) {
         self.release_route(edge, route, false);
-        self.last_client += 1;
-        let id = ConnectionId(self.last_client);
-        self.links.get_mut(&edge).expect("its channel has just been read").routes.insert(route, id);
         let credit = self.limits.client_credit_bytes;
-        self.clients.insert(id, Client { edge, route, sent_bytes: 0, credit, is_blocked: false });
+        let (id, _) = self.clients.insert(Client { edge, route, sent_bytes: 0, credit, is_blocked: false });
+        self.links.get_mut(&edge).expect("its channel has just been read").routes.insert(route, id);
         self.inputs.push_back(Input::Hello(id, edge, open.address, Box::new(open.hello)));
         self.inputs.extend(open.admission.map(|admission| Input::Admitted(id, admission)));
         if !open.abandoned.is_empty() {
@@ -388,7 +414,7 @@ impl EdgeLinks {
         link.channel.forget(route);
         if let Some(id) = link.routes.remove(&route) {
             link.ended.insert(route, id);
-            self.clients.remove(&id);
+            self.clients.remove(id);
             self.inputs.push_back(Input::Gone(id));
         }
     }
@@ -401,6 +427,7 @@ impl EdgeLinks {
     }
 
     /// The next input. All of them must be taken before the gateway makes another frame.
+    #[inline]
     pub fn next_input(&mut self) -> Option<Input> {
         pop_and_rewind(&mut self.inputs)
     }
@@ -412,13 +439,14 @@ impl EdgeLinks {
     }
 
     /// Announces a `tell`, so that the cache misses of many overlap.
+    #[inline]
     pub fn prefetch(&self, id: ConnectionId) {
-        self.clients.get(&id).inspect(|client| prefetch(*client));
+        self.clients.prefetch(id);
     }
 
     /// Sends a message to a client. A `Goodbye` ends its connection.
     pub fn tell(&mut self, id: ConnectionId, mut message: ServerMessage) {
-        let Some(client) = self.clients.get_mut(&id) else { return };
+        let Some(client) = self.clients.get(id) else { return };
         let (link, route) = (self.links.get_mut(&client.edge).expect("a client has a link"), client.route);
         match message {
             ServerMessage::Frame(frame) => {
@@ -463,7 +491,7 @@ impl EdgeLinks {
     }
 
     fn tell_edge(&mut self, id: ConnectionId, record: impl FnOnce(Route) -> Down) {
-        if let Some(&Client { edge, route, .. }) = self.clients.get(&id) {
+        if let Some(&mut Client { edge, route, .. }) = self.clients.get(id) {
             let link = self.links.get_mut(&edge).expect("a client has a link");
             link.channel.sender.send(route, &record(route));
         }
@@ -483,7 +511,7 @@ impl EdgeLinks {
     }
 
     fn end(&mut self, id: ConnectionId, last_record: impl FnOnce(Route) -> Down) {
-        let Some(Client { edge, route, .. }) = self.clients.remove(&id) else { return };
+        let Some(Client { edge, route, .. }) = self.clients.remove(id) else { return };
         let link = self.links.get_mut(&edge).expect("a client has a link");
         link.routes.remove(&route);
         link.ended.insert(route, id);
@@ -501,7 +529,7 @@ impl EdgeLinks {
             self.outgoing.extend(link.channel.take_packet().map(|packet| (*edge, EdgeMessage::Down(packet))));
             while let Some(route) = link.channel.sender.next_freed() {
                 let Some(&id) = link.routes.get(&route) else { continue };
-                let client = self.clients.get_mut(&id).expect("a route has a client");
+                let client = self.clients.get(id).expect("a route has a client");
                 client.note_blocking(id, &link.channel, &mut self.inputs);
             }
         }

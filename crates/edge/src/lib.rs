@@ -15,6 +15,7 @@
 
 #![deny(missing_docs)]
 
+mod connections;
 mod edge;
 mod edge_links;
 mod gateways;
@@ -22,6 +23,7 @@ mod limits;
 mod link;
 mod session;
 
+pub use connections::{ConnectionIndex, ConnectionTable};
 pub use edge::{Client, Config, Edge, Effect, Metrics};
 pub use edge_links::{EdgeLinks, Input};
 pub use limits::{CLOCKS_DIFFER_BY, Limits};

@@ -3,62 +3,70 @@
 use crate::connection::{ClientId, Connection};
 use crate::effects::ConnectionId;
 use std::collections::BTreeSet;
-use zonedb_model::{FastMap, Key, SessionId, prefetch};
+use zonedb_edge::ConnectionIndex;
+use zonedb_model::{FastMap, Key, SessionId, TagFirst};
 
 #[derive(Default)]
 pub struct Clients {
-    slots: Vec<Option<Connection>>,
+    slots: Vec<TagFirst<Connection>>,
     /// The lowest is used first, which keeps the slots dense.
     free: BTreeSet<usize>,
-    by_id: FastMap<ConnectionId, usize>,
+    by_id: ConnectionIndex,
     by_session: FastMap<(Key, SessionId), ClientId>,
     serial: u32,
 }
 
 impl Clients {
     pub fn len(&self) -> usize {
-        self.by_id.len()
+        self.by_id.count()
     }
 
     pub fn insert(&mut self, make: impl FnOnce(ClientId) -> Connection) -> &mut Connection {
         let slot = self.free.pop_first().unwrap_or(self.slots.len());
-        self.slots.resize_with(self.slots.len().max(slot + 1), || None);
+        self.slots.resize_with(self.slots.len().max(slot + 1), || TagFirst::None);
         self.serial = self.serial.wrapping_add(1);
         let connection = make(ClientId { slot: slot as u32, serial: self.serial });
-        assert!(self.by_id.insert(connection.id, slot).is_none(), "the driver gave two connections one name");
+        self.by_id.insert(connection.id, slot as u32);
         self.by_session.insert((connection.caller, connection.session), connection.client);
-        self.slots[slot].insert(connection)
+        self.slots[slot] = TagFirst::Some(connection);
+        self.slots[slot].get_mut().expect("it has just been filled")
     }
 
     pub fn remove(&mut self, id: ConnectionId) -> Option<Connection> {
-        let slot = self.by_id.remove(&id)?;
+        let slot = self.by_id.remove(id)? as usize;
         self.free.insert(slot);
         let connection = self.slots[slot].take()?;
         if self.by_session.get(&(connection.caller, connection.session)) == Some(&connection.client) {
             self.by_session.remove(&(connection.caller, connection.session));
         }
-        while self.slots.pop_if(|slot| slot.is_none()).is_some() {
+        while self.slots.pop_if(|slot| slot.get().is_none()).is_some() {
             self.free.remove(&self.slots.len());
         }
         Some(connection)
     }
 
+    #[inline]
     pub fn named(&mut self, id: ConnectionId) -> Option<&mut Connection> {
-        self.slots[*self.by_id.get(&id)?].as_mut()
+        self.slots[self.by_id.get(id)? as usize].get_mut()
     }
 
+    #[inline]
     pub fn get(&mut self, client: ClientId) -> Option<&mut Connection> {
-        self.slots.get_mut(client.slot as usize)?.as_mut().filter(|connection| connection.client == client)
+        self.slots.get_mut(client.slot as usize)?.get_mut().filter(|connection| connection.client == client)
     }
 
-    /// Announces a `named`.
-    pub fn prefetch_named(&self, id: ConnectionId) {
-        self.by_id.get(&id).inspect(|slot| prefetch(&self.slots[**slot]));
+    /// Announces a call.
+    #[inline]
+    pub fn prefetch_caller(&self, id: ConnectionId) {
+        self.by_id.get(id).inspect(|slot| self.prefetch_for_call(*slot));
     }
 
-    /// Announces a `get`.
-    pub fn prefetch(&self, client: ClientId) {
-        self.slots.get(client.slot as usize).inspect(|slot| prefetch(*slot));
+    /// Announces a call or an answer of the connection in this slot.
+    #[inline]
+    pub fn prefetch_for_call(&self, slot: u32) {
+        if let Some(slot) = self.slots.get(slot as usize) {
+            Connection::call_bytes().for_each(|bytes| slot.prefetch(bytes));
+        }
     }
 
     pub fn of_session(&mut self, caller: Key, session: SessionId) -> Option<&mut Connection> {
@@ -66,7 +74,7 @@ impl Clients {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Connection> {
-        self.slots.iter().flatten()
+        self.slots.iter().filter_map(TagFirst::get)
     }
 
     /// `coming` says whose turn is so many ahead. A connection has gone cold since its last turn, and what a turn reads
@@ -74,8 +82,9 @@ impl Clients {
     #[inline]
     pub fn prefetch_turns(&self, coming: impl Fn(usize) -> Option<ClientId>) {
         let slot = |ahead| self.slots.get(coming(ahead)?.slot as usize);
-        let stream = |ahead| slot(ahead).and_then(Option::as_ref).map(Connection::stream);
-        slot(3).inspect(|slot| prefetch(*slot));
+        let stream = |ahead| slot(ahead).and_then(TagFirst::get).map(Connection::stream);
+        slot(3).inspect(|slot| slot.prefetch(Connection::TURN_BYTES));
+        slot(2).and_then(TagFirst::get).inspect(|connection| connection.prefetch_waiting_answers());
         stream(2).inspect(|stream| stream.prefetch_queries());
         stream(1).inspect(|stream| stream.prefetch_selections());
     }

@@ -17,6 +17,7 @@
 
 mod dispatches;
 mod new_game;
+mod routes;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,8 @@ mod tests;
 use crate::connection::ClientId;
 use crate::context::Context;
 use dispatches::Dispatches;
+pub use routes::RouteHint;
+use routes::Routes;
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -86,7 +89,7 @@ pub struct Router {
     backoffs: FastMap<(ClientId, RowId), Backoff>,
     /// The clients whose calls have lately had to wait for another attempt, each with when that attempt is due.
     declined: FastMap<ClientId, Moment>,
-    routes: FastMap<RowId, Route>,
+    routes: Routes,
     pauses: BinaryHeap<Reverse<(Moment, u64)>>,
     next_forgetting: Moment,
     next_search: Moment,
@@ -182,6 +185,7 @@ impl Route {
 struct Dispatch {
     client: ClientId,
     row: RowId,
+    route: RouteHint,
     ask: Ask,
     /// All that its caller's credential says. `ask` has only the part that one game reads.
     claims: Option<Arc<Claims>>,
@@ -247,6 +251,7 @@ impl Router {
         }
     }
 
+    #[inline]
     pub fn next_finished(&mut self) -> Option<Finished> {
         pop_and_rewind(&mut self.finished)
     }
@@ -278,10 +283,10 @@ impl Router {
         self.routes.insert(row, Route { answered, ..Route::new(shard, now) });
     }
 
-    /// Announces a client's call to a row, or the end of one.
-    pub fn prefetch_line(&self, client: ClientId, row: RowId) {
-        self.routes.get(&row).inspect(|route| prefetch(*route));
-        self.tails.get(&(client, row)).inspect(|tail| prefetch(*tail));
+    /// Announces a call.
+    #[inline]
+    pub fn prefetch_route(&self, hint: RouteHint) {
+        hint.prefetch(&self.routes);
     }
 
     /// Announces a few replies, and names the client of each.
@@ -295,7 +300,8 @@ impl Router {
         for dispatch in serials.filter_map(|serial| self.dispatches.get(serial)) {
             each_client(dispatch.client);
             dispatch.claims.as_deref().inspect(|claims| prefetch(*claims));
-            self.prefetch_line(dispatch.client, dispatch.row);
+            dispatch.route.prefetch(&self.routes);
+            self.tails.get(&(dispatch.client, dispatch.row)).inspect(|tail| prefetch(*tail));
         }
     }
 
@@ -312,6 +318,18 @@ impl Router {
         ask: Ask,
         claims: Option<Arc<Claims>>,
     ) {
+        self.begin_unless_held_back(cx, (client, row), RouteHint::default(), ask, claims);
+    }
+
+    #[inline]
+    fn begin_unless_held_back(
+        &mut self,
+        cx: &mut Context,
+        (client, row): (ClientId, RowId),
+        route: RouteHint,
+        ask: Ask,
+        claims: Option<Arc<Claims>>,
+    ) {
         if matches!(ask, Ask::Call(_)) && self.is_held_back(cx.now, (client, row)) {
             rare!("gateway: a call was refused because its shard had just refused the one before");
             let result = Err(Refusal::Overloaded);
@@ -325,18 +343,19 @@ impl Router {
             });
         }
         let may_have_run = matches!(ask, Ask::Await { .. });
-        self.begin(cx, (client, row), ask, claims, may_have_run);
+        self.begin(cx, (client, row), route, ask, claims, may_have_run);
     }
 
     /// Starts an inquiry about a call that may have run. It joins no line, since later calls have gone ahead.
     pub fn start_lookup(&mut self, cx: &mut Context, client: ClientId, inquiry: Call) {
-        self.begin(cx, (client, inquiry.row), Ask::Call(inquiry), None, true);
+        self.begin(cx, (client, inquiry.row), RouteHint::default(), Ask::Call(inquiry), None, true);
     }
 
     fn begin(
         &mut self,
         cx: &mut Context,
         (client, row): (ClientId, RowId),
+        route: RouteHint,
         ask: Ask,
         claims: Option<Arc<Claims>>,
         may_have_run: bool,
@@ -348,10 +367,11 @@ impl Router {
         let previous = is_in_line.then(|| self.tails.insert((client, row), serial)).flatten();
         previous.into_iter().for_each(|previous| self.dispatch(previous).next = Some(serial));
         // A call that may have taken effect counts as an attempt that stays open, so the wait is never refused.
-        let open = SmallVec::from_iter(may_have_run.then_some(0));
-        let dispatch = Dispatch {
+        let open = SmallVec::from_buf_and_len([0; 4], may_have_run.into());
+        let dispatch = || Dispatch {
             client,
             row,
+            route,
             ask,
             claims,
             began: cx.now,
@@ -374,7 +394,7 @@ impl Router {
         self.resume(cx, serial, 1);
     }
 
-    /// Starts a call, or an inquiry if there is an `objection`.
+    /// Starts a call, or an inquiry if there is an `objection`. It leaves `route` pointing at that of the call's row.
     pub fn start_call(
         &mut self,
         cx: &mut Context,
@@ -382,13 +402,12 @@ impl Router {
         call: Call,
         claims: Option<Arc<Claims>>,
         objection: Option<Box<Error>>,
+        route: &mut RouteHint,
     ) {
         let serial = self.latest() + 1;
-        self.start_with_claims(cx, client, call.row, Ask::Call(call), claims);
-        if objection.is_some()
-            && let Some(dispatch) = self.dispatches.get_mut(serial)
-        {
-            dispatch.objection = objection;
+        self.begin_unless_held_back(cx, (client, call.row), *route, Ask::Call(call), claims);
+        if let Some(dispatch) = self.dispatches.get_mut(serial) {
+            (dispatch.objection, *route) = (objection, dispatch.route);
         }
     }
 
@@ -447,10 +466,15 @@ impl Router {
 
     fn send(&mut self, cx: &mut Context, serial: u64, after: Option<u64>) {
         let dispatch = self.dispatches.get_mut(serial).expect("the dispatch is under way");
-        let route = self.routes.entry(dispatch.row).or_insert_with_key(|row| {
-            let is_shared = cx.schema.is_shared(row.table());
-            Route::new(if is_shared { self.grid.shared_shard() } else { self.grid.home(row.key()) }, cx.now)
-        });
+        let row = dispatch.row;
+        let route = match dispatch.route.find(&mut self.routes, row) {
+            Some(route) => route,
+            None => {
+                let is_shared = cx.schema.is_shared(row.table());
+                let shard = if is_shared { self.grid.shared_shard() } else { self.grid.home(row.key()) };
+                self.routes.entry(row).or_insert(Route::new(shard, cx.now))
+            }
+        };
         route.used = cx.now;
         let archive = dispatch.archives_to_search.last().copied();
         let fixed = archive.map(|(shard, _)| shard).or(dispatch.fixed_shard());
@@ -653,8 +677,11 @@ impl Router {
         result: Result<Answer, Refusal>,
         sent: RowsSent,
     ) {
-        let Dispatch { client, row, ask, began, previous, next, was_early, is_in_line, open, .. } =
-            self.dispatches.remove(serial).expect("it is under way");
+        let dispatch = self.dispatch(serial);
+        let Dispatch { client, row, mut route, began, previous, next, was_early, is_in_line, .. } = *dispatch;
+        // Only this part of the dispatch is worth moving.
+        let (ask, undeclined) = (std::mem::replace(&mut dispatch.ask, Ask::Locate(row)), dispatch.open.len());
+        self.dispatches.remove(serial);
         if let Some(arrival) = ask.arrival().filter(|_| result.is_err() && !was_early) {
             cx.lease_holders.count_opening(arrival, began, -1);
         }
@@ -666,7 +693,7 @@ impl Router {
             (None, None) => {}
         }
         self.bytes -= weight(&ask);
-        if let (Some(route), Ok(Answer::Done { .. })) = (self.routes.get_mut(&row), &result)
+        if let (Some(route), Ok(Answer::Done { .. })) = (route.find(&mut self.routes, row), &result)
             && !matches!(ask, Ask::Await { .. } | Ask::Head(_) | Ask::Registry(_))
         {
             (route.unanswered_since, route.answered) = (None, cx.now);
@@ -677,7 +704,7 @@ impl Router {
         {
             self.start(cx, client, row, Ask::Await { call: call.id, site: CallSite { shard, position } });
         }
-        self.finished.push_back(Finished { client, ask, began, result, sent, undeclined: open.len() });
+        self.finished.push_back(Finished { client, ask, began, result, sent, undeclined });
         next.into_iter().for_each(|next| self.resume(cx, next, BURST));
     }
 

@@ -80,7 +80,7 @@ impl ServiceCalls {
         };
         self.unanswered += 1;
         let client = ClientId { slot: SLOT, serial: ticket };
-        services.router.start_call(cx, client, call, Some(claims.into()), objection);
+        services.router.start_call(cx, client, call, Some(claims.into()), objection, &mut Default::default());
         Ok(())
     }
 

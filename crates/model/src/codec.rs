@@ -28,11 +28,13 @@ impl postcard::ser_flavors::Flavor for Appending<'_> {
         Ok(())
     }
 
-    /// Most pieces are varints of one byte, for which a call to `memcpy` is far too dear.
+    /// Most pieces are short varints, for which a call to `memcpy` is far too dear.
     #[inline(always)]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match *bytes {
             [byte] => self.0.push(byte),
+            [a, b] => self.0.extend_from_slice(&[a, b]),
+            [a, b, c] => self.0.extend_from_slice(&[a, b, c]),
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())

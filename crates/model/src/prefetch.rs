@@ -4,6 +4,7 @@
 //! instructions. Misses that are announced together are waited for together.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// How many items to announce together. The memory of more would not stay in the first-level cache until it is read.
 pub const PREFETCH_BATCH: usize = 16;
@@ -40,6 +41,39 @@ impl MemoryRange {
             line(std::ptr::without_provenance(address));
             address += LINE_BYTES;
         }
+    }
+}
+
+/// An `Option` for a large value that is fetched in parts. Its tag comes first, where an `Option`'s may be in any part.
+#[derive(Default)]
+#[repr(u8)]
+pub enum TagFirst<T> {
+    #[default]
+    None,
+    Some(T),
+}
+
+impl<T> TagFirst<T> {
+    /// Fetches the bytes at these offsets in the value, and the tag if they begin with 0. It reads nothing.
+    #[inline(always)]
+    pub fn prefetch(&self, bytes: Range<usize>) {
+        let tag = std::ptr::from_ref(self).addr();
+        let start = tag + bytes.start;
+        MemoryRange { start: start - start % LINE_BYTES, end: tag + align_of::<T>() + bytes.end }.prefetch();
+    }
+
+    #[inline]
+    pub fn get(&self) -> Option<&T> {
+        if let Self::Some(value) = self { Some(value) } else { None }
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self) -> Option<&mut T> {
+        if let Self::Some(value) = self { Some(value) } else { None }
+    }
+
+    pub fn take(&mut self) -> Option<T> {
+        if let Self::Some(value) = std::mem::take(self) { Some(value) } else { None }
     }
 }
 

@@ -30,9 +30,20 @@ pub(crate) const HELLO_LIST_LIMIT: usize = 1 << 16;
 /// its client's credential, so that work must be small.
 const TOKEN_SUBSCRIPTIONS_LIMIT: usize = 1024;
 
-/// A driver's name for a client's connection. It must not give the same name to two at once.
+/// A driver's name for a client's connection.
+///
+/// Its low half is a slot, by which cores find the connection without hashing. A driver must keep slots small, and must
+/// not give one to two connections at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
+
+impl ConnectionId {
+    /// The low half.
+    #[inline]
+    pub fn slot(self) -> usize {
+        self.0 as u32 as usize
+    }
+}
 
 /// Chosen by the client, and not used again in its session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

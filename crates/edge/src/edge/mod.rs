@@ -194,7 +194,7 @@ impl Edge {
     /// Announces a few messages of clients, so that their cache misses overlap.
     pub fn prefetch_callers(&self, ids: impl Iterator<Item = ConnectionId> + Clone) {
         let slots = ids.filter_map(|id| self.sessions.slot_of(id));
-        slots.clone().for_each(|slot| self.sessions.prefetch(slot));
+        slots.clone().for_each(|slot| self.sessions.prefetch(slot, Session::CALL_BYTES));
         slots.for_each(|slot| self.sessions.prefetch_calls(slot));
     }
 
@@ -333,8 +333,15 @@ impl Edge {
                 };
                 spent += units(bytes);
                 // A session has left the processor's cache since its last frame, so a turn's are fetched together.
-                if let Some(Down::Message(route, _) | Down::Encoded(route, _)) = record {
-                    self.sessions.prefetch(route.slot);
+                match record {
+                    Some(Down::Encoded(route, _)) => self.sessions.prefetch(route.slot, Session::FRAME_BYTES),
+                    Some(Down::Message(route, ServerMessage::Answer { .. })) => {
+                        self.sessions.prefetch(route.slot, Session::CALL_BYTES)
+                    }
+                    Some(Down::Message(route, _)) => {
+                        self.sessions.prefetch(route.slot, 0..size_of::<Session>())
+                    }
+                    _ => {}
                 }
                 records.extend(record);
             }

@@ -1,9 +1,10 @@
 //! An edge's sessions, by slot and by the driver's name for their sockets.
 
+use crate::ConnectionIndex;
 use crate::link::Route;
 use crate::session::Session;
 use std::ops::Range;
-use zonedb_model::{FastMap, GatewayId, Moment, prefetch};
+use zonedb_model::{GatewayId, Moment, TagFirst, prefetch};
 use zonedb_protocol::ConnectionId;
 
 /// A session's place in the table. A closed session's slot is used again.
@@ -11,18 +12,18 @@ pub type Slot = u32;
 
 #[derive(Default)]
 pub struct Table {
-    sessions: Vec<Option<Session>>,
+    sessions: Vec<TagFirst<Session>>,
     /// When each slot's client was last told anything. It is kept apart so that a scan reads little memory.
     told: Vec<Moment>,
     /// The serial of each slot's last route.
     serials: Vec<u32>,
     free: Vec<Slot>,
-    by_id: FastMap<ConnectionId, Slot>,
+    by_id: ConnectionIndex,
 }
 
 impl Table {
     pub fn len(&self) -> usize {
-        self.by_id.len()
+        self.by_id.count()
     }
 
     /// Every slot, in use or not.
@@ -32,40 +33,42 @@ impl Table {
 
     pub fn insert(&mut self, session: Session) -> Slot {
         let slot = self.free.pop().unwrap_or_else(|| {
-            self.sessions.push(None);
+            self.sessions.push(TagFirst::None);
             self.told.push(Moment(0));
             self.serials.push(0);
             self.slots().end - 1
         });
-        assert!(self.by_id.insert(session.id, slot).is_none(), "the driver gave two connections one name");
-        self.sessions[slot as usize] = Some(session);
+        self.by_id.insert(session.id, slot);
+        self.sessions[slot as usize] = TagFirst::Some(session);
         slot
     }
 
     pub fn remove(&mut self, slot: Slot) -> Option<Session> {
         let session = self.sessions.get_mut(slot as usize)?.take()?;
-        self.by_id.remove(&session.id);
+        self.by_id.remove(session.id);
         self.free.push(slot);
         self.set_told(slot, Moment(u64::MAX));
         Some(session)
     }
 
     pub fn get(&mut self, slot: Slot) -> Option<&mut Session> {
-        self.sessions.get_mut(slot as usize)?.as_mut()
+        self.sessions.get_mut(slot as usize)?.get_mut()
     }
 
-    pub fn prefetch(&self, slot: Slot) {
-        self.sessions.get(slot as usize).inspect(|session| prefetch(*session));
+    /// Fetches some `bytes` of a session.
+    #[inline]
+    pub fn prefetch(&self, slot: Slot, bytes: Range<usize>) {
+        self.sessions.get(slot as usize).inspect(|session| session.prefetch(bytes));
         self.told.get(slot as usize).inspect(|told| prefetch(*told));
     }
 
     /// Announces a call or an answer. It reads the session, so `prefetch` should have come a little earlier.
     pub fn prefetch_calls(&self, slot: Slot) {
-        self.sessions.get(slot as usize).into_iter().flatten().for_each(Session::prefetch_calls);
+        self.sessions.get(slot as usize).and_then(TagFirst::get).inspect(|session| session.prefetch_calls());
     }
 
     pub fn slot_of(&self, id: ConnectionId) -> Option<Slot> {
-        self.by_id.get(&id).copied()
+        self.by_id.get(id)
     }
 
     /// A route that no gateway has yet been given.

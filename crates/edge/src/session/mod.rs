@@ -13,7 +13,9 @@ use crate::limits::{
 };
 use crate::link::{Admission, EncodedFrame, Open, Route, Sender, Up, frame_bytes};
 use calls::Calls;
+use std::mem::offset_of;
 use std::net::{IpAddr, Ipv6Addr};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use stream::Stream;
@@ -59,13 +61,39 @@ pub fn household(address: IpAddr) -> IpAddr {
     }
 }
 
+/// The fields are in the order that `CALL_BYTES` and `FRAME_BYTES` need.
+#[repr(C)]
 pub struct Session {
     pub id: ConnectionId,
-    pub session: SessionId,
     /// The gateway that serves it now. It has none while no gateway is usable.
     pub attachment: Option<Attachment>,
+    /// In a game with hooks: when the gateway that last welcomed it may begin to count it as away.
+    pub may_be_served_until: Option<Moment>,
+    /// The calls that were refused for that. A write to the socket for each would leave the edge no time for answers.
+    held_refusals: Vec<u64>,
     /// The gateways that have turned it away since one last served it.
     pub declined_by: Vec<GatewayId>,
+    /// Its socket is full.
+    pub is_blocked: bool,
+    /// It gets no frames for a moment, because of a storm.
+    pub is_paused: bool,
+    stream: Stream,
+    calls: Calls,
+    /// When the client last sent anything.
+    pub heard: Moment,
+    /// Its gateway has lately said that its answers are piling up.
+    pub refuses_calls_until: Moment,
+    /// When the client was welcomed, and the time that it was told then.
+    welcomed: Option<(Moment, Timestamp)>,
+    births: Births,
+    credential: String,
+    /// A gateway has refused its calls and turned it away. It is closed at this time and with this error, unless another has
+    /// welcomed it. Its further calls stay here meanwhile, so that they can be refused too.
+    pub last_try: Option<Box<(Moment, Error)>>,
+    client: Client,
+    /// The client packs its own arguments, and was welcomed to another history than its `Hello` named.
+    foreign_ids: Option<ForeignIds>,
+    pub session: SessionId,
     /// When it was last attached to each of `declined_by`, in the same order.
     asked: Vec<Moment>,
     /// How often it has gone back to one of those, and been turned away again.
@@ -74,50 +102,26 @@ pub struct Session {
     pub waited_at: Option<(GatewayId, bool)>,
     /// When it was last attached to a gateway.
     pub attached_at: Moment,
-    /// When the client last sent anything.
-    pub heard: Moment,
-    /// Its socket is full.
-    pub is_blocked: bool,
-    /// It gets no frames for a moment, because of a storm.
-    pub is_paused: bool,
-    /// Its gateway has lately said that its answers are piling up.
-    pub refuses_calls_until: Moment,
-    /// The calls that were refused for that. A write to the socket for each would leave the edge no time for answers.
-    held_refusals: Vec<u64>,
     /// When it was asked to leave, because the edge is stopping or its credential is stale.
     pub asked_to_leave: Option<Moment>,
     /// It is a guest, and its gateway signs credentials with another secret than that of the one which it holds.
     pub is_credential_stale: bool,
-    /// In a game with hooks: when the gateway that last welcomed it may begin to count it as away.
-    pub may_be_served_until: Option<Moment>,
-    /// A gateway has refused its calls and turned it away. It is closed at this time and with this error, unless another has
-    /// welcomed it. Its further calls stay here meanwhile, so that they can be refused too.
-    pub last_try: Option<Box<(Moment, Error)>>,
     /// A gateway has turned it away with [`key_unconfirmed`].
     pub lacks_key: bool,
     /// What the last gateway that welcomed it has said of its admission.
     pub admission: Option<Admission>,
-    client: Client,
     /// The history for which the edge's driver packs a JSON client's arguments until the `Welcome`.
     packed_for: Option<HistoryId>,
-    credential: String,
     features: Features,
     connection: u64,
     moves: u64,
     was_redirected: bool,
     /// The game that the client has been told of.
     known: Option<Known>,
-    /// The client packs its own arguments, and was welcomed to another history than its `Hello` named.
-    foreign_ids: Option<ForeignIds>,
-    /// When the client was welcomed, and the time that it was told then.
-    welcomed: Option<(Moment, Timestamp)>,
-    births: Births,
     /// Refusals and failures, while they wait for the `Welcome`.
     early_replies: Vec<ServerMessage>,
     is_stalled: bool,
     next_ping: Moment,
-    stream: Stream,
-    calls: Calls,
 }
 
 /// Where the births of a client's calls come from, judged by those that it makes long after its `Welcome`.
@@ -165,6 +169,11 @@ pub struct Output<'a> {
 }
 
 impl Session {
+    /// The part of a session that a call or its answer reads.
+    pub const CALL_BYTES: Range<usize> = 0..offset_of!(Self, session);
+    /// The part that an encoded frame reads.
+    pub const FRAME_BYTES: Range<usize> = 0..offset_of!(Self, stream) + Stream::HEAD_BYTES;
+
     /// `packed_for` is the history of the edge's schema.
     pub fn new(
         id: ConnectionId,

@@ -12,17 +12,18 @@ use zonedb_protocol::{
     ClientMessage, Error, ErrorCode, Frame, Reset, Subscription, SubscriptionId, Token, binary,
 };
 
+#[repr(C)]
 pub struct Stream {
-    subscriptions: BTreeMap<SubscriptionId, Entry>,
-    subscription_bytes: usize,
+    /// The frontier, and the frontier tag if there has been one since `seal`, as the head of an encoded frame.
+    /// After a seal, either every frame has such a tag or none has.
+    head: SmallVec<[u8; 32]>,
     /// Whether any entry is `Failed`.
     has_failures: bool,
     origin: Origin,
     /// Since the last reset, a gateway has vouched for the token's frontier.
     is_trusted: bool,
-    /// The frontier, and the frontier tag if there has been one since `seal`, as the head of an encoded frame.
-    /// After a seal, either every frame has such a tag or none has.
-    head: SmallVec<[u8; 32]>,
+    subscriptions: BTreeMap<SubscriptionId, Entry>,
+    subscription_bytes: usize,
     /// The seal as of the last frame that `on_frame` saw. It sees all that have a whole one.
     seal: Vec<u8>,
     floors: Frontier,
@@ -56,6 +57,9 @@ enum Intent {
 }
 
 impl Stream {
+    /// `on_frame_head` reads only so much of a stream.
+    pub const HEAD_BYTES: usize = std::mem::offset_of!(Self, is_trusted);
+
     pub fn new(token: Option<Token>, floors: Frontier) -> Result<Self, Error> {
         let mut stream = Self {
             subscriptions: BTreeMap::new(),

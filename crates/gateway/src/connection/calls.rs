@@ -5,7 +5,7 @@ use crate::Limits;
 use crate::allowance::Allowance;
 use crate::context::{Context, Services};
 use crate::rates::CALLS_AT_ONCE;
-use crate::router::{Finished, Refusal, Router};
+use crate::router::{Finished, Refusal, RouteHint, Router};
 use std::cmp::Reverse;
 use std::time::Duration;
 use zonedb_format::request::{self, Ask, Function, Limit, Outcome, RowsSent};
@@ -24,8 +24,8 @@ const ANSWER_WAIT_MAX: Duration = Duration::from_millis(350);
 
 pub struct Calls {
     last_number: u64,
-    /// The row of its latest call, which is most likely that of the next.
-    last_row: Option<RowId>,
+    /// The route of its latest call, which is most likely that of the next.
+    last_route: RouteHint,
     unanswered: usize,
     unanswered_bytes: usize,
     allowance: Allowance,
@@ -42,7 +42,7 @@ impl Calls {
         let allowance = Allowance::new(limits.calls_a_second, limits.unanswered_calls);
         Self {
             last_number: 0,
-            last_row: None,
+            last_route: RouteHint::default(),
             unanswered: 0,
             unanswered_bytes: 0,
             allowance,
@@ -66,7 +66,13 @@ impl Connection {
     /// Announces a call.
     pub fn prefetch_call(&self, router: &Router) {
         prefetch(self.access.claims());
-        self.calls.last_row.inspect(|row| router.prefetch_line(self.client, *row));
+        router.prefetch_route(self.calls.last_route);
+    }
+
+    /// Announces a turn.
+    #[inline]
+    pub fn prefetch_waiting_answers(&self) {
+        self.calls.answers.first().inspect(|answer| prefetch(*answer));
     }
 
     /// The connection is closing.
@@ -105,7 +111,8 @@ impl Connection {
             }
         };
         let call = self.take_up(cx, row, call, objection.is_some());
-        services.router.start_call(cx, self.client, call, self.all_claims(), objection);
+        let claims = self.all_claims();
+        services.router.start_call(cx, self.client, call, claims, objection, &mut self.calls.last_route);
         Ok(())
     }
 
@@ -120,7 +127,6 @@ impl Connection {
 
     /// Counts a call as unanswered, and prepares it for its shard.
     fn take_up(&mut self, cx: &Context, row: RowId, call: Call, is_inquiry: bool) -> request::Call {
-        self.calls.last_row = Some(row);
         self.calls.unanswered += 1;
         self.calls.unanswered_bytes += call.args.view().bytes().len();
         let Call { number, name, args, settled_below, born } = call;

@@ -428,10 +428,15 @@ impl Connection {
             Step::Lookup,
             self.stream.anchor_count() + self.stream.frontier().len() + self.pace.asked.len(),
         );
-        for (shard, position, feed_filter) in self.stream.reads(&grid) {
-            feeds.keep(now, shard, feed_filter);
-            if self.pace.pins_history {
-                feeds.pin(now, shard, position);
+        // Working out what a stream reads touches all its queries, and most of those have left the cache.
+        if self.pace.pins_history
+            || !self.stream.frontier().shards().all(|shard| feeds.keep_if_used_whole(now, shard))
+        {
+            for (shard, position, feed_filter) in self.stream.reads(&grid) {
+                feeds.keep(now, shard, feed_filter);
+                if self.pace.pins_history {
+                    feeds.pin(now, shard, position);
+                }
             }
         }
         for (shard, position, feed_filter) in self.stream.draft_reads() {

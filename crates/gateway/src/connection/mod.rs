@@ -15,6 +15,8 @@ use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId};
 use crate::scheduler::Standing;
 use smallvec::SmallVec;
+use std::mem::offset_of;
+use std::ops::Range;
 use zonedb_format::request::{Ask, Presence};
 use zonedb_model::{EdgeId, Frontier, GatewayId, Key, Moment, RowId, SessionId, ShardId, TableId, Timestamp};
 use zonedb_protocol::{ClientMessage, Error, ErrorCode, ForeignIds, Handles, Hello};
@@ -45,14 +47,21 @@ impl From<Error> for Farewell {
     }
 }
 
+/// A call reads the fields before `stream`, and a turn those before `number`. Only those are fetched for it.
+#[repr(C)]
 pub struct Connection {
+    pub session: SessionId,
+    /// The news that the player is here, until its shard has answered. Calls to that row carry it meanwhile.
+    arrival: Option<Box<Presence>>,
+    access: admission::Access,
+    connected: (Moment, Timestamp),
+    pub caller: Key,
+    calls: calls::Calls,
     pub id: ConnectionId,
     pub client: ClientId,
     edge: EdgeId,
-    pub caller: Key,
-    pub session: SessionId,
-    /// Which of its session's connections this is.
-    pub number: u64,
+    /// It is set while the `Welcome` is held back.
+    greeting: Option<Box<greeting::Greeting>>,
     /// Its socket is full.
     pub is_blocked: bool,
     /// It has work that should not wait for the sweep.
@@ -62,11 +71,13 @@ pub struct Connection {
     is_guest: bool,
     /// Its `Hello` named another history.
     foreign_ids: Option<ForeignIds>,
-    access: admission::Access,
-    /// It is set while the `Welcome` is held back.
-    greeting: Option<Box<greeting::Greeting>>,
-    /// The news that the player is here, until its shard has answered. Calls to that row carry it meanwhile.
-    arrival: Option<Box<Presence>>,
+    pub standing: Standing,
+    steering: steering::Steering,
+    pace: frames::Pace,
+    stream: Stream,
+    handles: Handles,
+    /// Which of its session's connections this is.
+    pub number: u64,
     /// When that news was first sent.
     announced_at: Moment,
     /// When the last such news that the shard has answered was first sent.
@@ -75,17 +86,20 @@ pub struct Connection {
     leased: SmallVec<[TableId; 1]>,
     /// When it last added one. An earlier connection's lease in that table may have been closed at any time until then.
     leased_at: Moment,
-    stream: Stream,
-    handles: Handles,
-    connected: (Moment, Timestamp),
-    calls: calls::Calls,
-    pace: frames::Pace,
-    steering: steering::Steering,
-    pub standing: Standing,
     searches_under_way: usize,
 }
 
 impl Connection {
+    /// The part of a connection that a turn reads.
+    pub const TURN_BYTES: Range<usize> = 0..offset_of!(Self, number);
+
+    /// The parts that a call and its answer read.
+    #[inline]
+    pub fn call_bytes() -> impl Iterator<Item = Range<usize>> {
+        let stream = offset_of!(Self, stream);
+        std::iter::once(0..stream).chain(Stream::answer_bytes().map(|it| stream + it.start..stream + it.end))
+    }
+
     pub fn new(cx: &mut Context, ids: (ConnectionId, ClientId), admitted: &Admitted, hello: &Hello) -> Self {
         let standing = cx.scheduler.join(cx.now, ids.1, admitted.caller, admitted.is_guest);
         let (world, limits) = (&cx.map().world, cx.config.limits_of(admitted.is_guest));

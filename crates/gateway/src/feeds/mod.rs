@@ -101,6 +101,12 @@ impl Feeds {
         }
     }
 
+    /// The same as `keep` with any filter, if the filter would make no difference. Returns whether that is so.
+    pub fn keep_if_used_whole(&mut self, now: Moment, shard: ShardId) -> bool {
+        let supply = self.supply(shard).filter(|supply| supply.is_used_whole());
+        supply.map(|supply| supply.wanted = now).is_some()
+    }
+
     /// Starts, widens or keeps a mirror.
     pub fn want(&mut self, cx: &mut Context, Want { shard, since, feed_filter }: Want) {
         if let Some(supply) = self.supply(shard) {

@@ -82,6 +82,11 @@ impl Supply {
         serving.or(self.coming.as_deref()).is_some_and(|reading| reading.is_stalled(now, span))
     }
 
+    /// Whether some reader has lately used all of the shard, so that no other reader's filter adds anything.
+    pub fn is_used_whole(&self) -> bool {
+        self.used.0 == FeedFilter::ALL
+    }
+
     pub fn keep(&mut self, now: Moment, feed_filter: FeedFilter) {
         (self.wanted, self.used.0) = (now, self.used.0 | feed_filter);
     }

@@ -12,7 +12,7 @@ impl Gateway {
     /// Announces a few messages of clients. See [`zonedb_model::PREFETCH_BATCH`].
     pub fn prefetch_callers(&mut self, ids: impl Iterator<Item = ConnectionId> + Clone) {
         let Some(services) = &self.services else { return };
-        ids.clone().for_each(|id| self.clients.prefetch_named(id));
+        ids.clone().for_each(|id| self.clients.prefetch_caller(id));
         for id in ids {
             self.clients.named(id).inspect(|connection| connection.prefetch_call(&services.router));
         }
@@ -21,6 +21,6 @@ impl Gateway {
     /// Announces a few replies of nodes.
     pub fn prefetch_replies<'a>(&self, replies: impl Iterator<Item = &'a Reply> + Clone) {
         let Some(services) = &self.services else { return };
-        services.router.prefetch_replies(replies, |client| self.clients.prefetch(client));
+        services.router.prefetch_replies(replies, |client| self.clients.prefetch_for_call(client.slot));
     }
 }

@@ -32,9 +32,9 @@ impl Dispatches {
         self.latest
     }
 
-    /// Adds a dispatch under the next serial number.
+    /// Adds a dispatch under the next serial number. It is made in its slot, which saves a copy.
     #[inline]
-    pub fn push(&mut self, dispatch: Dispatch) {
+    pub fn push(&mut self, make: impl FnOnce() -> Dispatch) {
         let slot = self.free.pop().unwrap_or_else(|| {
             self.slots.push(None);
             self.serials.push(0);
@@ -43,17 +43,17 @@ impl Dispatches {
         self.latest += 1;
         self.index.push_back(slot);
         self.serials[slot as usize] = self.latest;
-        self.slots[slot as usize] = Some(dispatch);
+        self.slots[slot as usize].get_or_insert_with(make);
     }
 
     #[inline]
-    pub fn remove(&mut self, serial: u64) -> Option<Dispatch> {
-        let (place, slot) = (self.place(serial), self.slot(serial)?);
+    pub fn remove(&mut self, serial: u64) {
+        let (place, slot) = (self.place(serial), self.slot(serial).expect("the dispatch is under way"));
         self.index[place] = ENDED;
         while self.index.pop_front_if(|slot| *slot == ENDED).is_some() {}
         self.free.push(slot as u32);
         self.serials[slot] = 0;
-        self.slots[slot].take()
+        self.slots[slot] = None;
     }
 
     pub fn get(&self, serial: u64) -> Option<&Dispatch> {

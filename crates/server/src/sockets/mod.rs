@@ -22,7 +22,6 @@ mod reading;
 mod request;
 mod roster;
 mod sources;
-mod table;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -45,9 +44,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::time::Duration;
-use table::Table;
 use tokio::io::unix::AsyncFd;
 use transport::Transport;
+use zonedb_edge::ConnectionTable;
 use zonedb_gateway::ConnectionId;
 use zonedb_model::schema::Game;
 use zonedb_model::{Key, Moment, SessionId, Timestamp};
@@ -108,7 +107,7 @@ pub struct Sockets {
     arrivals: mpsc::Receiver<(Arrival, Load)>,
     more_arrivals: bool,
     handshakes: Arc<AtomicUsize>,
-    connections: Table<Connection>,
+    connections: ConnectionTable<Connection>,
     /// Each of these four has a connection at most once.
     to_read: VecDeque<ConnectionId>,
     to_write: Vec<ConnectionId>,
@@ -178,7 +177,7 @@ impl Sockets {
             arrivals,
             more_arrivals: false,
             handshakes,
-            connections: Table::new(),
+            connections: ConnectionTable::default(),
             to_read: VecDeque::new(),
             to_write: Vec::new(),
             frames_to_write: VecDeque::new(),
@@ -209,7 +208,7 @@ impl Sockets {
     }
 
     pub fn counts(&self) -> Counts {
-        Counts { open: self.connections.len(), ..self.counts }
+        Counts { open: self.connections.count(), ..self.counts }
     }
 
     /// Waits until some socket may have news for `read`. Cancel safe.
@@ -302,7 +301,7 @@ impl Sockets {
     }
 
     fn adopt(&mut self, now: Moment, wall: Timestamp, arrival: Arrival, load: Load) {
-        if self.connections.len() >= self.connections_max && !self.drop_a_stranger() {
+        if self.connections.count() >= self.connections_max && !self.drop_a_stranger() {
             self.counts.dismissed += 1;
             return;
         }
@@ -338,7 +337,7 @@ impl Sockets {
 
     fn shed_memory(&mut self) {
         let mut holders: Vec<_> =
-            self.connections.iter().map(|(id, holder)| (holder.held_bytes(), id)).collect();
+            self.connections.iter_mut().map(|(id, holder)| (holder.held_bytes(), id)).collect();
         holders.sort_unstable();
         while self.counts.held_bytes > HELD_BYTES_MAX
             && let Some((bytes, id)) = holders.pop()

@@ -239,6 +239,18 @@ impl Stream {
         self.live.iter().filter(|query| query.was_concerned.get()).for_each(Query::prefetch);
     }
 
+    /// The parts of a stream that an answer reads, by their offsets.
+    #[inline]
+    pub fn answer_bytes() -> [std::ops::Range<usize>; 3] {
+        use std::mem::offset_of;
+        let fields = [
+            (offset_of!(Self, answered), size_of::<Frontier>()),
+            (offset_of!(Self, doubts), size_of::<BTreeMap<(), ()>>()),
+            (offset_of!(Self, underway), size_of::<usize>()),
+        ];
+        fields.map(|(offset, size)| offset..offset + size)
+    }
+
     /// How many subscriptions have ended since the last frame.
     pub fn ended(&self) -> usize {
         self.ended.len()
