@@ -1,6 +1,6 @@
 //! Tables that find a connection by the slot in its id. A hash table would cost each call and frame two more cache misses.
 
-use zonedb_model::prefetch;
+use zonedb_model::preload;
 use zonedb_protocol::ConnectionId;
 
 /// Connections, with the ids that this table has given them. An id is a slot and a count of its uses.
@@ -38,10 +38,10 @@ impl<T> ConnectionTable<T> {
         self.slot(id)?.as_mut()
     }
 
-    /// Announces a `get`.
+    /// Announces one `get` of a batch.
     #[inline]
     pub fn prefetch(&self, id: ConnectionId) {
-        self.slots.get(id.slot()).inspect(|slot| prefetch(*slot));
+        self.slots.get(id.slot()).inspect(|slot| preload(*slot));
     }
 
     /// Takes a connection out. Its slot will be used again.

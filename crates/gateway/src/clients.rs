@@ -65,7 +65,7 @@ impl Clients {
     #[inline]
     pub fn prefetch_for_call(&self, slot: u32) {
         if let Some(slot) = self.slots.get(slot as usize) {
-            Connection::call_bytes().for_each(|bytes| slot.prefetch(bytes));
+            Connection::call_bytes().for_each(|bytes| slot.preload(bytes));
         }
     }
 

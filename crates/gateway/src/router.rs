@@ -41,7 +41,7 @@ use zonedb_format::request::{
 };
 use zonedb_model::access::Claims;
 use zonedb_model::{
-    FastMap, FastSet, Grid, LEASE, Moment, NodeId, Position, RowId, ShardId, pop_and_rewind, prefetch, rare,
+    FastMap, FastSet, Grid, LEASE, Moment, NodeId, Position, RowId, ShardId, pop_and_rewind, preload, rare,
 };
 use zonedb_protocol::Error;
 
@@ -299,9 +299,9 @@ impl Router {
         serials.clone().for_each(|serial| self.dispatches.prefetch(serial));
         for dispatch in serials.filter_map(|serial| self.dispatches.get(serial)) {
             each_client(dispatch.client);
-            dispatch.claims.as_deref().inspect(|claims| prefetch(*claims));
+            dispatch.claims.as_deref().inspect(|claims| preload(*claims));
             dispatch.route.prefetch(&self.routes);
-            self.tails.get(&(dispatch.client, dispatch.row)).inspect(|tail| prefetch(*tail));
+            self.tails.get(&(dispatch.client, dispatch.row)).inspect(|tail| preload(*tail));
         }
     }
 

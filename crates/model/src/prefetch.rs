@@ -18,6 +18,21 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     MemoryRange::of(value).prefetch();
 }
 
+/// Loads `value` into the cache, and has no other effect. Use it for a batch, in a loop that does little else.
+///
+/// A processor drops prefetches once about 20 lines are on their way. It drops no loads, and overlaps their misses too.
+#[inline(always)]
+pub fn preload<T>(value: &T) {
+    preload_part(value, 0..size_of::<T>());
+}
+
+#[inline(always)]
+fn preload_part<T>(value: &T, bytes: Range<usize>) {
+    let bytes = bytes.start..bytes.end.min(size_of::<T>());
+    bytes.clone().step_by(LINE_BYTES).for_each(|offset| load_byte(value, offset));
+    bytes.last().inspect(|offset| load_byte(value, *offset));
+}
+
 /// Where a value was. Nothing can be read through it, so it does no harm once the value has gone.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct MemoryRange {
@@ -62,6 +77,12 @@ impl<T> TagFirst<T> {
         MemoryRange { start: start - start % LINE_BYTES, end: tag + align_of::<T>() + bytes.end }.prefetch();
     }
 
+    /// The same for a batch: see [`preload`].
+    #[inline(always)]
+    pub fn preload(&self, bytes: Range<usize>) {
+        preload_part(self, bytes.start..align_of::<T>() + bytes.end);
+    }
+
     #[inline]
     pub fn get(&self) -> Option<&T> {
         if let Self::Some(value) = self { Some(value) } else { None }
@@ -97,3 +118,17 @@ fn line(address: *const i8) {
 
 #[cfg(not(target_arch = "x86_64"))]
 fn line(_: *const i8) {}
+
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn load_byte<T>(value: &T, offset: usize) {
+    assert!(offset < size_of::<T>());
+    let address = std::ptr::from_ref(value).cast::<u8>().wrapping_add(offset);
+    // SAFETY: the byte is within `value`. It never becomes a value of Rust's, so it may be padding or part of an atomic.
+    unsafe {
+        std::arch::asm!("movzx {:e}, byte ptr [{}]", lateout(reg) _, in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn load_byte<T>(_: &T, _: usize) {}

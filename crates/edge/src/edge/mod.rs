@@ -332,20 +332,19 @@ impl Edge {
                     break;
                 };
                 spent += units(bytes);
-                // A session has left the processor's cache since its last frame, so a turn's are fetched together.
-                match record {
-                    Some(Down::Encoded(route, _)) => self.sessions.prefetch(route.slot, Session::FRAME_BYTES),
-                    Some(Down::Message(route, ServerMessage::Answer { .. })) => {
-                        self.sessions.prefetch(route.slot, Session::CALL_BYTES)
-                    }
-                    Some(Down::Message(route, _)) => {
-                        self.sessions.prefetch(route.slot, 0..size_of::<Session>())
-                    }
-                    _ => {}
-                }
                 records.extend(record);
             }
             self.turns.offer(id, &gateway.channel);
+            // A session has left the processor's cache since its last frame, so a turn's are fetched together.
+            for record in &records {
+                let (route, bytes) = match record {
+                    Down::Encoded(route, _) => (route, Session::FRAME_BYTES),
+                    Down::Message(route, ServerMessage::Answer { .. }) => (route, Session::CALL_BYTES),
+                    Down::Message(route, _) => (route, 0..size_of::<Session>()),
+                    _ => continue,
+                };
+                self.sessions.prefetch(route.slot, bytes);
+            }
             for record in &records {
                 if let Down::Message(route, ServerMessage::Answer { .. }) = record {
                     self.sessions.prefetch_calls(route.slot);

@@ -58,7 +58,7 @@ impl Table {
     /// Fetches some `bytes` of a session.
     #[inline]
     pub fn prefetch(&self, slot: Slot, bytes: Range<usize>) {
-        self.sessions.get(slot as usize).inspect(|session| session.prefetch(bytes));
+        self.sessions.get(slot as usize).inspect(|session| session.preload(bytes));
         self.told.get(slot as usize).inspect(|told| prefetch(*told));
     }
 

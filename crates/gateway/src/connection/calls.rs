@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 use zonedb_format::request::{self, Ask, Function, Limit, Outcome, RowsSent};
 use zonedb_model::access::Claims;
-use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, prefetch, schema};
+use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, prefetch, preload, schema};
 use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
 
 /// A call from further in the future could make its row answer "unknown" to other clients for that long.
@@ -65,7 +65,7 @@ impl Connection {
 
     /// Announces a call.
     pub fn prefetch_call(&self, router: &Router) {
-        prefetch(self.access.claims());
+        preload(self.access.claims());
         router.prefetch_route(self.calls.last_route);
     }
 

@@ -6,7 +6,7 @@
 use super::Dispatch;
 use std::collections::VecDeque;
 use std::ops::Index;
-use zonedb_model::prefetch;
+use zonedb_model::preload;
 
 /// Stands for the slot of a dispatch that has ended.
 const ENDED: u32 = u32::MAX;
@@ -65,8 +65,9 @@ impl Dispatches {
         self.slots[slot].as_mut()
     }
 
+    #[inline]
     pub fn prefetch(&self, serial: u64) {
-        self.slot(serial).inspect(|slot| prefetch(&self.slots[*slot]));
+        self.slot(serial).inspect(|slot| preload(&self.slots[*slot]));
     }
 
     /// Every dispatch with its serial number, in an order that repeats from run to run.

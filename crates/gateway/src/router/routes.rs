@@ -24,8 +24,8 @@ impl RouteHint {
     #[inline]
     pub(super) fn prefetch(self, routes: &Routes) {
         if let Some((row, route)) = routes.get_index(self.0 as usize) {
-            zonedb_model::prefetch(row);
-            zonedb_model::prefetch(route);
+            zonedb_model::preload(row);
+            zonedb_model::preload(route);
         }
     }
 }

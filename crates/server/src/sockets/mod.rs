@@ -356,6 +356,16 @@ impl Sockets {
     }
 }
 
+/// Fetches the TLS state of the first few of these connections, which is too large to prefetch during a system call.
+fn preload_batch<'a>(
+    connections: &mut ConnectionTable<Connection>,
+    ids: impl IntoIterator<Item = &'a ConnectionId>,
+) {
+    for id in ids.into_iter().take(zonedb_model::PREFETCH_BATCH) {
+        connections.get(*id).inspect(|connection| connection.transport.preload());
+    }
+}
+
 impl Connection {
     fn new(transport: Transport, address: IpAddr, deadline: Moment, load: Load) -> Self {
         Self {

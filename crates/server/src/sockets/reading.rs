@@ -1,10 +1,10 @@
 //! From a socket's bytes to `Input`s. Sockets take turns, one read each.
 
 use super::transport::Received;
-use super::{Input, Reading, Sockets, Stage};
+use super::{Input, Reading, Sockets, Stage, preload_batch};
 use std::io::ErrorKind;
 use zonedb_gateway::ConnectionId;
-use zonedb_model::{Moment, Timestamp};
+use zonedb_model::{Moment, PREFETCH_BATCH, Timestamp};
 use zonedb_protocol::websocket::{Opcode, Sender};
 use zonedb_protocol::{
     CLIENT_MESSAGE_LIMIT_BYTES, ClientMessage, Error, ErrorCode, HELLO_LIMIT_BYTES, ServerMessage,
@@ -23,11 +23,15 @@ const NEW_CLIENT: Sender = Sender { masks: true, message_limit_bytes: HELLO_LIMI
 impl Sockets {
     pub(super) fn read_share(&mut self, now: Moment, wall: Timestamp) {
         let mut buffer = std::mem::take(&mut self.read_buffer);
-        let mut spent = 0;
+        let (mut spent, mut reads) = (0, 0_usize);
         while spent < BYTES_A_TURN
             && let Some(id) = self.to_read.pop_front()
         {
-            // The next socket's TLS state arrives during this one's system call.
+            if reads.is_multiple_of(PREFETCH_BATCH) {
+                preload_batch(&mut self.connections, std::iter::once(&id).chain(&self.to_read));
+            }
+            reads += 1;
+            // The next socket's key arrives during this one's system call.
             if let Some(next) = self.to_read.front().and_then(|next| self.connections.get(*next)) {
                 next.transport.prefetch_read();
             }

@@ -65,12 +65,18 @@ impl Transport {
         self.tls.as_ref().map_or(0, |tls| tls.held_bytes())
     }
 
-    /// Announces a `read`.
+    /// Announces one `read` or `write` of a batch.
+    #[inline]
+    pub fn preload(&self) {
+        self.tls.iter().for_each(Session::preload);
+    }
+
+    /// Announces the next `read`.
     pub fn prefetch_read(&self) {
         self.tls.iter().for_each(Session::prefetch_read);
     }
 
-    /// Announces a `write`.
+    /// Announces the next `write`.
     pub fn prefetch_write(&self) {
         self.tls.iter().for_each(Session::prefetch_write);
     }

@@ -1,11 +1,11 @@
 //! From messages to a socket's bytes, and how a connection ends.
 
 use super::outbox::LongFrame;
-use super::{Input, PATIENCE, Reading, Sockets, Stage};
+use super::{Input, PATIENCE, Reading, Sockets, Stage, preload_batch};
 use bytes::Bytes;
 use zonedb_gateway::ConnectionId;
-use zonedb_model::Moment;
 use zonedb_model::schema::Schema;
+use zonedb_model::{Moment, PREFETCH_BATCH};
 use zonedb_protocol::binary;
 use zonedb_protocol::websocket::{Opcode, put_frame};
 use zonedb_protocol::{Error, ServerMessage};
@@ -130,8 +130,10 @@ impl Sockets {
         }
         let mut to_write = std::mem::take(&mut self.to_write);
         for (index, id) in to_write.iter().enumerate() {
-            // What the next writes need arrives during this one's system call.
-            to_write.get(index + 2).inspect(|id| self.connections.prefetch(**id));
+            if index.is_multiple_of(PREFETCH_BATCH) {
+                preload_batch(&mut self.connections, &to_write[index..]);
+            }
+            // The next write's key and bytes arrive during this one's system call.
             if let Some(next) = to_write.get(index + 1).and_then(|next| self.connections.get(*next)) {
                 next.transport.prefetch_write();
                 next.outbox.prefetch();

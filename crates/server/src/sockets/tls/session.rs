@@ -14,7 +14,7 @@ use tokio_rustls::rustls::server::{ServerConnectionData, UnbufferedServerConnect
 use tokio_rustls::rustls::unbuffered::{
     ConnectionState, EncodeError, EncodeTlsData, EncryptError, UnbufferedStatus, WriteTraffic,
 };
-use zonedb_model::prefetch;
+use zonedb_model::preload;
 
 /// How much is encrypted at once, for one write to the socket.
 const WRITE_BYTES: usize = 16 << 10;
@@ -79,15 +79,19 @@ impl Session {
         self.unprocessed.capacity() + self.unread.capacity() + self.unsent.capacity()
     }
 
-    /// Announces a `read`.
+    /// Announces one `read` or `write` of a batch.
+    #[inline]
+    pub fn preload(&self) {
+        preload(&*self.connection);
+    }
+
+    /// Announces the next `read`.
     pub fn prefetch_read(&self) {
-        prefetch(&*self.connection);
         self.keys.decrypting.prefetch();
     }
 
-    /// Announces a `write`.
+    /// Announces the next `write`.
     pub fn prefetch_write(&self) {
-        prefetch(&*self.connection);
         self.keys.encrypting.prefetch();
     }
 
