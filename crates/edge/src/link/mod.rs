@@ -16,7 +16,9 @@ mod records;
 mod sender;
 
 pub use receiver::{Received, Receiver};
-pub use records::{Admission, Down, EdgeLoad, EncodedFrame, Open, Reach, Route, Up, frame_bytes};
+pub use records::{
+    Admission, Down, EdgeLoad, EncodedFrame, Open, Reach, Route, Up, frame_bytes, packed_frame,
+};
 pub use sender::Sender;
 
 use crate::limits::{BYTES_A_UNIT, GATEWAY_SILENT_CHECKS, Limits, UNITS_A_TURN};

@@ -235,6 +235,19 @@ pub fn put_frame(route: Route, frame: &Frame, bytes: usize, recent: &mut RecentO
     }
 }
 
+/// A packet that has only this frame, for the golden files.
+pub fn packed_frame(frame: &Frame) -> Vec<u8> {
+    let mut packet = Vec::new();
+    put_frame(
+        Route { slot: 1, serial: 2 },
+        frame,
+        frame_bytes(frame),
+        &mut RecentOps::default(),
+        &mut packet,
+    );
+    packet
+}
+
 /// The frame follows three lengths of two bytes each: its own, its head's, and what it takes of the credit.
 fn put_encoded_frame(route: Route, frame: &Frame, credit_bytes: usize, packet: &mut Vec<u8>) {
     codec::append(&(tag::ENCODED_FRAME, route), packet);

@@ -143,6 +143,11 @@ fn messages_between_servers() {
 fn records_between_edges_and_gateways() {
     sent("edge-up", derived::<zonedb_edge::Up>);
     sent("edge-down", derived::<zonedb_edge::Down>);
+    sent("edge-frame", |mut bytes| {
+        let frame = codec::take(&mut bytes).ok()?;
+        let packed = zonedb_edge::packed_frame(&frame);
+        Some(Sample::new(codec::encode(&frame), format_args!("{frame:?} is Packing{} {packed:?}", packed[0])))
+    });
 }
 
 /// No value is ever dropped, since every release must understand every other's.
