@@ -11,7 +11,7 @@ Timers, messages and hooks are charged to their zone. Four rules use those charg
 | Rule | Where | What it replaces |
 |---|---|---|
 | Zones take turns by deficit round robin, and so do the callers in a zone. In a crowd, a light caller goes first | `load/backlog.rs` | The single queue |
-| A caller is refused while its own oldest request has waited for 12 slices of 5 ms. Only a caller who exceeds its share builds up such a queue | `load/backlog.rs` | Refusing every newcomer |
+| A caller is refused while its own oldest request has waited for 12 slices of 5 ms [in which the thread has run](rolling-upgrades.md). Only a caller who exceeds its share builds up such a queue | `load/backlog.rs` | Refusing every newcomer |
 | A throttled function makes its heavy callers wait first | `scheduler.rs` | Making all its callers wait |
 | A caller's recent bytes may be only a part of the room that is left in the log, or in the backlog | `accounts.rs` | Limits that all callers reached together. They remain as a last resort |
 

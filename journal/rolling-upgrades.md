@@ -52,3 +52,17 @@ Nor can a rehearsal show that a real release has gated its own changes.
 - A node of this release was started on one folder of a running cluster of `23e19fe7`. It exited with the reason, and no byte of the folder changed. After a full stop the folders opened.
 - `--focus upgrade` passed seeds 1 to 60. With a planted bug, 9 of the first 10 seeds failed for a record that is written early, and all 10 for a finalizing that does not wait.
 - The simulated network has no handshake, so it stands in for the refusal. The announcement is tested on real sockets, in `crates/net/tests/links.rs`.
+
+## The test on a busy machine
+
+At a load of 130 on 22 cores, one run in ten had 7 calls refused for overload, though at most 48 were under way. A node refuses a caller whose oldest request has waited for
+12 slices of 5 ms, and a slice counted even if the thread was preempted for nearly all of it. A slice now ends only once the thread has used half of it.
+
+| The loaded test | Refused for overload | Refused as unavailable | Unknown |
+|---|--:|--:|--:|
+| 12 runs, six at once on two busy cores, before | 576 | 7 | 8 |
+| The same after, on a later main and a busier machine | 13 | 532 | 132 |
+| 10 runs at once on nine idle cores, after | 0 | 0 | 0 |
+
+The first two rows were not taken by turns, so they do not show that the change is innocent of the other two columns. At a load of up to 245, four of ten ordinary runs failed too.
+Those failures were not traced. Starved servers that miss a call's 1.5 s or a stopping gateway's grace would explain them. So "no failed call" is shown only for servers that get a processor.

@@ -55,6 +55,8 @@ pub struct Backlog {
     /// still in the processor's cache. With a buffer for each caller, it never was.
     waiting: Slab<Waiting>,
     slices: u64,
+    /// The thread's processor time when the last slice ended that left requests waiting.
+    processor_time: Duration,
     bytes: usize,
 }
 
@@ -206,7 +208,16 @@ impl Backlog {
         });
     }
 
-    pub fn end_slice(&mut self) {
+    /// A slice in which the thread has hardly run goes on in the next turn. Otherwise a busy machine would make a handful of
+    /// quick calls look like a flood.
+    pub fn end_slice_unless_preempted(&mut self, processor_time: Option<Duration>) {
+        if processor_time.is_none_or(|used| used >= self.processor_time + SLICE / 2) {
+            self.processor_time = processor_time.unwrap_or(self.processor_time);
+            self.end_slice();
+        }
+    }
+
+    fn end_slice(&mut self) {
         self.sort();
         (self.slices, self.unsorted_time) = (self.slices + 1, Duration::ZERO);
         if self.waiting.is_empty() && self.waiting.capacity() > KEPT_PLACES_MAX {

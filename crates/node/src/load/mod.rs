@@ -29,6 +29,10 @@ pub trait Driver {
     fn now(&mut self) -> Moment;
     /// Reads that and the wall clock at one instant. A delay between the two would look like a step.
     fn clocks(&mut self) -> (Moment, Timestamp);
+    /// The processor time that the thread has used, if it can be preempted.
+    fn processor_time(&mut self) -> Option<Duration> {
+        None
+    }
     /// Carries out the node's effects. Messages for gateways and operators go to [`LoadControl::hold`].
     fn carry_out_effects(&mut self);
     /// Calls [`Node::set_congested`] with the peers that are not keeping up.
@@ -171,7 +175,9 @@ fn run_requests(driver: &mut impl Driver) {
         prefetched -= 1;
         now = driver.now();
     }
+    // That clock takes a system call, so it is read only if requests are left waiting.
+    let used = if driver.parts().1.backlog.is_empty() { None } else { driver.processor_time() };
     let load = driver.parts().1;
-    load.backlog.end_slice();
+    load.backlog.end_slice_unless_preempted(used);
     load.time_queues(now);
 }

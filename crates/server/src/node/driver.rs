@@ -568,6 +568,10 @@ impl load::Driver for Driver {
         self.clock.now()
     }
 
+    fn processor_time(&mut self) -> Option<Duration> {
+        Some(crate::clock::thread_time())
+    }
+
     fn clocks(&mut self) -> (Moment, Timestamp) {
         self.clock.read_both()
     }

@@ -96,6 +96,18 @@ fn a_call_that_must_follow_a_refused_one_is_refused_at_once() {
 }
 
 #[test]
+fn only_slices_in_which_the_thread_has_run_count_against_a_caller() {
+    for (used_a_slice, is_refused) in [(SLICE / 10, false), (SLICE, true)] {
+        let mut backlog = Backlog::default();
+        assert!(is_taken(&mut backlog, 0, 1));
+        for slice in 1..=2 * REFUSE_AFTER_SLICES as u32 {
+            backlog.end_slice_unless_preempted(Some(used_a_slice * slice));
+        }
+        assert_eq!(!is_taken(&mut backlog, 0, 1), is_refused);
+    }
+}
+
+#[test]
 fn lookups_of_a_row_are_refused_while_the_oldest_has_waited_too_long() {
     let ask = Ask::Locate(RowId::default());
     let lookup = |ticket| Request { ticket, shard: ShardId(0), awaiting: None, ask: ask.clone() };
