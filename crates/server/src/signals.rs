@@ -9,6 +9,11 @@ const SHUTDOWN_LIMIT: Duration = Duration::from_secs(10);
 /// The time that last messages get to reach clients, once all have been sent one.
 const FAREWELL: Duration = Duration::from_millis(500);
 
+/// Supervisors send SIGHUP to ask for a reload. From now on it does not end the process, even if nothing is to be reloaded.
+pub fn survive_hangups() -> std::io::Result<()> {
+    signal(SignalKind::hangup()).map(drop)
+}
+
 /// SIGTERM and Ctrl-C. Once this exists, neither ends the process by itself.
 pub struct Stop {
     terminate: Signal,

@@ -113,7 +113,7 @@ fn no_item_of_a_list_is_dropped() {
     };
     for text in [
         "signing-secret = ['new', 'old']",
-        "[gateway]\njwt-audience = ['one', 'other']",
+        "[gateway]\njwt-roles-claim = ['one', 'other']",
         "guests = []",
         "log-json = [true, false]",
         "join = [['a:1', 'b:1']]",
@@ -123,6 +123,7 @@ fn no_item_of_a_list_is_dropped() {
     }
     assert!(read("gateway", "secret = ['new', 'old']").unwrap_err().contains("--secrets-file"));
     let status =
-        read("status", "join = ['a:1', 'b:1']\nsecret = ['one']\njwt-audience = ['one', 'other']").unwrap();
+        read("status", "join = ['a:1', 'b:1']\nsecret = ['one']\njwt-roles-claim = ['one', 'other']")
+            .unwrap();
     assert_eq!(status.subcommand().unwrap().1.get_many::<String>("join").unwrap().len(), 2);
 }

@@ -81,6 +81,9 @@ enum Verb {
 
 impl Verb {
     async fn run(self) -> anyhow::Result<()> {
+        if matches!(self, Self::Node(_) | Self::Gateway(_) | Self::Edge(_)) {
+            zonedb_server::signals::survive_hangups()?;
+        }
         match self {
             Self::Dev(args) => dev::run(args).await,
             Self::Init(args) => project::init::run(args),

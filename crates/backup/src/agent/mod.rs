@@ -44,6 +44,8 @@ const GAPS_LISTED: usize = 16;
 const DOUBTFUL_MAX: usize = 600;
 /// A segment is stored early once it is this large.
 const SEGMENT_BYTES: usize = 32 << 20;
+/// Some stores take one write a second to a name. So in a backlog, only one segment in this many is named in `newest`.
+const ANNOUNCE_EVERY: u64 = 16;
 
 /// How a backup is taken.
 #[derive(Clone, Debug)]
@@ -164,7 +166,9 @@ pub struct Agent {
     segments: VecDeque<Object>,
     /// The size of those, and of the other uploads that are under way.
     unstored_bytes: usize,
-    /// The catalog of the last segment that is in the store.
+    /// The newest moment in the segments that are stored, if `newest` does not cover it yet. It counts only then.
+    unannounced: Option<Timestamp>,
+    /// The catalog of the last segment that is in the store and is named in `newest`.
     stored: Catalog,
     /// The newest moment in the store that can be restored.
     restorable: Option<Timestamp>,
@@ -213,6 +217,7 @@ impl Agent {
             next_segment,
             logs: Vec::new(),
             log_bytes: 0,
+            unannounced: None,
             stored: catalog.clone(),
             restorable,
             predecessor,
@@ -336,8 +341,11 @@ impl Agent {
             Object::Snapshot(base, ..) => self.on_snapshot_stored(base.id),
             Object::Game(name, _) => _ = self.games.entry(name.version).and_modify(|it| it.1 |= it.0 == name),
             Object::Segment(_, segment) => {
-                self.stored = segment.catalog.clone();
-                self.restorable = segment.point.as_ref().map(|point| point.time).or(self.restorable);
+                self.unannounced = segment.point.as_ref().map(|point| point.time).or(self.unannounced);
+                if upload.is_announced {
+                    self.stored = segment.catalog.clone();
+                    self.restorable = self.unannounced.take().or(self.restorable);
+                }
                 self.segments.pop_front();
                 self.segments.front().cloned().into_iter().for_each(|next| self.hand_to_driver(next));
             }
@@ -469,12 +477,11 @@ impl Agent {
 
     fn hand_to_driver(&mut self, object: Object) {
         let (cluster, timeline) = (self.catalog.world.history, self.timeline);
-        self.effects.push(Effect::Upload(Upload {
-            cluster,
-            cluster_version: self.cluster_version(),
-            timeline,
-            object,
-        }));
+        let (cluster_version, is_last) = (self.cluster_version(), self.segments.len() == 1);
+        let is_announced =
+            matches!(object, Object::Segment(number, _) if is_last || number % ANNOUNCE_EVERY == 0);
+        let upload = Upload { cluster, cluster_version, timeline, object, is_announced };
+        self.effects.push(Effect::Upload(upload));
     }
 
     /// A shard that is added to the world begins empty, so it needs no snapshot before the next base.

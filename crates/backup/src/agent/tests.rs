@@ -1,7 +1,7 @@
 //! The agent against three scripted nodes that hold one shard.
 
 use super::*;
-use crate::{Inspection, MemoryStore};
+use crate::{Inspection, MemoryStore, Store};
 use zonedb_format::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, TimelineStart};
 use zonedb_format::map::{Holds, Member, Placement, World};
 use zonedb_model::{Grid, HistoryId, Position, ReplicaId, Stamp};
@@ -22,6 +22,9 @@ struct Rig {
     /// How many bytes a millisecond reach the agent from all nodes, and the answers that are on their way.
     speed: usize,
     answers: VecDeque<(usize, NodeId, Message)>,
+    /// How long it takes to replace `newest`, and the upload that waits for that.
+    replacing_takes: Duration,
+    replacing: Option<(Moment, Upload)>,
 }
 
 fn tip(position: u64) -> Tip {
@@ -65,6 +68,8 @@ impl Rig {
             page_bytes: PAGE_BYTES,
             speed: usize::MAX,
             answers: VecDeque::new(),
+            replacing_takes: Duration::ZERO,
+            replacing: None,
         };
         assert!(rig.catches_up_within(Duration::from_secs(5)));
         rig
@@ -134,10 +139,19 @@ impl Rig {
                         self.answers.push_back((codec::encode(&answer).len(), node, answer));
                     }
                     Effect::Upload(upload) => {
+                        let folder = crate::store::Folder { root: &self.store, timeline: TIMELINE };
+                        let newest = || folder.get(zonedb_format::backup::objects::NEWEST).unwrap();
+                        let before = newest();
                         upload.store(&self.store).unwrap();
-                        self.agent.on_uploaded(upload);
+                        match newest() == before {
+                            true => self.agent.on_uploaded(upload),
+                            false => self.replacing = Some((self.now + self.replacing_takes, upload)),
+                        }
                     }
                 }
+            }
+            if let Some((_, upload)) = self.replacing.take_if(|(done, _)| *done <= self.now) {
+                self.agent.on_uploaded(upload);
             }
             self.pass_answers();
             if self.agent.status().newest > Some(Timestamp(began.0)) {
@@ -176,4 +190,13 @@ fn a_large_transaction_comes_over_a_slow_link() {
     let mut rig = Rig::new(Settings::default());
     (rig.committed, rig.page_bytes, rig.speed) = (1, 2_000_000, 200);
     assert!(rig.catches_up_within(Duration::from_secs(20)));
+}
+
+#[test]
+fn a_backlog_is_worked_off_in_a_store_that_takes_one_write_a_second_to_a_name() {
+    let mut rig = Rig::new(Settings::default());
+    rig.replacing_takes = Duration::from_secs(60);
+    assert!(!rig.catches_up_within(Duration::from_secs(60)));
+    rig.replacing_takes = Duration::from_millis(1100);
+    (0..10).for_each(|_| assert!(rig.catches_up_within(Duration::from_secs(10))));
 }

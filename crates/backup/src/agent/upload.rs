@@ -17,6 +17,8 @@ pub struct Upload {
     pub(super) cluster_version: zonedb_format::versions::ClusterVersion,
     pub(super) timeline: TimelineId,
     pub(super) object: Object,
+    /// For a segment: whether to name it in `newest`, by which a restore notices that the log's end is missing.
+    pub(super) is_announced: bool,
 }
 
 #[derive(Clone)]
@@ -82,7 +84,9 @@ impl Upload {
                 if *number < first_unexpired(store, self.cluster)? {
                     return Err(Error::Superseded);
                 }
-                put(objects::NEWEST, objects::encode(objects::NEWEST, self.cluster, number))?;
+                if self.is_announced {
+                    put(objects::NEWEST, objects::encode(objects::NEWEST, self.cluster, number))?;
+                }
                 Ok(bytes.len())
             }
         }

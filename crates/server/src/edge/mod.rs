@@ -79,7 +79,7 @@ pub async fn run(args: Args) -> Result<()> {
         let listener = tokio::net::TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}, for --metrics"))?;
         tracing::info!(address = %listener.local_addr()?, "serving metrics");
-        tokio::spawn(axum::serve(listener, monitor.routes()).into_future());
+        tokio::spawn(crate::sockets::serve_health_checks(listener, monitor.routes()));
     }
     args.secrets_file.follow(monitor.clone(), Uses::All, check_secrets)?;
     let (listener, inlets) = Listener::start(args.sockets, threads, &tickets, |url| args.page.routes(url))?;

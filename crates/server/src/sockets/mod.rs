@@ -10,6 +10,7 @@
 //! For each connection the inputs are a `Hello`, then any others, then one `Gone`.
 
 mod args;
+mod health_checks;
 mod http;
 mod inlet;
 mod listener;
@@ -29,6 +30,7 @@ mod transport;
 mod writing;
 
 pub use args::Args;
+pub use health_checks::serve_health_checks;
 pub use inlet::Inlet;
 pub use listener::{Listener, ListenerCounts};
 pub use request::is_loopback;

@@ -70,6 +70,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    zonedb_server::signals::survive_hangups()?;
     let (store, mut stop, monitor) = (store::open(&args.to, true)?, Stop::watch()?, Monitor::default());
     args.access.secrets_file.follow(monitor.clone(), Uses::ClusterSecrets, |_| Ok(()))?;
     let _switches = zonedb_server::switches::Switches::new(args.testing);

@@ -3,12 +3,11 @@
 //! While the provider cannot be reached, the last keys stay in use.
 
 use super::keys::KeyId;
+use super::provided_keys::{self, ProvidedKey};
 use super::unauthorized;
 use crate::sockets::{crypto_provider, is_loopback};
 use anyhow::{Context, Result, ensure};
 use axum::http::Uri;
-use jsonwebtoken::DecodingKey;
-use jsonwebtoken::jwk::{AlgorithmParameters, Jwk, PublicKeyUse};
 use serde_json::Value;
 use std::collections::HashMap;
 use std::hash::BuildHasher;
@@ -40,16 +39,7 @@ struct Fetched {
     at: Instant,
     /// Which of the attempts to fetch them this was, from 1.
     number: u64,
-    /// Each with the provider's name for it.
-    keys: Vec<(Option<String>, ProvidedKey)>,
-}
-
-#[derive(Clone)]
-pub struct ProvidedKey {
-    pub id: KeyId,
-    pub key: DecodingKey,
-    /// The issuer that the discovery document names. A provider's tenants may share keys, and differ only in this.
-    pub issuer: Option<String>,
+    keys: Vec<ProvidedKey>,
 }
 
 impl KeySet {
@@ -78,26 +68,31 @@ impl KeySet {
     /// The number of the last fetch that succeeded, and the keys that it brought.
     pub fn listed(&self) -> (u64, Vec<KeyId>) {
         let fetched = self.fetched.lock().expect("no holder of this lock panics");
-        fetched
-            .as_ref()
-            .map(|it| (it.number, it.keys.iter().map(|(_, key)| key.id).collect()))
-            .unwrap_or_default()
+        fetched.as_ref().map(|it| (it.number, it.keys.iter().map(|key| key.id).collect())).unwrap_or_default()
+    }
+
+    /// The keys that a JWT with this `kid` may be signed with. Either side may leave the name out.
+    pub fn candidates(&self, kid: Option<&str>) -> Vec<ProvidedKey> {
+        let fetched = self.fetched.lock().expect("no holder of this lock panics");
+        let keys = fetched.iter().flat_map(|fetched| &fetched.keys);
+        keys.filter(|key| key.kid.as_deref().zip(kid).is_none_or(|(one, other)| one == other))
+            .cloned()
+            .collect()
     }
 
     /// An unknown key may be one that the provider has just begun to use. The client is told to try again, unless
-    /// we have just looked, and began to do so after a token had first named that key.
-    pub fn key(&self, id: Option<&str>) -> Result<ProvidedKey, Error> {
-        let fetched = self.fetched.lock().expect("no holder of this lock panics");
-        let mut keys = fetched.iter().flat_map(|fetched| &fetched.keys);
-        if let Some((_, key)) = keys.find(|(other, _)| other.as_deref() == id) {
-            return Ok(key.clone());
-        }
+    /// we have just looked, and began to do so after a token had first named that key. `id` stands for the key.
+    pub fn refuse_unknown(&self, id: Option<&str>) -> Error {
         let begun = self.note_missed(id);
+        let fetched = self.fetched.lock().expect("no holder of this lock panics");
         if fetched.as_ref().is_some_and(|it| it.number > begun && it.at.elapsed() < REFRESH_AT_MOST_EVERY) {
-            return Err(unauthorized("the JWT is signed with a key that its provider does not list"));
+            return unauthorized("the JWT is signed with a key that its provider does not list");
         }
         let _ = self.refresh.try_send(());
-        Err(Error::new(ErrorCode::Unavailable, "the gateway is fetching the provider's keys"))
+        Error::new(
+            ErrorCode::Unavailable,
+            "the gateway is fetching the provider's keys: if this lasts, its log says why",
+        )
     }
 
     /// Returns how many attempts had begun when this key was first missed.
@@ -129,17 +124,7 @@ fn fetch(url: &str, roots: &RootCerts, number: u64) -> Result<Fetched> {
     if let Some(url) = document["jwks_uri"].as_str() {
         document = get(url, roots)?;
     }
-    let listed = document["keys"].as_array().context("it lists no `keys`")?;
-    // A set may hold kinds of key that are of no use here, and a secret that is published is none.
-    let keys = listed.iter().filter_map(|key| {
-        let key: Jwk = serde_json::from_value(key.clone()).ok()?;
-        let public = !matches!(key.algorithm, AlgorithmParameters::OctetKey(_));
-        let signs = key.common.public_key_use != Some(PublicKeyUse::Encryption);
-        let id = KeyId::of(&serde_json::to_string(&key.algorithm).ok()?, "JWT key id");
-        let decoding = DecodingKey::from_jwk(&key).ok().filter(|_| public && signs)?;
-        Some((key.common.key_id, ProvidedKey { id, key: decoding, issuer: issuer.clone() }))
-    });
-    Ok(Fetched { at: Instant::now(), number, keys: keys.collect() })
+    Ok(Fetched { at: Instant::now(), number, keys: provided_keys::read(&document, issuer.as_deref())? })
 }
 
 fn get(url: &str, roots: &RootCerts) -> Result<Value> {
@@ -149,7 +134,10 @@ fn get(url: &str, roots: &RootCerts) -> Result<Value> {
     let config =
         ureq::Agent::config_builder().tls_config(tls).https_only(https).timeout_global(Some(FETCH_LIMIT));
     let request = config.build().new_agent().get(url);
-    Ok(serde_json::from_slice(&request.call()?.body_mut().read_to_vec()?)?)
+    let body = request.call().and_then(|mut response| response.body_mut().read_to_vec());
+    serde_json::from_slice(&body.with_context(|| url.to_owned())?).with_context(|| {
+        format!("{url} is not JSON: give the URL of a key set, or one that ends in /.well-known/openid-configuration")
+    })
 }
 
 /// Returns whether it is https.
@@ -178,7 +166,7 @@ mod tests {
             let (at, number) = (Instant::now() + REFRESH_EVERY, set.begun.load(SeqCst));
             *set.fetched.lock().unwrap() = Some(Fetched { at, number, keys: Vec::new() });
         };
-        let refusal = |id: &str| set.key(Some(id)).err().unwrap().code;
+        let refusal = |id: &str| set.refuse_unknown(Some(id)).code;
         begin();
         end();
         assert_eq!([refusal("new"), refusal("new")], [ErrorCode::Unavailable; 2]);

@@ -45,13 +45,6 @@ impl Keys {
         };
         let shared =
             |secret: &String| (KeyId::of(secret, "JWT key id"), DecodingKey::from_secret(secret.as_bytes()));
-        let public = |pem: &String| {
-            ensure!(
-                pem.matches("-----BEGIN ").count() <= 1,
-                "a `jwt-public-key` holds one key: list several under that name in a --secrets-file"
-            );
-            Ok((KeyId::of(pem.trim(), "JWT key id"), read_public_key(pem.as_bytes())?))
-        };
         Ok(Self {
             guests: signing_secrets.iter().chain(leaked).map(guest).collect(),
             signing_ids: signing_secrets
@@ -61,7 +54,7 @@ impl Keys {
                 .collect(),
             seals: signing_secrets.iter().map(seal).collect(),
             jwt_secrets: jwt_secrets.iter().filter(|secret| !secret.is_empty()).map(shared).collect(),
-            jwt_public_keys: public_keys.iter().map(public).collect::<Result<_>>()?,
+            jwt_public_keys: public_keys.iter().map(|pem| public_key(pem)).collect::<Result<_>>()?,
         })
     }
 
@@ -74,6 +67,14 @@ impl Keys {
     pub fn shares_a_guest_key(&self, other: &Self) -> bool {
         self.guests.iter().any(|(id, _)| other.has(*id))
     }
+}
+
+pub fn public_key(pem: &str) -> Result<(KeyId, DecodingKey)> {
+    ensure!(
+        pem.matches("-----BEGIN ").count() <= 1,
+        "a `jwt-public-key` holds one key: list several under that name in a --secrets-file"
+    );
+    Ok((KeyId::of(pem.trim(), "JWT key id"), read_public_key(pem.as_bytes())?))
 }
 
 fn read_public_key(pem: &[u8]) -> Result<DecodingKey> {

@@ -8,6 +8,9 @@ mod expiries;
 mod jwt;
 mod key_set;
 mod keys;
+mod provided_keys;
+#[cfg(test)]
+mod provider_tests;
 
 use crate::access::{SECRET_BYTES_MIN, is_strong};
 use crate::secrets::{Secrets, or_flag};
@@ -61,12 +64,12 @@ pub struct Args {
     /// Certificates in PEM to trust for that URL, in place of the web's usual authorities.
     #[arg(long, env = "ZONEDB_JWT_KEY_SET_TRUST", value_name = "FILE")]
     jwt_key_set_trust: Option<PathBuf>,
-    /// What a JWT's `aud` must name. Without this, a provider's tokens for any other app would do.
+    /// What a JWT's `aud` must name, or else its `client_id` or `azp`. It may be repeated [default: it must have no `aud`].
     #[arg(long, env = "ZONEDB_JWT_AUDIENCE", value_name = "AUD")]
-    jwt_audience: Option<String>,
-    /// What a JWT's `iss` must be [default: for a key of --jwt-key-set, the issuer that its discovery document names].
+    jwt_audience: Vec<String>,
+    /// What a JWT's `iss` must be. It may be repeated [default: for a key of --jwt-key-set, the issuer that its discovery document names].
     #[arg(long, env = "ZONEDB_JWT_ISSUER", value_name = "ISS")]
-    jwt_issuer: Option<String>,
+    jwt_issuer: Vec<String>,
     /// The claim that has a player's role, or a list of roles. It may be a path, such as realm_access.roles.
     #[arg(long, env = "ZONEDB_JWT_ROLES_CLAIM", default_value = "roles", value_name = "NAME")]
     jwt_roles_claim: String,

@@ -42,14 +42,17 @@ fn ed25519() -> Signer {
 
 impl Signer {
     async fn assert_signs_in(&self, gateway: &Process) {
-        let attempt =
-            async || Some(caller(gateway, &self.jwt).await).filter(|it| *it != Err(ErrorCode::Unavailable));
-        assert_eq!(eventually("the gateway's keys", attempt).await, Ok(Key(7)));
+        let verdict = async |jwt: &str| {
+            let attempt =
+                async || Some(caller(gateway, jwt).await).filter(|it| *it != Err(ErrorCode::Unavailable));
+            eventually("the gateway's keys", attempt).await
+        };
+        assert_eq!(verdict(&self.jwt).await, Ok(Key(7)));
 
         let mut parts: Vec<_> = self.jwt.split('.').map(String::from).collect();
         let claims = json!({ "sub": "8", "aud": "driftmere", "exp": in_seconds(3600) });
         parts[1] = BASE64_URL_SAFE_NO_PAD.encode(claims.to_string());
-        assert_eq!(caller(gateway, &parts.join(".")).await, REFUSED);
+        assert_eq!(verdict(&parts.join(".")).await, REFUSED);
     }
 }
 

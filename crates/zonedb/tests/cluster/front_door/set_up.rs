@@ -70,3 +70,14 @@ async fn an_edge_that_others_can_reach_uses_no_gateway_whose_credentials_could_b
         edge.wait_for_log("anybody could forge that gateway's credentials").await;
     }
 }
+
+#[tokio::test]
+async fn a_reload_ends_no_server_that_has_nothing_to_reload() {
+    use crate::harness::{Cluster, Shape, send_signal};
+    let cluster = Cluster::start(Shape { nodes: 1, replicas: 1, edges: 1, ..Shape::default() }).await;
+    for server in cluster.nodes.iter().chain(&cluster.gateways).chain(&cluster.edges) {
+        send_signal(server.pid(), nix::sys::signal::Signal::SIGHUP);
+    }
+    super::player(&cluster, zonedb_model::Key(1)).await;
+    super::Wire::greet(&cluster.edges[0], super::hello("")).await.unwrap();
+}
