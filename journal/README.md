@@ -10,7 +10,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 | **The directory** | [Placement](placement.md), [rolling upgrades](rolling-upgrades.md), [regions](regions.md), [a thousand processes](many-processes.md) |
 | **Gateways** | [One way to make a frame](frames.md), [the definition of a frame](frame-definition.md), [making frames cheap](frame-cost.md), [rare seals](rare-seals.md), [partial resets](partial-resets.md), [catching up](catching-up.md), [finding changes](finding-changes.md), [the sweep and overload](overload.md), [floods through an edge](floods.md), [waiting for memory](gateway-cache.md), [far zones](far-zones.md), [limits and aiming columns](limits-and-columns.md), [several threads](gateway-threads.md), [sockets](client-sockets.md), [from accept to WebSocket](listener.md), [the cost of TLS](tls-cost.md), [budgets](client-budgets.md), [sharing a gateway among players](gateway-isolation.md) |
 | **Edges** | [One connection for a player](edges.md), [their benchmarks](edge-measurements.md), [why gateways got slower](gateway-regression.md), [one scheduler](gateway-scheduler.md), [whole runs at capacity](capacity-runs.md), [on separate machines](scale-with-edges.md), [the cost of a call](call-path.md), [storms and rebalancing](edge-storms.md) |
-| **Clients** | [The wire format](wire-format.md), [its short forms](short-forms.md), [its versions](protocol-versions.md), [structs and enums](structs-and-enums.md), [events](events.md), [two clients alike](typescript-client.md), [what the clients got wrong](client-defects.md), [leaving a dead or stopping server](client-failover.md), [real links](real-links.md), [real providers](real-providers.md), [a client for Unity](csharp-client.md), [React and the packages](react-and-packages.md), [keeping guests](guests-are-kept.md) |
+| **Clients** | [The wire format](wire-format.md), [its short forms](short-forms.md), [its versions](protocol-versions.md), [structs and enums](structs-and-enums.md), [events](events.md), [two clients alike](typescript-client.md), [what the clients got wrong](client-defects.md), [leaving a dead or stopping server](client-failover.md), [real links](real-links.md), [real providers](real-providers.md), [spreadsheets](spreadsheets.md), [a client for Unity](csharp-client.md), [React and the packages](react-and-packages.md), [keeping guests](guests-are-kept.md) |
 | **Access** | [Kicks and bans](kicks-and-bans.md), [calls over HTTP](http-calls.md), [rotating secrets](rotating-secrets.md), [one key for each subject](subject-keys.md) |
 | **Backups** | [Backup and restore](backup.md), [timelines](timelines.md), [salvage](salvage.md), [keys of two worlds](keys-of-two-worlds.md) |
 | **Checking** | [The checker](checker.md), [judging frames](frame-oracle.md), [the simulator](simulator.md), [edges in the simulator](simulating-edges.md), [the independent audit](independent-audit.md), [a game's own tests](game-tests.md), [test switches](test-switches.md), [faults on separate machines](faults-on-machines.md), [every bug found](bugs.md) |

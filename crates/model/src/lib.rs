@@ -8,6 +8,7 @@ mod cells;
 pub mod clocks;
 pub mod codec;
 mod cow_map;
+mod faults;
 mod frontier;
 mod geometry;
 mod hashing;
@@ -30,6 +31,7 @@ mod value;
 
 pub use cells::{Cells, CellsBuf, CellsRef, ColumnSet};
 pub use cow_map::CowMap;
+pub use faults::Faults;
 pub use frontier::Frontier;
 pub use geometry::{Grid, Point, Rect};
 pub use hashing::{FastMap, FastSet, Seeded, seed_tables};

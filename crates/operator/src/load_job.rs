@@ -14,7 +14,7 @@ use std::sync::Arc;
 use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, HeldJob, Load, Outcome};
 use zonedb_model::minting::Source;
-use zonedb_model::{FastSet, NewRow, Place, RowId, ShardId, Value, codec};
+use zonedb_model::{FastSet, Faults, NewRow, Place, RowId, ShardId, Value, codec};
 
 /// A row from a file, with the world that it was exported from if the file names one. An error says why there is no row.
 pub type ParsedRow = std::result::Result<(NewRow, Option<Source>), String>;
@@ -41,14 +41,15 @@ struct Spool {
 }
 
 impl Operator {
-    /// Reads all the rows, and has the shards try them. It changes nothing, and fails if any row would be refused.
+    /// Reads all the rows, each with its line, and has the shards try them. It changes nothing, and
+    /// fails if any row would be refused.
     ///
     /// The shards remember a job with a `name` for good. Its rows are then made once, however often it is run, and other
     /// rows are refused under that name.
     pub async fn check_load(
         &self,
         name: Option<&str>,
-        rows: impl Iterator<Item = ParsedRow>,
+        rows: impl Iterator<Item = (u64, ParsedRow)>,
     ) -> Result<CheckedLoad> {
         let map = self.latest_map().await?;
         let id =
@@ -95,23 +96,36 @@ impl Operator {
 }
 
 /// Returns the parts, the keys of the rows and of their owners, and the number of rows.
-fn read(map: &Map, job: u64, rows: impl Iterator<Item = ParsedRow>) -> Result<(Spool, IncomingKeys, u64)> {
+fn read(
+    map: &Map,
+    job: u64,
+    rows: impl Iterator<Item = (u64, ParsedRow)>,
+) -> Result<(Spool, IncomingKeys, u64)> {
     let (mut cutter, mut spool) = (Cutter::new(map, job), Spool::new()?);
     let (mut keys, mut ids, mut count) = (IncomingKeys::default(), FastSet::default(), 0);
-    for (number, row) in (1..).zip(rows) {
-        let (row, source) = row.map_err(|why| Error::BadRow { number, why })?;
+    let mut take = |row: ParsedRow| {
+        count += 1;
+        let (row, source) = row.map_err(|why| Error::BadRow { number: count, why })?;
         let owner = if let Place::With(owner) = row.cells.place() { Some(owner.key()) } else { None };
         let (table, key) = (row.table, row.key);
         cutter.push(row)?.into_iter().try_for_each(|part| spool.push(part))?;
         if let Some(key) = key.filter(|key| !ids.insert(RowId::new(table, *key))) {
-            return Err(Error::BadRow {
-                number,
-                why: format!("an earlier row of its table has the key {key} too"),
-            });
+            let why = format!("an earlier row of its table has the key {key} too");
+            return Err(Error::BadRow { number: count, why });
         }
         key.into_iter().chain(owner).for_each(|key| keys.add(map, key, source.as_ref()));
-        count = number;
+        Ok(())
+    };
+    let mut faults = Faults::default();
+    for (line, row) in rows {
+        match take(row) {
+            Err(Error::BadRow { why, .. }) => {
+                faults.add(format!("line {line} cannot be loaded: {why}")).map_err(Error::Failed)?
+            }
+            other => other?,
+        }
     }
+    faults.finish().map_err(Error::Failed)?;
     cutter.finish()?.into_iter().try_for_each(|part| spool.push(part))?;
     spool.file.flush().map_err(no_spool)?;
     Ok((spool, keys, count))

@@ -42,7 +42,7 @@ pub use migrate::may_follow;
 pub use program::Bundle;
 pub use runtime::Observer;
 pub use signatures::Signatures;
-pub use sources::Sources;
+pub use sources::{Sources, read_text};
 pub use strip::to_javascript;
 
 use declare::Purpose;

@@ -1,6 +1,7 @@
 //! The schema's fields in JSON: arguments that are read against them, and how they are described.
 
 use super::field_value_to_json;
+use super::whole::integer;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde_json::{Map, Value as Json, json};
@@ -22,9 +23,7 @@ fn cells_of_any_size(schema: &Schema, params: &[Field], given: &Json) -> Result<
     for (name, json) in given.as_object().into_iter().flatten() {
         let param = params.iter().find(|param| param.name == *name);
         let param = param.ok_or_else(|| format!("there is no argument `{name:.64}`: {}", expected()))?;
-        let value =
-            if json.is_null() { Some(Value::Null) } else { value_from_json(schema, &param.kind, json) };
-        let value = value.filter(|value| param.admits(value));
+        let value = field_from_json(schema, param, json);
         values.push((param.id, value.ok_or_else(|| format!("`{name}` is not valid: {}", expected()))?));
     }
     let cells = Cells::new(values);
@@ -43,15 +42,52 @@ pub fn new_row(schema: &Schema, table: &str, mut row: Map<String, Json>) -> Resu
     if table.is_event() {
         return Err(format!("`{}` is an event, so it has no rows to load", table.name));
     }
-    let key = row.remove(&table.key_name).map(|key| key.as_u64().map(Key).ok_or("a key is a whole number"));
-    let mut cells = cells_of_any_size(schema, &table.columns, &Json::Object(row))?;
+    let key = row.remove(&table.key_name);
+    let key = key.map(|key| key_from_json(&key).ok_or_else(|| invalid(&table.key_name, &key, &Type::Key)));
+    let row = Json::Object(row);
+    let (key, mut cells) = match (key.transpose(), cells_of_any_size(schema, &table.columns, &row)) {
+        (Ok(key), Ok(cells)) => (key, cells),
+        (key, _) => {
+            let faults = key.err().into_iter().chain(faults_of_row(schema, &table.columns, &row));
+            return Err(Vec::from_iter(faults).join("; "));
+        }
+    };
     if cells.view().bytes().len() > Row::LIMIT_BYTES {
         // An export also has the columns that were added after the row was written, and that it does not store.
         let stored = table.columns.iter().filter(|column| !column.reads_same(&cells, &Cells::default()));
         cells = Cells::new(stored.map(|column| (column.id, column.read(&cells))).collect::<Vec<_>>());
     }
     schema::check(&table.columns, &cells)?;
-    Ok(NewRow { table: table.id, key: key.transpose()?, cells })
+    Ok(NewRow { table: table.id, key, cells })
+}
+
+/// A sentence for each member of a row that is no column, and for each column that is missing or not valid.
+fn faults_of_row(schema: &Schema, columns: &[Field], row: &Json) -> Vec<String> {
+    let names = Vec::from_iter(columns.iter().map(|column| column.name.as_str()));
+    let strays =
+        row.as_object().into_iter().flat_map(Map::keys).filter(|name| !names.contains(&name.as_str()));
+    let strays = strays.map(|name| format!("there is no column `{name:.64}`, only [{}]", names.join(", ")));
+    let misfits = columns.iter().filter_map(|column| match row.get(&column.name) {
+        Some(json) => {
+            field_from_json(schema, column, json).is_none().then(|| invalid(&column.name, json, &column.kind))
+        }
+        None if column.admits(&column.read(&Cells::default())) => None,
+        None => Some(format!("`{}` is missing: it must be {}", column.name, describe(&column.kind))),
+    });
+    strays.chain(misfits).collect()
+}
+
+fn invalid(name: &str, json: &Json, kind: &Type) -> String {
+    format!("`{name}` is not valid: {:.80} is not {}", json.to_string(), describe(kind))
+}
+
+fn key_from_json(json: &Json) -> Option<Key> {
+    integer(json)?.try_into().ok().map(Key)
+}
+
+fn field_from_json(schema: &Schema, field: &Field, json: &Json) -> Option<Value> {
+    let value = if json.is_null() { Value::Null } else { value_from_json(schema, &field.kind, json)? };
+    field.admits(&value).then_some(value)
 }
 
 fn value_from_json(schema: &Schema, kind: &Type, json: &Json) -> Option<Value> {
@@ -61,15 +97,13 @@ fn value_from_json(schema: &Schema, kind: &Type, json: &Json) -> Option<Value> {
     }
     Some(match kind {
         Type::Bool => Value::Bool(json.as_bool()?),
-        // The parser takes `-0` for a float.
-        Type::Int { .. } | Type::Key if json.as_f64() == Some(0.0) => Value::Int(0),
-        Type::Int { .. } | Type::Key => Value::Int(json.as_i64()?),
+        Type::Int { .. } | Type::Key => Value::Int(integer(json)?),
         Type::Float => Value::Float(json.as_f64()?),
         Type::Text => Value::Text(json.as_str()?.to_owned()),
         Type::Bytes => Value::Bytes(BASE64_STANDARD.decode(json.as_str()?).ok()?),
         Type::Place { .. } if json.get("table").is_some() => {
-            let key = json["key"].as_u64().filter(|key| *key < Key::LIMIT)?;
-            Value::Row(RowId::new(schema.table_named(json["table"].as_str()?)?.id, Key(key)))
+            let key = key_from_json(&json["key"]).filter(|key| key.0 < Key::LIMIT)?;
+            Value::Row(RowId::new(schema.table_named(json["table"].as_str()?)?.id, key))
         }
         Type::Point | Type::Place { .. } => {
             Value::Point(Point::from_metres(json["x"].as_f64()?, json["y"].as_f64()?)?)

@@ -1,5 +1,6 @@
 //! What a JSON client sends. Whatever a simple script has no use for may be left out.
 
+use super::whole::whole;
 use super::{Bookmark, Translator, arguments};
 use crate::{
     Answer, CLIENT_MESSAGE_LIMIT_BYTES, Call, ClientMessage, Error, ErrorCode, Hello, Known, ServerMessage,
@@ -16,20 +17,25 @@ use zonedb_model::{Cells, Frontier, HistoryId, Position, SessionId, ShardId, Tim
 enum Incoming {
     Hello(JsonHello),
     Call {
+        #[serde(deserialize_with = "whole")]
         number: u64,
         name: String,
         #[serde(default)]
         args: Json,
+        #[serde(default, deserialize_with = "whole")]
         settled_below: Option<u64>,
+        #[serde(default, deserialize_with = "whole")]
         born: Option<Timestamp>,
     },
     Subscribe {
+        #[serde(deserialize_with = "whole")]
         id: SubscriptionId,
         query: String,
         #[serde(default)]
         args: Json,
     },
     Unsubscribe {
+        #[serde(deserialize_with = "whole")]
         id: SubscriptionId,
     },
     Ping,
@@ -39,13 +45,17 @@ enum Incoming {
 #[serde(default, deny_unknown_fields)]
 struct JsonHello {
     credential: Option<String>,
+    #[serde(deserialize_with = "whole")]
     session: Option<SessionId>,
+    #[serde(deserialize_with = "whole")]
     connection: Option<u64>,
     redirected: bool,
     partial_resets: bool,
     token: Option<String>,
+    #[serde(deserialize_with = "whole")]
     answered: BTreeMap<String, Position>,
     /// That of `answered`, for a client that has no token.
+    #[serde(deserialize_with = "whole")]
     history: Option<HistoryId>,
 }
 
@@ -187,4 +197,19 @@ fn pack<'a>(
 
 fn goodbye(why: &str) -> Box<ServerMessage> {
     Box::new(ServerMessage::Goodbye(Error::new(ErrorCode::Protocol, format!("{why:.300}"))))
+}
+
+#[test]
+fn whole_numbers_may_have_a_point() {
+    let decode = |text: &str| Translator::new(SessionId(1)).decode(text.as_bytes(), None, Timestamp(0));
+    for text in [
+        r#"{"type":"hello","session":9007199254740991.0,"connection":2.0,"history":3.0,"answered":{"0":4.0}}"#,
+        r#"{"type":"call","number":2.0,"name":"go","settled_below":1.0,"born":1800000000000001.0}"#,
+        r#"{"type":"subscribe","id":2.0,"query":"all"}"#,
+        r#"{"type":"unsubscribe","id":2.0}"#,
+    ] {
+        assert_eq!(decode(text), decode(&text.replace(".0", "")));
+        assert!(matches!(*decode(&text.replace("2.0", "2.5")).unwrap_err(), ServerMessage::Goodbye(_)));
+    }
+    assert!(decode(r#"{"type":"hello","connection":9007199254740993.0}"#).is_err());
 }

@@ -11,12 +11,13 @@ mod outgoing;
 mod shared;
 mod show;
 mod typed;
+mod whole;
 
 pub use fields::{arguments, new_row, schema_to_json};
 pub use incoming::{answer_to_inquiry, call_arguments, inquiry};
 pub use long_frame::LongFrame;
 pub use outgoing::{answer_to_json, frontier_to_json};
-pub use shared::shared_contents;
+pub use shared::{SharedRows, shared_contents};
 pub use show::{ShownOp, row_to_json, table_name, value_to_json};
 pub use typed::field_value_to_json;
 

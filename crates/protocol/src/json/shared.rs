@@ -2,24 +2,24 @@
 
 use super::new_row;
 use serde::de::{self, Deserialize, Deserializer, MapAccess, Visitor};
-use serde_json::{Map, Value as Json};
+use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 use zonedb_model::minting::Source;
 use zonedb_model::schema::Schema;
 use zonedb_model::shared::Contents;
-use zonedb_model::{Key, RowId};
+use zonedb_model::{Faults, Key, NewRow, RowId};
 
 /// The rows of each table, by its name. A plain map would keep only the last list of a table that is named twice.
 #[derive(Default)]
-struct Tables(BTreeMap<String, Vec<Map<String, Json>>>, Option<Source>);
+struct Tables<'a>(BTreeMap<String, Vec<&'a RawValue>>, Option<Source>);
 
-impl<'de> Deserialize<'de> for Tables {
+impl<'de> Deserialize<'de> for Tables<'de> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_map(Self::default())
     }
 }
 
-impl<'de> Visitor<'de> for Tables {
+impl<'de> Visitor<'de> for Tables<'de> {
     type Value = Self;
 
     fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
@@ -41,28 +41,74 @@ impl<'de> Visitor<'de> for Tables {
     }
 }
 
-/// Reads an object with a list of rows for each of some shared tables. The error names the table and the row.
+/// Reads an object with a list of rows for each of some shared tables. The error lists the rows that are wrong.
 pub fn shared_contents(schema: &Schema, text: &str) -> Result<Contents, String> {
-    let Tables(tables, source) = serde_json::from_str(text).map_err(|error| {
-        format!(r#"{error}. Write it like {{ "itemKind": [{{ "id": 1, "name": "sword" }}] }}"#)
-    })?;
-    let mut contents = Contents { source, ..Contents::default() };
-    for (name, rows) in tables {
-        let table = schema.table_named(&name).filter(|table| schema.is_shared(table.id));
+    let mut rows = SharedRows::new(schema);
+    rows.add_json(text).map(|()| rows.contents)
+}
+
+/// Gathers the rows of shared tables from one file or several.
+pub struct SharedRows<'a> {
+    pub schema: &'a Schema,
+    pub contents: Contents,
+}
+
+impl<'a> SharedRows<'a> {
+    pub fn new(schema: &'a Schema) -> Self {
+        Self { schema, contents: Contents::default() }
+    }
+
+    pub fn add_json(&mut self, text: &str) -> Result<(), String> {
+        let Tables(tables, source) = serde_json::from_str(text).map_err(|error| {
+            format!(r#"{error}. Write it like {{ "itemKind": [{{ "id": 1, "name": "sword" }}] }}"#)
+        })?;
+        if source.is_some_and(|source| self.contents.source.replace(source).is_some()) {
+            return Err("only one of the files may be an export".into());
+        }
+        let (schema, line_ends) =
+            (self.schema, Vec::from_iter(text.match_indices('\n').map(|(_, end)| end.as_ptr())));
+        for (name, rows) in tables {
+            let read = |(row, number): (&RawValue, u64)| {
+                let line = 1 + line_ends.partition_point(|end| *end < row.get().as_ptr());
+                let members =
+                    serde_json::from_str(row.get()).map_err(|_| format!("{:.80} is not a row", row.get()));
+                (
+                    format!("line {line}, row {number} of `{name}`"),
+                    members.and_then(|row| new_row(schema, &name, row)),
+                )
+            };
+            self.add_table(&name, rows.into_iter().zip(1..).map(read))?;
+        }
+        Ok(())
+    }
+
+    /// Takes all the rows of a table, each with the words for its place in its file.
+    pub fn add_table(
+        &mut self,
+        name: &str,
+        rows: impl Iterator<Item = (String, Result<NewRow, String>)>,
+    ) -> Result<(), String> {
+        let table = self.schema.table_named(name).filter(|table| self.schema.is_shared(table.id));
         let table = table
             .ok_or_else(|| format!("the game has no shared table `{name}`: declare it with shared()"))?;
-        contents.tables.push(table.id);
-        for (row, number) in rows.into_iter().zip(1..) {
-            let fault = |why: &str| format!("row {number} of `{name}`: {why}");
-            let row = new_row(schema, &name, row).map_err(|why| fault(&why))?;
-            let key = row.key.filter(|key| key.0 < Key::LIMIT);
-            let key = key.ok_or_else(|| fault(&format!("`{}` must be given, as a key", table.key_name)))?;
-            if contents.rows.insert(RowId::new(table.id, key), row.cells).is_some() {
-                return Err(fault(&format!("an earlier row has the key {key} too")));
-            }
+        if self.contents.tables.contains(&table.id) {
+            return Err(format!("the table `{name}` is in an earlier file too"));
         }
+        self.contents.tables.push(table.id);
+        let mut add = |row: NewRow| {
+            let key = row.key.filter(|key| key.0 < Key::LIMIT);
+            let key = key.ok_or_else(|| format!("`{}` must be given, as a key", table.key_name))?;
+            match self.contents.rows.insert(RowId::new(table.id, key), row.cells) {
+                Some(_) => Err(format!("an earlier row has the key {key} too")),
+                None => Ok(()),
+            }
+        };
+        let mut faults = Faults::default();
+        for (place, row) in rows {
+            row.and_then(&mut add).or_else(|why| faults.add(format!("{place}: {why}")))?;
+        }
+        faults.finish()
     }
-    Ok(contents)
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use zonedb_operator::Operator;
+use zonedb_protocol::json::SharedRows;
 use zonedb_script::{DRIFTMERE, Sources};
 
 /// A game is a few small files. Reading them is simpler than watching them, and works on every file system.
@@ -76,8 +77,14 @@ impl Source {
         if std::mem::replace(&mut self.shared_at, modified) == modified {
             return;
         }
-        let result = match std::fs::read_to_string(&file) {
-            Ok(text) => crate::operate::share::share(operator, &file, &text, false).await,
+        let result = match zonedb_script::read_text(&file) {
+            Ok(text) => {
+                let name = file.display().to_string();
+                let read = |rows: &mut SharedRows| {
+                    rows.add_json(&text).map_err(|why| anyhow::anyhow!("{name}: {why}"))
+                };
+                crate::operate::share::share(operator, &name, read, false).await
+            }
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => return,
             Err(error) => Err(anyhow::anyhow!("cannot read {}: {error}", file.display())),
         };

@@ -1,12 +1,13 @@
-//! `zonedb load`: fills a world from JSON lines, without running the game.
+//! `zonedb load`: fills a world from JSON lines or CSV, without running the game.
 //!
 //! The command means one thing: that the world is to have this job's rows once. Only the zones record how far a job has come.
 
+use super::spreadsheet::{Dialect, NOT_UTF_8};
 use anyhow::{Context, Result, anyhow};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Map, Value as Json};
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, ErrorKind, Read};
 use std::path::PathBuf;
 use std::time::Duration;
 use zonedb_model::minting::Source;
@@ -19,6 +20,7 @@ use zonedb_server::access::Access;
 const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
   {"table": "player", "row": {"id": 7, "at": {"x": 10, "y": 20.5}, "gold": 100}}
   {"table": "item", "row": {"at": {"table": "player", "key": 7}, "payload": ""}}
+A CSV file has the rows of one table, under headings such as id, at.x, at.y and gold.
 Leave a key out to have one minted. An owned row without a key comes right after its owner.
 The files that `zonedb export` writes can be loaded in any order, and their rows keep their keys.
 Every row is checked before the first is made, and is kept in TMPDIR meanwhile. If any is refused, none is made.
@@ -31,22 +33,24 @@ const BYTE_ORDER_MARK: char = '\u{feff}';
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]
 pub struct Args {
-    /// A file of JSON lines, or - for standard input.
+    /// A file of JSON lines or CSV, or - for standard input.
     file: PathBuf,
     /// The name by which the world remembers this load for good. Standard input and pipes have none by default, so each
     /// such load is a new one, and cannot be run again to finish it [default: the file's name, without its folder]
     #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     job: Option<String>,
     #[command(flatten)]
+    dialect: Dialect,
+    #[command(flatten)]
     access: Access,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (input, file_name): (Box<dyn BufRead>, _) = if args.file.as_os_str() == "-" {
+    let (input, file_name): (Box<dyn Read>, _) = if args.file.as_os_str() == "-" {
         (Box::new(std::io::stdin().lock()), None)
     } else {
         let file = File::open(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
-        (Box::new(BufReader::new(file)), args.file.file_name().filter(|_| args.file.is_file()))
+        (Box::new(file), args.file.file_name().filter(|_| args.file.is_file()))
     };
     let job = args.job.clone().or(file_name.map(|name| name.to_string_lossy().into_owned()));
     let operator = super::reach(&args.access).await?;
@@ -56,7 +60,16 @@ pub async fn run(args: Args) -> Result<()> {
         .with_finish(ProgressFinish::AndClear);
     spinner.enable_steady_tick(Duration::from_millis(200));
     spinner.set_message("Checking");
-    let rows = rows(input, &map.game.schema).inspect(|_| spinner.inc(1));
+    let (input, schema) = (args.dialect.decode(input), &map.game.schema);
+    let rows: Box<dyn Iterator<Item = _>> =
+        match args.dialect.table_of(&args.file, schema).context(UNCHANGED)? {
+            Some(table) => {
+                let sheet = args.dialect.rows(input, schema, table).context(UNCHANGED)?;
+                Box::new(sheet.map(|(line, row)| (line, row.map(|row| (row, None)))))
+            }
+            None => Box::new(json_lines(input, schema)),
+        };
+    let rows = rows.inspect(|_| spinner.inc(1));
     let load = operator.check_load(job.as_deref(), rows).await.context(UNCHANGED)?;
     if load.missing > 0 {
         operator.begin_load(&load).await.context(UNCHANGED)?;
@@ -89,12 +102,16 @@ fn advice(error: &Error, has_name: bool) -> &'static str {
     }
 }
 
-fn rows(input: impl BufRead, schema: &Schema) -> impl Iterator<Item = ParsedRow> {
-    input.lines().filter_map(move |line| {
-        let line = line.as_deref().map(|line| line.trim_start_matches(BYTE_ORDER_MARK).trim());
-        let parsed =
-            line.map_err(|why| anyhow!("{why}")).map(|line| (!line.is_empty()).then(|| row(line, schema)));
-        Some(parsed.transpose()?.flatten().map_err(|why| format!("{why:#}")))
+fn json_lines(input: impl BufRead, schema: &Schema) -> impl Iterator<Item = (u64, ParsedRow)> {
+    (1..).zip(input.lines()).filter_map(move |(number, line)| {
+        // Files that were joined have a mark in the middle too.
+        let parsed = match line.as_deref().map(|line| line.trim_start_matches(BYTE_ORDER_MARK).trim()) {
+            Ok("") => return None,
+            Ok(line) => row(line, schema).map_err(|why| format!("{why:#}")),
+            Err(error) if error.kind() == ErrorKind::InvalidData => Err(NOT_UTF_8.into()),
+            Err(error) => Err(error.to_string()),
+        };
+        Some((number, parsed))
     })
 }
 
@@ -109,8 +126,12 @@ struct Line {
 }
 
 fn row(line: &str, schema: &Schema) -> Result<(NewRow, Option<Source>)> {
-    let Line { table, row, cluster, ancestors } =
-        serde_json::from_str(line).context("see `zonedb load --help` for the format")?;
+    let Line { table, row, cluster, ancestors } = serde_json::from_str(line).map_err(|why| {
+        anyhow!(
+            "{}: see `zonedb load --help` for the format",
+            why.to_string().replace(" at line 1 column ", " at character ")
+        )
+    })?;
     let row = json::new_row(schema, &table, row).map_err(|why| anyhow!(why))?;
     Ok((row, cluster.map(|cluster| Source { cluster, ancestors })))
 }

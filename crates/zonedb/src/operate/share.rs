@@ -1,47 +1,80 @@
 //! `zonedb share`: sets the rows of shared tables from a file.
 
+use super::spreadsheet::{Dialect, NOT_UTF_8};
 use crate::project::SHARED_TABLES;
 use anyhow::{Context, Result, anyhow, ensure};
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use zonedb_operator::{Operator, Shared};
-use zonedb_protocol::json;
+use zonedb_protocol::json::SharedRows;
 use zonedb_server::access::Access;
 
-const FORMAT: &str = r#"The file is one JSON object, with a list of rows for each table:
+const FORMAT: &str = r#"A JSON file is one object, with a list of rows for each table:
   { "itemKind": [{ "id": 1, "name": "sword", "damage": 7 }, { "id": 2, "name": "bow", "damage": 4 }] }
-Each table that it names comes to hold exactly those rows, and other tables are left alone. Every zone sees the whole
+A CSV file has the rows of one table, under headings such as id, name and damage.
+Each table that is named comes to hold exactly those rows, and other tables are left alone. Every zone sees the whole
 change at once. If this command is interrupted, the change is made whole or not at all, and it is safe to run it again."#;
 
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]
 pub struct Args {
-    /// A file of JSON.
+    /// Files of JSON or CSV, which become one version together.
     #[arg(default_value = SHARED_TABLES)]
-    file: PathBuf,
+    file: Vec<PathBuf>,
     /// Only check that the file fits the running game.
     #[arg(long)]
     check: bool,
+    #[command(flatten)]
+    dialect: Dialect,
     #[command(flatten)]
     access: Access,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let text = std::fs::read_to_string(&args.file)
-        .with_context(|| format!("cannot read {}", args.file.display()))?;
-    let operator = super::reach(&args.access).await?;
-    println!("{}", share(&operator, &args.file, &text, args.check).await?);
+    let open = |path: &PathBuf| File::open(path).with_context(|| format!("cannot read {}", path.display()));
+    let files = args.file.iter().map(open).collect::<Result<Vec<_>>>()?;
+    let read = |rows: &mut SharedRows| {
+        args.file.iter().zip(files).try_for_each(|(path, file)| {
+            add_file(rows, path, file, &args.dialect).with_context(|| path.display().to_string())
+        })
+    };
+    let names = Vec::from_iter(args.file.iter().map(|path| path.display().to_string())).join(" + ");
+    println!("{}", share(&super::reach(&args.access).await?, &names, read, args.check).await?);
     Ok(())
 }
 
-/// `text` is the file's. Returns a sentence that says what changed.
-pub async fn share(operator: &Operator, file: &Path, text: &str, only_check: bool) -> Result<String> {
-    let (map, file) = (operator.latest_map().await?, file.display());
+fn add_file(rows: &mut SharedRows, path: &Path, file: File, dialect: &Dialect) -> Result<()> {
+    let (mut input, schema) = (dialect.decode(file), rows.schema);
+    let added = match dialect.table_of(path, schema)? {
+        Some(table) => {
+            let sheet = dialect.rows(input, schema, table)?;
+            rows.add_table(&table.name, sheet.map(|(line, row)| (format!("line {line}"), row)))
+        }
+        None => {
+            let mut bytes = Vec::new();
+            input.read_to_end(&mut bytes)?;
+            rows.add_json(str::from_utf8(&bytes).context(NOT_UTF_8)?)
+        }
+    };
+    added.map_err(|why| anyhow!(why))
+}
+
+/// `read` adds the rows of what `file` names. Returns a sentence that says what changed.
+pub async fn share(
+    operator: &Operator,
+    file: &str,
+    read: impl FnOnce(&mut SharedRows) -> Result<()>,
+    only_check: bool,
+) -> Result<String> {
+    let map = operator.latest_map().await?;
     ensure!(!map.game.schema.shared_tables().is_empty(), "the published game has no shared table");
-    let contents = json::shared_contents(&map.game.schema, text).map_err(|why| anyhow!("{file}: {why}"))?;
+    let mut rows = SharedRows::new(&map.game.schema);
+    read(&mut rows)?;
     if only_check {
         return Ok(format!("{file} fits the running game."));
     }
-    let shared = operator.share(&contents).await?;
+    let shared = operator.share(&rows.contents).await?;
     let report = match shared {
         Shared { version, written: 0, deleted: 0 } => {
             format!("The shared tables match {file} already, at version {version}.")

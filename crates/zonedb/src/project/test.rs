@@ -32,7 +32,7 @@ pub fn run(args: Args) -> Result<()> {
     let _quiet = tracing::subscriber::set_default(tracing::subscriber::NoSubscriber::new());
     let game = zonedb_script::compile(&Sources::read(&args.game)?, None).map_err(Error::msg)?;
     let folder = Path::new(".").join(folder_of(&args.game));
-    let shared_tables = match std::fs::read_to_string(folder.join(SHARED_TABLES)) {
+    let shared_tables = match zonedb_script::read_text(&folder.join(SHARED_TABLES)) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
         read => Some(read.map_err(|error| anyhow!("cannot read {SHARED_TABLES}: {error}"))?),
     };

@@ -180,7 +180,7 @@ pub async fn begin_load(cluster: &Cluster, trees: usize) -> String {
         let Json::Object(row) = row else { unreachable!() };
         Ok((zonedb_protocol::json::new_row(&cluster.game().schema, table, row)?, None))
     };
-    let checked = operator.check_load(Some("unfinished"), rows.clone().map(parse)).await.unwrap();
+    let checked = operator.check_load(Some("unfinished"), (1..).zip(rows.clone().map(parse))).await.unwrap();
     operator.begin_load(&checked).await.unwrap();
     load_rows(cluster, [tree(Some(key.0))]).await;
     assert!(matches!(operator.finish_load(&checked).await, Err(Error::RowsRejected { .. })));
@@ -253,7 +253,7 @@ async fn a_load_that_is_refused_makes_no_row_and_leaves_its_name_free() {
     let good = || (1..=3000).map(|id| tree(Some(id))).chain(vec![tree(None); 1500]);
     let nut = |at: Json, text: String| ("nut", json!({ "id": 1, "at": at, "text": text }));
     for (last, reason) in [
-        (far(7), "row 4501 cannot be loaded: an earlier row of its table has the key 7 too"),
+        (far(7), "line 4501 cannot be loaded: an earlier row of its table has the key 7 too"),
         (tree(Some(taken[0])), "exists already"),
         (tree(Some(taken[1])), "exists already"),
         (("tree", json!({ "at": { "x": 1, "y": 900 } })), "outside the world"),
@@ -266,7 +266,7 @@ async fn a_load_that_is_refused_makes_no_row_and_leaves_its_name_free() {
     let file = write_rows(&cluster, "rows.jsonl", good());
     let text = std::fs::read_to_string(&file).unwrap();
     std::fs::write(&file, &text[..text.len() - 9]).unwrap();
-    assert_refused(&cluster, &file, "row 4500").await;
+    assert_refused(&cluster, &file, "line 4500").await;
     std::fs::write(&file, text).unwrap();
     assert_eq!(load(&cluster, &[&file]).await, 4500);
 }

@@ -45,6 +45,7 @@ mod rotating;
 mod runaway_scripts;
 mod rust_bindings;
 mod shared_tables;
+mod spreadsheets;
 mod starting;
 mod status_check;
 mod syncs;

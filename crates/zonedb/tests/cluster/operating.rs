@@ -51,7 +51,7 @@ async fn a_cluster_is_founded_filled_and_read_from_the_command_line() {
         {"table": "item", "row": {"at": {"table": "player", "key": 1}, "payload": "AQI="}}
         {"table": "player", "row": {"id": 2, "at": {"x": 10, "y": 150.5}, "gold": 5}}"#;
     write(&cluster, "rows.jsonl", &rows.replace("150.5", "250"));
-    fails(&cluster, &["load", "rows.jsonl"], "row 3 cannot be loaded: its position is outside").await;
+    fails(&cluster, &["load", "rows.jsonl"], "line 3 cannot be loaded: its position is outside").await;
     assert_eq!(log(&cluster, &[]).await, [] as [Json; 0]);
     write(&cluster, "rows.jsonl", rows);
     assert_eq!(succeeds(&cluster, &["load", "rows.jsonl"]).await, "Loaded 3 rows.\n");

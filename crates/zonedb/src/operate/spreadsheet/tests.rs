@@ -1,0 +1,95 @@
+use super::*;
+use zonedb_script::Sources;
+
+const GAME: &str = r#"import { t, table } from "zonedb";
+export const mob = table({
+  id: t.key(), at: t.position(), name: t.string(), hitPoints: t.u32().default(9), boss: t.bool().default(false),
+});"#;
+const CLEAN: &str = "id,at.x,at.y,name,hitPoints,boss\n1,1.5,2,\"Zoë; \"\"the\"\",\nred\",2000,true\n2,3,0.125,007,,\n3,1,1,,,\n";
+
+/// Each row or fault, after its line.
+fn read(dialect: &Dialect, file: impl AsRef<[u8]>) -> Vec<(u64, String)> {
+    let schema = zonedb_script::compile(&Sources::single(GAME), None).unwrap().schema;
+    let table = dialect.table_of("Bestiary - Mob.CSV".as_ref(), &schema).unwrap().unwrap();
+    match dialect.rows(dialect.decode(file.as_ref()), &schema, table) {
+        Ok(rows) => {
+            rows.map(|(line, row)| (line, row.map_or_else(|why| why, |row| format!("{row:?}")))).collect()
+        }
+        Err(error) => vec![(0, error.to_string())],
+    }
+}
+
+#[test]
+fn a_sheet_gives_the_rows_of_its_json_however_it_was_saved() {
+    let schema = zonedb_script::compile(&Sources::single(GAME), None).unwrap().schema;
+    let expected = [
+        r#"{"id":1.0,"at":{"x":1.5,"y":2},"name":"Zoë; \"the\",\nred","hitPoints":2000.0,"boss":true}"#,
+        r#"{"id":2,"at":{"x":3,"y":0.125},"name":"007"}"#,
+        r#"{"id":3,"at":{"x":1,"y":1},"name":""}"#,
+    ]
+    .map(|row| format!("{:?}", json::new_row(&schema, "mob", serde_json::from_str(row).unwrap()).unwrap()));
+    let german = "sep=;\r\nMonster, Stand Mai;;;\r\n;;;\r\n ID ;At.X;at.y;Name;Hit Points;boss;# Notiz;\r\n\
+        1;1,5;2;\"Zoë; \"\"the\"\",\r\nred\";2.000,00;WAHR;zu stark;\r\n;;;;;;;\r\n\r\n2,0;3;0,125;007\r\n3;1;1;;;;;";
+    let wide = |text: String| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    let ansi = Some(encoding_rs::WINDOWS_1252);
+    for (encoding, file) in [
+        (None, CLEAN.into()),
+        (None, CLEAN.replace('\n', "\r").into()),
+        (None, CLEAN.replace("1.5", "\"1,5\"").replace("0.125", "\"0,125\"").into()),
+        (None, format!("\u{feff}{german}").into()),
+        (ansi, format!("\u{feff}{german}").into()),
+        (None, wide(format!("\u{feff}{}", german.replace(';', "\t").replace("ë\t", "ë;")))),
+        (ansi, encoding_rs::WINDOWS_1252.encode(german).0.into_owned()),
+    ] {
+        let rows = read(&Dialect { encoding, ..Dialect::default() }, &file);
+        assert_eq!(Vec::from_iter(rows.into_iter().map(|(_, row)| row)), expected, "{}", file.escape_ascii());
+    }
+}
+
+#[test]
+fn each_fault_has_its_line_its_column_and_its_value() {
+    let file = b"Mobs\r\n\r\nid;at.x;at.y;name;hitPoints;boss\r\n1;1;1;\"a\r\nb\";-1;maybe\r\n\r\n2;1;1;c;1.000\r\n\
+        1,23457E+14;1;1;d\r\n4;1.5;1;e\r\n5;1;1;Zo\xeb\r\n6;1;1;f;1;no;7\r\n7;1;1;g;2,5\r\n8;1;1;\"h\r\n9;1;1;i";
+    let faults = [
+        (
+            4,
+            "`hitPoints` is not valid: -1 is not an integer from 0 to 4294967295; `boss` is not valid: \"maybe\"",
+        ),
+        (7, "`hitPoints` is not valid: 1.000 may have a fraction or thousands"),
+        (8, "`id` is not valid: 1,23457E+14 may have been rounded"),
+        (9, "`at.x` is not valid: 1.5 has another decimal mark"),
+        (10, "it is not UTF-8"),
+        (11, "cell 7 has `7`, but no heading"),
+        (12, "`hitPoints` is not valid: 2.5 is not an integer"),
+        (13, "a quote is never closed"),
+    ];
+    let found = read(&Dialect::default(), file);
+    assert_eq!(found.len(), faults.len(), "{found:?}");
+    for (found, (line, start)) in found.iter().zip(faults) {
+        assert!(found.0 == line && found.1.starts_with(start), "{found:?}");
+    }
+}
+
+#[test]
+fn thousands_are_read_once_the_mark_is_named() {
+    let row = |decimal, points| {
+        read(&Dialect { decimal, ..Dialect::default() }, format!("at.x;at.y;name;hitPoints\n1;1;a;{points}"))
+    };
+    assert_eq!(row(Some(Mark::Comma), "1.000"), row(None, "1000"));
+    assert_eq!(row(Some(Mark::Point), "1.000"), row(None, "1"));
+    assert_eq!(row(None, "1\u{a0}000"), row(None, "1000"));
+}
+
+#[test]
+fn headings_that_would_lose_cells_are_refused() {
+    for (file, fault) in [
+        ("1,1,1,a\n", "no row at its top has the headings"),
+        ("at.x,at.y,nmae\n", "no column `nmae`"),
+        ("at.x,at.y\n", "`name` is missing"),
+        ("at,at.y,name\n", "`at.y` is given twice"),
+        ("1,1,a\nat.x,at.y,name\n2,2,b\n", "line 1 is a row"),
+    ] {
+        let found = read(&Dialect::default(), file);
+        assert!(found[0].1.contains(fault), "{found:?}");
+    }
+}
