@@ -127,6 +127,10 @@ test("the market shows the cheapest first, and sells each listing once", MARCH, 
     await db.call("sell", { item: items(KNIFE)[0].id, price });
   await shows(10, 20);
 
+  const own = ada.db.subscribe("myListings", { kind: KNIFE });
+  await own.ready;
+  assert.equal(String(own.sorted("listing").map(({ price }) => price)), "30");
+
   const listing = stall.sorted("listing")[0].id;
   await Promise.allSettled([ada, bob].map(({ db }) => db.call("buy", { listing, price: 10 })));
   await shows(20, 30);

@@ -50,3 +50,8 @@ export const withdraw = call(listing, { listing: t.key() }, (ctx) => {
 export const cheapest = query({ kind: t.key(), count: t.int(1, 20).default(5) }, (q, { kind, count }) =>
   q.from(listing).ownedBy(stall, kind).orderBy("price").limit(count),
 );
+
+/** A seller must be able to withdraw a listing that is not among the cheapest. */
+export const myListings = query({ kind: t.key() }, (q, { kind }) =>
+  q.from(listing).ownedBy(stall, kind).where("seller", "==", q.caller).orderBy("price"),
+);

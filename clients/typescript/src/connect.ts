@@ -52,8 +52,12 @@ export async function connect<G extends Game = Game>(options: Options = {}): Pro
 }
 
 async function gatewaysOfThisPage(): Promise<string[]> {
-  const response = globalThis.window && (await fetch("/zonedb/gateways.json"));
-  const gateways = response?.ok && (await response.json().catch(() => undefined));
+  const ask = async (path: string) => {
+    const response = globalThis.window && (await fetch(path));
+    return response?.ok && (await response.json().catch(() => undefined));
+  };
+  // A proxy may serve the page under a prefix.
+  const gateways = (await ask("zonedb/gateways.json")) || (await ask("/zonedb/gateways.json"));
   if (!gateways)
     throw new TypeError('say where the cluster is: connect({ gateways: ["ws://127.0.0.1:7420"] })');
   return gateways;

@@ -117,7 +117,8 @@ export class Dev {
 
 /** Below those that the system hands out, so that nothing takes it while its gateway is dead. */
 async function freePort(): Promise<number> {
-  const port = 10_000 + Math.floor(Math.random() * 10_000);
+  // `zonedb dev` takes the next ports too, so these are above those that the Rust tests reserve.
+  const port = 20_000 + Math.floor(Math.random() * 10_000);
   const server = createServer().listen(port, "127.0.0.1");
   const free = await once(server, "listening").then(
     () => true,

@@ -2,7 +2,15 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { appendFileSync, existsSync, mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
+import {
+  appendFileSync,
+  existsSync,
+  mkdirSync,
+  readFileSync,
+  renameSync,
+  symlinkSync,
+  writeFileSync,
+} from "node:fs";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
 import { Dev, screenshot, typeCheck, ZONEDB } from "./dev.js";
@@ -76,6 +84,41 @@ test("from `zonedb init` to the end of the tutorial", async (t) => {
   });
   assert.equal(said, "glow 10\nglow 7\nglow 10\n");
   assert.deepEqual([blocks, dev.pageErrors], [[], []]);
+});
+
+test("the starter page says what is wrong, and comes back with its query", async (t) => {
+  const dev = new Dev(t);
+  dev.run("init");
+  writeFileSync(
+    join(dev.folder, "page/readme.ts"),
+    readFileSync("README.md", "utf8").match(/```ts\n(.*?)```/s)![1],
+  );
+  typeCheck(dev.folder);
+  const tab = await (await dev.start()).tab(dev.links.open);
+  await tab.getByText("live, 1 in sight").waitFor();
+  const game = readFileSync(join(dev.folder, "index.ts"), "utf8");
+  const save = (text: string) => {
+    writeFileSync(join(dev.folder, "draft"), text);
+    renameSync(join(dev.folder, "draft"), join(dev.folder, "index.ts"));
+  };
+  save(game.replace("const nearby", "const around"));
+  await tab.locator("#error:not(:empty)").waitFor();
+  save(game);
+  await tab.locator("#error:empty").waitFor({ state: "attached" });
+  await tab.getByText("live, 1 in sight").waitFor();
+
+  // A proxy serves the page under a prefix, and nothing outside it.
+  await tab.route("**", (route, request) =>
+    request.url().includes("/games/")
+      ? route.continue({ url: request.url().replace("/games/", "/") })
+      : route.fulfill({ status: 404 }),
+  );
+  await tab.goto(`${dev.links.open}games/`);
+  await tab.getByText("live, 1 in sight").waitFor();
+
+  appendFileSync(join(dev.folder, "page/main.ts"), "const = ;");
+  await tab.reload();
+  await tab.locator("#error", { hasText: "main.ts" }).waitFor();
 });
 
 test("Driftmere, its page and the console agree with their types", (t) => {

@@ -74,11 +74,17 @@ test("two players name themselves, trade, use the market, share a guild and figh
   await line(ada, "bag", "Knife (8 damage)").waitFor();
   await shows(bob, "gold", "110");
 
+  // The second half of a double click sells nothing. The calls below come after any that it would have made.
+  await line(ada, "bag", "Knife").getByRole("button", { name: "Sell" }).dispatchEvent("click", { detail: 2 });
+  await bob.setViewportSize({ width: 683, height: 700 });
+  assert.equal(await bob.evaluate(() => document.elementFromPoint(341, 350)!.id), "world");
+
   await submit(ada, "found", "Night Watch");
   await press(ada, "neighbours", "Bob", "Invite");
   await press(bob, "members", "Night Watch invites you", "Join");
   await submit(bob, "say", "Wolves to the east!");
   await line(ada, "chat", "Bob: Wolves to the east!").waitFor();
+  await line(ada, "bag", "Knife").waitFor();
 
   for (const started = Date.now(); (await ada.textContent("#kills")) === "0"; await ada.waitForTimeout(400)) {
     assert.ok(Date.now() - started < 120_000, "gave up waiting until a wolf is slain");

@@ -99,6 +99,11 @@ impl Gateway {
         self.is_ready && !self.is_silent() && !self.is_flapping
     }
 
+    /// A link that is refused starts its channel again each time, so that channel never lasts long enough to be silent.
+    fn answers(&self) -> bool {
+        !self.is_silent() && (self.is_ready || !self.is_flapping)
+    }
+
     fn is_rested(&self) -> bool {
         !self.is_missed && self.checks_until_rested == 0 && !self.standing.is_avoided
     }
@@ -232,7 +237,7 @@ impl Gateways {
 
     /// Call it every `CHECK_EVERY`, with the share of its time for which the edge has lately been at work.
     pub fn check(&mut self, busy_percent: u8) {
-        self.all.retain(|_, gateway| gateway.is_listed || gateway.clients > 0 || !gateway.is_silent());
+        self.all.retain(|_, gateway| gateway.is_listed || gateway.clients > 0 || gateway.answers());
         let all_clients = self.all.values().map(|gateway| gateway.clients).sum::<usize>().max(1);
         self.wary_checks = self.wary_checks.saturating_sub(1);
         for gateway in self.all.values_mut() {
@@ -314,6 +319,22 @@ impl Gateways {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_gateway_that_refuses_links_is_forgotten_once_it_is_off_the_list() {
+        let (mut gateways, id) = (Gateways::new(EdgeId(1), None, Limits::default()), GatewayId(1));
+        gateways.add(id, String::new().into(), &mut Vec::new());
+        let outlasts_refusals = |gateways: &mut Gateways| {
+            for _ in 0..100 {
+                gateways.restart(id, false);
+                gateways.check(0);
+            }
+            gateways.get(id).is_some()
+        };
+        assert!(outlasts_refusals(&mut gateways));
+        gateways.on_list(GatewayList { map_version: 1, gateways: Vec::new() }, &mut Vec::new());
+        assert!(!outlasts_refusals(&mut gateways));
+    }
 
     #[test]
     fn the_newest_game_comes_back_with_its_gateway() {

@@ -65,6 +65,12 @@ impl Player {
     async fn connect(self, prepare: impl FnOnce(Builder) -> Builder) -> Result<Client> {
         let credential = match (self.subject, self.jwt_secret) {
             (Some(subject), Some(secret)) => {
+                if zonedb_server::gateway::is_oversized_number(&subject) {
+                    eprintln!(
+                        "warning: only a number below 2^51 is its own key, so this is not the player whose key is {subject}. \
+                         For that player, give the `sub` of its JWT, or a guest's --credential"
+                    );
+                }
                 sign_jwt_with(&secret, &subject, JWT_LIFETIME, json!({ "roles": self.role }))
             }
             (Some(_), None) => bail!(

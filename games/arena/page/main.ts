@@ -33,7 +33,15 @@ db.on("frame", () => {
   showLeaders();
 });
 
-view.on("delete", (table, row) => table === "blob" && row.id === db.me && notify("You have been eaten."));
+// A blob also dissolves while its player is away. The frames that catch up do not say which of the two happened.
+const CATCHING_UP_MS = 2000;
+let changedStateAt = -Infinity;
+db.on("state", () => (changedStateAt = performance.now()));
+view.on("delete", (table, row) => {
+  if (table !== "blob" || row.id !== db.me || own()) return;
+  const wasAway = performance.now() - changedStateAt < CATCHING_UP_MS;
+  notify(wasAway ? "Your connection was lost, and so was your blob." : "You have been eaten.");
+});
 
 form.onsubmit = (event) => {
   event.preventDefault();

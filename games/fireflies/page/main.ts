@@ -3,6 +3,11 @@ import { connect } from "./bindings.js";
 // Each tab is a player, so that you can play against yourself. Without `storage`, a guest outlasts its tab.
 const db = await connect({ storage: sessionStorage });
 const nearby = db.subscribe("nearby");
+// A publish that drops a query ends its subscriptions for good, so the page starts again after the next one.
+nearby.on("failed", (error) => {
+  reportError(error);
+  db.on("game", () => location.reload());
+});
 
 const canvas = document.querySelector("canvas")!;
 const pen = canvas.getContext("2d")!;

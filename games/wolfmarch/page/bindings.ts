@@ -83,6 +83,12 @@ export type Game = {
         listing: Tables["listing"];
       };
     };
+    myListings: {
+      args: { kind: zonedb.Key };
+      tables: {
+        listing: Tables["listing"];
+      };
+    };
     hall: {
       args: {};
       tables: {

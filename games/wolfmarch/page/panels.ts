@@ -30,8 +30,10 @@ function showList(id: string, entries: Entry[]): void {
   for (const entry of entries) {
     const line = list.appendChild(make("li"));
     line.append(make("span", entry.text));
+    // The second half of a double click would hit the button of the line that has moved up.
     for (const [label, act] of buttonsOf(entry))
-      line.appendChild(make("button", label)).onclick = () => act && act().catch(notice);
+      line.appendChild(make("button", label)).onclick = ({ detail }) =>
+        detail < 2 && act && act().catch(notice);
   }
 }
 
@@ -104,10 +106,10 @@ function showNeighbours(): void {
 }
 
 const kinds = element<HTMLSelectElement>("kind");
-const watchStall = (kind: Key) => db.subscribe("cheapest", { kind });
+const watchStall = (kind: Key) => [db.subscribe("cheapest", { kind }), db.subscribe("myListings", { kind })];
 let stall: ReturnType<typeof watchStall> | undefined;
 kinds.onchange = () => {
-  stall?.unsubscribe();
+  stall?.forEach((part) => part.unsubscribe());
   stall = watchStall(Number(kinds.value));
 };
 
@@ -116,7 +118,8 @@ function showMarket(): void {
     if (![...kinds.options].some(({ value }) => Number(value) === id))
       kinds.add(new Option(name, String(id)));
   if (!stall && kinds.value) stall = watchStall(Number(kinds.value));
-  const entries = (stall?.sorted("listing") ?? []).map(({ id: listing, price, seller, name }) => ({
+  const listings = new Map(stall?.flatMap((part) => part.sorted("listing")).map((row) => [row.id, row]));
+  const entries = [...listings.values()].map(({ id: listing, price, seller, name }) => ({
     key: listing,
     text: `${price} gold, from ${name}`,
     buttons: {

@@ -10,7 +10,7 @@ mod links;
 mod metrics;
 mod sign_in;
 
-pub use sign_in::admit_unsigned;
+pub use sign_in::{admit_unsigned, is_oversized_number};
 
 use crate::access::{Access, ticket_secret};
 use crate::clock::Clock;

@@ -97,11 +97,20 @@ impl Source {
 
     pub async fn follow(mut self, operator: &Operator) -> Result<()> {
         let Some(path) = self.path.clone() else { return std::future::pending().await };
+        let mut was_undecodable = false;
         loop {
             tokio::time::sleep(READ_EVERY).await;
             self.share(operator).await;
+            let read = Sources::read(&path);
+            let undecodable =
+                read.as_ref().err().filter(|error| error.kind() == std::io::ErrorKind::InvalidData);
+            if let (false, Some(error)) =
+                (std::mem::replace(&mut was_undecodable, undecodable.is_some()), undecodable)
+            {
+                self.complain(&anyhow::anyhow!("{error}"));
+            }
             // An editor may take a file away for a moment as it saves it.
-            let Ok(sources) = Sources::read(&path) else { continue };
+            let Ok(sources) = read else { continue };
             let is_saved_again = self.failed_at.as_ref().is_some_and(|then| *then != self.modified());
             if sources == self.sources && !is_saved_again {
                 continue;

@@ -36,7 +36,7 @@ pub struct Args {
     /// Where the cluster keeps its data and its secrets.
     #[arg(long, env = "ZONEDB_DATA", default_value = DEV_DATA, value_name = "DIR")]
     data: PathBuf,
-    /// The port that clients connect to [default: the last one used, or the first free one from 7420]
+    /// The port that clients connect to. A new world's nodes take the next free ones [default: the last one used, or the first free one from 7420]
     #[arg(long, env = "ZONEDB_PORT", value_parser = clap::value_parser!(u16).range(1..))]
     port: Option<u16>,
     #[command(flatten)]

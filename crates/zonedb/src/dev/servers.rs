@@ -17,8 +17,9 @@ use zonedb_server::dev_processes::{node_name, pid_file};
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Long enough to see the world carry on without it.
 const RESTART_AFTER: Duration = Duration::from_secs(2);
-/// Servers log their troubles and the game's lines, unless `ZONEDB_LOG_LEVEL` says otherwise.
-const LOG_LEVEL: &str = "warn,game=info";
+/// Servers log their troubles and the game's lines, unless `ZONEDB_LOG_LEVEL` says otherwise. They need not warn of a
+/// gateway that they cannot reach: it is one of the last run, or one whose stop has been reported.
+const LOG_LEVEL: &str = "warn,game=info,zonedb_server::edge::network=error";
 
 pub struct Servers(Vec<Server>);
 

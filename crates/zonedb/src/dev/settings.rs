@@ -76,7 +76,7 @@ impl Settings {
             settings.gateways.contains(address) || settings.join.contains(&address.to_string())
         };
         settings.monitors =
-            quiet_ports().map(loopback).filter(|address| !is_ours(address)).take(NODES).collect();
+            spare_ports(port).map(loopback).filter(|address| !is_ours(address)).take(NODES).collect();
         settings.call.url = format!("ws://{}/", settings.gateways[0]);
         settings.subscribe = settings.call.clone();
         settings.save(&path).with_context(|| format!("cannot write {}", path.display()))?;
@@ -93,8 +93,8 @@ impl Settings {
         Ok(fs::write(data.join(FOUNDED), "")?)
     }
 
-    fn new(taken: Option<u16>) -> Self {
-        let ports = quiet_ports().filter(|&port| Some(port) != taken).take(NODES);
+    fn new(port: Option<u16>) -> Self {
+        let ports = spare_ports(port).skip(GATEWAYS).take(NODES);
         Self {
             join: ports.map(|port| loopback(port).to_string()).collect(),
             secret: random_secret(),
@@ -117,10 +117,10 @@ impl Settings {
     }
 }
 
-/// Those that are free, from a random one on.
-fn quiet_ports() -> impl Iterator<Item = u16> {
+/// Those that are free, from the `chosen` one on if there is one, and otherwise from a random quiet one.
+fn spare_ports(chosen: Option<u16>) -> impl Iterator<Item = u16> {
     let ports = QUIET_PORTS.cycle().skip(random() as usize % QUIET_PORTS.len()).take(QUIET_PORTS.len());
-    ports.filter(|&port| is_free(port))
+    chosen.into_iter().flat_map(|first| first..=u16::MAX).chain(ports).filter(|&port| is_free(port))
 }
 
 fn loopback(port: u16) -> SocketAddr {

@@ -89,7 +89,7 @@ fn scenery(view: &Subscription) -> Vec<serde_json::Value> {
 
 #[tokio::test]
 async fn it_runs_driftmere_restarts_what_dies_and_has_its_data_next_time() {
-    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve_for_dev());
     let args = ["--port", &port.address.port().to_string()];
     let mut dev = Dev::start(folder.path(), &args).await;
     assert_eq!(dev.url, format!("ws://{}/", port.address));
@@ -110,7 +110,7 @@ async fn it_runs_driftmere_restarts_what_dies_and_has_its_data_next_time() {
     assert!(dev.run(&["dev"]).contains("is in use by another zonedb"));
 
     // A gateway that is added by hand tells clients its own address, and not that of dev's.
-    let (extra, config) = (Port::reserve(), "zonedb-data/config.toml");
+    let (extra, config) = (Port::reserve_for_dev(), "zonedb-data/config.toml");
     let mut gateway = zonedb();
     gateway.args(["gateway", "--testing", "--config", config, "--listen", &extra.address.to_string()]);
     let said = gateway.current_dir(folder.path()).output().unwrap().stdout;
@@ -138,7 +138,7 @@ async fn it_runs_the_same_world_from_a_copy_of_its_folder_and_at_other_ports() {
     let folders = ["first", "copy", "elsewhere"].map(|name| place.path().join(name));
     fs::create_dir(&folders[0]).unwrap();
     fs::write(folders[0].join("index.ts"), GAME).unwrap();
-    let node_ports = [(); 3].map(|()| Port::reserve());
+    let node_ports = [(); 3].map(|()| Port::reserve_for_dev());
     for (run, folder) in folders.iter().enumerate() {
         if run > 0 {
             crate::disks::copy_folder(&folders[run - 1], folder);
@@ -149,7 +149,7 @@ async fn it_runs_the_same_world_from_a_copy_of_its_folder_and_at_other_ports() {
             config["join"] = Vec::from_iter(node_ports.iter().map(|it| it.address.to_string())).into();
             fs::write(path, config.to_string()).unwrap();
         }
-        let port = Port::reserve();
+        let port = Port::reserve_for_dev();
         let dev = Dev::start(folder, &["--port", &port.address.port().to_string()]).await;
         let output = dev.run(&["call", "count", "--as", "5"]);
         assert!(output.contains(&format!("\"value\":{}", run + 1)), "{output}");
@@ -160,7 +160,7 @@ async fn it_runs_the_same_world_from_a_copy_of_its_folder_and_at_other_ports() {
 /// A copy of a running world has each node's folder from another moment, so the last knows the others to be old.
 #[tokio::test]
 async fn it_runs_a_copy_that_was_made_while_it_ran() {
-    let (_turn, place, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
+    let (_turn, place, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve_for_dev());
     let (folder, flags) = (place.path(), ["--port", &port.address.port().to_string()]);
     fs::write(folder.join("index.ts"), GAME).unwrap();
     let count = |dev: &Dev, expected: u32| {
@@ -186,7 +186,7 @@ async fn it_runs_a_copy_that_was_made_while_it_ran() {
 
 #[tokio::test]
 async fn it_publishes_on_every_save_and_shows_the_games_log() {
-    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve_for_dev());
     let save = |text: &str| {
         fs::write(folder.path().join("draft"), text).unwrap();
         fs::rename(folder.path().join("draft"), folder.path().join("index.ts")).unwrap();
@@ -216,7 +216,7 @@ async fn it_publishes_on_every_save_and_shows_the_games_log() {
 
 #[tokio::test]
 async fn saving_the_same_text_tries_a_failed_publish_again() {
-    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve_for_dev());
     let (game, bindings) = (folder.path().join("index.ts"), folder.path().join("page/bindings.ts"));
     fs::write(&game, GAME).unwrap();
     // The publish fails for a reason outside the game: its bindings cannot be written.
@@ -238,7 +238,7 @@ export const crash = call(player, { n: t.u32() }, (ctx, { n }) => { throw new Er
 export const poke = call(player, {}, (ctx) => ctx.send(player, ctx.insert(player, { id: ctx.key }), poked));
 export const poked = handler({}, () => { throw "ticklish"; }).returned(() => {});
 "#;
-    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve_for_dev());
     fs::create_dir(folder.path().join("shared")).unwrap();
     fs::write(folder.path().join("shared/rules.ts"), "export const REASON: string = 'broken';").unwrap();
     fs::write(folder.path().join("index.ts"), BUGGY).unwrap();
@@ -263,13 +263,15 @@ export const poked = handler({}, () => { throw "ticklish"; }).returned(() => {})
 
 #[tokio::test]
 async fn a_running_world_gets_a_shared_table_and_its_file_is_loaded_on_every_save() {
-    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve_for_dev());
     let save = |name: &str, text: &str| {
         fs::write(folder.path().join("draft"), text).unwrap();
         fs::rename(folder.path().join("draft"), folder.path().join(name)).unwrap();
     };
     save("index.ts", GAME);
     let mut dev = Dev::start(folder.path(), &["--port", &port.address.port().to_string()]).await;
+    let config = fs::read_to_string(folder.path().join("zonedb-data/config.toml")).unwrap();
+    assert!(config.contains(&format!(":{}\"", port.address.port() + 4)), "the nodes follow --port");
     let rule = "import { shared } from 'zonedb'; export const rule = shared({ id: t.key(), step: t.u32() });";
     save("shared-tables.json", r#"{ "rule": [{ "id": 1, "step": 7 }] }"#);
     save("index.ts", &(GAME.replace("+ 1;", "+ ctx.get(rule, 1)!.step;") + rule));
@@ -287,7 +289,7 @@ async fn a_running_world_gets_a_shared_table_and_its_file_is_loaded_on_every_sav
 #[tokio::test]
 async fn it_goes_on_after_a_week_away_and_after_a_suspension() {
     const WEEK: i64 = 7 * 86_400;
-    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve());
+    let (_turn, folder, port) = (take_turn().await, tempfile::tempdir().unwrap(), Port::reserve_for_dev());
     let (args, path) = (["--port", &port.address.port().to_string()], |name| folder.path().join(name));
     fs::write(path("index.ts"), GAME).unwrap();
     // The library puts the wall clock of dev and its servers so many seconds ahead.

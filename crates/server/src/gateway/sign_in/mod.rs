@@ -466,11 +466,25 @@ fn key_of_subject(subject: &str) -> (Key, Option<Claimant>) {
     if let Some(number) = spelt {
         return (Key(number), None);
     }
+    if is_oversized_number(subject) {
+        static WARNING: std::sync::Once = std::sync::Once::new();
+        WARNING.call_once(|| {
+            tracing::warn!(
+                "a JWT's `sub` is a number of 2^51 or more, such as a Steam id, so its player's key is a hash and not \
+                 that number: take the key from `db.me` or `ctx.caller`, and the number from `ctx.claim(\"sub\")`"
+            );
+        });
+    }
     let hash = digest::digest(&digest::SHA256, subject.as_bytes());
     let (words, _) = hash.as_ref().as_chunks();
     let key = |word: usize| Key(FIRST_HASHED + u64::from_be_bytes(words[word]) % RANGE);
     let fingerprint = Fingerprint(*hash.as_ref().last_chunk().expect("a hash is 32 bytes"));
     (key(0), Some(Claimant { fingerprint, second_key: Some(key(1)) }))
+}
+
+/// Whether a subject looks like a key, but is too large to be its own.
+pub fn is_oversized_number(subject: &str) -> bool {
+    subject.parse().is_ok_and(|number: u128| number >= FIRST_HASHED.into())
 }
 
 fn unauthorized(why: impl Into<String>) -> Error {
@@ -491,6 +505,10 @@ mod tests {
     #[test]
     fn only_the_plain_spelling_of_a_number_is_that_key() {
         assert_eq!(key_of_subject("7"), (Key(7), None));
+        assert_eq!(
+            [FIRST_HASHED - 1, FIRST_HASHED].map(|it| is_oversized_number(&it.to_string())),
+            [false, true]
+        );
         for subject in ["07", "+7", "7 ", "alice", &FIRST_HASHED.to_string(), &FIRST_GUEST.to_string()] {
             assert!((FIRST_HASHED..FIRST_GUEST).contains(&key_of_subject(subject).0.0), "{subject}");
         }

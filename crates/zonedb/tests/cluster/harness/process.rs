@@ -24,7 +24,7 @@ pub fn zonedb() -> Command {
 /// The port after it is reserved with it, because `zonedb dev` puts its second gateway there.
 pub struct Port {
     pub address: SocketAddr,
-    _held: [UdpSocket; 2],
+    _held: Vec<UdpSocket>,
 }
 
 impl Port {
@@ -36,9 +36,21 @@ impl Port {
         }
     }
 
+    /// The first of the eight ports that `zonedb dev` takes.
+    pub fn reserve_for_dev() -> Self {
+        loop {
+            let mut first = Self::reserve();
+            let rest = [2, 4, 6].into_iter().map(|offset| Self::reserve_at(first.address.port() + offset));
+            if let Some(rest) = rest.collect::<Option<Vec<_>>>() {
+                first._held.extend(rest.into_iter().flat_map(|port| port._held));
+                return first;
+            }
+        }
+    }
+
     fn reserve_at(number: u16) -> Option<Self> {
         let addresses = [number, number + 1].map(|number| SocketAddr::from((Ipv4Addr::LOCALHOST, number)));
-        let held = [UdpSocket::bind(addresses[0]).ok()?, UdpSocket::bind(addresses[1]).ok()?];
+        let held = vec![UdpSocket::bind(addresses[0]).ok()?, UdpSocket::bind(addresses[1]).ok()?];
         let are_free = addresses.into_iter().all(|address| probe(address).is_ok());
         are_free.then_some(Self { address: addresses[0], _held: held })
     }
