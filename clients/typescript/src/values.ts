@@ -15,6 +15,8 @@ export type Struct = { [field: string]: Value };
 
 export const [NULL, FALSE, TRUE, INT, FLOAT, TEXT, BYTES, POINT, ROW, LIST, STRUCT, VARIANT] =
   Array(12).keys();
+/** A number that only servers use, and then the value. */
+const MARKED = 12;
 /** This tag and those above it are themselves the numbers 0 to 127. */
 const SMALL = 128;
 const DEPTH_LIMIT = 8;
@@ -26,7 +28,11 @@ const HALF_A_PAIR = /\p{Surrogate}/u;
 
 /** `type` names the fields of a struct and the variant of an enum. What it does not name is passed over. */
 export function readValue(reader: Reader, type?: Type, depth = 0): Value {
-  const tag = reader.byte();
+  let tag = reader.byte();
+  if (tag === MARKED) {
+    reader.varint();
+    tag = reader.byte();
+  }
   if (tag >= SMALL) return tag - SMALL;
   switch (tag) {
     case NULL:

@@ -6,12 +6,13 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { Dev, typeCheck, until } from "./dev.js";
 
-/** A project whose game is the code of a guide, and whose page is `page`. */
-function project(dev: Dev, guide: string, page: string): void {
+/** A project whose game is the code of a guide or `only` one block of it, and whose page is `page`. */
+function project(dev: Dev, guide: string, page: string, only?: number): void {
   const blocks = readFileSync(`../../docs/guides/${guide}.md`, "utf8").matchAll(/```ts\n(.*?)```/gs);
   dev.run("init", ".");
   rmSync(join(dev.folder, "page/main.ts"));
-  writeFileSync(join(dev.folder, "index.ts"), [...blocks].map((block) => block[1]).join("\n"));
+  const chosen = [...blocks].filter((_, index) => index === (only ?? index));
+  writeFileSync(join(dev.folder, "index.ts"), chosen.map((block) => block[1]).join("\n"));
   writeFileSync(join(dev.folder, "page/main.ts"), page);
   dev.run("generate");
   typeCheck(dev.folder);
@@ -81,4 +82,17 @@ test("the guide to events is typed, and a subscription hears them", async (t) =>
     "player",
     ["whisper", { to: { owner: db.me }, by: db.me, text: "b" }],
   ]);
+});
+
+test("the guide to migrations is typed, and its bindings have only the new names", (t) => {
+  project(
+    new Dev(t),
+    "migrations",
+    `import { connect } from "./bindings.js";
+    const hero = (await connect()).subscribe("me", {}).rows("hero").get(1)!;
+    hero.experience.toFixed(hero.rank);
+    // @ts-expect-error
+    hero.xp;`,
+    1,
+  );
 });

@@ -280,6 +280,8 @@ pub enum Cause {
     },
     /// A tick has run, and has changed something.
     Tick(TickRun),
+    /// Rows are migrated that no run has written since a publish, or those of a dropped table are deleted.
+    Migration,
 }
 
 /// A game's message to a row.

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use zonedb_model::clocks::ClockDoubt;
 use zonedb_model::schema::Game;
+use zonedb_model::schema::MigrationProgress;
 use zonedb_model::ticks::TickTrouble;
 use zonedb_model::usage::Consumer;
 use zonedb_model::{GatewayId, NodeId, Position, ReplicaId, ShardId, Timestamp};
@@ -171,6 +172,8 @@ pub struct ReplicaReport {
     pub stall: Option<Stall>,
     /// From a shard's writer only: the ticks, repeating timers and start hooks that have lately failed or been late.
     pub tick_troubles: Vec<TickTrouble>,
+    /// From a shard's writer only: the version of its game, and the tables that have rows which are behind that game.
+    pub migrations: Option<(u64, Vec<MigrationProgress>)>,
 }
 
 /// A group's lack of progress. It is displayed as the rest of a sentence whose subject is the group.

@@ -4,7 +4,7 @@
 //! Rows are kept, logged and sent in this one form, so passing a row on is a copy and no more.
 
 use crate::codec::{Malformed, put_varint, take_varint};
-use crate::value::{POINT, take_packed};
+use crate::value::{MARKED, POINT, take_packed};
 use crate::{ColumnId, Place, Point, Value};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
@@ -41,6 +41,12 @@ impl ColumnSet {
             self.0 &= self.0 - 1;
             Some(column)
         })
+    }
+}
+
+impl FromIterator<ColumnId> for ColumnSet {
+    fn from_iter<I: IntoIterator<Item = ColumnId>>(columns: I) -> Self {
+        columns.into_iter().fold(Self::NONE, |set, column| set | Self::of(column))
     }
 }
 
@@ -112,6 +118,18 @@ impl<'a> CellsRef<'a> {
     pub fn get(self, column: ColumnId) -> Option<Value> {
         let (_, mut packed) = self.packed().find(|(other, _)| *other == column)?;
         Some(Value::unpack(&mut packed).expect(CHECKED))
+    }
+
+    /// Each column whose value has a mark before it, with that mark. See [`crate::schema::Evolution`].
+    pub fn marks(self) -> impl Iterator<Item = (ColumnId, usize)> {
+        self.packed().filter_map(|(column, packed)| {
+            Some((column, take_varint(&mut packed.strip_prefix(&[MARKED])?).expect(CHECKED) as usize))
+        })
+    }
+
+    /// The mark in this column, or 0 if there is none.
+    pub fn mark(self, carrier: ColumnId) -> usize {
+        self.marks().find(|(column, _)| *column == carrier).map_or(0, |(_, mark)| mark)
     }
 
     /// Where a row with these cells is.
@@ -239,6 +257,16 @@ impl Cells {
         Self::build(|out| {
             put_varint(columns.0, out);
             values.iter().for_each(|(_, value)| value.pack(out));
+        })
+    }
+
+    /// One column, with a mark before its value.
+    pub(crate) fn of_marked(column: ColumnId, mark: usize, value: &Value) -> Self {
+        Self::build(|out| {
+            put_varint(ColumnSet::of(column).0, out);
+            out.push(MARKED);
+            put_varint(mark as u64, out);
+            value.pack(out);
         })
     }
 

@@ -129,6 +129,9 @@ pub enum Entry<'a> {
         name: &'a str,
         is_first_try: bool,
     },
+    /// Takes the cells of the run's row, which are the arguments, through the revisions that they are behind. The result
+    /// is a `Value::Struct` of the new cells. It has no effects.
+    Migration,
 }
 
 impl<'a> Entry<'a> {
@@ -212,6 +215,16 @@ pub trait Host {
         radius_mm: i32,
         limit: usize,
     ) -> Result<Vec<Row>, String>;
+
+    /// Before a `between`: some of the rows that may have had fewer than so many revisions, or none once
+    /// `assume_migrated` has been given them all. It fails if they are too many, and the run is then made again later.
+    fn unmigrated(&mut self, _table: TableId, _revisions: usize) -> Result<Vec<Row>, String> {
+        Ok(Vec::new())
+    }
+    /// Says what one of those rows will be once it is migrated. It writes nothing.
+    fn assume_migrated(&mut self, _row: Row) {}
+    /// Says that the run has failed at a row which cannot be migrated, so that it is made again later if it can wait.
+    fn on_migration_failed(&mut self) {}
 
     /// The runtime has checked the types. `key` is `None` to mint one. A chosen key can be created only in its home.
     fn insert(&mut self, table: TableId, key: Option<Key>, cells: Cells) -> Result<Key, String>;

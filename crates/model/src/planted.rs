@@ -96,6 +96,12 @@ pub enum Bug {
     RepeatTickAfterFailover,
     /// A new writer runs its zone's start hooks again.
     StartZoneAgain,
+    /// A writer takes a row that arrives for migrated, and so never migrates it unasked.
+    MissArrivalsInMigration,
+    /// A row that is migrated unasked keeps its old mark.
+    MigrateWithoutMarking,
+    /// The game's logic is given a search's rows as they are stored.
+    ReadUnmigratedRows,
     /// A writer shows its neighbours the changes that it has not yet committed.
     ShowNeighboursUncommitted,
     /// A search over a border finds a row in each copy that has it.
@@ -145,7 +151,7 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 68] = [
+    pub const ALL: [Self; 71] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
@@ -193,6 +199,9 @@ impl Bug {
         Self::SeeRowInTransitAfterArrival,
         Self::RepeatTickAfterFailover,
         Self::StartZoneAgain,
+        Self::MissArrivalsInMigration,
+        Self::MigrateWithoutMarking,
+        Self::ReadUnmigratedRows,
         Self::ShowNeighboursUncommitted,
         Self::SeeCrossingRowTwice,
         Self::LimitIgnoresRemovals,

@@ -2,14 +2,16 @@
 
 mod compound;
 mod encoding;
+mod evolution;
 mod extension;
 mod for_clients;
 
 pub use compound::{Enum, Struct, Variant};
+pub use evolution::{Evolution, Migration, MigrationProgress, MinRevision, Revision};
 pub use extension::Extension;
 
 use crate::query::QueryDef;
-use crate::{Cells, ColumnId, Key, Point, Row, RowId, TableId, Value};
+use crate::{Cells, ColumnId, ColumnSet, Key, Point, Row, RowId, TableId, Value};
 use serde::{Deserialize, Serialize};
 
 /// A published game.
@@ -77,6 +79,11 @@ impl Table {
         self.columns.iter().find(|column| column.name == name)
     }
 
+    /// The ids of all its columns.
+    pub fn column_ids(&self) -> ColumnSet {
+        self.columns.iter().map(|column| column.id).collect()
+    }
+
     /// A row's new value, with the old cells wherever they read the same. An absent cell stands for its default, also
     /// inside a struct, so that one value can be stored in several ways.
     pub fn keeping_equal_cells(&self, old: &Cells, new: Cells) -> Cells {
@@ -86,7 +93,7 @@ impl Table {
             .filter(|it| {
                 (!had.contains(it.id) || it.kind.is_compound()) && compound::reads_same(it, old, &new)
             })
-            .fold(crate::ColumnSet::default(), |all, it| all | crate::ColumnSet::of(it.id));
+            .fold(ColumnSet::default(), |all, it| all | ColumnSet::of(it.id));
         if same.is_empty() { new } else { new.view().replace(same, old.view().only(same).view()) }
     }
 
@@ -96,7 +103,7 @@ impl Table {
     }
 }
 
-/// A column, a parameter or a field of a struct. Its id stays with its name through every publish, and lists of fields are sorted by id.
+/// A column, a parameter or a field of a struct. It keeps its id through every publish, and lists of fields are sorted by id.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Field {
     pub id: ColumnId,
@@ -115,7 +122,7 @@ pub enum Type {
         min: i64,
         max: i64,
     },
-    /// Finite.
+    /// Finite. It also holds integers, which are what was stored before a publish widened the type.
     Float,
     Text,
     Bytes,
@@ -142,6 +149,7 @@ impl Type {
             }
             (Self::Int { min, max }, Value::Int(int)) => (min..=max).contains(&int),
             (Self::Float, Value::Float(float)) => float.is_finite(),
+            (Self::Float, Value::Int(int)) => int.unsigned_abs() < Key::LIMIT,
             (Self::Key, Value::Int(key)) => (0..Key::LIMIT as i64).contains(key),
             (Self::Point | Self::Place { position: true, .. }, Value::Point(point)) => sane(point),
             (Self::Place { owner, .. }, Value::Row(id)) => *owner == Some(id.table()),

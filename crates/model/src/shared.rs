@@ -59,6 +59,7 @@ impl Contents {
             let mut columns = schema.table(id.table()).into_iter().flat_map(|table| &table.columns);
             match self.rows.get(&id) {
                 None => edits.push((id, None)),
+                Some(_) if schema.evolution(id.table()).is_some_and(|it| it.is_behind(old)) => {}
                 Some(new) if old == new || columns.all(|it| it.reads_same(old, new)) => {
                     _ = unchanged.insert(id)
                 }

@@ -37,6 +37,8 @@ const ROW: u8 = 8;
 const LIST: u8 = 9;
 const STRUCT: u8 = 10;
 const VARIANT: u8 = 11;
+/// A row's mark, which is a varint, and then the cell's value. See [`crate::schema::Evolution`].
+pub(crate) const MARKED: u8 = 12;
 /// This tag and those above it are themselves the numbers 0 to 127.
 const SMALL: u8 = 0x80;
 
@@ -121,6 +123,7 @@ impl Value {
             LIST => {
                 Self::List((0..take_varint(bytes)?).map(|_| Self::unpack(bytes)).collect::<Result<_, _>>()?)
             }
+            MARKED => take_varint(bytes).and_then(|_| Self::unpack(bytes))?,
             STRUCT => Self::Struct(CellsRef::take(bytes)?.to_cells()),
             _ => Self::Variant(VariantId(take_varint(bytes)? as u16), CellsRef::take(bytes)?.to_cells()),
         })
@@ -155,6 +158,10 @@ fn skip(bytes: &mut &[u8], depth: u32) -> Result<(), Malformed> {
 
 #[inline(never)]
 fn skip_nested(tag: u8, bytes: &mut &[u8], depth: u32) -> Result<(), Malformed> {
+    if tag == MARKED && depth == Value::DEPTH_LIMIT {
+        take_varint(bytes)?;
+        return if bytes.first() == Some(&MARKED) { Err(Malformed) } else { skip(bytes, depth) };
+    }
     let depth = depth.checked_sub(1).ok_or(Malformed)?;
     let count = match tag {
         LIST => take_varint(bytes)?,
@@ -212,7 +219,14 @@ mod tests {
         let (deepest, mut packed) = (nested(8), Vec::new());
         Value::unpack(&mut &deepest[..]).unwrap().pack(&mut packed);
         assert_eq!(packed, deepest);
-        for bad in [nested(9), nested(1 << 20), vec![LIST, 1, LIST, 0], vec![VARIANT, 0x80, 0x80, 4, 0]] {
+        for bad in [
+            nested(9),
+            nested(1 << 20),
+            vec![LIST, 1, LIST, 0],
+            vec![MARKED, 1, MARKED, 1, NULL],
+            vec![LIST, 1, MARKED, 1, NULL],
+            vec![VARIANT, 0x80, 0x80, 4, 0],
+        ] {
             assert_eq!(Value::unpack(&mut &bad[..]), Err(Malformed));
             assert_eq!(take_packed(&mut &bad[..]), Err(Malformed));
         }

@@ -12,6 +12,7 @@ use zonedb_format::map::{Group, Map};
 use zonedb_format::operator::{
     DirectoryOrder, Disk, NodeReport, Order, Overview, ReplicaReport, Response, Role, Stall, StallCause,
 };
+use zonedb_model::schema::MigrationProgress;
 use zonedb_model::ticks::TickTrouble;
 use zonedb_model::{FastMap, NodeId, Position, ShardId};
 
@@ -78,6 +79,38 @@ impl Status {
     /// The ticks, repeating timers and start hooks that its writer has lately seen fail or be late.
     pub fn tick_troubles(&self, shard: ShardId) -> &[TickTrouble] {
         self.writing(shard.into()).map_or(&[], |(_, replica)| &replica.tick_troubles)
+    }
+
+    /// For each table that has rows which are behind its revisions: the sum of what the writers say.
+    pub fn migrations(&self) -> Vec<MigrationProgress> {
+        let mut sums = BTreeMap::<_, MigrationProgress>::new();
+        for part in self.map.shards().filter_map(|shard| self.migrations_of(shard)).flatten() {
+            let sum = sums.entry(part.table).or_default();
+            (sum.table, sum.waiting, sum.failed) =
+                (part.table, sum.waiting + part.waiting, sum.failed + part.failed);
+            sum.failure = sum.failure.take().or_else(|| part.failure.clone());
+        }
+        sums.into_values().collect()
+    }
+
+    fn failed_migration(&self) -> Option<String> {
+        let progress = self.migrations().into_iter().find(|progress| progress.failed > 0)?;
+        let table = &self.map.game.schema.table(progress.table)?.name;
+        Some(format!(
+            "{} rows of `{table}` cannot be migrated: correct the migration, and publish",
+            progress.failed
+        ))
+    }
+
+    /// The shards that `migrations` does not count, because no writer of theirs has answered with the latest game.
+    pub fn uncounted_in_migrations(&self) -> Vec<ShardId> {
+        let has_any = self.map.game.schema.evolutions().any(|evolution| evolution.changes_rows());
+        self.map.shards().filter(|shard| has_any && self.migrations_of(*shard).is_none()).collect()
+    }
+
+    fn migrations_of(&self, shard: ShardId) -> Option<&[MigrationProgress]> {
+        let (game_version, tables) = self.writing(shard.into())?.1.migrations.as_ref()?;
+        (*game_version == self.map.game_version).then_some(tables)
     }
 
     /// By shard: a position after which each of its replicas still has the log.
@@ -168,6 +201,7 @@ impl Status {
             .or_else(|| self.wrong_clock())
             .or_else(|| self.cut_links().into_iter().next())
             .or_else(|| self.lack_of_gateways())
+            .or_else(|| self.failed_migration())
     }
 
     /// Says so if the world has lost all its gateways, or has lately lost half of them. A world that has never had one is
@@ -413,6 +447,7 @@ mod tests {
             dead_letters: 0,
             stall: None,
             tick_troubles: vec![],
+            migrations: None,
         };
         let replicas = vec![writer(Group::Directory), writer(ShardId(0).into())];
         let mut report = NodeReport { id, game_version: 2, replicas, ..NodeReport::default() };

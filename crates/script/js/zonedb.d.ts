@@ -21,6 +21,8 @@ declare module "zonedb" {
     default(value: T extends Uint8Array ? Uint8Array | number[] : In): Type<T, true, In>;
     /** Lets `ctx.find` and `ctx.between` look rows up by this column. */
     indexed(): Type<T, Omittable, In>;
+    /** Renames a column or a key: it takes over the values of the one that had this name. */
+    was(name: string): this;
   }
 
   /** The type of a row's position. */
@@ -87,6 +89,8 @@ declare module "zonedb" {
     readonly __fields: F;
     /** Lets `ctx.nearby` in a neighbouring zone find the rows that are at most this far from that zone. */
     visibleAcross(metres: number): Table<F>;
+    /** Renames the table: it takes over the rows of the one that had this name. */
+    was(name: string): Table<F>;
     /** For a query: hides these columns from clients. */
     without(...columns: (keyof F)[]): Source;
     /** For a query: shows clients the key and only these columns. */
@@ -287,6 +291,17 @@ declare module "zonedb" {
     table: T,
     intervalMs: number,
     run: (ctx: Context, row: Row<T>, elapsedMs: number) => void,
+  ): unknown;
+
+  /**
+   * Changes each existing row of a table, once. `change` is pure. It is given the row as the game before this one declared it,
+   * and returns the columns to set. A world knows a migration by the name under which it is exported.
+   */
+  export function migrate<T extends AnyTable, Old = Record<string, any>>(
+    table: T,
+    change: (row: Old) => Partial<Inputs<T["__fields"]>>,
+    /** `keeps` lists columns that it never changes. Searches by their indexes then need not wait for it. */
+    options?: { keeps?: (keyof Row<T>)[] },
   ): unknown;
 
   /** Stands for a value that is known only when a client subscribes. Pass it on, without testing or reading it. */

@@ -52,6 +52,12 @@ function needOnce(earlier, name) {
   needStrictly(earlier === undefined, `${name}() may be used once, since the second would replace the first`);
 }
 
+function formerName(name, earlier) {
+  need(typeof name === "string" && name !== "", '.was() takes the former name, as in .was("xp")');
+  needOnce(earlier, ".was");
+  return name;
+}
+
 class Type {
   constructor(spec) {
     this.spec = spec;
@@ -67,6 +73,9 @@ class Type {
   }
   indexed() {
     return new Type({ ...this.spec, indexed: true });
+  }
+  was(name) {
+    return new Type({ ...this.spec, was: formerName(name, this.spec.was) });
   }
   precision(metres) {
     need(
@@ -167,13 +176,14 @@ export const t = {
       item instanceof Type && !item.spec.kind.list && !item.spec.kind.place,
       "a list holds plain values, structs or enums, as in t.list(t.key())",
     );
+    need(!item.spec.was, "the items of a list have no name: say .was() of the list");
     const list = nesting({ list: item.spec.kind }, [item.spec]);
     const has_item_options = ["optional", "default", "indexed"].some((option) => option in item.spec);
     return new Type({ ...list.spec, has_item_options });
   },
 };
 
-limitArguments(Type.prototype, ".", { optional: 0, default: 1, indexed: 0, precision: 1 });
+limitArguments(Type.prototype, ".", { optional: 0, default: 1, indexed: 0, precision: 1, was: 1 });
 limitArguments(t, "t.", { bool: 0, float: 0, string: 0, bytes: 0, key: 0, point: 0, position: 0 });
 limitArguments(t, "t.", { u8: 0, u16: 0, u32: 0, i32: 0, int: 2 });
 limitArguments(t, "t.", { owner: 1, positionOrOwner: 1, struct: 1, list: 1 });
@@ -256,8 +266,10 @@ class Table extends Declaration {
       "only a table with a t.position() can be visible across borders",
     );
     needOnce(this.reach, ".visibleAcross");
-    const copy = Object.assign(new Table(this.spec), { reach: Math.round(metres * 1000) });
-    return copied(declared.copies, ".visibleAcross", this, copy);
+    return amended(this, ".visibleAcross", { reach: Math.round(metres * 1000) });
+  }
+  was(name) {
+    return amended(this, ".was", { former_name: formerName(name, this.former_name) });
   }
   without(...names) {
     return new Source(this, false, names);
@@ -330,7 +342,7 @@ class Query extends Declaration {
   }
 }
 
-/** A copy of a handler or request, to which its method `name` has added a part. */
+/** A copy of a table, handler or request, to which its method `name` has added a part. */
 function amended(original, name, parts) {
   const copy = new original.constructor(original.spec, original.run);
   return copied(
@@ -362,7 +374,7 @@ class Request extends Declaration {
   }
 }
 
-limitArguments(Table.prototype, ".", { visibleAcross: 1 });
+limitArguments(Table.prototype, ".", { visibleAcross: 1, was: 1 });
 limitArguments(Call.prototype, ".", { addressedTo: 1 });
 limitArguments(Handler.prototype, ".", { returned: 1, ordered: 0 });
 limitArguments(Request.prototype, ".", { returned: 1, replied: 1 });
@@ -432,6 +444,15 @@ export const everyZone = taking(2, "everyZone", (ms, run) => tick({ zone: interv
 export const everyRow = taking(3, "everyRow", (on, ms, run) =>
   tick({ row: [numberOf(on), interval(ms)] }, run),
 );
+
+export const migrate = taking(3, "migrate", (on, run, { keeps = [], ...others } = {}) => {
+  need(
+    Array.isArray(keeps) && keeps.every((name) => typeof name === "string") && !Object.keys(others).length,
+    'the one option of migrate() lists columns, as in { keeps: ["guild"] }',
+  );
+  const migration = new Declaration({ migration: { table: numberOf(on), keeps } }, runnable(run));
+  return expectExport(migration, unexported("migration"));
+});
 
 class Operand {
   constructor(spec) {
@@ -621,9 +642,9 @@ export function __describe(exports) {
     const compound = value instanceof Type && (value.spec.kind.struct ?? value.spec.kind.enum);
     if (compound) typeNames.set(compound, name);
   }
-  const describe = ([name, { number, spec, reach, is_shared, onReply, undo }]) => {
+  const describe = ([name, { number, spec, reach, is_shared, former_name, onReply, undo }]) => {
     const parts = [onReply && "replied", undo && "returned"].filter(Boolean);
-    return { name, number, spec, reach, is_shared, parts };
+    return { name, number, spec, reach, is_shared, former_name, parts };
   };
   return JSON.stringify(found.map(describe), (_, value) =>
     typeNames.has(value) ? { ...value, name: typeNames.get(value) } : value,

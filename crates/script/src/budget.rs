@@ -103,6 +103,17 @@ impl Budget {
         self.spent.set(None);
     }
 
+    /// Gives `act` the steps of a whole run, and charges this run none of them. Its time and its memory still count.
+    pub fn apart<T>(&self, act: impl FnOnce() -> T) -> T {
+        let shift =
+            |steps| [&self.steps_left, &self.next_look].map(|it| it.update(|it| it.saturating_add(steps)));
+        let left = self.steps_left.get();
+        shift(RUN_STEPS.saturating_sub(left));
+        let result = act();
+        shift(left.saturating_sub(self.steps_left.get()));
+        result
+    }
+
     pub fn spent(&self) -> Option<Spent> {
         self.spent.get()
     }

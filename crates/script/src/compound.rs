@@ -55,6 +55,7 @@ fn fields(
             spec.name
         ));
     }
+    declare::refuse_former_names(specs)?;
     let numbers = signatures.number(Role::Fields, path, specs.iter().map(|spec| spec.name.as_str()));
     let numbers = numbers.map_err(|_| {
         format!("`{path}` has more than 64 fields, counting those that earlier versions had: nest some in a struct")

@@ -4,6 +4,7 @@
 //! arguments have been read.
 
 mod access;
+pub(crate) mod migrating;
 mod natives;
 pub(crate) mod paging;
 
@@ -23,6 +24,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 use zonedb_model::logic::{Entry, Host, Paging, without_numbers};
+use zonedb_model::planted::Bug;
 use zonedb_model::{Cells, Key, Point, Rect, Row, RowId, Value};
 
 /// What reading or writing a row is worth, besides a step for every few of its bytes.
@@ -47,6 +49,8 @@ pub(crate) struct Run<'a> {
     pub thrown_at: Cell<Option<String>>,
     /// The rows that a search found, while they are converted. Here they are freed even if the run is abandoned.
     found: RefCell<Vec<Row>>,
+    /// Whether a migration's function is running.
+    is_migrating: Cell<bool>,
     /// A panic of the host, which goes on once QuickJS has returned.
     panic: Cell<Option<Box<dyn Any + Send>>>,
 }
@@ -146,7 +150,7 @@ fn pay(cx: &Cx, budget: &Budget, steps: i64) -> JsResult<()> {
 impl<'a> Run<'a> {
     pub fn new(game: &'a Bindings, entry: Entry<'a>, host: &'a mut dyn Host) -> Self {
         game.convert.reset();
-        let (rejection, thrown_at, found, panic) = Default::default();
+        let (rejection, thrown_at, found, is_migrating, panic) = Default::default();
         Self {
             game,
             convert: &game.convert,
@@ -155,6 +159,7 @@ impl<'a> Run<'a> {
             rejection,
             thrown_at,
             found,
+            is_migrating,
             panic,
         }
     }
@@ -183,7 +188,13 @@ impl<'a> Run<'a> {
         else {
             return Ok(None);
         };
-        self.convert.row(&table.shape, id.key(), &cells).map(Some)
+        self.row_for_game(table, id.key(), &cells).map(Some)
+    }
+
+    #[inline]
+    fn row_for_game(&self, table: &BoundTable, key: Key, stored: &Cells) -> JsResult<Owned> {
+        let migrated = self.migrated(table, key, stored)?.filter(|_| !Bug::ReadUnmigratedRows.is_planted());
+        self.convert.row(&table.shape, key, migrated.as_ref().unwrap_or(stored))
     }
 
     fn bounds(&self, Rect { min, max }: Rect) -> JsResult<Owned> {
@@ -205,6 +216,12 @@ impl<'a> Run<'a> {
         self.convert.vetted.set(ours.or_else(|| Some(Failure::public(message))));
     }
 
+    /// Rejects the run. A `DisposableStack` can catch what this throws, and go on. The first reason stands.
+    fn end<T>(&self, reason: String) -> JsResult<T> {
+        self.rejection.set(self.rejection.take().or(Some(reason)));
+        Err(self.convert.cx.throw(self.game.stop.clone()))
+    }
+
     /// Throws the host's error, if there is one.
     fn checked<T>(&self, result: Result<T, String>) -> JsResult<T> {
         result
@@ -218,7 +235,11 @@ impl<'a> Run<'a> {
 
     /// The same for a run that was abandoned, which may have been at any instruction, with the host still borrowed.
     pub fn report_abandoned(self, name: &str, failure: Failure, observer: Option<&Observer>) -> String {
-        report(self.host.into_inner(), self.entry, name, failure, observer)
+        let host = self.host.into_inner();
+        if self.is_migrating.get() {
+            host.on_migration_failed();
+        }
+        report(host, self.entry, name, failure, observer)
     }
 
     fn pay(&self, steps: i64) -> JsResult<()> {
@@ -322,7 +343,7 @@ impl<'a> Run<'a> {
         let divisor = if self.host().is_completing() { COMPLETING_SEARCH_DIVISOR } else { 1 };
         self.convert.raw.array(found.iter().map(|row| {
             self.pay(row_steps(&row.cells) / divisor)?;
-            self.convert.row(&table.shape, row.id.key(), &row.cells)
+            self.row_for_game(table, row.id.key(), &row.cells)
         }))
     }
 }
@@ -356,7 +377,7 @@ fn get(run: &Run, args: &Args) -> JsResult<Owned> {
     let id = RowId::new(table.table.id, run.convert.key(&args.at(1))?);
     let Some(cells) = run.host().get(id) else { return run.done(Ok(())) };
     run.pay_for(&cells)?;
-    run.convert.row(&table.shape, id.key(), &cells)
+    run.row_for_game(table, id.key(), &cells)
 }
 
 fn insert(run: &Run, args: &Args) -> JsResult<Owned> {
@@ -382,12 +403,18 @@ fn emit(run: &Run, args: &Args) -> JsResult<Owned> {
 
 fn update(run: &Run, args: &Args) -> JsResult<Owned> {
     let (table, id) = run.row(args)?;
-    let (key, patch) = run.convert.read(&table.shape, &args.at(2))?;
+    let (key, mut patch) = run.convert.read(&table.shape, &args.at(2))?;
     if key.is_some_and(|key| key != id.key()) {
         return run.convert.fail("a row's key cannot change");
     }
     run.convert.check_size(&table.shape, &patch)?;
     run.pay_for(&patch)?;
+    let stored = table.revisions.as_ref().and_then(|_| run.host().get(id));
+    if let Some(stored) = stored
+        && let Some(migrated) = run.migrated(table, id.key(), &stored)?
+    {
+        patch = migrated.view().patch(patch.view());
+    }
     let updated = run.host().update(id, &patch);
     run.done(updated)
 }
@@ -459,6 +486,7 @@ fn between(run: &Run, args: &Args, last: usize) -> JsResult<Owned> {
         return run.convert.fail_with(Failure { public, details });
     };
     let paging = run.paging(table, &args.at(last + 1))?;
+    run.migrate_for_index(table, column.id)?;
     let bound = |index| run.convert.field(&table.shape, column, &args.at(index));
     let bounds: SmallVec<[Value; 2]> = run.convert.items.collect([2, last].into_iter().map(bound))?;
     let rows = run.host().between(table.table.id, column.id, &bounds[0], &bounds[1], paging);
@@ -547,11 +575,8 @@ fn text(run: &Run, value: &Js) -> String {
     text.unwrap_or_else(|| run.convert.show(value))
 }
 
-/// A `DisposableStack` can catch what this throws, and go on. The first reason stands.
 fn reject(run: &Run, args: &Args) -> JsResult<Owned> {
-    let reason = text(run, &args.at(0));
-    run.rejection.set(run.rejection.take().or(Some(reason)));
-    Err(run.convert.cx.throw(run.game.stop.clone()))
+    run.end(text(run, &args.at(0)))
 }
 
 fn log(run: &Run, args: &Args) -> JsResult<Owned> {

@@ -59,9 +59,12 @@ impl Shape {
         })
     }
 
-    /// Gives new rows these values in place of the fields' defaults. See `rounding`.
-    pub fn set_exact_defaults(&mut self, exact: impl Iterator<Item = (ColumnId, Value)>) {
-        self.defaults = self.defaults.view().patch(Cells::new(exact).view());
+    /// Gives new rows this value in place of a field's default. With `None`, they may not leave the field out.
+    pub fn set_default(&mut self, id: ColumnId, value: Option<Value>) {
+        match value {
+            Some(value) => self.defaults = self.defaults.view().patch(Cells::new([(id, value)]).view()),
+            None => self.required = self.required | ColumnSet::of(id),
+        }
     }
 
     /// Visits every field with its value. `cells` may have columns that this version of the game does not know.

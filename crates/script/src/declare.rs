@@ -1,17 +1,20 @@
 //! From what a game exports, as `js/zonedb.js` describes it, to a schema.
 
 use crate::compound::{self, EnumSpec, StructSpec};
-use crate::queries;
 use crate::rounding::ExactDefault;
 use crate::signatures::{Role, Signatures};
+use crate::{evolution, migrate, queries};
 use serde::Deserialize;
 use serde_json::Value as Json;
+use std::collections::BTreeMap;
 use zonedb_model::access::{Requirement, Rules};
 use zonedb_model::schema::{CallDef, Extension, Field, Schema, Table, Type};
 use zonedb_model::ticks::{Interval, Schedule, TickDef};
-use zonedb_model::{ColumnId, FastMap, FastSet, Point, TableId, Value};
+use zonedb_model::{ColumnId, ColumnSet, FastMap, FastSet, Point, TableId, Value};
 
-const FIELDS_LIMIT: usize = 64;
+pub(crate) const FIELDS_LIMIT: usize = 64;
+/// The id of a new column until all its table's columns have been read.
+const UNNUMBERED: ColumnId = ColumnId(u8::MAX);
 
 #[derive(Default)]
 pub(crate) struct Declared {
@@ -25,7 +28,14 @@ pub(crate) struct Declared {
     /// Those of the earlier games, with this game's added.
     pub signatures: Signatures,
     pub exact_defaults: Vec<ExactDefault>,
-    tick_numbers: FastSet<Number>,
+    /// Each `migrate(...)`, by its table and its name, with the columns that it `keeps`.
+    pub migrations: BTreeMap<(TableId, String), Vec<String>>,
+    /// The tables of the previous game that no export continues. The schema has their tombstones.
+    pub gone: Vec<TableId>,
+    /// Each table's columns that continue none of the previous game's.
+    pub new_columns: FastMap<TableId, ColumnSet>,
+    /// The ticks and migrations, which run once for each name that they have.
+    run_by_name: FastSet<Number>,
 }
 
 /// A handler or a request. A schema does not list them.
@@ -57,6 +67,8 @@ struct Export {
     spec: Spec,
     /// For a table that is visible across borders: how far, in millimetres.
     reach: Option<i32>,
+    /// For a table: what its `.was()` says.
+    former_name: Option<String>,
     #[serde(default)]
     is_shared: bool,
     #[serde(default)]
@@ -79,6 +91,7 @@ enum Spec {
     Admit(Number),
     Claims(Vec<String>),
     Tick(TickSpec),
+    Migration { table: Number, keeps: Vec<String> },
 }
 
 #[derive(Deserialize)]
@@ -105,6 +118,7 @@ pub(crate) struct FieldSpec {
     #[serde(default)]
     has_item_options: bool,
     precision_mm: Option<i32>,
+    pub was: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -130,13 +144,20 @@ impl TableIds {
     /// Tables of `previous` keep their ids, and new ones follow in the order declared.
     fn assign(exports: &[Export], previous: &Schema) -> Result<Self, String> {
         let (mut ids, mut next) = (Self::default(), previous.tables.len()..TableId::LIMIT);
-        for export in exports.iter().filter(|export| matches!(export.spec, Spec::Table(_))) {
-            let known = previous.table_named(&export.name).map(|table| table.id);
+        let tables = || exports.iter().filter(|export| matches!(export.spec, Spec::Table(_)));
+        for export in tables() {
+            let former = || previous.table_named(export.former_name.as_ref()?);
+            let known = previous.table_named(&export.name).or_else(former).map(|table| table.id);
+            let known = known.filter(|id| !previous.is_dropped(*id));
             let id = known.or_else(|| next.next().map(|id| TableId(id as u16)));
             if ids.0.insert(export.number, id.ok_or("a game may have 1,024 tables")?).is_some() {
                 return Err(format!("table `{}` is also exported under another name", export.name));
             }
         }
+        evolution::check_former_names(
+            &Vec::from_iter(tables().map(|it| (&*it.name, it.former_name.as_deref()))),
+            |name| previous.table_named(name).is_some(),
+        )?;
         Ok(ids)
     }
 
@@ -158,10 +179,18 @@ pub(crate) fn read(
         return Err("the game exports no table: write `export const player = table({ id: t.key() })`".into());
     }
     let reading = Reading { ids, purpose };
-    exports.sort_by_key(|export| !matches!(export.spec, Spec::Table(_)));
+    // A table's columns depend on whether it has a new migration, and all else depends on the tables.
+    exports
+        .sort_by_key(|it| (!matches!(it.spec, Spec::Migration { .. }), !matches!(it.spec, Spec::Table(_))));
     let mut declared = Declared { signatures, ..Declared::default() };
+    let kept: FastSet<_> = reading.ids.0.values().collect();
+    for table in previous.tables.iter().filter(|table| !kept.contains(&table.id)) {
+        declared.gone.push(table.id);
+        declared.schema.tables.push(evolution::tombstone(table, previous));
+    }
     let shared =
         exports.iter().filter(|export| export.is_shared).map(|export| reading.ids.get(export.number));
+    let shared = shared.chain(declared.gone.iter().copied().filter(|id| previous.is_shared(*id)).map(Ok));
     crate::shared::declare(&mut declared.schema, shared.collect::<Result<_, _>>()?);
     for export in &exports {
         declared.add(export, &reading, previous).map_err(|reason| format!("`{}`: {reason}", export.name))?;
@@ -182,14 +211,12 @@ impl Declared {
             |roles: &Option<_>| roles.clone().map(|roles| Requirement { name: export.name.clone(), roles });
         match &export.spec {
             Spec::Table(specs) => {
-                let table = table(
-                    reading.ids.get(export.number)?,
-                    &name,
-                    specs,
-                    &mut self.signatures,
-                    reading,
-                    previous.table_named(&name),
-                )?;
+                let id = reading.ids.get(export.number)?;
+                let is_new = |name| previous.evolution(id).is_none_or(|past| !evolution::has_had(past, name));
+                let migrates = self.migrations.keys().any(|(table, name)| *table == id && is_new(name));
+                let (table, new_columns) =
+                    table(id, &name, specs, &mut self.signatures, reading, previous, migrates)?;
+                self.new_columns.insert(id, new_columns);
                 if table.owner().and_then(|owner| find(schema, owner)).and_then(Table::owner).is_some() {
                     return Err("its owner may itself be owned, and owners do not nest".into());
                 }
@@ -220,6 +247,12 @@ impl Declared {
                 let query = queries::read(name, params(Role::Query, specs)?, selects, schema, reading)?;
                 schema.queries.push(query);
             }
+            Spec::Tick(_) | Spec::Migration { .. } if !self.run_by_name.insert(export.number) => {
+                return Err("it is also exported under another name, and would run twice".into());
+            }
+            Spec::Migration { table, keeps } => {
+                self.migrations.insert((reading.ids.get(*table)?, name), keeps.clone());
+            }
             Spec::Claims(names) => self.access.claims.extend_from_slice(names),
             Spec::Tick(spec) => {
                 let schedule = match *spec {
@@ -227,9 +260,6 @@ impl Declared {
                     TickSpec::Zone(interval) => Schedule::EveryZone(interval),
                     TickSpec::Row(table, interval) => Schedule::EveryRow(interval, reading.ids.get(table)?),
                 };
-                if !self.tick_numbers.insert(export.number) {
-                    return Err("it is also exported under another name, and would run twice".into());
-                }
                 schema.extensions.push(Extension::Tick(TickDef { name, schedule }));
             }
             Spec::Connect(table) | Spec::Disconnect(table) | Spec::Admit(table) => {
@@ -263,23 +293,37 @@ fn address(params: &[Field], key: &str) -> Result<ColumnId, String> {
         .ok_or_else(|| format!("it is addressed to `{key}`, which must be a required t.key()"))
 }
 
+/// Also returns the ids of the columns that are new. If the table `migrates`, a column whose new type cannot hold its old
+/// values is one of those.
 fn table(
     id: TableId,
     name: &str,
     specs: &[FieldSpec],
     signatures: &mut Signatures,
     reading: &Reading,
-    old: Option<&Table>,
-) -> Result<Table, String> {
-    let [FieldSpec { name: key_name, kind: Kind::Key, .. }, specs @ ..] = specs else {
+    previous: &Schema,
+    migrates: bool,
+) -> Result<(Table, ColumnSet), String> {
+    evolution::check_former_names(
+        &Vec::from_iter(specs.iter().map(|it| (&*it.name, it.was.as_deref()))),
+        |name| previous.table(id).is_some_and(|old| old.column_named(name).is_some()),
+    )?;
+    let [FieldSpec { name: key_name, kind: Kind::Key, was: former_key, .. }, specs @ ..] = specs else {
         return Err("a table's first field is its key, as in { id: t.key(), ... }".into());
     };
     let mut table =
         Table { id, name: name.into(), key_name: key_name.clone(), columns: vec![], indexes: vec![] };
-    let last = old.and_then(|old| old.columns.last()).map_or(0, |column| column.id.0);
-    let mut unused = (last + 1..FIELDS_LIMIT as u8).map(ColumnId);
+    let (old, mut added) = (previous.table(id), Vec::new());
+    if let Some(old) = old {
+        migrate::key_may_follow(old, &table, former_key.as_deref())?;
+        signatures.rename(&old.name, name);
+    }
     for spec in specs {
-        let known = old.and_then(|old| old.column_named(&spec.name)).map(|column| column.id);
+        let known =
+            old.and_then(|old| old.column_named(&spec.name).or_else(|| old.column_named(spec.was.as_ref()?)));
+        known.inspect(|old| {
+            signatures.rename(&format!("{name}.{}", old.name), &format!("{name}.{}", spec.name))
+        });
         let id = match spec.kind {
             Kind::Place { .. }
                 if spec.optional || spec.default.is_some() || table.column(ColumnId::PLACE).is_some() =>
@@ -287,7 +331,7 @@ fn table(
                 return Err(format!("`{}`: a row has one place, neither optional nor by default", spec.name));
             }
             Kind::Place { .. } => ColumnId::PLACE,
-            _ => known.or_else(|| unused.next()).ok_or("a table may have 63 columns and a place")?,
+            _ => known.map_or(UNNUMBERED, |column| column.id),
         };
         if spec.indexed && matches!(spec.kind, Kind::Place { .. } | Kind::Point | Kind::List(_)) {
             return Err(format!(
@@ -302,16 +346,28 @@ fn table(
                 spec.name
             ));
         }
-        table.indexes.extend(spec.indexed.then_some(id));
+        if known.map_or(Ok(id != ColumnId::PLACE), |old| migrate::is_retyped(name, old, &column, migrates))? {
+            added.push(table.columns.len());
+        }
         table.columns.push(column);
     }
+    let kept = table.columns.iter().enumerate().filter(|(index, _)| !added.contains(index));
+    let used = old.map(|old| evolution::used_ids(old, previous)).unwrap_or_default();
+    let mut free = evolution::free_ids(kept.map(|(_, column)| column.id).collect(), used);
+    for &index in &added {
+        table.columns[index].id = free.next().ok_or("a table may have 63 columns and a place")?;
+    }
+    let added = added.into_iter().map(|index| table.columns[index].id).collect();
+    table
+        .indexes
+        .extend(specs.iter().zip(&table.columns).filter(|(spec, _)| spec.indexed).map(|(_, it)| it.id));
     table.columns.sort_by_key(|column| column.id);
     if table.is_event() && (table.column(ColumnId::PLACE).is_none() || !table.indexes.is_empty()) {
         return Err(
             "an event has no index, and needs a t.position() or a t.owner(table) to say who hears it".into(),
         );
     }
-    Ok(table)
+    Ok((table, added))
 }
 
 /// Returns the parameters in the order declared.
@@ -326,7 +382,18 @@ fn params(
     if let Some(place) = specs.iter().find(|spec| matches!(spec.kind, Kind::Place { .. })) {
         return Err(format!("only tables have places: make `{}` a t.point() or a t.key()", place.name));
     }
+    refuse_former_names(specs)?;
     numbers.into_iter().zip(specs).map(|(id, spec)| field(name, id, spec, signatures, reading)).collect()
+}
+
+/// For the parameters of a function, and the fields of a struct or a variant.
+pub(crate) fn refuse_former_names(specs: &[FieldSpec]) -> Result<(), String> {
+    match specs.iter().find(|spec| spec.was.is_some()) {
+        Some(spec) => {
+            Err(format!("`{}` cannot have a .was(): only tables and columns are renamed", spec.name))
+        }
+        None => Ok(()),
+    }
 }
 
 /// Sorts parameters into the order in which their arguments are packed.

@@ -16,6 +16,7 @@ mod copies;
 mod declare;
 mod duplicates;
 mod engine;
+mod evolution;
 mod failure;
 mod glances;
 mod guard;
@@ -48,6 +49,7 @@ pub use strip::to_javascript;
 use declare::Purpose;
 use engine::Engine;
 use program::{Lineage, Program};
+use zonedb_model::TableId;
 use zonedb_model::logic::Logic;
 use zonedb_model::schema::Game;
 
@@ -72,6 +74,15 @@ pub fn driftmere() -> Game {
 /// Compiles a game that may follow `previous`, whose tables, columns and parameters keep their ids. The error is
 /// for the game's developer.
 pub fn compile(sources: &Sources, previous: Option<&Game>) -> Result<Game, String> {
+    compile_dropping(sources, previous, &[])
+}
+
+/// The same for a game that may lack the tables, and as `table.column` the columns, that `drops` names.
+pub fn compile_dropping(
+    sources: &Sources,
+    previous: Option<&Game>,
+    drops: &[String],
+) -> Result<Game, String> {
     let none = Game::default();
     let previous = previous.unwrap_or(&none);
     let program = Program::build(sources)?;
@@ -83,6 +94,7 @@ pub fn compile(sources: &Sources, previous: Option<&Game>) -> Result<Game, Strin
     if lineage.has_rounded_floats {
         rounding::keep_column_defaults(&mut declared, &previous.schema);
     }
+    evolution::record(&mut declared, &previous.schema, drops)?;
     may_follow(&previous.schema, &declared.schema)?;
     soundness::check(&declared, &previous.schema)?;
     introduce_handlers(&mut declared, previous);
@@ -136,6 +148,20 @@ pub fn broken_handlers(old: &Game, new: &Game) -> Vec<(String, String)> {
     old.handlers.into_iter().filter_map(check).collect()
 }
 
+/// The migrations that `old` exports and `new` lacks, each with its table. A row that still needs one could not be read.
+pub fn removed_migrations(old: &Game, new: &Game) -> Vec<(TableId, String)> {
+    let exported = |game: &Game| {
+        let has_any = game.schema.evolutions().any(|evolution| !evolution.revisions.is_empty());
+        has_any.then(|| examine(game).ok()).flatten().map(|declared| declared.migrations).unwrap_or_default()
+    };
+    let (mut removed, kept) = (Vec::from_iter(exported(old).into_keys()), exported(new));
+    removed.retain(|removed @ (table, name)| {
+        let revisions = new.schema.evolution(*table).into_iter().flat_map(|evolution| &evolution.revisions);
+        !kept.contains_key(removed) && revisions.flat_map(|it| &it.migration).any(|it| it.name == *name)
+    });
+    removed
+}
+
 /// Loads a game for this thread. Nothing but its inputs decides what a run does.
 pub fn load(game: &Game) -> Result<Box<dyn Logic>, String> {
     load_within(game, None)
@@ -187,6 +213,7 @@ fn start_with(game: &Game, prelude: Option<&str>, steps: i64) -> Result<(Engine,
         Some(true) => rounding::keep_column_defaults(&mut declared, &game.schema),
         Some(false) => {}
     }
+    evolution::recall(&mut declared.schema, &game.schema);
     declared.schema.keep_removed_calls(&game.schema);
     if declared.schema != game.schema {
         return Err("the game's program does not declare the schema that came with it".into());

@@ -1,18 +1,20 @@
-//! Whether one schema may follow another. Rows are never rewritten, so every row that was valid must
+//! Whether one schema may follow another. Every stored value that no revision discards must
 //! stay valid and keep its meaning. The same goes for the arguments of messages and timers that are under way.
 
 use crate::declare::Handler;
 use zonedb_model::schema::{Field, Schema, Table, Type};
-use zonedb_model::{ColumnId, Value};
+use zonedb_model::{Cells, ColumnId, ColumnSet, Value};
 
 /// `Err` says what would be lost, and what to do instead.
 pub fn may_follow(old: &Schema, new: &Schema) -> Result<(), String> {
     for table in &old.tables {
         let name = &table.name;
-        match new.table_named(name) {
-            None => {
-                return Err(format!("table `{name}` is gone, and its rows would be lost: keep exporting it"));
-            }
+        let evolution = new.evolution(table.id).cloned().unwrap_or_default();
+        let known = old.evolution(table.id).map_or(0, |evolution| evolution.revisions.len());
+        let reset = evolution.revisions.get(known).map(|it| it.resets.view().columns()).unwrap_or_default();
+        match new.table_named(name).or_else(|| new.table(table.id).filter(|_| evolution.is_renamed)) {
+            _ if evolution.is_dropped => {}
+            None => return Err(stale(name)),
             Some(next) if next.id != table.id => return Err(stale(name)),
             Some(next) if next.is_event() != table.is_event() => {
                 return Err(format!(
@@ -25,7 +27,7 @@ pub fn may_follow(old: &Schema, new: &Schema) -> Result<(), String> {
                      keep it as it was, and add another"
                 ));
             }
-            Some(next) => table_may_follow(table, next)?,
+            Some(next) => table_may_follow(table, next, reset, evolution.renamed)?,
         }
     }
     Ok(())
@@ -35,21 +37,42 @@ fn stale(name: &str) -> String {
     format!("`{name}` was compiled against another version of the game than the one running: publish again")
 }
 
-fn table_may_follow(old: &Table, new: &Table) -> Result<(), String> {
-    if old.key_name != new.key_name {
-        return Err(format!(
-            "the key of `{}` is renamed from `{}` to `{}`, and clients hold rows under the old name: keep it",
-            old.name, old.key_name, new.key_name
-        ));
+/// `former` is what the new key's `.was()` says.
+pub(crate) fn key_may_follow(old: &Table, new: &Table, former: Option<&str>) -> Result<(), String> {
+    let (from, to) = (&old.key_name, &new.key_name);
+    if from == to || former == Some(from) || old.is_event() != new.is_event() {
+        return Ok(());
     }
-    for column in &old.columns {
+    Err(format!("the key of `{}` is renamed from `{from}` to `{to}`: say so with .was({from:?})", old.name))
+}
+
+/// Whether a column of the table `table` replaces `old` rather than continues it. Only a migration can fill such a one.
+pub(crate) fn is_retyped(table: &str, old: &Field, new: &Field, migrates: bool) -> Result<bool, String> {
+    let Err(why) = type_may_follow(&format!("{table}.{}", new.name), old, new) else { return Ok(false) };
+    if old.id == ColumnId::PLACE || new.id == ColumnId::PLACE {
+        Err(why)
+    } else if old.name != new.name {
+        Err(format!("{why}. Or remove the .was(), fill the column in a migrate(...), and drop the old one"))
+    } else if migrates {
+        Ok(true)
+    } else {
+        Err(format!("{why}. Or convert the values in a new migrate({table}, ...)"))
+    }
+}
+
+/// `reset` has the ids whose values the new game discards, and `renamed` those that it may have given other names.
+fn table_may_follow(old: &Table, new: &Table, reset: ColumnSet, renamed: ColumnSet) -> Result<(), String> {
+    let kept = old.column_ids() & !reset;
+    for column in old.columns.iter().filter(|column| kept.contains(column.id)) {
         let name = format!("{}.{}", old.name, column.name);
-        match new.column_named(&column.name) {
-            None => return Err(format!("column `{name}` is gone, and its values would be lost: keep it")),
-            Some(next) => column_may_follow(&name, column, next)?,
-        }
+        let by_id = || new.column(column.id).filter(|_| renamed.contains(column.id));
+        column_may_follow(
+            &name,
+            column,
+            new.column_named(&column.name).or_else(by_id).ok_or_else(|| stale(&name))?,
+        )?;
     }
-    for column in new.columns.iter().filter(|column| old.column_named(&column.name).is_none()) {
+    for column in new.columns.iter().filter(|column| !kept.contains(column.id)) {
         let name = format!("{}.{}", new.name, column.name);
         if column.id == ColumnId::PLACE {
             return Err(format!("`{name}` would place rows that have no place: make a new table"));
@@ -63,17 +86,22 @@ fn table_may_follow(old: &Table, new: &Table) -> Result<(), String> {
     Ok(())
 }
 
-fn column_may_follow(name: &str, old: &Field, new: &Field) -> Result<(), String> {
+fn type_may_follow(name: &str, old: &Field, new: &Field) -> Result<(), String> {
     contents_may_follow(name, &old.kind, &new.kind)?;
     if !widens(&old.kind, &new.kind) || (old.optional && !new.optional) {
         return Err(format!(
             "the new type of `{name}` cannot hold all its old values: add a new column instead"
         ));
     }
+    Ok(())
+}
+
+fn column_may_follow(name: &str, old: &Field, new: &Field) -> Result<(), String> {
+    type_may_follow(name, old, new)?;
     if old.id != new.id {
         return Err(stale(name));
     }
-    if absent(old).is_some() && absent(old) != absent(new) {
+    if changes_default(old, new) {
         return Err(format!(
             "a new default for `{name}` would change the rows that rely on the old one: \
              keep it, and give the new value when inserting"
@@ -107,7 +135,7 @@ fn params_may_follow(old: &[Field], new: &[Field]) -> Result<(), String> {
         if !widens(&old.kind, &new.kind) || (old.optional && !new.optional) {
             return Err(format!("the new type of its parameter `{name}` cannot hold all the old values"));
         }
-        if absent(old).is_some() && absent(old) != absent(new) {
+        if changes_default(old, new) {
             return Err(format!("its parameter `{name}` has another default"));
         }
     }
@@ -118,8 +146,14 @@ fn params_may_follow(old: &[Field], new: &[Field]) -> Result<(), String> {
     }
 }
 
+fn changes_default(old: &Field, new: &Field) -> bool {
+    absent(old).is_some_and(|was| {
+        Some(&was) != absent(new).as_ref() && !new.reads_same(&Cells::new([(new.id, was)]), &Cells::default())
+    })
+}
+
 /// What a cell that is lacking stands for, if it may be lacking.
-fn absent(field: &Field) -> Option<Value> {
+pub(crate) fn absent(field: &Field) -> Option<Value> {
     field.default.clone().or(field.optional.then_some(Value::Null))
 }
 
@@ -162,6 +196,7 @@ fn fields_may_follow(owner: &str, old: &[Field], new: &[Field]) -> Result<(), St
 fn widens(old: &Type, new: &Type) -> bool {
     match (old, new) {
         (Type::Int { min, max }, Type::Int { min: lower, max: higher }) => lower <= min && max <= higher,
+        (Type::Int { .. }, Type::Float) => true,
         (Type::List(old), Type::List(new)) => widens(old, new),
         (Type::Place { position, owner }, Type::Place { position: new_position, owner: new_owner }) => {
             position <= new_position && (owner.is_none() || owner == new_owner)

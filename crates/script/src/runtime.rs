@@ -1,6 +1,7 @@
 //! A loaded game, as a shard runs it.
 
 use crate::budget::{Budget, HEAP_BYTES, LOAD_STEPS, RUN_STEPS, Spent, TimeLimit};
+use crate::context::migrating::BoundRevisions;
 use crate::context::{self, Run};
 use crate::convert::{Converter, Shape};
 use crate::declare::Declared;
@@ -62,6 +63,7 @@ pub(crate) struct BoundTable {
     pub shape: Shape,
     pub is_shared: bool,
     pub is_event: bool,
+    pub revisions: Option<Box<BoundRevisions>>,
 }
 
 pub(crate) struct Routine {
@@ -92,9 +94,75 @@ impl Runtime {
     }
 }
 
+/// The parts of a [`Runtime`] that every kind of run needs.
+struct Supervisor<'a> {
+    observer: Option<&'a Observer>,
+    watchdog: Option<&'a mut Watchdog>,
+    bindings: &'a Bindings,
+    engine: &'a Engine,
+}
+
+impl Supervisor<'_> {
+    /// Holds `invoke` to the budget of a run, and reports its failure as that of the export `name`.
+    #[inline]
+    fn supervise(
+        &mut self,
+        run: Run,
+        name: &str,
+        invoke: impl Fn(&Run) -> JsResult<Value>,
+    ) -> Result<Value, RunError> {
+        let Self { observer, watchdog, bindings, engine } = self;
+        let report = |failure| run.report(name, failure, *observer);
+        let attempt = || {
+            let result = invoke(&run);
+            let result = match (run.rejection.take(), result, engine.budget.spent()) {
+                (Some(reason), _, _) => {
+                    drop(engine.cx.catch());
+                    Err(reason.into())
+                }
+                (None, Err(error), _) => {
+                    let (failure, spent) =
+                        engine.explain(&error, run.thrown_at.take(), &bindings.convert.vetted);
+                    Err(RunError {
+                        kind: spent.map_or(RunErrorKind::Rejected, Spent::kind),
+                        reason: report(failure),
+                    })
+                }
+                (None, Ok(_), Some(spent)) => {
+                    let failure = Failure::public(format!("`{name}`: {}", spent.reason()));
+                    Err(RunError { kind: spent.kind(), reason: report(failure) })
+                }
+                (None, Ok(value), None) => Ok(value),
+            };
+            (result, engine.rewind.as_ref().is_none_or(|rewind| rewind.call::<_, ()>(()).is_ok()))
+        };
+        let ended = run.current(|| engine.guarded(RUN_STEPS, watchdog.as_deref_mut(), attempt));
+        let (result, is_rewound) = ended.map_err(|abandoned| {
+            let kind = abandoned.spent.kind();
+            let failure = Failure::public(abandoned.explain(&format!("`{name}`")));
+            RunError { kind, reason: run.report_abandoned(name, failure, *observer) }
+        })?;
+        // Whatever a run leaves is garbage. Restoring is quicker than collecting much of it, and frees the pages.
+        if !is_rewound || engine.heap.arena.growth_bytes() > HEAP_BYTES / 2 {
+            // SAFETY: the run is over, and has kept no values.
+            unsafe { engine.heap.arena.restore() };
+        }
+        result
+    }
+}
+
 impl Logic for Runtime {
     fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
         let Self { observer, watchdog, bindings, ctx, engine } = self;
+        let mut supervisor =
+            Supervisor { observer: observer.as_ref(), watchdog: watchdog.as_mut(), bindings, engine };
+        if matches!(entry, Entry::Migration) {
+            let id = host.row();
+            let table = bindings.tables.get(usize::from(id.table().0)).ok_or("the game has no such table")?;
+            return supervisor.supervise(Run::new(bindings, entry, host), "migrate()", |run| {
+                Ok(Value::Struct(run.migrated(table, id.key(), args)?.unwrap_or_else(|| args.clone())))
+            });
+        }
         let Some(routine) = bindings.routine(entry)? else { return Ok(Value::Null) };
         let (function, third) = match (entry, &routine.undo, &routine.on_reply) {
             (Entry::Returned(name, _), None, _) => return Err(format!("`{name}` has no .returned()").into()),
@@ -106,8 +174,7 @@ impl Logic for Runtime {
             (Entry::Replied(_, reply), _, Some(on_reply)) => (on_reply, Some(reply.clone())),
             _ => (&routine.run, None),
         };
-        let run = Run::new(bindings, entry, host);
-        let invoke = || {
+        let invoke = |run: &Run| {
             let (convert, raw) = (&bindings.convert, &bindings.convert.raw);
             if let Entry::Tick(_) | Entry::ZoneStart { .. } = entry {
                 let elapsed = convert.to_js(&args.get(ColumnId(0)).unwrap_or_default())?;
@@ -129,42 +196,7 @@ impl Logic for Runtime {
             let has_result = matches!(entry, Entry::Call(_) | Entry::Request(_) | Entry::Replied(..));
             if has_result { convert.outcome(&returned) } else { Ok(Value::Null) }
         };
-        let report = |failure| run.report(&routine.params.title, failure, observer.as_ref());
-        let attempt = || {
-            let result = invoke();
-            let result = match (run.rejection.take(), result, engine.budget.spent()) {
-                (Some(reason), _, _) => {
-                    drop(engine.cx.catch());
-                    Err(reason.into())
-                }
-                (None, Err(error), _) => {
-                    let (failure, spent) =
-                        engine.explain(&error, run.thrown_at.take(), &bindings.convert.vetted);
-                    Err(RunError {
-                        kind: spent.map_or(RunErrorKind::Rejected, Spent::kind),
-                        reason: report(failure),
-                    })
-                }
-                (None, Ok(_), Some(spent)) => {
-                    let failure = Failure::public(format!("`{}`: {}", routine.params.title, spent.reason()));
-                    Err(RunError { kind: spent.kind(), reason: report(failure) })
-                }
-                (None, Ok(value), None) => Ok(value),
-            };
-            (result, engine.rewind.as_ref().is_none_or(|rewind| rewind.call::<_, ()>(()).is_ok()))
-        };
-        let ended = run.current(|| engine.guarded(RUN_STEPS, watchdog.as_mut(), attempt));
-        let (result, is_rewound) = ended.map_err(|abandoned| {
-            let (name, kind) = (&routine.params.title, abandoned.spent.kind());
-            let failure = Failure::public(abandoned.explain(&format!("`{name}`")));
-            RunError { kind, reason: run.report_abandoned(name, failure, observer.as_ref()) }
-        })?;
-        // Whatever a run leaves is garbage. Restoring is quicker than collecting much of it, and frees the pages.
-        if !is_rewound || engine.heap.arena.growth_bytes() > HEAP_BYTES / 2 {
-            // SAFETY: the run is over, and has kept no values.
-            unsafe { engine.heap.arena.restore() };
-        }
-        result
+        supervisor.supervise(Run::new(bindings, entry, host), &routine.params.title, invoke)
     }
 
     fn accepts(&self, handler: &str, args: &Cells) -> bool {
@@ -211,9 +243,23 @@ impl Bindings {
             let key = (!table.is_event()).then_some(table.key_name.as_str());
             let mut shape = Shape::new(cx, &table.name, key, &table.columns)?;
             let exact = declared.exact_defaults.iter().filter(|exact| exact.table == table.id);
-            shape.set_exact_defaults(exact.map(|exact| (exact.column, exact.value.clone())));
+            exact.for_each(|exact| shape.set_default(exact.column, Some(exact.value.clone())));
+            let evolution = schema.evolution(table.id);
+            evolution
+                .iter()
+                .flat_map(|it| &it.defaults)
+                .for_each(|(id, new)| shape.set_default(*id, new.clone()));
+            let bind = |evolution| BoundRevisions::new(engine, declared, table, evolution).map(Box::new);
+            let revisions = evolution.filter(|it| !it.revisions.is_empty()).map(bind).transpose()?;
             let (export, is_shared) = (engine.exports.get(&table.name)?, schema.is_shared(table.id));
-            Ok(BoundTable { export, table: table.clone(), shape, is_shared, is_event: table.is_event() })
+            Ok(BoundTable {
+                export,
+                table: table.clone(),
+                shape,
+                is_shared,
+                is_event: table.is_event(),
+                revisions,
+            })
         };
         let hook = |name: &Option<String>| name.as_ref().map(|name| routine(name, &[])).transpose();
         let handlers = declared.handlers.iter().map(|handler| routine(&handler.name, &handler.params));
@@ -224,7 +270,12 @@ impl Bindings {
         Ok(Self {
             convert: Converter::new(cx)?,
             budget: engine.budget.clone(),
-            table_indexes: tables.iter().map(|bound| raw::identity(&bound.export)).zip(0..).collect(),
+            table_indexes: tables
+                .iter()
+                .map(|bound| raw::identity(&bound.export))
+                .zip(0..)
+                .filter(|(it, _)| it.is_some())
+                .collect(),
             tables,
             handlers: link_names(handlers.collect::<JsResult<_>>()?, &declared.signatures),
             calls: calls.collect::<JsResult<_>>()?,
@@ -260,6 +311,7 @@ impl Bindings {
             Entry::Tick(name) | Entry::ZoneStart { name, .. } => {
                 self.ticks.get(name).map(Some).ok_or_else(|| format!("the game has no tick `{name}`"))
             }
+            Entry::Migration => Ok(None),
             Entry::Connect => Ok(self.connect.as_ref()),
             Entry::Disconnect => Ok(self.disconnect.as_ref()),
             Entry::Admit => Ok(self.admit.as_ref()),

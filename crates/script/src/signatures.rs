@@ -131,6 +131,24 @@ impl Signatures {
         ))
     }
 
+    /// Moves all that is known of a table, or of a column as `table.column`, to its new name.
+    pub(crate) fn rename(&mut self, old: &str, new: &str) {
+        if old == new {
+            return;
+        }
+        let is_within = |it: &Signature, path: &str| {
+            let rest = it.name.strip_prefix(path).filter(|_| it.role == Role::Fields);
+            rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+        };
+        self.0.retain(|signature| !is_within(signature, new));
+        for signature in &mut self.0 {
+            if is_within(signature, old) {
+                signature.name.replace_range(..old.len(), new);
+            }
+            signature.address.iter_mut().filter(|it| it.table == old).for_each(|it| it.table = new.into());
+        }
+    }
+
     /// Makes this the newest name of a handler.
     pub(crate) fn introduce_handler(&mut self, name: &str) {
         if let Some(index) = self.position(Role::Handler, name) {

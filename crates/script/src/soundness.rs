@@ -20,8 +20,17 @@ pub(crate) fn check(declared: &Declared, previous: &Schema) -> Result<(), String
         let verdict = verdict.and(need(is_new, "each export needs a name of its own, without a colon"));
         verdict.map_err(|why| format!("`{name}`: {why}"))
     };
-    for table in &schema.tables {
-        judge(&table.name, check_table(schema, table, previous.table_named(&table.name)))?;
+    for table in schema.declared_tables() {
+        judge(&table.name, check_table(schema, table, previous.table(table.id)))?;
+    }
+    for ((table, name), keeps) in &declared.migrations {
+        let is_column =
+            |name: &String| schema.table(*table).is_some_and(|it| it.column_named(name).is_some());
+        judge(
+            name,
+            has_rows(schema, *table)
+                .and(need(keeps.iter().all(is_column), "`keeps` may name only its table's columns")),
+        )?;
     }
     for call in &schema.calls {
         judge(&call.name, has_rows(schema, call.table).and(check_fields(&call.params)))?;
@@ -58,7 +67,7 @@ fn has_rows(schema: &Schema, id: TableId) -> Result<(), String> {
 fn check_table(schema: &Schema, table: &Table, old: Option<&Table>) -> Result<(), String> {
     let names = table.columns.iter().map(|column| &column.name).chain([&table.key_name]);
     need(are_distinct(names), "each column needs a name of its own")?;
-    // No publish may drop a column, so one that is already there cannot be held against the game.
+    // A column that is already there cannot be held against the game.
     let is_new = |column: &&Field| old.is_none_or(|old| !old.columns.contains(column));
     table.columns.iter().filter(is_new).try_for_each(check_field)?;
     let place = table.column(ColumnId::PLACE).map(|column| &column.kind);

@@ -23,6 +23,7 @@ mod txn;
 // The features, each a set of functions over a transaction.
 mod admin;
 mod dedup;
+mod migrations;
 mod moves;
 mod presence;
 

@@ -14,7 +14,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 use zonedb_format::FeedFilter;
 use zonedb_model::query::{self, Operand, QueryDef, Test};
-use zonedb_model::schema::{self, Field, Schema};
+use zonedb_model::schema::{self, Field, MinRevision, Schema};
 use zonedb_model::{Cells, ColumnSet, Grid, Key, Point, Rect, RowId, TableId, Value, codec};
 use zonedb_protocol::{Error, ErrorCode, Subscription};
 
@@ -92,6 +92,8 @@ pub enum Centre {
 struct Rule {
     columns: ColumnSet,
     filters: Vec<(Field, Test, Value)>,
+    /// Leaves out the rows in which a column that the selection reads may still have the value of a dropped one.
+    min_revision: Option<MinRevision>,
 }
 
 impl Selection {
@@ -100,7 +102,7 @@ impl Selection {
         let filtered = self.rules.iter_mut().flat_map(|rule| &mut rule.filters).map(|(field, ..)| field);
         let indexes = self.limit.iter_mut().flat_map(|limit| &mut limit.ranges).map(|range| &mut range.by);
         let sorted = indexes.flat_map(|by| by.grouped_by.iter_mut().chain(&mut by.key.column));
-        let binding_row = self.reference.iter_mut().flat_map(|it| &mut it.columns).map(|(_, field)| field);
+        let binding_row = self.reference.iter_mut().flat_map(|it| &mut it.columns).map(|(_, field, _)| field);
         for field in filtered.chain(sorted).chain(binding_row) {
             (field.name, field.kind, field.optional) = (String::new(), schema::Type::Bool, false);
         }
@@ -190,12 +192,11 @@ impl Selection {
 
     #[inline]
     pub fn passes_filters(&self, id: RowId, cells: &Cells) -> bool {
-        !self.is_filtered
-            || self
-                .rule(id)
-                .filters
-                .iter()
-                .all(|(field, test, value)| holds(&field.read(cells), *test, value))
+        !self.is_filtered || {
+            let Rule { filters, min_revision, .. } = self.rule(id);
+            min_revision.is_none_or(|min| min.admits(cells.view()))
+                && filters.iter().all(|(field, test, value)| holds(&field.read(cells), *test, value))
+        }
     }
 
     #[inline]
@@ -208,6 +209,12 @@ fn holds(cell: &Value, test: Test, value: &Value) -> bool {
     let order = match (cell, value) {
         (Value::Int(cell), Value::Int(value)) => Some(cell.cmp(value)),
         (Value::Text(cell), Value::Text(value)) => Some(cell.cmp(value)),
+        // A list of floats may hold integers from before it was widened.
+        (Value::List(cell), Value::List(value)) if matches!(test, Test::Equal | Test::NotEqual) => {
+            let are_equal =
+                cell.len() == value.len() && cell.iter().zip(value).all(|(a, b)| holds(a, Test::Equal, b));
+            return are_equal == (test == Test::Equal);
+        }
         _ => cell.as_number().zip(value.as_number()).and_then(|(cell, value)| cell.partial_cmp(&value)),
     };
     match test {
@@ -241,8 +248,9 @@ impl Planner<'_> {
             selects.map(|select| arguments.selection(select)).collect::<Result<Vec<_>, _>>()?;
         selections.iter_mut().for_each(Selection::forget_types);
         let mut definition = codec::encode(&selections);
-        // A client decodes structs and enums by their types, so it needs its rows again when those change.
+        // A client decodes structs and enums by their types, so it needs its rows again when those, or any names, change.
         self.schema.compound_types_shown(query).for_each(|kind| codec::append(kind, &mut definition));
+        self.schema.new_names_shown(query).for_each(|name| codec::append(&name, &mut definition));
         // So it does when their order changes. A limit has its order in it already.
         for (index, select) in query.selects.iter().enumerate() {
             if let Some(order) = select.scope.order().filter(|_| selections[index].limit.is_none()) {
@@ -307,25 +315,28 @@ impl Arguments<'_> {
             let bound = filters.iter().map(|(filter, value)| {
                 Some((table.column_named(&filter.column)?.clone(), filter.test, value.clone()))
             });
-            if let Some(filters) = bound.collect::<Option<_>>().filter(|_| wanted) {
+            if let Some(filters) = bound.collect::<Option<Vec<_>>>().filter(|_| wanted) {
                 tables.push(table.id);
                 if let Some(bits) = table_bits.get_mut(usize::from(table.id.0 / 64)) {
                     *bits |= 1 << (table.id.0 % 64);
                 }
-                let rule = Rule { columns: source.columns, filters };
+                let read = source.columns | filters.iter().map(|(field, ..)| field.id).collect();
+                let min_revision = self.planner.schema.min_revision(table.id, read);
+                let rule = Rule { columns: source.columns, filters, min_revision };
                 ranges.extend(order.map(|order| IndexRange::new(order, table, &rule)));
                 rules.push(rule);
             }
         }
         let count = self.count("limit", order.and_then(|order| order.limit.as_ref()))?;
         let columns = Vec::from_iter(rules.iter().map(|rule: &Rule| rule.columns));
-        let copied = codec::encode(&(&tables, (filters.is_empty() && count.is_none()).then_some(columns)));
+        let is_filtered = !filters.is_empty() || rules.iter().any(|rule| rule.min_revision.is_some());
+        let copied = codec::encode(&(&tables, (!is_filtered && count.is_none()).then_some(columns)));
         let mut selection = Selection {
             window_key: SipHasher13::new_with_key(self.planner.seal_key).hash(&copied),
             scope: Scope::Keys(Arc::default()),
             tables,
             rules,
-            is_filtered: !filters.is_empty(),
+            is_filtered,
             table_bits,
             limit: count.map(|count| Box::new(Limit { count, ranges })),
             reference: self.reference(select.scope.unordered())?.map(Box::new),
@@ -351,7 +362,11 @@ impl Arguments<'_> {
         let mut columns = Vec::new();
         while let Operand::Column { table, key, column } = operand {
             let field = self.planner.schema.table(*table).and_then(|table| table.column(*column));
-            columns.insert(0, (*table, field.ok_or_else(|| bad("the game has no such column"))?.clone()));
+            let min_revision = self.planner.schema.min_revision(*table, ColumnSet::of(*column));
+            columns.insert(
+                0,
+                (*table, field.ok_or_else(|| bad("the game has no such column"))?.clone(), min_revision),
+            );
             operand = key;
         }
         let first = RowId::new(columns[0].0, key(&self.value(operand))?);

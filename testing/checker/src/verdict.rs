@@ -20,6 +20,7 @@ pub enum Promise {
     T1, T2, T3,
     A1, A2, A3, A5,
     D1, D2, D3,
+    M1,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -28,6 +28,8 @@ pub enum Edition {
     Sharing,
     /// The extended game with `onAdmit`. Its second revision is the first with the other hooks.
     Admitting,
+    /// The extended game with `migrating.ts`, whose tables change at each publish.
+    Migrating,
 }
 
 const HOOKS: &str = "
@@ -65,6 +67,11 @@ impl Edition {
             LazyLock::new(|| ["", RECORDED_HOOKS].map(|hooks| compile(extended() + ADMISSION + hooks)));
         if self == Self::Admitting {
             return &ADMITTING[usize::from(version > 1)];
+        }
+        static MIGRATING: LazyLock<Vec<Arc<Game>>> =
+            LazyLock::new(|| crate::migrating::compile_sequence(&extended()));
+        if self == Self::Migrating {
+            return &MIGRATING[(version as usize).clamp(1, MIGRATING.len()) - 1];
         }
         if self == Self::Sharing {
             return &SHARING[usize::from(version.is_multiple_of(2))];

@@ -36,6 +36,7 @@ mod faults;
 mod game;
 mod gateways;
 mod hoarding;
+mod migrating;
 mod network;
 mod nodes;
 mod operator;

@@ -4,6 +4,7 @@ use crate::agenda::{Event, Host};
 use crate::auditor::AUDITOR;
 use crate::disk::{Disk, Job};
 use crate::game;
+use crate::migrating::WRONG_ROW;
 use crate::network::{node_id, node_index};
 use crate::revisions::{LATER_ROW, MISSING_CLAIM, WRONG_ARGUMENTS};
 use crate::scenario::Scenario;
@@ -154,7 +155,9 @@ impl Sim {
                 self.send((Host::Node(index), from), to, message)
             }
             Effect::Log(shard, line)
-                if [WRONG_ARGUMENTS, LATER_ROW, MISSING_CLAIM].iter().any(|it| line.contains(it)) =>
+                if [WRONG_ARGUMENTS, LATER_ROW, MISSING_CLAIM, WRONG_ROW]
+                    .iter()
+                    .any(|it| line.contains(it)) =>
             {
                 self.fail(format!("in shard {shard}, {line}"))
             }

@@ -70,6 +70,8 @@ pub enum Focus {
     NoDetours,
     /// Servers go to the next release and back, and the operator finalizes the upgrade as soon as it can. No seed draws this.
     Upgrade,
+    /// Each of the frequent publishes renames, drops and migrates, while rows cross borders. No seed draws this.
+    Migrations,
 }
 
 #[derive(Clone, Debug)]
@@ -162,6 +164,7 @@ impl Scenario {
         let edition = match focus {
             Some(Focus::Publishes) => Edition::Evolving(dice.roll(0..SEQUENCES)),
             Some(Focus::Growth) => Edition::Evolving(GROWING),
+            Some(Focus::Migrations) => Edition::Migrating,
             Some(Focus::Ticks) => Edition::Ticking,
             Some(Focus::Clocks) if dice.chance(0.4) => Edition::Ticking,
             Some(Focus::Owners) => Edition::Hoarding,
@@ -249,7 +252,7 @@ impl Scenario {
             ambushes: 0.0,
             ambushes_commits: false,
             is_unattended: false,
-            has_backup: focus == Some(Focus::Backup),
+            has_backup: matches!(focus, Some(Focus::Backup | Focus::Migrations)),
             episode: None,
         };
         match dice.roll(0..100) {
@@ -265,7 +268,9 @@ impl Scenario {
     fn into_focused(mut self, focus: Focus, dice: &mut Dice) -> Self {
         let all_faults: u32 = self.faults.iter().map(|(_, weight)| weight).sum();
         match focus {
-            Focus::Publishes | Focus::Growth => self.faults.push((Kind::Publish, all_faults / 2 + 1)),
+            Focus::Publishes | Focus::Growth | Focus::Migrations => {
+                self.faults.push((Kind::Publish, all_faults / 2 + 1))
+            }
             Focus::Large | Focus::Huge => {
                 self.bulk = Some(if focus == Focus::Huge { Bulk::huge() } else { Bulk::large(dice) });
                 self.faults.push((Kind::LargeCalls, all_faults / 2 + 1));

@@ -3,6 +3,7 @@
 use crate::agenda::Host;
 use crate::disk::Harm;
 use crate::faults::{Fault, Mishap, What};
+use crate::game::Edition;
 use crate::network::{Link, node_id};
 use crate::operator::Task;
 use crate::sim::{NEVER, Phase, Sim, trace};
@@ -219,7 +220,8 @@ impl Sim {
         let Some(replacing) = self.newest_map().map(|map| map.game_version) else { return };
         let game = self.scenario.edition.game(replacing + 1).clone();
         // Otherwise a node has an older game than its peers for only one round trip.
-        if self.scenario.edition == crate::game::Edition::Evolving(crate::revisions::GROWING) {
+        if matches!(self.scenario.edition, Edition::Evolving(crate::revisions::GROWING) | Edition::Migrating)
+        {
             let late = Host::Node(self.dice.roll(0..self.nodes.len()));
             let until = self.now + self.dice.up_to(std::time::Duration::from_secs(2));
             self.network.maps_held_until.insert(late, until);

@@ -12,6 +12,8 @@ namespace ZoneDb
         public const int Null = 0, False = 1, True = 2, Integer = 3, Float = 4, Text = 5, Bytes = 6, Point = 7, Owner = 8, List = 9, Struct = 10, Variant = 11;
         /// <summary>How many lists, structs and enums may lie within one another.</summary>
         public const int DepthLimit = 8;
+        /// <summary>A number that only servers use, and then the value.</summary>
+        const int Marked = 12;
         /// <summary>This tag and those above it are themselves the numbers 0 to 127.</summary>
         const int Small = 128;
         const int CoordinateLimitMillimetres = 1000000000;
@@ -29,6 +31,11 @@ namespace ZoneDb
         public static Value ReadValue(ref Reader reader, FieldType type = null, int depth = 0)
         {
             int tag = reader.Byte();
+            if (tag == Marked)
+            {
+                reader.Unsigned();
+                tag = reader.Byte();
+            }
             if (tag >= Small) return (long)(tag - Small);
             switch (tag)
             {

@@ -59,7 +59,9 @@ impl Row {
     /// `None` if the query does not show such a column.
     pub fn get(&self, column: &str) -> Option<Value> {
         let column = self.schema.table(self.id.table())?.column_named(column)?;
-        (self.shown | self.cells.view().columns()).contains(column.id).then(|| column.read(&self.cells))
+        (self.shown | self.cells.view().columns())
+            .contains(column.id)
+            .then(|| column.kind.widened(column.read(&self.cells)))
     }
 
     /// The key and the columns by name, with points in metres.

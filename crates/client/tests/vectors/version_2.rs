@@ -3,7 +3,7 @@
 use crate::recorder::Scene;
 use crate::{at, frame, section};
 use serde_json::{Value as Json, json};
-use zonedb_model::schema::Schema;
+use zonedb_model::schema::{Evolution, Revision, Schema};
 use zonedb_model::{Cells, ColumnId, Key, Point, RowId, TableId, Value, VariantId};
 use zonedb_protocol::{Op, json::arguments};
 
@@ -19,7 +19,7 @@ export const mine = query({ grade: Grade }, (q, { grade }) => q.from(hero).where
 "#;
 
 pub fn scenes() -> Vec<Scene> {
-    vec![structs_and_enums(), many_tables(), events(), shared_tables()]
+    vec![structs_and_enums(), many_tables(), events(), shared_tables(), migrated_rows()]
 }
 
 fn cells(schema: &Schema, table: usize, row: &Json) -> Cells {
@@ -117,6 +117,22 @@ fn events() -> Scene {
     scene.frame(frame(&[(0, 3)], [section(1, false, &[first, second, step, third])]));
     // An event that comes twice is a violation, and is not heard again.
     scene.frame(frame(&[(0, 4)], [section(1, false, &[again])]));
+    scene
+}
+
+/// A value may have a mark before it, and a float column may hold an integer.
+fn migrated_rows() -> Scene {
+    let game = r#"import { query, t, table } from "zonedb";
+        export const hero = table({ id: t.key(), xp: t.float(), tags: t.list(t.string()) });
+        export const me = query({}, (q) => q.from(hero).keys(q.caller));"#;
+    let mut scene = Scene::of_game("migrated rows", game);
+    let revisions = vec![Revision { resets: Cells::default(), migration: None }; 200];
+    let evolution = Evolution { carrier: ColumnId(2), revisions, ..Evolution::default() };
+    let row =
+        Cells::new([(ColumnId(1), Value::Int(7)), (ColumnId(2), Value::List(vec![Value::Text("a".into())]))]);
+    let row = evolution.marked(&scene.schema.tables[0], row);
+    scene.subscribe("me", json!({}));
+    scene.frame(frame(&[(0, 1)], [section(1, true, &[Op::Enter { id: crate::hero(1), cells: row.view() }])]));
     scene
 }
 

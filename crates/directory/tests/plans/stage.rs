@@ -179,6 +179,7 @@ impl Stage {
                 dead_letters: 0,
                 stall: None,
                 tick_troubles: Vec::new(),
+                migrations: None,
             };
             reports.get_mut(&writer).unwrap().replicas.push(report);
         }

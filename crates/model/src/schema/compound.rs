@@ -67,6 +67,25 @@ impl Type {
         if let Self::List(item) = self { item } else { self }
     }
 
+    /// The value with floats in place of the integers that were stored before a publish widened their type.
+    pub fn widened(&self, value: Value) -> Value {
+        let within = |fields: &[Field], cells: Cells| {
+            let present = fields.iter().filter_map(|it| Some((it.id, it.kind.widened(cells.get(it.id)?))));
+            cells.view().patch(Cells::new(present).view())
+        };
+        match (self, value) {
+            (Self::Float, Value::Int(int)) => Value::Float(int as f64),
+            (Self::List(item), Value::List(items)) => {
+                Value::List(items.into_iter().map(|it| item.widened(it)).collect())
+            }
+            (Self::Struct(declared), Value::Struct(cells)) => Value::Struct(within(&declared.fields, cells)),
+            (Self::Enum(choices), Value::Variant(id, cells)) => {
+                Value::Variant(id, within(choices.variant(id).map_or(&[], |it| &it.fields), cells))
+            }
+            (_, value) => value,
+        }
+    }
+
     /// Whether this is a struct, an enum or a list of them.
     pub fn is_compound(&self) -> bool {
         matches!(self.item(), Self::Struct(_) | Self::Enum(_))
@@ -140,6 +159,8 @@ fn is_same(kind: &Type, one: &Value, other: &Value) -> bool {
             id == other_id && choices.variant(*id).is_some_and(|variant| all(&variant.fields, one, other))
         }
         (_, Value::Float(one), Value::Float(other)) => one.to_bits() == other.to_bits(),
+        (Type::Float, Value::Int(int), Value::Float(float))
+        | (Type::Float, Value::Float(float), Value::Int(int)) => (*int as f64).to_bits() == float.to_bits(),
         _ => one == other,
     }
 }

@@ -4,7 +4,7 @@
 //! A new kind of declaration is therefore a variant of [`Extension`], and a game that uses none is
 //! encoded exactly as before.
 
-use super::{CallDef, Schema};
+use super::{CallDef, Evolution, Schema};
 use crate::TableId;
 use crate::access;
 use crate::ticks::TickDef;
@@ -29,6 +29,8 @@ pub enum Extension {
     RemovedCall(CallDef),
     /// The positions that are written to this table are rounded to so many millimetres.
     Precision(TableId, i32),
+    /// How publishes have changed a table.
+    Evolution(Box<Evolution>),
 }
 
 impl Extension {

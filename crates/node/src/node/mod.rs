@@ -501,6 +501,12 @@ impl Node {
             .any(|shard| !shard.destinations().is_empty())
     }
 
+    /// Whether any of the shards that it writes has rows that have yet to have their turn to migrate.
+    pub fn has_rows_to_migrate(&self) -> bool {
+        let shards = self.replicas.iter().filter_map(|replica| replica.shard()?.migration_progress());
+        shards.flat_map(|(_, tables)| tables).any(|table| table.waiting > 0)
+    }
+
     /// The version of its copy of the shared tables, if it has one.
     pub fn shared_version(&self) -> Option<Position> {
         self.context.shared.version()

@@ -5,7 +5,7 @@
 //!
 //! - **A slice of each turn.** Timers, messages, hooks and ticks run for at most [`SLICE`] and one more run. Then the node
 //!   sends its heartbeats and reads its input before any script runs again. Zones take turns at the slice, and ticks
-//!   usually get a much shorter one (see [`ticks`]).
+//!   and migrations usually get a much shorter one (see [`ticks`]).
 //! - **A share for slow runs.** A function that owes too much for them waits, and the zone's other functions do not.
 //!   For a call or `onAdmit`, its heavy callers wait first, so one caller who can make it slow does not take it from the rest.
 //! - **A far smaller share for runs that run away**, which are those that use up a whole budget. See [`Suspended`].
@@ -168,7 +168,7 @@ impl Logic for Scheduler {
             self.charge_slow_run(shard, entry, took, result.as_ref().is_err_and(RunError::has_run_away));
         }
         match entry {
-            Entry::Tick(_) => self.ticks.charge_tick(shard, took),
+            Entry::Tick(_) | Entry::Migration => self.ticks.charge_tick(shard, took),
             _ => self.ticks.charge_other(took),
         }
         if work == Work::Background || took >= SLOW_RUN {
@@ -194,7 +194,7 @@ impl Logic for Scheduler {
             // The zones that players are waiting for start before the others.
             (Work::Request(_), Entry::ZoneStart { is_first_try: true, .. }) => self.first_tries > DEBT_MAX,
             (_, Entry::ZoneStart { is_first_try: true, .. }) => !self.first_tries.is_zero(),
-            (_, Entry::Tick(_)) => owed > SLOW.allowed || !self.ticks.ask(shard),
+            (_, Entry::Tick(_) | Entry::Migration) => owed > SLOW.allowed || !self.ticks.ask(shard),
             _ => owed > SLOW.allowed,
         };
         is_throttled || work == Work::Background && self.must_yield()
@@ -232,6 +232,7 @@ fn function_of(entry: Entry<'_>) -> &str {
         Entry::Call(name) | Entry::Handler(name) | Entry::Returned(name, _) | Entry::Tick(name) => name,
         Entry::Request(name) | Entry::Replied(name, _) | Entry::Failed(name, _) => name,
         Entry::ZoneStart { name, .. } => name,
+        Entry::Migration => "migrate()",
         Entry::Connect => "onConnect()",
         Entry::Admit => "onAdmit()",
         Entry::Disconnect => "onDisconnect()",

@@ -36,7 +36,7 @@ fn cells_of_any_size(schema: &Schema, params: &[Field], given: &Json) -> Result<
 /// From an object with a member for each column, and perhaps one for the key. The error is a sentence for a person.
 pub fn new_row(schema: &Schema, table: &str, mut row: Map<String, Json>) -> Result<NewRow, String> {
     let Some(table) = schema.table_named(table) else {
-        let names: Vec<_> = schema.tables.iter().map(|table| table.name.as_str()).collect();
+        let names: Vec<_> = schema.declared_tables().map(|table| table.name.as_str()).collect();
         return Err(format!("the published game has no table `{table}`, only [{}]", names.join(", ")));
     };
     if table.is_event() {
@@ -52,12 +52,20 @@ pub fn new_row(schema: &Schema, table: &str, mut row: Map<String, Json>) -> Resu
             return Err(Vec::from_iter(faults).join("; "));
         }
     };
+    let evolution = schema.evolution(table.id);
+    for (id, default) in evolution.iter().flat_map(|evolution| &evolution.defaults) {
+        if let Some(column) = table.column(*id).filter(|_| !cells.view().columns().contains(*id)) {
+            let default = default.clone().ok_or_else(|| format!("`{}` is missing", column.name))?;
+            cells = cells.view().patch(Cells::new([(*id, default)]).view());
+        }
+    }
     if cells.view().bytes().len() > Row::LIMIT_BYTES {
         // An export also has the columns that were added after the row was written, and that it does not store.
         let stored = table.columns.iter().filter(|column| !column.reads_same(&cells, &Cells::default()));
         cells = Cells::new(stored.map(|column| (column.id, column.read(&cells))).collect::<Vec<_>>());
     }
-    schema::check(&table.columns, &cells)?;
+    let cells = evolution.into_iter().fold(cells, |cells, evolution| evolution.marked(table, cells));
+    schema.check_row(table, &cells)?;
     Ok(NewRow { table: table.id, key, cells })
 }
 

@@ -61,6 +61,9 @@ impl Native {
                 _ => format!("ctx.{name} was given more arguments than the {most} that it takes"),
             });
         }
+        if run.is_migrating.get() && *name != "log" {
+            return run.convert.fail("a migration must be pure, so it cannot use the time or chance");
+        }
         if guard::is_stack_low() {
             return Err(Exception::throw_range(&run.convert.cx, STACK_OVERFLOW));
         }

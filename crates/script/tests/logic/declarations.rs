@@ -76,7 +76,6 @@ fn a_change_that_would_lose_data_is_refused() {
         ("age: t.u16(),", "", "column `pet.age` is gone"),
         ("t.u16()", "t.u8()", "new type of `pet.age`"),
         ("t.u16()", "t.string()", "new type of `pet.age`"),
-        ("brown", "black", "new default for `pet.fur`"),
         ("age:", "legs: t.u8(), age:", "new column `pet.legs`"),
         ("age:", "at: t.position(), age:", "`pet.at` would place"),
     ] {

@@ -8,6 +8,7 @@ mod dates;
 mod declarations;
 mod driftmere;
 mod events;
+mod evolution;
 mod ignored;
 mod imports;
 mod leaks;

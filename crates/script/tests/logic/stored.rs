@@ -34,7 +34,9 @@ fn it_starts_and_is_published_again_without_changing_a_row() {
     let second = compile(source(), &stored()).unwrap();
     let third = compile(source(), &second).unwrap();
     assert_eq!([&stored(), &second, &third].map(default_luck), [(); 3].map(|()| rounded.clone()));
-    crate::assert_says(compile(&source().replace("1 / 11", "0.0909090909"), &third), &["new default"]);
+    let changed = compile(&source().replace("1 / 11", "0.0909090909"), &third).unwrap();
+    assert_eq!(default_luck(&changed), rounded);
+    assert_eq!(changed.schema.evolution(TableId(0)).unwrap().defaults[0].1, Some(Value::Float(0.0909090909)));
 
     // A publish corrects what no existing row relies on: new rows, parameters and filters.
     let exact = Value::Float(1.0 / 11.0);

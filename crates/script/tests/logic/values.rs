@@ -17,7 +17,9 @@ fn float_constants_are_exact() {
         Operand::Constant(Value::Float(1.0 / 11.0))
     );
     let nudged = text.replace("1 / (n + 1)", "n == 2 ? 0.33333333333333337 : 1 / (n + 1)");
-    assert_says(compile(&nudged, Some(&game)), &["new default"]);
+    let changed = compile(&nudged, Some(&game)).unwrap().schema;
+    assert!(changed.tables == game.schema.tables);
+    assert_eq!(changed.evolutions().flat_map(|evolution| &evolution.defaults).count(), 1);
 }
 
 #[test]

@@ -73,7 +73,7 @@ async fn status(State(console): State<Arc<Console>>) -> Reply {
     let status = console.operator().status().await.map_err(unavailable)?;
     let mut reply = json!(Summary::of(&status));
     reply["zone_size"] = json!(f64::from(status.map.world.grid.zone_mm) / 1000.0);
-    reply["tables"] = status.map.game.schema.tables.iter().map(|table| table.name.as_str()).collect();
+    reply["tables"] = status.map.game.schema.declared_tables().map(|table| table.name.as_str()).collect();
     reply["trouble"] = json!(status.trouble());
     reply["may_kill"] = json!(console.dev_data.is_some());
     Ok(Json(reply))
@@ -94,8 +94,14 @@ async fn rows(State(console): State<Arc<Console>>, Path((shard, table)): Path<(S
     };
     rows.retain(|row| row.id.table() == table.id);
     rows.sort_unstable_by_key(|row| row.id);
-    let shown =
-        rows.iter().take(ROWS_SHOWN).map(|row| row_to_json(schema, row.id, row.cells.view(), ColumnSet::ALL));
+    let shown = rows.iter().take(ROWS_SHOWN).map(|row| {
+        row_to_json(
+            schema,
+            row.id,
+            schema.without_dropped_values(table.id, &row.cells).view(),
+            ColumnSet::ALL,
+        )
+    });
     let columns = std::iter::once(&*table.key_name).chain(table.columns.iter().map(|column| &*column.name));
     Ok(Json(json!({
         "position": outline.position,

@@ -1,10 +1,12 @@
 //! The summary of a cluster that `zonedb status` and the console show.
 
 pub mod backup;
+mod migrations;
 mod versions;
 
 use backup::BackupSummary;
 use comfy_table::{Table, presets};
+use migrations::MigrationSummary;
 use serde::Serialize;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -52,6 +54,7 @@ pub struct Summary {
     heaviest: Vec<Heavy>,
     /// `None` if no running node has heard from a backup agent.
     backup: Option<BackupSummary>,
+    migrations: MigrationSummary,
 }
 
 /// What an identity or a zone has lately taken of one server.
@@ -150,6 +153,7 @@ impl Summary {
         Self {
             cluster: map.world.history,
             backup: status.backup().map(BackupSummary::of),
+            migrations: MigrationSummary::of(status),
             columns: grid.columns,
             rows: grid.rows,
             replicas: map.world.replicas,
@@ -216,6 +220,7 @@ impl Summary {
         parts.push(BackupSummary::text(self.backup.as_ref(), self.cluster));
         parts.extend(self.dead_letters());
         parts.extend(self.tick_troubles());
+        parts.extend(self.migrations.text());
         parts.extend(self.troubles());
         parts.join("\n\n")
     }

@@ -15,7 +15,7 @@ use zonedb_format::request::{Answer, AroundLoad, Decline, Load, Outcome};
 use zonedb_format::shard::row_metadata::Trail;
 use zonedb_format::shard::system_change::{Loaded, SystemChange};
 use zonedb_model::logic::Host;
-use zonedb_model::schema::{self, Schema};
+use zonedb_model::schema::Schema;
 use zonedb_model::{Key, Position, RowId, Value, codec, rare};
 
 pub fn serve_load(mut tx: Transaction, schema: &Schema, load: &Load) -> Held {
@@ -120,8 +120,7 @@ fn plan_load(tx: &mut Transaction, schema: &Schema, load: &Load) -> Result<Plan,
         if table.is_event() {
             return Err(format!("`{}` is an event, so it has no rows to load", table.name));
         }
-        schema::check(&table.columns, &row.cells)
-            .map_err(|error| format!("a row of {}: {error}", table.name))?;
+        schema.check_row(table, &row.cells).map_err(|error| format!("a row of {}: {error}", table.name))?;
         match row.key {
             Some(key) if key.is_minted() => draft.insert_exported(row.table, key, row.cells.clone())?,
             key => _ = draft.insert(row.table, key, row.cells.clone())?,

@@ -13,7 +13,7 @@ use zonedb_format::request::{Answer, Decline, Outcome};
 use zonedb_format::shard::mail::DeferredTask;
 use zonedb_format::shard::system_change::{SystemChange, UploadProgress};
 use zonedb_format::shared::Upload;
-use zonedb_model::schema::{self, Schema};
+use zonedb_model::schema::Schema;
 use zonedb_model::shared::RowEdit;
 use zonedb_model::{Cells, Key, Position, RowId, Value, rare};
 
@@ -69,7 +69,7 @@ fn check_upload(tx: &Transaction, schema: &Schema, upload: &Upload) -> Result<()
         if cells.is_some() && id.key().0 >= Key::LOADED_LIMIT && !tx.state.rows.contains_key(id) {
             return Err(fault("the key is too large".into()));
         }
-        cells.iter().try_for_each(|cells| schema::check(&table.columns, cells)).map_err(fault)
+        cells.iter().try_for_each(|cells| schema.check_row(table, cells)).map_err(fault)
     })
 }
 
@@ -100,8 +100,6 @@ pub fn apply_upload(tx: &mut Transaction, schema: &Schema, index: u32) -> Cause 
 fn replacing(tx: &Transaction, schema: &Schema, id: RowId, new: &Cells) -> Cells {
     let Some(old) = tx.state.rows.get(&id) else { return new.clone() };
     let lacking = old.view().columns() & !new.view().columns();
-    let columns = schema.table(id.table()).into_iter().flat_map(|table| &table.columns);
-    let defaults =
-        columns.filter(|field| lacking.contains(field.id)).map(|field| (field.id, field.read(new)));
-    new.view().patch(Cells::new(defaults).view())
+    let default = |column| schema.absent_value(id.table(), column, new);
+    new.view().patch(Cells::new(lacking.iter().map(|column| (column, default(column)))).view())
 }

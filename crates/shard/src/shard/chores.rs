@@ -29,7 +29,11 @@ pub fn next_deadline(state: &State, writer: &Writer, ticks: &Ticks, wall: Timest
     let is_waiting = !state.system_state.parked.is_empty() || !state.system_state.detained.is_empty();
     let parked = is_waiting.then(|| writer.detours.next_deadline(wall));
     let delayed = writer.lines_aside.next_deadline(wall);
-    [deferred_task, timer, delayed, ticks.next_deadline(wall), leases, parked].into_iter().flatten().min()
+    let sweep = writer.unmigrated.as_ref().and_then(|unmigrated| unmigrated.next_deadline(wall));
+    [deferred_task, timer, delayed, sweep, ticks.next_deadline(wall), leases, parked]
+        .into_iter()
+        .flatten()
+        .min()
 }
 
 pub fn tick(

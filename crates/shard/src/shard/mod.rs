@@ -7,6 +7,7 @@ mod lost_history;
 mod requests;
 
 use crate::limits::{EXPECTED_MAX, Limits, STAMP_MAX};
+use crate::migrations;
 use crate::outputs::{Held, News, Reception};
 use crate::presence::gateways::Gateways;
 use crate::presence::news;
@@ -32,6 +33,7 @@ use crate::writer::payers::{Bill, Payers};
 use crate::writer::table_changes::TableChanges;
 use crate::writer::tail::Tail;
 use crate::writer::tick_health::TickHealth;
+use crate::writer::unmigrated::Unmigrated;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
@@ -48,10 +50,13 @@ use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shared::Version;
 use zonedb_model::access::Kick;
 use zonedb_model::codec::Malformed;
+use zonedb_model::logic::Logic;
 use zonedb_model::planted::Bug;
-use zonedb_model::schema::Schema;
+use zonedb_model::schema::{MigrationProgress, Schema};
 use zonedb_model::ticks::{TickCounts, TickTrouble};
-use zonedb_model::{GatewayId, Grid, Position, RowId, Seq, ShardId, Stamp, Timestamp, prefetch, rare};
+use zonedb_model::{
+    Cells, GatewayId, Grid, Position, Row, RowId, Seq, ShardId, Stamp, Timestamp, prefetch, rare,
+};
 
 pub struct Shard {
     state: State,
@@ -251,6 +256,7 @@ impl Shard {
             followed_game: 0,
             tick_health: TickHealth::default(),
             borders: None,
+            unmigrated: None,
             lease_watch: LeaseWatch::new(&self.state),
             detours: Detours::of(&self.state),
             table_changes: TableChanges::of(&self.state),
@@ -297,7 +303,7 @@ impl Shard {
         self.writing().1.senders_shared_version = version;
     }
 
-    /// Writer: takes up what this game has its zones do by themselves, which is to tick and to watch their borders.
+    /// Writer: takes up what this game has its zones do by themselves, which is to tick, to watch their borders and to migrate.
     /// It is cheap unless the game has changed.
     #[inline]
     pub fn follow_game(&mut self, game_version: u64, schema: &Schema) {
@@ -306,6 +312,7 @@ impl Shard {
             ticks.reschedule(state, schema);
             writer.tick_health.forget();
             writer.borders = Borders::for_game(writer.borders.take(), state, schema);
+            writer.unmigrated = Unmigrated::for_game(state, schema);
         }
     }
 
@@ -404,6 +411,9 @@ impl Shard {
             let (state, writer, ticks) = self.ticking();
             chores::tick(state, writer, ticks, context, gateways);
         }
+        // A start hook may be waiting for this.
+        let (state, writer) = self.writing();
+        migrations::sweep(state, writer, context);
         true
     }
 
@@ -412,9 +422,11 @@ impl Shard {
         std::mem::take(&mut self.writing().1.lease_watch.repeated)
     }
 
-    /// Writer: limits what each tick adds to the log, or lifts the limit.
+    /// Writer: limits what each tick, and the sweep of migrations, adds to the log, or lifts the limit.
     pub fn set_tick_rate(&mut self, bytes_a_second: Option<usize>) {
         self.ticks.set_rate(bytes_a_second);
+        let unmigrated = self.writer.iter_mut().flat_map(|writer| &mut writer.unmigrated);
+        unmigrated.for_each(|it| it.bytes_a_second = bytes_a_second);
     }
 
     /// From now on, a message whose next hop is one of these shards is parked until its row has been found
@@ -479,6 +491,20 @@ impl Shard {
     /// The ticks, repeating timers and start hooks that have lately failed or been late. A follower has none.
     pub fn tick_troubles(&self) -> Vec<TickTrouble> {
         self.writer.as_ref().map(|writer| writer.tick_health.troubles()).unwrap_or_default()
+    }
+
+    /// The version of the game that it has taken up, and the tables that have rows which are behind that game. Only a
+    /// writer can tell.
+    pub fn migration_progress(&self) -> Option<(u64, Vec<MigrationProgress>)> {
+        let writer = self.writer.as_ref()?;
+        let tables = writer.unmigrated.as_ref().map(|unmigrated| unmigrated.progress(&self.state));
+        Some((writer.followed_game, tables.unwrap_or_default()))
+    }
+
+    /// Writer: what any row will be once it is migrated. It changes nothing.
+    pub fn migrated(&mut self, schema: &Schema, logic: &mut dyn Logic, row: &Row) -> Result<Cells, String> {
+        let (state, writer) = self.writing();
+        migrations::migrated(state, writer, schema, logic, row)
     }
 
     /// Writer: what callers have cost since this was last called, beside the runs of their calls.

@@ -6,9 +6,10 @@
 use crate::state::sort_key::{SortKey, rows_in_order};
 use imbl::{OrdMap, OrdSet};
 use std::ops::{Bound, RangeInclusive};
+use std::sync::Arc;
 use zonedb_format::shared::{Page, PageRequest, Version, edit_bytes};
 use zonedb_model::logic::Paging;
-use zonedb_model::schema::{Field, Schema};
+use zonedb_model::schema::{Evolution, Field, Schema};
 use zonedb_model::{Cells, Position, Row, RowId, TableId};
 
 /// Deleted rows are remembered until there are this many more of them than of other rows.
@@ -26,6 +27,9 @@ pub struct SharedTables {
     horizon: Position,
     tombstones: usize,
     indexes: Vec<Index>,
+    /// Those of the tables with indexes that have had revisions, and their rows that are behind, by their marks.
+    evolutions: Arc<[Evolution]>,
+    behind: OrdSet<(TableId, usize, RowId)>,
 }
 
 #[derive(Clone)]
@@ -76,8 +80,24 @@ impl SharedTables {
         paging.select(named.filter_map(|id| Some(Row { id, cells: self.get(id)?.clone() })))
     }
 
+    /// The rows of a table that have had fewer than so many revisions.
+    pub(crate) fn behind(&self, table: TableId, revisions: usize) -> impl Iterator<Item = RowId> {
+        self.behind
+            .range((table, 0, RowId::default())..(table, revisions, RowId::default()))
+            .map(|(.., id)| *id)
+    }
+
     /// Makes its indexes those that the game declares. It costs little unless one is new.
     pub fn index_for(&mut self, schema: &Schema) {
+        let is_indexed =
+            |id| schema.is_shared(id) && schema.table(id).is_some_and(|it| !it.indexes.is_empty());
+        let revised = || schema.evolutions().filter(|it| it.changes_rows() && is_indexed(it.table));
+        if !revised().eq(&*self.evolutions) {
+            let rows = revised().flat_map(|it| self.all(it.table).map(move |row| (it, row)));
+            self.behind =
+                rows.filter_map(|(evolution, (id, cells))| behind_entry(evolution, id, cells)).collect();
+            self.evolutions = revised().cloned().collect();
+        }
         let mut before = std::mem::take(&mut self.indexes);
         for declared in schema.shared_tables().iter().filter_map(|table| schema.table(*table)) {
             for field in declared.indexes.iter().filter_map(|column| declared.column(*column)) {
@@ -102,6 +122,11 @@ impl SharedTables {
             self.tombstones -= usize::from(cells.is_none());
         }
         self.changes.insert((position, id));
+        if let Some(evolution) = self.evolutions.iter().find(|it| it.table == id.table()) {
+            let entry = |cells| behind_entry(evolution, id, cells);
+            old.as_ref().and_then(|(_, cells)| entry(cells.as_ref()?)).map(|old| self.behind.remove(&old));
+            self.behind.extend(new.as_ref().and_then(entry));
+        }
         let old = old.and_then(|(_, cells)| cells);
         for Index { field, entries, .. } in self.indexes.iter_mut().filter(|index| index.table == id.table())
         {
@@ -143,6 +168,11 @@ impl SharedTables {
         }
         Some(Page { version: self.version, horizon: self.horizon, edits, next: None })
     }
+}
+
+/// What `SharedTables::behind` has for a row, if it is behind.
+fn behind_entry(evolution: &Evolution, id: RowId, cells: &Cells) -> Option<(TableId, usize, RowId)> {
+    evolution.is_behind(cells).then(|| (id.table(), cells.view().mark(evolution.carrier), id))
 }
 
 #[cfg(test)]

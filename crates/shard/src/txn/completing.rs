@@ -26,9 +26,12 @@ impl Scene {
             Entry::Connect | Entry::Disconnect => true,
             // A timer has no sender.
             Entry::Handler(_) => self.sender.is_none(),
-            Entry::Call(_) | Entry::Request(_) | Entry::Admit | Entry::Tick(_) | Entry::ZoneStart { .. } => {
-                false
-            }
+            Entry::Call(_)
+            | Entry::Request(_)
+            | Entry::Admit
+            | Entry::Tick(_)
+            | Entry::ZoneStart { .. }
+            | Entry::Migration => false,
         };
         is_completing && !Bug::LimitCompletingSteps.is_planted()
     }

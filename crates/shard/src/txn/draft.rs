@@ -12,9 +12,11 @@ use crate::state::shared_tables::SharedTables;
 use crate::state::sizes::{owned_bytes, owner_of};
 use crate::state::sort_key::SortKey;
 use crate::txn::effects::{Effects, Scene};
+use crate::writer::unmigrated::Backlog;
 use crate::writer::{Writer, dead_letters};
 use rand::RngCore;
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{RowMessage, TimerRequest};
@@ -56,6 +58,10 @@ pub struct Draft<'a> {
     pub shared: Option<&'a SharedTables>,
     pub has_read_shared: Cell<bool>,
     pub searches: Vec<Search>,
+    /// What the rows that an index has wrong will be once they are migrated. See `revisions`.
+    pub migrated: BTreeMap<RowId, Cells>,
+    /// Whether there were too many of those.
+    pub awaits_sweep: bool,
     pub effects: Effects,
 }
 
@@ -85,6 +91,8 @@ impl<'a> Draft<'a> {
             shared: None,
             has_read_shared: Cell::new(false),
             searches: Vec::new(),
+            migrated: BTreeMap::new(),
+            awaits_sweep: false,
             effects: Effects::default(),
         }
     }
@@ -93,7 +101,13 @@ impl<'a> Draft<'a> {
         self.schema.table(id).ok_or_else(|| format!("there is no table number {id}"))
     }
 
-    fn cells(&self, id: RowId) -> Option<&Cells> {
+    /// `None` unless the table has had revisions.
+    #[inline]
+    pub(super) fn backlog(&self, table: TableId) -> Option<&Backlog> {
+        self.writer.unmigrated.as_ref()?.tables.get(&table)
+    }
+
+    pub(super) fn cells(&self, id: RowId) -> Option<&Cells> {
         self.effects.writes.get(&id).map_or_else(|| self.unwritten(id), Option::as_ref)
     }
 
@@ -163,11 +177,14 @@ impl<'a> Draft<'a> {
     fn write(&mut self, id: RowId, cells: Cells) -> Result<(), String> {
         self.check_place(cells.place())?;
         let cells = self.round_position(id, cells);
+        let is_revised = self.backlog(id.table()).is_some();
+        let cells = if is_revised { self.marked(id, cells)? } else { cells };
         self.spend(&cells, "a row")?;
         if self.effects.writes.len() - self.cascaded >= WRITES_PER_TRANSACTION {
             return Err(self.over_limit("write", WRITES_PER_TRANSACTION, "rows"));
         }
-        let cells = match self.state.rows.get(&id) {
+        let has_same_mark = |old: &&Cells| !is_revised || old.view().marks().eq(cells.view().marks());
+        let cells = match self.state.rows.get(&id).filter(has_same_mark) {
             Some(old) => self.table(id.table())?.keeping_equal_cells(old, cells),
             None => cells,
         };
@@ -508,13 +525,29 @@ impl Host for Draft<'_> {
         let field = declared.column(column).filter(|_| declared.indexes.contains(&column));
         let field = field.ok_or_else(|| format!("{} has no index on that column", declared.name))?;
         let range = SortKey::of(min)..=SortKey::of(max);
-        if let Some(copy) = self.copy_of(table) {
-            return Ok(self.found(copy.between(table, field, range, paging)));
-        }
-        let index = self.writer.indexes.by_column(self.state, table, field);
-        Ok(self.found(self.select(index.in_order(range.clone(), paging), paging, |id, cells| {
+        let test = |id: RowId, cells: &Cells| {
             id.table() == table && range.contains(&SortKey::of(&field.read(cells)))
+        };
+        Ok(self.found(self.with_migrated(paging, test, |paging| {
+            if let Some(copy) = self.copy_of(table) {
+                return copy.between(table, field, range.clone(), paging);
+            }
+            let index = self.writer.indexes.by_column(self.state, table, field);
+            self.select(index.in_order(range.clone(), paging), paging, test)
         })))
+    }
+
+    fn unmigrated(&mut self, table: TableId, revisions: usize) -> Result<Vec<Row>, String> {
+        let ids = self.rows_wrong_in_index(table, revisions)?;
+        Ok(ids.into_iter().filter_map(|id| Some(Row { id, cells: self.get(id)? })).collect())
+    }
+
+    fn assume_migrated(&mut self, row: Row) {
+        self.migrated.insert(row.id, row.cells);
+    }
+
+    fn on_migration_failed(&mut self) {
+        self.is_blocked = true;
     }
 
     fn insert(&mut self, table: TableId, key: Option<Key>, mut cells: Cells) -> Result<Key, String> {

@@ -19,6 +19,7 @@ mod finish;
 mod following;
 pub mod plan;
 mod pruning;
+mod revisions;
 mod run;
 mod sending;
 mod shared;

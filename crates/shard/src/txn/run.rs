@@ -88,9 +88,10 @@ impl<'a> Transaction<'a> {
         draft.shared = context.shared;
         draft.is_completing = scene.is_completing(entry);
         let value = context.logic.run(entry, args, &mut draft);
-        self.is_unserved = version.is_none() && draft.has_read_shared.get();
+        let lacks_copy = version.is_none() && draft.has_read_shared.get();
+        self.is_unserved = lacks_copy || draft.awaits_sweep;
         self.is_blocked = draft.is_blocked || self.is_unserved;
-        if self.is_unserved {
+        if lacks_copy {
             rare!("shard: a run waits for the shared tables");
             return Err("it reads shared tables, of which this zone's node has no copy".into());
         }

@@ -43,7 +43,8 @@ pub struct Transaction<'a> {
     pub is_blocked: bool,
     /// Its run was a completing step, and went beyond the limits of a run after a large search.
     pub is_swamped: bool,
-    /// Its run has read a shared table, of which the zone has no copy. It is blocked too, and any kind of run then waits.
+    /// Its run has read a shared table, of which the zone has no copy, or an index whose table is being migrated. It is
+    /// blocked too, and any kind of run then waits.
     pub is_unserved: bool,
 }
 
@@ -96,6 +97,9 @@ impl<'a> Transaction<'a> {
     pub fn put_row(&mut self, id: RowId, new: Option<Cells>) -> Option<Cells> {
         let old = self.state.rows.put(id, new.clone());
         self.writer.indexes.update(self.state, id, old.as_ref(), new.as_ref());
+        if let Some(unmigrated) = &mut self.writer.unmigrated {
+            unmigrated.observe(id, new.as_ref());
+        }
         self.writer.tail.keep(Undo::Row(id, old.clone()));
         old
     }

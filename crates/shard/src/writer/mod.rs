@@ -17,6 +17,7 @@ pub mod table_changes;
 pub mod tail;
 pub mod tick_health;
 pub mod under_way;
+pub mod unmigrated;
 
 use crate::limits::{LINES_WAITING, Limits, shorten};
 use crate::outputs::Held;
@@ -33,6 +34,7 @@ use crate::writer::payers::Payers;
 use crate::writer::table_changes::TableChanges;
 use crate::writer::tail::Tail;
 use crate::writer::tick_health::TickHealth;
+use crate::writer::unmigrated::Unmigrated;
 use rand::rngs::SmallRng;
 use zonedb_format::shared::Version;
 use zonedb_model::{Position, Stamp, Timestamp};
@@ -49,10 +51,11 @@ pub struct Writer {
     pub timers_go_first: bool,
     /// The same, for the game's ticks.
     pub ticks_go_first: bool,
-    /// The version of the game that `borders` and the schedule of ticks were made for.
+    /// The version of the game that `borders`, `unmigrated` and the schedule of ticks were made for.
     pub followed_game: u64,
     pub tick_health: TickHealth,
     pub borders: Option<Box<Borders>>,
+    pub unmigrated: Option<Box<Unmigrated>>,
     pub lease_watch: LeaseWatch,
     pub detours: Detours,
     pub table_changes: TableChanges,

@@ -9,6 +9,7 @@ mod game;
 mod hostile;
 mod leases;
 mod loads;
+mod migrations;
 mod moves;
 mod paging;
 mod precision;

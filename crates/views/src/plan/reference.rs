@@ -1,7 +1,7 @@
 //! A selection's key, or list of keys, that is read from a column: `q.row(player, q.caller).guild`.
 
 use serde::{Deserialize, Serialize};
-use zonedb_model::schema::Field;
+use zonedb_model::schema::{Field, MinRevision};
 use zonedb_model::{Cells, Key, RowId, TableId};
 
 /// Where a selection reads its keys.
@@ -9,8 +9,8 @@ use zonedb_model::{Cells, Key, RowId, TableId};
 pub struct Reference {
     /// The first row to read.
     pub first: RowId,
-    /// The columns to read, each with its table. Each but the last holds the key of the next row.
-    pub columns: Vec<(TableId, Field)>,
+    /// The columns to read, each with its table and the rows in which it can be read. Each but the last holds the key of the next row.
+    pub columns: Vec<(TableId, Field, Option<MinRevision>)>,
     /// If the keys name an owner, its table. Otherwise they name rows of the selection's own tables.
     pub owner: Option<TableId>,
 }
@@ -31,11 +31,12 @@ impl Reference {
         mut read: impl FnMut(RowId) -> Result<Option<&'a Cells>, E>,
     ) -> Result<Resolved, E> {
         let mut found = Resolved { through: Vec::new(), keys: vec![self.first.key()] };
-        for (table, column) in &self.columns {
+        for (table, column, min_revision) in &self.columns {
             let Some(key) = found.keys.pop() else { break };
             let row = RowId::new(*table, key);
             found.through.push(row);
-            found.keys.extend(Self::keys_in(column, read(row)?));
+            let cells = read(row)?.filter(|cells| min_revision.is_none_or(|min| min.admits(cells.view())));
+            found.keys.extend(Self::keys_in(column, cells));
         }
         found.keys.sort_unstable();
         found.keys.dedup();

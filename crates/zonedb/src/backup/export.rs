@@ -5,7 +5,7 @@
 use super::driver::{Driver, NO_TIMELINE, SURVEY_WITHIN};
 use super::{When, blocking, store};
 use crate::project::SHARED_TABLES;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use serde_json::{Map, Value as Json, json};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, BufWriter, Write};
@@ -15,14 +15,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use zonedb_backup::{Inspection, MemoryStore, Restored, Resumption, Settings, Store, show_time};
 use zonedb_model::minting::Source;
-use zonedb_model::schema::{Schema, Table};
-use zonedb_model::{ColumnSet, Row};
-use zonedb_protocol::json::row_to_json;
+use zonedb_model::schema::{Field, Schema, Table};
+use zonedb_model::{ColumnSet, Row, ShardId};
+use zonedb_protocol::json::{field_value_to_json, row_to_json};
 use zonedb_server::access::Access;
-use zonedb_shard::Shard;
+use zonedb_server::node::RUN_LIMIT;
+use zonedb_shard::{Limits, Shard};
 
 /// An export of the present gives up once the same thing has held it up for this long.
 const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The file for the rows whose migration fails. No table's file has this ending.
+const UNMIGRATED: &str = "unmigrated.ndjson";
 
 const FORMAT: &str = "\
 It writes FOLDER/TABLE.jsonl for each table, with a line for each row in the order of the keys. `zonedb load` takes
@@ -30,6 +34,7 @@ such a file back, with the same keys. DuckDB reads it too:
   SELECT sum(row.gold) FROM 'FOLDER/player.jsonl'
 Each line names its cluster, since a key is unique only within one world. Only their owner can read the files.
 Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
+Rows are written as migrated. If a migration fails for some, they go to FOLDER/unmigrated.ndjson and the command fails.
 All the tables are of one moment. Timers, and messages that were under way at that moment, are not exported.";
 
 #[derive(clap::Args)]
@@ -99,7 +104,7 @@ async fn copy_present(access: &Access) -> Result<Arc<dyn Store>> {
 /// Returns how many rows it wrote.
 fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<usize> {
     let schema = &restored.game.schema;
-    let stored = || schema.tables.iter().filter(|table| !table.is_event());
+    let stored = || schema.declared_tables().filter(|table| !table.is_event());
     for name in names {
         let all = || stored().map(|table| table.name.as_str()).collect::<Vec<_>>().join(", ");
         ensure!(
@@ -114,10 +119,12 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
     }
     let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
     made.with_context(|| format!("cannot make the folder {}", folder.display()))?;
+    let mut failures = Vec::new();
     let (mut count, mut shared, source) = (0, Map::new(), json!(restored.source()));
     for table in stored().filter(|table| names.is_empty() || names.contains(&table.name)) {
         let (rows, path) = (&mut rows[usize::from(table.id.0)], folder.join(file_name(table)));
         rows.sort_unstable_by_key(|row| row.id);
+        failures.extend(migrate(restored, table, rows)?);
         write_table(schema, table, rows, &source, &path)
             .with_context(|| format!("cannot write {}", path.display()))?;
         count += rows.len();
@@ -131,7 +138,40 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
         let written = write_file(&path, |out| Ok(serde_json::to_writer_pretty(out, &shared)?));
         written.with_context(|| format!("cannot write {}", path.display()))?;
     }
-    Ok(count)
+    let path = folder.join(UNMIGRATED);
+    if failures.is_empty() {
+        _ = fs::remove_file(&path);
+        return Ok(count);
+    }
+    let written = write_file(&path, |out| failures.iter().try_for_each(|line| writeln!(out, "{line}")));
+    written.with_context(|| format!("cannot write {}", path.display()))?;
+    bail!("the export lacks {} rows whose migration fails: they are in {}", failures.len(), path.display())
+}
+
+/// Migrates the rows that are behind. It takes out those that fail, and returns each as it was, with the error.
+fn migrate(restored: &Restored, table: &Table, rows: &mut Vec<Row>) -> Result<Vec<Json>> {
+    let (schema, mut failures) = (&restored.game.schema, Vec::new());
+    let evolution = schema.evolution(table.id).filter(|it| rows.iter().any(|row| it.is_behind(&row.cells)));
+    let Some(evolution) = evolution else { return Ok(failures) };
+    let mut logic = zonedb_script::load_within(&restored.game, Some(RUN_LIMIT)).map_err(Error::msg)?;
+    // A migration reads nothing but its row, so any shard can run it.
+    let mut shard = Shard::new(ShardId(0), restored.world.grid);
+    shard.lead(Limits::default(), 0);
+    rows.retain_mut(|row| match shard.migrated(schema, &mut *logic, row) {
+        Ok(cells) => {
+            row.cells = cells;
+            true
+        }
+        Err(error) => {
+            let first = evolution.due(&row.cells).iter().find_map(|revision| revision.migration.as_ref());
+            let member =
+                |it: &Field| (it.name.clone(), field_value_to_json(schema, it, &it.read(&row.cells)));
+            let old: Json = first.map_or(&table.columns, |it| &it.before).iter().map(member).collect();
+            failures.push(json!({ "table": table.name, "key": row.id.key(), "was": old, "error": error }));
+            false
+        }
+    });
+    Ok(failures)
 }
 
 /// A table may be exported under any name, so what a path gives a meaning to is escaped as in a URL.

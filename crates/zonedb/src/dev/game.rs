@@ -152,6 +152,7 @@ impl Source {
         if game == *map.game {
             return Ok(None);
         }
+        crate::operate::publish::check_removed_migrations(operator, &map.game, &game).await?;
         for (name, why) in zonedb_script::broken_handlers(&map.game, &game) {
             eprintln!(
                 "Messages and timers under way may become dead letters at `{name}`: {why}. `zonedb publish` would refuse this."

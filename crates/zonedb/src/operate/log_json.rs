@@ -7,7 +7,7 @@ use zonedb_format::log::{Batch, Cause, Change, DeadLetter, Fate, RowMessage, Sto
 use zonedb_format::request::Outcome;
 use zonedb_model::codec::Malformed;
 use zonedb_model::schema::{Field, Schema};
-use zonedb_model::{Cells, ColumnId, Row, RowId, ShardId};
+use zonedb_model::{Cells, ColumnId, ColumnSet, Row, RowId, ShardId};
 use zonedb_protocol::json::{field_value_to_json, table_name, value_to_json};
 use zonedb_script::Signatures;
 
@@ -82,12 +82,13 @@ pub fn can_name(schema: &Schema, signatures: &Signatures, batch: &Batch) -> bool
                 Change::Depart { transit, .. } | Change::Release(transit) => &transit.row.cells,
                 Change::Tombstone(_) | Change::Give(_) | Change::Land(_) => return true,
             };
+            let evolution = schema.evolution(change.row().table());
+            let is_former = |id| evolution.is_some_and(|it| it.is_dropped || it.used_ids().contains(id));
             let has_all = |fields: &[Field]| {
                 let knows = |field: &Field, value: &_| !field.kind.is_compound() || field.admits(value);
-                cells
-                    .view()
-                    .iter()
-                    .all(|(id, value)| fields.iter().any(|it| it.id == id && knows(it, &value)))
+                cells.view().iter().all(|(id, value)| {
+                    is_former(id) || fields.iter().any(|it| it.id == id && knows(it, &value))
+                })
             };
             schema.table(change.row().table()).is_some_and(|table| has_all(&table.columns))
         })
@@ -150,6 +151,7 @@ fn cause(schema: &Schema, signatures: &Signatures, cause: &Cause) -> Json {
             let row = (!run.row.is_zone()).then(|| row_id(schema, run.row));
             json!({ "kind": "tick", "name": run.name, "row": row, "delay_micros": run.delay_micros })
         }
+        Cause::Migration => json!({ "kind": "migration" }),
         Cause::Release => json!({ "kind": "release" }),
         Cause::Load => json!({ "kind": "load" }),
         Cause::Upkeep => json!({ "kind": "upkeep" }),
@@ -213,14 +215,19 @@ fn row_id(schema: &Schema, id: RowId) -> Json {
     json!({ "table": table_name(schema, id), "key": id.key() })
 }
 
+/// A cell that may be a dropped column's goes by its number. A row's mark is shown as `$revision`.
 fn columns(schema: &Schema, id: RowId, cells: &Cells) -> Json {
     let table = schema.table(id.table());
-    named(
-        schema,
-        |column| Some(&table?.column(column)?.name),
-        table.map_or(&[], |table| &table.columns),
-        cells,
-    )
+    let name_of = |column| {
+        let min_revision = schema.min_revision(id.table(), ColumnSet::of(column));
+        min_revision.is_none_or(|min| min.admits(cells.view())).then_some(&*table?.column(column)?.name)
+    };
+    let mut columns = named(schema, name_of, table.map_or(&[], |table| &table.columns), cells);
+    if let Some(((carrier, mark), members)) = cells.view().marks().next().zip(columns.as_object_mut()) {
+        members.retain(|name, value| !value.is_null() || *name != carrier.to_string());
+        members.insert("$revision".into(), json!(mark));
+    }
+    columns
 }
 
 /// A cell that no field names goes by its number, and is never left out. So does the inside of a struct or an enum

@@ -1,9 +1,10 @@
 //! `zonedb publish`: swaps the game's logic while the players play on.
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use std::path::PathBuf;
 use zonedb_directory::ORDER_KEPT_FOR;
 use zonedb_model::schema::Game;
+use zonedb_operator::Operator;
 use zonedb_script::Sources;
 use zonedb_server::access::Access;
 
@@ -18,6 +19,9 @@ pub struct Args {
     /// Handlers that may be removed or changed, although their messages and timers under way would then fail.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     break_handlers: Vec<String>,
+    /// Tables, and columns as TABLE.COLUMN, that the game no longer declares. Their values are deleted.
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    drop: Vec<String>,
     #[command(flatten)]
     access: Access,
 }
@@ -27,11 +31,13 @@ pub async fn run(args: Args) -> Result<()> {
     let operator = super::reach(&args.access).await?;
     let mut map = operator.latest_map().await?;
     loop {
-        let game = zonedb_script::compile(&sources, Some(&map.game))
+        let refusal = |why| anyhow!("{why}\nNothing was published, and the cluster runs what it ran before.");
+        let game = zonedb_script::compile_dropping(&sources, Some(&map.game), &args.drop)
             .and_then(|game| check_handlers(&map.game, &game, &args.break_handlers).map(|()| game))
-            .map_err(|why| {
-                anyhow!("{why}\nNothing was published, and the cluster runs what it ran before.")
-            })?;
+            .map_err(refusal)?;
+        check_removed_migrations(&operator, &map.game, &game)
+            .await
+            .map_err(|why| refusal(format!("{why:#}")))?;
         let version = map.game_version;
         if game == *map.game {
             if !args.check {
@@ -51,6 +57,25 @@ pub async fn run(args: Args) -> Result<()> {
         }
         return Ok(());
     }
+}
+
+/// Refuses to remove a migration while a row may still need it. A row that slips past this check, by moving between two
+/// shards as they answer, counts as failed until the migration is exported again.
+pub async fn check_removed_migrations(operator: &Operator, old: &Game, new: &Game) -> Result<()> {
+    let removed = zonedb_script::removed_migrations(old, new);
+    if removed.is_empty() {
+        return Ok(());
+    }
+    let status = operator.status().await?;
+    for (table, name) in removed {
+        ensure!(
+            status.migrations().iter().all(|it| it.table != table)
+                && status.uncounted_in_migrations().is_empty(),
+            "some rows may still need the migration `{name}`: keep exporting it until `zonedb status` shows every \
+             shard's writer and no rows to migrate"
+        );
+    }
+    Ok(())
 }
 
 fn check_handlers(old: &Game, new: &Game, allowed: &[String]) -> Result<(), String> {

@@ -11,7 +11,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     /// Fail unless every group has its writer and all its replicas, is committing, and is where it should be, no link is cut,
-    /// and most gateways are running.
+    /// most gateways are running, and no migration has failed.
     #[arg(long)]
     check: bool,
     #[command(flatten)]

@@ -42,6 +42,7 @@ pub fn run(args: Args) -> Result<()> {
     let setup = Setup {
         shared_tables: shared_tables.map(Into::into),
         game: Arc::new(game),
+        folder: folder.clone(),
         grid: args.grid.over(GridArgs::DEFAULT),
         time_limit: zonedb_server::node::RUN_LIMIT,
         sign_in: zonedb_server::gateway::admit_unsigned,

@@ -29,6 +29,7 @@ mod loading;
 mod lost_files;
 mod many_zones;
 mod metrics;
+mod migrations;
 mod monitoring;
 mod moves;
 mod odd_rows;

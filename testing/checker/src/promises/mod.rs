@@ -9,6 +9,7 @@
 //! | `ticks` | the ticks and start hooks that ran | T1, T2 |
 //! | `borders` | what transactions saw of their neighbours | T3 |
 //! | `shared` | the versions of the shared tables that were made and used | D1 to D3 |
+//! | `migrations` | the marks of the rows that were changed | M1 |
 //! | `hooks` | the connect and disconnect hooks that ran | C10 |
 //! | `exchanges` | requests, replies and ordered messages | C11, C12 |
 //! | `answers` | a client's calls | C1, C2, C3, C5, C8 |
@@ -29,6 +30,7 @@ mod flaws;
 mod hooks;
 mod joining;
 mod logs;
+mod migrations;
 mod post;
 mod progress;
 mod query_bindings;
@@ -96,6 +98,7 @@ impl History {
             ticks::t1_ticks(&transaction, &mut tick_runs, &mut verdict);
             ticks::t2_start_hooks(&transaction, &mut tick_runs, &mut verdict);
             borders::t3_borders(&transaction, &mut verdict);
+            migrations::m1_migrated_once(&transaction, &mut verdict);
             verdict.counts.transactions += 1;
         }
         shared::d1_whole_versions(self, timeline, &mut verdict);

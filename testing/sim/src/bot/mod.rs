@@ -35,7 +35,7 @@ macro_rules! deeds {
             }
 
             pub fn is_in(self, edition: Edition) -> bool {
-                let is_extended = matches!(edition, Edition::Ticking | Edition::Sharing | Edition::Hoarding | Edition::Admitting);
+                let is_extended = matches!(edition, Edition::Ticking | Edition::Sharing | Edition::Hoarding | Edition::Admitting | Edition::Migrating);
                 let edition = if is_extended { Extended } else { edition };
                 match self {
                     $(Self::$deed => matches!(edition, $editions),)*

@@ -19,7 +19,7 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 use zonedb_format::FeedFilter;
 use zonedb_model::planted::Bug;
-use zonedb_model::schema::Field;
+use zonedb_model::schema::{Field, MinRevision};
 use zonedb_model::{Point, Position, Rect, RowId, rare};
 
 /// A row that decides what a selection is about.
@@ -44,7 +44,7 @@ impl BindingRow {
             return false;
         }
         let columns = || {
-            selection.reference.iter().flat_map(|it| &it.columns).filter(|(table, _)| *table == row.table())
+            selection.reference.iter().flat_map(|it| &it.columns).filter(|(table, ..)| *table == row.table())
         };
         let (Mirror { history, .. }, upto) = reader.end.at(shard);
         let mut hits = history.hits(reader.position(shard, time), upto);
@@ -56,7 +56,7 @@ impl BindingRow {
             let next = Anchor::after(mark, event);
             let rebinds = next.point != self.anchor.point && selection.walks_with().is_some()
                 || next.whereabouts == self.anchor.whereabouts
-                    && columns().any(|(_, column)| alters(event, column));
+                    && columns().any(|(_, column, min_revision)| alters(event, column, *min_revision));
             if next.whereabouts != self.anchor.whereabouts || rebinds && !Bug::FramesPassPivots.is_planted() {
                 self.next = Some((Time::of(event), event.at.position, Trace::after(event), next.point));
                 break;
@@ -68,7 +68,13 @@ impl BindingRow {
 }
 
 /// Whether an update gives a column another value. It decodes the column only if the update has written it.
-fn alters(update: &Event, column: &Field) -> bool {
+fn alters(update: &Event, column: &Field, min_revision: Option<MinRevision>) -> bool {
+    if let Some((min, (old, new))) =
+        min_revision.and_then(|min| Some((min, update.old().zip(update.new.as_ref())?)))
+        && !min.admits(old.view())
+    {
+        return min.admits(new.view());
+    }
     update.changed.contains(column.id)
         && update.old().map(|it| column.read(it)) != update.new.as_ref().map(|it| column.read(it))
 }
@@ -369,7 +375,7 @@ mod tests {
             old: Some(Version { cells: old.clone(), since: Position(0) }),
             new: Some(new.clone()),
         };
-        assert!(alters(&event(ColumnSet::ALL), &column));
-        assert!(!alters(&event(ColumnSet::default()), &column));
+        assert!(alters(&event(ColumnSet::ALL), &column, None));
+        assert!(!alters(&event(ColumnSet::default()), &column, None));
     }
 }

@@ -25,7 +25,7 @@ export const ring = handler({}, (ctx) => ctx.update(player, ctx.key, { rung: ctx
 export const wind = call(player, {}, (ctx) => ctx.setTimer(player, ctx.caller, ring, 5000));
 "#;
 
-async fn rows(cluster: &Cluster, table: &str) -> Vec<Json> {
+pub(super) async fn rows(cluster: &Cluster, table: &str) -> Vec<Json> {
     stdout(cluster.cli(&["export", "tables", "--tables", table]).await);
     let text = std::fs::read_to_string(cluster.folder().join(format!("tables/{table}.jsonl"))).unwrap();
     text.lines().map(|line| serde_json::from_str::<Json>(line).unwrap()["row"].take()).collect()

@@ -5,6 +5,7 @@ mod games;
 mod identities;
 mod looking_back;
 mod lost_site;
+mod migrations;
 mod operating;
 
 use crate::harness::{ADMIN_TOKEN, Cluster, PATIENCE, Port, Process, Shape, eventually, zonedb};

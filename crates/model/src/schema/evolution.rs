@@ -1,0 +1,202 @@
+//! How publishes have changed a table, beyond adding to it.
+//!
+//! A new name or default changes no row. A dropped column or a `migrate(...)` does, and makes a *revision* of the table.
+//! Each row has a *mark* that counts the revisions which it has been through. The mark is part of the row's cells, so
+//! it is wherever the row is: in a log, an envelope, a neighbour's copy, a mirror or a backup.
+//!
+//! The mark is a prefix of the value in one column, the *carrier*, so it needs no column of its own. A table that has had
+//! no revision has no marks.
+
+use super::{Extension, Field, Schema, Table};
+use crate::query::QueryDef;
+use crate::{Cells, CellsRef, ColumnId, ColumnSet, TableId, Value};
+use serde::{Deserialize, Serialize};
+use std::num::NonZeroU32;
+
+/// What one table keeps of its past.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Evolution {
+    pub table: TableId,
+    /// The game no longer has the table, and its rows are to be deleted. Its id is not used again.
+    pub is_dropped: bool,
+    /// The table or its key has had another name.
+    pub is_renamed: bool,
+    /// The columns that have had other names.
+    pub renamed: ColumnSet,
+    /// The columns whose declared defaults have changed, each with what a new row is given, unless it must have a value.
+    /// `Field::default` never changes, because it says what a row without the cell has.
+    pub defaults: Vec<(ColumnId, Option<Value>)>,
+    /// The migrations that came with the table itself, and so had no rows to change.
+    pub skipped: Vec<String>,
+    /// It is chosen at the first revision. The table need not have such a column.
+    pub carrier: ColumnId,
+    /// Oldest first.
+    pub revisions: Vec<Revision>,
+}
+
+/// What one publish does to each row of a table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Revision {
+    /// The ids whose cells lose their meaning, each with what replaces such a cell: the default of the column that has
+    /// taken over the id, or else null. No update takes a cell away.
+    pub resets: Cells,
+    pub migration: Option<Migration>,
+}
+
+/// A game's `migrate(table, fn)`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Migration {
+    /// The name under which it is exported.
+    pub name: String,
+    /// The key and the columns of the row that the function is given.
+    pub key_name: String,
+    pub before: Vec<Field>,
+    /// The columns that it may return.
+    pub after: Vec<Field>,
+    /// Those that it must return, because they replace columns of the same names and other types.
+    pub retyped: ColumnSet,
+}
+
+/// Lets through only the rows that have been through so many revisions.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct MinRevision {
+    carrier: ColumnId,
+    revisions: NonZeroU32,
+}
+
+impl MinRevision {
+    #[cold]
+    pub fn admits(self, cells: CellsRef) -> bool {
+        cells.mark(self.carrier) >= self.revisions.get() as usize
+    }
+}
+
+/// How far one shard has come with the rows of one table that are behind its revisions.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MigrationProgress {
+    pub table: TableId,
+    /// The rows that have yet to be tried, with those in transit from the shard.
+    pub waiting: u64,
+    /// The rows for which a migration has failed.
+    pub failed: u64,
+    /// The key of one of those, and why it failed.
+    pub failure: Option<(crate::Key, String)>,
+}
+
+impl Schema {
+    /// `None` for a table that publishes have only added to.
+    #[inline]
+    pub fn evolution(&self, table: TableId) -> Option<&Evolution> {
+        self.evolutions().find(|evolution| evolution.table == table)
+    }
+
+    #[inline]
+    pub fn evolutions(&self) -> impl Iterator<Item = &Evolution> {
+        self.extensions.iter().filter_map(|extension| match extension {
+            Extension::Evolution(evolution) => Some(&**evolution),
+            _ => None,
+        })
+    }
+
+    /// The tables and events, without those that have been dropped.
+    pub fn declared_tables(&self) -> impl Iterator<Item = &Table> {
+        self.tables.iter().filter(|table| !self.is_dropped(table.id))
+    }
+
+    pub fn is_dropped(&self, table: TableId) -> bool {
+        self.evolution(table).is_some_and(|evolution| evolution.is_dropped)
+    }
+
+    /// If any of these columns has the id of a dropped one: the rows that can no longer hold the dropped one's values.
+    pub fn min_revision(&self, table: TableId, columns: ColumnSet) -> Option<MinRevision> {
+        let Evolution { carrier, revisions, .. } = self.evolution(table)?;
+        let last = revisions.iter().rposition(|it| !(it.resets.view().columns() & columns).is_empty())?;
+        Some(MinRevision { carrier: *carrier, revisions: NonZeroU32::new(last as u32 + 1)? })
+    }
+
+    /// The names by which a client holds a query's rows, as far as they have ever changed.
+    pub fn new_names_shown<'a>(&'a self, query: &'a QueryDef) -> impl Iterator<Item = &'a String> {
+        let sources = query.selects.iter().flat_map(|select| &select.sources);
+        let changed =
+            sources.filter_map(|it| Some((self.evolution(it.table)?, self.table(it.table)?, it.columns)));
+        let owners = query.selects.iter().flat_map(|select| &select.sources).filter_map(|source| {
+            // JSON names the table of a row's owner.
+            let owner = self.table(self.table(source.table)?.owner()?)?;
+            self.evolution(owner.id)?.is_renamed.then_some(&owner.name)
+        });
+        owners.chain(changed.flat_map(|(evolution, table, shown)| {
+            let columns = table.columns.iter().filter(move |it| (shown & evolution.renamed).contains(it.id));
+            let own = evolution.is_renamed.then_some([&table.name, &table.key_name]);
+            columns.map(|column| &column.name).chain(own.into_iter().flatten())
+        }))
+    }
+
+    /// A stored row without the values of dropped columns, for a tool that shows rows whether or not they are migrated.
+    pub fn without_dropped_values(&self, table: TableId, cells: &Cells) -> Cells {
+        let due = self.evolution(table).map_or(&[][..], |evolution| evolution.due(cells));
+        due.iter().fold(cells.clone(), |cells, revision| revision.reset(&cells))
+    }
+
+    /// What a row that lacks a cell has there. If the row is behind, that goes by the columns that it had.
+    pub fn absent_value(&self, table: TableId, column: ColumnId, cells: &Cells) -> Value {
+        let due = self.evolution(table).into_iter().flat_map(|evolution| evolution.due(cells));
+        let earlier = due.flat_map(|revision| &revision.migration).flat_map(|migration| &migration.before);
+        let mut fields = earlier.chain(self.table(table).into_iter().flat_map(|table| &table.columns));
+        fields.find(|field| field.id == column).and_then(|field| field.default.clone()).unwrap_or_default()
+    }
+
+    /// Checks a whole row that comes from outside. The error is a sentence for an operator.
+    pub fn check_row(&self, table: &Table, cells: &Cells) -> Result<(), String> {
+        let evolution = self.evolution(table.id).filter(|evolution| evolution.changes_rows());
+        let mark = cells.view().marks().next();
+        if mark != evolution.map(|evolution| (evolution.carrier, evolution.revisions.len())) {
+            return Err("a publish has changed the table since the row was read: try again".into());
+        }
+        match mark {
+            Some((carrier, _)) if table.column(carrier).is_none() => {
+                super::check(&table.columns, &cells.view().only(!ColumnSet::of(carrier)))
+            }
+            _ => super::check(&table.columns, cells),
+        }
+    }
+}
+
+impl Evolution {
+    /// Whether any stored row may be behind.
+    pub fn changes_rows(&self) -> bool {
+        self.is_dropped || !self.revisions.is_empty()
+    }
+
+    /// The revisions that a row has yet to go through, in order.
+    #[inline]
+    pub fn due(&self, cells: &Cells) -> &[Revision] {
+        self.revisions.get(cells.view().mark(self.carrier)..).unwrap_or_default()
+    }
+
+    /// Whether a stored row has yet to be migrated or deleted.
+    pub fn is_behind(&self, cells: &Cells) -> bool {
+        self.is_dropped || !self.due(cells).is_empty()
+    }
+
+    /// Marks a row of the present `table` as having been through every revision.
+    pub fn marked(&self, table: &Table, cells: Cells) -> Cells {
+        if self.due(&cells).is_empty() {
+            return cells;
+        }
+        let value = table.column(self.carrier).map(|column| column.read(&cells)).unwrap_or_default();
+        cells.view().patch(Cells::of_marked(self.carrier, self.revisions.len(), &value).view())
+    }
+
+    /// The ids under which some row may have a cell that is not a present column's.
+    pub fn used_ids(&self) -> ColumnSet {
+        let used = |revision: &Revision| revision.resets.view().columns() | ColumnSet::of(self.carrier);
+        self.revisions.iter().map(used).fold(ColumnSet::NONE, |all, ids| all | ids)
+    }
+}
+
+impl Revision {
+    /// Replaces the cells that this revision makes meaningless.
+    pub fn reset(&self, cells: &Cells) -> Cells {
+        cells.view().patch(self.resets.view().only(cells.view().columns()).view())
+    }
+}

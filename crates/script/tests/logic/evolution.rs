@@ -1,0 +1,109 @@
+//! Which changes to a table a publish takes, and what it says of the others.
+
+use crate::{HEAD, World, assert_says};
+use zonedb_model::Value;
+use zonedb_model::schema::Game;
+use zonedb_script::Sources;
+
+/// Also checks that the game loads, and that to publish it again changes nothing.
+fn publish(text: &str, previous: Option<&Game>, drops: &[&str]) -> Result<Game, String> {
+    let sources =
+        Sources::single(&format!("{HEAD}import {{ event, migrate, shared }} from 'zonedb'; {text}"));
+    let drops = Vec::from_iter(drops.iter().map(|name| name.to_string()));
+    let game = zonedb_script::compile_dropping(&sources, previous, &drops)?;
+    zonedb_script::load(&game).unwrap();
+    assert!(zonedb_script::compile(&sources, Some(&game)) == Ok(game.clone()));
+    Ok(game)
+}
+
+fn pet(columns: &str) -> String {
+    format!("export const pet = table({{ id: t.key(), {columns} }});")
+}
+
+#[test]
+fn a_rename_keeps_the_numbers_of_columns_and_fields_and_the_addresses_of_calls() {
+    let source = |table: &str, name| format!("{table}; export const pat = call({name}, {{}}, () => {{}});");
+    let old =
+        publish(&source(&pet("age: t.u8(), fur: t.struct({ a: t.u8(), b: t.u8() })"), "pet"), None, &[])
+            .unwrap();
+    let renamed = "export const beast = table({
+        key: t.key().was('id'), coat: t.struct({ b: t.float(), a: t.u8() }).was('fur'), age: t.u8(),
+    }).was('pet')";
+    let new = publish(&source(renamed, "beast"), Some(&old), &[]).unwrap();
+    let [before, after] = [&old, &new].map(|game| format!("{:?}", game.schema.tables[1].columns[1].kind));
+    assert_eq!(new.schema.tables[1].columns[1].name, "coat");
+    assert!([before, after].iter().all(|kind| kind.find("\"a\"") < kind.find("\"b\"")));
+    assert!(!new.schema.evolutions().any(|evolution| evolution.changes_rows()));
+}
+
+#[test]
+fn a_new_default_is_only_for_new_rows() {
+    let game = |columns: &str, previous: Option<&Game>| {
+        let calls = "export const add = call(hero, {}, (ctx) => { ctx.insert(pet, {}); });
+            export const ages = call(hero, {}, (ctx) => ctx.all(pet).map((it) => `${it.age}`).join());";
+        publish(&(pet(columns) + calls), previous, &[]).unwrap()
+    };
+    let mut last = game("", None);
+    let mut world = World::of(&last);
+    for age in ["t.u8().default(1)", "t.u8().default(2)", "t.float().default(2.5)", "t.float().optional()"] {
+        world.call("add", []).unwrap();
+        last = game(&format!("age: {age}"), Some(&last));
+        world.logic = World::of(&last).logic;
+    }
+    world.call("add", []).unwrap();
+    assert_eq!(world.call("ages", []), Ok(Value::Text("1,1,2,2.5,null".into())));
+    let required = game("age: t.u8()", Some(&game("age: t.u8().default(1)", None)));
+    assert_says(World::of(&required).call("add", []), &["`age`", "not missing"]);
+}
+
+#[test]
+fn a_dropped_column_does_not_count_against_the_limit() {
+    let columns =
+        |ids: std::ops::Range<u32>| pet(&String::from_iter(ids.map(|n| format!("c{n}: t.u8().default(0),"))));
+    let mut game = publish(&columns(0..63), None, &[]).unwrap();
+    for first in 1..4 {
+        game = publish(&columns(first..first + 63), Some(&game), &[&format!("pet.c{}", first - 1)]).unwrap();
+    }
+    assert_says(publish(&columns(3..67), Some(&game), &[]), &["63 columns"]);
+}
+
+#[test]
+fn a_migration_that_comes_with_its_table_never_runs() {
+    let source = pet("") + "export const age = migrate(pet, () => ({}));";
+    let game = publish(&source, None, &[]).unwrap();
+    assert!(!game.schema.evolutions().any(|evolution| evolution.changes_rows()));
+}
+
+#[test]
+fn what_would_lose_or_confuse_values_is_refused() {
+    let others = "export const bark = event({ at: t.position(), loud: t.u8() }); export const kind = shared({ id: t.key() });";
+    let old = publish(&(pet("at: t.position(), a: t.u8(), b: t.u8()") + others), None, &[]).unwrap();
+    let with = |columns: &str, more: &str| pet(&format!("at: t.position(), {columns}")) + others + more;
+    let (both, fix) = ("a: t.u8(), b: t.u8()", "export const fix = migrate(pet, () => ({}));");
+    for (source, drops, why) in [
+        (with("a: t.u8()", ""), &[][..], "--drop pet.b"),
+        (with("a: t.u8()", fix), &["pet.c"], "--drop pet.b"),
+        (with("a: t.u8().was('b')", ""), &["pet.b"], "which exists"),
+        (others.into(), &[], "--drop pet"),
+        (with(both, ""), &["pet.b"], "still declares"),
+        (pet(both) + others, &["pet.at"], "neither a place"),
+        (with(both, "").replace(", loud: t.u8()", ""), &["bark.loud"], "an event's field"),
+        (with(both, "").replace("export const bark", "const bark"), &["bark"], "keep exporting"),
+        (with("a: t.u8().was('b'), b: t.u8().was('a')", ""), &[], "still declared"),
+        (with("a: t.u8(), c: t.u8().was('b'), d: t.u8().was('b')", ""), &[], "keep one"),
+        (with("a: t.u8(), b: t.string().default('')", ""), &[], "a new migrate(pet"),
+        (with("a: t.u8(), b: t.string()", fix), &[], ".default("),
+        (with("a: t.u8(), c: t.string().was('b')", fix), &[], "remove the .was()"),
+        (with(both, &format!("{fix}{}", fix.replace("fix", "more"))), &[], "both new migrations"),
+        (with(both, &format!("{fix} export {{ fix as again }};")), &[], "would run twice"),
+        (with(both, "migrate(pet, () => ({}));"), &[], "would never run"),
+        (
+            with(both, "export const f = call(pet, { x: t.u8().was('y') }, () => {});"),
+            &[],
+            "only tables and columns",
+        ),
+    ] {
+        assert_says(publish(&source, Some(&old), drops), &[why]);
+    }
+    publish(&with(both, "").replace("export const kind", "const kind"), Some(&old), &["kind"]).unwrap();
+}

@@ -1,0 +1,248 @@
+//! Rows that are behind their tables' revisions: what runs see of them, and the sweep that rewrites them.
+
+use crate::game::player;
+use crate::world::{SHARDS, World, middle, point};
+use zonedb_format::request::{Ask, Decline};
+use zonedb_model::schema::Game;
+use zonedb_model::{ShardId, Value};
+use zonedb_script::Sources;
+
+const A: ShardId = SHARDS[0];
+const B: ShardId = SHARDS[1];
+
+const FIRST: &str = r#"import { call, handler, migrate, onZoneStart, t, table } from "zonedb";
+export const hero = table({ id: t.key(), at: t.position(), gold: t.u32().default(1).indexed(), note: t.string().default("") })
+  .visibleAcross(0.3);
+export const pet = table({ id: t.key(), at: t.owner(hero) });
+const me = (ctx) => ctx.get(hero, ctx.key);
+const golds = (rows) => rows.map((row) => row.gold).join();
+export const join = call(hero, { at: t.point() }, (ctx, { at }) => { ctx.insert(hero, { id: ctx.caller, at }); });
+export const move = call(hero, { at: t.point() }, (ctx, { at }) => ctx.update(hero, ctx.caller, { at }));
+export const pay = call(hero, { gold: t.u32() }, (ctx, { gold }) => ctx.update(hero, ctx.caller, { gold }));
+export const quit = call(hero, {}, (ctx) => ctx.delete(hero, ctx.caller));
+export const respawn = call(hero, {}, (ctx) => {
+  ctx.delete(hero, ctx.caller);
+  ctx.insert(hero, { id: ctx.caller, at: ctx.zone.centre });
+});
+export const breed = call(hero, { count: t.u32() }, (ctx, { count }) => {
+  while (count--) ctx.insert(hero, { at: ctx.zone.centre });
+});
+export const gold = call(hero, {}, (ctx) => { try { return golds([me(ctx)]); } catch { return "caught"; } });
+export const look = call(hero, {}, (ctx) => golds(ctx.nearby(hero, me(ctx).at, 0.3)));
+export const rich = call(hero, {}, (ctx) => golds(ctx.between(hero, "gold", 10, 25, { limit: 2 })));
+export const bonus = handler({}, (ctx) => ctx.update(hero, ctx.key, { gold: me(ctx).gold + 1 }));
+export const wind = call(hero, {}, (ctx) => ctx.setTimer(hero, ctx.key, bonus, 500));
+"#;
+const TENFOLD: &str = "export const tenfold = migrate(hero, (row) => ({ gold: row.gold * 10 }));";
+
+struct Scene {
+    world: World,
+    game: Game,
+}
+
+impl Scene {
+    fn new() -> Self {
+        Self {
+            world: World::running(FIRST),
+            game: zonedb_script::compile(&Sources::single(FIRST), None).unwrap(),
+        }
+    }
+
+    fn publish(&mut self, source: &str, drops: &[&str]) {
+        let drops = Vec::from_iter(drops.iter().map(|name| name.to_string()));
+        self.game =
+            zonedb_script::compile_dropping(&Sources::single(source), Some(&self.game), &drops).unwrap();
+        self.world.switch_to(self.world.game_version + 1, &self.game);
+    }
+
+    fn add(&mut self, more: &str) {
+        self.publish(&format!("{FIRST}{more}"), &[]);
+    }
+
+    /// Makes a call in one shard, and lets nothing follow from it, not even a sweep.
+    fn ask(&mut self, shard: ShardId, key: u64, name: &str, args: &[Value]) -> String {
+        let call = self.world.new_call(key, name, args);
+        format!("{:?}", self.world.ask(shard, Ask::Call(call)))
+    }
+
+    #[track_caller]
+    fn assert_gives(&mut self, shard: ShardId, key: u64, name: &str, text: &str) {
+        let answer = self.ask(shard, key, name, &[]);
+        assert!(answer.contains(&format!("Text({text:?})")), "{answer}");
+    }
+
+    fn behind(&self) -> usize {
+        let rows = self.world.rows().into_iter();
+        rows.filter(|(_, id, cells)| {
+            self.game.schema.evolution(id.table()).is_some_and(|it| it.is_behind(cells))
+        })
+        .count()
+    }
+}
+
+#[test]
+fn reads_migrate_a_row_without_writing_it_and_a_write_migrates_it_once() {
+    let mut scene = Scene::new();
+    let key = scene.world.join(A, A);
+    scene.add(TENFOLD);
+    scene.assert_gives(A, key, "gold", "10");
+    scene.assert_gives(A, key, "gold", "10");
+    assert_eq!(scene.behind(), 1);
+    scene.ask(A, key, "move", &[point(1, 1)]);
+    assert_eq!(scene.behind(), 0);
+    scene.world.fail_over(A);
+    scene.world.wait(2);
+    scene.assert_gives(A, key, "gold", "10");
+    let newcomer = scene.world.join(A, A);
+    scene.assert_gives(A, newcomer, "gold", "1");
+}
+
+#[test]
+fn a_row_that_is_in_transit_through_two_publishes_and_a_restore_has_each_migration_once() {
+    let mut scene = Scene::new();
+    let key = scene.world.join(A, A);
+    scene.ask(A, key, "move", &[middle(B)]);
+    scene.add(TENFOLD);
+    SHARDS.into_iter().for_each(|shard| scene.world.tick(shard));
+    assert_eq!(scene.world.zone(A).writer.migration_progress().unwrap().1[0].waiting, 1);
+    scene.add(&format!("{TENFOLD} export const tip = migrate(hero, (row) => ({{ gold: row.gold + 3 }}));"));
+    scene.world.restore();
+    scene.world.tick(B);
+    scene.world.wait(2);
+    assert_eq!(scene.behind(), 0);
+    scene.assert_gives(B, key, "gold", "13");
+}
+
+#[test]
+fn a_neighbours_row_is_seen_migrated_although_its_own_zone_has_the_old_game() {
+    let mut scene = Scene::new();
+    let [near, far] = [A, B].map(|zone| scene.world.join(zone, zone));
+    scene.world.call(near, "move", &[point(900, 500)]).unwrap();
+    scene.world.call(far, "move", &[point(1100, 500)]).unwrap();
+    scene.world.zone(B).writer.send_border_snapshot(A);
+    for update in scene.world.zone(B).writer.take_border_updates(true) {
+        scene.world.zone(A).writer.receive_border_update(update);
+    }
+    scene.add(TENFOLD);
+    scene.assert_gives(A, near, "look", "10,10");
+}
+
+#[test]
+fn an_index_finds_rows_by_their_migrated_values_and_waits_if_too_many_are_behind() {
+    let mut scene = Scene::new();
+    let keys = [11, 12, 2, 13, 1, 2].map(|gold| {
+        let key = scene.world.join(A, A);
+        scene.world.call(key, "pay", &[Value::Int(gold)]).unwrap();
+        key
+    });
+    let crowded = scene.world.join(B, B);
+    scene.world.call(crowded, "breed", &[Value::Int(600)]).unwrap();
+    scene.add(TENFOLD);
+    scene.assert_gives(A, keys[0], "rich", "20,10");
+    assert_eq!(scene.ask(B, crowded, "rich", &[]), format!("Err({:?})", Decline::Early));
+    scene.assert_gives(B, crowded, "gold", "10");
+    scene.world.wait(3);
+    scene.assert_gives(B, crowded, "rich", "10,10");
+}
+
+#[test]
+fn an_index_does_not_wait_for_a_migration_that_keeps_its_column() {
+    let mut scene = Scene::new();
+    let key = scene.world.join(A, A);
+    scene.world.call(key, "breed", &[Value::Int(600)]).unwrap();
+    scene.world.call(key, "pay", &[Value::Int(12)]).unwrap();
+    scene.add("export const noted = migrate(hero, (row) => ({ ...row, note: 'a' }), { keeps: ['gold'] });");
+    scene.assert_gives(A, key, "rich", "12");
+}
+
+#[test]
+fn a_start_hook_that_waits_for_an_index_does_not_hold_up_the_sweep() {
+    let mut scene = Scene::new();
+    let key = scene.world.join(A, A);
+    scene.world.call(key, "breed", &[Value::Int(600)]).unwrap();
+    scene.add(&format!(
+        "{TENFOLD} export const count = onZoneStart((ctx) => {{
+           if (ctx.get(hero, {key})) ctx.update(hero, {key}, {{ gold: ctx.find(hero, 'gold', 10).length }});
+         }});"
+    ));
+    scene.world.wait(4);
+    scene.assert_gives(A, key, "gold", "601");
+}
+
+#[test]
+fn a_row_whose_migration_fails_is_kept_unread_and_its_timer_waits_for_the_correction() {
+    for (body, why) in [
+        ("{ throw new Error('odd'); }", "index.ts:23: odd"),
+        ("{ gold: 5; }", "must return the columns"),
+        ("({ gold: Date.now() % 9 })", "must be pure"),
+        ("({ gold: Math.round(Math.random()) })", "must be pure"),
+        ("({ gold: -1 })", "must be an integer"),
+        ("({ at: { x: 0, y: 0 } })", "key or its place"),
+        ("({ note: 'x'.repeat(65530) })", "at most 65536 bytes"),
+        ("({ note: 'a' }), { keeps: ['note'] }", "which it `keeps`"),
+        ("{ for (;;); }", "too many steps"),
+    ] {
+        let mut scene = Scene::new();
+        let [key, doomed] = [(); 2].map(|()| scene.world.join(A, A));
+        scene.world.call(key, "wind", &[]).unwrap();
+        let before = scene.world.find(player(key));
+        scene.add(&format!("export const tenfold = migrate(hero, (row) => {body});"));
+        scene.world.wait(3);
+        assert_eq!(scene.world.find(player(key)), before);
+        let progress = scene.world.zone(A).writer.migration_progress().unwrap().1.remove(0);
+        assert!(progress.failed == 2 && progress.failure.as_ref().unwrap().1.contains(why), "{progress:?}");
+        for (name, args) in [("gold", &[][..]), ("rich", &[]), ("pay", &[Value::Int(1)])] {
+            assert!(scene.world.call(key, name, args).unwrap_err().contains("its migration fails"), "{body}");
+        }
+        scene.world.call(doomed, "quit", &[]).unwrap();
+        scene.add(TENFOLD);
+        scene.world.wait(40);
+        scene.assert_gives(A, key, "gold", "11");
+    }
+}
+
+#[test]
+fn a_row_that_needs_a_removed_migration_fails_until_that_is_exported_again() {
+    let mut scene = Scene::new();
+    let key = scene.world.join(A, A);
+    scene.add(TENFOLD);
+    scene.add("");
+    scene.world.wait(1);
+    assert!(scene.world.call(key, "gold", &[]).is_err());
+    for source in [TENFOLD, "", TENFOLD] {
+        scene.add(source);
+        scene.world.wait(1);
+        scene.assert_gives(A, key, "gold", "10");
+    }
+}
+
+#[test]
+fn a_dropped_columns_values_are_erased_and_no_update_takes_its_cell_away() {
+    let mut scene = Scene::new();
+    scene.publish(&FIRST.replace(r#"default("")"#, r#"default("secret")"#), &[]);
+    let [key, _] = [(); 2].map(|()| scene.world.join(A, A));
+    let columns = scene.world.find(player(key)).unwrap().1.view().columns();
+    scene.publish(&FIRST.replace(r#", note: t.string().default("")"#, ""), &["hero.note"]);
+    scene.ask(A, key, "respawn", &[]);
+    scene.world.wait(1);
+    for (_, _, cells) in scene.world.rows() {
+        assert!(!format!("{cells:?}").contains("secret") && cells.view().columns() & columns == columns);
+    }
+}
+
+#[test]
+fn a_dropped_tables_rows_are_deleted_and_a_new_table_of_its_name_is_empty() {
+    let adopt =
+        "export const adopt = call(hero, {}, (ctx) => { ctx.insert(pet, { at: { owner: ctx.key } }); });
+        export const pets = call(hero, {}, (ctx) => `${ctx.all(pet).length}`);";
+    let mut scene = Scene::new();
+    scene.add(adopt);
+    let [stays, leaves] = [(); 2].map(|()| scene.world.join(A, A));
+    [stays, leaves].into_iter().for_each(|key| _ = scene.world.call(key, "adopt", &[]).unwrap());
+    scene.ask(A, leaves, "move", &[middle(B)]);
+    scene.publish(&FIRST.replace("export const pet", "const pet"), &["pet"]);
+    scene.add(adopt);
+    scene.assert_gives(A, stays, "pets", "0");
+    scene.world.wait(2);
+    assert_eq!(scene.world.rows().len(), 2);
+}

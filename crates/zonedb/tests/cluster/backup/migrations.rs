@@ -1,0 +1,136 @@
+//! A migration on real processes, while rows cross borders, a writer is killed, and the world is restored.
+
+use super::games::rows;
+use super::{Store, backed_up_past, now, stderr_of_failure, stdout};
+use crate::harness::{Cluster, Shape, eventually, take_turn};
+use serde_json::{Value as Json, json};
+use std::process::Output;
+use zonedb_model::{Key, ShardId};
+use zonedb_script::Sources;
+
+/// Each of the 2,000 mobs changes zones every two seconds, and carries a coin that no run writes.
+const FIRST: &str = r#"import { call, everyRow, migrate, onZoneStart, t, table } from "zonedb";
+export const mob = table({ id: t.key(), at: t.position(), name: t.string(), xp: t.u32(), rank: t.string() });
+export const coin = table({ id: t.key(), at: t.owner(mob), worth: t.u32().default(1) });
+export const purse = table({ id: t.key(), calls: t.u32() });
+export const spawn = onZoneStart((ctx) => {
+  for (let count = 0; count < 500; count++) {
+    const owner = ctx.insert(mob, { at: ctx.zone.centre, name: "Grey Wolf", xp: 5, rank: count ? "3" : "three" });
+    ctx.insert(coin, { at: { owner } });
+  }
+});
+export const roam = everyRow(mob, 2000, (ctx, { id, at }) => ctx.update(mob, id, { at: { x: at.y, y: 200 - at.x } }));
+export const tally = call(purse, {}, (ctx) => {
+  const calls = (ctx.get(purse, ctx.key) ?? ctx.get(purse, ctx.insert(purse, { id: ctx.key, calls: 0 }))).calls + 1;
+  ctx.update(purse, ctx.key, { calls });
+  return calls;
+});
+"#;
+
+/// Renames the table and a column, widens one, retypes one, and splits one that it drops.
+async fn publish(cluster: &Cluster, rank: &str, flags: &[&str]) -> Output {
+    let columns = r#"first: t.string().default(""), last: t.string().default(""), fame: t.float().was("xp"),
+        rank: t.u8().default(0) }).was("mob");"#;
+    let migrations = format!(
+        r#"export const split = migrate(beast, (old) => {{
+          const [first, last] = old.name.split(" ");
+          return {{ first, last, fame: old.xp + 0.5, rank: {rank} }};
+        }});
+        export const inflate = migrate(coin, (old) => ({{ worth: old.worth * 10 }}));"#
+    );
+    let source =
+        FIRST.replace("mob", "beast").replace("name: t.string(), xp: t.u32(), rank: t.string() });", columns);
+    std::fs::write(
+        cluster.folder().join("index.ts"),
+        source + if rank.is_empty() { "" } else { &migrations },
+    )
+    .unwrap();
+    cluster.cli(&[&["publish"], flags].concat()).await
+}
+
+/// Waits until every row has been tried, and so many have failed.
+async fn until_failed(cluster: &Cluster, count: u64) {
+    let is_over = async || {
+        let status =
+            cluster.operator.status().await.ok().filter(|it| it.uncounted_in_migrations().is_empty())?;
+        let left = status.migrations().iter().fold((0, 0), |sum, it| (sum.0 + it.waiting, sum.1 + it.failed));
+        (left == (0, count)).then_some(())
+    };
+    eventually("the migration", is_over).await;
+}
+
+async fn assert_migrated_once(cluster: &Cluster) {
+    until_failed(cluster, 0).await;
+    let (beasts, coins) = (rows(cluster, "beast").await, rows(cluster, "coin").await);
+    let values = |row: &Json| json!([row["first"], row["last"], row["fame"], row["rank"]]);
+    assert_eq!(Vec::from_iter(beasts.iter().map(values)), vec![json!(["Grey", "Wolf", 5.5, 3]); 2000]);
+    assert_eq!(Vec::from_iter(coins.iter().map(|row| row["worth"].as_u64())), [Some(10); 2000]);
+    // An export would have migrated any row that was missed.
+    let map = cluster.operator.latest_map().await.unwrap();
+    for shard in map.shards() {
+        let is_behind = |row: &zonedb_model::Row| {
+            map.game.schema.evolution(row.id.table()).is_some_and(|it| it.is_behind(&row.cells))
+        };
+        eventually("the stored rows", async || {
+            (!cluster.rows(shard).await.iter().any(is_behind)).then_some(())
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_row_is_missed_or_migrated_twice_through_crossings_a_failover_and_a_restore() {
+    let _turn = take_turn().await;
+    let game = Some(zonedb_script::compile(&Sources::single(FIRST), None).unwrap());
+    let (mut old, store) =
+        (Cluster::start_out_of_turn(Shape { game, ..Shape::default() }).await, Store::in_folder());
+    eventually("the mobs", async || (rows(&old, "coin").await.len() == 2000).then_some(())).await;
+    let mut agent = store.agent(&old);
+    agent.start();
+    let client = old.client(Key(1)).await;
+    let calling = tokio::spawn(async move {
+        let mut last = 0;
+        loop {
+            if let Ok(done) = client.call("tally", json!({})).await {
+                assert!(std::mem::replace(&mut last, done.value.as_int().unwrap()) < last);
+            }
+        }
+    });
+
+    let faulty = "Number(old.rank)";
+    assert!(stderr_of_failure(publish(&old, faulty, &[]).await).contains("--drop beast.name"));
+    stdout(publish(&old, faulty, &["--drop", "beast.name"]).await);
+    let writer = old.writer(ShardId(0)).await;
+    old.nodes[writer].kill();
+    old.nodes[writer].start();
+    until_failed(&old, 4).await;
+    let says_so = async || {
+        let status = old.cli(&["status", "--check"]).await;
+        let text = String::from_utf8([status.stdout, status.stderr].concat()).unwrap();
+        let parts = [
+            "beast: 0 rows to go, 4 failed",
+            "`rank` of `beast` must be",
+            "4 rows of `beast` cannot be migrated",
+        ];
+        parts.iter().all(|part| text.contains(part)).then_some(())
+    };
+    eventually("the status to show the failures", says_so).await;
+    assert!(stderr_of_failure(publish(&old, "", &[]).await).contains("may still need the migration"));
+    assert!(stderr_of_failure(old.cli(&["export", "partial"]).await).contains("lacks 4 rows"));
+    let kept = std::fs::read_to_string(old.folder().join("partial/unmigrated.ndjson")).unwrap();
+    assert_eq!(kept.matches(r#""rank":"three""#).count(), 4);
+    backed_up_past(&old, now()).await;
+    agent.kill();
+
+    let corrected = "Number(old.rank) || 3";
+    stdout(publish(&old, corrected, &[]).await);
+    assert_migrated_once(&old).await;
+    calling.abort();
+    assert!(calling.await.unwrap_err().is_cancelled());
+    drop(old);
+
+    let (new, _) = store.restore(Shape::default(), &[]).await;
+    until_failed(&new, 4).await;
+    stdout(publish(&new, corrected, &[]).await);
+    assert_migrated_once(&new).await;
+}

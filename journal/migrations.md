@@ -1,0 +1,59 @@
+# Migrations while players play
+
+## The problem
+
+A publish could only add. A trial of an RPG found every rename, retype and drop refused, and dead columns counting against the limit of 63. Its only way to backfill,
+`onZoneStart`, missed 1 to 8 moving rows in 15 of 20 publishes, in silence. No zone can know that it has seen all its rows, since one may be in any queue. So the row must know.
+
+## Where a row keeps its count
+
+| Option | Verdict |
+|---|---|
+| In the row's metadata, beside its timers | Mirrors, border copies, shared tables' copies and logs carry only cells, so each would need a new field |
+| A field of `Row` | Every game would pay for it in every log and message |
+| A hidden column | A full table that drops one column could then add none. Nor could a reader tell the count from a dropped column's old integer |
+| **A prefix of one cell's value** | Chosen. It has a tag of its own, which decoders reach only on their slow path. It takes an unused id while there is one, and otherwise shares a column's |
+
+The first three were reasoned about and not built. A mark takes 3 bytes in a row of a table that has had a revision, and nothing elsewhere. Other games pay one test of an `Option` at each read and two at each write.
+
+## What needs no rewrite
+
+Ids stay through a rename. `Field::default` has always meant what an absent cell stands for, so it stays too, and a changed default is only what new rows are given. Indexes, filters and orders
+already compared integers and floats by value, so a float column simply admits integers.
+
+## Never reading an old row
+
+| Option | Verdict |
+|---|---|
+| Stop the zone until it has migrated | A zone of a million rows would stop for seconds, and a neighbour's copy would still be old |
+| End a run at an old row, migrate that, and run again | Quadratic for a run that gets rows one by one, and a run that picks rows at random might never end |
+| **The runtime migrates each row as it hands it over** | Chosen. The function is pure, so it may run for any number of reads. It has its own steps, so a search that fitted the budget still fits |
+
+An index has stored values, and the function may change any. A search by an index migrates the zone's remaining rows itself if they are at most 256, and otherwise waits. In the run below such a call
+was refused after 1.5 s. That led to `keeps`, by which a migration promises to leave a column alone. It is not the default, because a broken promise makes rows unreadable, and a wait does not.
+
+A row whose migration throws could have been left out of searches. A game would then count an inventory wrongly, in silence. So the run fails, and whatever can wait does.
+
+## Queries
+
+Gateways run no script, and translating mirrors and their histories would have touched every hot path. So queries see stored rows, and the rewrite is an update. That is safe while an id keeps its meaning,
+so a retyped column takes a new id, and ids that were never used go first. For a reused id the plan gets a filter on the mark. Waiting until the drop has finished everywhere would not do: a mirror may lag,
+and a stopped zone may hold a row in transit.
+
+Mirrors assume that no update takes a cell away, so a dropped cell becomes a null, of one byte.
+
+## Numbers
+
+A million rows had a name split in two and a number doubled, on 3 nodes and a gateway that shared 9 cores with 8 Python clients, with the data in `/dev/shm`. Other cores were busy with builds.
+
+| Zones | Time | p99 of calls before | During | Slowest |
+|---|---|---|---|---|
+| 64 | 6.1 s | 15 ms | 53 ms | 114 ms |
+| 1 | 19.9 s | 17 ms | 29 ms | 134 ms |
+
+On the shared disk they took 3.6 s at a p99 of 72 ms, and 19.0 s at 40 ms. Each figure is one run. A writer lists its old rows in one pass, which is probably the slowest call of the single zone.
+
+## What went wrong
+
+The runtime at first left marking to the shard. A row that it had migrated for an index came back from the search unmarked, and was migrated again for the same read. A unit test found that, and the
+simulator's game, which had only counted those rows, now inspects them too.
