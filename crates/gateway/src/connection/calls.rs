@@ -6,7 +6,6 @@ use crate::allowance::Allowance;
 use crate::context::{Context, Services};
 use crate::rates::CALLS_AT_ONCE;
 use crate::router::{Finished, Refusal, RouteHint, Router};
-use std::cmp::Reverse;
 use std::time::Duration;
 use zonedb_format::request::{self, Ask, Function, Limit, Outcome, RowsSent};
 use zonedb_model::access::Claims;
@@ -17,10 +16,6 @@ use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
 const BORN_AHEAD_LIMIT: Duration = Duration::from_secs(30);
 /// Further answers do not wait for the connection's turn.
 const WAITING_ANSWERS_MAX: usize = 64;
-/// An answer waits this long for a frame that is overdue.
-const FRAME_SLACK: Duration = Duration::from_millis(4);
-/// No answer waits for longer than this, by when an edge would spend a packet on a heartbeat anyway.
-const ANSWER_WAIT_MAX: Duration = Duration::from_millis(350);
 
 pub struct Calls {
     last_number: u64,
@@ -33,8 +28,6 @@ pub struct Calls {
     reserved: usize,
     /// Those that wait for the connection's next turn.
     answers: Vec<(u64, Answer)>,
-    /// When they go even if that has not come.
-    answers_due: Option<Moment>,
 }
 
 impl Calls {
@@ -48,7 +41,6 @@ impl Calls {
             allowance,
             reserved: 0,
             answers: Vec::new(),
-            answers_due: None,
         }
     }
 }
@@ -106,7 +98,7 @@ impl Connection {
         let (row, objection) = match admitted {
             Ok(admitted) => admitted,
             Err(error) => {
-                self.answer(cx, call.number, cx.now, Answer::Refused(error));
+                self.answer(cx, call.number, Answer::Refused(error));
                 return Ok(());
             }
         };
@@ -119,7 +111,7 @@ impl Connection {
     /// Looks for the first answer of a call that has been refused here, for as long as a call that may have run is tried.
     pub fn look_up(&mut self, cx: &mut Context, services: &mut Services, mut call: Call) {
         let Some(row) = into_inquiry(cx, self.caller, &mut call) else {
-            return self.answer(cx, call.number, cx.now, Answer::Unknown);
+            return self.answer(cx, call.number, Answer::Unknown);
         };
         let call = self.take_up(cx, row, call, true);
         services.router.start_lookup(cx, self.client, call);
@@ -255,42 +247,29 @@ impl Connection {
         if let Some(answer) = answer_to(result) {
             self.calls.unanswered -= 1;
             cx.metrics.answers += 1;
-            self.answer(cx, call.number, began, answer);
+            self.answer(cx, call.number, answer);
         }
     }
 
-    fn answer(&mut self, cx: &mut Context, number: u64, came: Moment, answer: Answer) {
-        // In a flood most answers are refusals, and a write for each would take the time that frames need.
-        let is_shed = matches!(&answer, Answer::Refused(why) if why.code == ErrorCode::Overloaded);
+    fn answer(&mut self, cx: &mut Context, number: u64, answer: Answer) {
         if let Some((shard, position)) = answer.position() {
             self.stream.note_answer(shard, position);
         }
         cx.metrics.refusals += u64::from(matches!(answer, Answer::Refused(_)));
-        let latest = cx.now + ANSWER_WAIT_MAX;
-        let frame = if is_shed { Some(latest) } else { self.pace.frame_to_answer_with(came, cx.now) };
-        if cx.config.answers_wait {
+        let may_wait = match &answer {
+            // In a flood most answers are these, and a write for each would take the time that frames need. Other
+            // refusals have a deadline (C8).
+            Answer::Refused(why) => why.code == ErrorCode::Overloaded,
+            _ => self.pace.answers_wait,
+        };
+        if cx.config.answers_wait || may_wait && self.calls.answers.len() < WAITING_ANSWERS_MAX {
             self.calls.answers.push((number, answer));
-        } else if let Some(frame) = frame.filter(|_| self.calls.answers.len() < WAITING_ANSWERS_MAX) {
-            self.calls.answers.push((number, answer));
-            let due = frame.min(latest) + FRAME_SLACK;
-            if self.calls.answers_due.is_none_or(|others| due < others) {
-                self.calls.answers_due = Some(due);
-                cx.scheduler.answer_deadlines.push(Reverse((due, self.client)));
-            }
         } else {
             cx.effects.tell(self.id, ServerMessage::Answer { number, answer });
         }
     }
 
-    /// Tells the answers whose frame has not come in time.
-    pub fn tell_overdue_answers(&mut self, cx: &mut Context) {
-        if self.calls.answers_due.is_some_and(|due| due <= cx.now) {
-            self.tell_answers(cx);
-        }
-    }
-
     pub fn tell_answers(&mut self, cx: &mut Context) {
-        self.calls.answers_due = None;
         for (number, answer) in self.calls.answers.drain(..) {
             cx.effects.tell(self.id, ServerMessage::Answer { number, answer });
         }

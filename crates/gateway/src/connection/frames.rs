@@ -3,9 +3,7 @@
 use super::{Connection, Farewell, SEARCHES_AT_ONCE};
 use crate::context::{Context, Services};
 use crate::feeds::Feeds;
-use crate::scheduler::Lane;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::request::Ask;
@@ -41,8 +39,8 @@ pub struct Pace {
     is_ahead_of_client: bool,
     /// Its last frame had no room for all that there was, or it was blocked at its last turn.
     is_owed_turn: bool,
-    /// See `Lane::answers_wait`. It is empty if the last round had no frame for the client.
-    answers_wait: Range<Moment>,
+    /// The client calls often and had a frame in the last round, so its answers can share the next one's packet.
+    pub answers_wait: bool,
     /// From a snapshot until the client has caught up with what happened while it was being sent.
     pins_history: bool,
     /// The shard that a frame is waiting for, since when, and how far its mirror was then.
@@ -64,7 +62,7 @@ impl Pace {
             next_upkeep: now + UPKEEP_EVERY,
             is_ahead_of_client: false,
             is_owed_turn: false,
-            answers_wait: Range::default(),
+            answers_wait: false,
             pins_history: false,
             waiting: None,
             row_transfer_via: None,
@@ -72,11 +70,6 @@ impl Pace {
             is_catching_up: false,
             stalled: Vec::new(),
         }
-    }
-
-    /// When the client's next frame should come, if the answer to a call that came at `came` can wait for it.
-    pub fn frame_to_answer_with(&self, came: Moment, now: Moment) -> Option<Moment> {
-        (self.answers_wait.start <= came && now < self.answers_wait.end).then_some(self.answers_wait.end)
     }
 
     fn note_asked(&mut self, shard: ShardId, feed_filter: FeedFilter) {
@@ -114,16 +107,15 @@ impl Connection {
         &mut self,
         cx: &mut Context,
         services: &mut Services,
-        lane: &Lane,
+        calls_often: bool,
     ) -> Result<(), Farewell> {
         if !self.is_welcomed() {
-            self.standing.note_served(cx.now, &cx.config);
+            self.standing.note_served(cx.now);
             return self.welcome_if_due(cx, services);
         }
         let frames = cx.metrics.frames;
         self.take_short_turn(cx, services)?;
-        let has_frames = cx.metrics.frames > frames || self.is_postponed;
-        self.pace.answers_wait = if has_frames { lane.answers_wait.clone() } else { Range::default() };
+        self.pace.answers_wait = calls_often && (cx.metrics.frames > frames || self.is_postponed);
         Ok(())
     }
 
@@ -165,7 +157,7 @@ impl Connection {
     /// A client is not late while it waits for its own socket, a shard or a snapshot: refusing its calls would not help.
     fn note_whether_served(&mut self, cx: &Context) {
         if !(self.wants_turn || self.is_postponed) || self.stream.is_starting() {
-            self.standing.note_served(cx.now, &cx.config);
+            self.standing.note_served(cx.now);
         }
     }
 

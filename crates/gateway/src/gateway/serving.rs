@@ -17,9 +17,6 @@ impl Gateway {
         let (now, mut spent) = (self.cx.now, Duration::ZERO);
         // Answers may be waiting for their clients' turns.
         let news = feeds_version + self.cx.metrics.answers + self.cx.metrics.refusals;
-        while let Some(client) = self.cx.scheduler.next_with_overdue_answers(now) {
-            self.clients.get(client).into_iter().for_each(|it| it.tell_overdue_answers(&mut self.cx));
-        }
         // The room that an edge has made goes to those who have waited for it.
         for _ in 0..self.cx.config.lane_connections {
             let Some(client) = self.cx.edges.next_overdue() else { break };
@@ -63,7 +60,9 @@ impl Gateway {
             }
             self.clients.prefetch_turns(|ahead| self.cx.scheduler.client_at(line, place + ahead));
             let client = self.cx.scheduler.client_at(line, place).expect("a lane is within its sweep");
-            spent += self.with(client, |connection, cx, services| connection.on_sweep(cx, services, lane));
+            spent += self.with(client, |connection, cx, services| {
+                connection.on_sweep(cx, services, line.is_fast_sweep())
+            });
             if lane.is_surveyed {
                 let found = self.clients.get(client).map(|connection| {
                     connection.standing.zone = connection.zone();

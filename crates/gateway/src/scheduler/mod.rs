@@ -8,7 +8,8 @@
 //!
 //! The lines that have work share the thread by fair queuing, first between the two classes and then within each. A sweep
 //! that gets too little time takes longer over a round, and so makes fewer frames for each second of play. If that is
-//! not enough, clients whose frames are late are refused calls. No rule keeps a setting that an overload could leave wrong.
+//! not enough, a client whose frames are late may make only one call for each frame. That bounds the work of a round however
+//! long the last one took, and keeps no setting that an overload could leave wrong.
 
 mod load;
 mod sweep;
@@ -28,14 +29,8 @@ use zonedb_model::{Key, Moment, ShardId, rare};
 
 /// A client is late if it has waited this much longer than the longest tick for a frame that brings it up to date.
 const LATE_AFTER: Duration = Duration::from_millis(200);
-/// Frames that are longer than this are no cheaper for each second of play, so only refusals can then help.
-const LATENESS_MAX: Duration = Duration::from_millis(900);
-/// A late client may make this many calls in a row, since players' calls come unevenly.
-const LATE_CALLS_AT_ONCE: u32 = 4;
-/// A wave of newcomers lasts while the connections exceed their recent average by this factor.
-const WAVE_GROWTH: f64 = 1.04;
-/// A wave passes by itself, so no client counts as later than this in one. That leaves ordinary players all their calls.
-const WAVE_LATENESS_MAX: Duration = Duration::from_millis(250);
+/// A client may be this many calls ahead of its frames, since players' calls come unevenly.
+const CALLS_AHEAD_MAX: u8 = 4;
 /// A connection that gets no changes lengthens the tick by this part of what another does. It still has its turn.
 const IDLE_CONNECTION_WEIGHT: f64 = 0.1;
 /// A late client's turn in a sweep grows by one entitlement for each time that it is this late, up to so many slices.
@@ -72,30 +67,13 @@ pub struct Standing {
     pub is_queued: bool,
     /// When the gateway last owed it no work.
     served_at: Moment,
-    /// A moving average of how late its last few frames were.
-    usual_lateness: Duration,
-    /// When the last call that it made while it was late was due.
-    last_late_call: Moment,
+    /// Each call that is taken adds one, and each turn that brings the client up to date removes one.
+    calls_ahead: u8,
     surveyed_at: Moment,
     calls_since_survey: u32,
 }
 
 impl Standing {
-    /// Whether a client that is so late may call now. Its calls must on average keep a gap that grows from half
-    /// of its lateness, and is endless at `LATENESS_MAX`.
-    fn take_late_call(&mut self, now: Moment, lateness: Duration) -> bool {
-        if lateness >= LATENESS_MAX {
-            return false;
-        }
-        let gap = (lateness / 2).mul_f64(LATENESS_MAX.div_duration_f64(LATENESS_MAX - lateness));
-        let saved = gap * (LATE_CALLS_AT_ONCE - 1);
-        let due = (self.last_late_call + gap).max(Moment(now.0.saturating_sub(saved.as_micros() as u64)));
-        if due <= now {
-            self.last_late_call = due;
-        }
-        due <= now
-    }
-
     /// Its calls a second since this last gave a figure, unless that was too recent to tell.
     fn take_call_rate(&mut self, now: Moment) -> Option<f64> {
         (now - self.surveyed_at >= sweep::SURVEY_EVERY / 2).then(|| {
@@ -105,14 +83,12 @@ impl Standing {
     }
 
     fn lateness(&self, now: Moment, config: &Config) -> Duration {
-        (now - (self.served_at + config.longest_tick)).max(self.usual_lateness)
+        now - (self.served_at + config.longest_tick)
     }
 
     /// Notes that the client is up to date, or waits for something other than the gateway's time.
-    pub fn note_served(&mut self, now: Moment, config: &Config) {
-        let lateness = now - (self.served_at + config.longest_tick);
-        self.usual_lateness = (self.usual_lateness + lateness) / 2;
-        self.served_at = now;
+    pub fn note_served(&mut self, now: Moment) {
+        (self.served_at, self.calls_ahead) = (now, self.calls_ahead.saturating_sub(1));
     }
 }
 
@@ -131,6 +107,13 @@ enum LineKind {
     FastSweep,
     Queue,
     HeavyQueue,
+}
+
+impl Line {
+    /// Whether it is the sweep of the players who call often.
+    pub fn is_fast_sweep(self) -> bool {
+        self.kind == LineKind::FastSweep
+    }
 }
 
 /// The next piece of work of a line.
@@ -204,11 +187,6 @@ pub struct Scheduler {
     pub frames_with_changes: u32,
     /// The recent peak of such frames in one round.
     active_connections: f64,
-    /// A moving average of the connections, which follows any fall at once.
-    settled_connections: f64,
-    is_wave: bool,
-    /// When connections' waiting answers must go. Most will have gone with a frame by then.
-    pub answer_deadlines: BinaryHeap<Reverse<(Moment, ClientId)>>,
     pub load: Load,
 }
 
@@ -231,9 +209,6 @@ impl Scheduler {
             last_upkeep: Moment(0),
             frames_with_changes: 0,
             active_connections: 0.0,
-            settled_connections: 0.0,
-            is_wave: false,
-            answer_deadlines: BinaryHeap::new(),
             load,
         }
     }
@@ -242,8 +217,6 @@ impl Scheduler {
     pub fn upkeep(&mut self, now: Moment, connections: usize, config: &Config) {
         let span = (now - std::mem::replace(&mut self.last_upkeep, now)).max(Duration::from_millis(1));
         let (all, kept) = (connections as f64, 1.0 - span.div_duration_f64(WINDOW).min(1.0));
-        self.settled_connections = all - (all - self.settled_connections).max(0.0) * kept;
-        self.is_wave = all > self.settled_connections * WAVE_GROWTH;
         let frames = f64::from(std::mem::take(&mut self.frames_with_changes));
         let active = (frames * self.round(now).div_duration_f64(span)).max(self.active_connections * kept);
         self.active_connections = active.clamp(all * IDLE_CONNECTION_WEIGHT, all);
@@ -276,16 +249,9 @@ impl Scheduler {
         Standing { identity, is_guest, served_at: now, surveyed_at: now, ..Standing::default() }
     }
 
-    /// When some line next has work, or answers are due. `news` changes whenever a sweep may find something to send.
+    /// When some line next has work. `news` changes whenever a sweep may find something to send.
     pub fn due(&self, news: u64) -> Option<Moment> {
-        let answers = self.answer_deadlines.peek().map(|Reverse((due, _))| *due);
-        self.classes.iter().flat_map(|class| class.due(news)).flatten().chain(answers).min()
-    }
-
-    /// The next connection whose answers may have waited for too long.
-    pub fn next_with_overdue_answers(&mut self, now: Moment) -> Option<ClientId> {
-        self.answer_deadlines.peek().filter(|Reverse((due, _))| *due <= now)?;
-        self.answer_deadlines.pop().map(|Reverse((_, client))| client)
+        self.classes.iter().flat_map(|class| class.due(news)).flatten().min()
     }
 
     /// Takes the next task that is due. Call `finish` once it is done.
@@ -339,7 +305,7 @@ impl Scheduler {
     /// Takes what a lane's survey has found of one connection: its `place_in_sweep`, or that it has closed.
     pub fn survey(&mut self, now: Moment, line: Line, place: usize, found: Option<(u64, &mut Standing)>) {
         let [slow, fast] = &mut self.classes[usize::from(line.is_guest)].sweeps;
-        let is_fast = line.kind == LineKind::FastSweep;
+        let is_fast = line.is_fast_sweep();
         let (own, other) = if is_fast { (fast, slow) } else { (slow, fast) };
         let found = found.map(|(rank, standing)| (rank, standing.take_call_rate(now)));
         own.survey(place, found, is_fast, other);
@@ -402,20 +368,14 @@ impl Scheduler {
 
     /// Whether a connection's frames are prompt enough for it to make another call.
     ///
-    /// Calls are what make frames. The later those are, the fewer calls are let in, until the two are in balance.
+    /// Calls are what make frames long. The rule goes by each client's own last frame and never by the last round, so
+    /// at any moment the same part of the clients may call, and the load does not swing.
     #[inline]
     pub fn admits_call(&mut self, now: Moment, standing: &mut Standing, config: &Config) -> bool {
         standing.calls_since_survey = standing.calls_since_survey.saturating_add(1);
         let is_spare = self.spare_calls.take(now);
         self.spare_ran_out = if is_spare { self.spare_ran_out } else { Some(now) };
-        // A client that has just had its turn in a long round will be late for its next.
-        let [slow, fast] = &self.classes[usize::from(standing.is_guest)].sweeps;
-        let round_lateness = slow.round(now).max(fast.round(now)).saturating_sub(config.longest_tick);
-        let mut lateness = standing.lateness(now, config).max(round_lateness);
-        if self.is_wave && round_lateness < LATENESS_MAX {
-            lateness = lateness.min(WAVE_LATENESS_MAX);
-        }
-        let is_due = lateness <= LATE_AFTER || standing.take_late_call(now, lateness);
+        let is_due = standing.calls_ahead < CALLS_AHEAD_MAX || standing.lateness(now, config) <= LATE_AFTER;
         let is_shut = self.has_refused && Bug::AdmissionStaysClosed.is_planted();
         if is_shut || !(is_due || is_spare) {
             rare!("gateway: a call was refused because its client's frames were late");
@@ -423,6 +383,7 @@ impl Scheduler {
             self.load.note_flood();
             return false;
         }
+        standing.calls_ahead = CALLS_AHEAD_MAX.min(standing.calls_ahead + 1);
         true
     }
 

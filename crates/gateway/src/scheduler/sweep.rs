@@ -3,7 +3,6 @@
 //! A *round* serves each lane once, and the lanes are spread evenly over one *tick*, so the work is smooth and each frame
 //! ends at the latest position there is. Neighbours in the world share a lane, and so share what their frames read.
 
-use super::LATE_AFTER;
 use crate::Config;
 use crate::connection::ClientId;
 use std::ops::Range;
@@ -14,8 +13,6 @@ use zonedb_model::{Moment, Point, ShardId};
 pub const FAST_TICK: Duration = Duration::from_millis(33);
 /// A player joins the fast sweep at the higher of these numbers of calls a second, and leaves it below the lower.
 const FAST_CALLS_A_SECOND: Range<f64> = 5.0..8.0;
-/// An answer waits for its client's next frame, and so saves a packet, if that is due this soon after the call came.
-const ANSWER_WITHIN: Duration = Duration::from_millis(30);
 /// Even with nothing new, a round begins this often, for timeouts.
 const IDLE_TICK: Duration = Duration::from_millis(100);
 /// How often a round notes where each client is and how often it calls. The sweep is sorted after that round.
@@ -29,8 +26,6 @@ pub struct Lane {
     pub places: Range<usize>,
     /// Whether to call `Scheduler::survey` for each place.
     pub is_surveyed: bool,
-    /// A call that both comes and is answered in this time can be answered with its client's next frame.
-    pub answers_wait: Range<Moment>,
 }
 
 #[derive(Default)]
@@ -85,16 +80,7 @@ impl Sweep {
         if places.end == self.order.len() {
             (self.next, self.last_round) = (0, self.due.max(now) - self.began.0);
         }
-        let answers_wait = match self.round(now).max(tick) {
-            // A slow caller has about one answer a round, so its waiting would save little.
-            round if tick <= FAST_TICK && round > config.longest_tick + LATE_AFTER => {
-                Moment(0)..Moment(u64::MAX)
-            }
-            // The sorting that follows a survey can put a client anywhere in the next round.
-            _ if self.is_survey => Range::default(),
-            round => now + round.saturating_sub(ANSWER_WITHIN)..now + round,
-        };
-        Lane { places, is_surveyed: self.is_survey, answers_wait }
+        Lane { places, is_surveyed: self.is_survey }
     }
 
     /// Makes the rest of the last lane, from `place` on, the next one, and due at once.

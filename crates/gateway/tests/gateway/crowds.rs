@@ -394,13 +394,13 @@ fn the_tick_follows_how_often_players_call_and_not_how_idle_the_gateway_is() {
 }
 
 #[test]
-fn an_answer_waits_for_a_frame_that_is_due_soon_and_for_no_other() {
+fn only_the_answers_of_players_who_call_often_wait_for_a_frame() {
     let mut crowd = Crowd::new();
-    for (step_every_ms, lone_percent_max) in [(600, 65), (50, 15)] {
+    for (step_every_ms, lone_percent_max, wait_ms_max) in [(600, 100, 1), (50, 15, 40)] {
         crowd.measure(step_every_ms, 1, 0);
         let (calls, _) = crowd.measure(step_every_ms, 1, 0);
         assert!(crowd.lone_answers * 100 <= calls * lone_percent_max, "{} of {calls}", crowd.lone_answers);
-        assert!(crowd.longest_answer < Duration::from_millis(40), "{:?}", crowd.longest_answer);
+        assert!(crowd.longest_answer < Duration::from_millis(wait_ms_max), "{:?}", crowd.longest_answer);
     }
 }
 
@@ -414,6 +414,23 @@ fn a_flood_is_refused_before_streams_fall_behind_and_leaves_no_trace() {
     assert!(crowd.lone_answers < calls / 5, "{} packets for {calls} answers", crowd.lone_answers);
     let (_, delay) = crowd.measure(600, 3, 2);
     assert!(delay < Duration::from_millis(144) && crowd.refusals == 0, "{delay:?}");
+}
+
+/// edges-21. All calls were refused after a long round and taken after a short one, which made the next one long.
+#[test]
+fn an_overloaded_gateway_takes_calls_at_a_steady_rate() {
+    for (step_every_ms, slowness) in [(50, 16), (300, 48)] {
+        let mut crowd = Crowd::configured(Kind::Walkers, |config| config.least_calls_a_second = 1);
+        crowd.measure(step_every_ms, 4, slowness);
+        let taken = Vec::from_iter((0..12).map(|_| {
+            let before = crowd.calls - crowd.refusals;
+            crowd.play(Duration::from_millis(500), slowness);
+            crowd.calls - crowd.refusals - before
+        }));
+        let (least, most) = (taken.iter().min().unwrap(), taken.iter().max().unwrap());
+        println!("{taken:?} {} {:?}", crowd.refusals, crowd.longest_delay());
+        assert!(crowd.refusals > 0 && 2 * least > *most, "{taken:?}");
+    }
 }
 
 #[test]
