@@ -34,7 +34,7 @@ pub struct Config {
     pub presences_owed: usize,
     /// How many connections are served together, from the same positions, so that they share what they have in common.
     pub lane_connections: usize,
-    /// However late frames are, this many calls a second are taken, and five times as many at once.
+    /// No call is refused for late frames while no more than this many come in a second, or five times as many at once.
     pub least_calls_a_second: u32,
     /// Long work, such as a snapshot, is done in slices of about this much, with live frames in between.
     pub slice: Duration,

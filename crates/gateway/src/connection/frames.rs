@@ -110,7 +110,7 @@ impl Connection {
         calls_often: bool,
     ) -> Result<(), Farewell> {
         if !self.is_welcomed() {
-            self.standing.note_served(cx.now);
+            self.standing.note_served(cx.now, &cx.config);
             return self.welcome_if_due(cx, services);
         }
         let frames = cx.metrics.frames;
@@ -157,7 +157,7 @@ impl Connection {
     /// A client is not late while it waits for its own socket, a shard or a snapshot: refusing its calls would not help.
     fn note_whether_served(&mut self, cx: &Context) {
         if !(self.wants_turn || self.is_postponed) || self.stream.is_starting() {
-            self.standing.note_served(cx.now);
+            self.standing.note_served(cx.now, &cx.config);
         }
     }
 

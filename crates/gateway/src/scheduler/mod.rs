@@ -30,7 +30,9 @@ use zonedb_model::{Key, Moment, ShardId, rare};
 /// A client is late if it has waited this much longer than the longest tick for a frame that brings it up to date.
 const LATE_AFTER: Duration = Duration::from_millis(200);
 /// A client may be this many calls ahead of its frames, since players' calls come unevenly.
-const CALLS_AHEAD_MAX: u8 = 4;
+const CALLS_AHEAD_MAX: f32 = 4.0;
+/// A frame that is later than this earns its client fewer calls, in proportion. So costly calls cannot make rounds endless.
+const VERY_LATE_AFTER: Duration = Duration::from_secs(1);
 /// A connection that gets no changes lengthens the tick by this part of what another does. It still has its turn.
 const IDLE_CONNECTION_WEIGHT: f64 = 0.1;
 /// A late client's turn in a sweep grows by one entitlement for each time that it is this late, up to so many slices.
@@ -67,8 +69,10 @@ pub struct Standing {
     pub is_queued: bool,
     /// When the gateway last owed it no work.
     served_at: Moment,
-    /// Each call that is taken adds one, and each turn that brings the client up to date removes one.
-    calls_ahead: u8,
+    /// The calls that its last frame has earned it: one, unless that frame was very late.
+    earned: f32,
+    /// The calls that it has made beyond those that it has earned.
+    calls_ahead: f32,
     surveyed_at: Moment,
     calls_since_survey: u32,
 }
@@ -87,8 +91,17 @@ impl Standing {
     }
 
     /// Notes that the client is up to date, or waits for something other than the gateway's time.
-    pub fn note_served(&mut self, now: Moment) {
-        (self.served_at, self.calls_ahead) = (now, self.calls_ahead.saturating_sub(1));
+    pub fn note_served(&mut self, now: Moment, config: &Config) {
+        let lateness = self.lateness(now, config);
+        self.earned =
+            if lateness > VERY_LATE_AFTER { VERY_LATE_AFTER.div_duration_f32(lateness) } else { 1.0 };
+        (self.served_at, self.calls_ahead) = (now, (self.calls_ahead - self.earned).max(0.0));
+    }
+
+    /// Whether it has earned a call, or has had a frame so lately that it may call freely.
+    fn may_call(&self, now: Moment, config: &Config) -> bool {
+        let free_span = (config.longest_tick + LATE_AFTER).as_secs_f32() * self.earned;
+        self.calls_ahead + 1.0 <= CALLS_AHEAD_MAX || (now - self.served_at).as_secs_f32() <= free_span
     }
 }
 
@@ -178,9 +191,9 @@ pub struct Scheduler {
     tick: Duration,
     /// The share of a core above which an identity is heavy.
     heavy_share: f64,
-    /// The calls that are taken however late their clients are, and when a call last went beyond them.
-    spare_calls: Allowance,
-    spare_ran_out: Option<Moment>,
+    /// A rate of calls that is too low to be what makes frames late, and when calls last went beyond it.
+    few_calls: Allowance,
+    had_many_calls: Option<Moment>,
     has_refused: bool,
     last_upkeep: Moment,
     /// The frames since then that were not empty.
@@ -193,8 +206,7 @@ pub struct Scheduler {
 impl Scheduler {
     pub fn new(config: &Config) -> Self {
         let (classes, shares, identities, zones, load) = Default::default();
-        let spare_calls =
-            Allowance::new(config.least_calls_a_second, 5 * config.least_calls_a_second as usize);
+        let few_calls = Allowance::new(config.least_calls_a_second, 5 * config.least_calls_a_second as usize);
         let (tick, heavy_share, has_refused) = (config.shortest_tick, 1.0, false);
         Self {
             classes,
@@ -203,8 +215,8 @@ impl Scheduler {
             zones,
             tick,
             heavy_share,
-            spare_calls,
-            spare_ran_out: None,
+            few_calls,
+            had_many_calls: None,
             has_refused,
             last_upkeep: Moment(0),
             frames_with_changes: 0,
@@ -246,7 +258,7 @@ impl Scheduler {
     pub fn join(&mut self, now: Moment, client: ClientId, identity: Key, is_guest: bool) -> Standing {
         self.load.note_newcomer();
         self.classes[usize::from(is_guest)].sweeps[0].push(client);
-        Standing { identity, is_guest, served_at: now, surveyed_at: now, ..Standing::default() }
+        Standing { identity, is_guest, served_at: now, earned: 1.0, surveyed_at: now, ..Standing::default() }
     }
 
     /// When some line next has work. `news` changes whenever a sweep may find something to send.
@@ -359,11 +371,15 @@ impl Scheduler {
     #[inline]
     pub fn budget(&self, now: Moment, standing: &Standing, config: &Config) -> Duration {
         let lateness = standing.lateness(now, config);
-        if lateness.is_zero() || self.spare_ran_out.is_none_or(|at| now - at > WINDOW) {
+        if lateness.is_zero() || !self.has_many_calls(now) {
             return config.entitlement;
         }
         let more = config.entitlement.mul_f64(lateness.div_duration_f64(LATENESS_AN_ENTITLEMENT));
         config.entitlement + more.min(SLICES_A_TURN_MAX * config.slice)
+    }
+
+    fn has_many_calls(&self, now: Moment) -> bool {
+        self.had_many_calls.is_some_and(|at| now - at <= WINDOW)
     }
 
     /// Whether a connection's frames are prompt enough for it to make another call.
@@ -373,17 +389,17 @@ impl Scheduler {
     #[inline]
     pub fn admits_call(&mut self, now: Moment, standing: &mut Standing, config: &Config) -> bool {
         standing.calls_since_survey = standing.calls_since_survey.saturating_add(1);
-        let is_spare = self.spare_calls.take(now);
-        self.spare_ran_out = if is_spare { self.spare_ran_out } else { Some(now) };
-        let is_due = standing.calls_ahead < CALLS_AHEAD_MAX || standing.lateness(now, config) <= LATE_AFTER;
+        if !self.few_calls.take(now) {
+            self.had_many_calls = Some(now);
+        }
         let is_shut = self.has_refused && Bug::AdmissionStaysClosed.is_planted();
-        if is_shut || !(is_due || is_spare) {
+        if is_shut || !standing.may_call(now, config) && self.has_many_calls(now) {
             rare!("gateway: a call was refused because its client's frames were late");
             self.has_refused = true;
             self.load.note_flood();
             return false;
         }
-        standing.calls_ahead = CALLS_AHEAD_MAX.min(standing.calls_ahead + 1);
+        standing.calls_ahead = CALLS_AHEAD_MAX.min(standing.calls_ahead + 1.0);
         true
     }
 
