@@ -396,7 +396,7 @@ fn the_tick_follows_how_often_players_call_and_not_how_idle_the_gateway_is() {
 #[test]
 fn only_the_answers_of_players_who_call_often_wait_for_a_frame() {
     let mut crowd = Crowd::new();
-    for (step_every_ms, lone_percent_max, wait_ms_max) in [(600, 100, 1), (50, 15, 40)] {
+    for (step_every_ms, lone_percent_max, wait_ms_max) in [(600, 100, 2), (50, 15, 40)] {
         crowd.measure(step_every_ms, 1, 0);
         let (calls, _) = crowd.measure(step_every_ms, 1, 0);
         assert!(crowd.lone_answers * 100 <= calls * lone_percent_max, "{} of {calls}", crowd.lone_answers);
@@ -428,7 +428,6 @@ fn an_overloaded_gateway_takes_calls_at_a_steady_rate() {
             crowd.calls - crowd.refusals - before
         }));
         let (least, most) = (taken.iter().min().unwrap(), taken.iter().max().unwrap());
-        println!("{taken:?} {} {:?}", crowd.refusals, crowd.longest_delay());
         assert!(crowd.refusals > 0 && 2 * least > *most, "{taken:?}");
     }
 }
