@@ -77,6 +77,11 @@ impl Clients {
         self.slots.iter().filter_map(TagFirst::get)
     }
 
+    /// One of so many parts of the clients, which together have each of them once.
+    pub fn part(&self, index: usize, parts: usize) -> Vec<ClientId> {
+        self.slots.iter().skip(index).step_by(parts).flatten().map(|connection| connection.client).collect()
+    }
+
     /// `coming` says whose turn is so many ahead. A connection has gone cold since its last turn, and what a turn reads
     /// is three pointers deep. So each of the next three has one more level fetched meanwhile.
     #[inline]

@@ -57,6 +57,8 @@ pub struct Gateway {
     signing_record: SigningRecord,
     next_upkeep: Moment,
     next_report: Moment,
+    /// The part of the clients that `tend_between_turns` came to last.
+    tended_part: usize,
     stopping_since: Option<Moment>,
 }
 
@@ -75,6 +77,7 @@ impl Gateway {
             signing_record: SigningRecord::default(),
             next_upkeep: now,
             next_report: now,
+            tended_part: 0,
             stopping_since: None,
         }
     }
@@ -510,6 +513,7 @@ impl Gateway {
             self.clients.iter().filter_map(|it| Some((it.client, it.unconfirmed_row()?))),
             self.stopping_since.is_some(),
         );
+        self.tend_between_turns();
         if now >= self.next_report {
             self.report();
         }

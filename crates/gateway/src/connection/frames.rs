@@ -119,6 +119,16 @@ impl Connection {
         Ok(())
     }
 
+    /// Does what should not wait for a late turn. On `Err` the connection is to be closed.
+    pub fn between_turns(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
+        if !self.is_welcomed() {
+            return Ok(());
+        }
+        self.tell_answers(cx);
+        self.note_whether_astray(cx);
+        self.leave_if_overdue(cx, services)
+    }
+
     /// Gives the connection the turn that it missed while its edge's window was full. On `Err` it is to be closed.
     pub fn on_room_at_edge(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
         self.is_postponed = false;

@@ -1,6 +1,6 @@
 //! Carries out the scheduler's tasks, and charges each connection for its work.
 
-use super::Gateway;
+use super::{Gateway, UPKEEP_EVERY};
 use crate::connection::{ClientId, Connection, Farewell};
 use crate::context::{Context, Services};
 use crate::scheduler::{Lane, Line, Task, place_in_sweep};
@@ -10,6 +10,8 @@ use zonedb_views::work::Step;
 
 /// A lane that has taken this long is interrupted, since calls wait for it and edges would take the gateway for silent.
 const LANE_WORK_MAX: Duration = Duration::from_millis(8);
+/// In long rounds, each client is tended once in this many upkeeps. Its answers then save its edge a heartbeat.
+const TENDED_PARTS: usize = 7;
 
 impl Gateway {
     /// Makes frames for about one slice, or one lane if that is more. Returns when there is more to do.
@@ -48,6 +50,22 @@ impl Gateway {
             });
         }
         if self.cx.edges.has_overdue() { Some(now) } else { self.cx.scheduler.due(news) }
+    }
+
+    /// Tells some clients their answers and hands over those that belong elsewhere, if their turns are too far apart for that.
+    ///
+    /// Neighbours go on handing clients to a late gateway. If it passed them on only in their turns, it would gather the
+    /// more of a moving crowd the later it was.
+    pub(super) fn tend_between_turns(&mut self) {
+        if self.cx.scheduler.round(self.cx.now)
+            <= self.cx.config.longest_tick + UPKEEP_EVERY * TENDED_PARTS as u32
+        {
+            return;
+        }
+        self.tended_part = (self.tended_part + 1) % TENDED_PARTS;
+        for client in self.clients.part(self.tended_part, TENDED_PARTS) {
+            self.with(client, Connection::between_turns);
+        }
     }
 
     fn serve_lane(&mut self, line: Line, lane: &Lane) -> Duration {
