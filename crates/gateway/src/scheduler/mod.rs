@@ -40,8 +40,8 @@ const LATENESS_AN_ENTITLEMENT: Duration = Duration::from_millis(8);
 const SLICES_A_TURN_MAX: u32 = 12;
 /// Heavy identities' work counts this many times, so that it gets an eighth of a thread whose sweep never rests.
 const HEAVY_WEIGHT: u32 = 7;
-/// The other queue gets a quarter of such a thread, and half once it is late. It gets three quarters if most clients wait in it.
-const LESSER_WEIGHT: u32 = 3;
+/// The other queue gets a quarter of such a thread, and half once it is late.
+const PROMPT_QUEUE_WEIGHT: u32 = 3;
 /// In a queue, an identity is put back by this much for each doubling of its usage beyond a sixteenth of what is heavy.
 /// Ordinary neighbours so keep the order of their sweep.
 const HANDICAP_A_DOUBLING: Duration = Duration::from_millis(250);
@@ -150,10 +150,6 @@ impl Class {
     /// How long the first in the ordinary queue has waited, beyond its handicap.
     fn queue_wait(&self, now: Moment) -> Duration {
         self.queues[0].peek().map_or(Duration::ZERO, |Reverse((since, _))| now - *since)
-    }
-
-    fn is_mostly_queued(&self) -> bool {
-        2 * self.queues[0].len() > self.sweeps.iter().map(Sweep::len).sum()
     }
 
     /// When each line next has work, in the order of `LineKind`.
@@ -281,8 +277,7 @@ impl Scheduler {
         let kind = kinds[class.shares.pick(|line| has_work[index][line])?];
         let fast_tick = self.tick.min(sweep::FAST_TICK).max(config.shortest_tick);
         let weight = match kind {
-            LineKind::Sweep | LineKind::FastSweep if class.is_mostly_queued() => LESSER_WEIGHT,
-            LineKind::Queue if !is_late && !class.is_mostly_queued() => LESSER_WEIGHT,
+            LineKind::Queue if !is_late => PROMPT_QUEUE_WEIGHT,
             LineKind::HeavyQueue => HEAVY_WEIGHT,
             _ => 1,
         };

@@ -49,10 +49,6 @@ impl Sweep {
         self.order.push((NOWHERE, client));
     }
 
-    pub fn len(&self) -> usize {
-        self.order.len()
-    }
-
     #[inline]
     pub fn client_at(&self, place: usize) -> Option<ClientId> {
         self.order.get(place).map(|(_, client)| *client)

@@ -2,7 +2,7 @@
 //! gateway counts, so the tests do not depend on the machine.
 
 use crate::isolation::row;
-use crate::rig::Rig;
+use crate::rig::{EDGE, Rig};
 use std::time::Duration;
 use zonedb_format::Message;
 use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
@@ -430,6 +430,19 @@ fn an_overloaded_gateway_takes_calls_at_a_steady_rate() {
         let (least, most) = (taken.iter().min().unwrap(), taken.iter().max().unwrap());
         assert!(crowd.refusals > 0 && 2 * least > *most, "{taken:?}");
     }
+}
+
+/// edges-21. A client was handed over only in its turn, so a late gateway gathered a crowd that marched through its region.
+#[test]
+fn a_late_gateway_hands_clients_over_without_waiting_for_their_turns() {
+    let mut crowd = Crowd::configured(Kind::Walkers, |config| config.lane_connections = 1);
+    crowd.step_every = Duration::from_secs(2);
+    crowd.play(Duration::from_secs(12), 300);
+    let round = crowd.rig.gateway.metrics().tick;
+    assert!(round > Duration::from_secs(5), "{round:?}");
+    crowd.rig.gateway.on_edge_input(crowd.rig.now, zonedb_edge::Input::Spread(EDGE, vec![GatewayId(2)]));
+    crowd.play(Duration::from_secs(5), 300);
+    assert_eq!(crowd.rig.gateway.metrics().connections, 0);
 }
 
 #[test]
