@@ -7,7 +7,7 @@ that none of them watched. So in `action.toml` gateways took 184,000 calls a sec
 
 ## The design
 
-`crates/gateway/src/scheduler` replaces them.
+`crates/gateway/src/scheduler` replaces them. Its rules for calls and answers [have since been replaced](late-gateways.md).
 
 - **Time.** Sweeps and queues are lines, which share the thread by fair queuing of counted work. Guests have their own lines, which replaces the controller of their entitlement.
 - **Calls.** A client whose frames are late must leave a gap between its calls, which grows until none is taken at 900 ms. This needs no idea of the usual rate, and it refuses the fastest callers first without a ledger of calls.

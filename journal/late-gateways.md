@@ -1,0 +1,49 @@
+# What a late gateway does
+
+## The problem
+
+[The scheduler](gateway-scheduler.md) passed its tests on virtual time, but on real processes `three_armies.toml` and `capacity.toml` [still collapsed](capacity-runs.md).
+So each gateway was made to print a line twice a second, with its calls, refusals, frames, writes, queue, round, the ages of its frames, and the time of each part of its loop.
+
+The cut-down runs below have a third of a workload's players and cores. They are single runs, on cores that lost 15 to 35% of their time to other work, so their shapes count and their rates do not.
+
+## What the traces showed
+
+| Finding | Evidence |
+|---|---|
+| **Admission swung between all and nothing.** It went by the last round, whose length shows the calls of the round before | With 16,000 players of `capacity.toml`, refusals went from 3% to 97% and back every 3 s, and rounds from 0.3 to 1.3 s |
+| **A late gateway gathers a marching crowd.** Prompt neighbours hand clients to it at once, and it passed them on only in their turns | In the whole `three_armies.toml`, one gateway of ten had 9,771 clients, against a share of 4,200. Its rounds took 15 s, while four others' were mostly under 0.3 s |
+| **The directory did not hear that a late gateway's clients were costly** | A sample of the cost was dropped if any call had been refused in it. This is from reading the code |
+| **A marcher's frame cost more than in proportion to its length** | 55 µs for 0.45 s, 110 for 0.8 s, 250 for 1.3 s and 550 for 2.3 s. Refusing steps hardly helps, since the next step is then longer |
+| **A connection has a floor that no refusal lowers** | With 92% of calls refused, 9,771 clients still took 29,000 writes a second, mostly heartbeats. Their sockets took 53% of the core |
+| The bots were not the limit | In the whole run they made calls 1.9 ms late at p99, on 39% of their cores |
+
+## The rule for calls
+
+A client whose frame is late may make one call for each frame that it gets. The calls of a round are then bounded whatever the last round took, so nothing feeds back.
+Clients are at all stages of their wait at once, so the same part of them may call at any moment. A client may be four calls ahead, which carries ordinary players through a failover.
+That replaced the gap between late calls, the average of lateness, and the detection of waves of newcomers.
+
+| Cut-down workload | Before | After |
+|---|---|---|
+| `capacity.toml` | 11,624 commits a second, swinging between 1,000 and 29,000. View p99 1,577 ms | 14,715, and steady after 3 s. 1,355 ms |
+| `action.toml` | Not run | 32,872 of 69,232 calls, in steady rounds of 0.5 to 0.6 s |
+
+Credit for each frame [had been tried and dropped](gateway-scheduler.md#what-was-measured). It failed then because late clients were left to the queue, which longer turns have since ended.
+
+One call a frame bounds a count and not a time. On the march, with the 1,000 calls a second that were always let in, rounds grew to 7 s.
+So a frame that is over a second late earns less than one call, and the 1,000 only excuse a gateway that gets no more than those.
+
+## The tail of `world.toml`
+
+With 2,330 clients on a gateway that was 92% busy, frames in its quiet half-seconds were 68 ms old at the median and 73 to 74 at p99. About 1 frame in 3,000 was held for a dependency, and fewer went to the queue.
+So the sweep is even, and neither its sorting nor dependencies make the tail. **The tail is a full core.** After a turn of 20 to 35 ms, a gateway with no time to spare cannot make up for it, and every client of that round waits 100 to 200 ms.
+Socket writes took 45% of the core, and the core's own work 41%. The tick stays at 72 ms, since a shorter one needs more of both, and a longer one misses the median of 50.
+
+Answers that waited for a frame saved about 800 of 35,000 writes a second there, and made the p99 of acknowledgements 43 ms. Now only the answers of players who call often wait, for whom that saves most packets.
+Those also had a deadline, after which they went alone. So a gateway of an action game that was a little late sent more packets than a prompt one. The deadlines are gone.
+
+## What failed
+
+Giving the queue three quarters of the thread when most clients wait in it was meant for storms of resumes. The bystanders of a costly crowd then waited 583 ms, against a bound of 300.
+It is in the commit "Hand clients over between the turns of a late gateway", and the next one removes it.
