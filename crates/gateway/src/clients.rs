@@ -79,7 +79,13 @@ impl Clients {
 
     /// One of so many parts of the clients, which together have each of them once.
     pub fn part(&self, index: usize, parts: usize) -> Vec<ClientId> {
-        self.slots.iter().skip(index).step_by(parts).flatten().map(|connection| connection.client).collect()
+        self.slots
+            .iter()
+            .skip(index)
+            .step_by(parts)
+            .filter_map(TagFirst::get)
+            .map(|connection| connection.client)
+            .collect()
     }
 
     /// `coming` says whose turn is so many ahead. A connection has gone cold since its last turn, and what a turn reads

@@ -47,7 +47,7 @@ const OUTGROWN: f64 = 1.5;
 const FAILED: f64 = 1.25;
 /// What a client may count for, on a fast machine or in an empty place, and on a slow one or in a crowd.
 const CHEAPEST: f64 = 0.75;
-const DEAREST: f64 = 2.0;
+const DEAREST: f64 = 1.4;
 
 #[derive(Default)]
 pub struct Surveyor {

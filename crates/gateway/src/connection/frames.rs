@@ -142,10 +142,13 @@ impl Connection {
         if (self.standing.is_heavy || self.stream.is_starting()) && !self.is_blocked {
             self.wants_turn |= !self.stream.is_current(&services.feeds);
         }
+        if self.wants_turn && self.stream.draft_bytes() < Some(LONG_FRAME_BYTES) {
+            self.wants_turn = !cx.scheduler.is_starved_in_queue(cx.now, &self.standing, &cx.config);
+        }
         if !self.wants_turn {
             self.serve(cx, services, cx.scheduler.budget(cx.now, &self.standing, &cx.config))?;
         }
-        self.note_whether_served(cx);
+        self.note_whether_served(cx, &services.feeds);
         Ok(())
     }
 
@@ -160,13 +163,14 @@ impl Connection {
             return Ok(());
         }
         self.serve(cx, services, cx.config.slice)?;
-        self.note_whether_served(cx);
+        self.note_whether_served(cx, &services.feeds);
         Ok(())
     }
 
-    /// A client is not late while it waits for its own socket, a shard or a snapshot: refusing its calls would not help.
-    fn note_whether_served(&mut self, cx: &Context) {
-        if !(self.wants_turn || self.is_postponed) || self.stream.is_starting() {
+    /// A client is not late while it waits for its own socket, a shard or only a snapshot: refusing its calls would not help.
+    fn note_whether_served(&mut self, cx: &Context, feeds: &Feeds) {
+        let lacks_only_snapshots = || self.stream.is_starting() && self.oldest_unsent(feeds).is_none();
+        if !(self.wants_turn || self.is_postponed) || lacks_only_snapshots() {
             self.standing.note_served(cx.now, &cx.config);
         }
     }

@@ -378,6 +378,14 @@ impl Scheduler {
         config.entitlement + more.min(SLICES_A_TURN_MAX * config.slice)
     }
 
+    /// Whether a queued client has waited so long that it should have its turns in the sweep too.
+    ///
+    /// Otherwise the clients that are prompt would keep most of the thread, and their calls would leave the rest ever
+    /// further behind. Like a longer turn, this is done only while there are calls to refuse.
+    pub fn is_starved_in_queue(&self, now: Moment, standing: &Standing, config: &Config) -> bool {
+        !standing.is_heavy && standing.lateness(now, config) > VERY_LATE_AFTER && self.has_many_calls(now)
+    }
+
     fn has_many_calls(&self, now: Moment) -> bool {
         self.had_many_calls.is_some_and(|at| now - at <= WINDOW)
     }

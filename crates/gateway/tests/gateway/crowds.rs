@@ -445,6 +445,21 @@ fn a_late_gateway_hands_clients_over_without_waiting_for_their_turns() {
     assert_eq!(crowd.rig.gateway.metrics().connections, 0);
 }
 
+/// edges-21. Those who had stayed kept their half of the thread, and so their prompt frames and all their calls.
+#[test]
+fn those_who_have_been_away_catch_up_while_the_others_call_often() {
+    let mut crowd = Crowd::configured(Kind::Walkers, |config| config.least_calls_a_second = 1);
+    let most = || (0..PLAYERS).filter(|player| player % 5 > 0).map(ConnectionId);
+    crowd.step_every = Duration::from_millis(200);
+    most().for_each(|client| crowd.rig.gateway.on_blocked(client));
+    crowd.play(Duration::from_secs(4), 1);
+    most().for_each(|client| crowd.rig.gateway.on_drained(crowd.rig.now, client));
+    for s in 1..=24 {
+        crowd.play(Duration::from_secs(1), 24);
+        println!("{s}: {:?}", crowd.longest_delay().as_millis());
+    }
+}
+
 #[test]
 fn guests_that_each_keep_within_their_entitlement_cannot_together_make_others_late() {
     let mut crowd = Crowd::of(Kind::Guests);
