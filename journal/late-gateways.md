@@ -13,7 +13,6 @@ The cut-down runs below have a third of a workload's players and cores. They are
 |---|---|
 | **Admission swung between all and nothing.** It went by the last round, whose length shows the calls of the round before | With 16,000 players of `capacity.toml`, refusals went from 3% to 97% and back every 3 s, and rounds from 0.3 to 1.3 s |
 | **A late gateway gathers a marching crowd.** Prompt neighbours hand clients to it at once, and it passed them on only in their turns | In the whole `three_armies.toml`, one gateway of ten had 9,771 clients, against a share of 4,200. Its rounds took 15 s, while four others' were mostly under 0.3 s |
-| **The directory did not hear that a late gateway's clients were costly** | A sample of the cost was dropped if any call had been refused in it. This is from reading the code |
 | **A marcher's frame cost more than in proportion to its length** | 55 µs for 0.45 s, 110 for 0.8 s, 250 for 1.3 s and 550 for 2.3 s. Refusing steps hardly helps, since the next step is then longer |
 | **A connection has a floor that no refusal lowers** | With 92% of calls refused, 9,771 clients still took 29,000 writes a second, mostly heartbeats. Their sockets took 53% of the core |
 | The bots were not the limit | In the whole run they made calls 1.9 ms late at p99, on 39% of their cores |
@@ -34,6 +33,19 @@ Credit for each frame [had been tried and dropped](gateway-scheduler.md#what-was
 One call a frame bounds a count and not a time. On the march, with the 1,000 calls a second that were always let in, rounds grew to 7 s.
 So a frame that is over a second late earns less than one call, and the 1,000 only excuse a gateway that gets no more than those.
 
+## The march
+
+These are single runs of the whole `three_armies.toml` on 32 cores. The first row's host was busy, and the later rows have a cheaper engine too, so they do not show each change's own gain.
+
+| Rules | Calls refused | Ack p99, ms | Most clients on a gateway | Longest round, s | Reconnects | Promises | Refused with 5 gateways |
+|---|--:|--:|--:|--:|--:|---|--:|
+| One call for each frame | 34% | 12,411 | 9,771 | 14.7 | 60,504 | Broken | 79% |
+| Answers and hand-overs do not wait for a late turn. Costs count while calls are refused, up to twice the usual | 29% | 1,607 | 6,653 | 7.0 | 101,315 | Broken | 77% |
+
+In the second, thousands of clients were handed over while they were behind, and stayed in their next gateway's queue for up to 46 s. Prompt clients kept most of that thread and went on calling.
+So did those who had just changed their queries, since a client that waited for a snapshot never counted as late. Now it does if its other queries are behind, and a client that has been queued for a second has turns in the sweep too.
+On virtual time, 400 of 500 clients who had been away for 4 s then catch up in 5 s instead of 10.
+
 ## The tail of `world.toml`
 
 With 2,330 clients on a gateway that was 92% busy, frames in its quiet half-seconds were 68 ms old at the median and 73 to 74 at p99. About 1 frame in 3,000 was held for a dependency, and fewer went to the queue.
@@ -45,5 +57,8 @@ Those also had a deadline, after which they went alone. So a gateway of an actio
 
 ## What failed
 
+A gateway ignores what its clients cost while it refuses calls, so a late gateway's region does not shrink. Counting those samples, up to twice the usual cost, seems to have spread the collapse instead.
+Eight gateways of ten took turns at rounds of over 2 s, and reconnects rose by two thirds. A cost takes about 7 s to move clients, and by then the crowd has marched on. It was reverted.
+
 Giving the queue three quarters of the thread when most clients wait in it was meant for storms of resumes. The bystanders of a costly crowd then waited 583 ms, against a bound of 300.
-It is in the commit "Hand clients over between the turns of a late gateway", and the next one removes it.
+Both are in the commit "Hand clients over between the turns of a late gateway".

@@ -31,6 +31,7 @@ struct Sample {
     worked: Duration,
     left_out: Duration,
     newcomers: usize,
+    was_flooded: bool,
 }
 
 impl Load {
@@ -47,12 +48,17 @@ impl Load {
         self.sample.newcomers += 1;
     }
 
+    /// What a client costs in a flood of calls says nothing of what it will cost afterwards.
+    pub(super) fn note_flood(&mut self) {
+        self.sample.was_flooded = true;
+    }
+
     pub(super) fn measure(&mut self, now: Moment, clients: usize, round: Duration) {
         if now - self.sample.since < SAMPLE_EVERY {
             return;
         }
         let sample = std::mem::replace(&mut self.sample, Sample { since: now, ..Sample::default() });
-        if sample.newcomers * NEWCOMER_ONE_IN < clients {
+        if !sample.was_flooded && sample.newcomers * NEWCOMER_ONE_IN < clients {
             let busy = sample.worked.saturating_sub(sample.left_out).div_duration_f64(now - sample.since);
             self.costs.truncate(SAMPLES_MAX - 1);
             self.costs.push_front(round.mul_f64(busy.min(1.0)) / clients as u32);
@@ -90,11 +96,12 @@ mod tests {
     }
 
     #[test]
-    fn a_client_costs_its_share_of_a_round_but_for_stalls_and_waves_of_newcomers() {
+    fn a_client_costs_its_share_of_a_round_but_for_stalls_floods_and_waves_of_newcomers() {
         let load = &mut Load::default();
         assert_eq!(run(load, 2, 25, |_| {}), (None, false), "two samples are too few to move clients for");
         assert_eq!(run(load, 40, 25, |_| {}), (Some(25), false));
         assert_eq!(run(load, 2, 240, |_| {}), (Some(25), false));
+        assert_eq!(run(load, 40, 500, Load::note_flood), (Some(25), false));
         assert_eq!(run(load, 40, 250, |it| (0..100).for_each(|_| it.note_newcomer())), (Some(25), false));
         assert_eq!(run(load, 8, 200, |_| {}), (Some(200), true));
     }

@@ -404,6 +404,7 @@ impl Scheduler {
         if is_shut || !standing.may_call(now, config) && self.has_many_calls(now) {
             rare!("gateway: a call was refused because its client's frames were late");
             self.has_refused = true;
+            self.load.note_flood();
             return false;
         }
         standing.calls_ahead = CALLS_AHEAD_MAX.min(standing.calls_ahead + 1.0);

@@ -454,10 +454,8 @@ fn those_who_have_been_away_catch_up_while_the_others_call_often() {
     most().for_each(|client| crowd.rig.gateway.on_blocked(client));
     crowd.play(Duration::from_secs(4), 1);
     most().for_each(|client| crowd.rig.gateway.on_drained(crowd.rig.now, client));
-    for s in 1..=24 {
-        crowd.play(Duration::from_secs(1), 24);
-        println!("{s}: {:?}", crowd.longest_delay().as_millis());
-    }
+    crowd.play(Duration::from_secs(6), 24);
+    assert!(crowd.longest_delay() < Duration::from_secs(1), "{:?}", crowd.longest_delay());
 }
 
 #[test]
