@@ -61,6 +61,3 @@ A frame of more changes than one window holds shares nothing with its neighbours
 ## Review
 
 A second reading of the fast paths, for joining shards, rows in transit, hidden columns, filters, ties and rounding, found no further wrong frame. The oracle's world is one row of zones, so it cannot test a view at a corner.
-
-Seed 20 of `frames_hold_it_in_a_crowd_that_takes_short_steps`, which the test does not run, fails the evaluator's rule that no shard stops short of what the gateway had heard. That frame ends at the heads of both mirrors, and the checker accepts it.
-So the evaluator overestimates what had been heard, probably because a mirror of a crowd takes over 250 ms to build on a tiny budget. That estimate has not been corrected.

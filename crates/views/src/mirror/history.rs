@@ -155,6 +155,8 @@ struct Boundary {
     /// How many events there had been, trimmed ones included.
     events: usize,
     mirrored: Moment,
+    /// The last position up to this one that is no blank.
+    stamped: Position,
 }
 
 /// How far a pass over some changes has come.
@@ -185,7 +187,7 @@ pub struct History {
 impl History {
     pub fn new(zone: Rect, position: Position, stamp: Stamp) -> Self {
         let mut boundaries = Reel::new();
-        boundaries.push_back(Boundary { stamp, events: 0, mirrored: Moment(0) });
+        boundaries.push_back(Boundary { stamp, events: 0, mirrored: Moment(0), stamped: position });
         Self {
             oldest: position,
             boundaries,
@@ -243,14 +245,15 @@ impl History {
             stamp,
             events: self.trimmed_events + self.events.len(),
             mirrored,
+            stamped: self.head().next(),
         });
     }
 
     /// Passes over transactions that a feed filter has emptied, giving each the lowest stamp that it could have had.
     pub fn end_blanks(&mut self, count: u64, mirrored: Moment) {
-        let Boundary { stamp, events, .. } = *self.boundary(self.head());
+        let last = *self.boundary(self.head());
         for step in 1..=count {
-            self.boundaries.push_back(Boundary { stamp: Stamp(stamp.0 + step), events, mirrored });
+            self.boundaries.push_back(Boundary { stamp: Stamp(last.stamp.0 + step), mirrored, ..last });
         }
     }
 
@@ -471,13 +474,7 @@ impl History {
 
     /// The last position up to this one whose stamp is certain. A blank's is only the lowest that it could have had.
     pub fn before_blanks(&self, position: Position) -> Position {
-        let (mut low, mut high) = (self.oldest.0, position.0);
-        while low < high {
-            let middle = low.midpoint(high);
-            let is_in_run = self.may_be_blanks(Position(middle), position);
-            (low, high) = if is_in_run { (low, middle) } else { (middle + 1, high) };
-        }
-        Position(low)
+        self.boundary(position).stamped.max(self.oldest)
     }
 
     /// The highest stamp that a position can have. A blank is earlier than the transaction that ends its run.
@@ -485,24 +482,11 @@ impl History {
         if self.before_blanks(position) == position {
             return self.stamp_at(position);
         }
-        let (mut low, mut high) = (position.0, self.head().next().0);
-        while low < high {
-            let middle = low.midpoint(high);
-            let is_in_run = self.may_be_blanks(position, Position(middle));
-            (low, high) = if is_in_run { (middle + 1, high) } else { (low, middle) };
-        }
         // A feed ends each batch with a stamp, so the head is no blank.
-        if low > self.head().0 {
-            self.stamp_at(self.head())
-        } else {
-            Stamp(self.stamp_at(Position(low)).0 - 1)
+        match self.last_where(|boundary| boundary.stamped < position) {
+            last if last == self.head() => self.stamp_at(last),
+            last => Stamp(self.stamp_at(last.next()).0 - 1),
         }
-    }
-
-    /// Whether all the transactions after `after`, up to and including `upto`, look like blanks.
-    fn may_be_blanks(&self, after: Position, upto: Position) -> bool {
-        let (first, last) = (self.boundary(after), self.boundary(upto));
-        first.events == last.events && last.stamp.0 - first.stamp.0 == upto.0 - after.0
     }
 
     /// The last position that was mirrored before `moment`, or the oldest.

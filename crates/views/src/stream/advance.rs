@@ -285,7 +285,8 @@ impl Stream {
                 self.reset(Reset::Redefined);
                 return Progress { is_cut_short: true, waits, ..Progress::default() };
             }
-            draft.suspend(end);
+            // No frame begins before the last has been sent, so each ends in all that had been heard by then.
+            underway.draft = None;
             let (seal, ended) = (self.seal(request, workbench), std::mem::take(&mut self.ended));
             let frame = Frame { frontier: self.frontier.clone(), seal, ended, ..Frame::default() };
             self.underway = Some(std::mem::take(underway).into());

@@ -78,11 +78,14 @@ fn an_absent_owner_may_be_followed_before_the_zones_of_its_later_life_count() {
     assert_both_judges_accept(805);
 }
 
-/// Bug queries-2642, which is open.
 #[test]
-#[should_panic(expected = "stops short of")]
-fn a_frame_in_a_crowd_ends_at_one_timestamp() {
+fn a_frame_that_follows_an_empty_one_ends_in_all_that_had_been_heard_by_then() {
     judge::judge(&Play::run(20, false, true), &mut Counts::default(), false).unwrap();
+}
+
+#[test]
+fn a_frame_does_not_stop_short_of_changes_outside_a_mirrors_window() {
+    judge::judge(&Play::run(293, false, true), &mut Counts::default(), false).unwrap();
 }
 
 fn try_seeds(lies: bool, is_crowded: bool) {
