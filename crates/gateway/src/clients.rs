@@ -4,7 +4,7 @@ use crate::connection::{ClientId, Connection};
 use crate::effects::ConnectionId;
 use std::collections::BTreeSet;
 use zonedb_edge::ConnectionIndex;
-use zonedb_model::{FastMap, Key, SessionId, TagFirst};
+use zonedb_model::{FastMap, Key, PrefetchQueue, SessionId, TagFirst};
 
 #[derive(Default)]
 pub struct Clients {
@@ -91,12 +91,18 @@ impl Clients {
     /// `coming` says whose turn is so many ahead. A connection has gone cold since its last turn, and what a turn reads
     /// is three pointers deep. So each of the next three has one more level fetched meanwhile.
     #[inline]
-    pub fn prefetch_turns(&self, coming: impl Fn(usize) -> Option<ClientId>) {
+    pub fn prefetch_turns(&self, coming: impl Fn(usize) -> Option<ClientId>, queue: &mut PrefetchQueue) {
         let slot = |ahead| self.slots.get(coming(ahead)?.slot as usize);
-        let stream = |ahead| slot(ahead).and_then(TagFirst::get).map(Connection::stream);
-        slot(3).inspect(|slot| slot.prefetch(Connection::TURN_BYTES));
-        slot(2).and_then(TagFirst::get).inspect(|connection| connection.prefetch_waiting_answers());
-        stream(2).inspect(|stream| stream.prefetch_queries());
-        stream(1).inspect(|stream| stream.prefetch_selections());
+        queue.restart();
+        slot(3).inspect(|slot| slot.queue_prefetch(Connection::TURN_BYTES, queue));
+        if let Some(connection) = slot(2).and_then(TagFirst::get) {
+            connection.prefetch_waiting_answers();
+            connection.stream().prefetch_queries(queue);
+        }
+        if let Some(connection) = slot(1).and_then(TagFirst::get) {
+            connection.stream().prefetch_selections(queue);
+            connection.handles.prefetch(queue);
+        }
+        queue.fetch_burst();
     }
 }

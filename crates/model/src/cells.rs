@@ -53,6 +53,7 @@ impl FromIterator<ColumnId> for ColumnSet {
 impl BitAnd for ColumnSet {
     type Output = Self;
 
+    #[inline]
     fn bitand(self, other: Self) -> Self {
         Self(self.0 & other.0)
     }
@@ -61,6 +62,7 @@ impl BitAnd for ColumnSet {
 impl BitOr for ColumnSet {
     type Output = Self;
 
+    #[inline]
     fn bitor(self, other: Self) -> Self {
         Self(self.0 | other.0)
     }
@@ -69,6 +71,7 @@ impl BitOr for ColumnSet {
 impl Not for ColumnSet {
     type Output = Self;
 
+    #[inline]
     fn not(self) -> Self {
         Self(!self.0)
     }

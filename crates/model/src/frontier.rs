@@ -61,16 +61,23 @@ impl Frontier {
         self.0.iter_mut().map(|(_, position)| position)
     }
 
+    #[inline]
+    pub fn into_entries(self) -> SmallVec<[(ShardId, Position); 4]> {
+        self.0
+    }
+
     /// The entry of the highest shard.
     #[inline]
     pub fn last(&self) -> Option<(ShardId, Position)> {
         self.0.last().copied()
     }
 
+    #[inline]
     pub fn len(&self) -> usize {
         self.0.len()
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -72,12 +72,26 @@ impl<T> TagFirst<T> {
     /// Fetches the bytes at these offsets in the value, and the tag if they begin with 0. It reads nothing.
     #[inline(always)]
     pub fn prefetch(&self, bytes: Range<usize>) {
-        let tag = std::ptr::from_ref(self).addr();
-        let start = tag + bytes.start;
-        MemoryRange { start: start - start % LINE_BYTES, end: tag + align_of::<T>() + bytes.end }.prefetch();
+        self.range(bytes).prefetch();
     }
 
-    /// The same for a batch: see [`preload`].
+    /// The same, but in the queue's own time.
+    #[inline(always)]
+    pub fn queue_prefetch(&self, bytes: Range<usize>, queue: &mut PrefetchQueue) {
+        queue.ranges.push(self.range(bytes));
+    }
+
+    #[inline(always)]
+    fn range(&self, bytes: Range<usize>) -> MemoryRange {
+        let tag = std::ptr::from_ref(self).addr();
+        let start = tag + bytes.start;
+        MemoryRange {
+            start: start - start % LINE_BYTES,
+            end: (tag + align_of::<T>() + bytes.end).next_multiple_of(LINE_BYTES),
+        }
+    }
+
+    /// Like `prefetch`, for a batch: see [`preload`].
     #[inline(always)]
     pub fn preload(&self, bytes: Range<usize>) {
         preload_part(self, bytes.start..align_of::<T>() + bytes.end);
@@ -95,6 +109,45 @@ impl<T> TagFirst<T> {
 
     pub fn take(&mut self) -> Option<T> {
         if let Self::Some(value) = std::mem::take(self) { Some(value) } else { None }
+    }
+}
+
+/// Memory to be fetched a burst at a time, with other work in between.
+///
+/// A processor drops the prefetches that it has no room for. One that was measured had room for about 20 lines.
+#[derive(Default)]
+pub struct PrefetchQueue {
+    ranges: Vec<MemoryRange>,
+    next: usize,
+}
+
+impl PrefetchQueue {
+    const BURST_BYTES: usize = 16 * LINE_BYTES;
+
+    /// Does not read `value`.
+    #[inline(always)]
+    pub fn push<T: ?Sized>(&mut self, value: &T) {
+        let end = std::ptr::from_ref(value).addr() + size_of_val(value).min(4 * Self::BURST_BYTES);
+        self.ranges.push(MemoryRange { end: end.next_multiple_of(LINE_BYTES), ..MemoryRange::of(value) });
+    }
+
+    /// Has no effect but on speed.
+    pub fn fetch_burst(&mut self) {
+        let mut room = Self::BURST_BYTES;
+        while let Some(range) = self.ranges.get_mut(self.next).filter(|_| room > 0) {
+            let end = range.end.min(range.start + room);
+            MemoryRange { end, ..*range }.prefetch();
+            (room, range.start) = (room - (end - range.start), end);
+            self.next += usize::from(end == range.end);
+        }
+    }
+
+    /// Fetches one more burst, and forgets the rest.
+    #[inline]
+    pub fn restart(&mut self) {
+        self.fetch_burst();
+        self.ranges.clear();
+        self.next = 0;
     }
 }
 

@@ -7,6 +7,7 @@ pub use limit::{IndexRange, Limit};
 pub use reference::{Reference, Resolved};
 
 use crate::Limits;
+use crate::mirror::{Mark, Packed};
 use serde::Serialize;
 use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
@@ -53,19 +54,38 @@ impl Plan {
 #[derive(Clone, Serialize)]
 pub struct Selection {
     pub scope: Scope,
+    pub projection: Arc<Projection>,
+    pub limit: Option<Box<Limit>>,
+    /// If it has one, that takes the place of `scope`.
+    pub reference: Option<Box<Reference>>,
+}
+
+/// The tables that a selection reads, with their filters and the columns that it shows. Many clients have the same.
+#[derive(Clone, Serialize)]
+pub struct Projection {
     pub tables: SmallVec<[TableId; 8]>,
     /// One for each of `tables`.
     rules: SmallVec<[Rule; 4]>,
     /// It has a filter.
     pub is_filtered: bool,
-    /// Equal for selections that read the same tables, and for which `copies` is the same. Clients cannot compute it.
+    /// By the low bits of a table's id: the columns whose updates are sent whole. Only its row's place then decides whether
+    /// an update is sent.
     #[serde(skip)]
-    pub window_key: u64,
+    copied: [ColumnSet; 8],
     /// Those of `tables` whose ids are below 256, a bit each.
     table_bits: [u64; 4],
-    pub limit: Option<Box<Limit>>,
-    /// If it has one, that takes the place of `scope`.
-    pub reference: Option<Box<Reference>>,
+    /// It is equal for equal projections. Clients cannot compute it.
+    #[serde(skip)]
+    pub hash: u64,
+}
+
+impl std::ops::Deref for Selection {
+    type Target = Projection;
+
+    #[inline(always)]
+    fn deref(&self) -> &Projection {
+        &self.projection
+    }
 }
 
 #[derive(Clone, Serialize)]
@@ -99,7 +119,11 @@ struct Rule {
 impl Selection {
     /// Keeps only the ids and the defaults of the columns that it reads. A publish that widens one changes neither.
     fn forget_types(&mut self) {
-        let filtered = self.rules.iter_mut().flat_map(|rule| &mut rule.filters).map(|(field, ..)| field);
+        let filtered = Arc::make_mut(&mut self.projection)
+            .rules
+            .iter_mut()
+            .flat_map(|rule| &mut rule.filters)
+            .map(|(field, ..)| field);
         let indexes = self.limit.iter_mut().flat_map(|limit| &mut limit.ranges).map(|range| &mut range.by);
         let sorted = indexes.flat_map(|by| by.grouped_by.iter_mut().chain(&mut by.key.column));
         let binding_row = self.reference.iter_mut().flat_map(|it| &mut it.columns).map(|(_, field, _)| field);
@@ -169,7 +193,9 @@ impl Selection {
     pub fn nearest(&self) -> Option<usize> {
         if let Scope::Within { nearest, .. } = self.scope { nearest } else { None }
     }
+}
 
+impl Projection {
     #[inline]
     pub fn reads(&self, id: RowId) -> bool {
         match self.table_bits.get(usize::from(id.table().0 / 64)) {
@@ -184,10 +210,10 @@ impl Selection {
         self.rule(id).columns
     }
 
-    /// Whether an update of these columns is sent whole, and only its row's place decides whether it is sent.
-    #[inline]
-    pub fn copies(&self, id: RowId, changed: ColumnSet) -> bool {
-        !self.is_filtered && self.limit.is_none() && (changed & !self.columns(id)).is_empty()
+    /// The op of an update in its tables, if that is sent whole, and only its row's place decides whether it is sent.
+    #[inline(always)]
+    pub fn whole_update<'m>(&self, mark: &'m Mark) -> Option<&'m Packed> {
+        mark.update().filter(|_| (mark.changed & !self.copied[usize::from(mark.id.table().0) % 8]).is_empty())
     }
 
     #[inline]
@@ -328,16 +354,17 @@ impl Arguments<'_> {
             }
         }
         let count = self.count("limit", order.and_then(|order| order.limit.as_ref()))?;
-        let columns = Vec::from_iter(rules.iter().map(|rule: &Rule| rule.columns));
-        let is_filtered = !filters.is_empty() || rules.iter().any(|rule| rule.min_revision.is_some());
-        let copied = codec::encode(&(&tables, (!is_filtered && count.is_none()).then_some(columns)));
+        let is_filtered = !filters.is_empty() || rules.iter().any(|rule: &Rule| rule.min_revision.is_some());
+        let mut copied = [if !is_filtered && count.is_none() { ColumnSet::ALL } else { ColumnSet::NONE }; 8];
+        for (&TableId(table), Rule { columns, .. }) in tables.iter().zip(&rules) {
+            copied[usize::from(table) % 8].0 &= columns.0;
+        }
+        let mut projection = Projection { tables, rules, is_filtered, copied, table_bits, hash: 0 };
+        projection.hash =
+            SipHasher13::new_with_key(self.planner.seal_key).hash(&codec::encode(&(&projection, copied)));
         let mut selection = Selection {
-            window_key: SipHasher13::new_with_key(self.planner.seal_key).hash(&copied),
             scope: Scope::Keys(Arc::default()),
-            tables,
-            rules,
-            is_filtered,
-            table_bits,
+            projection: projection.into(),
             limit: count.map(|count| Box::new(Limit { count, ranges })),
             reference: self.reference(select.scope.unordered())?.map(Box::new),
         };

@@ -83,6 +83,7 @@ impl Ring {
 }
 
 /// A ring's squared radii, with room for rounding.
+#[derive(Clone, Copy)]
 pub struct Sieve {
     centre: Point,
     inner: f32,
@@ -95,13 +96,30 @@ impl Sieve {
     pub fn sift<'p, S: Simd>(&self, simd: S, blocks: impl DoubleEndedIterator<Item = &'p Points>) -> Sifted {
         let mut sifted = Sifted::default();
         for points in blocks.rev() {
-            let x: f32x8<S> = (i32x8::load_array_ref(simd, &points.x) - self.centre.x).to_float();
-            let y: f32x8<S> = (i32x8::load_array_ref(simd, &points.y) - self.centre.y).to_float();
-            let squared = x * x + y * y;
+            let squared = self.squared_distances(simd, points);
             sifted.inside = sifted.inside << Points::COUNT | squared.simd_lt(self.inner).to_bitmask();
             sifted.near = sifted.near << Points::COUNT | squared.simd_lt(self.outer).to_bitmask();
         }
         sifted
+    }
+
+    /// The same for moves from one point to another. A move is inside if both its points are, and near if either is.
+    #[inline(always)]
+    pub fn sift_moves<S: Simd>(&self, simd: S, blocks: &[[Points; 2]]) -> Sifted {
+        let mut sifted = Sifted::default();
+        for [from, to] in blocks.iter().rev() {
+            let (from, to) = (self.squared_distances(simd, from), self.squared_distances(simd, to));
+            sifted.inside = sifted.inside << Points::COUNT | from.max(to).simd_lt(self.inner).to_bitmask();
+            sifted.near = sifted.near << Points::COUNT | from.min(to).simd_lt(self.outer).to_bitmask();
+        }
+        sifted
+    }
+
+    #[inline(always)]
+    fn squared_distances<S: Simd>(&self, simd: S, points: &Points) -> f32x8<S> {
+        let x: f32x8<S> = (i32x8::load_array_ref(simd, &points.x) - self.centre.x).to_float();
+        let y: f32x8<S> = (i32x8::load_array_ref(simd, &points.y) - self.centre.y).to_float();
+        x * x + y * y
     }
 }
 

@@ -75,7 +75,7 @@ pub struct Connection {
     steering: steering::Steering,
     pace: frames::Pace,
     stream: Stream,
-    handles: Handles,
+    pub handles: Handles,
     /// Which of its session's connections this is.
     pub number: u64,
     /// When that news was first sent.

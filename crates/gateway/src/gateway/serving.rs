@@ -76,7 +76,8 @@ impl Gateway {
                 self.cx.scheduler.put_back(self.cx.now, line, place);
                 break;
             }
-            self.clients.prefetch_turns(|ahead| self.cx.scheduler.client_at(line, place + ahead));
+            let queue = &mut self.services.as_mut().expect("it has a map").workbench.prefetches;
+            self.clients.prefetch_turns(|ahead| self.cx.scheduler.client_at(line, place + ahead), queue);
             let client = self.cx.scheduler.client_at(line, place).expect("a lane is within its sweep");
             spent += self.with(client, |connection, cx, services| {
                 connection.on_sweep(cx, services, line.is_fast_sweep())

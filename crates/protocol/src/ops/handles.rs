@@ -4,14 +4,15 @@
 //! goes in full, and names the row. That choice depends only on what the client has been sent, so it reveals nothing. A new
 //! connection names each row again, and so no token needs to hold a handle.
 
+use super::names::Names;
 use super::prepared::Prepared;
-use super::short::{Handle, HandleMap, Name, POSITION_SPAN, Unit};
+use super::short::{Handle, POSITION_SPAN};
 use super::{NAMING_UPDATE, Op, Ops, SKIP};
 use crate::{Features, Frame, SubscriptionId};
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 use zonedb_model::codec::{Malformed, put_varint};
-use zonedb_model::{ColumnSet, Frontier, Position, ShardId};
+use zonedb_model::{ColumnSet, Frontier, Position, PrefetchQueue, ShardId};
 
 /// Short sections share buffers of this size, so that each needs no allocation of its own.
 const ARENA_BYTES: usize = 16 << 10;
@@ -19,18 +20,10 @@ const ARENA_BYTES: usize = 16 << 10;
 /// What a gateway has told one connection of handles.
 pub struct Handles {
     is_enabled: bool,
-    results: SmallVec<[(SubscriptionId, HandleMap<Named>); 2]>,
+    /// Only those that have had an update.
+    results: SmallVec<[(SubscriptionId, Names); 2]>,
     /// That of the last frame.
     frontier: Frontier,
-}
-
-/// With its handle it takes 16 bytes.
-#[derive(Clone, Copy)]
-#[repr(Rust, packed(4))]
-struct Named {
-    row: u64,
-    shard: ShardId,
-    unit: Unit,
 }
 
 /// Memory that all of a thread's connections share.
@@ -70,22 +63,29 @@ impl Handles {
         self.frontier.clone_from(&frame.frontier);
     }
 
+    /// Announces an `abbreviate`.
+    #[inline]
+    pub fn prefetch(&self, queue: &mut PrefetchQueue) {
+        self.results.iter().for_each(|(_, names)| names.prefetch(queue));
+    }
+
     /// The subscription has lost its result.
     pub fn forget(&mut self, id: SubscriptionId) {
         self.results.retain(|(other, _)| *other != id);
     }
 
     fn write(&mut self, id: SubscriptionId, mut ops: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
-        let index = self.results.iter().position(|(other, _)| *other == id).unwrap_or_else(|| {
-            self.results.push((id, HandleMap::default()));
-            self.results.len() - 1
-        });
-        let (names, mut cursors) = (&mut self.results[index].1, Cursors::after(&self.frontier));
+        let mut index = self.results.iter().position(|(other, _)| *other == id);
+        let mut cursors = Cursors::after(&self.frontier);
         while let Some(&first) = ops.first() {
             if !Prepared::begins_with(first) {
-                copy_full(&mut ops, names, &mut cursors, out)?;
+                copy_full(&mut ops, index.map(|index| &mut self.results[index].1), &mut cursors, out)?;
             } else if self.is_enabled {
-                ops = put_updates(ops, names, &mut cursors, out)?;
+                let index = *index.get_or_insert_with(|| {
+                    self.results.push((id, Names::new()));
+                    self.results.len() - 1
+                });
+                ops = put_updates(ops, &mut self.results[index].1, &mut cursors, out)?;
             } else {
                 Prepared::take(&mut ops)?.to_op()?.pack(ColumnSet::ALL, out);
             }
@@ -100,20 +100,16 @@ impl Handles {
 #[inline(never)]
 fn put_updates<'a>(
     mut ops: &'a [u8],
-    names: &mut HandleMap<Named>,
+    names: &mut Names,
     cursors: &mut Cursors,
     out: &mut Vec<u8>,
 ) -> Result<&'a [u8], Malformed> {
     let known = &mut cursors.0[..];
     while ops.first().is_some_and(|first| Prepared::begins_with(*first)) {
         let (start, update) = (ops, Prepared::take(&mut ops)?);
-        let (Name { handle, shard, unit }, position) = (update.name(), update.position());
-        let is_named = names.get(&handle).is_some_and(|named| {
-            (named.row == update.row())
-                & (named.shard == shard)
-                & ((named.unit == unit) | (unit == Unit::NONE))
-        });
-        let least = match known.binary_search_by_key(&shard.0, |(other, _)| other.0) {
+        let (name, position) = (update.name(), update.position());
+        let is_named = names.has(name, update.row());
+        let least = match known.binary_search_by_key(&name.shard.0, |(other, _)| other.0) {
             Ok(index) if is_named && known[index].1 <= position => &mut known[index].1,
             _ => return put_naming_update(start, names, cursors, out),
         };
@@ -135,14 +131,14 @@ fn put_skip(gap: u64, out: &mut Vec<u8>) {
 #[inline(never)]
 fn put_naming_update<'a>(
     mut ops: &'a [u8],
-    names: &mut HandleMap<Named>,
+    names: &mut Names,
     cursors: &mut Cursors,
     out: &mut Vec<u8>,
 ) -> Result<&'a [u8], Malformed> {
     let update = Prepared::take(&mut ops)?;
     let name = update.name();
     *cursors.of(name.shard) = update.position();
-    names.insert(name.handle, Named { row: update.row(), shard: name.shard, unit: name.unit });
+    names.insert(name, update.row());
     out.push(NAMING_UPDATE);
     out.extend_from_slice(&name.to_bytes());
     update.to_op()?.pack_fields(ColumnSet::ALL, out);
@@ -151,7 +147,7 @@ fn put_naming_update<'a>(
 
 fn copy_full(
     ops: &mut &[u8],
-    names: &mut HandleMap<Named>,
+    names: Option<&mut Names>,
     cursors: &mut Cursors,
     out: &mut Vec<u8>,
 ) -> Result<(), Malformed> {
@@ -161,9 +157,9 @@ fn copy_full(
         *cursors.of(at.shard) = at.position;
     }
     if let Op::Remove { id, .. } | Op::Leave { id } = op
-        && names.get(&Handle::of(id)).is_some_and(|named| { named.row } == u64::from(id))
+        && let Some(names) = names
     {
-        names.remove(&Handle::of(id));
+        names.remove(Handle::of(id), id.into());
     }
     Ok(())
 }
@@ -191,12 +187,14 @@ impl SectionBuffers {
 }
 
 /// For each shard, the least position that a section's next change may have. They are sorted by shard.
-pub(super) struct Cursors(SmallVec<[(ShardId, Position); 8]>);
+pub(super) struct Cursors(SmallVec<[(ShardId, Position); 4]>);
 
 impl Cursors {
     #[inline]
     pub fn after(start: &Frontier) -> Self {
-        Self(start.iter().map(|(shard, position)| (shard, Position(position.0.saturating_add(1)))).collect())
+        let mut least = start.clone();
+        least.positions_mut().for_each(|position| position.0 = position.0.saturating_add(1));
+        Self(least.into_entries())
     }
 
     #[inline(always)]

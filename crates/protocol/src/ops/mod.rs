@@ -5,6 +5,7 @@
 
 mod expander;
 mod handles;
+mod names;
 mod prepared;
 mod short;
 

@@ -26,8 +26,14 @@ impl Handle {
     }
 
     #[inline]
-    fn from_low_bits(bits: u64) -> Self {
+    pub(super) fn from_low_bits(bits: u64) -> Self {
         Self((bits % (1 << HANDLE_BITS)) as u16)
+    }
+
+    /// A hash, of which a table may take any number of low bits.
+    #[inline(always)]
+    pub(super) fn spread(self) -> usize {
+        (u64::from(self.0).wrapping_mul(GOLDEN_RATIO) >> 32) as usize
     }
 }
 
@@ -95,7 +101,20 @@ pub struct Name {
 
 impl Name {
     pub(super) fn to_bytes(self) -> [u8; 2] {
-        (self.handle.0 | u16::from(self.unit.0) << HANDLE_BITS).to_le_bytes()
+        (self.to_word() as u16).to_le_bytes()
+    }
+
+    /// From the lowest bit: the handle, the unit and the shard.
+    #[inline(always)]
+    pub(super) fn to_word(self) -> u32 {
+        u32::from(self.handle.0) | u32::from(self.unit.0) << HANDLE_BITS | u32::from(self.shard.0) << 16
+    }
+
+    /// Whether a row that has the name `word` may take a short update that needs this one.
+    #[inline(always)]
+    pub(super) fn is_covered_by(self, word: u32) -> bool {
+        let ignored = if self.unit.0 == Unit::NONE.0 { 0b111 << HANDLE_BITS } else { 0 };
+        self.to_word() == word & !ignored
     }
 
     pub(super) fn from_bytes(bytes: [u8; 2], shard: ShardId) -> Self {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::Part;
 use zonedb_model::*;
-use zonedb_protocol::{Features, Frame, Handles, Op, SectionBuffers, Subscription, SubscriptionId, binary};
+use zonedb_protocol::{Features, Frame, Handles, SectionBuffers, Subscription, SubscriptionId, binary};
 use zonedb_views::mirror::{FeedSnapshot, Litter, Mirror};
 use zonedb_views::plan::Planner;
 use zonedb_views::stream::{Outcome, Request, Sealer, Stream, TokenKeys, Workbench};
@@ -23,8 +23,8 @@ const OTHER_BYTES_A_TURN: usize = 6 << 10;
 
 #[derive(Default)]
 pub struct Costs {
-    /// The time of mirroring, of making frames and of abbreviating them, for each lane or each client that catches up.
-    times: Vec<[Duration; 3]>,
+    /// The time of mirroring, and of making frames in their short forms, for each lane or each client that catches up.
+    times: Vec<[Duration; 2]>,
     player_seconds: usize,
     frames: usize,
     changes: usize,
@@ -46,8 +46,7 @@ impl std::fmt::Display for Costs {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let each = |total: f64| total / self.player_seconds as f64;
         let micros = |time: Duration| each(time.as_secs_f64() * 1e6);
-        let [mirroring, making, abbreviating] =
-            [0, 1, 2].map(|part| micros(self.times.iter().map(|it| it[part]).sum()));
+        let [mirroring, making] = [0, 1].map(|part| micros(self.times.iter().map(|it| it[part]).sum()));
         let (all, frames, changes) =
             (mirroring + making, each(self.frames as f64), each(self.changes as f64));
         write!(f, "{all:6.1} µs a player-second ({mirroring:.1} mirroring, {making:.1} frames, ")?;
@@ -57,11 +56,7 @@ impl std::fmt::Display for Costs {
             micros(self.estimate),
             self.bytes / self.frames
         )?;
-        write!(
-            f,
-            "{changes:.0} changes at {:.0} ns; {abbreviating:.1} µs more to abbreviate",
-            1e3 * all / changes
-        )
+        write!(f, "{changes:.0} changes at {:.0} ns", 1e3 * all / changes)
     }
 }
 
@@ -85,20 +80,24 @@ impl Mirrors for Zones {
     }
 }
 
+struct Client {
+    caller: Key,
+    stream: Stream,
+    handles: Handles,
+}
+
 struct Gateway {
     zones: Zones,
     keys: TokenKeys,
     workbench: Workbench,
     /// The frames of the present lane.
-    frames: Vec<(Key, Frame)>,
-    /// By the caller's key.
-    handles: Vec<Handles>,
+    frames: Vec<Frame>,
     buffers: SectionBuffers,
     costs: Costs,
 }
 
 impl Gateway {
-    fn new(scene: &Scene, recording: &Recording) -> Self {
+    fn new(recording: &Recording) -> Self {
         let grid = recording.grid;
         let mirrors = grid.shards().zip(&recording.zones).map(|(shard, (outline, rows))| {
             let mut snapshot = FeedSnapshot::new(shard, FeedFilter::ALL, grid.area(shard));
@@ -112,14 +111,13 @@ impl Gateway {
             keys: TokenKeys::new(&[1; 16], &[1; 16]),
             workbench: Workbench::default(),
             frames: Vec::new(),
-            handles: (0..=scene.players).map(|_| Handles::new(Features::SHORT_FORMS)).collect(),
             buffers: SectionBuffers::default(),
             costs: Costs::default(),
         }
     }
 
-    /// A stream that has had its snapshots.
-    fn open(&mut self, scene: &Scene, recording: &Recording, caller: Key, zone: ShardId) -> Stream {
+    /// A client that has had its snapshots.
+    fn open(&mut self, scene: &Scene, recording: &Recording, caller: Key, zone: ShardId) -> Client {
         let planner = Planner { schema: &recording.schema, limits: LIMITS, seal_key: &[1; 16], caller };
         let views = scene.views.iter().map(|(radius, nearest, tables)| {
             let tables = Value::List(tables.split(' ').map(|name| Value::Text(name.into())).collect());
@@ -141,14 +139,15 @@ impl Gateway {
         for row in stream.take_searches(usize::MAX) {
             stream.end_search(row, Some((zone, self.zones.mirrors[usize::from(zone.0)].head(), true)));
         }
-        self.serve(caller, &mut stream);
-        assert!(!stream.is_starting(), "a snapshot is missing");
-        stream
+        let mut client = Client { caller, stream, handles: Handles::new(Features::SHORT_FORMS) };
+        self.serve(&mut client);
+        assert!(!client.stream.is_starting(), "a snapshot is missing");
+        client
     }
 
     /// Makes frames until the stream has caught up.
     #[inline(never)]
-    fn serve(&mut self, caller: Key, stream: &mut Stream) {
+    fn serve(&mut self, &mut Client { caller, ref mut stream, ref mut handles }: &mut Client) {
         let request = Request {
             mirrors: &self.zones,
             limits: LIMITS,
@@ -162,7 +161,10 @@ impl Gateway {
             match stream.advance(&request, &mut self.workbench) {
                 Outcome::Frame(progress) => {
                     has_more = progress.is_cut_short;
-                    self.frames.extend(progress.frame.map(|frame| (caller, frame)));
+                    if let Some(mut frame) = progress.frame {
+                        handles.abbreviate(&mut frame, &mut self.buffers);
+                        self.frames.push(frame);
+                    }
                 }
                 Outcome::Unfinished => {}
                 Outcome::Wait(waits) => panic!("a stream waits for {waits:?}"),
@@ -171,20 +173,16 @@ impl Gateway {
         }
     }
 
-    /// Counts the frames that have been made, and drops them. Returns the time that it took to give them their short forms.
+    /// Counts the frames that have been made, and drops them.
     #[inline(never)]
-    fn send(&mut self) -> Duration {
+    fn send(&mut self) {
         let ops =
-            self.frames.iter().flat_map(|(_, frame)| &frame.sections).flat_map(|section| section.ops.iter());
-        self.costs.changes += ops.filter(|op| !matches!(op, Ok(Op::Enter { .. } | Op::Leave { .. }))).count();
+            self.frames.iter().flat_map(|frame| &frame.sections).flat_map(|section| section.ops.as_sent());
+        self.costs.changes += ops.filter(|op| op.is_ok_and(|op| op.has_transaction())).count();
         self.costs.frames += self.frames.len();
-        let abbreviate = |(caller, frame): &mut (Key, Frame)| {
-            self.handles[caller.0 as usize].abbreviate(frame, &mut self.buffers)
-        };
-        let (time, mut wire) = (timed(|| self.frames.iter_mut().for_each(abbreviate)), Vec::new());
-        self.frames.drain(..).for_each(|(_, frame)| _ = binary::encode_frame(&frame, &mut wire));
+        let mut wire = Vec::new();
+        self.frames.drain(..).for_each(|frame| _ = binary::encode_frame(&frame, &mut wire));
         self.costs.bytes += wire.len();
-        time
     }
 }
 
@@ -196,12 +194,14 @@ fn timed(work: impl FnOnce()) -> Duration {
 
 /// Clients that `are_behind` have no turn until the recording's end, and only their frames are timed.
 pub fn replay(scene: &Scene, recording: &Recording, are_behind: bool) -> Costs {
-    let mut gateway = Gateway::new(scene, recording);
+    _ = std::fs::write("/proc/thread-self/comm", "setup");
+    let mut gateway = Gateway::new(recording);
     let clients = recording.clients.iter().step_by(if are_behind { LATE_SAMPLE } else { 1 });
-    let mut clients =
-        Vec::from_iter(clients.map(|&(key, zone)| (key, gateway.open(scene, recording, key, zone))));
+    let mut clients = Vec::from_iter(clients.map(|&(key, zone)| gateway.open(scene, recording, key, zone)));
     gateway.send();
     gateway.costs = Costs { player_seconds: clients.len() * recording.seconds as usize, ..Costs::default() };
+    // A profile can tell the measured part from the rest by the thread's name.
+    _ = std::fs::write("/proc/thread-self/comm", "measured");
     let mut batches = recording.batches.iter().peekable();
     let mut mirror_until = |zones: &mut Zones, now: Moment| {
         while let Some((moment, shard, batch)) = batches.next_if(|(moment, ..)| *moment <= now) {
@@ -211,11 +211,11 @@ pub fn replay(scene: &Scene, recording: &Recording, are_behind: bool) -> Costs {
     let (end, tick) = (recording.seconds * 1_000_000, scene.tick_ms * 1000);
     if are_behind {
         mirror_until(&mut gateway.zones, Moment(end));
-        for (caller, stream) in &mut clients {
+        for client in &mut clients {
             gateway.workbench.tidy(Moment(end));
-            let time = timed(|| gateway.serve(*caller, stream));
-            let abbreviating = gateway.send();
-            gateway.costs.times.push([Duration::ZERO, time, abbreviating]);
+            let time = timed(|| gateway.serve(client));
+            gateway.send();
+            gateway.costs.times.push([Duration::ZERO, time]);
         }
         return gateway.costs;
     }
@@ -226,7 +226,7 @@ pub fn replay(scene: &Scene, recording: &Recording, are_behind: bool) -> Costs {
     for began in (0..end).step_by(tick as usize) {
         if began % 1_000_000 < tick {
             let place = |at: Point| fast_hilbert::xy2h(at.x as u32 >> 12, at.y as u32 >> 12, 20);
-            order.sort_by_cached_key(|index| clients[*index].1.centre().map(place));
+            order.sort_by_cached_key(|index| clients[*index].stream.centre().map(place));
         }
         for (number, other_memory) in (0..lanes).zip(other_memory.chunks_mut(LANE * OTHER_BYTES_A_TURN)) {
             let now = Moment(began + tick * (number + 1) / lanes);
@@ -234,22 +234,25 @@ pub fn replay(scene: &Scene, recording: &Recording, are_behind: bool) -> Costs {
             let making = timed(|| {
                 gateway.workbench.tidy(now);
                 for place in (number as usize * LANE..order.len()).take(LANE) {
-                    let ahead = |count: usize| order.get(place + count).map(|index| &clients[*index].1);
-                    ahead(3).inspect(|stream| prefetch(*stream));
-                    ahead(2).inspect(|stream| stream.prefetch_queries());
-                    ahead(1).inspect(|stream| stream.prefetch_selections());
-                    let (caller, stream) = &mut clients[order[place]];
-                    gateway.serve(*caller, stream);
+                    let ahead = |count: usize| order.get(place + count).map(|index| &clients[*index]);
+                    let queue = &mut gateway.workbench.prefetches;
+                    queue.restart();
+                    ahead(3).inspect(|client| queue.push(*client));
+                    ahead(2).inspect(|client| client.stream.prefetch_queries(queue));
+                    ahead(1).inspect(|client| client.stream.prefetch_selections(queue));
+                    ahead(1).inspect(|client| client.handles.prefetch(queue));
+                    queue.fetch_burst();
+                    gateway.serve(&mut clients[order[place]]);
                 }
             });
-            let abbreviating = gateway.send();
+            gateway.send();
             std::hint::black_box(other_memory).iter_mut().step_by(64).for_each(|byte| *byte ^= 1);
-            gateway.costs.times.push([mirroring, making, abbreviating]);
+            gateway.costs.times.push([mirroring, making]);
         }
     }
     // A gateway frees as much history as it makes.
     let trim = |mirror: &mut Mirror| mirror.trim(mirror.head(), &mut Litter::new());
     let freeing = timed(|| gateway.zones.mirrors.iter_mut().for_each(trim));
-    gateway.costs.times.push([freeing, Duration::ZERO, Duration::ZERO]);
+    gateway.costs.times.push([freeing, Duration::ZERO]);
     gateway.costs
 }

@@ -43,8 +43,25 @@ const COUNTRY: Scene = Scene {
     views: &[(144, None, "player npc item chat"), (20, None, "prop")],
 };
 
+const MARCH: Scene = Scene {
+    name: "march",
+    grid: [8, 4],
+    zone_metres: 192,
+    scenery: [2083, 33, 0],
+    players: 5250,
+    area: [1., 1., 3., 3.],
+    region: [1., 1., 3., 2.5],
+    toward: [4.5, 0.5, 7.5, 3.5],
+    metres_a_second: 14.,
+    rates: [1.8, 0.15, 0.03],
+    moves_are_periodic: true,
+    views: &[(90, Some(30), "player npc chat")],
+    ..COUNTRY
+};
+
 /// The first two are from `world.toml`, the march is from `three_armies.toml`, and the last two are from `action.toml`.
-pub const SCENES: [Scene; 5] = [
+/// `late` is the march on an overloaded gateway, which makes long frames and refuses most moves.
+pub const SCENES: [Scene; 6] = [
     COUNTRY,
     Scene {
         name: "town",
@@ -58,21 +75,8 @@ pub const SCENES: [Scene; 5] = [
         views: &[(144, Some(100), "player npc item chat")],
         ..COUNTRY
     },
-    Scene {
-        name: "march",
-        grid: [8, 4],
-        zone_metres: 192,
-        scenery: [2083, 33, 0],
-        players: 5250,
-        area: [1., 1., 3., 3.],
-        region: [1., 1., 3., 2.5],
-        toward: [4.5, 0.5, 7.5, 3.5],
-        metres_a_second: 14.,
-        rates: [1.8, 0.15, 0.03],
-        moves_are_periodic: true,
-        views: &[(90, Some(30), "player npc chat")],
-        ..COUNTRY
-    },
+    MARCH,
+    Scene { name: "late", seconds: 6, tick_ms: 2000, rates: [0.6, 0.05, 0.01], ..MARCH },
     Scene {
         name: "field",
         seconds: 1,

@@ -100,16 +100,7 @@ impl Mirror {
             };
             let stays = new.clone().filter(|_| !matches!(kind, Kind::Depart { .. } | Kind::Emit));
             let old = self.set(id, stays.map(|cells| Version { cells, since: at.position }));
-            self.history.push_event(Event {
-                at,
-                stamp: txn.stamp,
-                id,
-                kind,
-                old,
-                new,
-                changed,
-                update: None,
-            });
+            self.history.push_event(Event { at, stamp: txn.stamp, id, kind, old, new, changed }, None);
         }
         self.history.end_txn(txn.stamp, now);
     }
@@ -121,18 +112,13 @@ impl Mirror {
         let (at, new) = (self.next_at(), patched.view().to_cells());
         self.scratch.clear();
         prepare_update(at, id, row.cells.view(), patch, &mut self.scratch);
-        let (changed, update) = (patch.columns(), Packed::new(&self.scratch));
+        let (changed, update) = (
+            patch.columns(),
+            Packed::try_from(&self.scratch[..]).ok().filter(|_| !patch.columns().is_empty()),
+        );
         let old = self.set(id, Some(Version { cells: new.clone(), since: at.position }));
-        self.history.push_event(Event {
-            at,
-            stamp,
-            id,
-            kind: Kind::Local,
-            old,
-            new: Some(new),
-            changed,
-            update,
-        });
+        self.history
+            .push_event(Event { at, stamp, id, kind: Kind::Local, old, new: Some(new), changed }, update);
     }
 
     /// For a change to a row that the snapshot left out. If that puts it in the window, the window is no more use.

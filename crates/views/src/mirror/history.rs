@@ -1,16 +1,16 @@
 //! A shard's recent changes, shared by every stream that reads it.
 //!
 //! Each change is kept twice: whole, as an `Event`, and as a small `Mark` that says just which row went
-//! from where to where. An index over the marks leads a stream to those that may concern it.
+//! from where to where, and has the op of an update. An index over the marks leads a stream to those that may concern it.
 
 use super::Litter;
 use super::index::{BLOCK, Block, Clue, Stripes};
 use super::lifetimes::{Lifetimes, Loss, Whose};
 use super::losses::Losses;
 use super::reel::Reel;
+use crate::ring::Sifted;
 use crate::work::{Step, Work};
 use smallvec::SmallVec;
-use std::num::NonZeroU8;
 use std::ops::Range;
 use zonedb_model::{
     Cells, ColumnSet, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Stamp, TableId,
@@ -38,14 +38,10 @@ pub struct Sought<'a> {
     pub lost: Option<&'a Cells>,
 }
 
-/// In this order, so that sending an update reads only the first half.
-#[repr(C)]
 pub struct Event {
     pub stamp: Stamp,
     /// If there is both an old and a new value: the columns that differ.
     pub changed: ColumnSet,
-    /// The same change as an `Op::Update`, encoded once for all who see it.
-    pub update: Option<Packed>,
     pub kind: Kind,
     pub at: At,
     pub id: RowId,
@@ -53,25 +49,8 @@ pub struct Event {
     pub new: Option<Cells>,
 }
 
-/// A prepared update of the usual size.
-#[derive(Clone, Copy)]
-#[repr(C)]
-pub struct Packed(NonZeroU8, [u8; PREPARED_BYTES - 1]);
-
-impl Packed {
-    #[inline]
-    pub fn new(op: &[u8]) -> Option<Self> {
-        let (first, rest) = op.split_first()?;
-        Some(Self(NonZeroU8::new(*first)?, rest.try_into().ok()?))
-    }
-
-    #[inline]
-    pub fn write(&self, out: &mut Vec<u8>) {
-        let mut op = [self.0.get(); PREPARED_BYTES];
-        op[1..].copy_from_slice(&self.1);
-        out.extend_from_slice(&op);
-    }
-}
+/// A prepared update of the usual size. Its first byte is never zero.
+pub type Packed = [u8; PREPARED_BYTES];
 
 impl Event {
     pub fn old(&self) -> Option<&Cells> {
@@ -104,21 +83,32 @@ pub enum Kind {
     Emit,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Mark {
     pub id: RowId,
     pub from: Spot,
     pub to: Spot,
+    pub stamp: Stamp,
+    pub changed: ColumnSet,
+    pub(super) update: Packed,
+}
+
+impl Mark {
+    /// The change as an `Op::Update`, encoded once for all who see it.
+    #[inline(always)]
+    pub fn update(&self) -> Option<&Packed> {
+        Some(&self.update).filter(|update| update[0] != 0)
+    }
 }
 
 /// A place in one word. Anything but a position reads as a point north of the world, which no area holds.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Spot(u64);
 
 impl Spot {
     const NOWHERE: Self = Self(u64::MAX);
 
-    #[inline]
+    #[inline(always)]
     pub fn of(cells: Option<&Cells>) -> Self {
         match cells.map(Cells::place) {
             Some(Place::At(point)) => Self(u64::from(point.x as u32) | u64::from(point.y as u32) << 32),
@@ -127,6 +117,7 @@ impl Spot {
         }
     }
 
+    #[inline]
     pub fn with(owner: RowId) -> Self {
         Self(1 << 63 | u64::from(owner))
     }
@@ -159,24 +150,100 @@ struct Boundary {
     stamped: Position,
 }
 
-/// How far a pass over some changes has come.
-pub struct Hits {
-    /// The numbers of the changes in whose blocks it has not looked yet.
+/// A pass over those of some changes that may fit a clue.
+pub struct Hits<'a> {
+    history: &'a History,
+    /// The numbers of the changes in whose blocks it has not looked yet, counted from the history's beginning.
     rest: Range<usize>,
-    /// A bit for each remaining hit of the last block, counted from the change `first`.
-    word: u64,
-    first: usize,
+    /// The marks of the last block, which of them is the present hit, and a bit for each that remains.
+    marks: &'a [Mark],
+    index: usize,
+    remaining: u64,
+    /// A bit for each that surely begins and ends inside the clue's ring.
+    inside: u64,
+    /// A bit for each that is the only change of its transaction.
+    lone: u64,
+}
+
+impl<'a> Hits<'a> {
+    /// Leaves out the changes whose timestamps are not from `first` to `last`. Call it before `next`.
+    #[inline(always)]
+    pub fn narrow(&mut self, first: Stamp, last: Stamp) {
+        if first.0 > 0 {
+            self.rest.start = self.history.first_after(Stamp(first.0 - 1), self.rest.clone());
+        }
+        if last.0 < u64::MAX {
+            self.rest.end = self.history.first_after(last, self.rest.clone());
+        }
+    }
+
+    /// Goes to the next hit.
+    #[inline(always)]
+    pub fn next(&mut self, clue: &Clue, work: &Work) -> Option<&'a Mark> {
+        if self.remaining == 0 && (self.rest.is_empty() || !self.find_block(clue, work)) {
+            return None;
+        }
+        self.index = self.remaining.trailing_zeros() as usize;
+        self.remaining &= self.remaining - 1;
+        Some(self.mark())
+    }
+
+    /// Goes to the next block that has a hit, and returns whether there is one.
+    #[inline(never)]
+    fn find_block(&mut self, clue: &Clue, work: &Work) -> bool {
+        while !self.rest.is_empty() {
+            let (block, first) = (self.history.block(self.rest.start), self.rest.start % BLOCK);
+            let count = self.rest.len().min(BLOCK - first);
+            let Sifted { inside, near } = block.candidates(clue, first..first + count, &self.history.stripes);
+            self.rest.start += count;
+            match clue {
+                Clue::Near(_, rings) => {
+                    work.add(Step::Point, 12 * rings.len() + 4 * near.count_ones() as usize)
+                }
+                _ => work.add(Step::Change, 1 + near.count_ones() as usize),
+            }
+            if near != 0 {
+                (self.marks, self.remaining, self.inside, self.lone) =
+                    (&block.marks, near, inside, block.lone);
+                return true;
+            }
+        }
+        false
+    }
+
+    #[inline(always)]
+    pub fn mark(&self) -> &'a Mark {
+        &self.marks[self.index]
+    }
+
+    #[inline(always)]
+    pub fn event(&self) -> &'a Event {
+        &self.history.events[(self.rest.start - 1) / BLOCK * BLOCK + self.index - self.history.trimmed_events]
+    }
+
+    /// Whether the present hit surely begins and ends inside the clue's ring.
+    #[inline(always)]
+    pub fn is_inside(&self) -> bool {
+        self.inside >> self.index & 1 == 1
+    }
+
+    /// Whether the present hit is the only change of its transaction.
+    #[inline(always)]
+    pub fn is_lone(&self) -> bool {
+        self.lone >> self.index & 1 == 1
+    }
 }
 
 pub struct History {
     oldest: Position,
     /// One for each position from the oldest to the head.
     boundaries: Reel<Boundary>,
-    marks: Reel<Mark>,
+    /// The head, and a copy of its boundary. Nearly every frame ends there.
+    head: (Position, Boundary),
     events: Reel<Event>,
     trimmed_events: usize,
-    /// The first is that of the first mark, and may begin with some that are trimmed.
-    blocks: Reel<Block, 16>,
+    /// The first is that of the first event, and may begin with marks that are trimmed.
+    blocks: Reel<Block, 4>,
     losses: Losses,
     lifetimes: Lifetimes,
     stripes: Stripes,
@@ -187,11 +254,12 @@ pub struct History {
 impl History {
     pub fn new(zone: Rect, position: Position, stamp: Stamp) -> Self {
         let mut boundaries = Reel::new();
-        boundaries.push_back(Boundary { stamp, events: 0, mirrored: Moment(0), stamped: position });
+        let first = Boundary { stamp, events: 0, mirrored: Moment(0), stamped: position };
+        boundaries.push_back(first);
         Self {
             oldest: position,
             boundaries,
-            marks: Reel::new(),
+            head: (position, first),
             events: Reel::new(),
             trimmed_events: 0,
             blocks: Reel::new(),
@@ -210,19 +278,26 @@ impl History {
 
     #[inline]
     pub fn head(&self) -> Position {
-        Position(self.oldest.0 + self.boundaries.len() as u64 - 1)
+        self.head.0
     }
 
-    pub fn push_event(&mut self, event: Event) {
+    pub fn push_event(&mut self, event: Event, update: Option<Packed>) {
         let table = usize::from(event.id.table().0);
         self.last_changes.resize(self.last_changes.len().max(table + 1), Position(0));
         self.last_changes[table] = event.at.position;
         let (mark, index) = (
-            Mark { id: event.id, from: Spot::of(event.old()), to: Spot::of(event.new.as_ref()) },
+            Mark {
+                id: event.id,
+                from: Spot::of(event.old()),
+                to: Spot::of(event.new.as_ref()),
+                stamp: event.stamp,
+                changed: event.changed,
+                update: update.unwrap_or_default(),
+            },
             (self.trimmed_events + self.events.len()) % BLOCK,
         );
         if index == 0 {
-            self.blocks.push_back(Block::default());
+            self.blocks.push_back(Block::new());
         }
         self.blocks.back_mut().expect("a block is open").add(index, &mark, &self.stripes);
         let block = (self.trimmed_events + self.events.len()) / BLOCK;
@@ -235,31 +310,34 @@ impl History {
             let loss = Loss { id: event.id, spot: mark.from, since, event: number };
             self.lifetimes.add(loss, event.at.position.0 - since.max(self.oldest).0);
         }
-        self.marks.push_back(mark);
         self.events.push_back(event);
     }
 
     pub fn end_txn(&mut self, stamp: Stamp, mirrored: Moment) {
         assert!(stamp > self.stamp_at(self.head()), "a shard's stamps rise");
-        self.boundaries.push_back(Boundary {
-            stamp,
-            events: self.trimmed_events + self.events.len(),
-            mirrored,
-            stamped: self.head().next(),
-        });
+        let events = self.trimmed_events + self.events.len();
+        if events == self.head.1.events + 1 {
+            self.blocks.back_mut().expect("a block is open").lone |= 1 << ((events - 1) % BLOCK);
+        }
+        self.push_boundary(Boundary { stamp, events, mirrored, stamped: self.head().next() });
+    }
+
+    #[inline]
+    fn push_boundary(&mut self, boundary: Boundary) {
+        self.boundaries.push_back(boundary);
+        self.head = (self.head().next(), boundary);
     }
 
     /// Passes over transactions that a feed filter has emptied, giving each the lowest stamp that it could have had.
     pub fn end_blanks(&mut self, count: u64, mirrored: Moment) {
         let last = *self.boundary(self.head());
         for step in 1..=count {
-            self.boundaries.push_back(Boundary { stamp: Stamp(last.stamp.0 + step), mirrored, ..last });
+            self.push_boundary(Boundary { stamp: Stamp(last.stamp.0 + step), mirrored, ..last });
         }
     }
 
     pub fn trim(&mut self, position: Position, litter: &mut Litter) {
         let events = self.span(self.oldest, position).end;
-        self.marks.drop_front(events);
         litter.extend(self.events.take_front(events));
         self.blocks.drop_front((self.trimmed_events % BLOCK + events) / BLOCK);
         self.trimmed_events += events;
@@ -275,30 +353,30 @@ impl History {
 
     /// Begins a pass over the changes after `after`, up to and including `upto`.
     #[inline(always)]
-    pub fn hits(&self, after: Position, upto: Position) -> Hits {
+    pub fn hits(&self, after: Position, upto: Position) -> Hits<'_> {
         let rest = if after < upto { self.boundary(after).events..self.boundary(upto).events } else { 0..0 };
-        Hits { rest, word: 0, first: 0 }
+        Hits { history: self, rest, marks: &[], index: 0, remaining: 0, inside: 0, lone: 0 }
     }
 
-    /// The number of the pass's next change that may fit the clue, counted from the history's beginning.
+    /// The block of a change, by the change's number.
     #[inline(always)]
-    pub fn next_hit(&self, Hits { rest, word, first }: &mut Hits, clue: &Clue, work: &Work) -> Option<usize> {
-        while *word == 0 {
-            let skipped = rest.start % BLOCK;
-            let unwanted = BLOCK - Some(rest.len().min(BLOCK - skipped)).filter(|count| *count > 0)?;
-            let block = &self.blocks[rest.start / BLOCK - self.trimmed_events / BLOCK];
-            *word = block.candidates(clue, &self.stripes) >> skipped & u64::MAX >> unwanted;
-            (*first, rest.start) = (rest.start, rest.start + BLOCK - unwanted);
-            work.add(Step::Change, 1 + word.count_ones() as usize);
+    fn block(&self, number: usize) -> &Block {
+        &self.blocks[number / BLOCK - self.trimmed_events / BLOCK]
+    }
+
+    /// The number of the first of these changes that is later than `stamp`, or else their end.
+    fn first_after(&self, stamp: Stamp, Range { mut start, mut end }: Range<usize>) -> usize {
+        while start < end {
+            let first = start.midpoint(end) / BLOCK * BLOCK;
+            let (low, high) = (start.max(first), end.min(first + BLOCK));
+            let stamps = &self.block(first).stamps[low - first..high - first];
+            match stamps {
+                [earliest, ..] if earliest.0 > stamp.0 => end = low,
+                [.., latest] if latest.0 <= stamp.0 => start = high,
+                _ => return low + stamps.partition_point(|it| it.0 <= stamp.0),
+            }
         }
-        let number = *first + word.trailing_zeros() as usize;
-        *word &= *word - 1;
-        Some(number)
-    }
-
-    #[inline(always)]
-    pub fn change(&self, number: usize) -> (&Mark, &Event) {
-        (&self.marks[number - self.trimmed_events], &self.events[number - self.trimmed_events])
+        start
     }
 
     /// The values that rows of `tables` had at `position` and have since lost, if they were in such a place and their
@@ -416,7 +494,7 @@ impl History {
         clue: Clue,
         wanted: impl Fn(usize) -> Option<usize>,
     ) -> impl Iterator<Item = (&Mark, &Event)> {
-        let (mut first, mut hits) = (next, 0u64);
+        let (mut marks, mut hits) = (&[][..], 0u64);
         std::iter::from_fn(move || {
             while hits == 0 {
                 if next < end {
@@ -426,17 +504,16 @@ impl History {
                 if next >= end {
                     return None;
                 }
-                let (block, skipped) =
-                    ((self.trimmed_events + next) / BLOCK, (self.trimmed_events + next) % BLOCK);
-                let count = (BLOCK - skipped).min(end - next);
-                let candidates =
-                    self.blocks[block - self.trimmed_events / BLOCK].candidates(&clue, &self.stripes);
-                hits = candidates >> skipped & u64::MAX >> (BLOCK - count);
-                (first, next) = (next, next + count);
+                let (block, first) =
+                    (self.block(self.trimmed_events + next), (self.trimmed_events + next) % BLOCK);
+                let count = (BLOCK - first).min(end - next);
+                hits = block.candidates(&clue, first..first + count, &self.stripes).near;
+                (marks, next) = (&block.marks[..], next + count);
             }
-            let index = first + hits.trailing_zeros() as usize;
+            let index = hits.trailing_zeros() as usize;
             hits &= hits - 1;
-            Some((&self.marks[index], &self.events[index]))
+            let number = (self.trimmed_events + next - 1) / BLOCK * BLOCK + index;
+            Some((&marks[index], &self.events[number - self.trimmed_events]))
         })
     }
 
@@ -454,15 +531,18 @@ impl History {
     }
 
     /// The stamp of the change that follows the first `count` of that span, if there is one.
+    #[inline]
     pub fn stamp_beyond(&self, after: Position, upto: Position, count: usize) -> Option<Stamp> {
         self.span(after, upto).nth(count).map(|index| self.events[index].stamp)
     }
 
+    #[inline]
     pub fn stamp_at(&self, position: Position) -> Stamp {
         self.boundary(position).stamp
     }
 
     /// When the first transaction after `position` was mirrored, if there is one.
+    #[inline]
     pub fn mirrored_after(&self, position: Position) -> Option<Moment> {
         (self.oldest..self.head()).contains(&position).then(|| self.boundary(position.next()).mirrored)
     }
@@ -498,8 +578,11 @@ impl History {
         Position(self.oldest.0 + self.boundaries.partition_point(holds).saturating_sub(1) as u64)
     }
 
-    #[inline]
+    #[inline(always)]
     fn boundary(&self, position: Position) -> &Boundary {
+        if position == self.head.0 {
+            return &self.head.1;
+        }
         &self.boundaries
             [position.0.checked_sub(self.oldest.0).expect("trimmed history is never read") as usize]
     }
@@ -525,16 +608,18 @@ mod tests {
         let mut history = History::new(zone, Position(0), Stamp(0));
         for position in 1..=100 * ROWS {
             let since = Position(position.saturating_sub(ROWS));
-            history.push_event(Event {
-                stamp: Stamp(position),
-                changed: ColumnSet::ALL,
-                update: None,
-                kind: Kind::Local,
-                at: At { shard: ShardId(0), position: Position(position) },
-                id: RowId::new(TableId(0), Key(position % ROWS)),
-                old: Some(Version { cells: Cells::default(), since }),
-                new: Some(Cells::default()),
-            });
+            history.push_event(
+                Event {
+                    stamp: Stamp(position),
+                    changed: ColumnSet::ALL,
+                    kind: Kind::Local,
+                    at: At { shard: ShardId(0), position: Position(position) },
+                    id: RowId::new(TableId(0), Key(position % ROWS)),
+                    old: Some(Version { cells: Cells::default(), since }),
+                    new: Some(Cells::default()),
+                },
+                None,
+            );
             history.end_txn(Stamp(position), Moment(0));
         }
         history.trim(Position(4999), &mut Litter::new());

@@ -2,10 +2,14 @@
 //! and of the owners.
 //!
 //! A few ANDs then say which of the 64 may concern a stream. Hits come in log order and only once, which
-//! lists for each cell would not give, and trimming is dropping whole blocks.
+//! lists for each cell would not give, and trimming is dropping whole blocks. A block also has its marks' points side by
+//! side, so that a view can test them eight at a time.
 
 use super::{Mark, Spot};
-use zonedb_model::{Point, Rect, RowId, TableId};
+use crate::ring::{Points, Sieve, Sifted, lowest};
+use fearless_simd::{Level, dispatch};
+use std::ops::Range;
+use zonedb_model::{Point, Rect, RowId, Stamp, TableId};
 
 pub const BLOCK: usize = 64;
 const STRIPES: usize = 32;
@@ -24,19 +28,29 @@ pub enum Clue<'a> {
     Tables(&'a [TableId]),
     /// They come from this area or go to it.
     Area(&'a [TableId], Rect),
+    /// They come from within the outer circle of one of these rings, or go there. The first is *the clue's ring*.
+    Near(&'a [TableId], &'a [Sieve]),
     /// They come from this owner or go to it.
     Owned(&'a [TableId], RowId),
 }
 
-#[derive(Default)]
+#[repr(C)]
 pub struct Block {
     tables: [u64; TABLES],
+    /// The marks that both come from a position and go to one.
+    placed: u64,
+    /// Those that are the only change of their transaction.
+    pub lone: u64,
     columns: [u64; STRIPES],
     rows: [u64; STRIPES],
     /// By each of a key's two hashes, so that a mark of another row is a candidate once in 1,024 times.
     keys: [[u64; STRIPES]; 2],
     /// Likewise by each of two hashes of an owner.
     owners: [[u64; OWNER_SHARES]; 2],
+    /// Where the marks' rows came from, and where they went.
+    points: [[Points; 2]; BLOCK / Points::COUNT],
+    pub stamps: [Stamp; BLOCK],
+    pub marks: [Mark; BLOCK],
 }
 
 /// Cuts a zone into stripes. A point outside it counts as being on its edge.
@@ -83,7 +97,20 @@ impl Stripes {
 }
 
 impl Block {
+    #[inline]
+    pub fn new() -> Self {
+        let (tables, placed, lone, columns, rows, keys, owners, points) = Default::default();
+        let (stamps, marks) = ([Stamp(0); BLOCK], [Mark::default(); BLOCK]);
+        Self { tables, placed, lone, columns, rows, keys, owners, points, stamps, marks }
+    }
+
+    #[inline]
     pub fn add(&mut self, index: usize, mark: &Mark, stripes: &Stripes) {
+        (self.marks[index], self.stamps[index]) = (*mark, mark.stamp);
+        let [from, to] = &mut self.points[index / Points::COUNT];
+        from.set(index % Points::COUNT, mark.from.point());
+        to.set(index % Points::COUNT, mark.to.point());
+        self.placed |= u64::from((mark.from.point().y | mark.to.point().y) >= 0) << index;
         self.tables[usize::from(mark.id.table().0) % TABLES] |= 1 << index;
         let [first, second] = shares(mark.id);
         self.keys[0][first] |= 1 << index;
@@ -101,9 +128,10 @@ impl Block {
         }
     }
 
-    /// A bit for each mark that may fit the clue.
+    /// Which of some marks may fit the clue, and which surely begin and end inside its ring.
     #[inline(always)]
-    pub fn candidates(&self, clue: &Clue, stripes: &Stripes) -> u64 {
+    pub fn candidates(&self, clue: &Clue, marks: Range<usize>, stripes: &Stripes) -> Sifted {
+        let wanted = lowest(marks.end) & !lowest(marks.start);
         let any = |words: &[u64]| words.iter().fold(0, |all, word| all | word);
         let of = |tables: &[TableId]| {
             tables.iter().fold(0, |all, table| all | self.tables[usize::from(table.0) % TABLES])
@@ -116,7 +144,8 @@ impl Block {
             let [first, second] = shares_of_owner(Spot::with(owner));
             self.owners[0][first] & self.owners[1][second]
         };
-        match *clue {
+        let near = match *clue {
+            Clue::Near(tables, sieves) => return self.sift(of(tables) & wanted, sieves),
             Clue::Row(row) => of_row(row),
             Clue::Rows(rows) => rows.iter().fold(0, |all, row| all | of_row(*row)),
             Clue::Owned(tables, owner) => of(tables) & of_owner(owner),
@@ -127,7 +156,25 @@ impl Block {
                 let ((left, top), (right, bottom)) = (stripes.of(area.min), stripes.of(area.max));
                 of(tables) & any(&self.columns[left..=right]) & any(&self.rows[top..=bottom])
             }
-        }
+        };
+        Sifted { inside: 0, near: near & wanted }
+    }
+
+    #[inline(always)]
+    fn sift(&self, wanted: u64, sieves: &[Sieve]) -> Sifted {
+        let Some(last) = wanted.checked_ilog2() else { return Sifted::default() };
+        let first = wanted.trailing_zeros() as usize / Points::COUNT;
+        let (points, skipped) = (&self.points[first..=last as usize / Points::COUNT], first * Points::COUNT);
+        let Sifted { inside, near } = dispatch!(Level::new(), simd => {
+            let mut sifted = Sifted::default();
+            for sieve in sieves.iter().rev() {
+                let Sifted { inside, near } = sieve.sift_moves(simd, points);
+                sifted = Sifted { inside, near: sifted.near | near };
+            }
+            sifted
+        });
+        // A place that is no position reads as a point, which may seem to be inside a ring.
+        Sifted { inside: inside << skipped & self.placed, near: near << skipped & wanted }
     }
 }
 
@@ -153,13 +200,13 @@ mod tests {
         let zone = Rect { min: Point { x: 0, y: 0 }, max: Point { x: 1000, y: 1000 } };
         let (stripes, row) =
             (Stripes::for_blocks(zone), |key: usize| RowId::new(TableId(0), Key(key as u64)));
-        let mut blocks: Vec<_> = (0..64).map(|_| Block::default()).collect();
+        let mut blocks: Vec<_> = (0..64).map(|_| Block::new()).collect();
         for key in 0..64 * BLOCK {
-            let mark = Mark { id: row(key), from: Spot::of(None), to: Spot::of(None) };
+            let mark = Mark { id: row(key), from: Spot::of(None), to: Spot::of(None), ..Mark::default() };
             blocks[key / BLOCK].add(key % BLOCK, &mark, &stripes);
         }
         for key in 0..64 * BLOCK {
-            let hits = |block: &Block| block.candidates(&Clue::Row(row(key)), &stripes);
+            let hits = |block: &Block| block.candidates(&Clue::Row(row(key)), 0..BLOCK, &stripes).near;
             assert_eq!(hits(&blocks[key / BLOCK]) >> (key % BLOCK) & 1, 1);
             assert!(blocks.iter().map(|block| hits(block).count_ones()).sum::<u32>() <= 8);
         }

@@ -28,7 +28,7 @@ impl<T, const CHUNK: usize> Reel<T, CHUNK> {
     pub fn push_back(&mut self, item: T) {
         if self.chunks.back().is_none_or(|chunk| chunk.len() == CHUNK) {
             // The first starts small, since most zones are quiet.
-            self.chunks.push_back(Vec::with_capacity(if self.chunks.is_empty() { 4 } else { CHUNK }));
+            self.chunks.push_back(Vec::with_capacity(if self.chunks.is_empty() { 1 } else { CHUNK }));
         }
         self.chunks.back_mut().expect("a chunk has room").push(item);
         self.len += 1;

@@ -235,8 +235,8 @@ impl Mirror {
         let clue =
             if let Extent::OwnedBy(it) = extent { Clue::Owned(&tables, it) } else { Clue::Tables(&tables) };
         let mut hits = self.history.hits(after, upto);
-        while let Some(number) = self.history.next_hit(&mut hits, &clue, work) {
-            let (_, event) = self.history.change(number);
+        while hits.next(&clue, work).is_some() {
+            let event = hits.event();
             work.add(Step::Lookup, 2);
             if let Some(old) =
                 event.old.as_ref().filter(|it| event.id.table() == by.table && is_covered(&it.cells))

@@ -338,7 +338,8 @@ impl Stream {
         if let Some(anchors) = anchors {
             self.anchors = anchors;
         }
-        let sections = self.take_parts(draft, is_reshaped);
+        let sections = self.take_parts(draft, is_reshaped, workbench);
+        workbench.prefetches.fetch_burst();
         workbench.recycle(&mut draft.parts);
         let has_snapshots = sections.iter().any(|section| section.fresh);
         // A followed row's step within its zone is not news by itself, since the query may hide its position.
@@ -383,13 +384,19 @@ impl Stream {
     }
 
     /// Gives the queries their new bindings, makes those with snapshots live, and returns the frame's sections.
-    fn take_parts(&mut self, draft: &mut Draft, is_reshaped: bool) -> Vec<Section> {
+    fn take_parts(
+        &mut self,
+        draft: &mut Draft,
+        is_reshaped: bool,
+        workbench: &mut Workbench,
+    ) -> Vec<Section> {
         let mut sections = Vec::new();
         for part in &mut draft.parts {
             let place = self.live.partition_point(|query| query.subscription.id < part.id);
             if part.is_snapshot {
                 let index = self.starting.iter().position(|query| query.subscription.id == part.id);
-                let query = self.starting.remove(index.expect("a draft has no ended subscription"));
+                let mut query = self.starting.remove(index.expect("a draft has no ended subscription"));
+                workbench.share_projections(&mut query.plan);
                 self.live.insert(place, Query { answered: None, ..query });
             }
             for (binding, walk) in self.live[place].bindings.iter_mut().zip(&mut part.walks) {

@@ -53,7 +53,8 @@ impl Band {
     /// Takes one transaction's changes. After `None` the band is of no further use.
     #[inline]
     pub fn apply(&mut self, selection: &Selection, target: &Target, changes: &[Change]) -> Option<()> {
-        for Change { event, old, new } in changes.iter().filter(|change| change.event.kind != Kind::Emit) {
+        for Change { event, old, new, .. } in changes.iter().filter(|change| change.event.kind != Kind::Emit)
+        {
             match self {
                 Self::Nearest(rim) => {
                     let point =

@@ -313,5 +313,5 @@ pub fn counted_marks<'a>(
     work: &Work,
 ) -> impl Iterator<Item = (&'a Mark, &'a Event)> {
     let mut hits = history.hits(after, upto);
-    std::iter::from_fn(move || history.next_hit(&mut hits, &clue, work).map(|number| history.change(number)))
+    std::iter::from_fn(move || hits.next(&clue, work).map(|mark| (mark, hits.event())))
 }

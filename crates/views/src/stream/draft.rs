@@ -16,7 +16,7 @@ use crate::work::Step;
 use crate::{Mirrors, Want};
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::Since;
-use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, rare};
+use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, prefetch, rare};
 use zonedb_protocol::SubscriptionId;
 
 /// A frame takes no further snapshot once it has this many bytes of them. The driver copies a frame in one go.
@@ -127,8 +127,10 @@ impl Draft {
         let mut parts = std::mem::take(&mut workbench.spare_parts);
         for query in live {
             let is_concerned = !anchors_rest || end.has_changed(&query.plan.searched_tables, &start);
-            if !query.was_concerned.replace(is_concerned) && is_concerned {
-                query.prefetch();
+            query.walked.set((query.walked.get() << 1 | u8::from(is_concerned)) & 0b111);
+            if query.walked.get() == 1 {
+                prefetch(&query.plan.selections[..]);
+                prefetch(&query.bindings[..]);
             }
             if is_concerned {
                 parts.push(Part::new(query, false));
@@ -236,6 +238,7 @@ impl Draft {
             }
             let reader =
                 &mut Reader { stream, request, start: &self.start, end, cap, findings: &mut self.findings };
+            workbench.prefetches.fetch_burst();
             room += part.bytes();
             match part.walk(stream.query(part.id), reader, room, workbench) {
                 Err(Stop::TooLarge) if stream.stride == 0 => {
@@ -337,8 +340,7 @@ fn anchors_rest(stream: &Stream, start: &Frontier, end: &Cut) -> bool {
     let rests = |row: RowId, (mirror, after, upto): (&Mirror, Option<Position>, Position)| {
         let (history, clue, owned) = (&mirror.history, Clue::Anchor(row), Spot::with(row));
         let mut hits = history.hits(after.unwrap_or(upto), upto);
-        while let Some(number) = history.next_hit(&mut hits, &clue, end.work) {
-            let (mark, _) = history.change(number);
+        while let Some(mark) = hits.next(&clue, end.work) {
             if mark.id == row || mark.from == owned || mark.to == owned {
                 return false;
             }

@@ -7,8 +7,8 @@
 //! A frame is defined in `docs/guarantees.md`, and is made as a `draft`, in four stages:
 //! 1. `cut` picks its end: one logical timestamp, in all that the mirrors have heard.
 //! 2. `walk` takes each selection through the transactions up to there, and `section` writes its changes. `band` keeps the
-//!    last row of a nearest K or a limit, and `locate` finds the rows that columns come to name. The streams of a lane
-//!    read an area's changes from one `window`.
+//!    last row of a nearest K or a limit, and `locate` finds the rows that columns come to name. `merge` reads the
+//!    shards' changes in order, and copies the updates that need no judging.
 //! 3. `resolution` decides which shards stay in the frontier.
 //! 4. `scan` writes the rows that enter and leave each result, and the snapshots.
 
@@ -22,6 +22,7 @@ mod draft;
 mod follow;
 mod leaving;
 mod locate;
+mod merge;
 mod nearest;
 mod ordered;
 mod owned;
@@ -36,7 +37,6 @@ mod token;
 mod verify;
 mod walk;
 mod wants;
-mod window;
 mod workbench;
 
 pub use advance::{Outcome, Progress, Request, Wait};
@@ -53,7 +53,7 @@ use smallvec::SmallVec;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use zonedb_model::{FastSet, Frontier, Key, Position, RowId, SessionId, ShardId, Stamp, prefetch};
+use zonedb_model::{FastSet, Frontier, Key, Position, PrefetchQueue, RowId, SessionId, ShardId, Stamp};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 #[derive(Default)]
@@ -129,8 +129,8 @@ pub struct Query {
     bindings: Vec<Binding>,
     /// By selection: the band of a nearest K, as of that frontier. A draft takes it, so it is lost if the draft is discarded.
     bands: SmallVec<[Cell<Option<Box<Band>>>; 2]>,
-    /// Whether the last frame had to walk it. The next then probably will.
-    was_concerned: Cell<bool>,
+    /// A bit for each of the last three frames that had to walk it. If one had to, so may the next.
+    walked: Cell<u8>,
     /// Until its snapshot: how far the client had been answered when it asked. It waits for no later row transfers.
     answered: Option<Arc<Frontier>>,
 }
@@ -143,16 +143,16 @@ impl Query {
             plan,
             bindings,
             bands: SmallVec::new(),
-            was_concerned: Cell::new(true),
+            walked: Cell::new(1),
             answered: None,
         }
     }
 
     #[inline]
-    fn prefetch(&self) {
-        prefetch(&self.plan.selections[..]);
-        prefetch(&self.bindings[..]);
-        self.bands.iter().for_each(|band| band.set(band.take().inspect(|band| prefetch(&**band))));
+    fn prefetch(&self, queue: &mut PrefetchQueue) {
+        queue.push(&self.plan.selections[..]);
+        queue.push(&self.bindings[..]);
+        self.bands.iter().for_each(|band| band.set(band.take().inspect(|band| queue.push(&**band))));
     }
 
     fn anchors(&self) -> impl Iterator<Item = RowId> {
@@ -231,12 +231,13 @@ impl Stream {
         self.starting.iter().chain(&self.behind_reset).map(|query| &query.subscription)
     }
 
-    pub fn prefetch_queries(&self) {
-        prefetch(&self.live[..]);
+    #[inline]
+    pub fn prefetch_queries(&self, queue: &mut PrefetchQueue) {
+        queue.push(&self.live[..]);
     }
 
-    pub fn prefetch_selections(&self) {
-        self.live.iter().filter(|query| query.was_concerned.get()).for_each(Query::prefetch);
+    pub fn prefetch_selections(&self, queue: &mut PrefetchQueue) {
+        self.live.iter().filter(|query| query.walked.get() != 0).for_each(|query| query.prefetch(queue));
     }
 
     /// The parts of a stream that an answer reads, by their offsets.

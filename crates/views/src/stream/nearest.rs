@@ -108,7 +108,7 @@ fn key((reach, _): &Ranked) -> Reach {
 /// Moves the last row to its place among rows that are otherwise in order.
 #[inline]
 fn sink_last(rows: &mut [Ranked]) {
-    super::window::sink_last(rows, |earlier, last| earlier.0 > last.0);
+    super::merge::replace_last(rows, rows[rows.len() - 1], |earlier, last| earlier.0 > last.0);
 }
 
 /// The band of a nearest K: the few rows around the K-th, and a count of the *core* within them.

@@ -124,8 +124,9 @@ impl Part {
             if self.is_snapshot {
                 walk.rebind(Time::END, cx)?
             } else {
-                walk.run(cx, &mut workbench.windows)?
+                walk.run(cx)?
             }
+            workbench.prefetches.fetch_burst();
             *next += 1;
         }
         if out.bytes.len() > room {

@@ -24,11 +24,21 @@ pub struct Output {
 
 impl Output {
     /// Writes an update of a row that is in the result before and after it, and that the client holds.
-    #[inline]
+    #[inline(always)]
     pub fn copy(&mut self, time: Time, update: &Packed) {
         self.runs.push((time, self.bytes.len()));
         self.changes += 1;
-        update.write(&mut self.bytes);
+        self.bytes.extend_from_slice(update);
+    }
+
+    /// Takes back the copies of one transaction, which are the last ops, and are not among the first `kept` runs.
+    pub fn take_back_copies(&mut self, time: Time, kept: usize) {
+        while self.runs.len() > kept
+            && let Some((_, start)) = self.runs.pop_if(|(last, _)| *last == time)
+        {
+            self.bytes.truncate(start);
+            self.changes -= 1;
+        }
     }
 
     /// Puts the runs in the order of their times. Each selection has written its own in that order.
@@ -94,6 +104,7 @@ pub struct Side<'a> {
 
 pub struct Change<'a> {
     pub event: &'a Event,
+    pub update: Option<&'a Packed>,
     pub old: Option<Side<'a>>,
     pub new: Option<Side<'a>>,
 }
@@ -136,14 +147,15 @@ impl Section<'_> {
     }
 
     #[inline]
-    fn change(&mut self, Change { event, old, new }: &Change, Bindings { base, before, after }: Bindings) {
+    fn change(&mut self, change: &Change, Bindings { base, before, after }: Bindings) {
+        let Change { event, old, new, .. } = change;
         let (selection, id) = (self.selection, event.id);
         let matches = |binding: &Binding, side: &Side| binding.matches(selection, &side.value);
         let was = old.as_ref().filter(|side| matches(before, side));
         let is = new.as_ref().is_some_and(|side| matches(after, side));
         if event.kind == Kind::Emit {
             return if is {
-                self.send(event, false, true)
+                self.send(change, false, true)
             };
         }
         let by_rule = |side: &Option<Side>| match side {
@@ -161,7 +173,7 @@ impl Section<'_> {
             if let Some(side) = was.filter(|_| held != Held::Current) {
                 self.write_enter(id, side.value.cells);
             }
-            self.send(event, was.is_some(), is);
+            self.send(change, was.is_some(), is);
             held = if is { Held::Current } else { Held::Nothing };
         } else if held == Held::Current && !is {
             let spots = [old, new].map(|side| side.as_ref().map(|side| side.value.spot));
@@ -181,7 +193,7 @@ impl Section<'_> {
     }
 
     #[inline]
-    fn send(&mut self, event: &Event, was: bool, is: bool) {
+    fn send(&mut self, &Change { event, update, .. }: &Change, was: bool, is: bool) {
         self.out.changes += 1;
         if self.is_full() {
             return;
@@ -189,8 +201,8 @@ impl Section<'_> {
         let (at, id, columns) = (event.at, event.id, self.selection.columns(event.id));
         let (out, changed) = (&mut self.out.bytes, columns & event.changed);
         let cells = || event.new.as_ref().expect("a row that matches exists").view();
-        match (was, is, &event.update) {
-            (true, true, Some(update)) if changed == event.changed => update.write(out),
+        match (was, is, update) {
+            (true, true, Some(update)) if changed == event.changed => out.extend_from_slice(update),
             (true, true, _) => match event.old() {
                 Some(old) => prepare_update(at, id, old.view(), cells().only(changed).view(), out),
                 None => Op::Update { at, id, cells: cells() }.pack(changed, out),

@@ -4,15 +4,20 @@ use super::crowds::Crowds;
 use super::part::Part;
 use super::section::Output;
 use super::walk::Walk;
-use super::window::Windows;
+use crate::plan::{Plan, Projection};
 use bytes::{Bytes, BytesMut};
-use zonedb_model::Moment;
+use std::sync::Arc;
+use zonedb_model::{FastMap, Moment, PrefetchQueue};
 
 const SHELF_BYTES: usize = 128 << 10;
 const SPARE_LISTS_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Workbench {
+    /// The memory of the next turns. Each stage of a frame fetches some of it.
+    pub prefetches: PrefetchQueue,
+    /// By the low byte of its hash: the projection that a query has last gone live with.
+    projections: FastMap<u8, Arc<Projection>>,
     /// The buffers of the last section, for the next.
     spare: Output,
     /// Empty lists that finished drafts have left.
@@ -22,15 +27,23 @@ pub struct Workbench {
     /// Room for a seal.
     pub(super) scratch: Vec<u8>,
     pub(super) crowds: Crowds,
-    pub(super) windows: Windows,
 }
 
 impl Workbench {
     /// Call before each lane, by when the last one's frames are gone.
     pub fn tidy(&mut self, now: Moment) {
         self.crowds.tidy(now);
-        self.windows.clear();
         self.shelf.rewind();
+    }
+
+    /// Has a plan use the projections of earlier ones where they are equal. One that many clients read stays in the cache.
+    pub(super) fn share_projections(&mut self, plan: &mut Plan) {
+        for own in plan.selections.iter_mut().map(|selection| &mut selection.projection) {
+            match self.projections.get(&(own.hash as u8)) {
+                Some(known) if known.hash == own.hash => *own = known.clone(),
+                _ => _ = self.projections.insert(own.hash as u8, own.clone()),
+            }
+        }
     }
 
     /// Keeps the memory of a finished draft's parts.

@@ -10,25 +10,27 @@ mod rebind;
 mod state;
 
 use super::band::Band;
-use super::binding::{Binding, Target};
+use super::binding::{Binding, Keys, Target};
 use super::follow::{Anchor, Whereabouts};
+use super::merge::Merge;
 use super::reader::{Reader, Stop, Time};
 use super::scan::{Cuts, Scan};
 use super::section::{Bindings, Change, Exceptions, Output, Section};
-use super::window::{Entry, Merge, Window, Windows};
 use crate::mirror::{Clue, Event, Mark, Spot};
 use crate::plan::Selection;
-use crate::ring::{Ring, Sifted, bits};
+use crate::ring::{Ring, Sieve};
 use crate::work::Step as Price;
 use ranking::Loader;
 use rebind::BindingRow;
 use smallvec::SmallVec;
 use state::{Carried, Followed};
-use zonedb_model::{FastMap, FastSet, Point, Rect, RowId, ShardId, Stamp, rare};
+use zonedb_model::{FastMap, FastSet, Rect, RowId, ShardId, Stamp};
 use zonedb_protocol::SubscriptionId;
 
 /// The changes of up to this many keys are found by the index of a history. For more, a pass over their tables is quicker.
 const KEYS_BY_INDEX: usize = 64;
+/// A walk looks at its budget and its room after at most this many copies.
+const COPIES_AT_ONCE: usize = 512;
 
 /// The events of one transaction that may concern a selection.
 type Events<'a> = SmallVec<[(&'a Mark, &'a Event); 4]>;
@@ -65,9 +67,11 @@ pub struct Walk {
     carried: FastMap<RowId, Carried>,
     /// For an area: all that the base, the band and every binding so far have covered.
     watched: Rect,
-    /// All of those have their edges in this ring. So each row inside it is in the result, and the client holds it
-    /// unless `exceptions.may_be_anywhere`.
+    /// Those since the last long step have their edges in this ring. Each row inside it is in the result, and the client
+    /// holds it unless `exceptions.may_be_anywhere`.
     ring: Ring,
+    /// The others lie within these.
+    former_rings: Vec<Sieve>,
     pub band: Option<Box<Band>>,
     /// How many times the band has been loaded.
     loads: u32,
@@ -104,6 +108,7 @@ impl Walk {
             base: binding.clone(),
             watched: binding.target.region().bounds,
             ring: binding.target.region().edge(),
+            former_rings: Vec::new(),
             binding,
             exceptions: Exceptions::default(),
             first_step: None,
@@ -139,7 +144,7 @@ impl Walk {
     }
 
     /// Goes on to the frame's end.
-    pub fn run(&mut self, cx: &mut Context, windows: &mut Windows) -> Result<(), Stop> {
+    pub fn run(&mut self, cx: &mut Context) -> Result<(), Stop> {
         loop {
             let mut step = match self.step.take() {
                 Some(step) => *step,
@@ -151,7 +156,7 @@ impl Walk {
                         .map(BindingRow::next_time)
                         .chain(joins)
                         .fold(self.retry, Time::min);
-                    let disturbed = self.read_before(next, cx, windows)?;
+                    let disturbed = self.read_before(next, cx)?;
                     let time = disturbed.unwrap_or(next);
                     if time == Time::END && !self.has_planted_binding() {
                         self.find_owned_rows(cx);
@@ -175,142 +180,86 @@ impl Walk {
 
     /// Takes the transactions before `limit`. Returns the time of the first one that is a step, if there is one.
     #[inline]
-    fn read_before(
-        &mut self,
-        limit: Time,
-        cx: &mut Context,
-        windows: &mut Windows,
-    ) -> Result<Option<Time>, Stop> {
-        let (selection, tables) = (cx.selection, &cx.selection.tables);
-        let target = match &self.binding.target {
-            Target::Keys(rows) if !rows.is_empty() => self.binding.target.clone(),
+    fn read_before(&mut self, limit: Time, cx: &mut Context) -> Result<Option<Time>, Stop> {
+        let (selection, tables, end) = (cx.selection, &cx.selection.tables, cx.reader.end);
+        if self.joined.is_empty() && !end.has_changed(tables, cx.reader.start) {
+            return Ok(None);
+        }
+        let (keys, mut sieves);
+        let clue = match &self.binding.target {
+            Target::Keys(rows) if rows.len() > KEYS_BY_INDEX => Clue::Tables(tables),
+            Target::Keys(rows) if !rows.is_empty() => {
+                keys = Keys::from_slice(rows);
+                Clue::Rows(&keys)
+            }
             _ if cx.reader.is_probing() => return Ok(None),
-            Target::Area(_) if self.watched.size() > 0 => return self.read_area(limit, cx, windows),
-            Target::Owner(_) | Target::Shared => self.binding.target.clone(),
+            Target::Area(_) if self.watched.size() > 0 => {
+                sieves = SmallVec::from_buf([self.ring.sieve()]);
+                self.former_rings.iter().for_each(|sieve| sieves.push(*sieve));
+                Clue::Near(tables, &sieves)
+            }
+            Target::Owner(owner) => Clue::Owned(tables, *owner),
+            Target::Shared => Clue::Tables(tables),
             _ => return Ok(None),
         };
-        let clue = match &target {
-            Target::Keys(rows) if rows.len() <= KEYS_BY_INDEX => Clue::Rows(rows),
-            Target::Owner(owner) => Clue::Owned(tables, *owner),
-            _ => Clue::Tables(tables),
-        };
-        let mut merge =
-            Merge::new(cx.reader, &self.joined, [self.cursor, limit], tables, clue, |mark: &Mark| {
-                let covers = |spot| target.covers(selection, mark.id, spot);
-                selection.reads(mark.id) && (covers(mark.to) || covers(mark.from))
-            });
+        let mut merge = Merge::new(selection, clue, limit, end.work);
+        merge.open(cx.reader, &self.joined, self.cursor);
         // Finding its place again costs a turn about this many transactions, so no turn takes fewer.
-        let (mut least, mut events) = (2 * (cx.reader.start.len() + self.joined.len()), Events::new());
-        while let Some(time) = Some(merge.time()).filter(|time| *time != Time::END) {
+        let mut least = 2 * (cx.reader.start.len() + self.joined.len());
+        let (mut events, earlier_runs) = (Events::new(), cx.out.runs.len());
+        loop {
+            if let Clue::Near(..) = clue {
+                // The client holds each row inside the walk's ring, and its updates need no judging.
+                merge.copy_updates(COPIES_AT_ONCE, cx.out, |mark, hits| {
+                    if hits.is_inside() & !self.exceptions.may_be_anywhere {
+                        return Some(true);
+                    }
+                    end.work.add(Price::Change, 1);
+                    if hits.is_lone() { self.take_short_move(mark) } else { None }
+                });
+            }
+            let time = merge.time();
+            if time == Time::END {
+                return if cx.out.bytes.len() > cx.room { Err(Stop::TooLarge) } else { Ok(None) };
+            }
             events.clear();
-            while let Some((_, change)) = merge.next_at(time) {
-                events.push(change);
+            while let Some((mark, event, is_inside)) = merge.next_at(time) {
+                let is_watched = |spot: Spot| match &self.binding.target {
+                    Target::Area(_) => spot.is_in(self.watched),
+                    target => target.covers(selection, mark.id, spot),
+                };
+                match selection.whole_update(mark) {
+                    Some(update) if is_inside && !self.exceptions.may_be_anywhere => {
+                        cx.out.copy(time, update)
+                    }
+                    _ if is_watched(mark.to) || is_watched(mark.from) => events.push((mark, event)),
+                    _ => {}
+                }
             }
             if !events.is_empty() && !self.take_transaction(time, &events, cx)? {
+                cx.out.take_back_copies(time, earlier_runs);
                 return Ok(Some(time));
+            }
+            if cx.out.bytes.len() > cx.room {
+                return Err(Stop::TooLarge);
             }
             (self.cursor, least) = (time, least.saturating_sub(1));
             if least == 0 {
                 cx.reader.request.check_budget()?;
             }
         }
-        Ok(None)
-    }
-
-    /// The same for an area. An update that begins and ends inside the walk's ring needs no judging, and is only copied.
-    fn read_area(
-        &mut self,
-        limit: Time,
-        cx: &mut Context,
-        windows: &mut Windows,
-    ) -> Result<Option<Time>, Stop> {
-        let (selection, end) = (cx.selection, cx.reader.end);
-        if self.joined.is_empty() && !end.has_changed(&selection.tables, cx.reader.start) {
-            return Ok(None);
-        }
-        loop {
-            let window =
-                windows.after([self.cursor, limit], self.watched, selection, &self.joined, cx.reader);
-            let (sifted, mut taken) = (window.sift(self.cursor, limit, &self.ring), 0);
-            for (word, &Sifted { inside, near }) in sifted.iter().enumerate() {
-                end.work.add(Price::Point, 8 + 4 * near.count_ones() as usize);
-                for bit in bits(near) {
-                    let index = 64 * word + bit;
-                    match &window.entries[index] {
-                        Entry { time, update: Some(update), is_lone: true, .. }
-                            if (inside >> bit & 1 == 1) & !self.exceptions.may_be_anywhere =>
-                        {
-                            cx.out.copy(*time, update)
-                        }
-                        _ if index < taken => {}
-                        entry => match self.take_entries(window, index, &sifted, cx)? {
-                            Some(end) => taken = end,
-                            None => return Ok(Some(entry.time)),
-                        },
-                    }
-                }
-            }
-            if cx.out.bytes.len() > cx.room {
-                return Err(Stop::TooLarge);
-            }
-            if window.before >= limit {
-                return Ok(None);
-            }
-            rare!("gateway: a walk takes several windows");
-            self.cursor = window.before.just_before();
-            cx.reader.request.check_budget()?;
-        }
-    }
-
-    /// Takes the rest of a transaction from the entry `first` on. Returns where its entries end, unless it is a step.
-    #[inline(never)]
-    fn take_entries(
-        &mut self,
-        window: &Window,
-        first: usize,
-        sifted: &[Sifted],
-        cx: &mut Context,
-    ) -> Result<Option<usize>, Stop> {
-        let Entry { time, id, ref update, is_lone, .. } = window.entries[first];
-        if let Some(update) = update.as_ref().filter(|_| is_lone)
-            && let Some(is_in_result) = self.take_short_move(id, window.points(first))
-        {
-            cx.reader.end.work.add(Price::Change, 1);
-            if is_in_result {
-                cx.out.copy(time, update);
-            }
-            return Ok(Some(first + 1));
-        }
-        let entries = (first..).zip(&window.entries[first..]).take_while(|(_, entry)| entry.time == time);
-        let is_set = |word: u64, index: usize| word >> (index % 64) & 1 == 1;
-        let (mut events, mut copies, mut end) = (Events::new(), Vec::new(), first);
-        for (index, entry) in entries {
-            match (&entry.update, sifted[index / 64]) {
-                (Some(update), Sifted { inside, .. })
-                    if is_set(inside, index) && !self.exceptions.may_be_anywhere =>
-                {
-                    copies.push(update)
-                }
-                (_, Sifted { near, .. }) if is_set(near, index) => events.push(entry.change(cx.reader.end)),
-                _ => {}
-            }
-            end += 1;
-        }
-        if !self.take_transaction(time, &events, cx)? {
-            return Ok(None);
-        }
-        copies.into_iter().for_each(|update| cx.out.copy(time, update));
-        Ok(Some(end))
     }
 
     /// Takes a move that crosses neither the result's edge nor the base's. Returns whether it is within both, if it is such.
-    #[inline]
-    fn take_short_move(&mut self, id: RowId, [from, to]: [Point; 2]) -> Option<bool> {
+    #[inline(never)]
+    fn take_short_move(&mut self, mark: &Mark) -> Option<bool> {
+        let (id, from, to) = (mark.id, mark.from.point(), mark.to.point());
         let (Target::Area(base), Target::Area(region)) = (&self.base.target, &self.binding.target) else {
             return None;
         };
         let is_within = region.covers(id, from);
-        if region.covers(id, to) != is_within
+        if (from.y | to.y) < 0
+            || region.covers(id, to) != is_within
             || base.covers(id, from) != is_within
             || base.covers(id, to) != is_within
             || region.reach().is_some_and(|(_, last)| last == id)

@@ -22,6 +22,9 @@ use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Field, MinRevision};
 use zonedb_model::{Point, Position, Rect, RowId, rare};
 
+/// Each point is tested against each ring, so further steps only widen the last.
+const FORMER_RINGS_MAX: usize = 16;
+
 /// A row that decides what a selection is about.
 pub struct BindingRow {
     pub anchor: Anchor,
@@ -48,11 +51,11 @@ impl BindingRow {
         };
         let (Mirror { history, .. }, upto) = reader.end.at(shard);
         let mut hits = history.hits(reader.position(shard, time), upto);
-        while let Some(number) = history.next_hit(&mut hits, &Clue::Row(row), reader.end.work) {
-            let (mark, event) = history.change(number);
+        while let Some(mark) = hits.next(&Clue::Row(row), reader.end.work) {
             if mark.id != row {
                 continue;
             }
+            let event = hits.event();
             let next = Anchor::after(mark, event);
             let rebinds = next.point != self.anchor.point && selection.walks_with().is_some()
                 || next.whereabouts == self.anchor.whereabouts
@@ -165,7 +168,17 @@ impl Walk {
 
     pub(super) fn watch(&mut self, area: Rect, ring: Ring) {
         let both = [self.watched, area].into_iter().filter(|area| area.size() > 0);
-        (self.watched, self.ring) = (both.reduce(Rect::joined).unwrap_or_default(), self.ring.joined(ring));
+        self.watched = both.reduce(Rect::joined).unwrap_or_default();
+        // One circle around both ends of a long step would hold far more changes than the two views do.
+        let joined = self.ring.joined(ring);
+        let is_long =
+            joined.outer.powi(2) > self.ring.outer.powi(2) + ring.outer.powi(2) && joined.inner <= 0.0;
+        if is_long && self.former_rings.len() < FORMER_RINGS_MAX {
+            rare!("gateway: a view takes a long step");
+            self.former_rings.push(std::mem::replace(&mut self.ring, Ring { inner: 0.0, ..ring }).sieve());
+        } else {
+            self.ring = joined;
+        }
     }
 
     /// Takes the changes that the aiming rows have at `time`.
@@ -368,7 +381,6 @@ mod tests {
         let event = |changed| Event {
             stamp: Stamp(1),
             changed,
-            update: None,
             kind: Kind::Local,
             at: zonedb_protocol::At { shard: ShardId(0), position: Position(1) },
             id: RowId::new(TableId(0), Key(1)),

@@ -211,7 +211,7 @@ impl Walk {
             };
             let new = side(to, time, mark.to, event.new.as_ref());
             if old.is_some() || new.is_some() {
-                changes.push(Change { event, old, new });
+                changes.push(Change { event, update: mark.update(), old, new });
             }
         }
     }

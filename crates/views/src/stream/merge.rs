@@ -1,0 +1,147 @@
+//! Puts the changes of several shards in the order of their times.
+//!
+//! A merge reads the mirrors' histories in place. So all streams share the work of indexing and encoding a change,
+//! wherever their frames begin and end.
+
+use super::reader::{Reader, Time};
+use super::section::Output;
+use crate::mirror::{Clue, Event, Hits, Mark};
+use crate::plan::Projection;
+use crate::work::Work;
+use smallvec::SmallVec;
+use zonedb_model::ShardId;
+
+/// The changes of a selection's tables that may fit a clue.
+pub struct Merge<'a, 'c> {
+    source: Source<'c>,
+    /// It has only the changes before this time.
+    limit: Time,
+    passes: SmallVec<[Pass<'a>; 4]>,
+    /// The time of each pass's next change, with its index in `passes`. The earliest is last.
+    queue: SmallVec<[(Time, usize); 4]>,
+}
+
+#[derive(Clone, Copy)]
+struct Source<'c> {
+    clue: Clue<'c>,
+    selection: &'c Projection,
+    work: &'c Work,
+}
+
+struct Pass<'a> {
+    shard: ShardId,
+    hits: Hits<'a>,
+}
+
+impl Pass<'_> {
+    /// Goes to its next change, and returns the time of that, or `Time::END`.
+    #[inline(always)]
+    fn advance(&mut self, source: &Source) -> Time {
+        while let Some(mark) = self.hits.next(&source.clue, source.work) {
+            if source.selection.reads(mark.id) {
+                return Time::new(mark.stamp, self.shard);
+            }
+        }
+        Time::END
+    }
+}
+
+impl<'a, 'c> Merge<'a, 'c> {
+    /// A merge of no shards yet, for the changes before `limit`.
+    #[inline(always)]
+    pub fn new(selection: &'c Projection, clue: Clue<'c>, limit: Time, work: &'c Work) -> Self {
+        Self {
+            source: Source { clue, selection, work },
+            limit,
+            passes: SmallVec::new(),
+            queue: SmallVec::new(),
+        }
+    }
+
+    /// Adds the changes after `cursor` of the shards of the frame's start, and of those that have `joined`.
+    pub fn open(&mut self, reader: &Reader<'_, 'a>, joined: &[(ShardId, Time)], cursor: Time) {
+        for (mirror, start, end) in reader.end.since(reader.start) {
+            let (history, shard) = (&mirror.history, mirror.shard);
+            let is_joined = || joined.binary_search_by_key(&shard, |(other, _)| *other).is_ok();
+            if !start
+                .map_or_else(is_joined, |start| history.has_changed(&self.source.selection.tables, start))
+            {
+                continue;
+            }
+            let mut pass = Pass { shard, hits: history.hits(start.unwrap_or(history.oldest()), end) };
+            pass.hits.narrow(cursor.stamp, self.limit.stamp);
+            let mut time = pass.advance(&self.source);
+            while time <= cursor && time != Time::END {
+                time = pass.advance(&self.source);
+            }
+            if time < self.limit {
+                let first = (time, self.passes.len());
+                self.passes.push(pass);
+                self.queue.push(first);
+                replace_last(&mut self.queue, first, |other, last| other.0 < last.0);
+            }
+        }
+    }
+
+    /// The time of the next change, or `Time::END`.
+    #[inline(always)]
+    pub fn time(&self) -> Time {
+        self.queue.last().map(|(time, _)| *time).filter(|time| *time < self.limit).unwrap_or(Time::END)
+    }
+
+    /// The next change, if it has this time, and whether it surely begins and ends inside the clue's ring.
+    #[inline]
+    pub fn next_at(&mut self, time: Time) -> Option<(&'a Mark, &'a Event, bool)> {
+        let &(_, index) = self.queue.last().filter(|(next, _)| *next == time)?;
+        let pass = &mut self.passes[index];
+        let change = (pass.hits.mark(), pass.hits.event(), pass.hits.is_inside());
+        replace_last(&mut self.queue, (pass.advance(&self.source), index), |other, last| other.0 < last.0);
+        Some(change)
+    }
+
+    /// Takes up to `most` of the next changes, for as long as they are updates that the selection sends whole, and `is_sent`
+    /// can tell whether it does. That is given each mark with its pass.
+    ///
+    /// Nearly every change that is delivered takes only this loop.
+    #[inline(never)]
+    pub fn copy_updates(
+        &mut self,
+        mut most: usize,
+        out: &mut Output,
+        mut is_sent: impl FnMut(&Mark, &Hits) -> Option<bool>,
+    ) {
+        let (passes, queue, source) = (&mut self.passes[..], &mut self.queue[..], &self.source);
+        let Some(&(mut time, mut index)) = queue.last() else { return };
+        while time < self.limit && most > 0 {
+            let pass = &mut passes[index];
+            let mark = pass.hits.mark();
+            let Some(update) = source.selection.whole_update(mark) else { break };
+            match is_sent(mark, &pass.hits) {
+                Some(true) => out.copy(time, update),
+                Some(false) => {}
+                None => break,
+            }
+            (time, most) = (pass.advance(source), most - 1);
+            if let [.., (next_time, next_index), _] = *queue
+                && next_time < time
+            {
+                let others = queue.len() - 1;
+                replace_last(&mut queue[..others], (time, index), |other, last| other.0 < last.0);
+                (time, index) = (next_time, next_index);
+            }
+        }
+        queue[queue.len() - 1] = (time, index);
+    }
+}
+
+/// Drops the last of some items that are otherwise in order, and puts `new` in its place among them. It is quick if that
+/// place is near the end.
+#[inline(always)]
+pub fn replace_last<T: Copy>(queue: &mut [T], new: T, comes_after: impl Fn(&T, &T) -> bool) {
+    let mut place = queue.len() - 1;
+    while place > 0 && comes_after(&queue[place - 1], &new) {
+        queue[place] = queue[place - 1];
+        place -= 1;
+    }
+    queue[place] = new;
+}
