@@ -75,6 +75,12 @@ impl Ring {
         }
     }
 
+    /// Whether its outer circle has more than this many times its area.
+    #[inline]
+    pub fn is_thin(&self, times: usize) -> bool {
+        2.0 * times as f64 * (self.outer - self.inner) < self.outer
+    }
+
     #[inline]
     pub fn sieve(&self) -> Sieve {
         let inner = ((self.inner - 1.0).max(0.0).powi(2) * (1.0 - ROUNDING)) as f32;

@@ -7,7 +7,7 @@
 use super::names::Names;
 use super::prepared::Prepared;
 use super::short::{Handle, POSITION_SPAN};
-use super::{NAMING_UPDATE, Op, Ops, SKIP};
+use super::{At, NAMING_UPDATE, Op, Ops, SKIP};
 use crate::{Features, Frame, SubscriptionId};
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
@@ -77,24 +77,28 @@ impl Handles {
     fn write(&mut self, id: SubscriptionId, mut ops: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
         let mut index = self.results.iter().position(|(other, _)| *other == id);
         let mut cursors = Cursors::after(&self.frontier);
-        while let Some(&first) = ops.first() {
-            if !Prepared::begins_with(first) {
+        while !ops.is_empty() {
+            let Some(update) = Prepared::first(ops) else {
                 copy_full(&mut ops, index.map(|index| &mut self.results[index].1), &mut cursors, out)?;
-            } else if self.is_enabled {
+                continue;
+            };
+            if self.is_enabled {
                 let index = *index.get_or_insert_with(|| {
                     self.results.push((id, Names::new()));
                     self.results.len() - 1
                 });
                 ops = put_updates(ops, &mut self.results[index].1, &mut cursors, out)?;
             } else {
-                Prepared::take(&mut ops)?.to_op()?.pack(ColumnSet::ALL, out);
+                let (op, rest) = update.to_op()?;
+                op.pack(ColumnSet::ALL, out);
+                ops = rest;
             }
         }
         Ok(())
     }
 }
 
-/// Writes the prepared updates at the front of `ops`, up to the first that must name its row. Returns the rest.
+/// Writes the prepared updates at the front of `ops`. Returns the rest.
 ///
 /// This loop runs for every change that is delivered, so it is kept apart from all that is rare.
 #[inline(never)]
@@ -104,20 +108,18 @@ fn put_updates<'a>(
     cursors: &mut Cursors,
     out: &mut Vec<u8>,
 ) -> Result<&'a [u8], Malformed> {
-    let known = &mut cursors.0[..];
-    while ops.first().is_some_and(|first| Prepared::begins_with(*first)) {
-        let (start, update) = (ops, Prepared::take(&mut ops)?);
-        let (name, position) = (update.name(), update.position());
-        let is_named = names.has(name, update.row());
-        let least = match known.binary_search_by_key(&name.shard.0, |(other, _)| other.0) {
-            Ok(index) if is_named && known[index].1 <= position => &mut known[index].1,
-            _ => return put_naming_update(start, names, cursors, out),
+    while let Some(update) = Prepared::first(ops) {
+        let At { shard, position } = update.at();
+        let gap = position.0.checked_sub(std::mem::replace(cursors.of(shard), position).0);
+        ops = match gap.filter(|_| names.has(update.name(), update.row())) {
+            Some(gap) => {
+                if gap >= POSITION_SPAN {
+                    put_skip(gap, out);
+                }
+                update.put_short(out)?
+            }
+            None => put_naming_update(update, names, out)?,
         };
-        let gap = position.0 - std::mem::replace(least, position).0;
-        if gap >= POSITION_SPAN {
-            put_skip(gap, out);
-        }
-        update.put_short(out)?;
     }
     Ok(ops)
 }
@@ -130,19 +132,15 @@ fn put_skip(gap: u64, out: &mut Vec<u8>) {
 
 #[inline(never)]
 fn put_naming_update<'a>(
-    mut ops: &'a [u8],
+    update: Prepared<'a>,
     names: &mut Names,
-    cursors: &mut Cursors,
     out: &mut Vec<u8>,
 ) -> Result<&'a [u8], Malformed> {
-    let update = Prepared::take(&mut ops)?;
-    let name = update.name();
-    *cursors.of(name.shard) = update.position();
-    names.insert(name, update.row());
-    out.push(NAMING_UPDATE);
-    out.extend_from_slice(&name.to_bytes());
-    update.to_op()?.pack_fields(ColumnSet::ALL, out);
-    Ok(ops)
+    let ((op, rest), [low, high, ..]) = (update.to_op()?, update.name().to_le_bytes());
+    names.insert(update.name(), update.row());
+    out.extend_from_slice(&[NAMING_UPDATE, low, high]);
+    op.pack_fields(ColumnSet::ALL, out);
+    Ok(rest)
 }
 
 fn copy_full(
@@ -187,22 +185,44 @@ impl SectionBuffers {
 }
 
 /// For each shard, the least position that a section's next change may have. They are sorted by shard.
-pub(super) struct Cursors(SmallVec<[(ShardId, Position); 4]>);
+pub(super) struct Cursors {
+    least: SmallVec<[(ShardId, Position); 4]>,
+    /// By a hash of a shard: where in `least` it was last found.
+    hints: [u8; 32],
+}
 
 impl Cursors {
     #[inline]
     pub fn after(start: &Frontier) -> Self {
-        let mut least = start.clone();
-        least.positions_mut().for_each(|position| position.0 = position.0.saturating_add(1));
-        Self(least.into_entries())
+        let mut cursors = Self { least: start.clone().into_entries(), hints: [0; 32] };
+        for (index, (shard, position)) in cursors.least.iter_mut().enumerate() {
+            (cursors.hints[Self::hash(*shard)], position.0) = (index as u8, position.0.saturating_add(1));
+        }
+        cursors
+    }
+
+    #[inline(always)]
+    fn hash(shard: ShardId) -> usize {
+        (u32::from(shard.0).wrapping_mul(0x9e37_79b9) >> 27) as usize
     }
 
     #[inline(always)]
     pub fn of(&mut self, shard: ShardId) -> &mut Position {
-        let index = self.0.binary_search_by_key(&shard, |(other, _)| *other).unwrap_or_else(|index| {
-            self.0.insert(index, (shard, Position(1)));
+        let hint = usize::from(self.hints[Self::hash(shard)]);
+        if self.least.get(hint).is_some_and(|(other, _)| *other == shard) {
+            &mut self.least[hint].1
+        } else {
+            self.find(shard)
+        }
+    }
+
+    #[cold]
+    fn find(&mut self, shard: ShardId) -> &mut Position {
+        let index = self.least.binary_search_by_key(&shard, |(other, _)| *other).unwrap_or_else(|index| {
+            self.least.insert(index, (shard, Position(1)));
             index
         });
-        &mut self.0[index].1
+        self.hints[Self::hash(shard)] = index as u8;
+        &mut self.least[index].1
     }
 }

@@ -129,8 +129,8 @@ impl<'a> Op<'a> {
     #[inline(always)]
     fn take(bytes: &mut &'a [u8]) -> Result<Self, Malformed> {
         let (&kind, rest) = bytes.split_first().ok_or(Malformed)?;
-        if Prepared::begins_with(kind) {
-            return Prepared::take(bytes)?.to_op();
+        if let Some(update) = Prepared::first(bytes) {
+            return update.to_op().map(|(op, rest)| (*bytes = rest, op).1);
         }
         *bytes = rest;
         Self::take_fields(kind, bytes)

@@ -7,7 +7,7 @@ use zonedb_model::PrefetchQueue;
 
 const SLOTS_MIN: usize = 4;
 
-/// A row's id as the wire has it, and its name.
+/// A row's id as the wire has it, and its name as a word.
 #[derive(Clone, Copy)]
 #[repr(Rust, packed(4))]
 struct Slot {
@@ -16,7 +16,7 @@ struct Slot {
 }
 
 impl Slot {
-    /// No name has this unit.
+    /// No row has this id, and no name has this unit.
     const EMPTY: Self = Self { row: u64::MAX, name: u32::MAX };
 
     #[inline(always)]
@@ -48,15 +48,15 @@ impl Names {
 
     /// Whether the handle stands for this row in this shard. The unit must be the same too, unless `name` has none.
     #[inline(always)]
-    pub fn has(&self, name: Name, row: u64) -> bool {
-        let slot = self.slots[self.find(name.handle)];
-        !slot.is_empty() & (slot.row == row) & name.is_covered_by(slot.name)
+    pub fn has(&self, name: u32, row: u64) -> bool {
+        let slot = self.slots[self.find(Handle::from_low_bits(name.into()))];
+        slot.row == row && Name::covers(slot.name, name)
     }
 
-    pub fn insert(&mut self, name: Name, row: u64) {
-        let index = self.find(name.handle);
+    pub fn insert(&mut self, name: u32, row: u64) {
+        let index = self.find(Handle::from_low_bits(name.into()));
         self.count += usize::from(self.slots[index].is_empty());
-        self.slots[index] = Slot { row, name: name.to_word() };
+        self.slots[index] = Slot { row, name };
         if 2 * self.count > self.slots.len() {
             self.resize(2 * self.slots.len());
         }
@@ -111,7 +111,8 @@ mod tests {
 
     #[test]
     fn it_agrees_with_a_map_while_it_grows_and_shrinks() {
-        let name = |bits| Name { handle: Handle::from_low_bits(bits), shard: ShardId(3), unit: Unit(2) };
+        let name =
+            |bits| Name { handle: Handle::from_low_bits(bits), shard: ShardId(3), unit: Unit(2) }.to_word();
         let handles = Vec::from_iter((0..200).map(|index| 8191 - index * index * 31 % 8191));
         let (mut names, mut map) = (Names::new(), BTreeMap::new());
         for (row, is_added) in [(1, true), (2, false), (2, true), (2, false)] {
@@ -120,7 +121,7 @@ mod tests {
                     names.insert(name(bits), row);
                     map.insert(bits, row);
                 } else {
-                    names.remove(name(bits).handle, row);
+                    names.remove(Handle::from_low_bits(bits), row);
                     map.retain(|other, named| (*other, *named) != (bits, row));
                 }
                 for (bits, row) in handles.iter().flat_map(|bits| [(*bits, 1), (*bits, 2)]) {

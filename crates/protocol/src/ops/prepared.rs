@@ -4,36 +4,36 @@
 //!
 //! | Bytes | |
 //! |---|---|
-//! | 1 | The tag in five bits, and the unit |
-//! | 8, 2, 5 | The row's id, the shard, and the position's bits above those in the word |
+//! | 1 | The tag in five bits, and then the length of the word if the short update has no cells |
+//! | 4, 8, 8 | The name, the row's id, and the position |
 //! | 3 to 6 | The short update's word |
 //! | The rest | The cells, and then zeros up to [`PREPARED_BYTES`] |
 
-use super::short::{Form, Handle, Name, POSITION_SPAN, Unit};
+use super::short::{Form, Handle, Name, Unit};
 use super::{At, Op};
 use zonedb_model::codec::Malformed;
 use zonedb_model::{CellsRef, ColumnId, ColumnSet, Position, RowId, ShardId};
 
 /// The least length of a prepared update, and that of nearly all.
-pub const PREPARED_BYTES: usize = 32;
-const HEADER_BYTES: usize = 16;
+pub const PREPARED_BYTES: usize = 40;
+const HEADER_BYTES: usize = 21;
 const TAG: u8 = 0b11100;
-const POSITION_LIMIT: u64 = POSITION_SPAN << 40;
 
 /// Appends an update of a row that was `old`, in the form in which sections should hold it.
 ///
 /// `patch` must have only columns that the query shows. The bytes then depend on nothing that it hides.
 #[inline]
 pub fn prepare_update(at: At, id: RowId, old: CellsRef, patch: CellsRef, out: &mut Vec<u8>) {
-    let Some((form, unit, step)) = choose_form(old, patch).filter(|_| at.position.0 < POSITION_LIMIT) else {
+    let Some((form, unit, step)) = choose_form(old, patch) else {
         return Op::Update { at, id, cells: patch }.pack(ColumnSet::ALL, out);
     };
     let mut record = [0; PREPARED_BYTES];
-    record[0] = TAG | unit.0 << 5;
-    record[1..9].copy_from_slice(&u64::from(id).to_le_bytes());
-    record[9..17]
-        .copy_from_slice(&(u64::from(at.shard.0) | (at.position.0 / POSITION_SPAN) << 16).to_le_bytes());
-    record[HEADER_BYTES..][..8].copy_from_slice(&form.word(at.position, Handle::of(id), step).to_le_bytes());
+    let name = Name { handle: Handle::of(id), shard: at.shard, unit };
+    record[0] = TAG | if form.has_cells { 0 } else { form.word_bytes << 5 };
+    record[1..5].copy_from_slice(&name.to_word().to_le_bytes());
+    record[5..13].copy_from_slice(&u64::from(id).to_le_bytes());
+    record[13..HEADER_BYTES].copy_from_slice(&at.position.0.to_le_bytes());
+    record[HEADER_BYTES..][..8].copy_from_slice(&form.word(at.position, name.handle, step).to_le_bytes());
     let (start, cells) = (out.len() + HEADER_BYTES + usize::from(form.word_bytes), patch.bytes());
     out.extend_from_slice(&record);
     out.resize(out.len().max(start + cells.len()), 0);
@@ -52,80 +52,74 @@ fn choose_form(old: CellsRef, patch: CellsRef) -> Option<(Form, Unit, [i64; 2])>
 
 #[derive(Clone, Copy)]
 pub(super) struct Prepared<'a> {
-    /// Its bytes, and then any that follow it.
+    head: &'a [u8; PREPARED_BYTES],
+    /// All its bytes, and then any that follow it.
     bytes: &'a [u8],
-    form: Form,
-    /// The length of the word, and of the cells if the short update has any.
-    short_bytes: usize,
 }
 
 impl<'a> Prepared<'a> {
+    /// The prepared update at the front of `bytes`, if there is one.
     #[inline(always)]
-    pub fn begins_with(byte: u8) -> bool {
-        byte % 32 == TAG
+    pub fn first(bytes: &'a [u8]) -> Option<Self> {
+        bytes.first_chunk().filter(|head| head[0] % 32 == TAG).map(|head| Self { head, bytes })
     }
 
+    /// See `Name::to_word`.
     #[inline(always)]
-    pub fn take(rest: &mut &'a [u8]) -> Result<Self, Malformed> {
-        let bytes = Some(*rest).filter(|bytes| bytes.len() >= PREPARED_BYTES).ok_or(Malformed)?;
-        let form = Form::of_first_byte(bytes[HEADER_BYTES]).ok_or(Malformed)?;
-        let mut update = Self { bytes, form, short_bytes: form.word_bytes.into() };
-        *rest = &bytes[PREPARED_BYTES..];
-        if form.has_cells {
-            update.short_bytes += update.cells()?.bytes().len();
-            *rest = &bytes[PREPARED_BYTES.max(HEADER_BYTES + update.short_bytes)..];
-        }
-        Ok(update)
+    pub fn name(self) -> u32 {
+        self.eight_bytes(1) as u32
     }
 
     /// The row's id, as the wire has it.
     #[inline(always)]
     pub fn row(self) -> u64 {
-        self.eight_bytes(1)
+        self.eight_bytes(5)
     }
 
     #[inline(always)]
-    pub fn name(self) -> Name {
-        let (handle, shard) =
-            (self.form.handle(self.eight_bytes(HEADER_BYTES)), ShardId(self.eight_bytes(9) as u16));
-        Name { handle, shard, unit: Unit(self.bytes[0] >> 5) }
-    }
-
-    #[inline(always)]
-    pub fn position(self) -> Position {
-        Position(
-            (self.eight_bytes(8) >> 24) * POSITION_SPAN
-                + self.form.low_position(self.eight_bytes(HEADER_BYTES)),
-        )
+    pub fn at(self) -> At {
+        At { shard: ShardId((self.name() >> 16) as u16), position: Position(self.eight_bytes(13)) }
     }
 
     #[inline(always)]
     fn eight_bytes(self, start: usize) -> u64 {
-        u64::from_le_bytes(*self.bytes[start..].first_chunk().expect("they are within the least length"))
+        u64::from_le_bytes(*self.head[start..].first_chunk().expect("they are within the least length"))
     }
 
+    /// Its word, its cells, and the bytes that follow it.
     #[inline(always)]
-    fn cells(self) -> Result<CellsRef<'a>, Malformed> {
-        CellsRef::take(&mut &self.bytes[HEADER_BYTES + usize::from(self.form.word_bytes)..])
+    fn parts(self) -> Result<(&'a [u8], CellsRef<'a>, &'a [u8]), Malformed> {
+        let form = Form::of_first_byte(self.head[HEADER_BYTES]).ok_or(Malformed)?;
+        let (word, mut rest) = self.bytes[HEADER_BYTES..].split_at(form.word_bytes.into());
+        let cells = CellsRef::take(&mut rest)?;
+        Ok((word, cells, &self.bytes[PREPARED_BYTES.max(self.bytes.len() - rest.len())..]))
     }
 
-    pub fn to_op(self) -> Result<Op<'a>, Malformed> {
-        let at = At { shard: self.name().shard, position: self.position() };
-        Ok(Op::Update { at, id: self.row().into(), cells: self.cells()? })
+    /// Returns the full update, and the bytes that follow.
+    #[inline]
+    pub fn to_op(self) -> Result<(Op<'a>, &'a [u8]), Malformed> {
+        let (_, cells, rest) = self.parts()?;
+        Ok((Op::Update { at: self.at(), id: self.row().into(), cells }, rest))
     }
 
+    /// Appends the short update, and returns the bytes that follow.
     #[inline(always)]
-    pub fn put_short(self, out: &mut Vec<u8>) -> Result<(), Malformed> {
-        // A copy of a fixed size is one instruction, and one of a variable size is a call.
-        let start = out.len();
-        out.extend_from_slice(&self.bytes[HEADER_BYTES..PREPARED_BYTES]);
-        let has_point_among_cells = self.form.has_cells && self.name().unit != Unit::NONE;
-        if has_point_among_cells || HEADER_BYTES + self.short_bytes > PREPARED_BYTES {
-            out.truncate(start + usize::from(self.form.word_bytes));
-            self.cells()?.pack_only(!ColumnSet::of(ColumnId::PLACE), out);
-        } else {
-            out.truncate(start + self.short_bytes);
+    pub fn put_short(self, out: &mut Vec<u8>) -> Result<&'a [u8], Malformed> {
+        let length = usize::from(self.head[0] >> 5);
+        if length == 0 {
+            return self.put_short_with_cells(out);
         }
-        Ok(())
+        // A copy of a fixed size is one instruction, and one of a variable size is a call.
+        out.extend_from_slice(&self.head[HEADER_BYTES..][..8]);
+        out.truncate(out.len() - 8 + length);
+        Ok(&self.bytes[PREPARED_BYTES..])
+    }
+
+    #[inline(never)]
+    fn put_short_with_cells(self, out: &mut Vec<u8>) -> Result<&'a [u8], Malformed> {
+        let (word, cells, rest) = self.parts()?;
+        out.extend_from_slice(word);
+        cells.pack_only(!ColumnSet::of(ColumnId::PLACE), out);
+        Ok(rest)
     }
 }

@@ -100,21 +100,16 @@ pub struct Name {
 }
 
 impl Name {
-    pub(super) fn to_bytes(self) -> [u8; 2] {
-        (self.to_word() as u16).to_le_bytes()
-    }
-
     /// From the lowest bit: the handle, the unit and the shard.
     #[inline(always)]
     pub(super) fn to_word(self) -> u32 {
         u32::from(self.handle.0) | u32::from(self.unit.0) << HANDLE_BITS | u32::from(self.shard.0) << 16
     }
 
-    /// Whether a row that has the name `word` may take a short update that needs this one.
+    /// Whether a row that has the first of these words as its name may take a short update that needs the second.
     #[inline(always)]
-    pub(super) fn is_covered_by(self, word: u32) -> bool {
-        let ignored = if self.unit.0 == Unit::NONE.0 { 0b111 << HANDLE_BITS } else { 0 };
-        self.to_word() == word & !ignored
+    pub(super) fn covers(given: u32, needed: u32) -> bool {
+        given == needed || given & !(0b111 << HANDLE_BITS) == needed
     }
 
     pub(super) fn from_bytes(bytes: [u8; 2], shard: ShardId) -> Self {
@@ -180,11 +175,6 @@ impl Form {
         let [x, y] = step.map(|length| length as u64 % (1 << self.step_bits));
         let fields = ((y << self.step_bits | x) << HANDLE_BITS | u64::from(handle.0)) << POSITION_BITS;
         (fields | (position.0 % POSITION_SPAN)) << self.tag_bits | u64::from(self.tag)
-    }
-
-    #[inline(always)]
-    pub fn low_position(self, word: u64) -> u64 {
-        (word >> self.tag_bits) % POSITION_SPAN
     }
 
     #[inline(always)]

@@ -9,6 +9,8 @@ use zonedb_model::{Point, Position, Rect, RowId, prefetch};
 const ROWS_A_BUCKET: usize = 16;
 const LONGEST_SIDE: usize = 256;
 const PREFETCHED_SIDE: usize = 3;
+/// The searches of a zone's players keep a smaller table in the cache.
+const PREFETCHED_COUNT_MIN: usize = 1024;
 
 /// What a search needs to know of a row.
 #[derive(Clone, Copy)]
@@ -119,7 +121,8 @@ impl Buckets {
     pub fn search(&self, area: Rect, sieve: &Sieve, visit: &mut dyn FnMut(Placed)) -> usize {
         let (near, mut tested) = (self.near(area), 0);
         // The blocks of rows that never move have left the cache, and are waited for together.
-        for buckets in near.clone().take(PREFETCHED_SIDE) {
+        for buckets in near.clone().take(if self.count > PREFETCHED_COUNT_MIN { PREFETCHED_SIDE } else { 0 })
+        {
             for bucket in buckets.iter().take(PREFETCHED_SIDE) {
                 bucket.blocks.iter().take(64 / Points::COUNT).for_each(|block| prefetch(&block.points));
             }

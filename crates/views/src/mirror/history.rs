@@ -8,8 +8,9 @@ use super::index::{BLOCK, Block, Clue, Stripes};
 use super::lifetimes::{Lifetimes, Loss, Whose};
 use super::losses::Losses;
 use super::reel::Reel;
-use crate::ring::Sifted;
+use crate::ring::{Sieve, Sifted};
 use crate::work::{Step, Work};
+use fearless_simd::{Level, dispatch};
 use smallvec::SmallVec;
 use std::ops::Range;
 use zonedb_model::{
@@ -83,7 +84,7 @@ pub enum Kind {
     Emit,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Mark {
     pub id: RowId,
     pub from: Spot,
@@ -94,6 +95,15 @@ pub struct Mark {
 }
 
 impl Mark {
+    pub(super) const BLANK: Self = Self {
+        id: RowId::LAST,
+        from: Spot::NOWHERE,
+        to: Spot::NOWHERE,
+        stamp: Stamp(0),
+        changed: ColumnSet::NONE,
+        update: [0; PREPARED_BYTES],
+    };
+
     /// The change as an `Op::Update`, encoded once for all who see it.
     #[inline(always)]
     pub fn update(&self) -> Option<&Packed> {
@@ -102,7 +112,7 @@ impl Mark {
 }
 
 /// A place in one word. Anything but a position reads as a point north of the world, which no area holds.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Spot(u64);
 
 impl Spot {
@@ -155,9 +165,10 @@ pub struct Hits<'a> {
     history: &'a History,
     /// The numbers of the changes in whose blocks it has not looked yet, counted from the history's beginning.
     rest: Range<usize>,
-    /// The marks of the last block, which of them is the present hit, and a bit for each that remains.
-    marks: &'a [Mark],
-    index: usize,
+    /// The marks of the last block, the present hit and its bit, and a bit for each hit that remains.
+    marks: &'a [Mark; BLOCK],
+    mark: &'a Mark,
+    bit: u64,
     remaining: u64,
     /// A bit for each that surely begins and ends inside the clue's ring.
     inside: u64,
@@ -183,54 +194,84 @@ impl<'a> Hits<'a> {
         if self.remaining == 0 && (self.rest.is_empty() || !self.find_block(clue, work)) {
             return None;
         }
-        self.index = self.remaining.trailing_zeros() as usize;
-        self.remaining &= self.remaining - 1;
-        Some(self.mark())
+        self.mark = &self.marks[self.remaining.trailing_zeros() as usize % BLOCK];
+        self.bit = self.remaining & self.remaining.wrapping_neg();
+        self.remaining ^= self.bit;
+        Some(self.mark)
     }
 
-    /// Goes to the next block that has a hit, and returns whether there is one.
-    #[inline(never)]
+    /// Goes to the next block that has a hit, and returns whether there is one. Each usual clue has a loop of its own.
+    #[inline(always)]
     fn find_block(&mut self, clue: &Clue, work: &Work) -> bool {
-        while !self.rest.is_empty() {
-            let (block, first) = (self.history.block(self.rest.start), self.rest.start % BLOCK);
-            let count = self.rest.len().min(BLOCK - first);
-            let Sifted { inside, near } = block.candidates(clue, first..first + count, &self.history.stripes);
-            self.rest.start += count;
-            match clue {
-                Clue::Near(_, rings) => {
-                    work.add(Step::Point, 12 * rings.len() + 4 * near.count_ones() as usize)
-                }
-                _ => work.add(Step::Change, 1 + near.count_ones() as usize),
+        let stripes = &self.history.stripes;
+        match *clue {
+            Clue::Near(tables, sieves) => self.sift_blocks(tables, sieves, work),
+            Clue::Row(row) => {
+                self.index_blocks(work, move |block| block.candidates(&Clue::Row(row), stripes))
             }
-            if near != 0 {
-                (self.marks, self.remaining, self.inside, self.lone) =
-                    (&block.marks, near, inside, block.lone);
-                return true;
+            Clue::Anchor(row) => {
+                self.index_blocks(work, move |block| block.candidates(&Clue::Anchor(row), stripes))
             }
+            _ => self.index_blocks(
+                work,
+                #[inline(never)]
+                |block| block.candidates(clue, stripes),
+            ),
         }
-        false
+        self.remaining != 0
+    }
+
+    #[inline(never)]
+    fn index_blocks(&mut self, work: &Work, candidates: impl Fn(&Block) -> u64) {
+        while let Some((block, wanted)) = self.next_block() {
+            self.remaining = candidates(block) & wanted;
+            work.add(Step::Change, 1);
+        }
+        work.add(Step::Change, self.remaining.count_ones() as usize);
+    }
+
+    #[inline(never)]
+    fn sift_blocks(&mut self, tables: &[TableId], sieves: &[Sieve], work: &Work) {
+        dispatch!(Level::new(), simd => while let Some((block, wanted)) = self.next_block() {
+            Sifted { inside: self.inside, near: self.remaining } = block.sift(simd, tables, wanted, sieves);
+            self.lone = block.lone;
+            work.add(Step::Point, 12 * sieves.len() + 4 * self.remaining.count_ones() as usize);
+        })
+    }
+
+    /// Unless the last block has hits left, goes to the next. Returns it with a bit for each of its marks that the pass covers.
+    #[inline(always)]
+    fn next_block(&mut self) -> Option<(&'a Block, u64)> {
+        if self.remaining != 0 || self.rest.is_empty() {
+            return None;
+        }
+        let (block, first) = (self.history.block(self.rest.start), self.rest.start % BLOCK);
+        let count = (self.rest.end - self.rest.start).min(BLOCK - first);
+        (self.marks, self.rest.start) = (&block.marks, self.rest.start + count);
+        Some((block, u64::MAX >> (BLOCK - count) << first))
     }
 
     #[inline(always)]
     pub fn mark(&self) -> &'a Mark {
-        &self.marks[self.index]
+        self.mark
     }
 
     #[inline(always)]
     pub fn event(&self) -> &'a Event {
-        &self.history.events[(self.rest.start - 1) / BLOCK * BLOCK + self.index - self.history.trimmed_events]
+        let number = (self.rest.start - 1) / BLOCK * BLOCK + self.bit.trailing_zeros() as usize;
+        &self.history.events[number - self.history.trimmed_events]
     }
 
     /// Whether the present hit surely begins and ends inside the clue's ring.
     #[inline(always)]
     pub fn is_inside(&self) -> bool {
-        self.inside >> self.index & 1 == 1
+        self.inside & self.bit != 0
     }
 
     /// Whether the present hit is the only change of its transaction.
     #[inline(always)]
     pub fn is_lone(&self) -> bool {
-        self.lone >> self.index & 1 == 1
+        self.lone & self.bit != 0
     }
 }
 
@@ -292,7 +333,7 @@ impl History {
                 to: Spot::of(event.new.as_ref()),
                 stamp: event.stamp,
                 changed: event.changed,
-                update: update.unwrap_or_default(),
+                update: update.unwrap_or(Mark::BLANK.update),
             },
             (self.trimmed_events + self.events.len()) % BLOCK,
         );
@@ -354,8 +395,28 @@ impl History {
     /// Begins a pass over the changes after `after`, up to and including `upto`.
     #[inline(always)]
     pub fn hits(&self, after: Position, upto: Position) -> Hits<'_> {
-        let rest = if after < upto { self.boundary(after).events..self.boundary(upto).events } else { 0..0 };
-        Hits { history: self, rest, marks: &[], index: 0, remaining: 0, inside: 0, lone: 0 }
+        self.hits_among(self.numbers(after, upto))
+    }
+
+    /// The numbers of those changes, counted from the history's beginning.
+    #[inline(always)]
+    pub fn numbers(&self, after: Position, upto: Position) -> Range<usize> {
+        if after < upto { self.boundary(after).events..self.boundary(upto).events } else { 0..0 }
+    }
+
+    #[inline(always)]
+    pub fn hits_among(&self, numbers: Range<usize>) -> Hits<'_> {
+        let marks = &[Mark::BLANK; BLOCK];
+        Hits {
+            history: self,
+            rest: numbers,
+            marks,
+            mark: &marks[0],
+            bit: 0,
+            remaining: 0,
+            inside: 0,
+            lone: 0,
+        }
     }
 
     /// The block of a change, by the change's number.
@@ -507,7 +568,7 @@ impl History {
                 let (block, first) =
                     (self.block(self.trimmed_events + next), (self.trimmed_events + next) % BLOCK);
                 let count = (BLOCK - first).min(end - next);
-                hits = block.candidates(&clue, first..first + count, &self.stripes).near;
+                hits = block.candidates(&clue, &self.stripes) & u64::MAX >> (BLOCK - count) << first;
                 (marks, next) = (&block.marks[..], next + count);
             }
             let index = hits.trailing_zeros() as usize;

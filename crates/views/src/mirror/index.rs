@@ -6,9 +6,8 @@
 //! side, so that a view can test them eight at a time.
 
 use super::{Mark, Spot};
-use crate::ring::{Points, Sieve, Sifted, lowest};
-use fearless_simd::{Level, dispatch};
-use std::ops::Range;
+use crate::ring::{Points, Sieve, Sifted};
+use fearless_simd::Simd;
 use zonedb_model::{Point, Rect, RowId, Stamp, TableId};
 
 pub const BLOCK: usize = 64;
@@ -100,7 +99,7 @@ impl Block {
     #[inline]
     pub fn new() -> Self {
         let (tables, placed, lone, columns, rows, keys, owners, points) = Default::default();
-        let (stamps, marks) = ([Stamp(0); BLOCK], [Mark::default(); BLOCK]);
+        let (stamps, marks) = ([Stamp(0); BLOCK], [Mark::BLANK; BLOCK]);
         Self { tables, placed, lone, columns, rows, keys, owners, points, stamps, marks }
     }
 
@@ -128,14 +127,11 @@ impl Block {
         }
     }
 
-    /// Which of some marks may fit the clue, and which surely begin and end inside its ring.
+    /// A bit for each mark that may fit the clue.
     #[inline(always)]
-    pub fn candidates(&self, clue: &Clue, marks: Range<usize>, stripes: &Stripes) -> Sifted {
-        let wanted = lowest(marks.end) & !lowest(marks.start);
+    pub fn candidates(&self, clue: &Clue, stripes: &Stripes) -> u64 {
         let any = |words: &[u64]| words.iter().fold(0, |all, word| all | word);
-        let of = |tables: &[TableId]| {
-            tables.iter().fold(0, |all, table| all | self.tables[usize::from(table.0) % TABLES])
-        };
+        let of = |tables: &[TableId]| self.of_tables(tables);
         let of_row = |row| {
             let [first, second] = shares(row);
             self.keys[0][first] & self.keys[1][second]
@@ -144,35 +140,43 @@ impl Block {
             let [first, second] = shares_of_owner(Spot::with(owner));
             self.owners[0][first] & self.owners[1][second]
         };
-        let near = match *clue {
-            Clue::Near(tables, sieves) => return self.sift(of(tables) & wanted, sieves),
+        match *clue {
             Clue::Row(row) => of_row(row),
             Clue::Rows(rows) => rows.iter().fold(0, |all, row| all | of_row(*row)),
             Clue::Owned(tables, owner) => of(tables) & of_owner(owner),
             Clue::Anchor(row) => of_row(row) | of_owner(row),
             Clue::Table(table) => of(&[table]),
-            Clue::Tables(tables) => of(tables),
+            Clue::Tables(tables) | Clue::Near(tables, _) => of(tables),
             Clue::Area(tables, area) => {
                 let ((left, top), (right, bottom)) = (stripes.of(area.min), stripes.of(area.max));
                 of(tables) & any(&self.columns[left..=right]) & any(&self.rows[top..=bottom])
             }
-        };
-        Sifted { inside: 0, near: near & wanted }
+        }
     }
 
     #[inline(always)]
-    fn sift(&self, wanted: u64, sieves: &[Sieve]) -> Sifted {
+    fn of_tables(&self, tables: &[TableId]) -> u64 {
+        // The compiler would vectorise a plain fold, which takes longer for the few tables that a query has.
+        tables
+            .iter()
+            .try_fold(0, |all, table| {
+                Some(all | self.tables[usize::from(table.0) % TABLES]).filter(|all| *all != u64::MAX)
+            })
+            .unwrap_or(u64::MAX)
+    }
+
+    /// Which of the `wanted` marks of some tables are near any of the rings, and which are inside the first.
+    #[inline(always)]
+    pub fn sift(&self, simd: impl Simd, tables: &[TableId], wanted: u64, sieves: &[Sieve]) -> Sifted {
+        let wanted = wanted & self.of_tables(tables);
         let Some(last) = wanted.checked_ilog2() else { return Sifted::default() };
         let first = wanted.trailing_zeros() as usize / Points::COUNT;
         let (points, skipped) = (&self.points[first..=last as usize / Points::COUNT], first * Points::COUNT);
-        let Sifted { inside, near } = dispatch!(Level::new(), simd => {
-            let mut sifted = Sifted::default();
-            for sieve in sieves.iter().rev() {
-                let Sifted { inside, near } = sieve.sift_moves(simd, points);
-                sifted = Sifted { inside, near: sifted.near | near };
-            }
-            sifted
-        });
+        let (mut inside, mut near) = (0, 0);
+        for sieve in sieves.iter().rev() {
+            let sifted = sieve.sift_moves(simd, points);
+            (inside, near) = (sifted.inside, near | sifted.near);
+        }
         // A place that is no position reads as a point, which may seem to be inside a ring.
         Sifted { inside: inside << skipped & self.placed, near: near << skipped & wanted }
     }
@@ -202,11 +206,11 @@ mod tests {
             (Stripes::for_blocks(zone), |key: usize| RowId::new(TableId(0), Key(key as u64)));
         let mut blocks: Vec<_> = (0..64).map(|_| Block::new()).collect();
         for key in 0..64 * BLOCK {
-            let mark = Mark { id: row(key), from: Spot::of(None), to: Spot::of(None), ..Mark::default() };
+            let mark = Mark { id: row(key), from: Spot::of(None), to: Spot::of(None), ..Mark::BLANK };
             blocks[key / BLOCK].add(key % BLOCK, &mark, &stripes);
         }
         for key in 0..64 * BLOCK {
-            let hits = |block: &Block| block.candidates(&Clue::Row(row(key)), 0..BLOCK, &stripes).near;
+            let hits = |block: &Block| block.candidates(&Clue::Row(row(key)), &stripes);
             assert_eq!(hits(&blocks[key / BLOCK]) >> (key % BLOCK) & 1, 1);
             assert!(blocks.iter().map(|block| hits(block).count_ones()).sum::<u32>() <= 8);
         }

@@ -331,9 +331,9 @@ impl Mirror {
         work: &Work,
         mut visit: impl FnMut(Found<'a>),
     ) {
-        let (is_head, mut tested) = (position == self.head(), 0);
-        for buckets in self.placed_in(tables) {
-            tested += buckets.search(area, &ring.sieve(), &mut |Placed { id, point, since }| {
+        let (is_head, sieve, mut tested) = (position == self.head(), ring.sieve(), 0);
+        for buckets in self.placed_in(tables).filter(|it| it.count() > 0) {
+            tested += buckets.search(area, &sieve, &mut |Placed { id, point, since }| {
                 if (since <= position) & wanted(point) {
                     visit(Found { id, point, source: Source::Current(self) });
                 }

@@ -274,8 +274,13 @@ impl Stream {
         workbench: &mut Workbench,
     ) -> Progress {
         let draft = underway.draft.as_mut().expect("it is finished");
-        let first_step =
-            draft.parts.iter().flat_map(|part| &part.walks).filter_map(|walk| walk.first_step).min();
+        let first_step = draft
+            .parts
+            .iter()
+            .flat_map(|part| &part.walks)
+            .filter_map(|walk| walk.first_step)
+            .chain(draft.first_step)
+            .min();
         // A shard may be heard so late that the stream has passed later transactions of others without a frame. Those
         // were judged by the old bindings, so the client is told of them in a frame of their own. One with the step's
         // own timestamp is later too, if its shard has a higher number.
@@ -338,6 +343,9 @@ impl Stream {
         if let Some(anchors) = anchors {
             self.anchors = anchors;
         }
+        if draft.first_step.is_some() {
+            self.move_areas(request.mirrors.grid());
+        }
         let sections = self.take_parts(draft, is_reshaped, workbench);
         workbench.prefetches.fetch_burst();
         workbench.recycle(&mut draft.parts);
@@ -367,7 +375,7 @@ impl Stream {
             let seal = self.seal(request, workbench);
             Frame { reset, frontier: self.frontier.clone(), left, seal, sections, ended }
         });
-        if self.reset.is_none() {
+        if self.reset.is_none() && !self.behind_reset.is_empty() {
             for query in std::mem::take(&mut self.behind_reset) {
                 self.subscribe(query.subscription, query.plan);
             }

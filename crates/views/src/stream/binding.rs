@@ -116,9 +116,16 @@ impl Target {
     }
 }
 
+impl From<Region> for Binding {
+    #[inline(always)]
+    fn from(region: Region) -> Self {
+        Self { target: Target::Area(region), cutoff: None, named: None }
+    }
+}
+
 impl Binding {
     /// Whether a value is in the result.
-    #[inline]
+    #[inline(always)]
     pub fn matches(&self, selection: &Selection, value: &Candidate) -> bool {
         self.target.covers(selection, value.id, value.spot)
             && (self.cutoff.is_none() || value.rank.as_deref() <= self.cutoff.as_ref())

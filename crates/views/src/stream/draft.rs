@@ -5,27 +5,26 @@
 //! The stream does not move until the draft is finished, so discarding one costs the work done, and nothing else.
 
 use super::cut::Cut;
+use super::follow::Anchor;
 use super::part::Part;
 use super::reader::{Findings, Reader, Stop, Time};
 use super::resolution::Resolution;
 use super::scan::Cuts;
+use super::steady::Steady;
 use super::wants::{Reads, merge};
-use super::{Request, Search, Stream, Wait, Workbench};
-use crate::mirror::{Clue, Mirror, Spot};
+use super::{Query, Request, Search, Stream, Wait, Workbench};
 use crate::work::Step;
 use crate::{Mirrors, Want};
+use smallvec::SmallVec;
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::Since;
-use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, prefetch, rare};
+use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, rare};
 use zonedb_protocol::SubscriptionId;
 
 /// A frame takes no further snapshot once it has this many bytes of them. The driver copies a frame in one go.
 const SNAPSHOT_BYTES_A_FRAME: usize = 4 << 20;
 /// A reset drops every result, so its frame has room for this many snapshots of the largest size.
 const SNAPSHOTS_A_RESET: usize = 4;
-
-/// With more anchors than this, some nearly always change, and it is not worth a look whether all rest.
-const RESTING_ANCHORS_MAX: usize = 16;
 
 /// What a draft keeps when it begins again.
 #[derive(Clone, Default)]
@@ -56,6 +55,11 @@ pub struct Draft {
     pub too_large: Vec<SubscriptionId>,
     /// Whether it has lost a part, whose shards and anchors it may still have.
     pub has_lost_part: bool,
+    /// Whether the frame is steady. Its parts then need not have all its queries, or walks.
+    is_steady: bool,
+    /// If it is: the timestamp of the first step of a centre, and the anchors at its end if any has changed.
+    pub first_step: Option<Stamp>,
+    anchors: Option<SmallVec<[Anchor; 1]>>,
     findings: Findings,
     /// Between turns: for each shard of the end, the oldest position that is still to be read, and the feed filter.
     reads: Vec<(ShardId, Position, FeedFilter)>,
@@ -122,36 +126,77 @@ impl Draft {
             return Err(Wait::Progress(late));
         }
 
-        let is_steady = !terms.with_snapshots && !stream.may_shrink && start.len() == end.frontier.len();
-        let anchors_rest = is_steady && anchors_rest(stream, &start, &end);
-        let mut parts = std::mem::take(&mut workbench.spare_parts);
-        for query in live {
-            let is_concerned = !anchors_rest || end.has_changed(&query.plan.searched_tables, &start);
-            query.walked.set((query.walked.get() << 1 | u8::from(is_concerned)) & 0b111);
-            if query.walked.get() == 1 {
-                prefetch(&query.plan.selections[..]);
-                prefetch(&query.bindings[..]);
-            }
-            if is_concerned {
-                parts.push(Part::new(query, false));
-            }
-        }
-        starting.for_each(|query| parts.push(Part::new(query, true)));
         let anchor_count =
             if guards_access { stream.subscriptions().map(|query| query.anchor_count()).sum() } else { 0 };
         let is_sifted = end.iter().any(|(it, _)| it.feed_filter != FeedFilter::ALL && it.shard != shared);
-        *slot = Some(Self {
+        let draft = slot.insert(Self {
             end: end.frontier.clone(),
             start,
             held_by: end.held_by,
-            parts,
+            parts: std::mem::take(&mut workbench.spare_parts),
             resolution: None,
             too_large: Vec::new(),
             has_lost_part: false,
-            findings: Findings { anchor_count, is_sifted, anchors_rest, ..Findings::default() },
+            is_steady: false,
+            first_step: None,
+            anchors: None,
+            findings: Findings { anchor_count, is_sifted, ..Findings::default() },
             reads: Vec::new(),
         });
+        if is_sifted {
+            end.work.add(Step::Change, 2 * (stream.anchors.len() + draft.start.len()));
+            draft.findings.mirrors =
+                stream.wants(&draft.start, mirrors.grid()).filter(|it| !mirrors.has(it)).collect();
+        }
+        workbench.prefetches.fetch_burst();
+        let keeps_shards =
+            !terms.with_snapshots && !stream.may_shrink && draft.start.len() == draft.end.len();
+        if keeps_shards && draft.findings.mirrors.is_empty() {
+            draft.begin_steadily(stream, live.clone(), &end, request, workbench);
+        }
+        if !draft.is_steady {
+            draft.parts.extend(live.map(|query| Part::new(query, false)));
+            draft.parts.extend(starting.map(|query| Part::new(query, true)));
+        }
         Ok(end)
+    }
+
+    /// If the frame is steady, writes the sections that need no walks, and leaves out the queries that it does not concern.
+    #[inline]
+    fn begin_steadily<'a, 'q>(
+        &mut self,
+        stream: &Stream,
+        queries: impl Iterator<Item = &'q Query>,
+        end: &Cut<'a>,
+        request: &Request<'a>,
+        workbench: &mut Workbench,
+    ) {
+        let (mut steady, mut room) = (Steady::new(end, request), request.limits.snapshot_bytes);
+        if !steady.survey(stream, &self.start, self.findings.is_sifted) {
+            return;
+        }
+        (self.is_steady, self.findings.anchors_rest) = (true, steady.anchors_rest());
+        self.anchors = steady.anchors(stream);
+        for query in queries {
+            let is_concerned = steady.concerns(query);
+            query.concerned.set((query.concerned.get() << 1 | u8::from(is_concerned)) & 0b111);
+            if !is_concerned {
+                continue;
+            }
+            if let Some(Time { stamp, .. }) = steady.first_step(query) {
+                self.first_step = Some(self.first_step.map_or(stamp, |first| first.min(stamp)));
+            }
+            // A crowd shares the walks of a fixed plan.
+            let out = &mut workbench.spare;
+            if query.plan.is_fixed || steady.write(query, room, out).is_none() {
+                out.clear();
+                self.parts.push(Part::new(query, false));
+            } else if !out.bytes.is_empty() {
+                room -= out.bytes.len();
+                self.parts.push(Part::written(query, out.changes, workbench.take_ops()));
+            }
+            workbench.prefetches.fetch_burst();
+        }
     }
 
     /// Notes what the next turn will need of the mirrors.
@@ -204,14 +249,22 @@ impl Draft {
         request: &Request<'a>,
         workbench: &mut Workbench,
     ) -> Result<(), Stop> {
+        let is_written = self.is_steady && self.parts.iter().all(Part::is_written);
         if self.resolution.is_none() {
-            self.walk(stream, end, cap, request, workbench)?;
-            self.resolution = Some(Resolution::new(stream, self, end, request.mirrors.grid())?);
+            if !is_written {
+                self.walk(stream, end, cap, request, workbench)?;
+            }
+            self.resolution = Some(match self.is_steady {
+                true => {
+                    Resolution { frontier: self.end.clone(), anchors: self.anchors.take(), may_shrink: false }
+                }
+                false => Resolution::new(stream, self, end, request.mirrors.grid())?,
+            });
             if stream.anchor_count() > 1 {
                 request.check_budget()?;
             }
         }
-        self.close(stream, end, request, workbench)
+        if is_written { Ok(()) } else { self.close(stream, end, request, workbench) }
     }
 
     fn walk<'a>(
@@ -223,11 +276,6 @@ impl Draft {
         workbench: &mut Workbench,
     ) -> Result<(), Stop> {
         let grid = request.mirrors.grid();
-        if self.findings.is_sifted && self.parts.iter().all(Part::is_new) {
-            end.work.add(Step::Change, 2 * (stream.anchors.len() + self.start.len()));
-            self.findings.mirrors =
-                stream.wants(&self.start, grid).filter(|it| !request.mirrors.has(it)).collect();
-        }
         // Snapshots come first, since they wait most often, and find that out cheaply.
         let first_snapshot = self.parts.partition_point(|part| !part.is_snapshot);
         let mut room = self.room(false, stream, request);
@@ -272,6 +320,7 @@ impl Draft {
     }
 
     /// Writes the rows that enter and leave each result, and the snapshots.
+    #[inline(never)]
     fn close(
         &mut self,
         stream: &Stream,
@@ -332,21 +381,4 @@ impl Draft {
         let times = if is_snapshot && stream.awaits_snapshots() { SNAPSHOTS_A_RESET } else { 1 };
         request.limits.snapshot_bytes.saturating_mul(times).saturating_sub(taken)
     }
-}
-
-/// Whether no anchor changes from `start` to `end`, nor any row that one owns. No binding then turns to other rows or shards.
-#[inline]
-fn anchors_rest(stream: &Stream, start: &Frontier, end: &Cut) -> bool {
-    let rests = |row: RowId, (mirror, after, upto): (&Mirror, Option<Position>, Position)| {
-        let (history, clue, owned) = (&mirror.history, Clue::Anchor(row), Spot::with(row));
-        let mut hits = history.hits(after.unwrap_or(upto), upto);
-        while let Some(mark) = hits.next(&clue, end.work) {
-            if mark.id == row || mark.from == owned || mark.to == owned {
-                return false;
-            }
-        }
-        true
-    };
-    stream.anchors.len() <= RESTING_ANCHORS_MAX
-        && stream.anchors.iter().all(|anchor| end.since(start).all(|span| rests(anchor.row, span)))
 }

@@ -4,8 +4,7 @@
 //! wherever their frames begin and end.
 
 use super::reader::{Reader, Time};
-use super::section::Output;
-use crate::mirror::{Clue, Event, Hits, Mark};
+use crate::mirror::{Clue, Event, Hits, Mark, Packed};
 use crate::plan::Projection;
 use crate::work::Work;
 use smallvec::SmallVec;
@@ -68,18 +67,24 @@ impl<'a, 'c> Merge<'a, 'c> {
             {
                 continue;
             }
-            let mut pass = Pass { shard, hits: history.hits(start.unwrap_or(history.oldest()), end) };
-            pass.hits.narrow(cursor.stamp, self.limit.stamp);
-            let mut time = pass.advance(&self.source);
-            while time <= cursor && time != Time::END {
-                time = pass.advance(&self.source);
-            }
-            if time < self.limit {
-                let first = (time, self.passes.len());
-                self.passes.push(pass);
-                self.queue.push(first);
-                replace_last(&mut self.queue, first, |other, last| other.0 < last.0);
-            }
+            let mut hits = history.hits(start.unwrap_or(history.oldest()), end);
+            hits.narrow(cursor.stamp, self.limit.stamp);
+            self.add(shard, hits, cursor);
+        }
+    }
+
+    /// Adds those of one shard's changes that are after `cursor`.
+    #[inline(always)]
+    pub fn add(&mut self, shard: ShardId, hits: Hits<'a>, cursor: Time) {
+        let index = self.passes.len();
+        self.passes.push(Pass { shard, hits });
+        let (pass, mut time) = (&mut self.passes[index], Time::START);
+        while time <= cursor && time != Time::END {
+            time = pass.advance(&self.source);
+        }
+        if time < self.limit {
+            self.queue.push((time, index));
+            replace_last(&mut self.queue, (time, index), |other, last| other.0 < last.0);
         }
     }
 
@@ -92,36 +97,31 @@ impl<'a, 'c> Merge<'a, 'c> {
     /// The next change, if it has this time, and whether it surely begins and ends inside the clue's ring.
     #[inline]
     pub fn next_at(&mut self, time: Time) -> Option<(&'a Mark, &'a Event, bool)> {
-        let &(_, index) = self.queue.last().filter(|(next, _)| *next == time)?;
+        let &(_, index) = self.queue.last().filter(|(next, _)| *next == time && time != Time::END)?;
         let pass = &mut self.passes[index];
         let change = (pass.hits.mark(), pass.hits.event(), pass.hits.is_inside());
         replace_last(&mut self.queue, (pass.advance(&self.source), index), |other, last| other.0 < last.0);
         Some(change)
     }
 
-    /// Takes up to `most` of the next changes, for as long as they are updates that the selection sends whole, and `is_sent`
-    /// can tell whether it does. That is given each mark with its pass.
+    /// Offers `take` the next changes, for as long as they are updates that the selection sends whole, and it takes them.
     ///
-    /// Nearly every change that is delivered takes only this loop.
+    /// Nearly every change that is delivered goes through this loop alone.
     #[inline(never)]
-    pub fn copy_updates(
-        &mut self,
-        mut most: usize,
-        out: &mut Output,
-        mut is_sent: impl FnMut(&Mark, &Hits) -> Option<bool>,
-    ) {
+    pub fn take_updates(&mut self, mut take: impl FnMut(Time, &Hits, &Packed) -> Option<()>) {
         let (passes, queue, source) = (&mut self.passes[..], &mut self.queue[..], &self.source);
         let Some(&(mut time, mut index)) = queue.last() else { return };
-        while time < self.limit && most > 0 {
+        while time < self.limit {
             let pass = &mut passes[index];
-            let mark = pass.hits.mark();
-            let Some(update) = source.selection.whole_update(mark) else { break };
-            match is_sent(mark, &pass.hits) {
-                Some(true) => out.copy(time, update),
-                Some(false) => {}
-                None => break,
+            if source
+                .selection
+                .whole_update(pass.hits.mark())
+                .and_then(|it| take(time, &pass.hits, it))
+                .is_none()
+            {
+                break;
             }
-            (time, most) = (pass.advance(source), most - 1);
+            time = pass.advance(source);
             if let [.., (next_time, next_index), _] = *queue
                 && next_time < time
             {

@@ -8,7 +8,8 @@
 //! 1. `cut` picks its end: one logical timestamp, in all that the mirrors have heard.
 //! 2. `walk` takes each selection through the transactions up to there, and `section` writes its changes. `band` keeps the
 //!    last row of a nearest K or a limit, and `locate` finds the rows that columns come to name. `merge` reads the
-//!    shards' changes in order, and copies the updates that need no judging.
+//!    shards' changes in order, and copies the updates that need no judging. Most selections are `steady`, and are
+//!    written in one pass.
 //! 3. `resolution` decides which shards stay in the frontier.
 //! 4. `scan` writes the rows that enter and leave each result, and the snapshots.
 
@@ -33,6 +34,7 @@ mod scan;
 mod section;
 mod shared_tables;
 mod sources;
+mod steady;
 mod token;
 mod verify;
 mod walk;
@@ -129,8 +131,8 @@ pub struct Query {
     bindings: Vec<Binding>,
     /// By selection: the band of a nearest K, as of that frontier. A draft takes it, so it is lost if the draft is discarded.
     bands: SmallVec<[Cell<Option<Box<Band>>>; 2]>,
-    /// A bit for each of the last three frames that had to walk it. If one had to, so may the next.
-    walked: Cell<u8>,
+    /// A bit for each of the last three frames that may have changed its result. If one has, so may the next.
+    concerned: Cell<u8>,
     /// Until its snapshot: how far the client had been answered when it asked. It waits for no later row transfers.
     answered: Option<Arc<Frontier>>,
 }
@@ -143,7 +145,7 @@ impl Query {
             plan,
             bindings,
             bands: SmallVec::new(),
-            walked: Cell::new(1),
+            concerned: Cell::new(1),
             answered: None,
         }
     }
@@ -237,7 +239,7 @@ impl Stream {
     }
 
     pub fn prefetch_selections(&self, queue: &mut PrefetchQueue) {
-        self.live.iter().filter(|query| query.walked.get() != 0).for_each(|query| query.prefetch(queue));
+        self.live.iter().filter(|query| query.concerned.get() != 0).for_each(|query| query.prefetch(queue));
     }
 
     /// The parts of a stream that an answer reads, by their offsets.

@@ -10,7 +10,6 @@ use super::{Query, Request, Stream, Workbench};
 use crate::plan::Selection;
 use crate::work::Step;
 use bytes::Bytes;
-use smallvec::SmallVec;
 use std::cell::Cell;
 use zonedb_model::Position;
 use zonedb_protocol::SubscriptionId;
@@ -40,7 +39,7 @@ enum Stage {
     Walked,
     /// What remains of each selection's scans, with the index of that selection. The next is last.
     Closing {
-        scans: SmallVec<[(usize, Scan); 2]>,
+        scans: Vec<(usize, Scan)>,
         out: Option<Output>,
     },
     Closed,
@@ -49,19 +48,22 @@ enum Stage {
 impl Part {
     #[inline]
     pub fn new(query: &Query, is_snapshot: bool) -> Self {
-        let (id, walks) = (query.subscription.id, Vec::new());
-        Self {
-            id,
-            is_snapshot,
-            walks,
-            ops: Bytes::new(),
-            changes: 0,
-            may_have_strays: false,
-            stage: Stage::New,
-        }
+        Self { is_snapshot, stage: Stage::New, ..Self::written(query, 0, Bytes::new()) }
     }
 
-    pub fn is_new(&self) -> bool {
+    /// The part of a live query whose section has needed no walks.
+    #[inline]
+    pub fn written(query: &Query, changes: usize, ops: Bytes) -> Self {
+        let (id, walks, stage) = (query.subscription.id, Vec::new(), Stage::Closed);
+        Self { id, is_snapshot: false, walks, ops, changes, may_have_strays: false, stage }
+    }
+
+    #[inline]
+    pub fn is_written(&self) -> bool {
+        matches!(self.stage, Stage::Closed)
+    }
+
+    fn is_new(&self) -> bool {
         matches!(self.stage, Stage::New)
     }
 
@@ -151,7 +153,7 @@ impl Part {
     pub fn is_closed(&mut self, query: &Query, cuts: Cuts) -> bool {
         if let Stage::Walked = self.stage {
             let (mut scans, cuts) =
-                (SmallVec::new(), Cuts { is_reshaped: cuts.is_reshaped || self.is_snapshot, ..cuts });
+                (Vec::new(), Cuts { is_reshaped: cuts.is_reshaped || self.is_snapshot, ..cuts });
             for (index, (selection, walk)) in query.plan.selections.iter().zip(&self.walks).enumerate().rev()
             {
                 if !cuts.is_reshaped && walk.first_step.is_none() && walk.exceptions.len() == 0 {

@@ -5,16 +5,33 @@ use super::follow::Trace;
 use super::{Request, Stream, Wait};
 use crate::Want;
 use crate::mirror::{Event, Mirror};
+use std::cmp::Ordering;
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::Since;
 use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, rare};
 
 /// A place in the order of a frame's transactions: by logical timestamp, and then by shard.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Time {
     pub stamp: Stamp,
     /// Twice the shard's number for its transaction, and one more for the moment just after that.
     slot: u32,
+}
+
+/// Comparing one wide number takes no branch.
+impl Ord for Time {
+    #[inline(always)]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let wide = |time: &Self| u128::from(time.stamp.0) << 64 | u128::from(time.slot);
+        wide(self).cmp(&wide(other))
+    }
+}
+
+impl PartialOrd for Time {
+    #[inline(always)]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Time {

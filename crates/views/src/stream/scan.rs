@@ -25,7 +25,7 @@ use zonedb_model::{Frontier, Grid, Point, Rect, RowId, prefetch, rare};
 
 const ENTERING_AT_ONCE: usize = 16;
 /// After a short step few rows enter or leave, and testing the others is cheap, so a strip may have this many times more.
-const THIN_RING_TIMES: usize = 4;
+pub const THIN_RING_TIMES: usize = 4;
 
 /// A frame's end. `before` and `after` agree wherever both have a shard.
 #[derive(Clone, Copy)]
@@ -165,8 +165,8 @@ impl Scan {
                     return true;
                 }
                 let cut = if *pass == Pass::Leaving { before } else { after };
-                let Ring { inner, outer, .. } = regions[0].edge().joined(regions[1].edge());
-                let is_thin = *pass == Pass::Both && 2.0 * THIN_RING_TIMES as f64 * (outer - inner) < outer;
+                let is_thin = *pass == Pass::Both
+                    && regions[0].edge().joined(regions[1].edge()).is_thin(THIN_RING_TIMES);
                 let rows = if is_thin { rows * THIN_RING_TIMES } else { rows };
                 let strip = top_strip(selection, *rest, rows, cut, grid);
                 read_strip(regions, *pass, strip, cuts, section);
@@ -301,7 +301,7 @@ fn read_rim(
     }
 }
 
-fn read_strip([old, new]: [Region; 2], pass: Pass, strip: Rect, cuts: Cuts, section: &mut Section) {
+pub fn read_strip([old, new]: [Region; 2], pass: Pass, strip: Rect, cuts: Cuts, section: &mut Section) {
     let (selection, Cuts { before, after, .. }) = (section.selection, cuts);
     let mut entering = Entering::default();
     let within = |region: Region| move |point| region.covers(RowId::default(), point) & strip.contains(point);

@@ -6,10 +6,10 @@
 
 use super::binding::{Binding, Candidate};
 use super::reader::Time;
-use crate::mirror::{Event, Kind, Packed};
+use crate::mirror::{Event, Kind, Mark, Packed, Spot};
 use crate::plan::Selection;
 use std::collections::BTreeMap;
-use zonedb_model::{Cells, ColumnSet, RowId};
+use zonedb_model::{Cells, ColumnSet, RowId, ShardId};
 use zonedb_protocol::{Op, prepare_update};
 
 /// A section's ops so far.
@@ -24,11 +24,21 @@ pub struct Output {
 
 impl Output {
     /// Writes an update of a row that is in the result before and after it, and that the client holds.
+    /// It needs its `time` only if it may be sorted, logged or taken back.
     #[inline(always)]
-    pub fn copy(&mut self, time: Time, update: &Packed) {
-        self.runs.push((time, self.bytes.len()));
+    pub fn copy(&mut self, time: Option<Time>, update: &Packed) {
+        if let Some(time) = time {
+            self.runs.push((time, self.bytes.len()));
+        }
         self.changes += 1;
         self.bytes.extend_from_slice(update);
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.runs.clear();
+        self.changes = 0;
     }
 
     /// Takes back the copies of one transaction, which are the last ops, and are not among the first `kept` runs.
@@ -102,11 +112,55 @@ pub struct Side<'a> {
     pub is_in_start: bool,
 }
 
+impl<'a> Side<'a> {
+    #[inline(always)]
+    fn new(
+        selection: &Selection,
+        id: RowId,
+        spot: Spot,
+        cells: Option<&'a Cells>,
+        in_state: impl FnOnce() -> Option<bool>,
+    ) -> Option<Self> {
+        let (cells, is_in_start) = (cells?, in_state()?);
+        Some(Self { value: Candidate::new(selection, id, spot, cells)?, is_in_start })
+    }
+}
+
 pub struct Change<'a> {
     pub event: &'a Event,
     pub update: Option<&'a Packed>,
     pub old: Option<Side<'a>>,
     pub new: Option<Side<'a>>,
+}
+
+/// The shards that have a change's old value between them, and those that have its new one.
+#[inline]
+pub fn shards_of(event: &Event) -> [[ShardId; 2]; 2] {
+    let here = event.at.shard;
+    match event.kind {
+        Kind::Arrive { from } => [[from, here], [here; 2]],
+        Kind::Depart { to, .. } => [[here; 2], [here, to]],
+        Kind::Local | Kind::Emit => [[here; 2]; 2],
+    }
+}
+
+impl<'a> Change<'a> {
+    /// The change as a selection sees it, if at all. `in_state` is given the shards that have a value, and whether it is the
+    /// old one. If that value is in the selection's state, it says whether it `is_in_start`.
+    #[inline(always)]
+    pub fn new(
+        selection: &Selection,
+        mark: &'a Mark,
+        event: &'a Event,
+        in_state: impl Fn([ShardId; 2], bool) -> Option<bool>,
+    ) -> Option<Self> {
+        let [from, to] = shards_of(event);
+        let (spot, cells) =
+            if event.is_arrival() { (mark.to, event.new.as_ref()) } else { (mark.from, event.old()) };
+        let old = Side::new(selection, mark.id, spot, cells, || in_state(from, true));
+        let new = Side::new(selection, mark.id, mark.to, event.new.as_ref(), || in_state(to, false));
+        (old.is_some() || new.is_some()).then(|| Self { event, update: mark.update(), old, new })
+    }
 }
 
 /// The bindings by which a change is judged.
@@ -130,7 +184,17 @@ pub struct Section<'s> {
     pub is_closing: bool,
 }
 
-impl Section<'_> {
+impl<'s> Section<'s> {
+    #[inline(always)]
+    pub fn new(
+        selection: &'s Selection,
+        out: &'s mut Output,
+        room: usize,
+        exceptions: &'s mut Exceptions,
+    ) -> Self {
+        Self { selection, out, room, exceptions, is_closing: false }
+    }
+
     #[inline]
     pub fn is_full(&self) -> bool {
         self.out.bytes.len() > self.room

@@ -19,7 +19,7 @@ pub struct Workbench {
     /// By the low byte of its hash: the projection that a query has last gone live with.
     projections: FastMap<u8, Arc<Projection>>,
     /// The buffers of the last section, for the next.
-    spare: Output,
+    pub(super) spare: Output,
     /// Empty lists that finished drafts have left.
     pub(super) spare_parts: Vec<Part>,
     pub(super) spare_walks: Vec<Vec<Walk>>,
@@ -49,7 +49,7 @@ impl Workbench {
     /// Keeps the memory of a finished draft's parts.
     #[inline]
     pub(super) fn recycle(&mut self, parts: &mut Vec<Part>) {
-        for part in parts.iter_mut() {
+        for part in parts.iter_mut().filter(|part| part.walks.capacity() > 0) {
             part.walks.clear();
             if self.spare_walks.len() < SPARE_LISTS_MAX {
                 self.spare_walks.push(std::mem::take(&mut part.walks));
@@ -65,16 +65,19 @@ impl Workbench {
         std::mem::take(&mut self.spare)
     }
 
-    /// The ops of a finished section. A large one keeps its buffer, to save a copy.
+    /// The ops of a finished section.
     #[inline]
-    pub(super) fn finish(&mut self, mut out: Output) -> Bytes {
-        if out.bytes.len() > 1 << 20 {
-            return out.bytes.into();
-        }
-        let ops = self.shelf.put(&out.bytes);
-        out.bytes.clear();
-        out.runs.clear();
-        self.spare = Output { changes: 0, ..out };
+    pub(super) fn finish(&mut self, out: Output) -> Bytes {
+        self.spare = out;
+        self.take_ops()
+    }
+
+    /// The same for one that has been written in the spare buffers. A large one keeps its buffer, to save a copy.
+    #[inline]
+    pub(super) fn take_ops(&mut self) -> Bytes {
+        let bytes = &mut self.spare.bytes;
+        let ops = if bytes.len() > 1 << 20 { std::mem::take(bytes).into() } else { self.shelf.put(bytes) };
+        self.spare.clear();
         ops
     }
 }

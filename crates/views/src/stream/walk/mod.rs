@@ -210,12 +210,17 @@ impl Walk {
         loop {
             if let Clue::Near(..) = clue {
                 // The client holds each row inside the walk's ring, and its updates need no judging.
-                merge.copy_updates(COPIES_AT_ONCE, cx.out, |mark, hits| {
-                    if hits.is_inside() & !self.exceptions.may_be_anywhere {
-                        return Some(true);
+                let mut most = COPIES_AT_ONCE;
+                merge.take_updates(|time, hits, update| {
+                    most = most.checked_sub(1)?;
+                    let is_sent = hits.is_inside() & !self.exceptions.may_be_anywhere || {
+                        end.work.add(Price::Change, 1);
+                        self.take_short_move(Some(hits.mark()).filter(|_| hits.is_lone())?)?
+                    };
+                    if is_sent {
+                        cx.out.copy(Some(time), update);
                     }
-                    end.work.add(Price::Change, 1);
-                    if hits.is_lone() { self.take_short_move(mark) } else { None }
+                    Some(())
                 });
             }
             let time = merge.time();
@@ -230,7 +235,7 @@ impl Walk {
                 };
                 match selection.whole_update(mark) {
                     Some(update) if is_inside && !self.exceptions.may_be_anywhere => {
-                        cx.out.copy(time, update)
+                        cx.out.copy(Some(time), update)
                     }
                     _ if is_watched(mark.to) || is_watched(mark.from) => events.push((mark, event)),
                     _ => {}
@@ -415,6 +420,6 @@ impl Walk {
 impl Context<'_, '_, '_> {
     #[inline]
     fn section<'s>(&'s mut self, exceptions: &'s mut Exceptions) -> Section<'s> {
-        Section { selection: self.selection, out: self.out, room: self.room, exceptions, is_closing: false }
+        Section::new(self.selection, self.out, self.room, exceptions)
     }
 }

@@ -4,12 +4,12 @@
 //! follows stays in it wherever it goes: each row that it names by key, and each row of its owner that it has once had.
 
 use super::super::Wait;
-use super::super::binding::{Candidate, Target};
+use super::super::binding::Target;
 use super::super::cut::Cut;
 use super::super::follow::{Anchor, Trace};
 use super::super::owned::Owner;
 use super::super::reader::{Reader, Time};
-use super::super::section::{Change, Side};
+use super::super::section::{Change, shards_of};
 use super::{Changes, Context, Events, Walk};
 use crate::mirror::{Event, Kind, Mark, Spot};
 use crate::plan::Selection;
@@ -34,17 +34,6 @@ pub struct Carried {
 impl Carried {
     pub fn is_there_after(&self, time: Time) -> bool {
         (self.since..self.until).contains(&time)
-    }
-}
-
-/// The shards that have a change's old value between them, and those that have its new one.
-#[inline]
-fn shards_of(event: &Event) -> [[ShardId; 2]; 2] {
-    let here = event.at.shard;
-    match event.kind {
-        Kind::Arrive { from } => [[from, here], [here; 2]],
-        Kind::Depart { to, .. } => [[here; 2], [here, to]],
-        Kind::Local | Kind::Emit => [[here; 2]; 2],
     }
 }
 
@@ -196,23 +185,14 @@ impl Walk {
             // An owner's events are logged where it is, so none that the walk reads can come twice.
             let is_followed = is_keyed || event.kind == Kind::Emit && self.binding.target.owner().is_some();
             let is_local = event.kind == Kind::Local && self.joined.is_empty();
-            let side = |shards: [ShardId; 2], time, spot, cells: Option<&'a Cells>| {
+            let change = Change::new(selection, mark, event, |shards, is_old| {
                 let is_in_start =
                     is_keyed || is_local || shards.iter().all(|shard| reader.start.contains(*shard));
-                let cells = cells.filter(|_| {
-                    is_in_start || is_followed || self.is_in_state(mark.id, shards, time, reader)
-                })?;
-                Some(Side { value: Candidate::new(selection, mark.id, spot, cells)?, is_in_start })
-            };
-            let [from, to] = shards_of(event);
-            let old = match event.kind {
-                Kind::Arrive { .. } => side(from, time.just_before(), mark.to, event.new.as_ref()),
-                _ => side(from, time.just_before(), mark.from, event.old()),
-            };
-            let new = side(to, time, mark.to, event.new.as_ref());
-            if old.is_some() || new.is_some() {
-                changes.push(Change { event, update: mark.update(), old, new });
-            }
+                let time = if is_old { time.just_before() } else { time };
+                (is_in_start || is_followed || self.is_in_state(mark.id, shards, time, reader))
+                    .then_some(is_in_start)
+            });
+            change.into_iter().for_each(|change| changes.push(change));
         }
     }
 }
