@@ -68,8 +68,7 @@ pub struct Projection {
     rules: SmallVec<[Rule; 4]>,
     /// It has a filter.
     pub is_filtered: bool,
-    /// By the low bits of a table's id: the columns whose updates are sent whole. Only its row's place then decides whether
-    /// an update is sent.
+    /// By the low bits of a table's id: the columns that are shown, and that no filter or limit reads.
     #[serde(skip)]
     copied: [ColumnSet; 8],
     /// Those of `tables` whose ids are below 256, a bit each.
@@ -210,7 +209,7 @@ impl Projection {
         self.rule(id).columns
     }
 
-    /// The op of an update in its tables, if that is sent whole, and only its row's place decides whether it is sent.
+    /// The op of an update in its tables, if that is sent whole, and can change the result only by moving its row.
     #[inline(always)]
     pub fn whole_update<'m>(&self, mark: &'m Mark) -> Option<&'m Packed> {
         mark.update().filter(|_| (mark.changed & !self.copied[usize::from(mark.id.table().0) % 8]).is_empty())
@@ -355,9 +354,12 @@ impl Arguments<'_> {
         }
         let count = self.count("limit", order.and_then(|order| order.limit.as_ref()))?;
         let is_filtered = !filters.is_empty() || rules.iter().any(|rule: &Rule| rule.min_revision.is_some());
-        let mut copied = [if !is_filtered && count.is_none() { ColumnSet::ALL } else { ColumnSet::NONE }; 8];
-        for (&TableId(table), Rule { columns, .. }) in tables.iter().zip(&rules) {
-            copied[usize::from(table) % 8].0 &= columns.0;
+        let mut copied = [if count.is_none() { ColumnSet::ALL } else { ColumnSet::NONE }; 8];
+        for (&TableId(table), Rule { columns, filters, min_revision }) in tables.iter().zip(&rules) {
+            // Any update may raise a row's revision.
+            let shown = if min_revision.is_none() { *columns } else { ColumnSet::NONE };
+            let untested = filters.iter().fold(shown, |all, (field, ..)| all & !ColumnSet::of(field.id));
+            copied[usize::from(table) % 8].0 &= untested.0;
         }
         let mut projection = Projection { tables, rules, is_filtered, copied, table_bits, hash: 0 };
         projection.hash =

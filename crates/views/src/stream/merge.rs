@@ -6,7 +6,7 @@
 use super::reader::{Reader, Time};
 use crate::mirror::{Clue, Event, Hits, Mark, Packed};
 use crate::plan::Projection;
-use crate::work::Work;
+use crate::work::{Step, Work};
 use smallvec::SmallVec;
 use zonedb_model::ShardId;
 
@@ -25,6 +25,14 @@ struct Source<'c> {
     clue: Clue<'c>,
     selection: &'c Projection,
     work: &'c Work,
+}
+
+impl Source<'_> {
+    #[inline(never)]
+    fn passes_filters(&self, update: &Event) -> bool {
+        self.work.add(Step::Change, 1);
+        update.new.as_ref().is_some_and(|cells| self.selection.passes_filters(update.id, cells))
+    }
 }
 
 struct Pass<'a> {
@@ -105,20 +113,19 @@ impl<'a, 'c> Merge<'a, 'c> {
     }
 
     /// Offers `take` the next changes, for as long as they are updates that the selection sends whole, and it takes them.
+    /// It is given no op for a row that the filters hide.
     ///
     /// Nearly every change that is delivered goes through this loop alone.
     #[inline(never)]
-    pub fn take_updates(&mut self, mut take: impl FnMut(Time, &Hits, &Packed) -> Option<()>) {
+    pub fn take_updates(&mut self, mut take: impl FnMut(Time, &Hits, Option<&Packed>) -> Option<()>) {
         let (passes, queue, source) = (&mut self.passes[..], &mut self.queue[..], &self.source);
         let Some(&(mut time, mut index)) = queue.last() else { return };
         while time < self.limit {
             let pass = &mut passes[index];
-            if source
-                .selection
-                .whole_update(pass.hits.mark())
-                .and_then(|it| take(time, &pass.hits, it))
-                .is_none()
-            {
+            let (hits, mark) = (&pass.hits, pass.hits.mark());
+            let Some(update) = source.selection.whole_update(mark) else { break };
+            let is_shown = !source.selection.is_filtered || source.passes_filters(hits.event());
+            if take(time, hits, is_shown.then_some(update)).is_none() {
                 break;
             }
             time = pass.advance(source);

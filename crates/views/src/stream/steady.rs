@@ -207,6 +207,7 @@ impl<'c, 'a> Steady<'c, 'a> {
             if !section.exceptions.may_be_anywhere {
                 let out = &mut *section.out;
                 merge.take_updates(|time, hits, update| {
+                    let Some(update) = update else { return Some(()) };
                     hits.is_inside().then(|| out.copy(Some(time).filter(|_| !is_alone), update))
                 });
             }
@@ -222,6 +223,7 @@ impl<'c, 'a> Steady<'c, 'a> {
             let (before, after) = (before.as_ref().unwrap_or(base), after.as_ref().unwrap_or(base));
             section.transaction(time, change.as_slice(), Bindings { base, before, after });
             self.end.work.add(Step::Change, 1);
+            self.request.check_budget().ok()?;
         }
         Some(steps.last().map(|(_, region)| *region))
     }

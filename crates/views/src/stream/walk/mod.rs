@@ -213,6 +213,7 @@ impl Walk {
                 let mut most = COPIES_AT_ONCE;
                 merge.take_updates(|time, hits, update| {
                     most = most.checked_sub(1)?;
+                    let Some(update) = update else { return Some(()) };
                     let is_sent = hits.is_inside() & !self.exceptions.may_be_anywhere || {
                         end.work.add(Price::Change, 1);
                         self.take_short_move(Some(hits.mark()).filter(|_| hits.is_lone())?)?
@@ -234,7 +235,9 @@ impl Walk {
                     target => target.covers(selection, mark.id, spot),
                 };
                 match selection.whole_update(mark) {
-                    Some(update) if is_inside && !self.exceptions.may_be_anywhere => {
+                    Some(update)
+                        if is_inside && !selection.is_filtered && !self.exceptions.may_be_anywhere =>
+                    {
                         cx.out.copy(Some(time), update)
                     }
                     _ if is_watched(mark.to) || is_watched(mark.from) => events.push((mark, event)),
