@@ -534,7 +534,12 @@ impl EdgeLinks {
             }
         }
         self.weigh_links();
-        if self.turns.is_empty() && self.inputs.is_empty() { self.next_check } else { now }
+        if self.has_inputs() { now } else { self.next_check }
+    }
+
+    /// Whether there are records left to read, or inputs to take.
+    pub fn has_inputs(&self) -> bool {
+        !self.turns.is_empty() || !self.inputs.is_empty()
     }
 
     /// No window counts the frames that wait for a channel, so the memory that they take must hold up further ones.

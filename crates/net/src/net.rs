@@ -12,6 +12,7 @@ use crate::faults::Faults;
 use crate::frame::Outbox;
 use crate::handshake::{Failure, Greeted, Identity};
 use crate::link::{CHECK_EVERY, Condition, Link};
+use crate::pacing::{NextWrite, Pacing};
 use crate::wakeups::{LinkId, Wakeups};
 use crate::{Config, Fault, Refusal};
 use std::future::poll_fn;
@@ -56,6 +57,8 @@ pub struct Traffic {
     pub refused_connections: u64,
     /// Each link that is in use is timed four times a second.
     pub round_trips: Spans,
+    /// How long messages have waited for their writes, if those are paced.
+    pub write_waits: Spans,
 }
 
 pub struct Net {
@@ -88,6 +91,7 @@ pub struct Net {
     scratch: Box<[u8]>,
     checks: Interval,
     faults: Faults,
+    pacing: Option<Pacing>,
     traffic: Traffic,
 }
 
@@ -120,6 +124,7 @@ impl Net {
             scratch: vec![0; SCRATCH_BYTES].into(),
             checks,
             faults: Faults::default(),
+            pacing: None,
             traffic: Traffic::default(),
         }
     }
@@ -127,6 +132,11 @@ impl Net {
     /// Nodes listen, and so do gateways for edges. Anyone else is answered on the connection that they made.
     pub fn listen(&mut self, listener: TcpListener) {
         self.listener = Some(listener);
+    }
+
+    /// From now on it pauses between writes, so as to make about 8,000 a second at most. After a lull, `burst` writes earn no pause.
+    pub fn pace(&mut self, next_write: NextWrite, burst: u32) {
+        self.pacing = Some(Pacing::new(next_write, burst));
     }
 
     /// Learns the nodes' addresses, and which cluster this is. Call it when the map's version changes.
@@ -216,7 +226,11 @@ impl Net {
     }
 
     /// One write for each peer that has messages queued. It never waits. Returns how many it made.
+    /// During a pause it makes none, and `receive` makes them when the pause ends.
     pub fn flush(&mut self) -> u32 {
+        if self.to_write.is_empty() || self.pacing.as_mut().is_some_and(Pacing::is_pausing) {
+            return 0;
+        }
         let mut writes = 0;
         while let Some(id) = self.to_write.pop() {
             let Some(link) = self.links.get_mut(&id) else { continue };
@@ -235,6 +249,7 @@ impl Net {
             }
         }
         self.traffic.writes += u64::from(writes);
+        self.pacing.iter_mut().for_each(|pacing| pacing.on_written(writes));
         writes
     }
 
@@ -272,7 +287,8 @@ impl Net {
     }
 
     pub fn traffic(&self) -> Traffic {
-        Traffic { links: self.links.len(), ..self.traffic }
+        let write_waits = self.pacing.as_ref().map(|pacing| pacing.queue_timer.waits).unwrap_or_default();
+        Traffic { links: self.links.len(), write_waits, ..self.traffic }
     }
 
     fn turn(&mut self, cx: &mut Context<'_>, events: &mut Vec<Event>) {
@@ -303,6 +319,9 @@ impl Net {
             self.check_links();
         }
         self.flush();
+        if let Some(pacing) = self.pacing.as_mut().filter(|_| !self.to_write.is_empty()) {
+            pacing.wake_after_pause(cx);
+        }
         events.append(&mut self.news);
     }
 
@@ -342,6 +361,7 @@ impl Net {
         let Some(id) = self.routes.get(&to).copied().or_else(|| self.dial(to)) else { return };
         let link = self.links.get_mut(&id).expect("a route leads to a link");
         self.traffic.dropped_messages += u64::from(!link.queue(encode));
+        self.pacing.iter_mut().for_each(|pacing| pacing.queued += 1);
         list(&mut self.to_write, id, link);
     }
 

@@ -685,6 +685,11 @@ impl Edge {
         self.stopping_since.is_some() && self.sessions.len() == 0
     }
 
+    /// Whether it holds any client.
+    pub fn has_clients(&self) -> bool {
+        self.sessions.len() > 0
+    }
+
     /// How many of the gateways' packets wait to be read.
     pub fn unread_packets(&mut self) -> usize {
         let unread = |id: &GatewayId| Some(self.gateways.get(*id)?.channel.receiver.unread_packets());

@@ -4,22 +4,17 @@
 //! listen. A gateway's process does both, because each of its threads has an edge for the clients that come directly.
 
 use crate::access::{derive_key, is_strong};
-use crate::clock::Clock;
 use crate::monitor::Monitor;
 use crate::secrets::{Secrets, or_flag};
 use anyhow::{Result, ensure};
 use std::net::SocketAddr;
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 use zonedb_format::edge::EdgeMessage;
 use zonedb_format::{Message, Peer};
-use zonedb_model::{EdgeId, FastMap, GatewayId, QueueTimer};
-use zonedb_net::{Config, EdgeLinks, Encryption, Event, Net, Secret};
+use zonedb_model::{EdgeId, FastMap, GatewayId};
+use zonedb_net::{Config, EdgeLinks, Encryption, Event, Net, NextWrite, Secret, Traffic};
 
-/// A write costs far more than the bytes in it, and a machine can send only so many packets. So writes wait until
-/// this long, for each link, has passed since the last ones. A process then makes at most 8,000 writes a second.
-const PAUSE_A_LINK: Duration = Duration::from_micros(125);
-const LONGEST_PAUSE: Duration = Duration::from_millis(5);
 /// An address that cannot be reached is dialled many times a second, and logged only this often.
 const WARN_EVERY: Duration = Duration::from_secs(30);
 
@@ -96,11 +91,6 @@ pub struct Network {
     process: u64,
     threads: usize,
     events: Vec<Event>,
-    /// What waits for the next write. The channels' windows bound it.
-    held: Vec<(Peer, Message)>,
-    held_timer: QueueTimer,
-    clock: Clock,
-    next_write: Instant,
     /// The address of each peer that this process dials, and when it may next be logged as unreachable.
     dialled: FastMap<Peer, (String, Instant)>,
 }
@@ -114,6 +104,7 @@ impl Network {
         secret: Secret,
         edge_links: EdgeLinks,
         encryption: Encryption,
+        next_write: NextWrite,
     ) -> Self {
         let (Peer::Edge(EdgeId(process)) | Peer::Gateway(GatewayId(process))) = me else {
             unreachable!("only edges and gateways are on this network")
@@ -124,17 +115,8 @@ impl Network {
         let mut net =
             Net::new(Config { me, seeds, cluster_secret: secret, admin_token, encryption, edge_links });
         net.dial_as(Peer::Edge(EdgeId(process)));
-        Self {
-            net,
-            process,
-            threads,
-            events: Vec::new(),
-            held: Vec::new(),
-            held_timer: QueueTimer::default(),
-            clock: Clock::start(),
-            next_write: now,
-            dialled,
-        }
+        net.pace(next_write, 0);
+        Self { net, process, threads, events: Vec::new(), dialled }
     }
 
     /// `deliver` is given what is for another thread of this process.
@@ -149,29 +131,19 @@ impl Network {
             {
                 route(self.threads, News::Message(message), deliver);
             }
-            Request::Send(to, message) => self.held.push((to, Message::Edge(message))),
+            Request::Send(to, message) => self.net.send(to, &Message::Edge(message)),
         }
     }
 
-    /// Writes what is held, unless the last writes were too recent. `receive` then writes it later.
+    /// Writes what is queued, unless the last writes were too recent. `receive` then writes it later.
     pub fn flush(&mut self) {
-        self.held_timer.set_length(self.clock.now(), self.held.len());
-        if self.held.is_empty() || Instant::now() < self.next_write {
-            return;
-        }
-        self.held.drain(..).for_each(|(to, message)| self.net.send(to, &message));
-        self.next_write = Instant::now() + (PAUSE_A_LINK * self.net.flush()).min(LONGEST_PAUSE);
-        self.held_timer.set_length(self.clock.now(), 0);
+        self.net.flush();
     }
 
     /// Publishes the time that packets spend on these links.
     pub fn publish(&self, monitor: &Monitor) {
-        let round_trips = self.net.traffic().round_trips;
-        monitor.spans(
-            "edge_link_queue_seconds",
-            "From the hub's taking a packet to its write",
-            &self.held_timer.waits,
-        );
+        let Traffic { round_trips, write_waits, .. } = self.net.traffic();
+        monitor.spans("edge_link_queue_seconds", "From the hub's taking a packet to its write", &write_waits);
         monitor.spans(
             "edge_link_round_trip_seconds",
             "There and back, until each end has read",
@@ -179,13 +151,9 @@ impl Network {
         );
     }
 
-    /// Waits until something has come or is due to be written. Call `dispatch` then. Cancel safe.
+    /// Waits until something has come. Call `dispatch` then. Cancel safe.
     pub async fn receive(&mut self) {
-        tokio::select! {
-            biased;
-            () = self.net.receive(&mut self.events) => {}
-            () = sleep_until(self.next_write), if !self.held.is_empty() => {}
-        }
+        self.net.receive(&mut self.events).await;
     }
 
     /// Hands each thread what has come for it.

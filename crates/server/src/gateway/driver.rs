@@ -25,11 +25,14 @@ use zonedb_format::{Message, Peer};
 use zonedb_gateway::hub::News;
 use zonedb_gateway::{Admitted, ConnectionId, Gateway, turn};
 use zonedb_model::{EdgeId, GatewayId, Moment, PREFETCH_BATCH, Timestamp};
+use zonedb_net::NextWrite;
 use zonedb_protocol::{Error, ErrorCode, Hello, ServerMessage};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// The thread's own edge may write to sockets for as long as the rest of the turn took, and for at least this long.
 const EDGE_SHARE: Duration = Duration::from_millis(3);
+/// Packets go to the hub at least this long before it writes. The runtime's timers can be this late.
+const PACKET_LEAD: Duration = Duration::from_millis(1);
 
 pub struct Driver {
     id: GatewayId,
@@ -37,6 +40,10 @@ pub struct Driver {
     edges: EdgeLinks,
     own_edge: Clients,
     hub: Port<Links>,
+    /// When the hub next writes to edges.
+    next_write: NextWrite,
+    /// Until when this thread lets its packets fill.
+    packets_due: Option<Moment>,
     sign_in: SignIn,
     http_calls: http_calls::Pending,
     figures: Figures,
@@ -52,6 +59,7 @@ impl Driver {
         edges: EdgeLinks,
         own_edge: Clients,
         hub: Port<Links>,
+        next_write: NextWrite,
         sign_in: SignIn,
         clock: Clock,
     ) -> Self {
@@ -62,6 +70,8 @@ impl Driver {
             edges,
             own_edge,
             hub,
+            next_write,
+            packets_due: None,
             sign_in,
             clock,
             http_calls,
@@ -101,6 +111,7 @@ impl Driver {
         }
         let (made, core_due) = turn::finish_turn(self, start, reading);
         self.http_calls.finish(&mut self.core);
+        self.schedule_packets(made, made - start);
         let mut links_due = self.send_packets(made).0;
         let (mut now, mut edge_due) = (made, made);
         let edge_share_ends = made + EDGE_SHARE.max(made - start);
@@ -132,9 +143,20 @@ impl Driver {
         due
     }
 
+    /// With a hundred edge threads, a turn has about one record for each, and a packet costs as much as its record. So while
+    /// the hub pauses anyway, the packets fill here. Clients of the thread's own edge do not wait for the hub.
+    fn schedule_packets(&mut self, now: Moment, turn: Duration) {
+        let spare = || self.next_write.time_left().saturating_sub(PACKET_LEAD.max(turn));
+        let due = self.packets_due.unwrap_or_else(|| now + spare());
+        self.packets_due = (due > now && !self.own_edge.core.has_clients()).then_some(due);
+    }
+
     /// Sends each edge one packet with all that its clients have been told. Returns when the links have more to
     /// do, and whether the thread's own edge got a packet.
     fn send_packets(&mut self, now: Moment) -> (Moment, bool) {
+        if let Some(due) = self.packets_due {
+            return (if self.edges.has_inputs() { now } else { due }, false);
+        }
         let (due, mut has_own_packet) = (self.edges.poll(now), false);
         for (edge, message) in self.edges.outgoing() {
             if edge.0 == self.id.0 {

@@ -16,10 +16,12 @@ use zonedb_format::{Message, Peer};
 use zonedb_gateway::ConnectionId;
 use zonedb_gateway::hub::{BACKLOG_BYTES, Hub, News, Output};
 use zonedb_model::{Moment, NodeId, ShardId};
-use zonedb_net::{Event, Net};
+use zonedb_net::{Event, Net, NextWrite};
 
 /// Workers send their figures every 100 ms, each at its own time.
 const PUBLISH_EVERY: Duration = Duration::from_millis(90);
+/// So many writes to nodes in a row earn no pause, so that a lone call does not wait behind a round of pings.
+const UNPACED_WRITES: u32 = 16;
 
 /// What a worker tells the hub.
 pub enum Up {
@@ -78,13 +80,14 @@ pub struct Links {
 impl Links {
     pub fn new(
         threads: usize,
-        (net, edges): (Net, Network),
+        (mut net, edges): (Net, Network),
         http_calls: mpsc::Receiver<Box<http_calls::Request>>,
         stop: Stop,
         switches: Switches,
         metrics: Metrics,
         clock: Clock,
     ) -> Self {
+        net.pace(NextWrite::default(), UNPACED_WRITES);
         Self {
             hub: Hub::new(threads, BACKLOG_BYTES),
             net,

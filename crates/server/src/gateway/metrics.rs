@@ -71,6 +71,7 @@ impl Metrics {
             ("gateway_answer_seconds", "From taking a call to answering it", &core.answer_time),
             ("gateway_feed_lag_seconds", "From a transaction to its coming here, by two clocks", &all.feed_lag),
             ("gateway_delivery_seconds", "From a frame's oldest change coming here to the frame", &core.frame_wait),
+            ("link_queue_seconds", "From the hub's taking a message for a node to its write", &net.write_waits),
             ("link_round_trip_seconds", "There and back, until each end has read", &net.round_trips),
             ("gateway_turn_seconds", "Turns of the loop, which all else waits for", &all.turns),
         ] {

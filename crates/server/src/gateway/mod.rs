@@ -36,7 +36,7 @@ use zonedb_format::Peer;
 use zonedb_format::map::GatewayEntry;
 use zonedb_gateway::{Config, Gateway};
 use zonedb_model::{EdgeId, GatewayId};
-use zonedb_net::{Net, Secret};
+use zonedb_net::{Net, NextWrite, Secret};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -136,11 +136,13 @@ pub async fn run(args: Args) -> Result<()> {
     [config.limits.connections, config.guest_limits.connections] = connections;
     config.answers_wait = args.answers_wait;
     config.steers = args.steer == "on";
+    let next_write = NextWrite::default();
     let worker = |(thread, inlet)| Worker {
         config: Config { id: id.thread(thread), ..config.clone() },
         redirects: args.redirects == "on",
         inlet,
         sign_in: sign_in.for_worker(thread),
+        next_write: next_write.clone(),
         clock,
     };
     let workers = inlets.into_iter().enumerate().map(worker).collect();
@@ -148,8 +150,15 @@ pub async fn run(args: Args) -> Result<()> {
     let metrics = metrics::Metrics::new(monitor.clone(), listener, threads);
     let unsupported = net.unsupported().clone();
     let edge_secret = rotating_edge_secret(args.edge_secret, args.access.clone());
-    let mut edges =
-        Network::new(Peer::Gateway(id), threads, Vec::new(), edge_secret, edge_links, args.access.encrypt);
+    let mut edges = Network::new(
+        Peer::Gateway(id),
+        threads,
+        Vec::new(),
+        edge_secret,
+        edge_links,
+        args.access.encrypt,
+        next_write,
+    );
     edges.net.listen(edge_listener);
     let stop = Stop::watch()?;
 
@@ -240,12 +249,13 @@ struct Worker {
     redirects: bool,
     inlet: Inlet,
     sign_in: SignIn,
+    next_write: NextWrite,
     clock: Clock,
 }
 
 impl Worker {
     async fn run(self, hub: Port<Links>) -> Result<()> {
-        let Self { config, redirects, inlet, sign_in, clock } = self;
+        let Self { config, redirects, inlet, sign_in, next_write, clock } = self;
         let (id, now) = (config.id, clock.now());
         let entry = GatewayEntry { url: config.url.clone(), edge_address: config.edge_address.clone() };
         let limits = zonedb_edge::Limits::default();
@@ -258,6 +268,6 @@ impl Worker {
         };
         let own_edge = Clients::new(Edge::new(edge, now), Sockets::new(inlet)?);
         let (core, edges) = (Gateway::new(config, now), EdgeLinks::new(id, entry, limits));
-        Driver::new((id, core), edges, own_edge, hub, sign_in, clock).run().await
+        Driver::new((id, core), edges, own_edge, hub, next_write, sign_in, clock).run().await
     }
 }

@@ -71,6 +71,7 @@ pub struct Reading {
     pub feeds: Option<f64>,
     /// The rest are totals since the process started.
     pub link_writes: Option<f64>,
+    pub link_bytes: Option<f64>,
     pub client_writes: Option<f64>,
     answers: Option<f64>,
     answer_microseconds: Option<f64>,
@@ -94,6 +95,9 @@ impl Reading {
             links: sum(|name| name.ends_with("links")),
             feeds: shared_feeds.or(sum(|name| name == "feeds" || name == "gateway_mirrors")),
             link_writes: sum(|name| name.ends_with("link_writes_total")),
+            link_bytes: sum(|name| {
+                name.ends_with("link_sent_bytes_total") || name == "peer_sent_bytes_total"
+            }),
             client_writes: sum(|name| name == "gateway_writes_total" || name == "edge_writes_total"),
             answers: sum(|name| name == "answers_total"),
             answer_microseconds: sum(|name| name == "answer_microseconds_total"),

@@ -19,6 +19,7 @@ impl Report {
                 spread("feeds", |it| it.feeds),
                 spread("writes a second to servers", |it| it.link_writes_per_second),
                 spread("to clients", |it| it.client_writes_per_second),
+                spread("kB a second to servers", |it| Some(it.link_bytes_per_second? / 1000.0)),
             ];
             let figures: Vec<_> = figures.into_iter().flatten().collect();
             if !figures.is_empty() {

@@ -161,10 +161,11 @@ struct ProcessRow {
     peak_memory_mib: f64,
     /// A node's mean time from a request to its commit.
     commit_ms: Option<f64>,
-    /// These four are from a server's own metrics. The first two are the highest that were seen.
+    /// These five are from a server's own metrics. The first two are the highest that were seen.
     links: Option<f64>,
     feeds: Option<f64>,
     link_writes_per_second: Option<f64>,
+    link_bytes_per_second: Option<f64>,
     client_writes_per_second: Option<f64>,
     /// For each second of the run.
     cores_by_second: Vec<f64>,
@@ -413,6 +414,7 @@ impl ProcessRow {
             links: footprint.highest(|reading| reading.links),
             feeds: footprint.highest(|reading| reading.feeds),
             link_writes_per_second: footprint.per_second(|reading| reading.link_writes),
+            link_bytes_per_second: footprint.per_second(|reading| reading.link_bytes),
             client_writes_per_second: footprint.per_second(|reading| reading.client_writes),
             peak_memory_mib: footprint.peak_memory_bytes as f64 / MIB,
             cores_by_second: seconds().map(|span| (footprint.cores(&span) * 100.0).round() / 100.0).collect(),

@@ -7,7 +7,7 @@ use serde::Serialize;
 use std::fmt::{Formatter, Result};
 
 /// In the order in which a call meets them. An indented stage is part of the one above it. Each has its role and its metric.
-const STAGES: [(&str, Trade, &str); 25] = [
+const STAGES: [(&str, Trade, &str); 26] = [
     ("edge: call to answer", Edge, "edge_answer"),
     ("own edge: call to answer", Gateway, "edge_answer"),
     ("  edge: thread to hub", Edge, "hub_queue"),
@@ -15,6 +15,7 @@ const STAGES: [(&str, Trade, &str); 25] = [
     ("  edge link: round trip", Edge, "edge_link_round_trip"),
     ("  gateway: call to answer", Gateway, "gateway_answer"),
     ("    gateway: thread to hub", Gateway, "hub_queue"),
+    ("    gateway: held for the node", Gateway, "link_queue"),
     ("    node link: round trip", Gateway, "link_round_trip"),
     ("    node: read to run", Node, "request_queue"),
     ("    node: run to commit", Node, "answer"),
@@ -23,7 +24,7 @@ const STAGES: [(&str, Trade, &str); 25] = [
     ("        node: sync", Node, "sync"),
     ("    node: held for the link", Node, "reply_queue"),
     ("    gateway: hub to thread", Gateway, "worker_queue"),
-    ("  gateway: held for the link", Gateway, "edge_link_queue"),
+    ("  gateway: held for the edge", Gateway, "edge_link_queue"),
     ("  edge: hub to thread", Edge, "worker_queue"),
     ("  edge: packet waits", Edge, "edge_packet_queue"),
     ("  own edge: packet waits", Gateway, "edge_packet_queue"),
