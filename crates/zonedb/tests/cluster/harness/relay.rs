@@ -100,6 +100,9 @@ impl Relays {
             pass_replica_message(&mut from_node, &mut to_dialler).await?,
         ];
         let ends = hellos.map(|hello| codec::take::<(u16, Peer)>(&mut &hello[..]).unwrap().1);
+        // The node's versions and the dialler's, and then the dialler's proof and the node's.
+        pass_replica_message(&mut from_node, &mut to_dialler).await?;
+        pass_replica_message(&mut from_dialler, &mut to_node).await?;
         pass_replica_message(&mut from_dialler, &mut to_node).await?;
         pass_replica_message(&mut from_node, &mut to_dialler).await?;
         tokio::select! {
