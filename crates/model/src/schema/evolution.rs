@@ -200,3 +200,28 @@ impl Revision {
         cells.view().patch(self.resets.view().only(cells.view().columns()).view())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    #[test]
+    fn stored_evolutions_and_marks_keep_their_bytes() {
+        let (name, key_name, retyped) = ("m".into(), "k".into(), ColumnSet(4));
+        let migration = Some(Migration { name, key_name, before: vec![], after: vec![], retyped });
+        let evolution = Evolution {
+            table: TableId(3),
+            is_dropped: false,
+            is_renamed: true,
+            renamed: ColumnSet(2),
+            defaults: vec![(ColumnId(6), None)],
+            skipped: vec!["s".into()],
+            carrier: ColumnId(5),
+            revisions: vec![Revision { resets: Cells::default(), migration }],
+        };
+        let stored = [7, 3, 0, 1, 2, 1, 6, 0, 1, 1, b's', 5, 1, 1, 0, 1, 1, b'm', 1, b'k', 0, 0, 4];
+        assert_eq!(codec::decode(&stored), Ok(Extension::Evolution(evolution.into())));
+        assert_eq!(Cells::of_marked(ColumnId(5), 2, &Value::Null).view().bytes(), [32, 12, 2, 0]);
+    }
+}

@@ -2,9 +2,16 @@
 
 use crate::game_tests::run_tests;
 
+/// The folder also has `corrected.ts`, which is `index` without its first `throw`.
 fn assert_passes([previous, index, tests]: [&str; 3]) {
     let folder = tempfile::tempdir().unwrap();
-    for (name, text) in [("previous.ts", previous), ("index.ts", index), ("index.test.ts", tests)] {
+    let corrected = &*index.replacen("throw ", "", 1);
+    for (name, text) in [
+        ("corrected.ts", corrected),
+        ("previous.ts", previous),
+        ("index.ts", index),
+        ("index.test.ts", tests),
+    ] {
         std::fs::write(folder.path().join(name), text).unwrap();
     }
     let (has_passed, output) = run_tests(folder.path(), &[]);
@@ -48,6 +55,12 @@ fn no_query_shows_filters_or_follows_a_dropped_value_in_the_column_that_has_its_
           assert.equal(await rows(1, "filtered"), ["3"]);
           assert.equal([await rows(1, "followed"), await rows(3, "followed")], [[], ["2"]]);
           assert.equal(world.row("hero", 1).friend, 0);
+
+          const player = await world.connect(1);
+          const [shown, followed] = [player.subscribe("shown"), player.subscribe("followed")];
+          await Promise.all([shown.ready, followed.ready]);
+          world.publish("corrected.ts");
+          await world.until(() => shown.rows("hero").get(1)?.friend === 2 && followed.rows("hero").has(2));
         });"#;
     assert_passes([previous, &index, tests]);
 }
