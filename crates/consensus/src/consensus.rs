@@ -7,12 +7,13 @@ use crate::log_view::LogView;
 use crate::restart::Standing;
 use crate::role::{Election, Role, VoteRequest};
 use crate::stepping::new_raft;
+use crate::stops::Stopping;
 use raft::{INVALID_ID, Raft};
 use std::collections::VecDeque;
 use std::time::Duration;
 use zonedb_format::members::GroupMember;
 use zonedb_format::operator::Doubt;
-use zonedb_format::replica::GroupId;
+use zonedb_format::replica::{GroupId, Provenance};
 use zonedb_format::replication::{Health, ReplicaMessage};
 use zonedb_model::{Moment, ReplicaId};
 
@@ -29,6 +30,9 @@ pub struct Consensus {
     pub(crate) role_term: u64,
     pub(crate) has_had_leader: bool,
     pub(crate) standing: Standing,
+    /// It is stored with the term and the vote.
+    pub(crate) provenance: Provenance,
+    pub(crate) stopping: Option<Stopping>,
     pub(crate) durability: Durability,
     /// Where the replicas that it has heard from are, since its membership may not name them yet.
     contacts: VecDeque<GroupMember>,
@@ -43,8 +47,10 @@ pub struct Consensus {
 impl Consensus {
     /// A replica that takes no part until it has inquired of the others.
     pub fn new(host: &mut impl Host, group: GroupId, durable: Durable) -> Self {
-        let Durable { id, vote, commit, doubt, log } = durable;
-        let doubt = if log.end().index == 0 { Some(Doubt::Empty) } else { doubt };
+        let Durable { id, vote, commit, mut provenance, log } = durable;
+        if log.end().index == 0 {
+            provenance = Provenance { doubt: Some(Doubt::Empty), ..Provenance::default() };
+        }
         let mut raft = new_raft(id, log, vote.0, vote.1);
         raft.raft_log.commit_to(commit);
         let consensus = Self {
@@ -54,7 +60,9 @@ impl Consensus {
             role: Role::Electing(Election::default()),
             role_term: 0,
             has_had_leader: false,
-            standing: Standing::suspect(host, doubt),
+            standing: Standing::suspect(host),
+            provenance,
+            stopping: None,
             durability: Durability::new(vote, commit),
             contacts: VecDeque::new(),
             heard_commit: 0,
@@ -128,7 +136,7 @@ impl Consensus {
 
     pub fn log_view(&self) -> LogView<'_> {
         LogView {
-            is_doubted: self.standing.doubt.is_some(),
+            is_doubted: self.provenance.doubt.is_some(),
             has_started: self.has_started(),
             group: self.group,
             replica: self.id,
@@ -151,7 +159,8 @@ impl Consensus {
             self.contacts.truncate(CONTACTS_MAX);
         }
         match message {
-            ReplicaMessage::Inquiry { nonce, doubt } => self.on_inquiry(host, from, nonce, doubt),
+            ReplicaMessage::Inquiry { nonce, life, doubt } => self.on_inquiry(host, from, nonce, life, doubt),
+            ReplicaMessage::Witnessed { life, token } => self.on_witnessed(host, from, life, token),
             ReplicaMessage::TailWanted { after } => self.on_tail_wanted(host, from, after),
             _ if host.health() == Health::Gone => {}
             ReplicaMessage::RecoveryResponse { nonce, recovery_response } => {
@@ -175,6 +184,7 @@ impl Consensus {
             ReplicaMessage::Ballot { term, trial, granted, .. } => {
                 self.on_ballot(host, from, term, trial, granted)
             }
+            ReplicaMessage::Stopped { life } => self.on_stopped(host, from, life),
             ReplicaMessage::TakeOver { term } => self.on_take_over(host, term),
             ReplicaMessage::Tail { after, records, end } => self.on_tail(host, from, after, records, end),
             ReplicaMessage::Offer { .. }

@@ -10,8 +10,8 @@ use crate::role::{Election, Role};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use zonedb_format::members::{GroupMember, Members};
-use zonedb_format::operator::Doubt;
-use zonedb_format::replica::{Base, EntryId, Saved};
+
+use zonedb_format::replica::{Base, EntryId, Provenance, Saved};
 use zonedb_format::replication::ReplicaMessage;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::planted::Bug;
@@ -26,14 +26,14 @@ pub struct Durable {
     /// The term, and the vote in it.
     pub(crate) vote: (u64, u64),
     pub commit: u64,
-    pub doubt: Option<Doubt>,
+    pub provenance: Provenance,
     pub log: Log,
 }
 
 impl Durable {
     pub fn empty(id: ReplicaId, allowance: Allowance) -> Self {
         let log = Log::new(Base::default(), Members::default(), allowance);
-        Self { id, vote: (0, raft::INVALID_ID), commit: 0, doubt: None, log }
+        Self { id, vote: (0, raft::INVALID_ID), commit: 0, provenance: Provenance::default(), log }
     }
 
     /// Reads a saved state, and the records from index `first` on. Fails if they are damaged, or do not fit together.
@@ -45,7 +45,7 @@ impl Durable {
         now: Moment,
     ) -> Result<Self, Malformed> {
         let saved: Saved = codec::take(&mut state)?;
-        let doubt = (!state.is_empty()).then(|| codec::decode(state)).transpose()?;
+        let provenance = Provenance::decode(state)?;
         let base = saved.base.id.index;
         if saved.id.0 == raft::INVALID_ID || base >= u64::MAX / 2 {
             return Err(Malformed);
@@ -62,7 +62,7 @@ impl Durable {
         }
         let commit = saved.commit.clamp(base, log.end().index);
         log.commit(commit);
-        Ok(Self { id: saved.id, vote: (saved.term, saved.vote), commit, doubt, log })
+        Ok(Self { id: saved.id, vote: (saved.term, saved.vote), commit, provenance, log })
     }
 
     /// The saved state of a replica whose log begins after `base`, and which has never voted.
@@ -132,7 +132,9 @@ impl Consensus {
         let (term, vote, commit) = (self.raft.term, self.raft.vote, self.committed());
         let (base, members) = (self.log().base(), self.log().settled_members().clone());
         let mut state = codec::encode(&Saved { id: self.id, term, vote, commit, base, members });
-        self.standing.doubt.iter().for_each(|doubt| codec::append(doubt, &mut state));
+        if self.provenance != Provenance::default() {
+            codec::append(&self.provenance, &mut state);
+        }
         Change::State(state.into())
     }
 

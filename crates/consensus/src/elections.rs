@@ -131,6 +131,7 @@ impl Consensus {
     pub(crate) fn on_vote_request(&mut self, host: &mut impl Host, request: VoteRequest) {
         let VoteRequest { from, term, trial, end, life } = request;
         self.vote_requester = life;
+        self.standing.founding.hear(self.raft.store(), from);
         let is_lost =
             |leader: GroupMember| leader.replica == from.replica || host.confirms_silence(leader.node);
         if term > self.raft.term && self.leader().is_some_and(is_lost) {
@@ -191,7 +192,9 @@ impl Consensus {
         trial: bool,
         granted: bool,
     ) {
-        if trial && granted && term != self.raft.term + 1 {
+        self.standing.founding.hear(self.raft.store(), from);
+        let is_early = self.standing.founding.awaits_a_founder(host, self.log(), self.id);
+        if trial && granted && (term != self.raft.term + 1 || is_early) {
             return;
         }
         let kind =

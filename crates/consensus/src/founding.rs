@@ -1,9 +1,42 @@
 //! What the map says of a group's voters, and of whether the group may still be founded.
 
 use crate::host::View;
+use crate::log::Log;
 use zonedb_format::members::{GroupMember, Members};
 use zonedb_format::replica::GroupId;
 use zonedb_model::ReplicaId;
+
+/// Where a group's first membership is in its log.
+pub const FOUNDED_AT: u64 = 1;
+
+/// The other founders that a replica knows to have started.
+///
+/// A founder that finds its group running cannot tell that from having lost its disk, and is doubted. So a group elects its
+/// first leader only once every founder has started.
+#[derive(Default)]
+pub struct Founding {
+    started: Vec<GroupMember>,
+}
+
+impl Founding {
+    /// `from` has asked for a vote or answered such a request, which it does only once its first entry is durable.
+    pub fn hear(&mut self, log: &Log, from: GroupMember) {
+        if is_new(log) && !self.started.contains(&from) {
+            self.started.push(from);
+        }
+    }
+
+    pub fn awaits_a_founder(&self, host: &impl View, log: &Log, me: ReplicaId) -> bool {
+        let is_excused =
+            |it: &GroupMember| it.replica == me || host.is_waived(it.node) || host.is_retired(it.replica);
+        is_new(log) && !log.members().voters.iter().all(|it| self.started.contains(it) || is_excused(it))
+    }
+}
+
+/// A restored log does not count, since its founders do not begin empty.
+fn is_new(log: &Log) -> bool {
+    log.end().index == FOUNDED_AT && log.settled_members().index == 0
+}
 
 /// The voters of the last membership that the map knows to have committed. The map drops replicas only when it
 /// learns of such a commit, and all that it has added since have higher ids.

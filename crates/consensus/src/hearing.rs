@@ -4,14 +4,14 @@
 
 use std::collections::BTreeMap;
 use zonedb_format::members::{GroupMember, Members};
-use zonedb_format::replication::RecoveryResponse;
+use zonedb_format::replication::{RecoveryResponse, StopEvidence};
 use zonedb_model::NodeId;
 use zonedb_model::planted::Bug;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Hearing {
-    /// Each witness, and whether it was sound.
-    heard: BTreeMap<GroupMember, bool>,
+    /// Each witness, whether it was sound, and what it said of the listener's last stop.
+    heard: BTreeMap<GroupMember, (bool, StopEvidence)>,
     /// The highest of all that was heard.
     sum: RecoveryResponse,
     is_second_round: bool,
@@ -30,13 +30,17 @@ pub struct Outlook<'a> {
     pub is_retired: &'a dyn Fn(GroupMember) -> bool,
     /// An operator has said not to wait for it.
     pub is_waived: &'a dyn Fn(GroupMember) -> bool,
+    /// The witnesses that the listener's disk names for its orderly stop, with their tokens.
+    pub stop: &'a [(GroupMember, u64)],
+    /// Its node is down.
+    pub is_away: &'a dyn Fn(GroupMember) -> bool,
     /// It is on the listener's machine.
     pub is_beside: &'a dyn Fn(GroupMember) -> bool,
 }
 
 impl Hearing {
     pub fn add(&mut self, witness: GroupMember, recovery_response: RecoveryResponse) {
-        self.heard.insert(witness, recovery_response.is_sound);
+        self.heard.insert(witness, (recovery_response.is_sound, recovery_response.stop));
         let sum = &mut self.sum;
         sum.term = sum.term.max(recovery_response.term);
         let RecoveryResponse { end, settled, mut proposed, .. } = recovery_response;
@@ -88,7 +92,7 @@ impl Hearing {
     }
 
     pub fn is_sound(&self, witness: GroupMember) -> bool {
-        self.heard.get(&witness) == Some(&true)
+        self.heard.get(&witness).is_some_and(|(is_sound, _)| *is_sound)
     }
 
     pub fn sum(&self) -> &RecoveryResponse {
@@ -107,7 +111,8 @@ impl Hearing {
 
     /// The listener's own recovery response must have been added.
     pub fn is_enough(&self, outlook: &Outlook) -> bool {
-        let Outlook { me, is_doubted, founders, mapped, is_retired, is_waived, is_beside } = *outlook;
+        let Outlook { me, is_doubted, founders, mapped, is_retired, is_waived, stop, is_away, is_beside } =
+            *outlook;
         let is_doubted =
             is_doubted && !Bug::StartOnDoubtedMajority.is_planted() && !Bug::TrustRestartedDisk.is_planted();
         let may_be_last = |members: &&Members| !members.voters.iter().copied().any(is_retired);
@@ -119,8 +124,14 @@ impl Hearing {
         {
             return false;
         }
+        if !is_doubted && self.are_all_lost(stop) {
+            return false;
+        }
+        let is_proven = self.proves(me, stop);
         // A waived voter may be running, and count what a doubted one has forgotten that it said.
-        let is_waived = |group_member: GroupMember| is_waived(group_member) && !is_doubted;
+        let is_waived = |group_member: GroupMember| {
+            (is_waived(group_member) || is_proven && is_away(group_member)) && !is_doubted
+        };
         // A replica that has left will never answer. Only a proposal that was lost or superseded can still name it.
         let excused = |group_member: GroupMember| {
             self.has_heard(group_member) || is_waived(group_member) || is_retired(group_member)
@@ -148,6 +159,26 @@ impl Hearing {
         }
     }
 
+    /// Whether the listener has taken no part since `stop`, so that its disk is its latest. `stops.rs` has the argument.
+    pub fn proves(&self, me: GroupMember, stop: &[(GroupMember, u64)]) -> bool {
+        let counts = |member| member == me || stop.iter().any(|(witness, _)| *witness == member);
+        !stop.is_empty()
+            && stop
+                .iter()
+                .all(|&(witness, token)| self.evidence_of(witness) == Some(StopEvidence::Confirmed(token)))
+            && self.memberships().all(|members| members.has_majority(counts))
+    }
+
+    /// Whether every witness of `stop` has answered from another disk. Their old processes might still confirm it.
+    pub fn are_all_lost(&self, stop: &[(GroupMember, u64)]) -> bool {
+        !stop.is_empty()
+            && stop.iter().all(|(witness, _)| self.evidence_of(*witness) == Some(StopEvidence::None))
+    }
+
+    fn evidence_of(&self, witness: GroupMember) -> Option<StopEvidence> {
+        Some(self.heard.get(&witness)?.1)
+    }
+
     pub fn memberships(&self) -> impl Iterator<Item = &Members> {
         std::iter::once(&self.sum.settled).chain(&self.sum.proposed).filter(|members| members.index > 0)
     }
@@ -165,6 +196,8 @@ impl Outlook<'_> {
             mapped: &[],
             is_retired: no,
             is_waived: no,
+            stop: &[],
+            is_away: no,
             is_beside: no,
         }
     }

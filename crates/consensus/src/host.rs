@@ -4,7 +4,7 @@ use bytes::Bytes;
 use std::time::Duration;
 use zonedb_format::map::{Map, Placement};
 use zonedb_format::members::GroupMember;
-use zonedb_format::replication::{Health, ReplicaMessage};
+use zonedb_format::replication::{DiskVersion, Health, ReplicaMessage};
 use zonedb_model::{Moment, NodeId, ReplicaId};
 
 /// Rises by one with each write of a node. The first is 1.
@@ -76,6 +76,8 @@ pub trait View {
     fn is_beside(&self, node: NodeId) -> bool;
 
     fn is_up(&self, node: NodeId) -> bool;
+    /// Whether a node is down, and has been unheard for too long to be only the first of a cluster that is being stopped.
+    fn is_long_away(&self, node: NodeId) -> bool;
     /// Whether the groups that a node leads should elect other leaders.
     fn is_silent(&self, node: NodeId) -> bool;
     /// Whether this node agrees with another that has found `node` silent.
@@ -90,6 +92,8 @@ pub trait View {
     /// Whether an operator has said not to wait for a node.
     fn is_waived(&self, node: NodeId) -> bool;
 
+    /// The first version that this process gives its disk.
+    fn first_version(&self) -> DiskVersion;
     fn next_write(&self) -> WriteId;
     fn is_synced(&self, write: WriteId) -> bool;
     fn has_disk_failed(&self) -> bool;

@@ -25,12 +25,13 @@
 //! could have committed something by themselves. In a swap that goes for the old voters and for the new, each alone, since
 //! either could have ended it. No operator can end that wait, and only a founder is spared it.
 //!
-//! Whether it has heard enough is decided in `hearing.rs`.
+//! Whether it has heard enough is decided in `hearing.rs`. `stops.rs` says when it may do without a voter that is away.
 
 use crate::consensus::{Consensus, RETRY_AFTER};
-use crate::founding::{founders, mapped_voters, may_be_new};
+use crate::founding::{FOUNDED_AT, Founding, founders, mapped_voters, may_be_new};
 use crate::hearing::{Hearing, Outlook};
 use crate::host::{Host, Output, View};
+use crate::stops::Tokens;
 use raft::eraftpb::Entry;
 
 use std::collections::BTreeMap;
@@ -39,13 +40,11 @@ use zonedb_format::members::{GroupMember, Members};
 use zonedb_format::operator::{Doubt, StallCause};
 use zonedb_format::record::{self, Payload};
 use zonedb_format::replica::EntryId;
-use zonedb_format::replication::{RecoveryResponse, ReplicaMessage};
+use zonedb_format::replication::{DiskVersion, RecoveryResponse, ReplicaMessage, StopEvidence};
 use zonedb_model::{Moment, NodeId, rare};
 
 /// A vote for no replica, which uses up a term's.
 const NOBODY: u64 = u64::MAX;
-/// Where a group's first membership is in its log.
-const FOUNDED_AT: u64 = 1;
 /// A replica that has been without a leader for this long, and has no other way to get one, inquires again.
 pub const INQUIRE_AGAIN: Duration = Duration::from_secs(1);
 
@@ -56,8 +55,8 @@ pub struct Standing {
     floor: Option<EntryId>,
     inquiry: Option<Inquiry>,
     concluded: Moment,
-    /// It is stored with the replica's term and vote.
-    pub doubt: Option<Doubt>,
+    pub tokens: Tokens,
+    pub founding: Founding,
     /// The doubt that each other replica named when it last inquired, and when that was.
     askers: BTreeMap<GroupMember, (Option<Doubt>, Moment)>,
 }
@@ -72,14 +71,15 @@ struct Inquiry {
 }
 
 impl Standing {
-    pub fn suspect(host: &mut impl Host, doubt: Option<Doubt>) -> Self {
+    pub fn suspect(host: &mut impl Host) -> Self {
         let inquiry = Inquiry::new(host);
         Self {
             life: inquiry.nonce,
             floor: None,
             inquiry: Some(inquiry),
             concluded: host.now(),
-            doubt,
+            tokens: Tokens::default(),
+            founding: Founding::default(),
             askers: BTreeMap::new(),
         }
     }
@@ -134,35 +134,44 @@ impl Consensus {
     fn recovery_response(&self) -> RecoveryResponse {
         let log = self.log();
         let (settled, proposed) = (log.settled_members().clone(), log.proposed_members().to_vec());
-        let is_sound = self.standing.is_trusted() && self.standing.doubt.is_none();
-        RecoveryResponse { term: self.raft.term, end: log.end(), settled, proposed, is_sound }
+        let is_sound = self.standing.is_trusted() && self.provenance.doubt.is_none();
+        RecoveryResponse {
+            term: self.raft.term,
+            end: log.end(),
+            settled,
+            proposed,
+            is_sound,
+            stop: StopEvidence::None,
+        }
     }
 
-    /// Its node's disk may not be the latest. Returns whether it must therefore start afresh, which a replica that has caught
-    /// up since it started need not.
-    pub fn doubt(&mut self, host: &mut impl Host, doubt: Doubt) -> bool {
-        let is_news = !host.is_caught_up() && self.standing.doubt.is_none_or(|known| known == Doubt::Moved);
+    /// Its node's disk may lack what the node had by the version `lost`, or at any time if that is `None`. Returns whether the
+    /// replica must therefore start afresh, which it need not if it has caught up since.
+    pub fn doubt(&mut self, host: &mut impl Host, doubt: Doubt, lost: Option<DiskVersion>) -> bool {
+        let is_refilled = host.is_caught_up() || lost.is_some_and(|lost| lost < self.provenance.refilled_as);
+        let is_news = !is_refilled && self.provenance.doubt.is_none_or(|known| known == Doubt::Moved);
         if is_news {
-            self.set_doubt(host, Some(doubt));
+            // The disk on which it was a witness may be another, whose process still runs.
+            self.provenance.witnessed.clear();
+            self.provenance.doubt = Some(doubt);
+            self.save(host);
         }
         is_news
     }
 
     /// An operator has said that its node's disk is the latest.
     pub fn adopt(&mut self, host: &mut impl Host) {
-        self.set_doubt(host, self.standing.doubt.filter(|doubt| *doubt != Doubt::Moved));
-    }
-
-    fn set_doubt(&mut self, host: &mut impl Host, doubt: Option<Doubt>) {
-        if std::mem::replace(&mut self.standing.doubt, doubt) != doubt {
+        let was_moved = self.provenance.doubt.take_if(|doubt| *doubt == Doubt::Moved).is_some();
+        if !std::mem::take(&mut self.provenance.witnesses).is_empty() || was_moved {
             self.save(host);
         }
     }
 
     /// Call it when the log or the floor has changed. The doubt then leaves the disk in the write that ends it.
     pub(crate) fn review_doubt(&mut self, host: &mut impl Host) {
-        if self.standing.admits(self.log().end()) {
-            self.set_doubt(host, None);
+        if self.provenance.doubt.is_some() && self.standing.admits(self.log().end()) {
+            (self.provenance.doubt, self.provenance.refilled_as) = (None, host.first_version());
+            self.save(host);
         }
     }
 
@@ -194,7 +203,8 @@ impl Consensus {
     pub fn start_afresh(&mut self, host: &mut impl Host) {
         self.stand_down(host);
         self.durability.discard_held();
-        self.standing = Standing::suspect(host, self.standing.doubt);
+        self.standing = Standing::suspect(host);
+        self.stopping = None;
     }
 
     pub(crate) fn on_inquiry(
@@ -202,13 +212,21 @@ impl Consensus {
         host: &mut impl Host,
         from: GroupMember,
         nonce: u64,
+        life: u64,
         doubt: Option<Doubt>,
     ) {
         self.standing.askers.insert(from, (doubt, host.now()));
+        // An answer promises to ignore the witness's old process. A disk that went back to the stop would forget that.
+        let is_replaced = doubt.is_some_and(|doubt| doubt != Doubt::WitnessesLost);
+        if is_replaced && self.provenance.witnesses.iter().any(|(witness, _)| *witness == from) {
+            return;
+        }
+        let response =
+            RecoveryResponse { stop: self.evidence_for(from.replica, life), ..self.recovery_response() };
         self.tell(
             host,
             from,
-            ReplicaMessage::RecoveryResponse { nonce, recovery_response: Box::new(self.recovery_response()) },
+            ReplicaMessage::RecoveryResponse { nonce, recovery_response: Box::new(response) },
         );
         if self.raft.leader_id == from.replica.0 {
             self.stand_down(host);
@@ -266,17 +284,18 @@ impl Consensus {
         if asks_again {
             inquiry.asked_all = host.now();
         }
-        let (nonce, doubt, hearing) = (inquiry.nonce, self.standing.doubt, &inquiry.hearing);
+        let (nonce, doubt, hearing) = (inquiry.nonce, self.provenance.doubt, &inquiry.hearing);
         let is_done = |group_member: GroupMember| {
             if doubt.is_some() { hearing.is_sound(group_member) } else { hearing.has_heard(group_member) }
         };
         witnesses.retain(|group_member| {
             group_member.replica != self.id && (asks_again || !is_done(*group_member))
         });
+        let (life, doubt) = (self.standing.life, self.reported_doubt());
         for witness in witnesses {
             host.watch(witness.node);
             if host.is_up(witness.node) || host.has_stopped(witness.node) {
-                self.tell(host, witness, ReplicaMessage::Inquiry { nonce, doubt });
+                self.tell(host, witness, ReplicaMessage::Inquiry { nonce, life, doubt });
             }
         }
     }
@@ -291,21 +310,28 @@ impl Consensus {
         let is_founding = may_be_new && inquiry.hearing.sum().end.index <= FOUNDED_AT;
         let outlook = Outlook {
             me,
-            is_doubted: self.standing.doubt.is_some() && !is_founding,
+            is_doubted: self.provenance.doubt.is_some() && !is_founding,
             founders: founders.as_ref(),
             mapped: &inquiry.mapped,
             is_retired: &|group_member| host.is_retired(group_member.replica),
             is_waived: &|group_member| host.is_waived(group_member.node),
+            stop: &self.provenance.witnesses,
+            is_away: &|group_member| !host.is_up(group_member.node),
             is_beside: &|group_member| host.is_beside(group_member.node),
         };
         // A peer in another group may be the only one to know that this disk has gone back.
-        let is_checked = self.standing.doubt.is_some() || host.is_disk_checked();
+        let is_checked = self.provenance.doubt.is_some() || host.is_disk_checked();
         if is_checked && inquiry.hearing.is_enough(&outlook) {
             if outlook.is_doubted && inquiry.hearing.begin_second_round(me) {
                 inquiry.nonce = inquiry.nonce.wrapping_add(1);
                 return self.inquire(host);
             }
             let hearing = self.standing.inquiry.take().expect("it was there just now").hearing;
+            if hearing.proves(me, &self.provenance.witnesses)
+                && !hearing.voters().all(|it| hearing.has_heard(it))
+            {
+                rare!("node: a witnessed stop spared a start its wait");
+            }
             let sum = hearing.sum();
             let first = sum.proposed.iter().find(|members| members.index == FOUNDED_AT);
             // Once entry 1 has committed it is taken from a leader, since in a restored shard it stands for a state.
@@ -327,6 +353,9 @@ impl Consensus {
         }
         // Even the vote on its disk is not given again: a process that replaced this disk may have voted otherwise.
         self.raft.vote = NOBODY;
+        if !std::mem::take(&mut self.provenance.witnesses).is_empty() {
+            self.save(host);
+        }
         let was_empty = self.log().end().index == 0;
         // Entry 1 is the same wherever it is made, so each founder makes its own.
         if let Some(founders) = founders.filter(|_| was_empty) {
@@ -337,6 +366,17 @@ impl Consensus {
         (self.standing.floor, self.standing.concluded) = (Some(sum.end), host.now());
         self.review_doubt(host);
         host.emit(Output::Rouse);
+    }
+
+    /// What an operator must know of why this replica waits.
+    fn reported_doubt(&self) -> Option<Doubt> {
+        let are_lost = |inquiry: &Inquiry| inquiry.hearing.are_all_lost(&self.provenance.witnesses);
+        self.provenance.doubt.or(self
+            .standing
+            .inquiry
+            .as_ref()
+            .is_some_and(are_lost)
+            .then_some(Doubt::WitnessesLost))
     }
 
     /// Why the group cannot start, if that is for want of sound replicas.
@@ -366,14 +406,15 @@ impl Consensus {
         for group_member in voters {
             let asked =
                 self.standing.askers.get(group_member).filter(|(_, at)| host.now() - *at < 3 * INQUIRE_AGAIN);
-            let own = self.standing.doubt.filter(|_| group_member.replica == self.id);
+            let own = self.reported_doubt().filter(|_| group_member.replica == self.id);
             match asked.and_then(|(doubt, _)| *doubt).or(own) {
                 Some(doubt) => doubted.push((group_member.node, doubt)),
                 None => absent.extend(Some(group_member.node).filter(|it| !host.is_up(*it))),
             }
         }
         doubted.sort_unstable();
-        (!doubted.is_empty() && (doubted.len() + absent.len()) * 2 > voters.len())
+        let needs_operator = doubted.iter().any(|(_, doubt)| *doubt == Doubt::WitnessesLost);
+        (needs_operator || !doubted.is_empty() && (doubted.len() + absent.len()) * 2 > voters.len())
             .then_some(StallCause::Doubted { doubted, absent })
     }
 }

@@ -230,10 +230,12 @@ pub enum StallCause {
 pub enum Doubt {
     /// It started with nothing, or with damaged files.
     Empty,
-    /// Its folder is a copy, is at a new address, or has been followed by another. Only this one yields to `zonedb adopt`.
+    /// Its folder is a copy, is at a new address, or has been followed by another. This one yields to `zonedb adopt`.
     Moved,
     /// A peer has heard that the process which last wrote its folder had synced more.
     RolledBack,
+    /// No witness of its last stop still has the folder on which it was one. This is only reported, and never stored.
+    WitnessesLost,
 }
 
 /// The rest of a sentence whose subject is a node's folder.
@@ -243,6 +245,7 @@ impl fmt::Display for Doubt {
             Self::Empty => "was empty or damaged",
             Self::Moved => "has been moved or copied, and may not be its latest",
             Self::RolledBack => "is older than one that it has had",
+Self::WitnessesLost => "was stopped before witnesses whose folders have all been replaced, and needs `zonedb adopt` once their old processes have surely ended",
         })
     }
 }

@@ -2,6 +2,8 @@
 
 use crate::map::Group;
 use crate::members::{GroupMember, Members, NO_REPLICA};
+use crate::operator::Doubt;
+use crate::replication::DiskVersion;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -70,7 +72,7 @@ pub struct Cover {
     pub members: Members,
 }
 
-/// A group's one small value. The replica's doubt follows it, if it has one.
+/// A group's one small value. The replica's [`Provenance`] follows it.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Saved {
     pub id: ReplicaId,
@@ -80,6 +82,29 @@ pub struct Saved {
     pub commit: u64,
     pub base: Base,
     pub members: Members,
+}
+
+/// What a replica stores in order to tell whether its log is its latest.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Provenance {
+    pub doubt: Option<Doubt>,
+    /// The first version of the process in which a doubt last ended. The log lacks nothing that earlier processes had.
+    pub refilled_as: DiskVersion,
+    /// The witnesses of its orderly stop with their tokens, until it takes part again.
+    pub witnesses: Vec<(GroupMember, u64)>,
+    /// The replicas that it has been a witness for since it was last doubted.
+    pub witnessed: Vec<ReplicaId>,
+}
+
+impl Provenance {
+    /// Reads what follows a [`Saved`]. That may also be nothing, or a lone doubt.
+    pub fn decode(bytes: &[u8]) -> Result<Self, codec::Malformed> {
+        match bytes {
+            [] => Ok(Self::default()),
+            [_] => Ok(Self { doubt: Some(codec::decode(bytes)?), ..Self::default() }),
+            _ => codec::decode(bytes),
+        }
+    }
 }
 
 /// How the log of a restored shard begins. It is the same on all the founders.

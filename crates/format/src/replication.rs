@@ -129,6 +129,12 @@ pub struct DiskVersion {
     pub count: u32,
 }
 
+impl DiskVersion {
+    pub fn first_of(process: Incarnation) -> Self {
+        Self { moves: process.moves, start: process.start, count: 0 }
+    }
+}
+
 /// What two nodes tell each other of their disks, so that each can notice that its own has gone back.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Versions {
@@ -321,9 +327,10 @@ pub enum ReplicaMessage {
         term: u64,
     },
 
-    /// The sender's `doubt` is only for operators, who may be unable to reach it.
+    /// The sender's `doubt` is only for operators, who may be unable to reach it. `life` differs with each of its starts.
     Inquiry {
         nonce: u64,
+        life: u64,
         doubt: Option<Doubt>,
     },
     RecoveryResponse {
@@ -366,6 +373,16 @@ pub enum ReplicaMessage {
     PiecesSent {
         asked: Moment,
     },
+
+    /// The sender takes no more part in this `life`, and asks the receiver to witness that.
+    Stopped {
+        life: u64,
+    },
+    /// The receiver may name the sender as a witness, by this random `token`.
+    Witnessed {
+        life: u64,
+        token: u64,
+    },
 }
 
 /// What a replica tells one that has restarted. The default is "nothing".
@@ -378,6 +395,19 @@ pub struct RecoveryResponse {
     pub proposed: Vec<Members>,
     /// It has ended its own inquiry and is not doubted, so it has all that its node ever acknowledged in this group.
     pub is_sound: bool,
+    pub stop: StopEvidence,
+}
+
+/// What a replica says to a starting one about that one's last orderly stop.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum StopEvidence {
+    /// It has witnessed none, or its disk has been doubted since.
+    #[default]
+    None,
+    /// It witnessed one on this disk, and will not confirm it again.
+    Revoked,
+    /// It gave this token for the stop, and has heard of no other start since. It will confirm that to no other start.
+    Confirmed(u64),
 }
 
 /// Names a snapshot's bytes. The index alone does not, since the same state can be encoded with its rows in any order.

@@ -16,6 +16,8 @@ pub enum Bug {
     TrustRestartedDisk,
     /// A group starts once its voters have heard each other, however many of them are doubted or waived.
     StartOnDoubtedMajority,
+    /// A witness confirms an orderly stop to every later start, and no version shows that a disk has gone back to that stop.
+    ConfirmStopTwice,
     /// A node counts the votes and acknowledgements of every process with a voter's id.
     HeedSupersededProcess,
     ForgetCallsInMove,
@@ -151,13 +153,14 @@ thread_local! {
 }
 
 impl Bug {
-    pub const ALL: [Self; 71] = [
+    pub const ALL: [Self; 72] = [
         Self::AcknowledgeBeforeSync,
         Self::FeedUncommitted,
         Self::ArrivalNeedsOnlySource,
         Self::ReleaseNeedsNothing,
         Self::TrustRestartedDisk,
         Self::StartOnDoubtedMajority,
+        Self::ConfirmStopTwice,
         Self::HeedSupersededProcess,
         Self::ForgetCallsInMove,
         Self::ResumeOffByOne,

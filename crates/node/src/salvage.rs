@@ -140,7 +140,7 @@ impl Salvage {
     ) -> Result<(), String> {
         let (copies, checkpoint) = (self.groups.entry(group).or_default(), disk.checkpoint.clone());
         let stored = Stored::read(group, grid, disk, Default::default(), Moment::default());
-        let is_doubted = stored.as_ref().is_ok_and(|it| it.durable.doubt.is_some());
+        let is_doubted = stored.as_ref().is_ok_and(|it| it.durable.provenance.doubt.is_some());
         match stored.and_then(|stored| Replayed::new(name, stored)) {
             Ok(Some(found)) if found.log.end().index == 0 => return Ok(()),
             Ok(Some(found)) => {

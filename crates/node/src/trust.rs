@@ -15,6 +15,7 @@ use zonedb_format::fencing::Incarnation;
 use zonedb_format::operator::Doubt;
 use zonedb_format::replication::{DiskVersion, Versions};
 use zonedb_format::trust::TrustRecord;
+use zonedb_model::planted::Bug;
 use zonedb_model::{Moment, NodeId, codec};
 
 const STORE_EVERY: Duration = Duration::from_secs(1);
@@ -36,7 +37,9 @@ pub struct Trust {
 pub struct Check {
     /// Those that may be up, and have not said what they have heard.
     pub unanswered: BTreeSet<NodeId>,
+    /// The gravest doubt so far, and the latest version that has caused one.
     found: Option<Doubt>,
+    lost: DiskVersion,
     /// The write in which the replicas store what was found.
     write: WriteId,
 }
@@ -81,7 +84,7 @@ impl Trust {
         self.check = Check::default();
         self.is_first_after_adoption |= self.has_unused_adoption();
         if self.is_adopted() && (self.is_first_after_adoption || self.record.adopted_as.moves != me.moves) {
-            self.record.adopted_as = DiskVersion { moves: me.moves, start: me.start, count: 0 };
+            self.record.adopted_as = DiskVersion::first_of(me);
             self.store(writes);
         }
     }
@@ -110,6 +113,11 @@ impl Trust {
         self.record.adopted_at.is_some()
     }
 
+    /// Whether the disk has been adopted, and has not moved between that and the process `me`.
+    pub fn was_adopted_for(&self, me: Incarnation) -> bool {
+        self.record.adopted_as != DiskVersion::default() && self.record.adopted_as.moves == me.moves
+    }
+
     /// Whether `zonedb stop-waiting` has named this node, and nothing has come from it since.
     pub fn is_waived(&self, node: NodeId) -> bool {
         self.record.waived.contains(&node)
@@ -123,22 +131,26 @@ impl Trust {
         self.record.waived.extend(nodes);
     }
 
-    /// Takes the versions in a peer's header. Returns those to send back, and a new doubt for the replicas to store now.
+    /// Takes the versions in a peer's header. Returns those to send back, and a new doubt for the replicas to store now,
+    /// with the version that this disk lacks.
     pub(crate) fn exchange(
         &mut self,
         from: NodeId,
         theirs: Versions,
         writes: &mut Writes,
-    ) -> (Versions, Option<Doubt>) {
+    ) -> (Versions, Option<(Doubt, DiskVersion)>) {
         self.record.waived.remove(&from);
         let heard = self.record.heard.entry(from).or_default();
         *heard = theirs.own.max(*heard);
         let mut answer = Versions { own: DiskVersion::default(), heard: Some(*heard) };
         let Some(heard_of_mine) = theirs.heard else { return (answer, None) };
         self.check.unanswered.remove(&from);
-        let doubt = self.judge(heard_of_mine).filter(|doubt| Some(*doubt) > self.check.found);
+        let doubt = self
+            .judge(heard_of_mine)
+            .filter(|doubt| Some(*doubt) > self.check.found || heard_of_mine > self.check.lost);
         if doubt.is_some() {
-            (self.check.found, self.check.write) = (doubt, writes.next_id());
+            (self.check.found, self.check.write) = (doubt.max(self.check.found), writes.next_id());
+            self.check.lost = heard_of_mine.max(self.check.lost);
             // The adoption would lift that doubt at the next start.
             self.record.adopted_at.take_if(|_| doubt == Some(Doubt::Moved));
             self.store(writes);
@@ -147,11 +159,12 @@ impl Trust {
         if writes.is_synced(self.check.write) {
             answer.own = self.synced_version(writes);
         }
-        (answer, doubt)
+        (answer, doubt.map(|doubt| (doubt, heard_of_mine)))
     }
 
     fn judge(&self, heard: DiskVersion) -> Option<Doubt> {
         match self.record.versions.iter().find(|own| (own.moves, own.start) == (heard.moves, heard.start)) {
+            _ if Bug::ConfirmStopTwice.is_planted() => None,
             Some(own) => (heard.count > own.count).then_some(Doubt::RolledBack),
             None if self.has_unused_adoption() || self.is_adopted() && self.is_first_after_adoption => None,
             // It has yet to take the id back from a replacement that has made more moves.
@@ -176,7 +189,7 @@ impl Trust {
         started: impl Iterator<Item = bool>,
         writes: &mut Writes,
     ) {
-        let first = DiskVersion { moves: me.moves, start: me.start, count: 0 };
+        let first = DiskVersion::first_of(me);
         let is_counting = self.version() >= first;
         let is_due = now >= self.store_at && !writes.is_cramped;
         if !writes.is_synced(self.stored.0) || is_counting && !is_due && self.record.versions.len() == 1 {

@@ -44,6 +44,8 @@ pub struct Disk {
     pub jobs: VecDeque<Job>,
     /// Earlier contents, to be rolled back to.
     copies: Vec<Contents>,
+    /// The contents at the last orderly stop.
+    pub at_stop: Contents,
     pub full_until: Moment,
     pub cramped_until: Moment,
     pub slow: (Moment, Duration),
@@ -127,6 +129,7 @@ impl Disk {
                 self.durable = index.map(|index| self.copies[index].clone()).unwrap_or_default();
             }
             (Harm::RollBackToLastCopy, _) => self.durable = self.copies.last().cloned().unwrap_or_default(),
+            (Harm::RollBackToStop, _) => self.durable = self.at_stop.clone(),
             (Harm::CorruptLog, Some(group)) => {
                 let group = self.durable.files.groups.entry(group).or_default();
                 group.records.truncate(dice.roll(0..=group.records.len()));
@@ -147,6 +150,7 @@ pub enum Harm {
     Wipe,
     RollBack,
     RollBackToLastCopy,
+    RollBackToStop,
     CorruptLog,
     CorruptCheckpoint,
 }

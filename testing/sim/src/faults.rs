@@ -83,6 +83,8 @@ kinds! {
     Throttle: 1,
     /// All that a server sends is late, for long enough that its work must move.
     LastingSlowLink: 1,
+    /// A node restarts in order while another is away. Only `Focus::Stops` draws this.
+    WitnessedStop: 0,
 }
 
 impl Kind {
@@ -221,8 +223,11 @@ impl Sim {
                 Kind::Throttle => THROTTLED_FOR,
                 _ => self.draw_length(),
             };
-            let (what, lasts) =
-                if kind == Kind::Twin { self.draw_waking_twin() } else { (self.draw_what(kind), lasts) };
+            let (what, lasts) = match kind {
+                Kind::Twin => self.draw_waking_twin(),
+                Kind::WitnessedStop => self.draw_witnessed_stop(),
+                _ => (self.draw_what(kind), lasts),
+            };
             self.schedule(Duration::ZERO, what, lasts);
             // Faults come in clusters, since a second that strikes during the recovery from a first finds the most.
             let gap = if self.dice.chance(0.3) { millis(100) } else { self.scenario.fault_gap * 14 / 5 };
@@ -279,6 +284,7 @@ impl Sim {
             }
             Kind::Overload => self.draw_overload(host),
             Kind::HarmDisk => What::HarmDisks(self.scenario.nodes_on(machine), dice.pick(&HARMS)),
+            Kind::WitnessedStop => self.draw_witnessed_stop().0,
             Kind::Amnesia => self.draw_amnesia(),
             Kind::Disaster => self.draw_disaster(),
             Kind::Twin => What::Replace(self.draw_replacement(node)),

@@ -52,6 +52,7 @@ mod servers;
 mod sharing;
 mod sim;
 mod sockets;
+mod stops;
 mod strikes;
 mod ticking;
 mod twins;

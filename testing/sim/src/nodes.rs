@@ -130,6 +130,7 @@ impl Sim {
             let log = core.map(|core| core.transcribe());
             self.stop_node(index, self.now + away);
             log.into_iter().for_each(|ops| self.nodes[index].disk.replace_log(ops));
+            self.nodes[index].disk.at_stop = self.nodes[index].disk.contents();
         } else if node.disk_failed && self.now >= node.disk.full_until && has_stopped() {
             self.stop_node(index, self.now);
         }

@@ -72,6 +72,8 @@ pub enum Focus {
     Upgrade,
     /// Each of the frequent publishes renames, drops and migrates, while rows cross borders. No seed draws this.
     Migrations,
+    /// Nodes restart in order while another is away, and disks go back to such stops. No seed draws this.
+    Stops,
 }
 
 #[derive(Clone, Debug)]
@@ -190,7 +192,8 @@ impl Scenario {
         let deeds = Deed::ALL.iter().filter(|deed| deed.is_in(edition));
         let mut deeds = lean(dice, deeds.map(|&deed| (deed, deed.weight())));
         deeds.push((Deed::Move, 10));
-        let optional = Kind::ALL.iter().filter(|kind| !Kind::GREY.contains(kind));
+        let optional =
+            Kind::ALL.iter().filter(|kind| !Kind::GREY.contains(kind) && **kind != Kind::WitnessedStop);
         let mut faults = lean(dice, optional.map(|&kind| (kind, kind.weight())));
         faults.extend(Kind::GREY.map(|kind| (kind, kind.weight())));
         faults.push((Kind::Crash, 1));
@@ -279,6 +282,10 @@ impl Scenario {
                 self.edges.limits = zonedb_edge::Limits::default();
             }
             Focus::Ticks | Focus::NoDetours | Focus::Upgrade => {}
+            Focus::Stops => {
+                self.faults.push((Kind::WitnessedStop, all_faults * dice.pick(&[1, 4])));
+                (self.stormy_for, self.fault_gap) = (millis(14_000), millis(dice.pick(&[1_000, 4_000])));
+            }
             Focus::Overload => {
                 self.faults.push((Kind::Overload, all_faults));
                 self.cpu.least_calls_a_second = 1;

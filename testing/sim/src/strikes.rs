@@ -181,6 +181,7 @@ impl Sim {
         if !self.is_free_of_twins() {
             return;
         }
+        self.look_after_stops();
         let Some(newest) = self.newest_map() else { return };
         let is_whole = |&index: &usize| {
             let node = &self.nodes[index];

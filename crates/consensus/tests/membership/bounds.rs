@@ -34,6 +34,8 @@ pub struct Bounds {
     pub forgets_commits: bool,
     /// A replica that does not lead may copy any log that is more up to date than its own, as from a failed node.
     pub copies: bool,
+    /// Orderly stops before witnesses. A loss may take a disk back to such a stop, and nothing notices that.
+    pub stops: u8,
     pub flaw: Option<Flaw>,
 }
 
@@ -77,6 +79,16 @@ pub enum Flaw {
     StartsOnDoubtedMajority,
     /// A doubted replica goes on as soon as it has heard enough for the first time.
     NoSecondRound,
+    /// A witness confirms a stop to every start.
+    ConfirmsStopTwice,
+    /// One witness of a stop is enough, whoever else the stop names.
+    AnyWitnessWillDo,
+    /// A start goes on although every witness of its stop has been replaced.
+    OutlivesItsWitnesses,
+    /// A replica whose disk still records a stop answers the replacement of a witness.
+    AnswersReplacedWitness,
+    /// A stop counts although the members have changed since, and its witnesses are no longer enough for a majority.
+    StopOutlastsMembers,
 }
 
 impl Bounds {

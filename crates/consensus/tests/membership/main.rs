@@ -10,6 +10,7 @@ mod model;
 mod rosters;
 mod starts;
 mod state;
+mod stops;
 mod twins;
 
 use bounds::{Bounds, Flaw, Sequel};
@@ -40,6 +41,7 @@ const LEAST: Bounds = Bounds {
     slow_syncs: false,
     forgets_commits: false,
     copies: false,
+    stops: 0,
     flaw: None,
 };
 
@@ -91,7 +93,14 @@ const TWO_DISKS_AND_A_CRASH: Bounds =
 const TWO_DISKS_IN_A_MOVE: Bounds =
     Bounds { first_leaders: &[2], changes: 2, losses: 2, doubts: true, ..MOVE };
 
+const A_STOP: Bounds = Bounds { first_leaders: &[2], calls: 1, stops: 1, ..LEAST };
+const A_STOP_AND_TWINS: Bounds = Bounds { twins: true, losses: 2, fragile: Some(1), ..A_STOP };
+const A_STOP_IN_A_MOVE: Bounds =
+    Bounds { machines: MOVE.machines, changes: 3, losses: 2, fragile: Some(1), ..A_STOP };
+
 const SHORT: &[Bounds] = &[
+    A_STOP,
+    A_STOP_AND_TWINS,
     SEVERAL_DISKS,
     TWO_DISKS_AND_A_CRASH,
     STEADY,
@@ -142,6 +151,11 @@ const WIDE: &[Bounds] = &[
     Bounds { restores: true, waivers: true, ..TWO_DISKS_IN_A_MOVE },
     Bounds { forgets_commits: true, ..TWO_DISKS_IN_A_MOVE },
     Bounds { losses: 2, doubts: true, ..TAKEN_BACK },
+    Bounds { stops: 1, ..STEADY },
+    Bounds { stops: 2, losses: 2, ..A_STOP },
+    Bounds { fragile: None, restores: true, ..A_STOP_AND_TWINS },
+    Bounds { terms: 3, campaigns: 2, ..A_STOP },
+    A_STOP_IN_A_MOVE,
 ];
 
 fn check(bounds: Bounds, threads: usize, until: HasDiscoveries) -> impl Checker<Group> {
@@ -244,4 +258,18 @@ fn it_finds_a_new_voter_that_was_never_told_whom_to_ignore() {
 #[test]
 fn it_finds_the_promotion_of_a_superseded_learner() {
     finds(Flaw::NoVectorWithAcknowledgement, TWINS_OF_A_LEARNER, NOTHING_LOST);
+}
+
+#[test]
+fn it_finds_a_stop_that_counts_twice() {
+    finds(Flaw::ConfirmsStopTwice, A_STOP, NOTHING_LOST);
+    finds(Flaw::AnyWitnessWillDo, A_STOP, NOTHING_LOST);
+    finds(Flaw::AnswersReplacedWitness, A_STOP_AND_TWINS, NOTHING_LOST);
+    finds(Flaw::OutlivesItsWitnesses, A_STOP_AND_TWINS, NOTHING_LOST);
+}
+
+#[test]
+#[ignore = "its bounds are among the wide ones"]
+fn it_finds_a_stop_that_outlasts_its_members() {
+    finds(Flaw::StopOutlastsMembers, A_STOP_IN_A_MOVE, NOTHING_LOST);
 }

@@ -59,6 +59,16 @@ pub enum Step {
     InquireAgain {
         who: Who,
     },
+    /// Stops before these witnesses, and starts again.
+    Stop {
+        who: Who,
+        witnesses: Set,
+        takes_snapshot: bool,
+    },
+    /// A process starts on the snapshot. If it is a twin, the one before it goes on.
+    RollBackToStop {
+        is_twin: bool,
+    },
     /// Takes a recovery response, and goes on if that is enough. Its map may be too old to know who has left.
     Hear {
         who: Who,
@@ -332,6 +342,7 @@ impl Model for Group {
             spent: Spent::default(),
             unmended: 0,
             superseded: None,
+            snapshot: None,
         };
         self.bounds.first_leaders.iter().copied().map(led_by).collect()
     }
@@ -354,6 +365,7 @@ impl Model for Group {
             }
         }
         self.fault_steps(state, steps);
+        self.stop_steps(state, steps);
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
@@ -384,6 +396,10 @@ impl Model for Group {
             Step::Replace { who, kept } => self.replace(&mut state, who, kept),
             Step::ReadNews { term } => self.read_news(&mut state, term),
             Step::Restart { who } => self.restart(&mut state, who),
+            Step::Stop { who, witnesses, takes_snapshot } => {
+                self.stop(&mut state, who, witnesses, takes_snapshot)
+            }
+            Step::RollBackToStop { is_twin } => self.roll_back_to_stop(&mut state, is_twin)?,
             Step::InquireAgain { who } => {
                 state.spent.restarts += 1;
                 state.replicas[who].hearing = Some(Default::default());

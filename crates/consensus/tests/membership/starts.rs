@@ -6,7 +6,7 @@ use crate::rosters::{Roster, Set, Who, group_member, has, who};
 use crate::state::{End, Replica, Role, State};
 use std::sync::Arc;
 use zonedb_consensus::hearing::{Hearing, Outlook};
-use zonedb_format::members::Members;
+use zonedb_format::members::{GroupMember, Members};
 use zonedb_format::replication::RecoveryResponse;
 
 impl Group {
@@ -50,7 +50,7 @@ impl Group {
     }
 
     /// The processes that use a machine's disks now.
-    fn victims(&self, state: &State, machine: u8) -> Set {
+    pub fn victims(&self, state: &State, machine: u8) -> Set {
         let is_there = |who: Who| {
             has(self.on_machine(machine), self.replica_of(state, who)) && !state.is_superseded(who)
         };
@@ -87,7 +87,11 @@ impl Group {
     pub fn lose(&self, state: &mut State, machine: u8, kept: [u8; 2]) {
         let victims = self.victims(state, machine);
         for (who, index) in self.processes(state).filter(|who| has(victims, *who)).zip(kept) {
+            self.end_life(state, who);
+            // A disk that has gone back in place may still know that it was a witness.
+            let witnessed = state.replicas[who].stops.witnessed;
             state.replicas[who] = self.old_disk(state, who, index);
+            state.replicas[who].stops.witnessed = witnessed;
         }
         self.after_loss(state, victims);
     }
@@ -98,13 +102,14 @@ impl Group {
         self.after_loss(state, 1 << self.successor());
     }
 
-    fn after_loss(&self, state: &mut State, victims: Set) {
+    pub fn after_loss(&self, state: &mut State, victims: Set) {
         self.teach(state, self.successor());
         state.unmended = if self.bounds.doubts { 0 } else { victims };
         state.spent.losses += 1;
     }
 
     pub fn restart(&self, state: &mut State, who: Who) {
+        self.end_life(state, who);
         let mut me = state.replicas[who].clone();
         me.knows_successor &= who == self.successor() || !self.bounds.has(Flaw::ForgetsSuccessorAtRestart);
         if me.role == Role::Leader {
@@ -182,6 +187,14 @@ impl Group {
     ) -> Option<()> {
         let (bounds, mapped) = (&self.bounds, map.map(|roster| &self.rosters[usize::from(roster)]));
         if me == self.successor() {
+            // A replacement is doubted, so a replica whose stop names it as a witness does not answer it.
+            let (_, named) = state.replicas[witness].stops.own.unwrap_or_default();
+            if has(named, self.replica_of(state, me))
+                && state.replicas[me].stops.witnessed == 0
+                && !bounds.has(Flaw::AnswersReplacedWitness)
+            {
+                return None;
+            }
             self.teach(state, witness);
         }
         if state.replicas[witness].knows_successor && !bounds.has(Flaw::NoVectorWithAnswer) {
@@ -189,7 +202,10 @@ impl Group {
         }
         let mut hearing = Arc::unwrap_or_clone(state.replicas[me].hearing.take()?);
         let (mine, theirs) = (self.replica_of(state, me), self.replica_of(state, witness));
-        let recovery_response = self.recovery_response(state, witness, mine, forgets);
+        let recovery_response = RecoveryResponse {
+            stop: self.claim(state, me, witness),
+            ..self.recovery_response(state, witness, mine, forgets)
+        };
         // To hear a witness again can only make it wait for more, unless that has news of a commit or has become sound.
         if witness != me
             && hearing.has_heard(group_member(theirs))
@@ -201,7 +217,11 @@ impl Group {
         hearing.add(group_member(theirs), recovery_response);
         hearing.add(group_member(mine), self.recovery_response(state, me, mine, forgets));
         let is_doubted = state.replicas[me].is_doubted;
-        let is_enough = self.is_enough(&hearing, mine, mapped, is_doubted, waives);
+        let stop = self.named_witnesses(state, me, &hearing);
+        let is_confirmed =
+            !stop.is_empty() && stop.iter().all(|(it, _)| state.replicas[who(*it)].stops.has_confirmed(mine));
+        let waives = waives || is_confirmed && bounds.has(Flaw::StopOutlastsMembers);
+        let is_enough = self.is_enough(&hearing, mine, mapped, is_doubted, waives, &stop);
         if is_enough
             && is_doubted
             && !bounds.has(Flaw::NoSecondRound)
@@ -227,6 +247,7 @@ impl Group {
         mapped: Option<&Roster>,
         is_doubted: bool,
         waives: bool,
+        stop: &[(GroupMember, u64)],
     ) -> bool {
         let bounds = &self.bounds;
         let is_beside = |group_member| bounds.machines[who(group_member)] == bounds.machines[me];
@@ -239,6 +260,8 @@ impl Group {
             mapped: mapped.map_or(&[], |it| &it.members.voters),
             is_retired,
             is_waived: &|_| waives,
+            stop,
+            is_away: &|_| true,
             is_beside: &|group_member| is_beside(group_member) && !bounds.has(Flaw::BelievesItsNeighbour),
         };
         let waits = bounds.has(Flaw::WaitsForNewsOfRetirement)
@@ -258,7 +281,7 @@ impl Group {
             voters().for_each(|witness| {
                 hearing.add(group_member(witness), self.recovery_response(state, witness, me, true))
             });
-            self.is_enough(&hearing, me, Some(mapped), false, false)
+            self.is_enough(&hearing, me, Some(mapped), false, false, &[])
         };
         !mapped.is_last || voters().all(goes_on)
     }
@@ -269,6 +292,7 @@ impl Group {
             (me.term, me.has_voted, me.role) = (sum.term as u8, false, Role::Follower);
         }
         me.has_voted |= !bounds.has(Flaw::VotesInAdoptedTerm);
+        me.stops.own = None;
         let floor = End { term: sum.end.term as u8, index: sum.end.index as u8 };
         me.floor = Some(if bounds.has(Flaw::NoFloor) { End::default() } else { floor });
     }

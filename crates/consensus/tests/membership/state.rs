@@ -4,6 +4,7 @@
 //! loss, delay, repetition and reordering are all covered, also across the restarts of sender and receiver.
 
 use crate::rosters::{Set, Who};
+use crate::stops::Stops;
 use std::sync::Arc;
 use zonedb_consensus::hearing::Hearing;
 use zonedb_format::replica::EntryId;
@@ -50,6 +51,7 @@ pub struct Replica {
     pub is_doubted: bool,
     /// It ignores the superseded process.
     pub knows_successor: bool,
+    pub stops: Stops,
 }
 
 impl Replica {
@@ -107,6 +109,8 @@ pub struct State {
     pub unmended: Set,
     /// The process that has been replaced while it ran.
     pub superseded: Option<u8>,
+    /// A replica, and a snapshot of its disk at an orderly stop.
+    pub snapshot: Option<(u8, Arc<Replica>)>,
 }
 
 /// How much of each bound has been used.
@@ -117,6 +121,7 @@ pub struct Spent {
     pub changes: u8,
     pub losses: u8,
     pub restarts: u8,
+    pub stops: u8,
 }
 
 impl State {

@@ -14,7 +14,7 @@ use std::fmt::Debug;
 use std::fs;
 use std::path::PathBuf;
 use zonedb_format::fencing::IncarnationTable;
-use zonedb_format::replica::{Cover, Origin, Saved};
+use zonedb_format::replica::{Cover, Origin, Provenance, Saved};
 use zonedb_format::versions::{ClusterVersion, FOLDER};
 use zonedb_format::{Message, handshake, log, map, record, replication, shard, trust};
 use zonedb_model::codec;
@@ -125,6 +125,7 @@ fn the_directory() {
 #[test]
 fn a_nodes_small_values() {
     stored("replica", derived::<Saved>);
+    stored("provenance", derived::<Provenance>);
     stored("cover", derived::<Cover>);
     stored("origin", derived::<Origin>);
     stored("trust", derived::<trust::TrustRecord>);

@@ -19,7 +19,7 @@ use zonedb_format::members::GroupMember;
 use zonedb_format::migrations::folder::uncounted_moves;
 use zonedb_format::operator::{DirectoryOrder, Doubt, Order};
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{ReplicaMessage, Versions};
+use zonedb_format::replication::{DiskVersion, ReplicaMessage, Versions};
 use zonedb_format::{Message, Peer};
 use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, FastSet, Moment, NodeId, ReplicaId, rare};
@@ -150,7 +150,9 @@ impl Node {
         match (&self.identity.state, message) {
             // A gateway or an operator would follow such a map to the original of a copied cluster.
             (State::Holding, Message::MapWanted { .. }) => {
-                is_server || !self.context.lists_vacated_replicas()
+                let is_vouched_for = matches!(from, Peer::Operator(_))
+                    && self.context.trust.was_adopted_for(self.incarnation());
+                is_server || is_vouched_for || !self.context.lists_vacated_replicas()
             }
             // A gateway that has a map already has it from before the cluster moved.
             (State::Holding, _) if matches!(from, Peer::Gateway(_)) => !self.context.lists_vacated_replicas(),
@@ -242,17 +244,27 @@ impl Node {
         let present =
             |other| other == me || probing.others.get(&other).is_some_and(|(_, at)| now - *at < LAST_PACKETS);
         let all_have_moved = || node.map().groups().all(|(_, placement)| placement.nodes().all(present));
+        // An operator who has adopted this folder has said that it is no copy, so a dead minority need not be awaited.
+        let most_have_moved = || {
+            node.map()
+                .groups()
+                .all(|(_, it)| 2 * it.nodes().filter(|other| present(*other)).count() > it.nodes().count())
+        };
         match probing.answered {
             Some((first, latest)) if latest - first >= PROBE_FOR => return self.take_over(),
             // Nobody is left who could answer. The cluster has moved as a whole, or this is a copy of one that is out
             // of reach. Either may run, provided that it never meets the nodes at the old addresses.
-            None if waited >= PROBE_FOR && all_have_moved() => {
+            None if waited >= PROBE_FOR
+                && (all_have_moved() || node.trust.is_adopted() && most_have_moved()) =>
+            {
                 let is_reused = |address: &String| {
                     *address == node.config.address || probing.others.values().any(|(new, _)| new == address)
                 };
                 let stays = |(id, address): &(NodeId, String)| match probing.others.get(id) {
                     _ if *id == me => *address == node.config.address,
-                    other => other.is_some_and(|(new, _)| new == address),
+                    Some((new, _)) => new == address,
+                    // It may yet come back there, and its replicas must not keep the gateways waiting.
+                    None => node.map().groups().any(|(_, placement)| placement.nodes().any(|it| it == *id)),
                 };
                 let listed = node.map().nodes.iter().map(|(id, member)| (*id, member.address.clone()));
                 probing.vacated = listed.filter(|listed| !stays(listed)).collect();
@@ -286,7 +298,7 @@ impl Node {
     /// Call it once the replicas have been recovered. The doubt is stored in the same write as the new address.
     pub(super) fn doubt_moved_disk(&mut self) {
         if std::mem::take(&mut self.context.trust.record.has_moved) {
-            self.doubt_disk(Doubt::Moved);
+            self.doubt_disk(Doubt::Moved, None);
             self.context.trust.store(&mut self.context.writes);
         }
     }
@@ -294,16 +306,16 @@ impl Node {
     /// Takes the versions in a peer's header, and returns those to send back.
     pub(super) fn exchange_versions(&mut self, from: NodeId, theirs: Versions) -> Versions {
         let (answer, doubt) = self.context.trust.exchange(from, theirs, &mut self.context.writes);
-        doubt.into_iter().for_each(|doubt| self.doubt_disk(doubt));
+        doubt.into_iter().for_each(|(doubt, lost)| self.doubt_disk(doubt, Some(lost)));
         answer
     }
 
-    fn doubt_disk(&mut self, doubt: Doubt) {
+    fn doubt_disk(&mut self, doubt: Doubt, lost: Option<DiskVersion>) {
         rare!("node: a disk was doubted");
         tracing::info!(
             "this node's folder {doubt}: its replicas count for nothing until they have caught up"
         );
-        self.replicas.iter_mut().for_each(|replica| replica.doubt(&mut self.context, doubt));
+        self.replicas.iter_mut().for_each(|replica| replica.doubt(&mut self.context, doubt, lost));
         self.replicas.rouse_all(self.context.now);
     }
 

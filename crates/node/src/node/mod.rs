@@ -55,11 +55,14 @@ const WARM_UP: Duration = Duration::from_millis(500);
 /// A node that stops stays at least this long, for the votes and readers that count on it, and at most that long.
 const STOP_MIN: Duration = Duration::from_millis(250);
 const STOP_MAX: Duration = Duration::from_secs(3);
+/// It then stays up to this much longer, to have its stop witnessed.
+const WITNESS_MAX: Duration = Duration::from_secs(2);
 /// A gateway is told of new writers for this long after its last ping.
 const AUDIENCE_FOR: Duration = Duration::from_secs(2);
 const WAITS_FOR_ID: &str = "the node's id was last used at another address. It waits to hear from a node that has stayed \
     where it was, or from every other node if all have moved. Start the missing nodes, and list every node's address in \
-    --join. If all have moved and one is gone for good, start a node with an empty folder and that node's --id";
+    --join. If all have moved and some are gone for good, stop the rest, run `zonedb adopt FOLDER --address ADDRESS` \
+    on their folders, start them, and name the lost ones in `zonedb stop-waiting`";
 
 pub struct Node {
     context: NodeContext,
@@ -279,9 +282,11 @@ impl Node {
         self.tick_at = now;
     }
 
-    /// After `begin_shutdown` or `on_disk_failed`: it has handed over all that it could.
+    /// After `begin_shutdown` or `on_disk_failed`: it has handed over all that it could, and stored the witnesses of its stop.
     pub fn has_stopped(&self) -> bool {
-        self.stopped
+        let is_overdue =
+            self.stopping_since.is_some_and(|since| self.context.now - since >= STOP_MAX + WITNESS_MAX);
+        self.stopped && (is_overdue || self.replicas.iter().all(|replica| replica.has_stopped(&self.context)))
     }
 
     /// Takes a reading of both clocks. Call it between receiving input and giving it to the node, which would otherwise run

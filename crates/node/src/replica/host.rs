@@ -9,7 +9,7 @@ use std::time::Duration;
 use zonedb_consensus::{Consensus, Host, Output, View, WriteId};
 use zonedb_format::map::{Map, Placement};
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{Health, Item};
+use zonedb_format::replication::{DiskVersion, Health, Item};
 use zonedb_model::{Moment, NodeId, ReplicaId};
 
 /// `N` is a shared or a mutable reference to the node.
@@ -150,6 +150,10 @@ impl<N: Deref<Target = NodeContext>> View for ReplicaHost<N> {
         self.node.peers.is_up(node)
     }
 
+    fn is_long_away(&self, node: NodeId) -> bool {
+        self.node.peers.is_long_away(node)
+    }
+
     fn is_silent(&self, node: NodeId) -> bool {
         self.node.peers.is_silent(node)
     }
@@ -176,6 +180,10 @@ impl<N: Deref<Target = NodeContext>> View for ReplicaHost<N> {
 
     fn is_waived(&self, node: NodeId) -> bool {
         self.node.trust.is_waived(node)
+    }
+
+    fn first_version(&self) -> DiskVersion {
+        DiskVersion::first_of(self.node.peers.badge.incarnation)
     }
 
     fn next_write(&self) -> WriteId {

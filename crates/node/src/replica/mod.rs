@@ -34,7 +34,7 @@ use zonedb_format::members::GroupMember;
 use zonedb_format::operator::{Doubt, ReplicaReport, Role};
 use zonedb_format::record::Payload;
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{Health, ReplicaMessage};
+use zonedb_format::replication::{DiskVersion, Health, ReplicaMessage};
 use zonedb_model::{Moment, NodeId, Position, ReplicaId, Stamp};
 
 /// How often a replica looks at what is outstanding.
@@ -113,8 +113,8 @@ impl Replica {
     }
 
     /// Its node's disk may not be the latest.
-    pub fn doubt(&mut self, node: &mut NodeContext, doubt: Doubt) {
-        if self.drive(node, |consensus, host| consensus.doubt(host, doubt)) {
+    pub fn doubt(&mut self, node: &mut NodeContext, doubt: Doubt, lost: Option<DiskVersion>) {
+        if self.drive(node, |consensus, host| consensus.doubt(host, doubt, lost)) {
             self.start_afresh(node);
         }
     }
@@ -166,7 +166,11 @@ impl Replica {
 
     fn tend(&mut self, node: &mut NodeContext) {
         if node.health() == Health::Gone {
-            return self.withdraw(node);
+            self.withdraw(node);
+            if !node.writes.has_failed() {
+                self.drive(node, |consensus, host| consensus.stop(host));
+            }
+            return;
         }
         self.drive(node, |consensus, host| consensus.tend(host));
         if self.has_started() {
@@ -179,13 +183,15 @@ impl Replica {
 
     /// Whether `tend` has nothing to wait for.
     fn is_settled(&self, node: &NodeContext) -> bool {
+        if node.health() == Health::Gone {
+            return self.has_stopped(node);
+        }
         let quiet = if self.consensus.is_leader() {
             !self.is_reshaping && self.outbox_senders_are_settled()
         } else {
             self.caught_up && (self.feeds.is_empty() || self.why_stranded(node).is_none())
         };
         quiet && !self.snapshots.is_fetching() && self.consensus.is_settled(&self.view(node))
-            || node.health() == Health::Gone
     }
 
     fn upkeep(&mut self, node: &mut NodeContext) {
@@ -208,6 +214,11 @@ impl Replica {
         self.end_feeds(node);
         self.caught_up = false;
         self.drive(node, |consensus, host| consensus.withdraw(host));
+    }
+
+    /// Whether the node may end without losing the proof of an orderly stop. A failed disk can store none.
+    pub fn has_stopped(&self, node: &NodeContext) -> bool {
+        node.writes.has_failed() || self.consensus.has_stopped(&self.view(node))
     }
 
     /// Who to ask instead of this node.

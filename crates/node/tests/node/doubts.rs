@@ -90,7 +90,6 @@ fn two_empty_replacements_wait_until_a_former_folder_is_back() {
 
 /// Bug replication-2630. The third founder answers the other two, and hears no answer until a disk has been lost.
 #[test]
-#[should_panic(expected = "all are ready")]
 fn a_shard_outlives_one_disk_although_a_founder_has_yet_to_start() {
     let mut rig = Rig::unfounded(Shape { columns: 1, ..Shape::default() }, Default::default());
     rig.lose(|_, to, replica_message| {
@@ -98,11 +97,13 @@ fn a_shard_outlives_one_disk_although_a_founder_has_yet_to_start() {
     });
     rig.found(zonedb_script::driftmere().into());
     rig.players.active = true;
-    rig.until("calls commit", ms(10_000), |rig| rig.players.acknowledged.len() > 10);
+    rig.run(ms(10_000));
     rig.hosts[0].crash();
     rig.run(ms(100));
     start_in_place(&mut rig, 0, Recovered::default());
     rig.lose_nothing();
+    rig.until("all are ready", ms(10_000), Rig::is_ready);
+    rig.until("calls commit", ms(10_000), |rig| rig.players.acknowledged.len() > 10);
     rig.finish();
 }
 
@@ -492,7 +493,6 @@ fn a_former_folder_can_be_adopted_although_the_clock_is_behind_its_replacements_
 
 /// Bug replication-2633. A peer that was away throughout still knows only the disk that `refilled` has lost.
 #[test]
-#[should_panic(expected = "the zone has a writer")]
 fn a_replica_that_has_caught_up_is_not_doubted_again_for_the_same_lost_disk() {
     let mut rig = Rig::new(Shape { nodes: 5, columns: 10, ..Shape::default() });
     let cast @ [refilled, empty, _] = rig.cast();

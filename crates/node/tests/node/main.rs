@@ -26,4 +26,5 @@ mod slow_scripts;
 mod stalls;
 mod stamps;
 mod stopped_zones;
+mod stops;
 mod storms;

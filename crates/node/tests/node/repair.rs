@@ -201,11 +201,22 @@ fn a_snapshot_during_which_the_log_passes_half_its_limit_is_finished() {
     finish_a_slow_snapshot(12, 150, 6 << 20);
 }
 
-/// This shows what is left of replication-13, which is open: a log cannot be held for a follower that it outruns.
+/// No log can be held for ever for a follower that it outruns, and the players must not pay for the attempt.
 #[test]
-#[should_panic(expected = "it has caught up")]
-fn a_snapshot_that_is_read_more_slowly_than_its_shard_writes_is_finished() {
-    finish_a_slow_snapshot(0, 150, 6 << 20);
+fn a_replica_that_reads_more_slowly_than_its_shard_writes_costs_no_calls_and_catches_up_once_it_can() {
+    let log_bytes = 6 << 20;
+    let mut rig = begin_a_slow_snapshot(0, 150, log_bytes);
+    for _ in 0..36 {
+        let before = rig.players.acknowledged.len();
+        rig.run(ms(10_000));
+        assert!(rig.players.acknowledged.len() > before + 100);
+        assert!((0..3).all(|node| rig.metrics(node).log_bytes < log_bytes as u64));
+        assert!(!rig.is_ready(), "the shard must show that it is short of a replica");
+    }
+    assert_eq!(rig.total(|metrics| metrics.overloaded), 0);
+    rig.lose_nothing();
+    rig.until("it has caught up", ms(5000), Rig::is_ready);
+    rig.finish();
 }
 
 #[test]
@@ -231,6 +242,13 @@ fn a_snapshot_does_not_take_a_round_trip_for_each_piece() {
 }
 
 fn finish_a_slow_snapshot(megabytes: u64, pieces: usize, log_bytes: usize) {
+    let mut rig = begin_a_slow_snapshot(megabytes, pieces, log_bytes);
+    let took = rig.until("it has caught up", ms(2400) * pieces as u32, |rig| rig.is_ready());
+    assert!(took > ms(40_000), "{took:?}");
+    rig.finish();
+}
+
+fn begin_a_slow_snapshot(megabytes: u64, pieces: usize, log_bytes: usize) -> Rig {
     use zonedb_format::replication::ReplicaMessage;
     use zonedb_format::request::{Ask, Load, Request};
     use zonedb_model::{Cells, NewRow, Point, Value};
@@ -259,9 +277,7 @@ fn finish_a_slow_snapshot(megabytes: u64, pieces: usize, log_bytes: usize) {
     });
     rig.hosts[wiped].disk = Default::default();
     rig.restart(wiped);
-    let took = rig.until("it has caught up", ms(2400) * pieces as u32, |rig| rig.is_ready());
-    assert!(took > ms(40_000), "{took:?}");
-    rig.finish();
+    rig
 }
 
 #[test]

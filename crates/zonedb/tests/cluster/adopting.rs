@@ -214,6 +214,37 @@ async fn a_cluster_that_has_moved_as_a_whole_says_that_it_waits_until_its_folder
 }
 
 #[tokio::test]
+async fn a_cluster_that_has_moved_without_a_dead_machine_goes_on_once_it_is_adopted_and_stops_waiting() {
+    let (mut cluster, client) = one_zone().await;
+    let mut committed = walk(&client, 1..=5).await;
+    cluster.gateways[0].kill();
+    cluster.nodes.iter_mut().for_each(Process::kill);
+
+    for node in 0..2 {
+        let moved = elsewhere(&cluster, &cluster.nodes[node]);
+        fs::rename(&cluster.nodes[node].data, &moved.data).unwrap();
+        cluster.nodes[node] = moved;
+    }
+    let join = cluster.join();
+    cluster.operator = Operator::new(addresses(&cluster.nodes), ADMIN_TOKEN);
+    cluster.nodes[..2].iter_mut().for_each(|node| node.set("--join", &join));
+    cluster.nodes[..2].iter_mut().for_each(Process::start);
+    wait_for_complaint(&cluster, "zonedb adopt").await;
+
+    cluster.nodes[..2].iter_mut().for_each(Process::kill);
+    cluster.nodes[..2].iter().for_each(adopt);
+    cluster.nodes[..2].iter_mut().for_each(Process::start);
+    let both_answer = async || (cluster.operator.status().await.ok()?.reports.len() == 2).then_some(());
+    eventually("two nodes to answer", both_answer).await;
+    let output = cluster.cli(&["stop-waiting", "3"]).await;
+    assert!(output.status.success(), "{output:?}");
+    cluster.gateways[0].set("--join", &join);
+    cluster.gateways[0].start();
+    committed.extend(walk(&client, 6..=7).await);
+    assert_eq!(logged(&cluster, &committed).await, committed);
+}
+
+#[tokio::test]
 async fn adopt_refuses_what_is_not_a_stopped_nodes_whole_folder() {
     let mut cluster = Cluster::start(Shape { gateways: 0, ..Shape::default() }).await;
     let (data, address) = (cluster.nodes[0].data.clone(), cluster.nodes[0].address.to_string());
