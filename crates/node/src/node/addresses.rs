@@ -69,7 +69,7 @@ impl Node {
 
     pub(super) fn on_moved(&mut self, from: NodeId, incarnation: Incarnation, address: String) {
         let is_peer = from != self.context.me() && self.context.map().nodes.contains_key(&from);
-        if is_peer && self.admit(from, incarnation) {
+        if is_peer && self.claimant().admit(from, incarnation) {
             let announced = &mut self.addresses.announced;
             announced.insert(from, (address, self.context.now));
             let others = announced.iter().filter(|(node, _)| **node != from);

@@ -83,7 +83,10 @@ impl Node {
             game_version: map.game_version,
             last_command: self.commands().last().map_or(0, |command| command.map_version),
             timeline: self.timeline(),
-            starts: self.timeline().map_or(&[][..], |it| self.starts_through(it)).to_vec(),
+            starts: self
+                .timeline()
+                .map_or(&[][..], |it| super::roll_call::starts_through(&self.replicas, it))
+                .to_vec(),
             ..Survey::default()
         };
         for (replica, game_version, minted) in

@@ -154,7 +154,7 @@ impl Node {
         }
         (badge.history, badge.map_version) = (map.world.history, map.version);
         if self.context.map_reshaped {
-            self.seek_id(false);
+            self.claimant().seek_id(false);
         }
         if std::mem::take(&mut self.context.map_reshaped) && self.identity.is_held() {
             // First, so that a replica is never deleted without the map that says why.
@@ -162,7 +162,7 @@ impl Node {
             self.load_game();
             self.end_staging();
             let damaged = self.recover_replicas();
-            self.doubt_moved_disk();
+            self.claimant().doubt_moved_disk();
             self.host_replicas();
             for group in damaged {
                 match self.replicas.get_mut(group) {
@@ -394,7 +394,7 @@ impl Node {
         if self.is_directory_silent() {
             self.doubt_map();
             // Nothing would say when they are back.
-            self.set_stopped(Vec::new());
+            self.row_search().set_stopped(Vec::new());
         }
         if now < self.cluster.report_at {
             return;
@@ -418,8 +418,8 @@ impl Node {
             let map_version = report.map_version;
             planner.on_node_report(now, report);
             let stopped = planner.stopped_shards(now, self.context.map().world.grid);
-            self.set_stopped(stopped);
-            self.ask_who_has_returned(me);
+            self.row_search().set_stopped(stopped);
+            self.claimant().ask_who_has_returned(me);
             self.cluster.report_at = now + self.report_every();
             return self.hear_directory(map_version, self.is_directory_stalled());
         }
@@ -431,7 +431,7 @@ impl Node {
                 self.context.send(Peer::Node(writer), Message::Fencing(join));
             }
             self.context.send(Peer::Node(writer), Message::NodeReport(report.into()));
-            self.ask_who_has_returned(writer);
+            self.claimant().ask_who_has_returned(writer);
         }
     }
 
@@ -481,8 +481,8 @@ impl Node {
             missing_gateways: self.cluster.gateway_roster.missing(node.now),
             cut_links: self.cut_links(),
             unreached: self.unreached(),
-            lacks_clock: self.lacks_clock(),
-            roll_call: self.awaited_by_roll_call().into(),
+            lacks_clock: super::roll_call::lacks_clock(&self.context, &self.replicas),
+            roll_call: self.roll_call.awaited(node, &self.replicas).into(),
             clock_doubt: node.time.doubt().filter(|_| node.time.is_doubt_lasting()).map(Box::new),
             is_joining: self.map().is_some() && self.join_order().is_some(),
             stopping: self.stopping_since.is_some() && !node.writes.has_failed(),

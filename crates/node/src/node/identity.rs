@@ -11,6 +11,7 @@
 use super::Node;
 use crate::context::NodeContext;
 use crate::replica::Replica;
+use crate::replicas::Replicas;
 use rand::Rng;
 use std::cmp::Ordering;
 use std::time::Duration;
@@ -111,7 +112,18 @@ pub(super) fn witnesses(node: &NodeContext) -> Vec<Peer> {
     peers
 }
 
+/// The parts of a node that taking and keeping its id needs.
+pub(super) struct Claimant<'a> {
+    identity: &'a mut Identity,
+    context: &'a mut NodeContext,
+    replicas: &'a mut Replicas,
+}
+
 impl Node {
+    pub(super) fn claimant(&mut self) -> Claimant<'_> {
+        Claimant { identity: &mut self.identity, context: &mut self.context, replicas: &mut self.replicas }
+    }
+
     /// Whom this process must say that it is, when it dials. Until it holds its id it goes by a random name, so that
     /// it is not sent what is meant for the process that does.
     pub fn peer(&self) -> Peer {
@@ -163,6 +175,44 @@ impl Node {
         }
     }
 
+    /// At every tick.
+    pub(super) fn tend_trust(&mut self) {
+        let node = &mut self.context;
+        if self.identity.is_held() && !self.stopped {
+            node.trust.check.unanswered.retain(|other| {
+                node.peers.share_with(*other);
+                node.peers.is_up(*other)
+            });
+            let started = self.replicas.iter().map(Replica::has_started);
+            node.trust.tick(node.now, node.peers.badge.incarnation, started, &mut node.writes);
+        }
+    }
+
+    pub(super) fn on_fencing(&mut self, from: Peer, message: Fencing) {
+        match (message, from, &self.identity.state) {
+            (Fencing::Join(incarnation, member), Peer::Node(node), State::Holding) => {
+                let is_admitted = node != self.context.me() && self.claimant().admit(node, incarnation);
+                if is_admitted {
+                    self.on_order(from, 0, Order::Directory(DirectoryOrder::Join(node, member)));
+                }
+            }
+            (Fencing::Moved(incarnation, address), Peer::Node(node), State::Holding) => {
+                self.on_moved(node, incarnation, address)
+            }
+            (Fencing::OthersMoved(others), Peer::Node(_), State::Holding) => self.on_others_moved(others),
+            (message, ..) => self.claimant().on_claim_message(from, message),
+        }
+    }
+
+    /// After a sync.
+    pub(super) fn answer_deferred_inquiries(&mut self) {
+        for (group, from, to, replica_message) in std::mem::take(&mut self.identity.deferred) {
+            self.on_replica_message(group, from, to, replica_message);
+        }
+    }
+}
+
+impl Claimant<'_> {
     fn address_hash(&self) -> u32 {
         Incarnation::hash(&self.context.config.address)
     }
@@ -198,7 +248,7 @@ impl Node {
 
     /// Becomes an incarnation greater than `after`. Every replica is at the start of its inquiry.
     fn take_id(&mut self, after: Incarnation, moves: u32) {
-        let (address, node) = (self.address_hash(), &mut self.context);
+        let (address, node) = (self.address_hash(), &mut *self.context);
         let moves = after.moves.saturating_add(moves);
         let mut incarnation = Incarnation { moves, start: node.wall.0, address, nonce: node.random.random() };
         if incarnation.start <= after.start {
@@ -235,7 +285,7 @@ impl Node {
     /// At every tick.
     pub(super) fn probe(&mut self) {
         let State::Probing(probing) = &mut self.identity.state else { return };
-        let (node, now) = (&mut self.context, self.last_tick);
+        let (now, node) = (self.context.now, &mut *self.context);
         if now < probing.ask_at {
             return;
         }
@@ -282,19 +332,6 @@ impl Node {
         }
     }
 
-    /// At every tick.
-    pub(super) fn tend_trust(&mut self) {
-        let node = &mut self.context;
-        if self.identity.is_held() && !self.stopped {
-            node.trust.check.unanswered.retain(|other| {
-                node.peers.share_with(*other);
-                node.peers.is_up(*other)
-            });
-            let started = self.replicas.iter().map(Replica::has_started);
-            node.trust.tick(node.now, node.peers.badge.incarnation, started, &mut node.writes);
-        }
-    }
-
     /// Call it once the replicas have been recovered. The doubt is stored in the same write as the new address.
     pub(super) fn doubt_moved_disk(&mut self) {
         if std::mem::take(&mut self.context.trust.record.has_moved) {
@@ -315,7 +352,7 @@ impl Node {
         tracing::info!(
             "this node's folder {doubt}: its replicas count for nothing until they have caught up"
         );
-        self.replicas.iter_mut().for_each(|replica| replica.doubt(&mut self.context, doubt, lost));
+        self.replicas.iter_mut().for_each(|replica| replica.doubt(self.context, doubt, lost));
         self.replicas.rouse_all(self.context.now);
     }
 
@@ -336,7 +373,6 @@ impl Node {
         self.context.incarnations.set_reused(reused);
         self.context.incarnations.set_vacated(vacated);
         self.take_id(Incarnation { moves: holder.moves.max(MOVES_OF_A_TAKEOVER), ..holder }, 1);
-        self.follow_map();
     }
 
     fn has_vacated(&self, node: NodeId, address: &str) -> bool {
@@ -345,7 +381,7 @@ impl Node {
 
     /// Tells a node which of the nodes that it takes to have moved away are in fact at those addresses.
     fn on_vacated(&mut self, from: Peer, vacated: Vec<(NodeId, String)>) {
-        let node = &self.context;
+        let node = &*self.context;
         let Some(planner) = self.replicas.get_mut(GroupId::DIRECTORY).and_then(|it| it.planner()) else {
             return;
         };
@@ -384,7 +420,7 @@ impl Node {
         self.context.incarnations.set_vacated(vacated);
     }
 
-    pub(super) fn on_fencing(&mut self, from: Peer, message: Fencing) {
+    fn on_claim_message(&mut self, from: Peer, message: Fencing) {
         let now = self.context.now;
         match (message, from, &mut self.identity.state) {
             (Fencing::Probe { node, waited, .. }, _, State::Holding) => {
@@ -428,16 +464,6 @@ impl Node {
                 }
             }
             (Fencing::Superseded(by), Peer::Node(from), State::Holding) => self.learn_own(from, by),
-            (Fencing::Join(incarnation, member), Peer::Node(node), State::Holding) => {
-                let is_admitted = node != self.context.me() && self.admit(node, incarnation);
-                if is_admitted {
-                    self.on_order(from, 0, Order::Directory(DirectoryOrder::Join(node, member)));
-                }
-            }
-            (Fencing::Moved(incarnation, address), Peer::Node(node), State::Holding) => {
-                self.on_moved(node, incarnation, address)
-            }
-            (Fencing::OthersMoved(others), Peer::Node(_), State::Holding) => self.on_others_moved(others),
             (Fencing::Vacated(vacated), Peer::Node(_), State::Holding) => self.on_vacated(from, vacated),
             (Fencing::Returned(nodes), Peer::Node(_), State::Holding) => {
                 self.forget_vacated(|_, node| nodes.contains(&node))
@@ -502,7 +528,7 @@ impl Node {
             return;
         }
         // Nothing that it has promised may leave under another incarnation, which begins as any start does.
-        self.replicas.iter_mut().for_each(|replica| replica.start_afresh(&mut self.context));
+        self.replicas.iter_mut().for_each(|replica| replica.start_afresh(self.context));
         self.replicas.rouse_all(self.context.now);
         self.context.peers.discard_unsent();
         if self.identity.accepted_by.contains(&from) {
@@ -525,19 +551,12 @@ impl Node {
         to: ReplicaId,
         replica_message: &ReplicaMessage,
     ) -> bool {
-        let node = &self.context;
+        let node = &*self.context;
         let must_wait =
             !node.writes.is_synced(node.incarnations.write_of(from.node)) && !node.writes.has_failed();
         if must_wait && self.identity.deferred.len() < DEFERRED_MAX {
             self.identity.deferred.push((group, from, to, replica_message.clone()));
         }
         must_wait
-    }
-
-    /// After a sync.
-    pub(super) fn answer_deferred_inquiries(&mut self) {
-        for (group, from, to, replica_message) in std::mem::take(&mut self.identity.deferred) {
-            self.on_replica_message(group, from, to, replica_message);
-        }
     }
 }

@@ -118,7 +118,7 @@ impl Node {
             is_damaged: false,
         };
         if node.map().is_some() {
-            node.seek_id(true);
+            node.claimant().seek_id(true);
         }
         node.follow_map();
         node
@@ -416,13 +416,18 @@ impl Node {
         }
         self.context.review_time();
         self.context.peers.tick(&mut self.context.effects);
-        self.probe();
+        if !self.identity.is_held() {
+            self.claimant().probe();
+            if self.identity.is_held() {
+                self.follow_map();
+            }
+        }
         self.tend_trust();
         if self.identity.is_held() || self.map().is_none() {
             self.announce_address();
             self.keep_in_touch();
-            self.seek_clock();
-            self.search();
+            self.clock_seeker().seek_clock();
+            self.row_search().search();
             self.share_quota_violations();
             self.context.tend_shared();
         }
@@ -527,7 +532,7 @@ impl Node {
             && self.identity.is_held()
             && self.stopping_since.is_none()
             && !self.context.lacks_shared_tables()
-            && !self.lacks_clock()
+            && !roll_call::lacks_clock(&self.context, &self.replicas)
             && self.replicas.iter().all(|replica| matches!(replica.role(), Role::Writer | Role::Follower))
     }
 

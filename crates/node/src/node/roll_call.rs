@@ -12,7 +12,9 @@
 //! first, with the highest stamp in all the logs, so that a backup can tell which earlier timelines this one continues.
 
 use super::Node;
+use crate::context::NodeContext;
 use crate::replica::Replica;
+use crate::replicas::Replicas;
 use crate::stamp_clock::StampClock;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,72 +50,89 @@ impl RollCall {
         self.waived.extend(nodes);
     }
 
+    /// The nodes whose answers its roll call waits for.
+    pub fn awaited(&self, node: &NodeContext, replicas: &Replicas) -> Vec<NodeId> {
+        if !lacks_clock(node, replicas) || !writes_directory(replicas) {
+            return Vec::new();
+        }
+        let RollCall { answers, waived, .. } = self;
+        let holders = other_holders(node).into_iter();
+        holders.filter(|node| !answers.contains_key(node) && !waived.contains(node)).collect()
+    }
+
     fn begin_round(&mut self, earlier_answers: BTreeMap<NodeId, u64>) {
         self.nonce = self.nonce.wrapping_add(1);
         (self.answers, self.earlier_answers, self.proposed) = (BTreeMap::new(), earlier_answers, None);
     }
 }
 
+/// Whether it has replicas and no clock.
+pub(super) fn lacks_clock(node: &NodeContext, replicas: &Replicas) -> bool {
+    node.peers.clock.timeline().is_none() && replicas.iter().next().is_some()
+}
+
+fn planning_term(replicas: &Replicas) -> Option<u64> {
+    replicas.get(GroupId::DIRECTORY)?.planning_term()
+}
+
+fn writes_directory(replicas: &Replicas) -> bool {
+    planning_term(replicas).is_some()
+}
+
+/// The recorded starts of the clock up to that of this timeline. There are none unless this node has that one.
+pub(super) fn starts_through(replicas: &Replicas, timeline: TimelineId) -> &[TimelineStart] {
+    let starts = replicas.get(GroupId::DIRECTORY).map_or(&[][..], Replica::starts);
+    &starts[..starts.iter().rposition(|it| it.id == timeline).map_or(0, |index| index + 1)]
+}
+
+/// The other nodes that have replicas.
+fn other_holders(node: &NodeContext) -> BTreeSet<NodeId> {
+    let holders = node.map().groups().flat_map(|(_, placement)| placement.nodes());
+    holders.filter(|holder| *holder != node.me()).collect()
+}
+
+/// The parts of a node that getting the logical clock needs.
+pub(super) struct ClockSeeker<'a> {
+    roll_call: &'a mut RollCall,
+    context: &'a mut NodeContext,
+    replicas: &'a mut Replicas,
+}
+
 impl Node {
+    pub(super) fn clock_seeker(&mut self) -> ClockSeeker<'_> {
+        ClockSeeker {
+            roll_call: &mut self.roll_call,
+            context: &mut self.context,
+            replicas: &mut self.replicas,
+        }
+    }
+
     /// The timeline of its logical clock, if that runs.
     pub fn timeline(&self) -> Option<TimelineId> {
         self.context.peers.clock.timeline()
     }
+}
 
-    /// Whether it has replicas and no clock.
-    pub(super) fn lacks_clock(&self) -> bool {
-        self.timeline().is_none() && self.replicas.iter().next().is_some()
-    }
-
-    fn planning_term(&self) -> Option<u64> {
-        self.replicas.get(GroupId::DIRECTORY)?.planning_term()
-    }
-
-    fn writes_directory(&self) -> bool {
-        self.planning_term().is_some()
-    }
-
-    /// The recorded starts of the clock up to that of this timeline. There are none unless this node has that one.
-    pub(super) fn starts_through(&self, timeline: TimelineId) -> &[TimelineStart] {
-        let starts = self.replicas.get(GroupId::DIRECTORY).map_or(&[][..], Replica::starts);
-        &starts[..starts.iter().rposition(|it| it.id == timeline).map_or(0, |index| index + 1)]
-    }
-
-    /// The other nodes that have replicas.
-    fn other_holders(&self) -> BTreeSet<NodeId> {
-        let holders = self.context.map().groups().flat_map(|(_, placement)| placement.nodes());
-        holders.filter(|node| *node != self.context.me()).collect()
-    }
-
-    /// The nodes whose answers its roll call waits for.
-    pub(super) fn awaited_by_roll_call(&self) -> Vec<NodeId> {
-        if !self.lacks_clock() || !self.writes_directory() {
-            return Vec::new();
-        }
-        let RollCall { answers, waived, .. } = &self.roll_call;
-        let holders = self.other_holders().into_iter();
-        holders.filter(|node| !answers.contains_key(node) && !waived.contains(node)).collect()
-    }
-
+impl ClockSeeker<'_> {
     /// At every tick.
     pub(super) fn seek_clock(&mut self) {
-        if self.timeline().is_some() && self.replicas.iter().next().is_none() {
+        if self.context.peers.clock.timeline().is_some() && self.replicas.iter().next().is_none() {
             self.context.peers.clock = StampClock::default();
-            self.roll_call = RollCall::new(self.context.random.random());
+            *self.roll_call = RollCall::new(self.context.random.random());
         }
-        if !self.lacks_clock() {
+        if !lacks_clock(self.context, self.replicas) {
             return;
         }
-        let (holders, roll_call) = (self.other_holders(), &self.roll_call);
+        let (holders, roll_call) = (other_holders(self.context), &self.roll_call);
         if let Some((term, timeline)) = roll_call.proposed {
-            if !self.starts_through(timeline).is_empty() {
+            if !starts_through(self.replicas, timeline).is_empty() {
                 rare!("node: the logical clock was started");
                 tracing::info!(%timeline, "starting the logical clock");
                 self.run_clock(Reading { timeline, stamp: Stamp(self.context.wall.0) });
-            } else if self.planning_term() != Some(term) {
+            } else if planning_term(self.replicas) != Some(term) {
                 self.roll_call.begin_round(BTreeMap::new());
             }
-        } else if self.writes_directory() {
+        } else if writes_directory(self.replicas) {
             let unanswered = holders.into_iter().filter(|node| !roll_call.answers.contains_key(node));
             Vec::from_iter(unanswered).into_iter().for_each(|node| self.ask_for_clock(node));
             self.end_round();
@@ -125,18 +144,23 @@ impl Node {
     }
 
     fn ask_for_clock(&mut self, node: NodeId) {
-        let wanted =
-            ClockMessage::Wanted { nonce: self.roll_call.nonce, is_roll_call: self.writes_directory() };
+        let wanted = ClockMessage::Wanted {
+            nonce: self.roll_call.nonce,
+            is_roll_call: writes_directory(self.replicas),
+        };
         self.context.post(node, Item::Clock(wanted));
     }
 
     /// Takes the reading in a packet's header.
     pub(super) fn on_clock_reading(&mut self, from: NodeId, reading: Reading) {
-        if self.lacks_clock() {
+        if lacks_clock(self.context, self.replicas) {
             self.ask_for_clock(from);
         } else if self
+            .context
+            .peers
+            .clock
             .timeline()
-            .is_some_and(|it| it == reading.timeline || self.other_holders().contains(&from))
+            .is_some_and(|it| it == reading.timeline || other_holders(self.context).contains(&from))
         {
             self.context.peers.clock.hear(reading);
         }
@@ -144,8 +168,6 @@ impl Node {
 
     pub(super) fn on_clock_message(&mut self, from: NodeId, replica_message: ClockMessage) {
         match replica_message {
-            // Until it has recovered its replicas, it does not know the stamps in their logs.
-            ClockMessage::Wanted { .. } if !self.cluster.unclaimed.is_empty() => {}
             ClockMessage::Wanted { nonce, is_roll_call } => {
                 let answer = match self.context.peers.clock.read(self.context.now) {
                     Some(reading) => ClockMessage::Running { nonce, reading },
@@ -160,7 +182,7 @@ impl Node {
             }
             ClockMessage::Running { nonce, .. } | ClockMessage::Lacking { nonce, .. }
                 if nonce != self.roll_call.nonce
-                    || !self.lacks_clock()
+                    || !lacks_clock(self.context, self.replicas)
                     || self.context.map().groups().all(|(_, it)| it.nodes().all(|node| node != from)) => {}
             ClockMessage::Running { reading, .. } => self.run_clock(reading),
             ClockMessage::Lacking { life, logged, .. } => {
@@ -175,20 +197,21 @@ impl Node {
     /// Once all have answered, proposes a timeline if they all answered the round before too, and otherwise asks again.
     fn end_round(&mut self) {
         let is_open = self.roll_call.proposed.is_none() && self.context.is_time_confirmed();
-        let Some(term) = self.planning_term().filter(|_| is_open && self.awaited_by_roll_call().is_empty())
+        let Some(term) = planning_term(self.replicas)
+            .filter(|_| is_open && self.roll_call.awaited(self.context, self.replicas).is_empty())
         else {
             return;
         };
         let RollCall { answers, earlier_answers, .. } = &mut self.roll_call;
         if answers.iter().all(|(node, life)| earlier_answers.get(node) == Some(life)) {
-            let (node, directory) = (&mut self.context, self.replicas.touch(GroupId::DIRECTORY));
+            let (node, directory) = (&mut *self.context, self.replicas.touch(GroupId::DIRECTORY));
             let (timeline, floor) = (TimelineId::draw(node.random.random()), node.peers.clock.floor());
             let is_proposed = directory.is_some_and(|it| it.propose_timeline(node, timeline, floor));
             self.roll_call.proposed = is_proposed.then_some((term, timeline));
         } else {
             let answers = std::mem::take(answers);
             self.roll_call.begin_round(answers);
-            self.other_holders().into_iter().for_each(|node| self.ask_for_clock(node));
+            other_holders(self.context).into_iter().for_each(|node| self.ask_for_clock(node));
         }
     }
 

@@ -8,7 +8,7 @@ use zonedb_format::feed::{Ending, FeedEvent, FeedId, FeedRequest};
 use zonedb_format::members::{GroupMember, NO_REPLICA};
 use zonedb_format::rehearsal::Novelty;
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{Header, Item, ReplicaMessage};
+use zonedb_format::replication::{ClockMessage, Header, Item, ReplicaMessage};
 use zonedb_format::request::{Ask, Decline, Reply, Request};
 use zonedb_format::{Message, Peer};
 use zonedb_model::usage::Cost;
@@ -48,14 +48,14 @@ impl Node {
             }
             (Message::Pong { map_version, .. }, Peer::Node(from)) => self.ask_for_map(from, map_version),
             (Message::ReportTaken { map_version, is_stalled, stopped }, Peer::Node(from)) => {
-                self.set_stopped(stopped);
+                self.row_search().set_stopped(stopped);
                 self.on_report_taken(from, map_version, is_stalled)
             }
             (Message::Response { response, .. }, Peer::Node(from)) => self.on_response(from, response),
             (Message::NodeReport(report), Peer::Node(from)) => self.on_node_report(from, *report),
             (Message::GatewayReport(report), _) => self.on_gateway_report(from, report),
-            (Message::FindRows(rows), _) => self.on_find_rows(from, &rows),
-            (Message::RowsFound(found), Peer::Node(_)) => self.on_rows_found(&found),
+            (Message::FindRows(rows), _) => self.row_search().on_find_rows(from, &rows),
+            (Message::RowsFound(found), Peer::Node(_)) => self.row_search().on_rows_found(&found),
             (Message::PresenceReport(report), Peer::Gateway(_)) => {
                 let ack = self.on_presence_report(report, None);
                 self.context.send(from, Message::PresenceAck(ack));
@@ -161,17 +161,18 @@ impl Node {
         if from == self.context.me() || self.map().is_some_and(|map| map.world.history != header.history) {
             return;
         }
-        if self.map().is_some() && !self.admit(from, header.incarnation) {
+        if self.map().is_some() && !self.claimant().admit(from, header.incarnation) {
             return;
         }
         self.ask_for_map(from, header.map_version);
         if self.map().is_some() {
-            let answer = self.exchange_versions(from, header.versions);
+            let answer = self.claimant().exchange_versions(from, header.versions);
             self.context.peers.on_header(from, &header, answer, self.context.time.age_of(header.echo));
-            header.clock.into_iter().for_each(|reading| self.on_clock_reading(from, reading));
+            header.clock.into_iter().for_each(|reading| self.clock_seeker().on_clock_reading(from, reading));
             self.context.with_time(|time| time.hear(from, header.time, header.echo));
             for item in codec::each(items).flatten() {
-                if matches!(&item, Item::ReplicaMessage { vector, .. } if !self.merge(from, vector)) {
+                if matches!(&item, Item::ReplicaMessage { vector, .. } if !self.claimant().merge(from, vector))
+                {
                     return;
                 }
                 self.on_item(from, item);
@@ -215,7 +216,9 @@ impl Node {
                 )
             }
             Item::Preload(game) => self.preload(sender, &game),
-            Item::Clock(replica_message) => self.on_clock_message(sender, replica_message),
+            // Until it has recovered its replicas, it does not know the stamps in their logs.
+            Item::Clock(ClockMessage::Wanted { .. }) if !self.cluster.unclaimed.is_empty() => {}
+            Item::Clock(replica_message) => self.clock_seeker().on_clock_message(sender, replica_message),
             Item::Preloading => self.on_preloading(),
             Item::QuotaViolations(quota_violations) => {
                 self.context.quota_violations.hear(self.context.now, &quota_violations)
@@ -261,7 +264,7 @@ impl Node {
         replica_message: ReplicaMessage,
     ) {
         if matches!(replica_message, ReplicaMessage::Inquiry { .. })
-            && self.defer_inquiry(group, from, to, &replica_message)
+            && self.claimant().defer_inquiry(group, from, to, &replica_message)
         {
             return;
         }

@@ -1,16 +1,30 @@
 //! The node's part in finding rows without the homes of their keys: asking other nodes, and answering.
 
 use super::Node;
+use crate::context::NodeContext;
+use crate::replicas::Replicas;
 use zonedb_format::{Message, Peer};
 use zonedb_model::{NodeId, RowId, ShardId};
 
+/// The parts of a node that finding rows needs.
+pub(super) struct RowSearch<'a> {
+    context: &'a mut NodeContext,
+    replicas: &'a mut Replicas,
+}
+
 impl Node {
+    pub(super) fn row_search(&mut self) -> RowSearch<'_> {
+        RowSearch { context: &mut self.context, replicas: &mut self.replicas }
+    }
+}
+
+impl RowSearch<'_> {
     /// Tells every writer here which shards to send no messages through.
     pub(super) fn set_stopped(&mut self, stopped: Vec<ShardId>) {
         if *self.context.search.stopped != stopped {
             self.context.search.stopped = stopped.into();
             for group in self.replicas.groups() {
-                self.replicas.get_mut(group).expect("it is hosted").learn_stopped(&self.context);
+                self.replicas.get_mut(group).expect("it is hosted").learn_stopped(&*self.context);
             }
         }
     }
@@ -42,7 +56,7 @@ impl Node {
     }
 
     pub(super) fn on_rows_found(&mut self, found: &[(RowId, ShardId)]) {
-        let zones = self.map().map_or(0, |map| map.world.grid.zone_count());
+        let zones = self.context.atlas.map().map_or(0, |map| map.world.grid.zone_count());
         if found.is_empty() || found.iter().any(|(_, shard)| usize::from(shard.0) >= zones) {
             return;
         }
