@@ -1,6 +1,6 @@
 # replication-2630: A founder that has yet to start counts as a lost disk
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -14,13 +14,13 @@ although it has never acknowledged anything. With one bad disk besides, the doub
 
 ## Fix
 
-None was tried. It would be unsafe to trust every replica that is made from a first map, since an emptied node can get that map from a peer that is behind.
-The founder would have to store that it has answered as one, and the others that they have counted that answer.
+A group elects its first leader only once every founder has started, and so has its first entry on disk (`crates/consensus/src/founding.rs`). No founder can then find its group running unless it has really lost its disk.
+It would be unsafe to trust every replica that is made from a first map, since an emptied node can get that map from a peer that is behind. Storing which answers the founders had counted would need a saved state without a log (reasoned).
 
 ## Test
 
-`a_shard_outlives_one_disk_although_a_founder_has_yet_to_start` in `crates/node/tests/node/doubts.rs` is expected to fail. The simulator still draws this scene, so a sweep can meet it.
+`a_shard_outlives_one_disk_although_a_founder_has_yet_to_start` in `crates/node/tests/node/doubts.rs`. It used to wait for calls while the founder had not started, which the fix rules out, and now waits for them afterwards.
 
 ## Cost
 
-None, since nothing has changed.
+Founding already waited for an answer from every founder, and now needs each for one sync longer. `zonedb stop-waiting` ends both waits, and a founder that it names comes back doubted.

@@ -1,6 +1,6 @@
 # replication-2633: Some simulated worlds stay stopped
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -18,11 +18,11 @@ A failed run's trace now ends with every replica's state, which showed four caus
    had one name. The step is now drawn from the nonce.
 2. **The simulator's operator waited for a replica that had left its group** (four seeds). The directory was stopped, so its map still named that replica. The operator now goes by the group's own writer. It thus puts folders back in more cases than before, and the checks are unchanged.
 3. **The simulator's operator corrected no clock during the founding** (two seeds). It now follows the same runbook there as after the storm.
-4. **Old evidence doubts a replica again** (7402953, open). A node keeps the version from before its lost disk until all its replicas have started. After a restart, a peer that has heard nothing since makes it doubt them all, also those that had caught up.
-   This was inferred from the seed's end, and then reproduced in the test below. To end it, each replica would have to store the start in which it last caught up.
+4. **Old evidence doubts a replica again** (7402953, fixed). A node keeps the version from before its lost disk until all its replicas have started. After a restart, a peer that has heard nothing since makes it doubt them all, also those that had caught up.
+   This was inferred from the seed's end, and then reproduced in the test below. Each replica now stores the start in which its doubt last ended, and a version of an earlier process is no evidence against it. A later version than the first that a node hears of now doubts its replicas again.
 
 The seeds of the two foci pass too, and were not traced.
 
 ## Test
 
-`a_replica_that_has_caught_up_is_not_doubted_again_for_the_same_lost_disk` in `crates/node/tests/node/doubts.rs` is expected to fail. The test before it covers the first cause.
+`a_replica_that_has_caught_up_is_not_doubted_again_for_the_same_lost_disk` in `crates/node/tests/node/doubts.rs` shows the fourth cause. The test before it covers the first cause.

@@ -1,0 +1,40 @@
+# Witnessed stops
+
+**Problem.** [Every start is suspect](restart-rule.md), so a replica waits for every other voter. With one rack of three away, an orderly restart of any other node stopped all its zones until an operator came.
+
+**The rule** and its argument are at the top of `crates/consensus/src/stops.rs`. It is for each group, since a majority in one group says nothing of another.
+
+## What the model found
+
+The [model](membership-model.md) has two more steps: a stop before any witnesses, and a disk that goes back to that stop with nothing to notice it. With one part of the rule taken out, it loses a committed entry:
+
+| Taken out | How |
+|---|---|
+| A witness confirms a stop to one start only | The second start has forgotten the first one's votes |
+| Every witness on the record must confirm | Each start uses another witness |
+| Waiting if all witnesses have been replaced | The first start hears the replacement, and the second the old process |
+| Not answering a witness's replacement while the record stands | The rollback forgets the promise to ignore the old process. Our first version had this fault in the model |
+
+| Bounds within which the whole rule holds | States |
+|---|--:|
+| One stop, one loss, a call | 98,337 |
+| Two losses, with a replaced process that runs on | 1,089,061 |
+| Two campaigns, restores, a restart, slow syncs | 14,873,221 |
+| Two stops, two losses | 6,109,615 |
+
+The first two are ordinary tests. WIDE
+
+**One trace is outside the model.** A clone starts on the stop's snapshot at the address of a process that still runs, and uses the proof. Its witness's disk then goes back in place, and forgets the clone.
+Those are two old disks that nothing notices, so the model allows no loss after such a clone, and the guarantees name it. A clone at any other address is doubted. Five replicas are only reasoned and simulated.
+
+The simulator's `--focus stops` has these scenes. `--plant confirm-stop-twice` also switches off the versions of disks, which would otherwise notice nearly every such rollback first.
+
+## What it costs
+
+The third part is a new wait. If one voter is away, a second stops, and the third's folder is replaced before the second starts, the second needs `zonedb adopt`.
+To keep that out of an ordinary shutdown of a whole cluster, a stop is witnessed only if a voter has been away for 3 s. A node that stops before the other goes, or that crashes, still waits.
+
+## A cluster that moves without a dead machine
+
+Folders at new addresses look like old copies, and the absent machine may have the only later calls. So no override alone may start them, and they need `zonedb adopt`.
+Adopted nodes used to wait for a process with every node's id, and gave operators no map meanwhile. They now take their ids once a majority of every group is there, and answer `status` and `stop-waiting`.
