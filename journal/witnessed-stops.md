@@ -12,6 +12,7 @@ The [model](membership-model.md) has two more steps: a stop before any witnesses
 |---|---|
 | A witness confirms a stop to one start only | The second start has forgotten the first one's votes |
 | Every witness on the record must confirm | Each start uses another witness |
+| The witnesses must be enough for a majority of every membership | A witness that has been swapped out never hears the first start |
 | Waiting if all witnesses have been replaced | The first start hears the replacement, and the second the old process |
 | Not answering a witness's replacement while the record stands | The rollback forgets the promise to ignore the old process. Our first version had this fault in the model |
 
@@ -21,8 +22,9 @@ The [model](membership-model.md) has two more steps: a stop before any witnesses
 | Two losses, with a replaced process that runs on | 1,089,061 |
 | Two campaigns, restores, a restart, slow syncs | 14,873,221 |
 | Two stops, two losses | 6,109,615 |
+| A move, a call, a rollback to the stop | 25,277,449 |
 
-The first two are ordinary tests. WIDE
+The first two are ordinary tests. A move with two losses was stopped after 17 minutes, with nothing found.
 
 **One trace is outside the model.** A clone starts on the stop's snapshot at the address of a process that still runs, and uses the proof. Its witness's disk then goes back in place, and forgets the clone.
 Those are two old disks that nothing notices, so the model allows no loss after such a clone, and the guarantees name it. A clone at any other address is doubted. Five replicas are only reasoned and simulated.

@@ -95,8 +95,9 @@ const TWO_DISKS_IN_A_MOVE: Bounds =
 
 const A_STOP: Bounds = Bounds { first_leaders: &[2], calls: 1, stops: 1, ..LEAST };
 const A_STOP_AND_TWINS: Bounds = Bounds { twins: true, losses: 2, fragile: Some(1), ..A_STOP };
+/// No machine has that number, so the only loss is a rollback to the stop.
 const A_STOP_IN_A_MOVE: Bounds =
-    Bounds { machines: MOVE.machines, changes: 3, losses: 2, fragile: Some(1), ..A_STOP };
+    Bounds { machines: MOVE.machines, changes: 3, fragile: Some(u8::MAX), ..A_STOP };
 
 const SHORT: &[Bounds] = &[
     A_STOP,
