@@ -48,6 +48,8 @@ A band never reaches beyond the query's radius, since a mirror need not have row
 
 ## What is left
 
+[Steady frames](steady-frames.md) went on from here.
+
 The profile is flat, with no function over 4%. The target allows a country frame about 3,500 instructions. It took 14,500 when last counted:
 
 | Beginning a draft, and its cut | Filling windows | The rest of the walks | Scans | The seal's checks | Other bookkeeping |
