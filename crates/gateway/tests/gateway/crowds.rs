@@ -437,11 +437,14 @@ fn an_overloaded_gateway_takes_calls_at_a_steady_rate() {
 fn a_late_gateway_hands_clients_over_without_waiting_for_their_turns() {
     let mut crowd = Crowd::configured(Kind::Walkers, |config| config.lane_connections = 1);
     crowd.step_every = Duration::from_secs(2);
-    crowd.play(Duration::from_secs(12), 300);
-    let round = crowd.rig.gateway.metrics().tick;
-    assert!(round > Duration::from_secs(5), "{round:?}");
+    // How slow a machine must be for rounds of over 5 s depends on what frames cost.
+    let has_long_rounds = |slowness: &u32| {
+        crowd.play(Duration::from_secs(12), *slowness);
+        crowd.rig.gateway.metrics().tick > Duration::from_secs(5)
+    };
+    let slowness = (300..1000).step_by(50).find(has_long_rounds).expect("no round took 5 s");
     crowd.rig.gateway.on_edge_input(crowd.rig.now, zonedb_edge::Input::Spread(EDGE, vec![GatewayId(2)]));
-    crowd.play(Duration::from_secs(5), 300);
+    crowd.play(Duration::from_secs(5), slowness);
     assert_eq!(crowd.rig.gateway.metrics().connections, 0);
 }
 
