@@ -40,6 +40,22 @@ This is `world.toml --scale 0.4` for 20 s, with 12 nodes, a gateway of three thr
 
 So edges gained 6%, and **the gateway gained no processor time**, which we had expected it to. The pause cost no latency that these runs can show. What the change buys is a bound, which no run on separate machines has yet tested.
 
+## 2,000 zones
+
+This is `skeleton.toml` with 1,000 players, measured for 10 s on nine cores, in one run each. Every process has one thread, and figures are medians over processes. No promise was broken.
+The last column has 20 million rows and the whole world's rate of teleports. Its rows loaded in 22 s into a file system in memory.
+
+| Nodes, gateways, edges | 12, 4, 4 | 48, 16, 16 | 12, 4, 4 with the rows |
+|---|---|---|---|
+| Links of each | 23, 22, 4 | 66, 94, 16 | 21, 22, 4 |
+| Feeds of a node and of a gateway | 318, 453 | 92, 152 | 302, 402 |
+| Writes a second to servers, of each | 1,219, 1,666, 498 | 432, 1,120, 382 | 1,201, 1,733, 511 |
+| MB a second between all servers | 2.9 | 4.2 | 6.2 |
+| The largest node and gateway, MiB | 70, 49 | 63, 54 | 1,012, 879 |
+
+Links grow with the processes, while each process's feeds and writes fall. The 80 processes were short of processor time, with a view p99 of 601 ms, so they batched more than they otherwise would.
+30 of a gateway's 94 links are to other gateways, for its own edge.
+
 ## The directory
 
 `cargo run --release -p zonedb-directory --example growth` plans for 2,000 zones for 30 s of virtual time, and times 20 rounds. This is one run on an idle core. There are two rounds a second.
