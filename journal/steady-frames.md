@@ -18,7 +18,18 @@ The machine's other cores were overloaded, which changes that core's speed by a 
 | Country, 4 s behind | 32 | 23 |
 | March, 4 s behind | 168 | 261 |
 
-So a plain view costs a third to a half less, and a nearest K has gained little or nothing. The late march may have lost, or that may be noise. The gain in a real gateway on a quiet machine has not been measured.
+One more pair ran at the same time on that core, each evicting the other's cache. It gave 62 and 57 in the country, 264 and 144 in the field, 66 and 61 in the town, 107 and 104 on the march, 322 and 266 in the battle, and 222 and 265 on the march 4 s behind.
+
+So the field costs about 45% less, the country 10 to 50% less, and the battle 15 to 30% less. The town and the march have gained nothing.
+**A marcher that catches up costs more,** by a fifth or over. The likely cause is that its small view now tests every change of its zones.
+
+A real gateway ran a fifth of `capacity.toml`, 9,600 players, once with each build on the same busy machine. Both runs saturated it and broke no promise. The later build also has a cheaper path for calls and another rule for refusing them, so the gain is not the engine's alone.
+No run has been made on a quiet machine.
+
+| Commit | Frames a second | Changes delivered a second | Calls refused | View p99, ms |
+|---|--:|--:|--:|--:|
+| `32adee39` | 16,800 | 646,000 | 32% | 866 |
+| `f657c633` | 64,100 | 969,000 | 0.2% | 512 |
 
 ## What was built
 
@@ -39,6 +50,7 @@ Whenever the one pass meets something that it does not cover, the query gets its
 ## What is left
 
 - A nearest K always gets a walk. In the battle its band takes about 9,000 instructions a frame.
+- A filtered nearest K with fewer than K matches searches its whole circle at each step, as the marshals of `three_armies.toml` do.
 - A small view tests every change of its zones. On the march, a block's stripes could rule out most groups of eight.
 - A stream's hot state is still some 40 lines with its handles, and each stream picks its own cut.
 - A section is still copied three times before it reaches a link's buffer, and short forms are still a second pass.
