@@ -21,6 +21,8 @@ pub struct Sender {
     packet: Vec<u8>,
     packet_cost: Cost,
     recent_ops: RecentOps,
+    /// The route of the last records in that packet, if those are not frames, and how many they are.
+    last_run: Option<(Route, u32)>,
     sequence: u64,
     checks: u64,
     /// The packets that cost anything and have not been acknowledged, by sequence number, each with the checks before it.
@@ -73,6 +75,7 @@ impl Sender {
             packet: Vec::new(),
             packet_cost: Cost::default(),
             recent_ops: RecentOps::default(),
+            last_run: None,
             sequence: 0,
             checks: 0,
             unacknowledged: VecDeque::new(),
@@ -168,6 +171,11 @@ impl Sender {
         }
         records::put_frame(route, &frame, bytes, &mut self.recent_ops, &mut self.packet);
         self.charge(Cost { frame_units: units(bytes), ..Cost::default() });
+        // Answers that share a frame's write must not fill their window. The later the frames are, the more each has.
+        if let Some((_, count)) = self.last_run.take().filter(|(last, _)| *last == route) {
+            self.packet_cost.units -= count;
+            self.in_flight.units -= count;
+        }
     }
 
     fn send_or_queue(&mut self, route: Route, record: &impl Record, must_wait: bool) {
@@ -175,6 +183,8 @@ impl Sender {
         self.send_control(record);
         let bytes = self.packet.len() - start;
         if !must_wait && bytes <= self.limits.chunk_bytes && !self.is_queued(route) {
+            let earlier = self.last_run.filter(|(last, _)| *last == route).map_or(0, |(_, count)| count);
+            self.last_run = Some((route, earlier + 1));
             return self.charge(Cost { units: units(bytes), ..Cost::default() });
         }
         // Whichever is shorter is copied: the record, or the packet before it.
@@ -286,6 +296,7 @@ impl Sender {
     pub fn take_packet(&mut self, channel: ChannelId, receiver: &Receiver) -> Packet {
         self.sequence += 1;
         self.recent_ops.clear();
+        self.last_run = None;
         let cost = std::mem::take(&mut self.packet_cost);
         let has_cost = cost.frame_units + cost.units + cost.chunks > 0;
         self.unacknowledged.extend(has_cost.then_some((self.sequence, self.checks, cost)));

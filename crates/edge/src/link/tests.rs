@@ -121,6 +121,22 @@ fn an_edge_that_has_fallen_behind_gets_each_clients_answers_in_runs_and_a_light_
 }
 
 #[test]
+fn answers_that_go_with_a_frame_leave_their_window_open() {
+    let mut pair = Pair::new(8);
+    let answer = |pair: &mut Pair, slot| {
+        let answer = ServerMessage::Answer { number: 1, answer: zonedb_protocol::Answer::Unknown };
+        pair.gateway.sender.send_in_turn(route(slot), &Down::Message(route(slot), answer));
+        pair.gateway.sender.is_queued(route(slot))
+    };
+    for slot in 0..8 {
+        assert!((0..3).all(|_| !answer(&mut pair, slot)));
+        pair.send(slot, frame(Bytes::new()));
+    }
+    assert_eq!((8..20).find(|slot| answer(&mut pair, *slot)), Some(16), "lone answers still fill it");
+    assert_eq!(pair.round_trip().1.len(), 8);
+}
+
+#[test]
 fn only_a_client_that_exceeds_its_share_of_a_full_window_is_backed_up() {
     let mut pair = Pair::new(8);
     let record = |slot| Down::Message(route(slot), ServerMessage::Frame(Frame::default()));

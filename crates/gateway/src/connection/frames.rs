@@ -16,6 +16,9 @@ use zonedb_views::{Mirrors, Want};
 /// Turns come at least this often, so an empty frame goes out this much early.
 const HEARTBEAT_MARGIN: Duration = Duration::from_millis(120);
 const UPKEEP_EVERY: Duration = Duration::from_millis(400);
+/// Answers that wait for a frame go on waiting while its edge is full, until this long after the last frame. If they went
+/// alone, the edge would have as many writes as before, and postponing frames would never relieve it.
+const POSTPONED_ANSWERS_WAIT: Duration = Duration::from_millis(200);
 const STALLED_AFTER: Duration = Duration::from_millis(1000);
 /// A client that has seen more of a healthy shard than this gateway can get in this time is sent elsewhere.
 const BEHIND_AFTER: Duration = Duration::from_secs(10);
@@ -137,7 +140,6 @@ impl Connection {
 
     /// Makes a live frame, unless the connection belongs in a queue. A frame that takes longer is finished from there.
     fn take_short_turn(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
-        self.tell_answers(cx);
         self.keep_house(cx, services)?;
         if (self.standing.is_heavy || self.stream.is_starting()) && !self.is_blocked {
             self.wants_turn |= !self.stream.is_current(&services.feeds);
@@ -147,6 +149,9 @@ impl Connection {
         }
         if !self.wants_turn {
             self.serve(cx, services, cx.scheduler.budget(cx.now, &self.standing, &cx.config))?;
+        }
+        if !self.is_postponed || cx.now - self.pace.beat > POSTPONED_ANSWERS_WAIT {
+            self.tell_answers(cx);
         }
         self.note_whether_served(cx, &services.feeds);
         Ok(())
