@@ -297,3 +297,24 @@ fn an_edge_s_inquiry_outlasts_an_outage_and_holds_up_no_other_call() {
     );
     assert!(has_commit(&rig.pass(Duration::from_secs(1), |_| Ok(first_answer()))));
 }
+
+/// A write for them would cost the edge as much as the frame that it has no room for.
+#[test]
+fn waiting_answers_do_not_go_alone_to_a_full_edge_until_they_are_overdue() {
+    for has_room_again in [true, false] {
+        let mut rig = Rig::new(Schema::default(), |config| config.limits.all_unanswered_bytes = 0);
+        let (id, edge) = (rig.connect(1, None), crate::rig::EDGE);
+        let answers = |rig: &mut Rig, millis| {
+            let told = rig.pass(Duration::from_millis(millis), |_| unreachable!());
+            told.iter().filter(|message| matches!(message, ServerMessage::Answer { .. })).count()
+        };
+        answers(&mut rig, 10);
+        rig.gateway.on_edge_input(rig.now, zonedb_edge::Input::Congested(edge, true));
+        let (name, args) = ("join".into(), Cells::default());
+        let call = Call { number: 1, name, args, settled_below: 1, born: Timestamp(0) };
+        rig.gateway.on_client(rig.now, id, ClientMessage::Call(call));
+        assert_eq!(answers(&mut rig, 150), 0);
+        rig.gateway.on_edge_input(rig.now, zonedb_edge::Input::Congested(edge, !has_room_again));
+        assert_eq!(answers(&mut rig, if has_room_again { 10 } else { 170 }), 1);
+    }
+}
