@@ -118,9 +118,6 @@ impl Clients {
             Input::Hello(id, address, hello) => {
                 self.core.on_worked(HANDSHAKE_COST);
                 self.storm.on_hello(now, self.sockets.handshakes());
-                if hello.token.is_some() {
-                    self.storm.on_resume(now);
-                }
                 let client = Client { address, always_needs_schema: self.sockets.speaks_json(id) };
                 self.core.on_connect(now, id, client, *hello);
             }
