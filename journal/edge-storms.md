@@ -3,7 +3,7 @@
 **Problem.** 50,000 clients took 11 s to resume over TLS, and `storm_tls.toml` allows 3. Two thirds of an edge's core went on frames for those who were back, and two sockets in three were wasted by racing.
 An edge that had been restarted stayed empty.
 
-All runs below had 11,100 clients on two edge cores, on a machine whose load was 80 to 110. They show where time goes, and nothing about the bound. **`storm_tls.toml` has not been run at full size with these changes.**
+All runs below had 11,100 clients on two edge cores, on a machine whose load was 80 to 110. They show where time goes, and nothing about the bound. [The runs at full size](#at-full-size) came later.
 
 ## Slowing the frames
 
@@ -43,3 +43,18 @@ That edge was overloaded, so few of its clients were without an unanswered call,
 An edge was kept busy with pings while 400 TypeScript clients, some of them guests, made about 24,000 calls, and five in C# watched. It moved 130 clients, and no library reported anything.
 In two more runs the other edge was killed or paused once the moves had begun. Its clients came back, and the moves stopped at 34. Every call ran once in all three, and the slowest took 1.04 s.
 The cluster test `edges::rebalancing` now repeats the first run with Rust clients.
+
+## At full size
+
+`storm_tls.toml` ran three times by turns on 32 cores, before the engine read changes in place. **It misses five of its nine bounds, and three runs of the six broke L1.** Two of those broke S5 too, since the clients never caught up.
+
+| | Exit | Resume p50, s | Slowest resume, s | Calls that failed | View p99 from 18 to 27 s, in s |
+|---|---|---|---|---|---|
+| `9030ddac` | 3, 1, 1 | 3.5, 3.1, 2.8 | unfinished, 31, 23 | 23%, 21%, 14% | 3.3, 1.7, 1.0 |
+| Newcomers stay paused while resumes are estimated to queue | 3, 1, 3 | 3.4, 3.2, 3.1 | unfinished, 28, unfinished | 28%, 21%, 24% | 8.2, 6.5, 7.3 |
+
+**Handshakes are not the main limit.** The nine edges were 57% busy, and the four gateways were saturated throughout. Clients dialled 1.3 to 1.5 sockets for each resume, and gave no connection up as silent.
+In a smaller run on a starved host, an edge finished 4,600 handshakes in 3.5 s, and the slowest resume took 11 s. `Window::fill` was a fifth of that gateway.
+
+We expected a longer pause to leave the gateways more time for those who were behind. It lost, and was removed: see the commit "Count a backlog of resumes as a storm".
+Our guess is that a paused client gets its frame outside its lane, where it shares nothing. If so, the pause during handshakes costs the gateways time too, and should be tried without.

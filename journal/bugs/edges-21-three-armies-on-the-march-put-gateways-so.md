@@ -56,3 +56,5 @@ The bug stays open, because `three_armies.toml` has not been run with that, and 
 
 A gateway now refuses calls by how late its streams are ([gateway-scheduler.md](../gateway-scheduler.md)). `a_flood_is_refused_before_streams_fall_behind_and_leaves_no_trace` and `zonedb-sim --focus overload` test that.
 The bug stays open until `three_armies.toml` has passed: 4,200 marchers on a gateway that got 0.56 of a core still broke L1.
+
+`storm_tls.toml` [saturated its gateways and broke L1 and S5](../edge-storms.md#at-full-size) in one of three runs at `9030ddac`.
