@@ -41,6 +41,8 @@ These are single runs of the whole `three_armies.toml` on 32 cores. The first ro
 |---|--:|--:|--:|--:|--:|---|--:|
 | One call for each frame | 34% | 12,411 | 9,771 | 14.7 | 60,504 | Broken | 79% |
 | Answers and hand-overs do not wait for a late turn. Costs count while calls are refused, up to twice the usual | 29% | 1,607 | 6,653 | 7.0 | 101,315 | Broken | 77% |
+| Costs count as before. Clients that starve in the queue have turns in the sweep (kept) | 38% | 608 | 6,174 | 23.7 | 79,369 | Broken for marshals | Not run |
+| The same, but a frame is very late after 0.3 s | 38% | 752 | 5,813 | 24.8 | 71,397 | Broken for marshals | Not run |
 
 In the second, thousands of clients were handed over while they were behind, and stayed in their next gateway's queue for up to 46 s. Prompt clients kept most of that thread and went on calling.
 So did those who had just changed their queries, since a client that waited for a snapshot never counted as late. Now it does if its other queries are behind, and a client that has been queued for a second has turns in the sweep too.
@@ -54,6 +56,13 @@ Socket writes took 45% of the core, and the core's own work 41%. The tick stays 
 
 Answers that waited for a frame saved about 800 of 35,000 writes a second there, and made the p99 of acknowledgements 43 ms. Now only the answers of players who call often wait, for whom that saves most packets.
 Those also had a deadline, after which they went alone. So a gateway of an action game that was a little late sent more packets than a prompt one. The deadlines are gone.
+
+## What is left
+
+- In the last two runs, every change that was never shown was owed to one of the 100 marshals. Their filtered views are 960 m wide, so they probably count as heavy, and refusing their calls cannot make their frames cheap.
+- Rounds are not bounded by time. Two gateways of ten still had rounds of over 20 s, during which most of their clients were served from the queue. Their frames took five to seven times the work that was counted, and a late turn may count 3 ms.
+- Regions go by counts of clients. One gateway refused no call while others refused 74%.
+- No whole run of `world.toml`, `action.toml` or `capacity.toml` was made with these rules.
 
 ## What failed
 

@@ -58,3 +58,7 @@ A gateway now refuses calls by how late its streams are ([gateway-scheduler.md](
 The bug stays open until `three_armies.toml` has passed: 4,200 marchers on a gateway that got 0.56 of a core still broke L1.
 
 `storm_tls.toml` [saturated its gateways and broke L1 and S5](../edge-storms.md#at-full-size) in one of three runs at `9030ddac`.
+
+## Since one call for each frame
+
+Refusals now come promptly, and a late gateway no longer gathers a marching crowd ([late-gateways.md](../late-gateways.md)). `three_armies.toml` still breaks L1 and S5 for its marshals, and has 38% of its calls refused.
