@@ -11,6 +11,8 @@
 use super::player::{Player, Request};
 use super::relay::{Hold, Relays};
 use super::{Cluster, GOLD, PATIENCE, Shape, eventually, node_id};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Mutex};
@@ -354,7 +356,7 @@ pub fn say(bytes: usize, ttl_seconds: f64) -> Request {
 /// Bytes that do not compress, so a snapshot of them is as long on the wire.
 pub fn noise(bytes: usize) -> Value {
     let mut noise = vec![0u8; bytes];
-    rand::fill(&mut noise[..]);
+    SmallRng::seed_from_u64(zonedb_net::random()).fill(&mut noise[..]);
     Value::Bytes(noise)
 }
 
