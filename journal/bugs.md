@@ -461,6 +461,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [calls-2100](bugs/calls-2100-writes-in-place-keep-a-row-walking.md) | Calls that only write in place kept a row walking, and so held off its timers | fixed |
 | [calls-1981](bugs/calls-1981-messages-to-itself-hold-off-timers.md) | A row that moves by messages to itself fires none of its timers until it stops | partly fixed |
 | [calls-2481](bugs/calls-2481-walker-still-fires-no-timer.md) | A row that moves by messages to itself could still fire none of its own timers | partly fixed |
+| [calls-2900](bugs/calls-2900-slow-hops-use-up-a-calls-time.md) | A call is refused while slow shards are still leading it to its row | open |
 | [calls-2482](bugs/calls-2482-timer-starves-messages.md) | On slow disks, a timer that gave its row away held off that row's messages | fixed |
 | [checks-1241](bugs/checks-1241-deposed-twin-counts-as-leader.md) | The simulator took a deposed twin for a leader while its group was between two others | fixed |
 | [replication-1260](bugs/replication-1260-a-directory-behind-its-nodes-map.md) | A directory that has lost commits makes changes that no node takes | fixed |

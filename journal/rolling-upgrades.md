@@ -65,4 +65,20 @@ At a load of 130 on 22 cores, one run in ten had 7 calls refused for overload, t
 | 10 runs at once on nine idle cores, after | 0 | 0 | 0 |
 
 The first two rows were not taken by turns, so they do not show that the change is innocent of the other two columns. At a load of up to 245, four of ten ordinary runs failed too.
-Those failures were not traced. Starved servers that miss a call's 1.5 s or a stopping gateway's grace would explain them. So "no failed call" is shown only for servers that get a processor.
+A trace found no race in the restart: slow attempts use up a call's 1.5 s ([calls-2900](bugs/calls-2900-slow-hops-use-up-a-calls-time.md)).
+
+## Review
+
+These were run on three nodes and a gateway under four players' calls. Each player's last confirmed step was there afterwards, and each server of the wrong release exited with the reason.
+
+| Scene | Result |
+|---|---|
+| A node is killed and goes back 0.2, 0.8 and 1.3 s after `finalize` starts | Twice `finalize` failed and named the node. The third time it had ended, and the folder's mark stopped the node |
+| All nodes are killed once a folder is marked, and started with the old release | All refused their folders, and the new release opened them |
+| A node can write no file during `finalize`, by a limit of 0 on file sizes | It exited with its folder unmarked, and later rejoined. A disk that is really full was not tried |
+| That node starts with the old release: with live seeds, with a dead seed, and before all its peers | It stopped before opening the folder in the first case, and on meeting a peer in the others |
+| An old backup agent is frozen through `finalize` | `finalize` passed after 10 s. The agent exited on waking, and the old release still verified its backup |
+| Restores of moments before and after `finalize`, and from folders, across the three rehearsed releases | As documented |
+| A cluster of `23e19fe7` is killed, started with this release, rolled to the next and finalized | Its folders opened, and its backups from before and after were restored |
+
+The backlog's new rule still refuses a flood, after about 30 ms of the thread's own time. On a starved node that is a long wait, so some calls that would have been refused for overload are refused as unavailable instead.

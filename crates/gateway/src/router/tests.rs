@@ -294,3 +294,23 @@ fn a_row_that_keeps_leaving_is_chased_until_a_request_has_got_ahead_of_it() {
     assert_eq!(chases, [false, false, false, true, true, true, true, true, false]);
     assert_eq!(pauses, [false, false, false, false, false, false, true, false, true]);
 }
+
+/// Bug calls-2900. Each answer leads on to the row, so no shard has stopped.
+#[test]
+#[should_panic(expected = "it was refused")]
+fn a_request_that_slow_shards_keep_leading_on_is_not_refused() {
+    let (mut cx, mut router) = one_request();
+    for hop in 1..=5 {
+        let ticket = cx.effects.0.drain(..).find_map(|effect| match effect {
+            Effect::Send(_, Message::Request(request)) => Some(request.ticket),
+            _ => None,
+        });
+        cx.now = cx.now + Duration::from_millis(400);
+        let shard = ShardId((hop % router.grid.zone_count()) as u16);
+        let decline = Decline::Elsewhere { shard, awaiting: None };
+        router.on_reply(&mut cx, Reply::new(ticket.unwrap(), Err(decline)));
+        assert!(router.next_finished().is_none(), "it was refused after {hop} hops");
+        cx.now = cx.now + LONGEST_PAUSE;
+        router.poll(&mut cx);
+    }
+}
