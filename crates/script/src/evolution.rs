@@ -5,8 +5,9 @@
 
 use crate::declare::{Declared, FIELDS_LIMIT};
 use crate::migrate::absent;
+use std::cell::LazyCell;
 use zonedb_model::schema::{Evolution, Extension, Field, Migration, Revision, Schema, Table};
-use zonedb_model::{Cells, ColumnId, ColumnSet};
+use zonedb_model::{Cells, ColumnId, ColumnSet, TableId};
 
 /// Checks the names and former names of a game's tables, or of a table's columns.
 ///
@@ -96,6 +97,59 @@ pub(crate) fn record(declared: &mut Declared, previous: &Schema, drops: &[String
         schema.extensions.extend((evolution != unchanged).then(|| Extension::Evolution(evolution.into())));
     }
     Ok(())
+}
+
+/// Refuses a game that seems to count on a migration which has already run, as one that was rolled back does.
+///
+/// Either it makes a change to the columns that came with that migration, or it brings the migration back in place of
+/// another. `exported_before` gives the migrations of the previous game.
+pub(crate) fn check_spent_migrations(
+    declared: &Declared,
+    previous: &Schema,
+    exported_before: impl FnOnce() -> Vec<(TableId, String)>,
+) -> Result<(), String> {
+    let exported_before = LazyCell::new(exported_before);
+    for past in previous.evolutions() {
+        let id = past.table;
+        let Some((old, new)) = previous.table(id).zip(declared.schema.table(id)) else { continue };
+        let next = declared.schema.evolution(id).and_then(|it| it.revisions.get(past.revisions.len()));
+        let is_migrated = next.is_some_and(|revision| revision.migration.is_some());
+        let changes = if is_migrated { Vec::new() } else { column_changes(&old.columns, &new.columns, next) };
+        let spent = || past.revisions.iter().filter_map(|it| Some((it.migration.as_ref()?, it)));
+        let is_exported = |it: &Migration| declared.migrations.contains_key(&(id, it.name.clone()));
+        let was_exported = |it: &Migration| exported_before.contains(&(id, it.name.clone()));
+        let is_counted_on = |it: &Migration, revision| {
+            column_changes(&it.before, &it.after, Some(revision))
+                .iter()
+                .any(|change| changes.contains(change))
+                || !was_exported(it) && spent().any(|(other, _)| was_exported(other) && !is_exported(other))
+        };
+        if let Some((Migration { name, .. }, _)) =
+            spent().find(|&(it, revision)| is_exported(it) && is_counted_on(it, revision))
+        {
+            return Err(format!(
+                "the migration `{name}` has run in an earlier publish, and would not run for this change to `{}`: give \
+                 it a new name to run it again, or remove it",
+                new.name
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// The names of the columns that a publish adds (`true`) and discards. A retyped column is among both.
+fn column_changes<'a>(
+    before: &'a [Field],
+    after: &'a [Field],
+    revision: Option<&Revision>,
+) -> Vec<(&'a str, bool)> {
+    let reset = revision.map(|it| it.resets.view().columns()).unwrap_or_default();
+    let kept = ColumnSet::from_iter(before.iter().map(|column| column.id)) & !reset;
+    let columns = after.iter().map(|it| (it, true)).chain(before.iter().map(|it| (it, false)));
+    columns
+        .filter(|(it, _)| !kept.contains(it.id))
+        .map(|(it, is_added)| (it.name.as_str(), is_added))
+        .collect()
 }
 
 /// For a game that is being loaded: puts back what [`record`] wrote into its `stored` schema.

@@ -95,6 +95,9 @@ pub fn compile_dropping(
         rounding::keep_column_defaults(&mut declared, &previous.schema);
     }
     evolution::record(&mut declared, &previous.schema, drops)?;
+    evolution::check_spent_migrations(&declared, &previous.schema, || {
+        examine(previous).map(|old| old.migrations.into_keys().collect()).unwrap_or_default()
+    })?;
     may_follow(&previous.schema, &declared.schema)?;
     soundness::check(&declared, &previous.schema)?;
     introduce_handlers(&mut declared, previous);

@@ -75,6 +75,32 @@ fn a_migration_that_comes_with_its_table_never_runs() {
 }
 
 #[test]
+fn a_game_that_was_rolled_back_cannot_count_on_its_spent_migration() {
+    let [fix, undo, again] =
+        ["fix", "undo", "again"].map(|name| format!("export const {name} = migrate(pet, () => ({{}}));"));
+    let [a, b, text] = ["a: t.u8().default(0),", "b: t.u8().default(0),", "a: t.string().default(''),"];
+    let both = &*format!("{a}{b}");
+    for (forward, drops, back, drops_back) in [
+        (b, &["pet.a"][..], pet(a), &["pet.b"][..]),
+        (b, &["pet.a"], pet(both) + &fix + &undo, &[]),
+        (both, &[], pet(a), &["pet.b"]),
+        (text, &[], pet(a) + &fix + &undo, &[]),
+        (a, &[], pet(a) + &undo, &[]),
+    ] {
+        let first = publish(&pet(a), None, &[]).unwrap();
+        let second = publish(&(pet(forward) + &fix), Some(&first), drops).unwrap();
+        publish(&(pet(&format!("{forward} c: t.u8().optional()")) + &fix), Some(&second), &[]).unwrap();
+        let tidied = publish(&pet(forward), Some(&second), &[]).unwrap();
+        publish(&(pet(forward) + &fix), Some(&tidied), &[]).unwrap();
+
+        let third = publish(&back, Some(&second), drops_back).unwrap();
+        let why = if forward == text { "a new migrate(pet" } else { "`fix` has run" };
+        assert_says(publish(&(pet(forward) + &fix), Some(&third), drops), &[why]);
+        publish(&(pet(forward) + &again), Some(&third), drops).unwrap();
+    }
+}
+
+#[test]
 fn what_would_lose_or_confuse_values_is_refused() {
     let others = "export const bark = event({ at: t.position(), loud: t.u8() }); export const kind = shared({ id: t.key() });";
     let old = publish(&(pet("at: t.position(), a: t.u8(), b: t.u8()") + others), None, &[]).unwrap();
