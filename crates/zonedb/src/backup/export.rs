@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use zonedb_backup::{Inspection, MemoryStore, Restored, Resumption, Settings, Store, show_time};
 use zonedb_model::minting::Source;
-use zonedb_model::schema::{Field, Schema, Table};
-use zonedb_model::{ColumnSet, Row, ShardId};
+use zonedb_model::schema::{Field, Revision, Schema, Table};
+use zonedb_model::{Cells, ColumnSet, Row, ShardId};
 use zonedb_protocol::json::{field_value_to_json, row_to_json};
 use zonedb_server::access::Access;
 use zonedb_server::node::RUN_LIMIT;
@@ -163,15 +163,26 @@ fn migrate(restored: &Restored, table: &Table, rows: &mut Vec<Row>) -> Result<Ve
             true
         }
         Err(error) => {
-            let first = evolution.due(&row.cells).iter().find_map(|revision| revision.migration.as_ref());
-            let member =
-                |it: &Field| (it.name.clone(), field_value_to_json(schema, it, &it.read(&row.cells)));
-            let old: Json = first.map_or(&table.columns, |it| &it.before).iter().map(member).collect();
+            let (columns, cells) =
+                before_migration(&table.columns, evolution.due(&row.cells), row.cells.clone());
+            let member = |it: &Field| (it.name.clone(), field_value_to_json(schema, it, &it.read(&cells)));
+            let old: Json = columns.iter().map(member).collect();
             failures.push(json!({ "table": table.name, "key": row.id.key(), "was": old, "error": error }));
             false
         }
     });
     Ok(failures)
+}
+
+/// A row's columns and cells as the first migration that is `due` is given them.
+fn before_migration<'a>(present: &'a [Field], due: &'a [Revision], mut cells: Cells) -> (&'a [Field], Cells) {
+    for revision in due {
+        if let Some(migration) = &revision.migration {
+            return (&migration.before, cells);
+        }
+        cells = revision.reset(&cells);
+    }
+    (present, cells)
 }
 
 /// A table may be exported under any name, so what a path gives a meaning to is escaped as in a URL.
@@ -209,4 +220,21 @@ fn write_file(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Resul
     write(&mut out)?;
     out.into_inner()?.sync_all()?;
     fs::rename(unfinished, path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zonedb_model::schema::Migration;
+    use zonedb_model::{ColumnId, Value};
+
+    #[test]
+    fn a_failed_row_lacks_just_the_values_that_were_dropped_before_its_migration() {
+        let (name, key_name, before, after, retyped) = Default::default();
+        let migration = Migration { name, key_name, before, after, retyped };
+        let due = [(0, None), (1, Some(migration))]
+            .map(|(id, migration)| Revision { resets: Cells::new([(ColumnId(id), Value::Null)]), migration });
+        let (_, cells) = before_migration(&[], &due, Cells::numbered([Value::Int(5), Value::Int(6)]));
+        assert_eq!(cells, Cells::numbered([Value::Null, Value::Int(6)]));
+    }
 }
