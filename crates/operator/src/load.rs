@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, Ask, Load, Outcome};
-use zonedb_model::{Key, NewRow, NodeId, Place, RowId, ShardId, Value, schema};
+use zonedb_model::{Key, NewRow, NodeId, Place, RowId, ShardId, Value};
 
 /// A load is one transaction, and its writer runs no call meanwhile.
 const LOAD_ROWS_MAX: usize = 1000;
@@ -166,7 +166,7 @@ fn route(
     if map.game.schema.is_shared(table.id) {
         return Err(format!("`{}` is a shared table: set its rows with `zonedb share`", table.name));
     }
-    schema::check(&table.columns, &row.cells)?;
+    map.game.schema.check_row(table, &row.cells)?;
     if row.key.is_some_and(|key| key.0 >= Key::LOADED_LIMIT) {
         return Err("its key is too large".into());
     }

@@ -47,11 +47,20 @@ pub enum Tailed {
 }
 
 pub struct Tail {
-    reads: mpsc::Receiver<Result<Vec<Tailed>>>,
+    reads: mpsc::Receiver<Result<Read>>,
     ready: std::vec::IntoIter<Tailed>,
+    game_version: u64,
 }
 
+/// What one read of the network gave, and the latest game that may have written any of it.
+type Read = (Vec<Tailed>, u64);
+
 impl Tail {
+    /// The latest game that may have written what it has given. An earlier game's schema may misname those cells.
+    pub fn game_version(&self) -> u64 {
+        self.game_version
+    }
+
     /// It fails if a position has been trimmed on every replica, or every replica refuses the admin token, and then it
     /// has ended. It is safe to cancel.
     pub async fn next(&mut self) -> Result<Tailed> {
@@ -60,7 +69,8 @@ impl Tail {
                 return Ok(tailed);
             }
             let ended = || Err(Error::Failed("the tail has ended".into()));
-            self.ready = self.reads.recv().await.unwrap_or_else(ended)?.into_iter();
+            let (ready, game_version) = self.reads.recv().await.unwrap_or_else(ended)?;
+            (self.ready, self.game_version) = (ready.into_iter(), game_version);
         }
     }
 }
@@ -77,7 +87,7 @@ impl Operator {
                 () = out.closed() => {}
             }
         });
-        Tail { reads, ready: Vec::new().into_iter() }
+        Tail { reads, ready: Vec::new().into_iter(), game_version: 0 }
     }
 }
 
@@ -104,6 +114,7 @@ struct Task {
     /// The nodes that have refused the admin token, and have said nothing since.
     refusing: BTreeSet<Peer>,
     ready: Vec<Tailed>,
+    game_version: u64,
     luck: usize,
 }
 
@@ -124,11 +135,12 @@ impl Task {
             has_closed: true,
             refusing: BTreeSet::new(),
             ready: Vec::new(),
+            game_version: 0,
             luck: zonedb_net::random() as usize,
         })
     }
 
-    async fn run(mut self, out: &mpsc::Sender<Result<Vec<Tailed>>>) -> Result<()> {
+    async fn run(mut self, out: &mpsc::Sender<Result<Read>>) -> Result<()> {
         let (mut events, mut next_renewal) = (Vec::new(), Instant::now() + RENEW_EVERY);
         let mut turns = tokio::time::interval(RETRY_AFTER);
         turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -139,7 +151,7 @@ impl Task {
             }
             let taken = events.drain(..).try_for_each(|event| self.on_event(event));
             if !self.ready.is_empty() {
-                _ = out.send(Ok(std::mem::take(&mut self.ready))).await;
+                _ = out.send(Ok((std::mem::take(&mut self.ready), self.game_version))).await;
             }
             taken?;
             if let Some(why) = self.net.unsupported().get() {
@@ -272,10 +284,12 @@ impl Task {
 
     fn on_feed_event(&mut self, event: FeedEvent) -> Result<()> {
         match event {
-            FeedEvent::Batch { feed, batch, .. } => {
+            FeedEvent::Batch { feed, batch, game_version } => {
+                self.game_version = self.game_version.max(game_version);
                 self.advance(feed, |cursor| cursor.on_batch(feed.shard, batch))
             }
-            FeedEvent::Part { feed, index, part, .. } => {
+            FeedEvent::Part { feed, index, part, game_version } => {
+                self.game_version = self.game_version.max(game_version);
                 self.advance(feed, |cursor| cursor.on_part(feed.shard, index, part))
             }
             FeedEvent::Sent(ends) => {

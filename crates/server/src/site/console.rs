@@ -92,6 +92,9 @@ async fn rows(State(console): State<Arc<Console>>, Path((shard, table)): Path<(S
     let Some(Tailed::FeedSnapshot { mut rows, outline, .. }) = first else {
         return Err(unavailable("no replica of this zone answers"));
     };
+    if map.game_version < tail.game_version() {
+        return Err(unavailable("a new game is being published"));
+    }
     rows.retain(|row| row.id.table() == table.id);
     rows.sort_unstable_by_key(|row| row.id);
     let shown = rows.iter().take(ROWS_SHOWN).map(|row| {

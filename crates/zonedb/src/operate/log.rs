@@ -11,9 +11,9 @@ use zonedb_operator::{Error, TailFrom, Tailed};
 use zonedb_script::Signatures;
 use zonedb_server::access::Access;
 
-/// The game is fetched again after this time, whether or not a name is lacking.
+/// The game is fetched again after this time, whether or not a later one has written anything.
 const SCHEMA_STALE_AFTER: Duration = Duration::from_secs(1);
-/// A table, column or parameter that has no name yet is waited for, since the nodes that are asked may not have heard of it.
+/// The game that wrote a transaction is waited for, since the nodes that are asked may not have heard of it.
 const NAMES_WITHIN: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(20);
 
@@ -85,9 +85,9 @@ async fn print(args: Args) -> Result<()> {
     }
 
     let mut tail = open(&afters);
-    let (mut game, mut looked) = (status.map.game.clone(), Instant::now());
-    let mut signatures = Signatures::of(&game);
-    let mut has_given_up = false;
+    let (mut map, mut looked) = (status.map.clone(), Instant::now());
+    let mut signatures = Signatures::of(&map.game);
+    let (mut has_given_up, no_names) = (false, Schema::default());
     let mut out = std::io::BufWriter::new(std::io::stdout().lock());
     while args.follow || !ends.is_empty() {
         let tailed = match tail.next().await {
@@ -105,26 +105,23 @@ async fn print(args: Args) -> Result<()> {
             }
             tailed => tailed?,
         };
-        let lacks_names = |schema: &Schema, signatures: &Signatures| match &tailed {
-            Tailed::Batch { batch, .. } => !log_json::can_name(schema, signatures, batch),
-            _ => false,
-        };
         if looked.elapsed() > SCHEMA_STALE_AFTER {
-            (game, looked) = (operator.map().await.map_or(game, |map| map.game.clone()), Instant::now());
-            signatures = Signatures::of(&game);
+            (map, looked) = (operator.map().await.unwrap_or(map), Instant::now());
+            signatures = Signatures::of(&map.game);
         }
-        while !has_given_up && lacks_names(&game.schema, &signatures) {
+        while !has_given_up && map.game_version < tail.game_version() {
             has_given_up = looked.elapsed() > NAMES_WITHIN;
             tokio::time::sleep(ASK_EVERY).await;
-            game = operator.map().await.map_or(game, |map| map.game.clone());
-            signatures = Signatures::of(&game);
+            map = operator.map().await.unwrap_or(map);
+            signatures = Signatures::of(&map.game);
         }
+        let schema = if map.game_version < tail.game_version() { &no_names } else { &map.game.schema };
         let (shard, reached, lines) = match tailed {
             Tailed::FeedSnapshot { shard, rows, outline } => {
-                (shard, outline.position, log_json::feed_snapshot(&game.schema, shard, &rows, &outline))
+                (shard, outline.position, log_json::feed_snapshot(schema, shard, &rows, &outline))
             }
             Tailed::Batch { shard, batch } => {
-                (shard, batch.last(), log_json::batch(&game.schema, &signatures, shard, &batch)?)
+                (shard, batch.last(), log_json::batch(schema, &signatures, shard, &batch)?)
             }
         };
         lines.iter().try_for_each(|line| writeln!(out, "{line}"))?;

@@ -60,40 +60,6 @@ pub fn batch(
     (batch.first.0..).zip(batch.txns().zip(batch.stories())).map(line).collect()
 }
 
-/// Whether a game has a name for every table and column that the batch writes, and for the arguments of every call
-/// that it committed. No later game lacks any.
-pub fn can_name(schema: &Schema, signatures: &Signatures, batch: &Batch) -> bool {
-    let names_arguments = |story: Story| match story.cause {
-        Cause::Call { name, args, outcome: Outcome::Committed(_) | Outcome::Pending, .. } => {
-            args.view().columns().iter().all(|id| signatures.call_param(&name, id).is_some())
-        }
-        _ => true,
-    };
-    batch.stories().flatten().all(names_arguments)
-        && batch.txns().flatten().flat_map(|txn| txn.changes).all(|change| {
-            let cells = match &change {
-                Change::Insert(row)
-                | Change::Delete(row)
-                | Change::Purge(row)
-                | Change::Arrive(row)
-                | Change::Emit(row) => &row.cells,
-                Change::Condemn(_) | Change::Expect(_) | Change::Complete(_) => &Cells::default(),
-                Change::Update { new, .. } => new,
-                Change::Depart { transit, .. } | Change::Release(transit) => &transit.row.cells,
-                Change::Tombstone(_) | Change::Give(_) | Change::Land(_) => return true,
-            };
-            let evolution = schema.evolution(change.row().table());
-            let is_former = |id| evolution.is_some_and(|it| it.is_dropped || it.used_ids().contains(id));
-            let has_all = |fields: &[Field]| {
-                let knows = |field: &Field, value: &_| !field.kind.is_compound() || field.admits(value);
-                cells.view().iter().all(|(id, value)| {
-                    is_former(id) || fields.iter().any(|it| it.id == id && knows(it, &value))
-                })
-            };
-            schema.table(change.row().table()).is_some_and(|table| has_all(&table.columns))
-        })
-}
-
 pub fn dead_letter(schema: &Schema, shard: ShardId, dead: &DeadLetter) -> Json {
     let message = row_message(schema, &dead.row_message);
     json!({ "shard": shard, "position": dead.position, "reason": dead.reason, "message": message })

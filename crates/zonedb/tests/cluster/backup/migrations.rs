@@ -2,9 +2,10 @@
 
 use super::games::rows;
 use super::{Store, backed_up_past, now, stderr_of_failure, stdout};
-use crate::harness::{Cluster, Shape, eventually, take_turn};
+use crate::harness::{ADMIN_TOKEN, Cluster, Shape, eventually, patiently, take_turn};
 use serde_json::{Value as Json, json};
-use std::process::Output;
+use std::process::{Output, Stdio};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use zonedb_model::{Key, ShardId};
 use zonedb_script::Sources;
 
@@ -133,4 +134,39 @@ async fn no_row_is_missed_or_migrated_twice_through_crossings_a_failover_and_a_r
     until_failed(&new, 4).await;
     stdout(publish(&new, corrected, &[]).await);
     assert_migrated_once(&new).await;
+}
+
+/// `full` has 63 columns, so each publish gives the dropped column's id to the new one. In `small` no column has the mark.
+#[tokio::test(flavor = "multi_thread")]
+async fn revised_tables_can_be_loaded_and_a_followed_log_names_their_columns() {
+    let source = |round: u64| {
+        format!(
+            r#"import {{ t, table }} from "zonedb";
+            const padding = Object.fromEntries(Array.from({{ length: 62 }}, (_, n) => [`c${{n}}`, t.u8().optional()]));
+            export const full = table({{ id: t.key(), v{round}: t.u8().default(0), ...padding }});
+            export const small = table({{ id: t.key(), v{round}: t.u8().default(0) }});"#
+        )
+    };
+    let game = Some(zonedb_script::compile(&Sources::single(&source(0)), None).unwrap());
+    let cluster = Cluster::start(Shape { game, ..Shape::default() }).await;
+    let mut follower = tokio::process::Command::from(crate::harness::zonedb())
+        .args(["log", "--follow", "--join", &cluster.join(), "--admin-token", ADMIN_TOKEN])
+        .stdout(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    for round in 1..=3 {
+        std::fs::write(cluster.folder().join("index.ts"), source(round)).unwrap();
+        stdout(cluster.cli(&["publish", "--drop", &format!("full.v{0},small.v{0}", round - 1)]).await);
+        let (column, file) = (format!("v{round}"), format!("{round}.jsonl"));
+        let row = |table| format!("{}\n", json!({ "table": table, "row": { "id": round, &column: 7 } }));
+        std::fs::write(cluster.folder().join(&file), ["full", "small"].map(row).concat()).unwrap();
+        stdout(cluster.cli(&["load", &file]).await);
+        let mut line = String::new();
+        while !line.contains(r#""kind":"load""#) {
+            line = patiently("a line", lines.next_line()).await.unwrap().unwrap();
+        }
+        assert_eq!(line.matches(&format!(r#""{column}":7"#)).count(), 2, "{line}");
+    }
 }
