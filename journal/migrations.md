@@ -57,3 +57,19 @@ On the shared disk they took 3.6 s at a p99 of 72 ms, and 19.0 s at 40 ms. Each 
 
 The runtime at first left marking to the shard. A row that it had migrated for an index came back from the search unmarked, and was migrated again for the same read. A unit test found that, and the
 simulator's game, which had only counted those rows, now inspects them too.
+
+## Review
+
+A second model tried the feature on real processes. Seven publishes in a row each reused a column id, while 150 rows and an owner of 6,000 crossed borders, two nodes were killed and one was paused.
+The logic, seven kinds of query, a resuming JSON client, the TypeScript client, exports and restores to moments in between showed no wrong value, also on a folder from 23e19fe7.
+Throwing and endless migrations under kills, waiting timers and messages, a `share` that races a publish, dropping a moving owner's table, and `zonedb dev` with the TypeScript and C# clients behaved as documented.
+
+| Found | Cause | Now |
+|---|---|---|
+| A game that was rolled back and published again dropped a column without running its migration | The world knew the name | The publish is refused. Running it again would be a guess, since going back to a game that still exports an old migration looks alike |
+| `zonedb load` refused every row of a revised table, unless a column carried the mark | The command checked rows without allowing for the mark, and `zonedb test` does not use that code | It uses the shards' check |
+| `zonedb log --follow` gave 460 of 8,814 values under a dropped column's name | It fetched the new game only when an id had no name | It goes by the game's version that each feed carries, and so does the console |
+| By reading: `unmigrated.ndjson` could show a dropped value under a reused id | Drops before the failing migration were not applied | They are |
+
+Three limits remain. A load that a revision interrupts cannot be resumed, because its digest covers the marks, and its two halves could mean different things. A row within a few bytes of 64 KiB has no room for
+a mark, and counts as failed until a migration shrinks it. A migration can take an owner past what it may own: one of 60 MB lost nothing, but its calls were refused while it crossed.
