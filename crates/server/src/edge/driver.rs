@@ -43,7 +43,9 @@ pub struct Hub {
 impl Hub {
     fn begin_shutdown(&mut self, workers: &mut Outboxes<Down>) {
         tracing::info!("sending clients elsewhere, and stopping");
-        self.listener.stop_accepting();
+        if let Err(error) = self.listener.stop_accepting() {
+            tracing::warn!("cannot accept the last clients: {error}");
+        }
         workers.broadcast(|| Down::Stop);
     }
 

@@ -10,15 +10,16 @@ use super::tls::{self, Certificate};
 use super::transport::listen;
 use anyhow::{Context, Result};
 use axum::Router;
+use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Poll;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::Notify;
 use tokio::time::sleep;
 use tokio_rustls::rustls::ServerConfig;
 
@@ -48,7 +49,9 @@ struct Shared {
     address: SocketAddr,
     url: String,
     opener: Opener,
-    stop: Notify,
+    /// It is `None` once the port is closed.
+    port: Mutex<Option<TcpListener>>,
+    runtime: &'static Runtime,
     accepted: AtomicU64,
     refused: AtomicU64,
     limited: AtomicU64,
@@ -65,7 +68,8 @@ impl Listener {
         ticket_secret: &[u8],
         routes: impl FnOnce(&str) -> Router,
     ) -> Result<(Self, Vec<Inlet>)> {
-        let _entered = start_threads(threads)?.enter();
+        let runtime = start_threads(threads)?;
+        let _entered = runtime.enter();
         let tls = start_tls(&args, ticket_secret)?;
         let wanted = args.address()?;
         let socket = listen(wanted, args.reuse_port).with_context(|| format!("cannot listen on {wanted}"))?;
@@ -88,9 +92,9 @@ impl Listener {
             connections_max,
         };
         let [accepted, refused, limited] = Default::default();
-        let shared =
-            Arc::new(Shared { address, url, opener, stop: Notify::new(), accepted, refused, limited });
-        tokio::spawn(shared.clone().accept(TcpListener::from_std(socket)?));
+        let port = Mutex::new(Some(TcpListener::from_std(socket)?));
+        let shared = Arc::new(Shared { address, url, opener, port, runtime, accepted, refused, limited });
+        tokio::spawn(shared.clone().accept());
         Ok((Self(shared), inlets))
     }
 
@@ -116,19 +120,29 @@ impl Listener {
 
     /// Closes the port, so that new connections are refused or go to another process that shares it.
     /// Connections that were already accepted still reach the workers.
-    pub fn stop_accepting(&self) {
-        self.0.stop.notify_one();
+    ///
+    /// The port is closed when this returns, so a client that is sent away afterwards cannot come back to it.
+    pub fn stop_accepting(&self) -> io::Result<()> {
+        let Some(port) = self.0.port().take() else { return Ok(()) };
+        let (port, _entered) = (port.into_std()?, self.0.runtime.enter());
+        // Closing the port would reset the connections that the kernel has already completed.
+        while let Ok((socket, peer)) = port.accept() {
+            socket.set_nonblocking(true)?;
+            tokio::spawn(self.0.clone().open(TcpStream::from_std(socket)?, peer));
+        }
+        Ok(())
     }
 }
 
 impl Shared {
-    async fn accept(self: Arc<Self>, port: TcpListener) -> io::Result<()> {
+    fn port(&self) -> MutexGuard<'_, Option<TcpListener>> {
+        self.port.lock().expect("no holder of this lock panics")
+    }
+
+    async fn accept(self: Arc<Self>) {
         loop {
-            let accepted = tokio::select! {
-                accepted = port.accept() => accepted,
-                () = self.stop.notified() => break,
-            };
-            match accepted {
+            match poll_fn(|cx| self.port().as_ref().map_or(Poll::Pending, |port| port.poll_accept(cx))).await
+            {
                 Ok((socket, peer)) => drop(tokio::spawn(self.clone().open(socket, peer))),
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 Err(error) => {
@@ -138,13 +152,6 @@ impl Shared {
                 }
             }
         }
-        // Closing the port would reset the connections that the kernel has already completed.
-        let port = port.into_std()?;
-        while let Ok((socket, peer)) = port.accept() {
-            socket.set_nonblocking(true)?;
-            tokio::spawn(self.clone().open(TcpStream::from_std(socket)?, peer));
-        }
-        Ok(())
     }
 
     async fn open(self: Arc<Self>, socket: TcpStream, peer: SocketAddr) {
