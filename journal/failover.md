@@ -51,3 +51,11 @@ We assumed that a mistaken election is always cheap. A test that sends a 36 MB e
 A peer that is heard again within 2 s of its last packet now gets a grace period on top of both timeouts. It is as long as the silence was, up to 500 ms, and lasts until there has been no
 false alarm for 30 s. A restart earns none. The price is that a node which dies within 30 s of a stall is replaced after up to 700 ms.
 We could not make the original test fail again. `repeated_stalls_cost_one_round_of_elections_and_a_calm_restores_quick_failover` holds the rule in simulated time.
+
+## A long run on a shared processor
+
+A run's limit is 250 ms of processor time, and the watchdog's was 500 ms by the wall. With an eighth of a core, an endless call took 2 s, so its writer was deposed before the rejection committed.
+The gateway then took the call to each new writer for 10 s, and it ended as unknown, in 3 of 100 runs of one test.
+
+The watchdog now also covers a turn that has had at most 500 ms of processor time and at least 4% of a core. A blocked loop still loses it after 500 ms, and so does a starved node whose turns need under 20 ms.
+A wall-clock limit on runs was rejected, because a paused machine would then reject good calls. The simulator does not model this rule.

@@ -45,6 +45,7 @@ pub use runtime::Observer;
 pub use signatures::Signatures;
 pub use sources::{Sources, read_text};
 pub use strip::to_javascript;
+pub use watchdog::clock_of_this_thread;
 
 use declare::Purpose;
 use engine::Engine;

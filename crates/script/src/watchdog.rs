@@ -106,7 +106,7 @@ impl Drop for Watchdog {
 
 /// A clock, for another thread to read, of the processor time that the calling thread has used.
 #[cfg(target_os = "linux")]
-fn clock_of_this_thread() -> impl FnMut() -> Duration + Send {
+pub fn clock_of_this_thread() -> impl FnMut() -> Duration + Send {
     let mut clock = 0;
     // SAFETY: the calling thread exists, and the pointer is to a local variable.
     assert_eq!(unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &raw mut clock) }, 0);
@@ -120,7 +120,7 @@ fn clock_of_this_thread() -> impl FnMut() -> Duration + Send {
 
 /// Other systems have no such clock in POSIX's form. Counting the watchdog's looks leaves out pauses of the process.
 #[cfg(not(target_os = "linux"))]
-fn clock_of_this_thread() -> impl FnMut() -> Duration + Send {
+pub fn clock_of_this_thread() -> impl FnMut() -> Duration + Send {
     let mut time = Duration::ZERO;
     move || {
         time += LOOK_EVERY;

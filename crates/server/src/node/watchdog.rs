@@ -12,7 +12,7 @@ use std::time::Duration;
 use zonedb_format::Message;
 use zonedb_model::Moment;
 use zonedb_net::{Event, Net};
-use zonedb_node::load::watchdog::{CHECK_EVERY, should_send};
+use zonedb_node::load::watchdog::{CHECK_EVERY, is_computing, should_send};
 use zonedb_storage::threads;
 
 /// Shorter than the loop's, so that the watchdog interrupts it on a shared processor.
@@ -29,12 +29,12 @@ struct Shared {
 }
 
 impl WatchedNet {
-    /// Starts the watchdog.
+    /// Starts the watchdog. The calling thread must be the loop's.
     pub fn new(net: Net, clock: Clock) -> std::io::Result<Self> {
         let shared =
             Arc::new(Shared { net: net.into(), turn_began: clock.now().0.into(), heartbeats: 0.into() });
-        let weak = Arc::downgrade(&shared);
-        std::thread::Builder::new().name("watchdog".into()).spawn(move || watch(&weak, clock))?;
+        let (weak, loop_time) = (Arc::downgrade(&shared), zonedb_script::clock_of_this_thread());
+        std::thread::Builder::new().name("watchdog".into()).spawn(move || watch(&weak, clock, loop_time))?;
         Ok(Self(shared))
     }
 
@@ -65,12 +65,19 @@ impl Shared {
     }
 }
 
-fn watch(shared: &Weak<Shared>, clock: Clock) {
+fn watch(shared: &Weak<Shared>, clock: Clock, mut loop_time: impl FnMut() -> Duration) {
     threads::go_before_others(SLICE);
+    // A turn's processor time counts from the first check that finds it, which spares the loop a system call.
+    let (mut turn, mut time_before) = (None, Duration::ZERO);
     loop {
         std::thread::sleep(CHECK_EVERY);
         let Some(shared) = shared.upgrade() else { return };
-        if should_send(clock.now() - Moment(shared.turn_began.load(Ordering::Relaxed))) {
+        let (began, time) = (Moment(shared.turn_began.load(Ordering::Relaxed)), loop_time());
+        if turn.replace(began) != Some(began) {
+            time_before = time;
+        }
+        let lasted = clock.now() - began;
+        if should_send(lasted) || is_computing(lasted, time.saturating_sub(time_before)) {
             shared.lock().send_to_connected_nodes(&Message::Busy);
             shared.heartbeats.fetch_add(1, Ordering::Relaxed);
         }
