@@ -65,10 +65,11 @@ impl Player {
     async fn connect(self, prepare: impl FnOnce(Builder) -> Builder) -> Result<Client> {
         let credential = match (self.subject, self.jwt_secret) {
             (Some(subject), Some(secret)) => {
-                if zonedb_server::gateway::is_oversized_number(&subject) {
-                    eprintln!(
-                        "warning: only a number below 2^51 is its own key, so this is not the player whose key is {subject}. \
-                         For that player, give the `sub` of its JWT, or a guest's --credential"
+                let could_be_key = subject.parse().is_ok_and(|number: u64| number < zonedb_model::Key::LIMIT);
+                if could_be_key && zonedb_server::gateway::is_oversized_number(&subject) {
+                    bail!(
+                        "only a subject below 2^51 is its own key, so this would not be the player whose key is {subject}. \
+                         Give --as the `sub` of that player's JWT, or give a JWT or a guest's credential as --credential"
                     );
                 }
                 sign_jwt_with(&secret, &subject, JWT_LIFETIME, json!({ "roles": self.role }))

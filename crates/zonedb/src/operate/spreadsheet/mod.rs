@@ -18,7 +18,7 @@ use zonedb_model::NewRow;
 use zonedb_model::schema::{Schema, Table, Type};
 use zonedb_protocol::json;
 
-/// The headings must be within this much of the file.
+/// This much of the file is searched for the headings, and for a number that shows the decimal mark.
 const START_BYTES: u64 = 1 << 20;
 /// A blank line that is put after the file. The library takes a quote that is never closed, whose cell then ends with this.
 const END: &[u8] = b"\n\x0c\n";
@@ -103,8 +103,8 @@ impl Dialect {
             )
         })?;
         let mut sheet = Sheet {
-            records: records(Box::new(Cursor::new(start).chain(input).chain(END)), delimiter),
-            numbers: Numbers::new(self.decimal, delimiter),
+            records: records(Box::new(Cursor::new(start.clone()).chain(input).chain(END)), delimiter),
+            numbers: Numbers::new(self.decimal),
             headings: Vec::new(),
             schema,
             table,
@@ -115,13 +115,22 @@ impl Dialect {
         let (line, headings) = titles.pop().expect("the headings were found there");
         sheet.headings = header::read(&headings, line, table).map_err(|why| anyhow!(why))?;
         // Sorting a sheet can move its headings down.
-        for (above, title) in titles.iter().filter(|(_, title)| filled(title) > 1) {
+        for (above, title) in &titles {
             ensure!(
-                sheet.row(title).is_err(),
-                "line {above} is a row, but the headings come only on line {line}"
+                sheet.is_title(title),
+                "line {above} is a row, but the headings come only on line {line}. If it is a title, begin it with #"
             );
         }
-        Ok(Sheet { numbers: Numbers::new(self.decimal, delimiter), ..sheet })
+        if start.len() as u64 == START_BYTES {
+            // A number that is cut short could show the wrong mark.
+            start.truncate(start.iter().rposition(|byte| *byte == b'\n').unwrap_or(0));
+        }
+        let mut numbers = Numbers::new(self.decimal);
+        for record in records(&start[..], delimiter).into_byte_records().skip(index + 1) {
+            // A fault is reported when its row is read.
+            sheet.number_cells(&record?).for_each(|text| _ = numbers.read(text, false));
+        }
+        Ok(Sheet { numbers, ..sheet })
     }
 }
 
@@ -187,6 +196,24 @@ impl Sheet<'_> {
         ensure!(!record.as_slice().ends_with(END), "a quote is never closed");
         let lines = 1 + record.as_slice().iter().filter(|byte| **byte == b'\n').count() as u64;
         Ok(Some((self.records.position().line() - lines, record)))
+    }
+
+    /// The record's cells that are under a heading for numbers, and are not empty.
+    fn number_cells<'r>(&self, record: &'r ByteRecord) -> impl Iterator<Item = &'r str> {
+        self.headings.iter().zip(record).filter_map(|(heading, cell)| match heading {
+            Heading::Target(Target { kind: Type::Int { .. } | Type::Key | Type::Float, .. }) => {
+                Some(str::from_utf8(cell).ok()?.trim()).filter(|text| !text.is_empty())
+            }
+            _ => None,
+        })
+    }
+
+    /// Whether a record above the headings may be skipped. A row with a fault still has most of its numbers.
+    fn is_title(&mut self, record: &ByteRecord) -> bool {
+        let (fit, unfit): (Vec<_>, Vec<_>) = self.number_cells(record).partition(|it| numbers::is_number(it));
+        filled(record) < 2
+            || record.as_slice().starts_with(b"#")
+            || fit.len() <= unfit.len() && self.row(record).is_err()
     }
 
     fn row(&mut self, record: &ByteRecord) -> Result<NewRow, String> {

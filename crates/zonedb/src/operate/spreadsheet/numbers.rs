@@ -13,15 +13,13 @@ pub enum Mark {
 pub struct Numbers {
     /// The mark that the user has named.
     given: Option<Mark>,
-    /// The mark that goes with the file's delimiter.
-    usual: Mark,
-    /// The mark that an earlier number was read with.
+    /// The mark of the first number that can be read in only one way.
     seen: Option<Mark>,
 }
 
 impl Numbers {
-    pub fn new(given: Option<Mark>, delimiter: u8) -> Self {
-        Self { given, usual: if delimiter == b';' { Mark::Comma } else { Mark::Point }, seen: None }
+    pub fn new(given: Option<Mark>) -> Self {
+        Self { given, seen: None }
     }
 
     /// Returns `None` if the text is no number.
@@ -32,8 +30,7 @@ impl Numbers {
             (None, point, comma) => {
                 let is_point = comma.is_none() || point.is_some() && text.contains('.');
                 let mark = if is_point { Mark::Point } else { Mark::Comma };
-                let expected = self.seen.or((!is_integer).then_some(self.usual));
-                if point.is_some() && comma.is_some() && expected != Some(mark) {
+                if point.is_some() && comma.is_some() && self.seen != Some(mark) {
                     return Err("may have a fraction or thousands: say which with --decimal");
                 }
                 if *self.seen.get_or_insert(mark) != mark {
@@ -47,6 +44,11 @@ impl Numbers {
         }
         Ok(number)
     }
+}
+
+/// Whether the text is a number with either mark.
+pub fn is_number(text: &str) -> bool {
+    parse(text, Mark::Point).or_else(|| parse(text, Mark::Comma)).is_some()
 }
 
 fn parse(text: &str, mark: Mark) -> Option<Number> {

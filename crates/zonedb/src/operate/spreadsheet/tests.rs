@@ -81,12 +81,38 @@ fn thousands_are_read_once_the_mark_is_named() {
 }
 
 #[test]
+fn only_another_number_of_the_file_decides_one_that_could_be_thousands() {
+    for (delimiter, mark) in [(",", "."), ("\t", "."), ("\t", ","), (";", ","), (";", ".")] {
+        let rows = |rows: &str| {
+            let file = format!("at.x|at.y|name\n{}", rows.replace('.', mark));
+            read(&Dialect::default(), file.replace('|', delimiter))
+        };
+        let (line, fault) = &rows("1.250|2|a")[0];
+        assert!(
+            *line == 2 && fault.starts_with(&format!("`at.x` is not valid: 1{mark}250 may have")),
+            "{fault}"
+        );
+        assert_eq!(rows("1.250|2|a\n1.750|2.5|b"), rows("1.25|2|a\n1.75|2.5|b"));
+    }
+}
+
+#[test]
+fn a_title_may_have_several_cells() {
+    let rows = |title| read(&Dialect::default(), format!("{title}\nat.x,at.y,name\n2,2,b"));
+    for title in ["Version,3", "Mobs,by Ann,May", "#1,2027,draft"] {
+        assert_eq!(rows(title), rows("Mobs"));
+    }
+}
+
+#[test]
 fn headings_that_would_lose_cells_are_refused() {
     for (file, fault) in [
         ("1,1,1,a\n", "no row at its top has the headings"),
         ("at.x,at.y,nmae\n", "no column `nmae`"),
         ("at.x,at.y\n", "`name` is missing"),
         ("at,at.y,name\n", "`at.y` is given twice"),
+        ("1.125,1,a\nat.x,at.y,name\n2,2,b\n", "line 1 is a row"),
+        ("Mobs\n1,1,a,lots\nat.x,at.y,name,hitPoints\n2,2,b\n", "line 2 is a row"),
         ("1,1,a\nat.x,at.y,name\n2,2,b\n", "line 1 is a row"),
     ] {
         let found = read(&Dialect::default(), file);

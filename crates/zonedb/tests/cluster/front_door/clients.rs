@@ -201,6 +201,8 @@ async fn call_and_subscribe_work_from_the_command_line() {
             .ok_or_else(|| String::from_utf8_lossy(&output.stderr).into_owned())
     };
     assert_eq!(run(&["call", "join", "--as", "7"]).await.unwrap()["outcome"], "committed");
+    assert!(run(&["call", "join", "--as", "2251799813685248"]).await.unwrap_err().contains("below 2^51"));
+    assert_eq!(run(&["call", "join", "--as", "76561197960287930"]).await.unwrap()["outcome"], "committed");
     assert_eq!(run(&["subscribe", "inventory", "--once", "--as", "7"]).await.unwrap()["row"]["gold"], 1000);
     assert!(
         run(&["call", "give", "to=8", "amount=5000", "--as", "7"])
