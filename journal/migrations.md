@@ -69,7 +69,9 @@ Throwing and endless migrations under kills, waiting timers and messages, a `sha
 | A game that was rolled back and published again dropped a column without running its migration | The world knew the name | The publish is refused. Running it again would be a guess, since going back to a game that still exports an old migration looks alike |
 | `zonedb load` refused every row of a revised table, unless a column carried the mark | The command checked rows without allowing for the mark, and `zonedb test` does not use that code | It uses the shards' check |
 | `zonedb log --follow` gave 460 of 8,814 values under a dropped column's name | It fetched the new game only when an id had no name | It goes by the game's version that each feed carries, and so does the console |
+| A misspelt or new name, as in `{ first: old.nmae }`, set nothing, in silence. With `--drop` that would lose every value | `undefined` means no change, and `old` has no type to check | The migration fails |
+| A row of exactly 64 KiB became unreadable after a mere drop | Its mark counted against the limit | It does not |
 | By reading: `unmigrated.ndjson` could show a dropped value under a reused id | Drops before the failing migration were not applied | They are |
 
-Three limits remain. A load that a revision interrupts cannot be resumed, because its digest covers the marks, and its two halves could mean different things. A row within a few bytes of 64 KiB has no room for
-a mark, and counts as failed until a migration shrinks it. A migration can take an owner past what it may own: one of 60 MB lost nothing, but its calls were refused while it crossed.
+Two limits remain. A load that a revision interrupts cannot be resumed, because its digest covers the marks, and its two halves could mean different things.
+A migration can take an owner past what it may own: one of 60 MB lost nothing, but its calls were refused while it crossed.

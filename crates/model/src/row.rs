@@ -1,6 +1,6 @@
 //! A row, and what decides which shard holds it.
 
-use crate::{Cells, Key, Point, RowId, TableId};
+use crate::{Cells, ColumnSet, Key, Point, RowId, TableId, Value};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,6 +12,17 @@ pub struct Row {
 impl Row {
     /// The most that a row's packed cells, or a call's arguments, may take.
     pub const LIMIT_BYTES: usize = 64 * 1024;
+
+    /// Whether cells are beyond the limit. A row's mark does not count, so that a full row can go through a revision.
+    #[inline]
+    pub fn is_oversized(cells: &Cells) -> bool {
+        let is_beyond = |cells: &Cells| cells.view().bytes().len() > Self::LIMIT_BYTES;
+        let unmarked = |(carrier, _)| match cells.get(carrier).filter(|value| *value != Value::Null) {
+            Some(value) => cells.view().patch(Cells::new([(carrier, value)]).view()),
+            None => cells.view().only(!ColumnSet::of(carrier)),
+        };
+        is_beyond(cells) && cells.view().marks().next().is_none_or(|mark| is_beyond(&unmarked(mark)))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

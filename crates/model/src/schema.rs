@@ -181,7 +181,7 @@ impl Field {
 
 /// Checks a whole row or a whole set of arguments. The error is a sentence for the game's developer.
 pub fn check(fields: &[Field], cells: &Cells) -> Result<(), String> {
-    if cells.view().bytes().len() > Row::LIMIT_BYTES {
+    if Row::is_oversized(cells) {
         return Err(format!("it takes more than {} bytes", Row::LIMIT_BYTES));
     }
     if let Some(stray) = cells.view().columns().iter().find(|id| fields.iter().all(|field| field.id != *id)) {

@@ -327,7 +327,7 @@ impl Converter {
 
     #[inline]
     pub fn check_size(&self, shape: &Shape, cells: &Cells) -> JsResult<()> {
-        if cells.view().bytes().len() > Row::LIMIT_BYTES { self.fail(&oversized(shape)) } else { Ok(()) }
+        if Row::is_oversized(cells) { self.fail(&oversized(shape)) } else { Ok(()) }
     }
 
     pub fn field(&self, shape: &Shape, field: &Field, value: &Js) -> JsResult<Value> {

@@ -59,7 +59,7 @@ pub fn new_row(schema: &Schema, table: &str, mut row: Map<String, Json>) -> Resu
             cells = cells.view().patch(Cells::new([(*id, default)]).view());
         }
     }
-    if cells.view().bytes().len() > Row::LIMIT_BYTES {
+    if Row::is_oversized(&cells) {
         // An export also has the columns that were added after the row was written, and that it does not store.
         let stored = table.columns.iter().filter(|column| !column.reads_same(&cells, &Cells::default()));
         cells = Cells::new(stored.map(|column| (column.id, column.read(&cells))).collect::<Vec<_>>());

@@ -226,7 +226,7 @@ impl<'a> Draft<'a> {
 
     fn spend(&mut self, cells: &Cells, what: &str) -> Result<(), String> {
         let bytes = cells.view().bytes().len();
-        if bytes > Row::LIMIT_BYTES {
+        if Row::is_oversized(cells) {
             return Err(format!("{what} may take at most {} bytes, not {bytes}", Row::LIMIT_BYTES));
         }
         if self.bytes + bytes > BYTES_PER_TRANSACTION {

@@ -246,3 +246,30 @@ fn a_dropped_tables_rows_are_deleted_and_a_new_table_of_its_name_is_empty() {
     scene.world.wait(2);
     assert_eq!(scene.world.rows().len(), 2);
 }
+
+#[test]
+fn a_migration_that_reads_a_misspelt_column_fails_and_loses_nothing() {
+    let mut scene = Scene::new();
+    let key = scene.world.join(A, A);
+    for (column, behind) in [("coins", 1), ("gold * 10", 0)] {
+        scene.add(&format!("export const copy = migrate(hero, (row) => ({{ gold: row.{column} }}));"));
+        scene.world.wait(2);
+        assert_eq!(scene.behind(), behind);
+    }
+    scene.assert_gives(A, key, "gold", "10");
+}
+
+#[test]
+fn a_row_of_the_greatest_size_goes_through_a_revision() {
+    let fill = "export const fill = call(hero, { n: t.u32() }, (ctx, { n }) => ctx.update(hero, ctx.key, { note: 'x'.repeat(n) }));";
+    let mut scene = Scene::new();
+    scene.add(fill);
+    let key = scene.world.join(A, A);
+    let mut lengths = (65_500..=65_536).rev();
+    assert!(lengths.any(|length| scene.ask(A, key, "fill", &[Value::Int(length)]).contains("Committed")));
+    scene.add(&format!("{fill}{TENFOLD}"));
+    scene.world.wait(2);
+    assert_eq!(scene.behind(), 0);
+    assert!(scene.ask(A, key, "pay", &[Value::Int(3)]).contains("Committed"));
+    assert!(scene.ask(A, key, "pay", &[Value::Int(300)]).contains("at most 65536 bytes"));
+}
