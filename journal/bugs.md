@@ -215,7 +215,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-9](bugs/replication-9-busy-zone-never-repaired.md) | A busy zone on slowish disks was never repaired | fixed |
 | [replication-10](bugs/replication-10-shared-shard-on-a-dead-node.md) | The shared shard could be placed on a node that had just died, and was then never repaired | fixed |
 | [replication-12](bugs/replication-12-cluster-cannot-move-back.md) | A cluster whose move to new addresses was interrupted could never go back to its old ones | fixed |
-| [replication-13](bugs/replication-13-snapshot-never-finishes.md) | A snapshot that took longer than the retention and 30 s began again for ever | fixed |
+| [replication-13](bugs/replication-13-snapshot-never-finishes.md) | A snapshot that took longer than the retention and 30 s began again for ever | partly fixed |
 | [replication-16, backup-23](bugs/replication-16-hung-disk-passes-the-check.md) | `status --check` passed while a node's disk had hung | fixed |
 | [replication-17](bugs/replication-17-full-followers-do-not-refuse.md) | A call was not refused when both followers' disks were full | fixed |
 | [replication-18](bugs/replication-18-new-gateway-stops-after-a-move.md) | A new gateway exited when the nodes had come back at each other's addresses | fixed |
@@ -589,4 +589,5 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [edges-2620](bugs/edges-2620-client-does-not-catch-up-in-one-seed.md) | In one simulated run, a client had not caught up 28 s after the last fault | open |
 | [checks-2621](bugs/checks-2621-old-connection-is-closed-before-its-kick.md) | The test of a kick failed if the higher connection closed the lower first | fixed |
 | [replication-2630](bugs/replication-2630-absent-founder-counts-as-a-lost-disk.md) | A shard waits after one bad disk, if one of its founders has yet to start | fixed |
+| [replication-2790](bugs/replication-2790-stop-outlives-its-witness.md) | After a slow shutdown, one lost or moved folder needs an operator | open |
 | [replication-2633](bugs/replication-2633-some-simulated-worlds-stay-stopped.md) | Some simulated worlds stay stopped | fixed |

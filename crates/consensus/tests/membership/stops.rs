@@ -98,6 +98,7 @@ impl Group {
 
     pub fn roll_back_to_stop(&self, state: &mut State, is_twin: bool) -> Option<()> {
         let (replica, disk) = state.snapshot.clone()?;
+        let is_still_starting = state.replicas[Who::from(replica)].stops.own == disk.stops.own;
         if is_twin {
             state.superseded = Some(replica);
         }
@@ -105,8 +106,9 @@ impl Group {
         self.end_life(state, process);
         state.replicas[process] = Arc::unwrap_or_clone(disk);
         self.after_loss(state, 1 << process);
-        if is_twin {
-            // Only a clone at the running machine's own address is not doubted. It stays one of the unnoticed old disks.
+        if is_twin && is_still_starting {
+            // Only a clone at the machine's own address is not doubted. If the original ends its start after the clone has run,
+            // the disk at that address has gone back unnoticed, and nothing mends it. A second loss would make a majority.
             state.spent.losses = self.bounds.losses;
         }
         Some(())

@@ -201,7 +201,13 @@ fn a_snapshot_during_which_the_log_passes_half_its_limit_is_finished() {
     finish_a_slow_snapshot(12, 150, 6 << 20);
 }
 
-/// No log can be held for ever for a follower that it outruns, and the players must not pay for the attempt.
+/// This shows what is left of replication-13, which is open: a log is not held for a follower that it outruns.
+#[test]
+#[should_panic(expected = "it has caught up")]
+fn a_snapshot_that_is_read_more_slowly_than_its_shard_writes_is_finished() {
+    finish_a_slow_snapshot(0, 150, 6 << 20);
+}
+
 #[test]
 fn a_replica_that_reads_more_slowly_than_its_shard_writes_costs_no_calls_and_catches_up_once_it_can() {
     let log_bytes = 6 << 20;

@@ -102,3 +102,17 @@ fn a_stop_whose_only_witness_has_been_replaced_waits_for_an_operator() {
     start_adopted(&mut rig, stopped, folder);
     rig.finish();
 }
+
+/// Bug replication-2790. The nodes are shut down one by one, and the last one's disk is lost.
+#[test]
+#[should_panic(expected = "all are ready")]
+fn a_shard_outlives_one_disk_after_a_slow_shutdown() {
+    let mut rig = one_zone();
+    for node in 0..3 {
+        stop(&mut rig, node);
+        rig.run(ms(4000));
+    }
+    rig.hosts[2].disk = Recovered::default();
+    (0..3).for_each(|node| rig.restart(node));
+    rig.finish();
+}

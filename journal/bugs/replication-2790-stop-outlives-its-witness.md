@@ -1,0 +1,24 @@
+# replication-2790: After a slow shutdown, one lost or moved folder needs an operator
+
+**Status:** open
+
+## How it showed
+
+Three real nodes were stopped with `SIGTERM`, 4.5 s apart. The last one's folder was emptied or replaced by its copy, and all three were started.
+No call committed until the second node's folder was adopted, and none was lost. The same happens if the first and the last node are killed. Commit 32adee39 went on by itself in all three scenes.
+
+## Cause
+
+The last node is the only witness of the second one's [stop](../witnessed-stops.md). Nobody can tell that the witness's old process has ended, and it could still confirm that stop to a snapshot of the second node's disk.
+
+## Fix
+
+None was tried. Without the wait, the model loses a committed entry. A witness that stops in order could store that its token was never used, which would help a moved folder but not a lost one (reasoned).
+
+## Test
+
+`a_shard_outlives_one_disk_after_a_slow_shutdown` in `crates/node/tests/node/stops.rs` is expected to fail.
+
+## Cost
+
+None, since nothing has changed.
