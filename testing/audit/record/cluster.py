@@ -16,7 +16,8 @@ from pathlib import Path
 
 JWT_SECRET = "only-for-the-record-check-0123456789"
 OLD_SECRET, NEW_SECRET = "the-old-signing-secret-0123456789", "the-new-signing-secret-0123456789"
-EXTRAS = "growth", "moves", "io", "jumps", "backup", "guests", "loads", "links"
+EXTRAS = "growth", "moves", "io", "jumps", "backup", "guests", "loads", "links", "migrations", "stops", "overload"
+MIGRATED = "player", "item", "sheep", "totem", "pebble", "ware", "dial"
 COLUMNS, ROWS, ZONE_METRES, WARES = 8, 4, 50, 200
 GATEWAYS, EDGES = 3, 2
 GAME = Path(__file__).with_name("game.ts").read_text()
@@ -118,6 +119,7 @@ class Cluster:
         self.processes, self.nodes, self.gateways, self.edges = [], [], [], []
         self.facts = open(folder / "facts.jsonl", "w", buffering=1)
         self.edition, self.share, self.drained = 0, 0, set()
+        self.migrations = 0  # How many each table of the next edition has. A publish may bring only one that is new.
         self.extras, self.publishing = setup["extras"], asyncio.Lock()
         self.lacks_a_disk = False  # One has been lost, and the cluster has not been whole since.
 
@@ -208,6 +210,7 @@ class Cluster:
         parts = self.setup | {  # With `flip`, a hook that the set-up lacks comes and goes.
             "growth": "growth" in self.extras,
             "loads": "loads" in self.extras,
+            "migrations": "migrations" in self.extras,
             "has_door": self.setup["door"] or (self.setup["flip"] and self.edition % 2),
             "has_hooks": self.setup["hooks"] or (self.setup["flip"] and self.edition % 3),
         }
@@ -224,10 +227,20 @@ class Cluster:
         game = game.replace("// CHARMS", f"{charms}const newestCharm = charm{self.edition};")
         for n in range(self.edition):
             game += f'export const later{n} = onZoneStart((ctx) => say(ctx, "start", {{ id: "later{n}" }}));\n'
+        game = game.replace("MIGRATIONS = 0", f"MIGRATIONS = {self.migrations}").replace(
+            "// EXPORTS OF MIGRATIONS",
+            "".join(
+                f"export const {name}{n} = migration({name}, {n}, alterations.{name});\n"
+                for n in range(1, self.migrations + 1)
+                for name in MIGRATED
+            ),
+        )
         (self.folder / "game").mkdir(exist_ok=True)
         (self.folder / "game" / "index.ts").write_text(game)
-        done = await self.tool("publish", "game") is not None
-        self.note("publish", edition=self.edition, done=done)
+        drops = [f"--drop=sheep.wool{self.migrations - 1}_{n}" for n in range(16) if self.migrations]
+        done = await self.tool("publish", "game", *drops) is not None
+        self.note("publish", edition=self.edition, migrations=self.migrations, done=done)
+        self.migrations += done and "migrations" in self.extras
         self.edition += 1
         return done
 
@@ -297,6 +310,7 @@ OF_NODES = ANY + [
 ]
 OF_NODES += ["replace", "delete files", "disk_cramped on", "wipe and another", "wipe and another", "wipe and all power"]
 LOSE_A_DISK = "wipe", "old folder", "replace", "delete files", "wipe and another", "wipe and all power"
+LOSE_A_DISK += ("stop and roll back",)
 SKEW_SECONDS, JUMP_SECONDS = 4, 25
 
 
@@ -333,6 +347,12 @@ async def hit(cluster, server, fault, seconds, after=0):
         server.process.send_signal(signal.SIGSTOP)
         await asyncio.sleep(seconds)
         server.process.send_signal(signal.SIGCONT)
+    elif fault == "starve":
+        for _ in range(int(seconds / 0.3) + 1):
+            server.process.send_signal(signal.SIGSTOP)
+            await asyncio.sleep(0.3)
+            server.process.send_signal(signal.SIGCONT)
+            await asyncio.sleep(0.005)
     elif fault == "flap":
         for _ in range(int(seconds * 2) + 1):
             server.switch("isolate both")
@@ -408,9 +428,60 @@ async def cut_links(cluster: Cluster, rng: random.Random, seconds: float) -> Non
     await asyncio.gather(*hits)
 
 
+def roll_back_in_place(snapshot: Path, folder: Path) -> None:
+    """Keeps the folder and its files as the same inodes, as a file system's snapshot does."""
+    for path in [path for path in folder.rglob("*") if path.is_file()]:
+        if not (snapshot / path.relative_to(folder)).exists():
+            path.unlink()
+    shutil.copytree(snapshot, folder, dirs_exist_ok=True)
+
+
+async def stop_while_away(cluster: Cluster, rng: random.Random, rolls_back: bool) -> None:
+    """A node restarts in order while a second is away, and calls commit with its vote.
+
+    Its disk may then go back to that stop. The others fail as it and the absent node return, so that two nodes which
+    lack those calls are left to elect a writer.
+    """
+    away, stopped, *witnesses = rng.sample(cluster.nodes, len(cluster.nodes))
+    snapshot, endings = stopped.data.with_suffix(".snapshot"), [signal.SIGKILL, signal.SIGTERM]
+    cluster.note("fault", fault="kill", server=away.name)
+    await away.stop(rng.choice(endings))
+    await asyncio.sleep(rng.choice([2.8, 4, 4, 4]))
+    fault = "stop and roll back" if rolls_back else "stop while away"
+    cluster.note("fault", fault=fault, server=stopped.name)
+    await stopped.stop(signal.SIGTERM)
+    await asyncio.to_thread(shutil.copytree, stopped.data, snapshot)
+    stopped.start()
+    began = time.time()
+    await asyncio.sleep(rng.choice([1, 2, 4]))
+    cluster.note("ran while another was away", began=began)
+    hits = []
+    if rolls_back:
+        await stopped.stop(rng.choice(endings))
+        how = rng.choice(["kill", "power", "pause", "isolate both"])
+        hits = [asyncio.create_task(hit(cluster, node, how, rng.choice([0.2, 5, 8]))) for node in witnesses]
+        await asyncio.to_thread(roll_back_in_place, snapshot, stopped.data)
+        stopped.start()
+    away.start()
+    await asyncio.gather(asyncio.to_thread(shutil.rmtree, snapshot), *hits)
+    cluster.note("healed", fault="kill", server=away.name)
+    cluster.note("healed", fault=fault, server=stopped.name)
+
+
+async def fail_in_a_migration(cluster: Cluster, servers: list[Server], rng: random.Random, seconds: float) -> None:
+    """One server, or all, fail just as a publish takes effect."""
+    await asyncio.wait([publishing := asyncio.create_task(cluster.publish())], timeout=rng.choice([0.3, 5, 5]))
+    how = "power" if servers is cluster.nodes else "kill"
+    victims = rng.sample(servers, rng.choice([1, 1, 1, len(servers)]))
+    await asyncio.gather(publishing, *(hit(cluster, server, how, seconds, rng.uniform(0, 0.05)) for server in victims))
+
+
 def extra_faults(cluster, servers):
-    faults = {"growth": ["lag and publish"] * 12}
+    faults = {"growth": ["lag and publish"] * 12, "migrations": ["lag and publish", "publish and fail"] * 8}
+    if servers is cluster.gateways:
+        faults["overload"] = ["starve"] * 16
     if servers is cluster.nodes:
+        faults["stops"] = ["stop while away", "stop and roll back", "stop and roll back"] * 16
         faults["moves"] = ["move and power"] * 24
         faults["links"] = ["links"] * 40
         faults["io"] = [f"flaky {when} {percent}" for when in ("start", "run") for percent in (1, 3, 10, 30)] * 4
@@ -468,6 +539,12 @@ async def trouble(cluster, servers, rng, end):
         elif fault.startswith("flaky"):  # On most nodes at once, since one alone could lose all its files unnoticed.
             victims = rng.sample(servers, rng.choice([1, len(servers) - 1, len(servers), len(servers)]))
             await asyncio.gather(*(hit(cluster, server, fault, seconds) for server in victims))
+        elif fault.startswith("stop "):
+            await stop_while_away(cluster, rng, fault in LOSE_A_DISK)
+        elif fault == "publish and fail":
+            await fail_in_a_migration(cluster, servers, rng, min(seconds, 3))
+        elif fault == "starve":  # All of them, since an edge would just move its clients off one.
+            await asyncio.gather(*(hit(cluster, server, fault, 4 + seconds, rng.random() / 3) for server in servers))
         elif fault == "links":
             await cut_links(cluster, rng, 2 + seconds)
         elif fault == "move and power":

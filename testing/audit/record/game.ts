@@ -4,11 +4,19 @@
 import {
   call, claims, event, everyRow, everyZone, handler, onAdmit, onConnect, onDisconnect, onZoneStart, query, request, shared, t, table,
 } from "zonedb";
+// IF migrations
+import { migrate } from "zonedb";
+// END
 
 const WARES = 200;
 const EDITION = 0; // Each publish sets these.
 const SHUNNED = "a";
 const PAD = 1;
+// IF migrations
+const MIGRATIONS = 0;
+// Each migration drops these columns and adds as many, so the later ones take over the numbers of dropped ones.
+const WOOLS = Array.from({ length: 16 }, (_, n) => `wool${MIGRATIONS}_${n}`);
+// END
 
 // Ticks change nothing in the west of the world, so that some shards are quiet for longer than the retention.
 const EAST = 150;
@@ -23,8 +31,21 @@ const Mood = t.enum(...editions.map((n) => `mood${n}`).reverse());
 export const known = claims(...editions.map((n) => `claim${n}`));
 // END
 
+const trail = {
+// IF migrations
+  trail: t.string().default(`${MIGRATIONS}`),
+// END
+};
+const fleece = {
+// IF migrations
+  [`brand${MIGRATIONS}`]: MIGRATIONS ? t.string().default("new").was(`brand${MIGRATIONS - 1}`) : t.string().default("first"),
+  tally: MIGRATIONS % 2 ? t.string().default("") : t.u32().default(0),
+  ...Object.fromEntries(WOOLS.map((name) => [name, t.string().optional()])),
+// END
+};
+
 export const player = table({
-  id: t.key(), at: t.position(), ver: t.u32().default(0), sent: t.u32().default(0), gold: t.u32().default(0),
+  id: t.key(), at: t.position(), ...trail, ver: t.u32().default(0), sent: t.u32().default(0), gold: t.u32().default(0),
   score: t.int(0, 9).optional(), nick: t.string().default(""), guild: t.key().optional(),
   friends: t.list(t.key()).default([]), banned: t.string().optional(), born: t.float(),
   pal: t.key().optional(), favourites: t.list(t.key()).default([]),
@@ -32,18 +53,48 @@ export const player = table({
   mood: Mood.optional(), ...Object.fromEntries(editions.map((n) => [`column${n}`, t.u32().optional()])),
 // END
 }).visibleAcross(20);
-export const item = table({ id: t.key(), at: t.positionOrOwner(player), ver: t.u32().default(0), worth: t.int(0, 9) });
+export const item = table({ id: t.key(), at: t.positionOrOwner(player), ver: t.u32().default(0), worth: t.int(0, 9), ...trail });
 export const guild = table({ id: t.key(), at: t.position(), ver: t.u32().default(0), members: t.list(t.key()).default([]) });
 export const line = table({ id: t.key(), at: t.owner(guild), number: t.u32() });
-export const sheep = table({ id: t.key(), at: t.position(), ver: t.u32().default(0), sent: t.u32().default(0) }).visibleAcross(20);
-export const totem = table({ id: t.key(), at: t.position(), ver: t.u32().default(0), born: t.float() });
+export const sheep = table({
+  id: t.key(), at: t.position(), ver: t.u32().default(0), sent: t.u32().default(0), ...trail, ...fleece,
+}).visibleAcross(20);
+export const totem = table({ id: t.key(), at: t.position(), ver: t.u32().default(0), born: t.float(), ...trail });
 export const rock = table({ id: t.key(), at: t.position(), ver: t.u32().default(0), pad: t.string() });
 // IF loads
 export const stone = table({ id: t.key(), at: t.position(), number: t.u32() });
 export const chip = table({ id: t.key(), at: t.owner(stone), number: t.u32() });
 // END
-export const ware = shared({ id: t.key(), v: t.u32().indexed(), pad: t.string() });
-export const dial = shared({ id: t.key(), v: t.u32() });
+export const ware = shared({ id: t.key(), v: t.u32().indexed(), pad: t.string(), ...trail });
+export const dial = shared({ id: t.key(), v: t.u32(), ...trail });
+
+// IF migrations
+// Each migration adds its number to a row's `trail`. Some also change a column by which queries sort or filter.
+// Pebbles are many, so that a zone's rewriting takes long enough to meet a fault.
+export const pebble = table({ id: t.key(), at: t.position(), ...trail });
+const migration = (of, number, more = () => ({})) =>
+  migrate(of, (old) => ({ trail: `${old.trail} ${number}`, ...more(old, number) }));
+const alterations = {
+  player: (old) => ({ score: ((old.score ?? 0) + 1) % 5 }),
+  item: (old) => ({ worth: (old.worth + 3) % 10 }),
+  sheep: (old, number) => ({ tally: number % 2 ? `${old.tally + 1}` : Number(old.tally) + 1 }),
+};
+// EXPORTS OF MIGRATIONS
+
+// What a run sees of migrated rows. A sheep's wool holds its column's name, or nothing.
+function survey(ctx, what) {
+  const isWide = what === "call" && ctx.random() < 0.3;
+  const flock = isWide ? ctx.nearby(sheep, ctx.zone.min, 20) : ctx.all(sheep);
+  const rows = [ctx.get(player, ctx.key ?? 0), ...flock, ...ctx.all(item), ...ctx.all(totem)];
+  if (isWide) rows.push(...ctx.nearby(player, ctx.zone.min, 20), ctx.get(dial, 1), ctx.get(ware, WARES));
+  if (isWide) rows.push(...ctx.within(pebble, { x: ctx.zone.min.x + pick(ctx, 40), y: ctx.zone.min.y + pick(ctx, 40) }, 1));
+  const wools = (one) => WOOLS.filter((name) => one[name] !== null && one[name] !== name).map((name) => one[name]);
+  return {
+    migrations: MIGRATIONS, trails: [...new Set(rows.filter(Boolean).map((row) => row.trail))],
+    fleeces: flock.map((one) => [one[`brand${MIGRATIONS}`], one.tally, wools(one)]),
+  };
+}
+// END
 
 export const note = event({ at: t.position(), text: t.string() });
 export const shout = event({ at: t.position(), tag: t.string(), loud: t.u8() });
@@ -67,6 +118,9 @@ function say(ctx, what, facts = {}) {
     [1, WARES, 1 + pick(ctx, WARES)].map((key) => ctx.get(ware, key)?.v ?? 0), [1, 2].map((key) => ctx.get(dial, key)?.v ?? 0),
   ];
   if (read && !isSlow && ctx.random() < 0.01) facts = { ...facts, wares: [ctx.find(ware, "v", read[0][0]).length, ctx.all(ware).length] };
+  // IF migrations
+  if (!isSlow) facts = { ...facts, ...survey(ctx, what) };
+  // END
   ctx.emit(note, { at: ctx.zone.centre, text: JSON.stringify({ what, key: ctx.key, now: ctx.now, edition: EDITION, read, ...facts }) });
 }
 
@@ -300,6 +354,10 @@ export const scan = call(player, { tag, table: t.string() }, (ctx, { tag, table 
 
 export const populate = onZoneStart((ctx) => {
   if (ctx.zone.min.x >= EAST) ctx.insert(sheep, { at: ctx.zone.min });
+  // IF migrations
+  const { x, y } = ctx.zone.min;
+  if (x === 3 * y - 100) for (let n = 0; n < 1600; n++) ctx.insert(pebble, { at: { x: x + (n % 40), y: y + Math.floor(n / 40) } });
+  // END
   say(ctx, "start", { id: "populate" });
 });
 
@@ -311,6 +369,10 @@ export const pulse = everyZone(400, (ctx, elapsed) => {
 
 export const graze = everyRow(sheep, 300, (ctx, { id, at }, elapsed) => {
   const count = ctx.random() < 0.1 ? 2 : 0;
+  // IF migrations
+  const wool = WOOLS[pick(ctx, WOOLS.length)];
+  ctx.update(sheep, id, { [wool]: wool });
+  // END
   if (ctx.random() < 0.02) {
     const plan = { id: `s${id}.${ctx.now}:`, table: "player", who: 1 + pick(ctx, 24), fail: ctx.random() < 0.3 };
     say(ctx, "asked", { plan });

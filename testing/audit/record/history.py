@@ -8,6 +8,7 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
+import migrations
 from cluster import COLUMNS, JUMP_SECONDS, ROWS, SKEW_SECONDS, ZONE_METRES, CannotRun, shorten
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
@@ -79,6 +80,7 @@ class Record:
         self.parts = {path.stem: read_lines(path) for path in folder.glob("node*.jsonl")}  # Of restored worlds.
         self.dead_letters = read_lines(folder / "dead-letters.jsonl")
         self.picture = read_lines(folder / "picture.jsonl")
+        self.pebbles = migrations.set_aside(self) if "migrations" in self.extras else []
         self.clients = {path.stem: read_lines(path) for path in sorted((folder / "clients").iterdir())}
         self.faults, began = [], {}
         for fact in self.facts:

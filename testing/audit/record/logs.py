@@ -41,6 +41,10 @@ def servers(history, findings):
             findings.fail("O9", "`zonedb log --follow` ended by itself: see follower.txt", timed=True)
         if fact["what"] == "flaky":
             findings.seen["failed calls on disks"] += fact["calls"]
+        if fact["what"] == "ran while another was away":
+            findings.seen["restarts while another node was away"] += 1
+            answers = (time for answers in history.answered.values() for _, time in answers)
+            findings.seen["answers after such restarts"] += sum(fact["began"] + 0.2 < t < fact["t"] for t in answers)
         if fact["what"] == "drain before a power cut":
             findings.seen["power cuts during drains"] += 1
     findings.seen["faults"] += len(history.record.faults)

@@ -6,9 +6,10 @@ import growth
 import guests
 import loads
 import logs
+import migrations
 from streams import Stream
 
-PARTS = {"calls": calls, "logs": logs, "backups": backups, "growth": growth, "guests": guests, "loads": loads}
+PARTS = {part.__name__: part for part in (calls, logs, backups, growth, guests, loads, migrations)}
 
 
 def check_one(history, findings, part):

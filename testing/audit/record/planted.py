@@ -523,6 +523,28 @@ def a_verified_moment_cannot_be_restored(record):
     return "backups"
 
 
+@plant("M1")
+def a_row_is_migrated_twice(record: Record) -> str:
+    change = next(change for change in record.pebbles if change["op"] == "update")
+    change["columns"]["trail"] += " " + change["columns"]["trail"].split()[-1]
+    return "migrations"
+
+
+@plant("M2")
+def a_run_reads_an_unmigrated_row(record: Record) -> str:
+    note, _, save = next(notes(record, lambda note: note.get("migrations")))
+    save(note | {"trails": ["0"]})
+    return "migrations"
+
+
+@plant("M3")
+def a_column_shows_a_dropped_value(record: Record) -> str:
+    note, _, save = next(notes(record, lambda note: note.get("migrations") and note["fleeces"]))
+    note["fleeces"][0][2] = ["wool0_0"]
+    save(note)
+    return "migrations"
+
+
 def count(promise, part):
     findings = Findings()
     history = History(spoilt, findings)

@@ -142,6 +142,9 @@ class Reader:
                 name, fields = type[1][self.uint()]
                 value = {"kind": name} | self.struct(fields)
                 return value if any(fields for _, fields in type[1].values()) else name
+            case 12:
+                self.uint()  # A mark of migrations.
+                return self.packed(type)
         raise ValueError("a value has an unknown tag")
 
     def value(self, type: tuple = ()):
