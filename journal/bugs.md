@@ -577,6 +577,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [queries-2640](bugs/queries-2640-floor-hides-a-short-history.md) | A floor hides that a named row cannot be traced back | fixed |
 | [queries-2641](bugs/queries-2641-oracle-disagrees-on-owned-rows.md) | The oracle disagrees with some frames of owned rows | fixed |
 | [queries-2642](bugs/queries-2642-oracle-expects-a-later-end.md) | The oracle expects a later end of some frames in a crowd | fixed |
+| [queries-2950](bugs/queries-2950-owners-event-comes-twice.md) | An owner's event is sent twice | fixed |
 | [calls-2550](bugs/calls-2550-http-call-with-a-slow-first-step.md) | A call over HTTP with a slow first step was closed before its 504 | fixed |
 | [checks-2413](bugs/checks-2413-flipped-seals-use-up-a-rate.md) | The test of doctored tokens used up its own player's subscriptions | fixed |
 | [checks-2560](bugs/checks-2560-l3-forgets-a-query-that-was-given-up.md) | The check of L3 blames a stream whose client gave up the query that touched a stopped zone | fixed |

@@ -13,6 +13,7 @@ mod queries;
 #[allow(dead_code)]
 #[path = "../../../gateway/tests/gateway/rig.rs"]
 mod rig;
+mod scenes;
 mod truth;
 mod world;
 

@@ -58,7 +58,7 @@ pub struct Play {
     rig: Rig,
     connection: ConnectionId,
     feeds: Feeds,
-    is_lagging: [bool; SHARDS],
+    pub is_lagging: [bool; SHARDS],
     heard: Frontier,
     /// What it had heard by its last frame. On a small budget the next one may take longer than any settling.
     heard_by_last_frame: Frontier,
@@ -109,21 +109,29 @@ impl Play {
         let mut random = SmallRng::seed_from_u64(seed);
         let query = if is_crowded { query_of_crowd } else { query };
         let queries: Vec<_> = (0..QUERIES).map(|_| query(&mut random)).collect();
+        let mut play = Self::empty(random, queries, if is_crowded { include_str!("crowd.ts") } else { "" });
+        play.world.is_crowded = is_crowded;
+        for table in ["player", "guild", "thing"] {
+            (1..=KEYS).for_each(|key| play.world.spawn(table, Key(key)));
+        }
+        play.stir(100);
+        play.connect();
+        (0..play.random.random_range(1..7)).for_each(|_| play.subscribe());
+        play
+    }
+
+    /// A world without rows, and a client that has yet to connect. `calls` is more source for the game.
+    pub fn empty(mut random: SmallRng, queries: Vec<Vec<Select>>, calls: &str) -> Self {
         let rootedness = *[1, 3, 10].choose(&mut random).unwrap();
         let mut source =
-            format!("const KEYS = {KEYS}, ROOTEDNESS = {rootedness};\n{}", include_str!("game.ts"));
-        source += if is_crowded { include_str!("crowd.ts") } else { "" };
+            format!("const KEYS = {KEYS}, ROOTEDNESS = {rootedness};\n{}{calls}", include_str!("game.ts"));
         for (index, selects) in queries.iter().enumerate() {
             let selects = Vec::from_iter(selects.iter().map(Select::source)).join(", ");
             source += &format!("export const q{index} = query({{}}, (q) => [{selects}]);\n");
         }
         let game = zonedb_script::compile(&Sources::single(&source), None).unwrap();
-        let mut world = World::new(&game, &mut random);
-        world.is_crowded = is_crowded;
-        for table in ["player", "guild", "thing"] {
-            (1..=KEYS).for_each(|key| world.spawn(table, Key(key)));
-        }
-        let mut play = Self {
+        let world = World::new(&game, &mut random);
+        Self {
             rig: gateway(&world, &mut random),
             transcript: Transcript::new(Key(CALLER), SessionId(CALLER), Detail::Everything),
             connection: ConnectionId(0),
@@ -138,11 +146,7 @@ impl Play {
             world,
             queries,
             random,
-        };
-        play.stir(100);
-        play.connect();
-        (0..play.random.random_range(1..7)).for_each(|_| play.subscribe());
-        play
+        }
     }
 
     /// Whether the client has all its snapshots, and is at the heads of its shards.
@@ -183,7 +187,7 @@ impl Play {
     }
 
     /// Lets the gateway hear all that the feeds which do not lag have to say.
-    fn settle(&mut self) {
+    pub fn settle(&mut self) {
         let heads = self.world.heads();
         self.pass(SETTLES_WITHIN);
         let current = heads.iter().filter(|(shard, _)| !self.is_lagging[usize::from(shard.0)]);
@@ -224,8 +228,9 @@ impl Play {
         self.rig.gateway.on_client(self.rig.now, self.connection, message);
     }
 
-    fn subscribe(&mut self) {
-        let (id, index) = (self.subscriptions.len() as u32 + 1, self.random.random_range(0..QUERIES));
+    pub fn subscribe(&mut self) {
+        let (id, index) =
+            (self.subscriptions.len() as u32 + 1, self.random.random_range(0..self.queries.len()));
         let subscription =
             Subscription { id: SubscriptionId(id), query: format!("q{index}"), args: Cells::default() };
         self.wanted.push(subscription.id);
@@ -271,7 +276,7 @@ impl Play {
         self.connect();
     }
 
-    fn connect(&mut self) {
+    pub fn connect(&mut self) {
         if self.held.token.subscriptions.is_empty() {
             self.held.token = no_token();
         }

@@ -103,7 +103,14 @@ impl World {
     }
 
     /// The call is lost if the shard declines it.
-    fn call<const N: usize>(&mut self, shard: ShardId, name: &str, table: &str, key: Key, args: [Value; N]) {
+    pub fn call<const N: usize>(
+        &mut self,
+        shard: ShardId,
+        name: &str,
+        table: &str,
+        key: Key,
+        args: [Value; N],
+    ) {
         self.calls += 1;
         let call = Call {
             id: CallId { caller: Key(99), session: SessionId(99), number: self.calls },
@@ -143,7 +150,7 @@ impl World {
         panic!("{row:?} was not found")
     }
 
-    fn deliver(&mut self, from: ShardId, to: ShardId) {
+    pub fn deliver(&mut self, from: ShardId, to: ShardId) {
         let taken = self.shards[usize::from(to.0)].ack(from).map_or(Seq(0), |ack| ack.seq);
         let source = &self.shards[usize::from(from.0)];
         let Some(envelope) = source.envelopes(to, taken).next().cloned() else { return };
@@ -157,7 +164,7 @@ impl World {
         }
     }
 
-    fn tend(&mut self, shard: ShardId) {
+    pub fn tend(&mut self, shard: ShardId) {
         let gateways = NoPlayers(self.now);
         self.lend(shard, |shard, context| {
             shard.follow_game(1, context.schema);

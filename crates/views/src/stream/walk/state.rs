@@ -68,6 +68,13 @@ impl Walk {
             || self.carried.get(&id).is_some_and(|row| row.is_there_after(time))
     }
 
+    /// Whether the selection has an owner that is in this shard, or on its way to or from it.
+    fn has_owner_in(&self, shard: ShardId, reader: &Reader) -> bool {
+        self.anchors().find(|it| Some(it.row) == self.binding.target.owner()).is_some_and(|owner| {
+            owner.whereabouts.shards(owner.row, reader.request.mirrors.grid()).any(|it| it == shard)
+        })
+    }
+
     /// Goes with the rows that the selection follows. Taking the same transaction again changes nothing.
     #[inline]
     pub(super) fn follow_rows(&mut self, time: Time, events: &Events, cx: &mut Context) -> Result<(), Wait> {
@@ -182,8 +189,10 @@ impl Walk {
         reader.end.work.add(Step::Change, events.len());
         let is_taken = |id| !is_keyed || self.key(id).is_some_and(|index| self.keys[index].changed == time);
         for &(mark, event) in events.iter().filter(|(mark, _)| is_taken(mark.id)) {
-            // An owner's events are logged where it is, so none that the walk reads can come twice.
-            let is_followed = is_keyed || event.kind == Kind::Emit && self.binding.target.owner().is_some();
+            // An owner's events are logged where it is, so they are followed with it. One of its rows may also lead
+            // the walk to a shard that the owner has left, whose events the client has had.
+            let is_followed =
+                is_keyed || event.kind == Kind::Emit && self.has_owner_in(event.at.shard, reader);
             let is_local = event.kind == Kind::Local && self.joined.is_empty();
             let change = Change::new(selection, mark, event, |shards, is_old| {
                 let is_in_start =
