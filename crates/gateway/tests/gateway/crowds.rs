@@ -406,6 +406,15 @@ fn only_the_answers_of_players_who_call_often_wait_for_a_frame() {
 
 /// edges-21. The gateway took every call as long as its rounds were short, and left the frames to a queue.
 #[test]
+fn the_answers_of_players_who_call_seldom_wait_for_a_frame_if_the_operator_asks() {
+    let mut crowd = Crowd::configured(Kind::Walkers, |config| config.answers_wait = true);
+    crowd.measure(600, 1, 0);
+    let (calls, _) = crowd.measure(600, 1, 0);
+    assert!(calls > 0 && crowd.lone_answers * 100 <= calls * 15, "{} of {calls}", crowd.lone_answers);
+    assert!(crowd.longest_answer < Duration::from_millis(100), "{:?}", crowd.longest_answer);
+}
+
+#[test]
 fn a_flood_is_refused_before_streams_fall_behind_and_leaves_no_trace() {
     let mut crowd = Crowd::configured(Kind::Walkers, |config| config.least_calls_a_second = 1);
     let (calls, delay) = crowd.measure(50, 5, 16);
@@ -443,6 +452,7 @@ fn a_late_gateway_hands_clients_over_without_waiting_for_their_turns() {
         crowd.rig.gateway.metrics().tick > Duration::from_secs(5)
     };
     let slowness = (300..1000).step_by(50).find(has_long_rounds).expect("no round took 5 s");
+    assert_eq!(crowd.rig.gateway.metrics().connections, PLAYERS);
     crowd.rig.gateway.on_edge_input(crowd.rig.now, zonedb_edge::Input::Spread(EDGE, vec![GatewayId(2)]));
     crowd.play(Duration::from_secs(5), slowness);
     assert_eq!(crowd.rig.gateway.metrics().connections, 0);
