@@ -207,7 +207,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [edges-15](bugs/edges-15-the-reconnects-of-a-stopped-zones-players-fill.md) | The reconnects of a stopped zone's players filled a gateway, which then turned away the players of every zone | fixed |
 | [logic-22](bugs/logic-22-messages-stop-going-round-a-stopped-home-once.md) | Messages stop going round a stopped home once 4 MiB wait for that zone | partly fixed |
 | [hooks-11](bugs/hooks-11-broken-link-keeps-players-online.md) | One gateway that cannot reach one node stops `onDisconnect` in all its zones | fixed |
-| [hooks-14, checks-2](bugs/hooks-14-stopped-directory-and-zone.md) | A stopped directory cuts players off from healthy zones after 10 s | open |
+| [hooks-14, checks-2](bugs/hooks-14-stopped-directory-and-zone.md) | A stopped directory cuts players off from healthy zones after 10 s | a stated limit |
 | [hooks-15](bugs/hooks-15-stopped-gateway-is-awaited.md) | While the directory is stopped, a gateway that is shut down stops `onDisconnect` | fixed |
 | [hooks-20](bugs/hooks-20-drained-node-counts-as-silent.md) | A node that was drained and taken away counts as silent for ever | fixed |
 | [checks-4](bugs/checks-4-unknown-in-place-of-a-refusal.md) | When a gateway gave a player up, a call to a stopped shard could end as unknown | fixed |
@@ -254,7 +254,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 |---|---|---|
 | [access-19, clients-22, edges-16](bugs/access-19-seventeenth-connection.md) | In a game with `onAdmit`, a player's seventeenth connection is turned away | fixed |
 | [checks-3](bugs/checks-3-new-client-is-not-tried-again.md) | An edge sent a new client away beside a usable gateway | fixed |
-| [checks-5](bugs/checks-5-a-move-needs-the-players-shard.md) | In a game with hooks, a gateway's failure disconnects a player whose own zone has no writer | partly fixed |
+| [checks-5](bugs/checks-5-a-move-needs-the-players-shard.md) | In a game with hooks, a gateway's failure disconnects a player whose own zone has no writer | partly fixed, and the rest is a stated limit |
 | [edges-18](bugs/edges-18-a-client-in-a-quiet-zone-is-sent.md) | A client in a quiet zone is sent away at the fourth outage of a gateway, although the other gateway is well each time | fixed |
 | [clients-24](bugs/clients-24-players-of-a-gateway-that-is-stopped-on.md) | Players of a gateway that is stopped on purpose see a reconnect | fixed |
 | [calls-5](bugs/calls-5-committed-calls-lose-their-first-answers-once-a.md) | Committed calls lost their first answers once a session had 256 KiB of results under way | fixed |
@@ -398,7 +398,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-745](bugs/backup-745-staging-load-ends-the-live-job.md) | A load into a staging copy made an interrupted load into the live world double its rows | fixed |
 | [backup-746](bugs/backup-746-share-is-not-recorded.md) | A `zonedb share` that takes effect while a node is cut off is never listed | fixed |
 | [backup-747](bugs/backup-747-agent-wakes-in-the-expired-log.md) | An agent that wakes from a pause longer than `--keep` reports moments that cannot be restored | fixed |
-| [promises-790](bugs/promises-790-branches-and-bytes-count-as-steps.md) | A run with far fewer than a million calls and turns of loops can be rejected for its steps | open |
+| [promises-790](bugs/promises-790-branches-and-bytes-count-as-steps.md) | A run with far fewer than a million calls and turns of loops can be rejected for its steps | withdrawn |
 | [clients-810](bugs/clients-810-bad-token-charged-at-each-move.md) | The zones of a bad token were charged again at each move | fixed |
 | [clients-811](bugs/clients-811-clock-that-runs-ahead.md) | A client whose clock ran 30 s ahead on one connection was refused until it connected again | fixed |
 | [clients-812](bugs/clients-812-field-named-constructor.md) | A field named `constructor` got a misleading error | fixed |

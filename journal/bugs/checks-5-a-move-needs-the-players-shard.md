@@ -1,6 +1,6 @@
 # checks-5: In a game with hooks, a gateway's failure disconnects a player whose own zone has no writer
 
-**Status:** partly fixed
+**Status:** partly fixed, and the rest is a stated limit
 
 ## How it showed
 
@@ -21,7 +21,7 @@ For those gateways the simulator's `reaches_shard_of` still excuses more than th
 ## Test
 
 `an_admitted_player_can_be_moved_to_another_gateway_while_its_own_shard_has_no_writer` and `an_earlier_admission_counts_for_nothing_if_it_is_forged_or_a_kick_has_come_since` in `crates/gateway/tests/gateway/presence.rs`, and `a_move_carries_the_last_gateways_word_for_the_admission` in `crates/edge/src/edge/tests/recovery.rs`.
-`an_admitted_player_whose_shard_has_no_writer_can_be_moved_to_a_gateway_that_has_just_started` is expected to fail.
+`a_move_to_a_gateway_that_has_just_started_needs_the_admitted_players_shard` shows what is left, which is [a limit of L4](../../docs/guarantees.md#when-a-connection-needs-its-players-zone).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # hooks-14 = checks-2: A stopped directory cuts players off from healthy zones after 10 s
 
-**Status:** open
+**Status:** a stated limit
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The gateway cannot tell this from a partition in which the directory and that zo
 
 ## Fix
 
-None has been kept. For the gateway to go on serving, the other side would have to wait for it without limit. But that side cannot tell the partition from the loss of a machine with a gateway and a node, whose players must go offline. So when the gateway hears no replica of the directory, one of L3, the absence before `onDisconnect`, and the hook's running at all must give.
+None has been kept, and the behaviour is unchanged. It is now [a limit of L3](../../docs/guarantees.md#when-a-connection-needs-its-players-zone). For the gateway to go on serving, the other side would have to wait for it without limit. But that side cannot tell the partition from the loss of a machine with a gateway and a node, whose players must go offline. So when the gateway hears no replica of the directory, one of L3, the absence before `onDisconnect`, and the hook's running at all must give.
 
 That covers the script, in which the gateway hears one node of three. It does not cover a larger cluster that has lost two machines.
 
@@ -32,9 +32,9 @@ One narrow case has not been tried. A gateway that hears a majority of the direc
 ## Test
 
 - `a_gateway_that_hears_only_some_node_keeps_its_players_for_ten_seconds_after_the_directory_heard_it` (gateway) shows the present behaviour
-- `a_gateway_that_hears_most_nodes_keeps_its_players_while_the_directory_is_stopped` (gateway) is the first case of the table, and is expected to fail
+- `a_gateway_without_a_directory_keeps_only_the_players_whose_zones_answer` (gateway) is the first case of the table. It demanded that the player stay, and now demands the stated limit
 
-[`hooks/stopped_directory_drops_players.py`](../../testing/known-bugs/hooks/stopped_directory_drops_players.py) shows what is still open, and is expected to fail.
+A script showed the same on real processes. It was `testing/known-bugs/hooks/stopped_directory_drops_players.py` at commit `142f0ca9`.
 
 ## Cost
 

@@ -14,7 +14,7 @@ Such a loop was no longer ended by its steps, within 10 ms, but only by the limi
 
 ## Fix
 
-The attempt was undone, and promises-790 is open again.
+The attempt was undone, and the promise of promises-790 was later withdrawn.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # promises-790: A run with far fewer than a million calls and turns of loops can be rejected for its steps
 
-**Status:** open
+**Status:** withdrawn
 
 ## How it showed
 
@@ -13,13 +13,15 @@ This is what is left after [promises-6](promises-6-a-run-is-rejected-after-half-
 
 ## Fix
 
+The code is unchanged, and the sentence is withdrawn. `docs/game-api.md` gives the price of each kind of work.
+
 One attempt was built and undone. It charged no steps for branches, bytes or lines of the log, and left those to the limit of 250 ms. The test then passed.
 But an endless loop that logs or reads a large row then held its node for the whole 250 ms, where it had been rejected within 10 ms, so a few guests could get bystanders' calls refused.
 That was [logic-1200](logic-1200-free-steps-let-guests-hold-a-node.md), and is worse than a rejection of the caller's own call. A lower price for each further branch would move the limit, and would not remove it.
 
 ## Test
 
-`a_run_has_its_turns_however_many_branches_each_has`, in `crates/script/tests/logic/bad_logic.rs`, is expected to fail.
+`each_kind_of_work_costs_its_documented_steps`, in `crates/script/tests/logic/bad_logic.rs`, holds the prices to within a tenth.
 
 ## Cost
 

@@ -352,24 +352,27 @@ fn a_gateway_that_hears_only_some_node_keeps_its_players_for_ten_seconds_after_t
     assert_eq!((pass(9), pass(1)), (None, Some(ErrorCode::Unavailable)));
 }
 
-/// The bug hooks-14 is open. Two nodes of five have died, and with them the directory and the player's zone.
+/// The limit of L3 from hooks-14. Two nodes of five have died, and with them the directory and perhaps the player's zone.
 #[test]
-#[should_panic(expected = "the player was sent away")]
-fn a_gateway_that_hears_most_nodes_keeps_its_players_while_the_directory_is_stopped() {
-    let mut rig = with_one_player();
-    let mut map = rig.gateway.map().unwrap().clone();
-    map.version += 1;
-    let member = map.nodes[&NodeId(1)].clone();
-    map.nodes.extend((2..=5).map(|node| (NodeId(node), member.clone())));
-    rig.hear(Message::Map(MapUpdate::Whole(map.into())));
-    rig.acks_as_directory = None;
-    for _ in 0..30 {
-        for node in 3..=5 {
-            let ack = PresenceAck { gateway: GatewayId(1), sent_at: rig.now, ..PresenceAck::default() };
-            rig.gateway.on_message(rig.now, Peer::Node(NodeId(node)), Message::PresenceAck(ack));
-        }
-        let told = rig.pass(Duration::from_secs(1), |_| Err(Decline::Early));
-        assert_eq!(goodbye(&told), None, "the player was sent away");
+fn a_gateway_without_a_directory_keeps_only_the_players_whose_zones_answer() {
+    for (reply, end) in [(Ok(done()), None), (Err(Decline::Early), Some((10, ErrorCode::Unavailable)))] {
+        let mut rig = with_one_player();
+        rig.acks_as_directory = Some(true);
+        rig.pass(Duration::from_secs(30), |_| Ok(done()));
+        let mut map = rig.gateway.map().unwrap().clone();
+        map.version += 1;
+        let member = map.nodes[&NodeId(1)].clone();
+        map.nodes.extend((2..=5).map(|node| (NodeId(node), member.clone())));
+        rig.hear(Message::Map(MapUpdate::Whole(map.into())));
+        rig.acks_as_directory = None;
+        let sent_away = (1..=30).find_map(|second| {
+            for node in 3..=5 {
+                let ack = PresenceAck { gateway: GatewayId(1), sent_at: rig.now, ..PresenceAck::default() };
+                rig.gateway.on_message(rig.now, Peer::Node(NodeId(node)), Message::PresenceAck(ack));
+            }
+            goodbye(&rig.pass(Duration::from_secs(1), |_| reply.clone())).map(|code| (second, code))
+        });
+        assert_eq!(sent_away, end);
     }
 }
 
@@ -378,16 +381,18 @@ fn guarded(table: u16) -> Schema {
     Schema { presence: Some(TableId(table)), extensions, ..Schema::default() }
 }
 
+/// The verdict that admits a player at the logical time 1,000.
+fn admitted() -> Answer {
+    Answer::Done { shard: ShardId(0), position: Position(1), outcome: Outcome::Committed(Value::Int(1000)) }
+}
+
 /// A gateway whose game has `onAdmit`, with one player who was admitted at the logical time 1,000.
 fn with_admitted_player() -> Rig {
     let mut rig = Rig::new(guarded(0), |_| {});
     list(&mut rig);
     answer_report(&mut rig);
     rig.connect(1, None);
-    let outcome = Outcome::Committed(Value::Int(1000));
-    let admit =
-        |_: &Ask| Ok(Answer::Done { shard: ShardId(0), position: Position(1), outcome: outcome.clone() });
-    assert!(matches!(rig.pass(Duration::from_secs(1), admit)[0], ServerMessage::Welcome(_)));
+    assert!(matches!(rig.pass(Duration::from_secs(1), |_| Ok(admitted()))[0], ServerMessage::Welcome(_)));
     rig
 }
 
@@ -507,11 +512,11 @@ fn an_admitted_player_can_be_moved_to_another_gateway_while_its_own_shard_has_no
     );
 }
 
-/// What is left of the bug checks-5. This gateway cannot tell whether the player has just been kicked.
+/// The limit of L4 from checks-5. This gateway cannot tell whether the player has just been kicked.
 #[test]
-#[should_panic(expected = "the admitted player was sent away")]
-fn an_admitted_player_whose_shard_has_no_writer_can_be_moved_to_a_gateway_that_has_just_started() {
-    assert!(is_served_without_writer(&mut moved(1, |_, _| {})), "the admitted player was sent away");
+fn a_move_to_a_gateway_that_has_just_started_needs_the_admitted_players_shard() {
+    assert!(!is_served_without_writer(&mut moved(1, |_, _| {})));
+    assert_eq!(welcomes(&mut moved(1, |_, _| {}), 3000, Ok(admitted())), 1);
 }
 
 #[test]

@@ -198,15 +198,37 @@ fn a_run_has_a_million_turns_or_calls() {
     assert_eq!(World::new(calls).call("long", []), Ok(Value::Null));
 }
 
-/// Bug promises-790, which is open.
+/// The prices in `docs/game-api.md`. Each figure here includes the step of the loop's turn.
 #[test]
-#[should_panic(expected = "too many steps")]
-fn a_run_has_its_turns_however_many_branches_each_has() {
-    let body =
-        format!("let sum = 0; for (let n = 0; n < 200000; n++) {{ {} }}", "if (n % 2) sum++;".repeat(20));
-    World::new(&format!("export const long = call(hero, {{}}, () => {{ {body} }});"))
-        .call("long", [])
-        .unwrap();
+fn each_kind_of_work_costs_its_documented_steps() {
+    let branches = "if (n % 2) sum++;".repeat(20);
+    let prices = [
+        (branches.as_str(), 12),
+        ("ctx.get(hero, small);", 52),
+        ("ctx.get(hero, large);", 1051),
+        ("ctx.delete(hero, 77);", 51),
+        ("ctx.log(n);", 1001),
+        ("new ArrayBuffer(4096 + 32_000);", 1001),
+        ("list.indexOf(1);", 1001),
+        ("text.indexOf('y');", 1001),
+        ("JSON.parse(json);", 1001),
+    ];
+    for (turn, steps) in prices {
+        let run = |total: u32| {
+            let game = format!(
+                "export const long = call(hero, {{}}, (ctx) => {{
+                  const [text, list, json] = ['x'.repeat(16_000), Array(4000).fill(0), '1'.padEnd(4000)];
+                  const [small, large] = ['', text].map((name) => ctx.insert(hero, {{ at: {{ x: 1, y: 1 }}, name }}));
+                  let sum = 0;
+                  for (let n = 0; n < {}; n++) {{ {turn} }}
+                }});",
+                total / steps
+            );
+            World::new(&game).call("long", [])
+        };
+        assert_eq!(run(900_000), Ok(Value::Null), "{turn}");
+        assert!(run(1_100_000).is_err(), "{turn}");
+    }
 }
 
 /// Bug logic-1200. The steps must end such a loop long before the limit of time would.
