@@ -78,6 +78,12 @@ impl Log {
             .map_or(0, |(slot, last)| self.bytes - (last.offset - slot.offset))
     }
 
+    /// The last entry that at least `bytes` follow, or else the base.
+    pub fn last_followed_by(&self, bytes: usize) -> u64 {
+        let end = self.slots.back().map_or(0, |last| last.offset);
+        self.first_not(|slot| end - slot.offset >= bytes) - 1
+    }
+
     #[inline]
     pub fn end(&self) -> EntryId {
         let term = self.slots.back().map_or(self.base.id.term, |slot| slot.term);

@@ -15,6 +15,9 @@ pub const RENEW_EVERY: Duration = Duration::from_millis(500);
 pub const EXPIRES_AFTER: Duration = Duration::from_secs(10);
 /// History is kept and served for the retention and this much more, since tokens lag a little.
 pub const RETENTION_SLACK: Duration = Duration::from_secs(2);
+/// History that is older than [`World::assured_retention`](crate::map::World::assured_retention) is kept only while less
+/// than this follows it in its shard's log.
+pub const LONG_HISTORY_BYTES: usize = 256 << 20;
 
 /// A reader numbers its openings upwards. It has one feed a shard and track from a node: a higher number
 /// replaces a lower one, and an `Open` with a number that is not higher is ignored.

@@ -32,6 +32,8 @@ pub struct Config {
     pub steers: bool,
     /// While it owes shards this many players' comings and goings, it takes no new connections.
     pub presences_owed: usize,
+    /// A mirror keeps history beyond the assured retention only until its feed has brought this much more.
+    pub long_history_bytes: usize,
     /// How many connections are served together, from the same positions, so that they share what they have in common.
     pub lane_connections: usize,
     /// No call is refused for late frames while no more than this many come in a second, or five times as many at once.
@@ -62,6 +64,7 @@ impl Config {
             answers_wait: false,
             steers: true,
             presences_owed: 200_000,
+            long_history_bytes: zonedb_format::feed::LONG_HISTORY_BYTES,
             lane_connections: 32,
             least_calls_a_second: 1000,
             slice: Duration::from_micros(250),

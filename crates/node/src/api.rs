@@ -1,6 +1,8 @@
 //! What a node is given, and what it asks for in return.
 
 use crate::disk::{CheckpointJob, Write};
+use crate::retention::LONG_HISTORY_DIVISOR;
+use zonedb_format::feed::LONG_HISTORY_BYTES;
 use zonedb_format::map::Holds;
 use zonedb_format::replica::GroupId;
 use zonedb_format::{Message, Peer};
@@ -53,7 +55,7 @@ impl Default for Limits {
         Self {
             shard: zonedb_shard::Limits::default(),
             uncommitted_bytes: 16 << 20,
-            log_bytes: 2 << 30,
+            log_bytes: LONG_HISTORY_BYTES * LONG_HISTORY_DIVISOR,
             unsynced_bytes: 256 << 20,
             checkpoint_bytes: 16 << 10,
             piece_bytes: 128 << 10,

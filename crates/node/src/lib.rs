@@ -25,6 +25,7 @@ mod peers;
 mod quota_violations;
 mod replica;
 mod replicas;
+mod retention;
 pub mod salvage;
 mod scheduler;
 mod search;

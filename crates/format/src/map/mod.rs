@@ -121,6 +121,13 @@ pub struct World {
     pub retention: Duration,
 }
 
+impl World {
+    /// The part of the retention for which history is kept whatever its size.
+    pub fn assured_retention(&self) -> Duration {
+        self.retention.min(Duration::from_secs(60))
+    }
+}
+
 /// What a node may be given.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -89,7 +89,7 @@ impl Connection {
     /// Whether its stream could be worse off elsewhere. Another gateway may lack a stopped shard that this one has
     /// mirrored, or history that only this one has kept.
     pub(super) fn depends_on_these_mirrors(&self, feeds: &Feeds, now: Moment) -> bool {
-        let is_old = |oldest| now - oldest > feeds.world().retention / 2;
+        let is_old = |oldest| now - oldest > feeds.world().assured_retention() / 2;
         self.stream.frontier().shards().any(|shard| feeds.is_stalled(now, shard, STALLED_AFTER))
             || self.pace.pins_history && self.oldest_unsent(feeds).is_some_and(is_old)
     }
@@ -312,7 +312,7 @@ impl Connection {
     ) {
         let Progress { frame, is_cut_short, held_by, anchors_travelled, too_large, .. } = progress;
         let age = oldest.map_or(Duration::ZERO, |oldest| cx.now - oldest);
-        self.pace.pins_history &= age > services.feeds.world().retention / 2;
+        self.pace.pins_history &= age > services.feeds.world().assured_retention() / 2;
         self.pace.is_ahead_of_client = frame.is_none();
         self.pace.is_owed_turn = is_cut_short;
         self.wants_turn |= is_cut_short;

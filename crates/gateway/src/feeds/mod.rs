@@ -3,6 +3,7 @@
 //! A mirror is made when some stream wants it, and dropped a while after the last has left. `supply` decides what
 //! one shard's mirror holds, and `reading` keeps it up.
 
+mod intake;
 mod reading;
 mod supply;
 #[cfg(test)]
@@ -236,7 +237,7 @@ impl Feeds {
                 };
             idle.extend((now - supply.wanted > linger).then_some(shard));
             supply.readings().for_each(|reading| reading.tend(cx));
-            supply.trim(now, self.world.retention, &mut cx.litter);
+            supply.trim(now, &self.world, &mut cx.litter);
             supply.narrow(cx, linger);
         }
         // Freeing a mirror takes a millisecond or more, and many tend to fall idle together. But at any fixed pace, one

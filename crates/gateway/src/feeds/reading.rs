@@ -3,6 +3,7 @@
 //! A feed is opened at the writer, which hears of commits first, and moves on to the next replica
 //! whenever its node is silent, out of touch or unable to serve. The mirror stays through all of that.
 
+use super::intake::Intake;
 use crate::context::Context;
 use std::time::Duration;
 use zonedb_format::feed::{Ending, FeedId, FeedRequest, Part, Since, Start};
@@ -21,6 +22,7 @@ const TROUBLE_LASTS: Duration = Duration::from_millis(1500);
 pub struct Reading {
     /// `None` until its feed snapshot has come and been developed.
     pub mirror: Option<Mirror>,
+    pub intake: Intake,
     pub id: FeedId,
     pub node: NodeId,
     pub feed_filter: FeedFilter,
@@ -65,6 +67,7 @@ impl Reading {
         let (mirror, feed_snapshot, development, state) = (None, None, None, State::LeftBehind);
         let mut reading = Self {
             mirror,
+            intake: Intake::default(),
             id,
             node,
             feed_filter,
@@ -173,6 +176,9 @@ impl Reading {
             return self.reopen(cx);
         }
         self.trouble = None;
+        if self.head() < Some(batch.first) {
+            self.intake.add(batch.last(), batch.txns.len(), cx.config.long_history_bytes);
+        }
         self.tip = self.tip.max(Some((batch.last(), batch.stamp)));
         let Some(mirror) = &mut self.mirror else {
             return self.development.as_mut().expect("it has a head").add(batch);

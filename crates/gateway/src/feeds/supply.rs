@@ -9,6 +9,7 @@ use crate::context::Context;
 use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::{FeedId, RENEW_EVERY, RETENTION_SLACK, Since};
+use zonedb_format::map::World;
 use zonedb_model::{Moment, NodeId, Position, ShardId, Stamp, rare};
 use zonedb_views::mirror::{Litter, Mirror};
 
@@ -223,18 +224,20 @@ impl Supply {
         }
     }
 
-    pub fn trim(&mut self, now: Moment, retention: Duration, litter: &mut Litter) {
-        let (pinned, kept) = (self.pinned(now), retention + RETENTION_SLACK);
-        let Some(mirror) = self.serving.as_mut().and_then(|serving| serving.mirror.as_mut()) else { return };
+    pub fn trim(&mut self, now: Moment, world: &World, litter: &mut Litter) {
+        let (pinned, kept) = (self.pinned(now), world.retention + RETENTION_SLACK);
+        let assured = world.assured_retention() + RETENTION_SLACK;
+        let Some(Reading { mirror: Some(mirror), intake, .. }) = &mut self.serving else { return };
         mirror.set_time(now);
         let history = &mirror.history;
+        let due = if history.oldest() < intake.crowded_out { assured } else { kept };
         // Trimming a little at a time keeps each pause short, but there is no need to do it at every call.
-        if history.mirrored_after(history.oldest()).is_none_or(|first| now - first < kept + RENEW_EVERY) {
+        if history.mirrored_after(history.oldest()).is_none_or(|first| now - first < due + RENEW_EVERY) {
             return;
         }
         let older_than =
             |age: Duration| history.position_before(Moment(now.0.saturating_sub(age.as_micros() as u64)));
-        let mut upto = older_than(kept);
+        let mut upto = older_than(kept).max(older_than(assured).min(intake.crowded_out));
         if let Some(pinned) = pinned.map(|pinned| pinned.max(older_than(kept + PIN_LIMIT)))
             && pinned < upto
             && history.count(pinned, upto) < PIN_LIMIT_EVENTS

@@ -419,6 +419,34 @@ fn a_zone_whose_history_begins_after_the_player_came_there_is_not_skipped_in_sil
     assert!(world.frames().any(|frame| frame.reset == Some(Reset::Expired)));
 }
 
+/// Bug hooks-17. The nodes have trimmed their logs, so a second connection can resume only from the mirror.
+#[test]
+fn a_mirror_keeps_history_beyond_a_minute_only_while_it_is_small() {
+    for (shouts, seconds, reset) in [(8, 70, None), (12, 55, None), (12, 70, Some(Reset::Expired))] {
+        let mut world = World::new(GAME, |_| {});
+        let (day, zones) = (std::time::Duration::from_secs(86_400), vec![None; crate::logs::ZONES]);
+        world.rig =
+            crate::rig::Rig::retaining(day, zones, world.schema.clone(), |it| it.long_history_bytes = 10_000);
+        world.client = world.rig.connect(1, None);
+        world.insert(WEST, world.row("player", 1, &[("at", at(middle(WEST)))]));
+        world.subscribe("around", []);
+        world.pass(1);
+        let token = world.token();
+        for _ in 0..shouts {
+            shout(&mut world, 256, &"x".repeat(1000));
+            world.pass(1);
+        }
+        world.pass(seconds - shouts);
+        world.log(WEST).trimmed = world.head(WEST).1.0 as usize;
+        world.told.clear();
+        world.rig.token = Some(token);
+        world.rig.connect_session(1, 2, None);
+        world.pass(3);
+        assert_eq!(world.frames().find_map(|frame| frame.reset), reset, "{shouts} in {seconds} s");
+        assert_eq!(world.heard().len() as u64, if reset.is_none() { shouts } else { 0 });
+    }
+}
+
 /// The stream passes a change in the east without a frame, and then hears of an earlier step in the west.
 #[test]
 fn every_frame_whose_seal_lacks_a_subscription_says_that_it_has_ended() {

@@ -64,6 +64,7 @@ pub struct Rig {
     pub admission: Option<zonedb_edge::Admission>,
     /// What the gateway has asked nodes to pass on.
     pub relays: Vec<(NodeId, request::Relay)>,
+    retention: Duration,
 }
 
 impl Rig {
@@ -73,6 +74,15 @@ impl Rig {
 
     /// A gateway's URL is its number.
     pub fn among(
+        servers: Vec<Option<GatewayId>>,
+        schema: Schema,
+        configure: impl FnOnce(&mut Config),
+    ) -> Self {
+        Self::retaining(Duration::from_secs(60), servers, schema, configure)
+    }
+
+    pub fn retaining(
+        retention: Duration,
         servers: Vec<Option<GatewayId>>,
         schema: Schema,
         configure: impl FnOnce(&mut Config),
@@ -108,6 +118,7 @@ impl Rig {
             last_empty_report: Timestamp(0),
             relays: Vec::new(),
             admission: None,
+            retention,
         };
         rig.publish(schema);
         rig.pong();
@@ -127,7 +138,7 @@ impl Rig {
             version: self.map_version,
             ticks_from: None,
             cluster_version: Default::default(),
-            world: World { history: HISTORY, grid, replicas: 1, retention: Duration::from_secs(60) },
+            world: World { history: HISTORY, grid, replicas: 1, retention: self.retention },
             nodes: BTreeMap::from([(NODE, Member::new("node", "machine", Holds::Both))]),
             gateways: gateways.map(|id| (id, GatewayEntry::from(id.0.to_string()))).collect(),
             directory: placement.clone(),

@@ -7,11 +7,12 @@ use super::{Replica, UPKEEP_EVERY};
 use crate::api::Effect;
 use crate::context::NodeContext;
 use crate::disk::CheckpointJob;
+use crate::retention::Retention;
 use bytes::Bytes;
 use rand::Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
-use zonedb_format::feed::RETENTION_SLACK;
+use zonedb_consensus::Log;
 use zonedb_format::replica::Cover;
 use zonedb_model::{Moment, rare};
 
@@ -78,21 +79,24 @@ impl Checkpoints {
         }
     }
 
-    fn note_commit(&mut self, now: Moment, committed: u64, span: Duration) {
+    fn note_commit(&mut self, now: Moment, committed: u64, log: &Log, retention: Retention) {
         if committed > self.commits.back().map_or(self.committed_long_ago, |(_, index)| *index) {
             self.commits.push_back((now, committed));
         }
-        while let Some((_, index)) = self.commits.pop_front_if(|(at, _)| now - *at >= span) {
-            self.committed_long_ago = index;
-        }
+        let committed_before = |age| {
+            let count = self.commits.partition_point(|(at, _)| now - *at + UPKEEP_EVERY >= age);
+            self.commits.range(..count).next_back().map_or(self.committed_long_ago, |(_, index)| *index)
+        };
+        let crowded_out = committed_before(retention.assured).min(log.last_followed_by(retention.bytes));
+        self.committed_long_ago = committed_before(retention.longest).max(crowded_out);
+        while self.commits.pop_front_if(|(_, index)| *index <= self.committed_long_ago).is_some() {}
     }
 }
 
 impl Replica {
     pub(super) fn consider_checkpoint(&mut self, node: &mut NodeContext) {
         let (log, last) = (self.log(), &self.checkpoints);
-        let keep = node.map().world.retention + RETENTION_SLACK;
-        let due = log.slot(last.index + 1).is_some_and(|slot| node.now - slot.at >= keep.mul_f32(last.due));
+        let due = Retention::of(node).fraction(last.due).last_expired(log, node.now) > last.index;
         if !due || node.checkpointing.len() >= UNDER_WAY_MAX {
             return;
         }
@@ -148,24 +152,26 @@ impl Replica {
     }
 
     pub(super) fn trim(&mut self, node: &mut NodeContext) {
-        let keep = node.map().world.retention + RETENTION_SLACK;
+        let retention = Retention::of(node);
         // The retention is the readers' time, so it does not pass while this replica serves no feeds. A disk that is
         // nearly full cannot wait for that, since its replicas catch up only once it has room.
         self.checkpoints.note_service(node.now, self.may_serve(node) || node.writes.is_cramped);
         if self.caught_up || node.writes.is_cramped {
-            self.checkpoints.note_commit(node.now, self.consensus.committed(), keep - UPKEEP_EVERY);
+            self.checkpoints.note_commit(
+                node.now,
+                self.consensus.committed(),
+                self.consensus.log(),
+                retention,
+            );
         }
         let retained = self.checkpoints.first_retained();
-        self.end_feeds_before(
-            node,
-            self.log().first_not(|slot| node.now - slot.at > keep + GRACE).min(retained),
-        );
-        let log = self.log();
-        let expired = |age: Duration| log.first_not(|slot| node.now - slot.at > age) - 1;
-        let for_followers = self.oldest_awaited(node, expired(keep + GRACE));
+        let overdue = retention.with_grace(GRACE).last_expired(self.log(), node.now);
+        self.end_feeds_before(node, retained.min(overdue + 1));
+        let for_followers = self.oldest_awaited(node, overdue);
         let for_feeds = self.oldest_fed().map_or(u64::MAX, |next| next - 1);
         let durable = self.checkpoints.index.min(self.consensus.committed()).min(self.consensus.persisted());
-        let through = expired(keep).min(retained - 1).min(durable).min(for_feeds);
+        let through =
+            retention.last_expired(self.log(), node.now).min(retained - 1).min(durable).min(for_feeds);
         self.checkpoints.expired = through;
         let through = through.min(for_followers);
         if through > self.log().base().id.index {

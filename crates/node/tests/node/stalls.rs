@@ -81,32 +81,40 @@ fn requests_that_are_never_answered_are_reported_without_a_known_cause() {
     rig.until("it is over once the requests stop", ms(3000), |rig| causes(rig).is_empty());
 }
 
-/// Six players call for three minutes, and a zone's log may hold what they add in two. The rig fails if one is refused.
-fn assert_that_calls_go_on(retention: std::time::Duration) {
+/// A zone's log may hold what six players add in `room` seconds, and they call for `seconds`. The rig fails if one is
+/// refused. Returns how many seconds of their calls the log then has.
+fn seconds_retained(retention: std::time::Duration, room: u64, seconds: u64) -> u64 {
     let mut rig = Rig::new(Shape { columns: 1, retention, ..Shape::default() });
     let before = rig.metrics(0).log_bytes;
     rig.run(ms(2000));
-    let limit = 60 * (rig.metrics(0).log_bytes - before) as usize;
+    let limit = room / 2 * (rig.metrics(0).log_bytes - before);
     for node in 0..3 {
-        rig.hosts[node].config.limits.log_bytes = limit;
+        rig.hosts[node].config.limits.log_bytes = limit as usize;
         rig.restart(node);
     }
-    rig.run(ms(180_000));
+    rig.run(ms(seconds * 1000));
     let acknowledged = rig.players.acknowledged.len();
     rig.run(ms(5000));
     assert!(rig.players.acknowledged.len() > acknowledged, "the zone takes no more calls");
+    rig.metrics(0).log_bytes * room / limit
 }
 
 #[test]
 fn ordinary_load_does_not_fill_a_log_with_a_short_retention() {
-    assert_that_calls_go_on(ms(1000));
+    assert!(seconds_retained(ms(1000), 120, 180) < 60);
 }
 
-/// The bug hooks-17 is open: a log is trimmed only by age, so the zone refuses calls until the retention has passed.
+/// Bug hooks-17.
 #[test]
-#[should_panic(expected = "was declined with Limit(LogBytes)")]
 fn ordinary_load_does_not_fill_a_log_with_a_retention_of_a_day() {
-    assert_that_calls_go_on(ms(86_400_000));
+    let seconds = seconds_retained(ms(86_400_000), 240, 300);
+    assert!((55..75).contains(&seconds), "a large log has {seconds} s, and not a minute");
+}
+
+#[test]
+fn a_long_retention_keeps_an_eighth_of_the_logs_limit() {
+    let seconds = seconds_retained(ms(86_400_000), 8 * 100, 180);
+    assert!((100..115).contains(&seconds), "the log has {seconds} s");
 }
 
 #[test]

@@ -20,7 +20,8 @@ pub struct Args {
     /// How many machines hold each shard.
     #[arg(long, default_value = "3")]
     replicas: u8,
-    /// How long a client may be away and still resume without a snapshot.
+    /// How long a client may be away and still resume without a snapshot. Beyond 60 s, that holds only until one of its
+    /// zones has logged 256 MiB.
     #[arg(long, default_value = "60", value_name = "SECONDS")]
     retention: u32,
     #[command(flatten)]
