@@ -181,7 +181,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [access-8](bugs/access-8-one-guest-makes-a-place-in-driftmere-unviewable.md) | One guest makes a place in Driftmere unviewable for ever | fixed |
 | [access-25](bugs/access-25-guest-limit-multiplied.md) | Through an edge, an address could make 120 guests a minute for each gateway | fixed |
 | [access-500](bugs/access-500-a-few-guests-fill-a-place-with-chat.md) | A few guests make a place in Driftmere unviewable for as long as they talk | partly fixed |
-| [access-505](bugs/access-505-guests-fill-the-room-for-messages-set-aside.md) | Dozens of guests can fill a zone's room for messages that are set aside, and then slow its borders | open |
+| [access-505](bugs/access-505-guests-fill-the-room-for-messages-set-aside.md) | Dozens of guests can fill a zone's room for messages that are set aside, and then slow its borders | fixed |
 
 ## Hangs and slow recovery
 
@@ -225,7 +225,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [hooks-12](bugs/hooks-12-a-client-that-is-welcomed-while-a-gateways.md) | A client that was welcomed while a gateway's clock was briefly behind had its calls answered `unknown` for as long as it stayed connected | fixed |
 | [hooks-18](bugs/hooks-18-early-birth-ties-a-row.md) | One call that was born under a clock far ahead tied a row to a zone that it had left | fixed |
 | [logic-15](bugs/logic-15-a-tick-that-is-within-every-limit-makes.md) | A tick that is within every limit makes its zone refuse all calls for as long as it runs | fixed |
-| [hooks-17](bugs/hooks-17-long-retention-fills-the-log.md) | A long retention lets ordinary load fill a zone's log, and the zone then refuses calls | open |
+| [hooks-17](bugs/hooks-17-long-retention-fills-the-log.md) | A long retention lets ordinary load fill a zone's log, and the zone then refuses calls | fixed |
 | [logic-16](bugs/logic-16-first-table-is-shared.md) | Start hooks and events failed if the game's first table was shared | fixed |
 | [logic-20](bugs/logic-16-first-table-is-shared.md) | Start hooks and events failed if the game's first table was shared | fixed |
 | [logic-17](bugs/logic-17-large-owner-cannot-be-deleted.md) | A player who owned 60,000 rows could never be deleted, in a game with many owned tables | fixed |

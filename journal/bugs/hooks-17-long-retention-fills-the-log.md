@@ -1,6 +1,6 @@
 # hooks-17: A long retention lets ordinary load fill a zone's log, and the zone then refuses calls
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -8,27 +8,25 @@ With a retention of a day and a small limit on the log, six ordinary players had
 
 ## Cause
 
-`zonedb found --retention` takes any value, and `Replica::trim` never drops what is within the retention.
+`zonedb found --retention` takes any value, and `Replica::trim` never dropped what was within the retention.
 
 ## Fix
 
-One attempt had a replica keep only 60 s of a log that is over half full. It was not kept, for three reasons:
+The log is kept in memory, so a zone cannot keep both every change of a day and a bound on its size. S4 now has both bounds. History that is over 60 s old goes once an eighth of the log's limit follows it, which is 256 MiB.
+A reader or a follower that is catching up has twice those bytes. A gateway counts what each feed has brought, and trims its mirror by the same rule. A feed has only a part of each entry, so a mirror never drops what S4 promises.
 
-- The test still failed, with a call refused for its caller's share of the log.
-- It resets streams that are within the retention, against S4 and S6.
-- A gateway's mirror is trimmed only by age too. Today the full log stops its growth. With the attempt, a day of a busy zone would have to fit in every gateway that reads it.
+Trimming goes by index and not by age. After a restart all of a log's entries are equally old, so a shorter age would drop all of them or none.
 
-A second attempt kept only one second of a log that is over an eighth full, which is before any caller's share applies. The test then passed. It was not kept either, because the other two reasons still hold:
-it trades refused calls, which lose nothing, for resets within the retention and for gateways that run out of memory.
-
-Refusing a long retention would not help the clusters that have one, and any retention is too long for some load.
-
-The log is kept in memory, so a zone cannot keep both every change of a day and a bound on its size. Keeping both promises takes a log that is served from the disk, which is a new feature.
+Two earlier attempts kept 60 s of a log that was over half full, and one second of a log that was over an eighth full. Neither was kept, because they left S4 as it was and left mirrors without a bound.
+Refusing a long retention would not help the clusters that have one. Keeping the old promise would take a log that is served from the disk.
 
 ## Test
 
-`ordinary_load_does_not_fill_a_log_with_a_retention_of_a_day`, which is expected to fail. `ordinary_load_does_not_fill_a_log_with_a_short_retention` is its control.
+- `ordinary_load_does_not_fill_a_log_with_a_retention_of_a_day` and `a_long_retention_keeps_an_eighth_of_the_logs_limit` (node)
+- `a_mirror_keeps_history_beyond_a_minute_only_while_it_is_small` (gateway)
+
+The first test's log used to hold two minutes of its load. That also fails with the default retention, since each of six callers is then beyond its share of a half-full log. It now holds four minutes, and the load lasts five.
 
 ## Cost
 
-None.
+A client that has been away from a busy zone for over a minute can be reset within a long retention. Nothing changes at the default retention. With a long one, each replica can still hold 256 MiB, and a mirror the changes of 256 MiB of feed beyond the past that it began with.
