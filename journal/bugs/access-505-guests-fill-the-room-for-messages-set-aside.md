@@ -18,6 +18,7 @@ No message waits in its queue for room any more. Once the room is full, one that
 A returned message has not run, so it overtakes nothing ([access-504](access-504-a-message-overtakes-those-set-aside.md)). A caller who has under a thousandth is refused no call.
 
 A reply or a returned message cannot go back, and losing it could lose a refund. So it is set aside unless both limits have been passed, and only then becomes a dead letter. Without that bound, a `.returned()` that sends again could grow the room for ever.
+A message whose sender is in the same zone has the same limits, since to send it back would log it twice and free no room.
 An ordered message whose predecessor is set aside waits with its row, as any early one does.
 
 An earlier attempt was built and undone. A zone that had used half its room told all nodes so, and every zone then let one caller's calls send 128 KiB in two seconds. To fill the room by calls then took some hundreds of guests.
@@ -39,7 +40,7 @@ These are in `crates/shard/tests/shard/waiting.rs`:
 - `calls_that_fill_the_room_for_messages_that_are_set_aside_hold_up_no_bystander`
 - `callers_who_fill_the_room_for_messages_that_are_set_aside_close_no_border`
 - `a_message_without_room_goes_back_and_overtakes_nothing`
-- `returned_messages_fill_the_room_to_twice_its_size_and_then_become_dead_letters`
+- `messages_that_cannot_leave_fill_the_room_to_twice_its_size_and_then_become_dead_letters`
 
 ## Cost
 

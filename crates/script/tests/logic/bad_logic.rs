@@ -205,20 +205,20 @@ fn each_kind_of_work_costs_its_documented_steps() {
     let prices = [
         (branches.as_str(), 12),
         ("ctx.get(hero, small);", 52),
-        ("ctx.get(hero, large);", 1051),
-        ("ctx.delete(hero, 77);", 51),
+        ("ctx.get(hero, large);", 251),
+        ("ctx.delete(hero, ctx.insert(hero, { at: { x: 1, y: 1 } }));", 102),
         ("ctx.log(n);", 1001),
         ("new ArrayBuffer(4096 + 32_000);", 1001),
         ("list.indexOf(1);", 1001),
         ("text.indexOf('y');", 1001),
         ("JSON.parse(json);", 1001),
     ];
-    for (turn, steps) in prices {
+    let is_mispriced = |(turn, steps): &(&str, u32)| {
         let run = |total: u32| {
             let game = format!(
                 "export const long = call(hero, {{}}, (ctx) => {{
                   const [text, list, json] = ['x'.repeat(16_000), Array(4000).fill(0), '1'.padEnd(4000)];
-                  const [small, large] = ['', text].map((name) => ctx.insert(hero, {{ at: {{ x: 1, y: 1 }}, name }}));
+                  const [small, large] = ['', 'x'.repeat(3200)].map((name) => ctx.insert(hero, {{ at: {{ x: 1, y: 1 }}, name }}));
                   let sum = 0;
                   for (let n = 0; n < {}; n++) {{ {turn} }}
                 }});",
@@ -226,9 +226,9 @@ fn each_kind_of_work_costs_its_documented_steps() {
             );
             World::new(&game).call("long", [])
         };
-        assert_eq!(run(900_000), Ok(Value::Null), "{turn}");
-        assert!(run(1_100_000).is_err(), "{turn}");
-    }
+        run(900_000).is_err() || run(1_100_000).is_ok()
+    };
+    assert_eq!(Vec::from_iter(prices.into_iter().filter(is_mispriced)), []);
 }
 
 /// Bug logic-1200. The steps must end such a loop long before the limit of time would.

@@ -56,14 +56,14 @@ impl Writer {
         }
     }
 
-    /// Once the room is full, only payers who have little there may add to it, up to twice its size. A message that is
-    /// on its way back would become a dead letter, so it lacks room only if both of those limits have been passed.
+    /// Once the room is full, only payers who have little there may add to it, up to twice its size. It is no use to
+    /// send back a message that is on its way back, or whose sender is here, so that must pass both of those limits.
     fn has_room_aside(&self, state: &State, row_message: &RowMessage) -> bool {
         let (delayed, room) = (&state.system_state.delayed, self.limits.runaway_bytes());
         let has_little =
             delayed.bytes_of(Payer::of_row_message(row_message)) <= self.limits.small_share_bytes();
         let has_reserve = delayed.bytes / 2 < room;
-        if row_message.is_returning() {
+        if row_message.is_returning() || state.route(row_message.from).is_none() {
             has_little || has_reserve
         } else {
             delayed.bytes < room || has_little && has_reserve

@@ -747,20 +747,20 @@ fn a_message_without_room_goes_back_and_overtakes_nothing() {
 
 /// Each guest's messages go back to its own row in the full zone, where they need room again.
 #[test]
-fn returned_messages_fill_the_room_to_twice_its_size_and_then_become_dead_letters() {
+fn messages_that_cannot_leave_fill_the_room_to_twice_its_size_and_then_become_dead_letters() {
     let more = "export const heavy = handler({ text: t.string() }, (ctx) => add(ctx, 1)).returned((ctx) => add(ctx, 1));
         export const flood = call(player, {}, (ctx) => {
           const text = 'x'.repeat(60000);
-          for (let n = 0; n < 60; n++) ctx.send(player, ctx.key, heavy, { text });
+          for (let n = 0; n < 40; n++) ctx.send(player, ctx.key, heavy, { text });
         });";
     let mut world = world(Limits { queue_bytes: 1 << 20, ..Limits::default() }, "", more);
-    let guests = [(); 40].map(|()| world.join(A, A));
+    let guests = [(); 60].map(|()| world.join(A, A));
     world.zone(A).writer.set_log_share(1);
     guests.iter().for_each(|guest| _ = world.call(*guest, "flood", &[]).unwrap());
     let taken = |world: &World| guests.iter().map(|guest| count(world, *guest) as usize).sum::<usize>();
-    let waiting = 40 * 60 - taken(&world) - dead_letters(&world) as usize;
+    let waiting = 40 * 60 - taken(&world) - dead_letters(&world);
     assert!((127 << 20..129 << 20).contains(&(waiting * 60_000)), "{waiting} are set aside");
     world.zone(A).writer.set_log_share(usize::MAX);
     world.wait(1);
-    assert_eq!(taken(&world) + dead_letters(&world) as usize, 40 * 60);
+    assert_eq!(taken(&world) + dead_letters(&world), 40 * 60);
 }
