@@ -38,3 +38,11 @@ A prototype pinged whenever an answer took a round trip and 20 ms, which took th
 and doubles the packets to a server that is overloaded. So a connection must first show TCP's timeout: one answer 200 ms slower than its quickest, after a prompt one. That allows 16 pings, and a second slow answer in a row withdraws them.
 About one loss in seven then still waits for the timeout, by arithmetic, which is under 1% of calls at 3% loss. The libraries' gain was not measured, since the test machine's kernel has no `netem`.
 A single slow answer with another cause, such as a failover, also allows the 16 pings, and they are spent only on answers that are later than any recent one.
+
+## Review
+
+The TypeScript client's `Attempts` was driven on virtual time.
+
+- **The longer limit slowed the search of a long list.** With twelve addresses that hang, the seventh was dialled after 12.6 s and not 5.6, and the twelfth after 24.8 s and not 10.3. A round now has an attempt for each address, which gives 4.5 and 9.5 s.
+  With up to four addresses that all hang, a client still dials nothing new for up to 8 s. Its sockets stay open meanwhile, and more of them would burden a server that has too many handshakes.
+- **A stopping edge sent its clients away before another thread had closed its port.** On a shared port they could come back to it, as in 3 of 100 runs on a busy machine. The port is now closed first.

@@ -36,7 +36,7 @@ namespace ZoneDb
         public double BackoffLimit = 3000;
         /// <summary>Whether unanswered calls are sent again after a reconnect. If not, they end as unknown.</summary>
         public bool Resend = true;
-        /// <summary>How many sockets may be opening side by side. With 1, the client never has more than one socket of any kind.</summary>
+        /// <summary>How many sockets may be opening side by side. With 1, the client never has more than one socket of any kind. Any other value is raised to the number of addresses.</summary>
         public int AttemptsAtOnce = 4;
         /// <summary>When a server has sent nothing for this long, the client dials others.</summary>
         public double SilenceLimit = 1000;

@@ -68,7 +68,8 @@ export class Attempts {
     const { gateways, random, attemptsAtOnce } = this.config;
     const idlest = leastBy(gateways, (url) => this.socketsTo(url, open));
     const choices = leastBy(idlest, (url) => this.failedAt(now, url));
-    this.leftInRound = Math.max(0, (this.leftInRound || attemptsAtOnce) - 1);
+    const whole = this.hasLongList ? gateways.length : attemptsAtOnce;
+    this.leftInRound = Math.max(0, (this.leftInRound || whole) - 1);
     if (open === undefined) this.stagger = Math.max(this.stagger, FIRST_STAGGER);
     this.dial(now, choices[Math.floor(random() * choices.length)], false);
     this.scheduleNext(now);
@@ -152,6 +153,12 @@ export class Attempts {
     if (this.pending.length) this.scheduleNext(now);
   }
 
+  /** Whether a round needs more attempts than usual, to have one for each address. */
+  private get hasLongList(): boolean {
+    const { attemptsAtOnce, gateways } = this.config;
+    return attemptsAtOnce > 1 && gateways.length > attemptsAtOnce;
+  }
+
   private socketsTo(url: string, open?: string): number {
     return this.pending.filter((attempt) => attempt.url === url).length + Number(url === open);
   }
@@ -163,9 +170,13 @@ export class Attempts {
     this.pending.push({ socket, url, redirected, started: now });
   }
 
-  /** The wait doubles with each pending attempt, since they may be slow because the servers have too many handshakes. */
+  /**
+   * The wait doubles with each pending attempt, since they may be slow because the servers have too many handshakes.
+   * A longer limit must not slow the search of a long list of addresses.
+   */
   private scheduleNext(now: number): void {
-    const stagger = Math.min(this.stagger * 2 ** (this.pending.length - 1), this.limit / 2);
+    const limit = this.hasLongList && this.pending.length > 1 ? this.config.connectLimit : this.limit;
+    const stagger = Math.min(this.stagger * 2 ** (this.pending.length - 1), limit / 2);
     this.nextAt = this.leftInRound > 0 ? now + stagger : Infinity;
   }
 }

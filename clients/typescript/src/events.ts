@@ -19,6 +19,7 @@ export interface Config {
   /**
    * How many sockets may be opening side by side, besides a connection that they are to replace. With 1 the client
    * never has more than one socket of any kind, so it leaves a silent gateway later, and every move is a reconnect.
+   * Any other value is raised to the number of addresses.
    */
   attemptsAtOnce: number;
   /**

@@ -69,7 +69,8 @@ namespace ZoneDb
         public void Start(double now, string open)
         {
             var choices = LeastBy(LeastBy(options.Servers, url => SocketsTo(url, open)), url => FailedAt(now, url));
-            leftInRound = Math.Max(0, (leftInRound > 0 ? leftInRound : options.AttemptsAtOnce) - 1);
+            int whole = HasLongList ? options.Servers.Length : options.AttemptsAtOnce;
+            leftInRound = Math.Max(0, (leftInRound > 0 ? leftInRound : whole) - 1);
             if (open == null) stagger = Math.Max(stagger, FirstStagger);
             Dial(now, choices[(int)(random() * choices.Length)], false);
             ScheduleNext(now);
@@ -165,6 +166,9 @@ namespace ZoneDb
             if (Pending.Count > 0) ScheduleNext(Pending[Pending.Count - 1].Started);
         }
 
+        /// <summary>Whether a round needs more attempts than usual, to have one for each address.</summary>
+        bool HasLongList => options.AttemptsAtOnce > 1 && options.Servers.Length > options.AttemptsAtOnce;
+
         int SocketsTo(string url, string open) => Pending.Count(attempt => attempt.Url == url) + (url == open ? 1 : 0);
 
         void Dial(double now, string url, bool isRedirected)
@@ -174,10 +178,14 @@ namespace ZoneDb
             Pending.Add(new Attempt { Socket = LatestSocket, Url = url, IsRedirected = isRedirected, Started = now });
         }
 
-        /// <summary>The wait doubles with each pending attempt, since they may be slow because the servers have too many handshakes.</summary>
+        /// <summary>
+        /// The wait doubles with each pending attempt, since they may be slow because the servers have too many handshakes.
+        /// A longer limit must not slow the search of a long list of addresses.
+        /// </summary>
         void ScheduleNext(double now)
         {
-            double wait = Math.Min(stagger * Math.Pow(2, Pending.Count - 1), Limit / 2);
+            double limit = HasLongList && Pending.Count > 1 ? options.ConnectLimit : Limit;
+            double wait = Math.Min(stagger * Math.Pow(2, Pending.Count - 1), limit / 2);
             NextAt = leftInRound > 0 ? now + wait : double.PositiveInfinity;
         }
 

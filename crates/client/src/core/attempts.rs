@@ -56,6 +56,11 @@ pub(super) struct Attempt {
     pub started: Moment,
 }
 
+/// Whether a round needs more attempts than usual, to have one for each address.
+fn has_long_list(config: &Config) -> bool {
+    (2..config.gateways.len()).contains(&config.attempts_at_once)
+}
+
 impl Attempts {
     pub fn new(random: SmallRng) -> Self {
         Self {
@@ -97,7 +102,8 @@ impl Attempts {
         let best = config.gateways.iter().map(|url| rank(url)).min();
         let choices: Vec<_> = config.gateways.iter().filter(|url| Some(rank(url)) == best).collect();
         let url = choices.choose(&mut self.random).expect("a client has an address").to_string();
-        let left = if self.left_in_round > 0 { self.left_in_round } else { config.attempts_at_once };
+        let whole = if has_long_list(config) { config.gateways.len() } else { config.attempts_at_once };
+        let left = if self.left_in_round > 0 { self.left_in_round } else { whole };
         self.left_in_round = left.saturating_sub(1);
         if open.is_none() {
             self.stagger = self.stagger.max(FIRST_STAGGER);
@@ -121,8 +127,11 @@ impl Attempts {
     }
 
     /// The wait doubles with each pending attempt, since they may be slow because the servers have too many handshakes.
+    /// A longer limit must not slow the search of a long list of addresses.
     fn schedule_next(&mut self, now: Moment, config: &Config) {
-        let stagger = (self.stagger * (1 << (self.pending.len() - 1).min(16))).min(self.limit(config) / 2);
+        let is_searching = has_long_list(config) && self.pending.len() > 1;
+        let limit = if is_searching { config.connect_limit } else { self.limit(config) };
+        let stagger = (self.stagger * (1 << (self.pending.len() - 1).min(16))).min(limit / 2);
         self.next_at = if self.left_in_round > 0 { now + stagger } else { NEVER };
     }
 
@@ -225,5 +234,23 @@ impl Attempts {
     /// The oldest pending attempt, and when it is to be given up.
     pub fn next_timeout(&self, config: &Config) -> Option<(SocketId, Moment)> {
         self.pending.first().map(|attempt| (attempt.socket, attempt.started + self.limit(config)))
+    }
+}
+
+#[test]
+fn each_address_that_hangs_delays_the_next_by_a_second_at_most() {
+    let config = Config::new(Vec::from_iter((0..12).map(|index| format!("ws://{index}"))), 1);
+    let (mut core, mut now, mut dialled) = (super::Core::new(config), Moment(0), Vec::new());
+    core.go_online(now);
+    while dialled.len() < 12 {
+        assert!(now - Moment(0) <= Duration::from_secs(dialled.len() as u64), "{now:?}: {dialled:?}");
+        let deadline = core.poll(now);
+        while let Some(effect) = core.next_effect() {
+            if let Effect::Connect(_, url) = effect {
+                assert!(!dialled.contains(&url));
+                dialled.push(url);
+            }
+        }
+        now = deadline;
     }
 }

@@ -23,6 +23,7 @@ pub struct Config {
     pub resend: bool,
     /// How many sockets may be opening side by side, besides a connection that they are to replace. With 1 the client
     /// never has more than one socket of any kind, so it leaves a silent gateway later, and every move is a reconnect.
+    /// Any other value is raised to the number of addresses.
     pub attempts_at_once: usize,
     /// When a gateway has sent nothing for this long, the client dials others. It gives that gateway up as soon as
     /// another socket opens, or after `connect_limit`, unless it hears from it first. With one socket, or on a slow
