@@ -12,7 +12,8 @@ MOST_EDITIONS = 9
 HARMS = {
     "a column dropped": ("  ...marks(),\n", ""),
     "a type narrowed": ("t.int(-(2 ** 50), 2 ** 50)", "t.int(0, 2 ** 50)"),
-    "a default changed": ("t.bool().default(false)", "t.bool().default(true)"),
+    "a column retyped without a migration": ("t.bool().default(false)", "t.u8().default(1)"),
+    "a column renamed without its old name": ("proud: t.bool().default(false)", "vain: t.bool().default(false)"),
     "a handler removed": ("export const unwrap =", "export const unpack ="),
     "a handler's parameter changed": ("ring = handler({ serial: t.u32() }", "ring = handler({ serial: t.string() }"),
 }
