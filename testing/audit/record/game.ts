@@ -119,7 +119,8 @@ function say(ctx, what, facts = {}) {
   ];
   if (read && !isSlow && ctx.random() < 0.01) facts = { ...facts, wares: [ctx.find(ware, "v", read[0][0]).length, ctx.all(ware).length] };
   // IF migrations
-  if (!isSlow) facts = { ...facts, ...survey(ctx, what) };
+  // A scan is judged by the zones that its transaction has read, so that makes no other search.
+  if (!isSlow && !facts.scan) facts = { ...facts, ...survey(ctx, what) };
   // END
   ctx.emit(note, { at: ctx.zone.centre, text: JSON.stringify({ what, key: ctx.key, now: ctx.now, edition: EDITION, read, ...facts }) });
 }

@@ -13,7 +13,7 @@ from stage import GAME, World, eventually, expect, fetch, jwt, require, scene
 def download(stage, port, name="index.js"):
     if not (stage.folder / "client" / name).exists():
         stage.write(f"client/{name}", code := fetch(port, f"/zonedb/{name}")[1].decode())
-        for other in re.findall(r'from\s*"\./([\w.]+)"', code):
+        for other in re.findall(r'from\s*"\./([\w.-]+)"', code):
             download(stage, port, other)
 
 
