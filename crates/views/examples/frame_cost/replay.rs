@@ -119,7 +119,7 @@ impl Gateway {
     /// A client that has had its snapshots.
     fn open(&mut self, scene: &Scene, recording: &Recording, caller: Key, zone: ShardId) -> Client {
         let planner = Planner { schema: &recording.schema, limits: LIMITS, seal_key: &[1; 16], caller };
-        let views = scene.views.iter().map(|(radius, nearest, tables)| {
+        let views = (1..).zip(scene.views).map(|(number, (radius, nearest, tables))| {
             let tables = Value::List(tables.split(' ').map(|name| Value::Text(name.into())).collect());
             (
                 "view",
@@ -127,6 +127,7 @@ impl Gateway {
                     Value::Float(*radius as f64),
                     nearest.map_or(Value::Null, Value::Int),
                     tables,
+                    scene.hp_below.filter(|_| number == scene.views.len()).map_or(Value::Null, Value::Float),
                 ]),
             )
         });

@@ -24,6 +24,8 @@ pub struct Scene {
     pub moves_are_periodic: bool,
     /// Each view's radius, its K and its tables. Every client has its inventory too.
     pub views: &'static [(i64, Option<i64>, &'static str)],
+    /// The last view has only the rows with less health than this.
+    pub hp_below: Option<f64>,
 }
 
 const COUNTRY: Scene = Scene {
@@ -41,6 +43,7 @@ const COUNTRY: Scene = Scene {
     rates: [1.6, 0.3, 0.1],
     moves_are_periodic: false,
     views: &[(144, None, "player npc item chat"), (20, None, "prop")],
+    hp_below: None,
 };
 
 const MARCH: Scene = Scene {
@@ -59,9 +62,9 @@ const MARCH: Scene = Scene {
     ..COUNTRY
 };
 
-/// The first two are from `world.toml`, the march is from `three_armies.toml`, and the last two are from `action.toml`.
+/// The first two are from `world.toml`, the next four are from `three_armies.toml`, and the last two are from `action.toml`.
 /// `late` is the march on an overloaded gateway, which makes long frames and refuses most moves.
-pub const SCENES: [Scene; 6] = [
+pub const SCENES: [Scene; 8] = [
     COUNTRY,
     Scene {
         name: "town",
@@ -77,6 +80,22 @@ pub const SCENES: [Scene; 6] = [
     },
     MARCH,
     Scene { name: "late", seconds: 6, tick_ms: 2000, rates: [0.6, 0.05, 0.01], ..MARCH },
+    Scene {
+        name: "marshals",
+        region: [1.85, 1.85, 2.15, 2.15],
+        views: &[(480, Some(60), "player")],
+        hp_below: Some(96.),
+        ..MARCH
+    },
+    Scene {
+        name: "melee",
+        toward: [1., 1., 3., 3.],
+        metres_a_second: 5.,
+        rates: [1., 1., 0.01],
+        views: &[(60, Some(30), "player"), (40, Some(5), "player")],
+        hp_below: Some(91.),
+        ..MARCH
+    },
     Scene {
         name: "field",
         seconds: 1,
