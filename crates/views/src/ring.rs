@@ -97,6 +97,14 @@ pub struct Sieve {
 }
 
 impl Sieve {
+    /// A rectangle that has every point of the world within the outer circle.
+    #[inline]
+    pub fn bounds(&self) -> Rect {
+        let (Point { x, y }, radius) = (self.centre, self.outer.sqrt() as i32);
+        let corner = |by: i32| Point { x: x.saturating_add(by), y: y.saturating_add(by) };
+        Rect { min: corner(-radius), max: corner(radius.saturating_add(1)) }
+    }
+
     /// Sorts the points of up to eight blocks. Call it within `fearless_simd::dispatch`.
     #[inline(always)]
     pub fn sift<'p, S: Simd>(&self, simd: S, blocks: impl DoubleEndedIterator<Item = &'p Points>) -> Sifted {
@@ -110,13 +118,17 @@ impl Sieve {
     }
 
     /// The same for moves from one point to another. A move is inside if both its points are, and near if either is.
+    /// It reads only the blocks that have a `wanted` move.
     #[inline(always)]
-    pub fn sift_moves<S: Simd>(&self, simd: S, blocks: &[[Points; 2]]) -> Sifted {
+    pub fn sift_moves<S: Simd>(&self, simd: S, blocks: &[[Points; 2]; 8], mut wanted: u64) -> Sifted {
         let mut sifted = Sifted::default();
-        for [from, to] in blocks.iter().rev() {
+        while wanted != 0 {
+            let first = wanted.trailing_zeros() as usize / Points::COUNT * Points::COUNT;
+            let [from, to] = &blocks[first / Points::COUNT];
             let (from, to) = (self.squared_distances(simd, from), self.squared_distances(simd, to));
-            sifted.inside = sifted.inside << Points::COUNT | from.max(to).simd_lt(self.inner).to_bitmask();
-            sifted.near = sifted.near << Points::COUNT | from.min(to).simd_lt(self.outer).to_bitmask();
+            sifted.inside |= from.max(to).simd_lt(self.inner).to_bitmask() << first;
+            sifted.near |= from.min(to).simd_lt(self.outer).to_bitmask() << first;
+            wanted &= !(lowest(Points::COUNT) << first);
         }
         sifted
     }

@@ -24,7 +24,7 @@ use world::Recording;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const DEFAULT_RUNS: &str = "country town march late marshals melee field battle country:4 country:32 march:4 march:32 marshals:4";
+const DEFAULT_RUNS: &str = "country town march slow late marshals melee field battle country:4 country:32 march:4 march:32 marshals:4";
 const REPLAYS: usize = 5;
 const TURNS: usize = 3;
 

@@ -62,9 +62,9 @@ const MARCH: Scene = Scene {
     ..COUNTRY
 };
 
-/// The first two are from `world.toml`, the next four are from `three_armies.toml`, and the last two are from `action.toml`.
-/// `late` is the march on an overloaded gateway, which makes long frames and refuses most moves.
-pub const SCENES: [Scene; 8] = [
+/// The first two are from `world.toml`, the next five are from `three_armies.toml`, and the last two are from `action.toml`.
+/// `slow` is the march on an overloaded gateway, which makes long frames. In `late` it also refuses most moves.
+pub const SCENES: [Scene; 9] = [
     COUNTRY,
     Scene {
         name: "town",
@@ -79,6 +79,7 @@ pub const SCENES: [Scene; 8] = [
         ..COUNTRY
     },
     MARCH,
+    Scene { name: "slow", seconds: 6, tick_ms: 2000, ..MARCH },
     Scene { name: "late", seconds: 6, tick_ms: 2000, rates: [0.6, 0.05, 0.01], ..MARCH },
     Scene {
         name: "marshals",

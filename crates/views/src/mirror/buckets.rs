@@ -1,8 +1,10 @@
 //! One table's rows in one zone, by where they are: a square grid that grows finer as the zone fills.
 
 use super::index::Stripes;
+use super::verdicts::Verdicts;
 use crate::ring::{Points, Sieve, Sifted, bits, lowest};
 use fearless_simd::{Level, dispatch};
+use std::cell::OnceCell;
 use zonedb_model::{Point, Position, Rect, RowId, prefetch};
 
 /// The grid is doubled above four times this many rows a bucket, and halved below a quarter of it.
@@ -25,6 +27,14 @@ pub struct Placed {
 /// method that gives rows new slots calls this for each.
 pub type NoteSlot<'n> = &'n mut dyn FnMut(RowId, usize);
 
+/// A filter of present values, and the rows that are worth testing with it.
+#[derive(Clone, Copy)]
+pub struct Test<'t> {
+    pub hash: u64,
+    pub is_wanted: &'t dyn Fn(Placed) -> bool,
+    pub passes: &'t dyn Fn(RowId) -> bool,
+}
+
 pub struct Buckets {
     stripes: Stripes,
     count: usize,
@@ -35,6 +45,8 @@ pub struct Buckets {
 struct Bucket {
     blocks: Vec<Block>,
     len: usize,
+    /// For each 64 slots, once a search has had a filter.
+    verdicts: OnceCell<Box<[Verdicts]>>,
 }
 
 #[derive(Clone, Default)]
@@ -55,6 +67,21 @@ impl Bucket {
         let (block, index) = (&mut self.blocks[slot / Points::COUNT], slot % Points::COUNT);
         block.points.set(index, row.point);
         block.rows[index] = (row.id, row.since);
+        match self.verdicts.get_mut().map(|all| all.get_mut(slot / 64)) {
+            Some(Some(verdicts)) => verdicts.forget(slot % 64),
+            Some(None) => self.verdicts = OnceCell::new(),
+            None => {}
+        }
+    }
+
+    /// Which of some `slots`, counted from `first`, have rows that are wanted and pass the test.
+    #[inline(never)]
+    fn passing(&self, first: usize, slots: u64, test: Test) -> u64 {
+        let verdicts = &self.verdicts.get_or_init(|| vec![Verdicts::default(); self.len.div_ceil(64)].into())
+            [first / 64];
+        let open = bits(slots & !verdicts.failed(test.hash));
+        let wanted = open.fold(0, |all, bit| all | u64::from((test.is_wanted)(self.get(first + bit))) << bit);
+        verdicts.get_or(test.hash, wanted, |bit| (test.passes)(self.get(first + bit).id)).0
     }
 }
 
@@ -118,7 +145,13 @@ impl Buckets {
     }
 
     /// Visits the rows that are in `area` and in `ring`, and some that are nearly so. Returns how many blocks it tested.
-    pub fn search(&self, area: Rect, sieve: &Sieve, visit: &mut dyn FnMut(Placed)) -> usize {
+    pub fn search(
+        &self,
+        area: Rect,
+        sieve: &Sieve,
+        test: Option<Test>,
+        visit: &mut dyn FnMut(Placed),
+    ) -> usize {
         let (near, mut tested) = (self.near(area), 0);
         // The blocks of rows that never move have left the cache, and are waited for together.
         for buckets in near.clone().take(if self.count > PREFETCHED_COUNT_MIN { PREFETCHED_SIDE } else { 0 })
@@ -132,7 +165,8 @@ impl Buckets {
                 tested += bucket.blocks.len();
                 for (word, blocks) in bucket.blocks.chunks(64 / Points::COUNT).enumerate() {
                     let Sifted { inside, near } = sieve.sift(simd, blocks.iter().map(|block| &block.points));
-                    for bit in bits(near & !inside & lowest(bucket.len - 64 * word)) {
+                    let slots = near & !inside & lowest(bucket.len - 64 * word);
+                    for bit in bits(test.filter(|_| slots != 0).map_or(slots, |test| bucket.passing(64 * word, slots, test))) {
                         visit(bucket.get(64 * word + bit));
                     }
                 }
@@ -200,7 +234,7 @@ mod tests {
                 model.extend(spot.map(|spot| (id, spot)));
                 if step % 1000 == 999 {
                     let mut found = BTreeMap::new();
-                    buckets.search(zone, &crate::ring::Ring::EVERYWHERE.sieve(), &mut |row| {
+                    buckets.search(zone, &crate::ring::Ring::EVERYWHERE.sieve(), None, &mut |row| {
                         assert!(found.insert(row.id, row.point).is_none())
                     });
                     assert!(found == model);

@@ -4,17 +4,19 @@
 //! from where to where, and has the op of an update. An index over the marks leads a stream to those that may concern it.
 
 use super::Litter;
-use super::index::{BLOCK, Block, Clue, Stripes};
+use super::index::{BLOCK, Block, Clue, Corners, Stripes};
+use super::keyframes::{CHANGES_AN_EPOCH, Epoch};
 use super::lifetimes::{Lifetimes, Loss, Whose};
 use super::losses::Losses;
 use super::reel::Reel;
-use crate::ring::{Sieve, Sifted};
+use crate::ring::{Sieve, Sifted, bits};
 use crate::work::{Step, Work};
 use fearless_simd::{Level, dispatch};
 use smallvec::SmallVec;
+use std::collections::VecDeque;
 use std::ops::Range;
 use zonedb_model::{
-    Cells, ColumnSet, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Stamp, TableId,
+    Cells, ColumnSet, Moment, Place, Point, Position, Rect, RowId, Seq, ShardId, Stamp, TableId, prefetch,
 };
 use zonedb_protocol::{At, PREPARED_BYTES};
 
@@ -23,6 +25,10 @@ use zonedb_protocol::{At, PREPARED_BYTES};
 const READ_IN_ORDER: usize = 1024;
 /// Going back over one change of a row takes about as long as going forward over this many of other rows.
 const STEP_BACK: usize = 4 * BLOCK;
+/// A pass asks a block's stripes which points to test if it has more changes than this, and this many of its area would
+/// fit in the zone.
+const STRIPED_CHANGES_MIN: usize = 24;
+const STRIPED_AREAS_A_ZONE: usize = 6;
 
 #[derive(Clone)]
 pub struct Version {
@@ -174,6 +180,8 @@ pub struct Hits<'a> {
     inside: u64,
     /// A bit for each that is the only change of its transaction.
     lone: u64,
+    /// A bit for each that has failed the test of `next_passing`.
+    failed: u64,
 }
 
 impl<'a> Hits<'a> {
@@ -198,6 +206,26 @@ impl<'a> Hits<'a> {
         self.bit = self.remaining & self.remaining.wrapping_neg();
         self.remaining ^= self.bit;
         Some(self.mark)
+    }
+
+    /// Like `next`, but it skips nearly all the changes that fail a test. Tests with the same hash share their results.
+    ///
+    /// It stops at least once in each block whose changes it has had to test, so that the caller can keep to its budget.
+    #[inline(never)]
+    pub fn next_passing(
+        &mut self,
+        clue: &Clue,
+        hash: u64,
+        test: impl Fn(&Event) -> bool,
+        work: &Work,
+    ) -> Option<&'a Mark> {
+        while self.remaining == 0 && !self.rest.is_empty() && self.find_block(clue, work) {
+            let verdicts = &self.history.block(self.rest.start - 1).verdicts;
+            let (passed, tested) = verdicts.get_or(hash, self.remaining, |index| test(self.event_at(index)));
+            work.add(Step::Change, 2 * tested.count_ones() as usize);
+            (self.remaining, self.failed) = (passed | tested & tested.wrapping_neg(), !passed);
+        }
+        self.next(clue, work)
     }
 
     /// Goes to the next block that has a hit, and returns whether there is one. Each usual clue has a loop of its own.
@@ -232,11 +260,38 @@ impl<'a> Hits<'a> {
 
     #[inline(never)]
     fn sift_blocks(&mut self, tables: &[TableId], sieves: &[Sieve], work: &Work) {
+        let stripes = &self.history.stripes;
+        let corners = || {
+            let Rect { min, max } = sieves.iter().map(Sieve::bounds).reduce(Rect::joined)?;
+            let corners @ [(left, top), (right, bottom)] = [stripes.of(min), stripes.of(max)];
+            let cells = (right + 1 - left) * (bottom + 1 - top);
+            (cells * STRIPED_AREAS_A_ZONE <= stripes.count().pow(2)).then_some(corners)
+        };
+        let corners = if self.rest.len() > STRIPED_CHANGES_MIN { corners() } else { None };
         dispatch!(Level::new(), simd => while let Some((block, wanted)) = self.next_block() {
+            let wanted = corners.map_or(wanted, |corners| {
+                self.prefetch_blocks(corners);
+                wanted & block.between(corners)
+            });
             Sifted { inside: self.inside, near: self.remaining } = block.sift(simd, tables, wanted, sieves);
             self.lone = block.lone;
+            for index in bits(if corners.is_some() { self.remaining } else { 0 }) {
+                prefetch(&block.marks[index]);
+                prefetch(self.event_at(index));
+            }
             work.add(Step::Point, 12 * sieves.len() + 4 * self.remaining.count_ones() as usize);
         })
+    }
+
+    /// A late stream's blocks have left the cache. It fetches the points of the next, and the stripes of a later one.
+    #[inline(always)]
+    fn prefetch_blocks(&self, corners: Corners) {
+        if self.rest.len() > BLOCK {
+            self.history.block(self.rest.start).prefetch_points(corners);
+        }
+        if self.rest.len() > 3 * BLOCK {
+            self.history.block(self.rest.start + 3 * BLOCK).prefetch_stripes(corners);
+        }
     }
 
     /// Unless the last block has hits left, goes to the next. Returns it with a bit for each of its marks that the pass covers.
@@ -258,8 +313,19 @@ impl<'a> Hits<'a> {
 
     #[inline(always)]
     pub fn event(&self) -> &'a Event {
-        let number = (self.rest.start - 1) / BLOCK * BLOCK + self.bit.trailing_zeros() as usize;
-        &self.history.events[number - self.history.trimmed_events]
+        self.event_at(self.bit.trailing_zeros() as usize)
+    }
+
+    /// An event of the last block.
+    #[inline(always)]
+    fn event_at(&self, index: usize) -> &'a Event {
+        &self.history.events[(self.rest.start - 1) / BLOCK * BLOCK + index - self.history.trimmed_events]
+    }
+
+    /// Whether `next_passing` has stopped at a change that fails its test.
+    #[inline(always)]
+    pub fn has_failed(&self) -> bool {
+        self.failed & self.bit != 0
     }
 
     /// Whether the present hit surely begins and ends inside the clue's ring.
@@ -285,6 +351,8 @@ pub struct History {
     trimmed_events: usize,
     /// The first is that of the first event, and may begin with marks that are trimmed.
     blocks: Reel<Block, 4>,
+    /// Those that have all their changes, from that of the first event on.
+    epochs: VecDeque<Epoch>,
     losses: Losses,
     lifetimes: Lifetimes,
     stripes: Stripes,
@@ -304,6 +372,7 @@ impl History {
             events: Reel::new(),
             trimmed_events: 0,
             blocks: Reel::new(),
+            epochs: VecDeque::new(),
             losses: Losses::default(),
             lifetimes: Lifetimes::new(zone),
             stripes: Stripes::for_blocks(zone),
@@ -352,6 +421,9 @@ impl History {
             self.lifetimes.add(loss, event.at.position.0 - since.max(self.oldest).0);
         }
         self.events.push_back(event);
+        if (self.trimmed_events + self.events.len()).is_multiple_of(CHANGES_AN_EPOCH) {
+            self.epochs.push_back(Epoch::default());
+        }
     }
 
     pub fn end_txn(&mut self, stamp: Stamp, mirrored: Moment) {
@@ -381,6 +453,7 @@ impl History {
         let events = self.span(self.oldest, position).end;
         litter.extend(self.events.take_front(events));
         self.blocks.drop_front((self.trimmed_events % BLOCK + events) / BLOCK);
+        self.epochs.drain(..(self.trimmed_events % CHANGES_AN_EPOCH + events) / CHANGES_AN_EPOCH);
         self.trimmed_events += events;
         self.losses.trim(self.trimmed_events / BLOCK);
         self.lifetimes.trim(self.trimmed_events);
@@ -416,7 +489,25 @@ impl History {
             remaining: 0,
             inside: 0,
             lone: 0,
+            failed: 0,
         }
+    }
+
+    /// The epoch of the first change after `position`, if that has all its changes.
+    #[inline]
+    pub(super) fn closed_epoch(&self, position: Position) -> Option<&Epoch> {
+        self.epochs
+            .get(self.boundary(position).events / CHANGES_AN_EPOCH - self.trimmed_events / CHANGES_AN_EPOCH)
+    }
+
+    /// The changes of that epoch up to its last position, with a position no later than its first, and the last.
+    pub(super) fn epoch_around(&self, position: Position) -> (impl Iterator<Item = &Event>, [Position; 2]) {
+        let first = self.boundary(position).events / CHANGES_AN_EPOCH * CHANGES_AN_EPOCH;
+        let [before, last] =
+            [first, first + CHANGES_AN_EPOCH].map(|end| self.last_where(|boundary| boundary.events < end));
+        let [start, end] =
+            [first, self.boundary(last).events].map(|it| it.saturating_sub(self.trimmed_events));
+        (self.events.runs(start..end).flatten(), [before, last])
     }
 
     /// The block of a change, by the change's number.

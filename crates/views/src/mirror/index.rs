@@ -5,10 +5,11 @@
 //! lists for each cell would not give, and trimming is dropping whole blocks. A block also has its marks' points side by
 //! side, so that a view can test them eight at a time.
 
+use super::verdicts::Verdicts;
 use super::{Mark, Spot};
-use crate::ring::{Points, Sieve, Sifted};
+use crate::ring::{Points, Sieve, Sifted, bits};
 use fearless_simd::Simd;
-use zonedb_model::{Point, Rect, RowId, Stamp, TableId};
+use zonedb_model::{Point, Rect, RowId, Stamp, TableId, prefetch};
 
 pub const BLOCK: usize = 64;
 const STRIPES: usize = 32;
@@ -40,6 +41,8 @@ pub struct Block {
     placed: u64,
     /// Those that are the only change of their transaction.
     pub lone: u64,
+    /// Which marks have an old or a new value that passes a filter.
+    pub verdicts: Verdicts,
     columns: [u64; STRIPES],
     rows: [u64; STRIPES],
     /// By each of a key's two hashes, so that a mark of another row is a candidate once in 1,024 times.
@@ -51,6 +54,9 @@ pub struct Block {
     pub stamps: [Stamp; BLOCK],
     pub marks: [Mark; BLOCK],
 }
+
+/// The column and the row of a rectangle's first corner, and those of its last.
+pub type Corners = [(usize, usize); 2];
 
 /// Cuts a zone into stripes. A point outside it counts as being on its edge.
 #[derive(Clone, Copy)]
@@ -98,9 +104,9 @@ impl Stripes {
 impl Block {
     #[inline]
     pub fn new() -> Self {
-        let (tables, placed, lone, columns, rows, keys, owners, points) = Default::default();
+        let (tables, placed, lone, verdicts, columns, rows, keys, owners, points) = Default::default();
         let (stamps, marks) = ([Stamp(0); BLOCK], [Mark::BLANK; BLOCK]);
-        Self { tables, placed, lone, columns, rows, keys, owners, points, stamps, marks }
+        Self { tables, placed, lone, verdicts, columns, rows, keys, owners, points, stamps, marks }
     }
 
     #[inline]
@@ -130,7 +136,6 @@ impl Block {
     /// A bit for each mark that may fit the clue.
     #[inline(always)]
     pub fn candidates(&self, clue: &Clue, stripes: &Stripes) -> u64 {
-        let any = |words: &[u64]| words.iter().fold(0, |all, word| all | word);
         let of = |tables: &[TableId]| self.of_tables(tables);
         let of_row = |row| {
             let [first, second] = shares(row);
@@ -148,10 +153,33 @@ impl Block {
             Clue::Table(table) => of(&[table]),
             Clue::Tables(tables) | Clue::Near(tables, _) => of(tables),
             Clue::Area(tables, area) => {
-                let ((left, top), (right, bottom)) = (stripes.of(area.min), stripes.of(area.max));
-                of(tables) & any(&self.columns[left..=right]) & any(&self.rows[top..=bottom])
+                of(tables) & self.between([stripes.of(area.min), stripes.of(area.max)])
             }
         }
+    }
+
+    /// A bit for each mark that may begin or end in the stripes from one corner to another.
+    #[inline(always)]
+    pub fn between(&self, [(left, top), (right, bottom)]: Corners) -> u64 {
+        let any = |words: &[u64]| words.iter().fold(0, |all, word| all | word);
+        any(&self.columns[left..=right]) & any(&self.rows[top..=bottom])
+    }
+
+    #[inline(always)]
+    pub fn prefetch_stripes(&self, corners: Corners) {
+        prefetch(&self.tables[0]);
+        prefetch(&self.lone);
+        for (column, row) in corners {
+            prefetch(&self.columns[column]);
+            prefetch(&self.rows[row]);
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_points(&self, corners: Corners) {
+        bits(self.between(corners))
+            .take(Points::COUNT)
+            .for_each(|index| prefetch(&self.points[index / Points::COUNT]));
     }
 
     #[inline(always)]
@@ -169,16 +197,13 @@ impl Block {
     #[inline(always)]
     pub fn sift(&self, simd: impl Simd, tables: &[TableId], wanted: u64, sieves: &[Sieve]) -> Sifted {
         let wanted = wanted & self.of_tables(tables);
-        let Some(last) = wanted.checked_ilog2() else { return Sifted::default() };
-        let first = wanted.trailing_zeros() as usize / Points::COUNT;
-        let (points, skipped) = (&self.points[first..=last as usize / Points::COUNT], first * Points::COUNT);
         let (mut inside, mut near) = (0, 0);
         for sieve in sieves.iter().rev() {
-            let sifted = sieve.sift_moves(simd, points);
+            let sifted = sieve.sift_moves(simd, &self.points, wanted);
             (inside, near) = (sifted.inside, near | sifted.near);
         }
         // A place that is no position reads as a point, which may seem to be inside a ring.
-        Sifted { inside: inside << skipped & self.placed, near: near << skipped & wanted }
+        Sifted { inside: inside & self.placed, near: near & wanted }
     }
 }
 

@@ -9,6 +9,7 @@ mod apply;
 mod buckets;
 mod history;
 mod index;
+mod keyframes;
 mod lifetimes;
 mod losses;
 mod reel;
@@ -18,17 +19,20 @@ mod sorted;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod verdicts;
 
 pub use history::{Event, History, Hits, Kind, Mark, Packed, Spot, Version};
 pub use index::Clue;
 pub use lifetimes::Whose;
 pub use snapshot::{FeedSnapshot, Replay};
 pub use sorted::{Extent, SortedBy};
+pub use verdicts::Filter;
 
 use crate::ring::Ring;
 use crate::work::{Step, Work};
 use buckets::{Buckets, Placed};
 use history::Sought;
+use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -320,29 +324,49 @@ impl Mirror {
         tables.iter().filter_map(|table| self.placed.get(usize::from(table.0)))
     }
 
-    /// Visits the rows of `tables` whose points at `position` were in `area` and are wanted. No point outside `ring` may be.
+    /// Visits the rows of `tables` that at `position` passed the filter, and had wanted points. No point outside `area` or
+    /// `ring` may be wanted.
     #[inline]
     pub fn search_at<'a>(
         &'a self,
         position: Position,
-        tables: &[TableId],
+        (tables, filter): (&[TableId], Option<Filter>),
         (area, ring): (Rect, &Ring),
         wanted: impl Fn(Point) -> bool,
         work: &Work,
         mut visit: impl FnMut(Found<'a>),
     ) {
-        let (is_head, sieve, mut tested) = (position == self.head(), ring.sieve(), 0);
-        for buckets in self.placed_in(tables).filter(|it| it.count() > 0) {
-            tested += buckets.search(area, &sieve, &mut |Placed { id, point, since }| {
-                if (since <= position) & wanted(point) {
-                    visit(Found { id, point, source: Source::Current(self) });
+        let (sieve, mut tested) = (ring.sieve(), 0);
+        let mut to_undo = SmallVec::<[TableId; 8]>::new();
+        for &table in tables {
+            if self.history.has_changed(&[table], position) {
+                if let Some(keyframe) = self.keyframe(position, table, area, work) {
+                    keyframe.search(position, (area, &wanted), filter, work, |row, point| {
+                        visit(Found::new(row.id, point, &row.cells))
+                    });
+                    continue;
                 }
-            });
+                to_undo.push(table);
+            }
+            if let Some(buckets) = self.placed.get(usize::from(table.0)).filter(|it| it.count() > 0) {
+                let is_wanted = |row: Placed| (row.since <= position) & wanted(row.point);
+                let passes = |id| filter.is_none_or(|it| (it.passes)(id, &self.rows[&id].cells));
+                let test =
+                    filter.map(|it| buckets::Test { hash: it.hash, is_wanted: &is_wanted, passes: &passes });
+                tested += buckets.search(area, &sieve, test, &mut |row| {
+                    if is_wanted(row) {
+                        visit(Found { id: row.id, point: row.point, source: Source::Current(self) });
+                    }
+                });
+            }
         }
-        if !is_head {
+        if !to_undo.is_empty() {
             let wanted = |spot: Spot| spot.is_in(area) & wanted(spot.point());
-            self.history.lost_at(position, tables, Whose::In(area), wanted, work, |id, spot, event| {
-                visit(Found { id, point: spot.point(), source: Source::OverwrittenBy(event) })
+            self.history.lost_at(position, &to_undo, Whose::In(area), wanted, work, |id, spot, event| {
+                let found = Found { id, point: spot.point(), source: Source::OverwrittenBy(event) };
+                if filter.is_none_or(|it| (it.passes)(id, found.cells())) {
+                    visit(found);
+                }
             });
         }
         work.add(Step::Point, 2 * tested);

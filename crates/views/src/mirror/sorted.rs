@@ -256,7 +256,7 @@ impl Mirror {
             Extent::Positioned => {
                 self.search_at(
                     self.head(),
-                    &[table],
+                    (&[table], None),
                     (self.area, &crate::ring::Ring::EVERYWHERE),
                     |_| true,
                     &Work::default(),

@@ -51,12 +51,31 @@ fn read(mirror: &Mirror, position: Position) -> Vec<Vec<(RowId, Vec<u8>)>> {
         };
         mirror.search_at(
             position,
-            tables,
+            (tables, None),
             (area, &Ring::EVERYWHERE),
             |point| area.contains(point),
             &work,
             visit,
         );
+        // The three filters displace each other's verdicts, and the last is still known at the next read.
+        for hash in [2, 3, 5, 2] {
+            let passes = &|_, cells: &Cells| Spot::of(Some(cells)).point().x % hash == 0;
+            let (filter, ring) = (Some(Filter { hash: hash as u64, passes }), &Ring::EVERYWHERE);
+            let [all, passed] = [None, filter].map(|filter| {
+                let mut found = Vec::new();
+                let visit = |it: Found| found.push((it.id, passes(it.id, it.cells())));
+                mirror.search_at(
+                    position,
+                    (tables, filter),
+                    (area, ring),
+                    |it| area.contains(it),
+                    &work,
+                    visit,
+                );
+                BTreeSet::from_iter(found)
+            });
+            assert!(all.iter().filter(|(_, passes)| *passes).eq(&passed));
+        }
         results.push(rows);
     }
     for (number, table) in (0..3).flat_map(|number| TABLES.map(|table| (number, table))) {
@@ -102,10 +121,62 @@ fn a_search_tests_no_more_points_for_being_further_behind() {
         }
         let (area, tested) = (Rect::around(Point { x: 500, y: 500 }, 100), Cell::new(0));
         let wanted = |point| (tested.set(tested.get() + 1), area.contains(point)).1;
-        mirror.search_at(Position(1), &TABLES, (area, &Ring::EVERYWHERE), wanted, &Work::default(), |_| {});
+        mirror.search_at(
+            Position(1),
+            (&TABLES, None),
+            (area, &Ring::EVERYWHERE),
+            wanted,
+            &Work::default(),
+            |_| {},
+        );
         tested.get()
     });
     assert!(tested[1] < 2 * tested[0], "{tested:?}");
+}
+
+#[test]
+fn searches_of_the_same_past_come_to_share_a_keyframe() {
+    let mut mirror = mirror();
+    for number in 1..=10_000 {
+        let change = change(&mirror, number);
+        commit(&mut mirror, [change]);
+    }
+    let area = Rect::around(Point { x: 500, y: 500 }, 50);
+    let costs = Vec::from_iter((3000..3020).map(|position| {
+        let (work, place) = (Work::default(), (area, &Ring::EVERYWHERE));
+        mirror.search_at(Position(position), (&TABLES, None), place, |it| area.contains(it), &work, |_| {});
+        work.spent()
+    }));
+    assert!(2 * costs[19] < costs[0], "{costs:?}");
+}
+
+#[test]
+fn a_keyframe_has_the_rows_that_were_in_transit_at_each_position_of_its_epoch() {
+    let (mut mirror, mut due, work) = (mirror(), BTreeMap::<u64, Vec<u64>>::new(), Work::default());
+    let transit = |number: u64| {
+        let cells = Cells::numbered([Value::Point(Point { x: 1010, y: (scramble(number) % 1200) as i32 })]);
+        Transit { row: Row { cells, ..transit(number).row }, ..transit(number) }
+    };
+    let (area, mut compared) = (Rect::around(Point { x: 1100, y: 900 }, 200), 0);
+    for now in 1..=9000u64 {
+        due.entry(now + if now % 500 == 3 { 4000 } else { 1 + scramble(now) % 20 }).or_default().push(now);
+        let released = due.remove(&now).into_iter().flatten().map(|it| Change::Release(transit(it)));
+        commit(&mut mirror, released);
+        commit(&mut mirror, [Change::Depart { transit: transit(now), old: None }]);
+        mirror.trim(Position(2 * now.saturating_sub(3000)), &mut Litter::new());
+        for position in [0, 1].map(|later| Position(mirror.history.oldest().0 + later)) {
+            let Some(keyframe) = mirror.keyframe_of_transits(position, &work) else { continue };
+            let mut found = Vec::new();
+            keyframe
+                .search(position, (area, |it| area.contains(it)), None, &work, |it, _| found.push(it.seq));
+            found.sort();
+            let wanted =
+                mirror.transits_at(position, &work).filter(|it| Spot::of(Some(&it.row.cells)).is_in(area));
+            assert!(BTreeSet::from_iter(wanted.map(|it| it.seq)).into_iter().eq(found));
+            compared += 1;
+        }
+    }
+    assert!(compared > 12_000);
 }
 
 fn transit(number: u64) -> Transit {

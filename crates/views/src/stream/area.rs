@@ -1,7 +1,7 @@
 //! Rows by where they are: in a rectangle, within a radius, or the nearest K of those.
 
 use super::cut::Cut;
-use crate::mirror::{Found, Mirror};
+use crate::mirror::{Filter, Found, Mirror};
 use crate::plan::{Scope, Selection};
 use crate::ring::{Ring, distance};
 use crate::work::Step;
@@ -139,26 +139,28 @@ pub fn search<'a>(
     mut visit: impl FnMut(&Found<'a>, ShardId),
 ) {
     // A nearest K counts most rows without looking them up.
-    let price =
-        if selection.nearest().is_some() && !selection.is_filtered { Step::Change } else { Step::Lookup };
-    let mut filter = |found: Found<'a>, shard| {
+    let price = if selection.nearest().is_some() { Step::Change } else { Step::Lookup };
+    let mut visit = |found: Found<'a>, shard| {
         cut.work.add(price, 1);
-        if !selection.is_filtered || selection.passes_filters(found.id, found.cells()) {
-            visit(&found, shard);
-        }
+        visit(&found, shard);
     };
+    let passes = &|id, cells: &_| {
+        cut.work.add(Step::Lookup, 1);
+        selection.passes_filters(id, cells)
+    };
+    let filter = selection.is_filtered.then_some(Filter { hash: selection.hash, passes });
     for (mirror, position) in cut.iter().filter(|(mirror, _)| mirror.overlaps(bounds)) {
-        let visit = |found| filter(found, mirror.shard);
-        mirror.search_at(position, &selection.tables, (bounds, ring), &wanted, cut.work, visit);
+        let visit = |found| visit(found, mirror.shard);
+        mirror.search_at(position, (&selection.tables, filter), (bounds, ring), &wanted, cut.work, visit);
     }
     cut.work.add(Step::Change, cut.frontier.len());
     for (&Mirror { shard: source, .. }, _) in
         cut.iter().filter(|(it, position)| it.may_have_transits(*position))
     {
-        for (Transit { row, .. }, point) in cut.transits_at(source, &wanted) {
-            if selection.reads(row.id) {
-                filter(Found::new(row.id, point, &row.cells), source);
+        cut.search_transits(source, (bounds, &wanted), |Transit { row, .. }, point| {
+            if selection.reads(row.id) && (filter.is_none() || passes(row.id, &row.cells)) {
+                visit(Found::new(row.id, point, &row.cells), source);
             }
-        }
+        });
     }
 }

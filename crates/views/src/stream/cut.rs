@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::log::Transit;
-use zonedb_model::{Frontier, Point, Position, RowId, ShardId, Stamp, TableId};
+use zonedb_model::{Frontier, Point, Position, Rect, RowId, ShardId, Stamp, TableId};
 
 /// Among this many shards, checking every pair is quicker than finding out which pairs need it.
 const FEW_SHARDS: usize = 4;
@@ -220,16 +220,28 @@ impl<'a> Cut<'a> {
         mirror.transits_with(position, owner, self.work).filter(move |transit| self.awaits(source, transit))
     }
 
-    /// Those of them that have no owner, and whose points are wanted. Each comes with its point.
-    pub fn transits_at(
+    /// Visits those of them that have no owner, and whose points are wanted. No point outside `area` may be.
+    pub fn search_transits(
         &self,
         source: ShardId,
-        wanted: impl Fn(Point) -> bool,
-    ) -> impl Iterator<Item = (&'a Transit, Point)> {
+        (area, wanted): (Rect, impl Fn(Point) -> bool),
+        mut visit: impl FnMut(&'a Transit, Point),
+    ) {
         let (mirror, position) = self.at(source);
-        let all = mirror.transits_with(position, None, self.work).inspect(|_| self.work.add(Step::Change, 1));
-        let placed = all.filter_map(|transit| Some((transit, point_of(Some(&transit.row.cells))?)));
-        placed.filter(move |(transit, point)| wanted(*point) && self.awaits(source, transit))
+        let mut visit = |transit, point| {
+            if self.awaits(source, transit) {
+                visit(transit, point);
+            }
+        };
+        if let Some(keyframe) = mirror.keyframe_of_transits(position, self.work) {
+            return keyframe.search(position, (area, wanted), None, self.work, visit);
+        }
+        for transit in mirror.transits_with(position, None, self.work) {
+            self.work.add(Step::Change, 1);
+            point_of(Some(&transit.row.cells))
+                .filter(|point| wanted(*point))
+                .inspect(|point| visit(transit, *point));
+        }
     }
 
     /// The one of those that is this row, if there is one.

@@ -6,7 +6,7 @@
 use super::reader::{Reader, Time};
 use crate::mirror::{Clue, Event, Hits, Mark, Packed};
 use crate::plan::Projection;
-use crate::work::{Step, Work};
+use crate::work::Work;
 use smallvec::SmallVec;
 use zonedb_model::ShardId;
 
@@ -28,10 +28,18 @@ struct Source<'c> {
 }
 
 impl Source<'_> {
-    #[inline(never)]
-    fn passes_filters(&self, update: &Event) -> bool {
-        self.work.add(Step::Change, 1);
-        update.new.as_ref().is_some_and(|cells| self.selection.passes_filters(update.id, cells))
+    /// Goes to the next hit. An area follows no rows, so it can skip the changes that its filters hide.
+    #[inline(always)]
+    fn next<'a>(&self, hits: &mut Hits<'a>) -> Option<&'a Mark> {
+        let Self { clue, selection, work } = self;
+        if !selection.is_filtered || !matches!(clue, Clue::Near(..)) {
+            return hits.next(clue, work);
+        }
+        let is_shown = |event: &Event| {
+            let mut values = event.new.iter().chain(event.old());
+            selection.reads(event.id) && values.any(|cells| selection.passes_filters(event.id, cells))
+        };
+        hits.next_passing(clue, selection.hash, is_shown, work)
     }
 }
 
@@ -44,7 +52,7 @@ impl Pass<'_> {
     /// Goes to its next change, and returns the time of that, or `Time::END`.
     #[inline(always)]
     fn advance(&mut self, source: &Source) -> Time {
-        while let Some(mark) = self.hits.next(&source.clue, source.work) {
+        while let Some(mark) = source.next(&mut self.hits) {
             if source.selection.reads(mark.id) {
                 return Time::new(mark.stamp, self.shard);
             }
@@ -113,19 +121,17 @@ impl<'a, 'c> Merge<'a, 'c> {
     }
 
     /// Offers `take` the next changes, for as long as they are updates that the selection sends whole, and it takes them.
-    /// It is given no op for a row that the filters hide.
     ///
     /// Nearly every change that is delivered goes through this loop alone.
     #[inline(never)]
-    pub fn take_updates(&mut self, mut take: impl FnMut(Time, &Hits, Option<&Packed>) -> Option<()>) {
+    pub fn take_updates(&mut self, mut take: impl FnMut(Time, &Hits, &Packed) -> Option<()>) {
         let (passes, queue, source) = (&mut self.passes[..], &mut self.queue[..], &self.source);
         let Some(&(mut time, mut index)) = queue.last() else { return };
         while time < self.limit {
             let pass = &mut passes[index];
             let (hits, mark) = (&pass.hits, pass.hits.mark());
             let Some(update) = source.selection.whole_update(mark) else { break };
-            let is_shown = !source.selection.is_filtered || source.passes_filters(hits.event());
-            if take(time, hits, is_shown.then_some(update)).is_none() {
+            if hits.has_failed() || take(time, hits, update).is_none() {
                 break;
             }
             time = pass.advance(source);

@@ -81,8 +81,25 @@ enum Held {
 
 struct Exception {
     held: Held,
-    /// The row's value, if the binding of the frame's start matches that. No scan for entering rows will find it then.
+    /// If the client lacks the row's value: that value, if the binding of the frame's start matches it. No scan for entering
+    /// rows will find it then. Otherwise: the value that the client has.
     value: Option<Cells>,
+}
+
+impl Exception {
+    /// What the client has of a row that has these cells now. A view that moves on does not see the changes of the rows
+    /// that it has left behind.
+    #[inline]
+    fn held_of(&self, cells: Option<&Cells>, shown: ColumnSet) -> Held {
+        let differs = |(had, has): (&Cells, &Cells)| {
+            let (had, has) = (had.view(), has.view());
+            !std::ptr::eq(had.bytes(), has.bytes()) && !(had.differences(has) & shown).is_empty()
+        };
+        match self.held {
+            Held::Current if self.value.as_ref().zip(cells).is_some_and(differs) => Held::Outdated,
+            held => held,
+        }
+    }
 }
 
 /// The rows of one selection for which the rule above does not hold.
@@ -90,7 +107,8 @@ struct Exception {
 pub struct Exceptions {
     rows: BTreeMap<RowId, Exception>,
     /// Whether a change that was not sent has left a row in the result that the client lacks. It may be anywhere in the view,
-    /// as after an arrival from a shard that has joined, or a move that the query does not show.
+    /// as after an arrival from a shard that has joined, or a move that the query does not show. So may a row that the
+    /// client holds from such a shard.
     pub may_be_anywhere: bool,
 }
 
@@ -226,7 +244,9 @@ impl<'s> Section<'s> {
             Some(side) if side.is_in_start && matches(base, side) => Held::Current,
             _ => Held::Nothing,
         };
-        let mut held = self.exceptions.rows.get(&id).map_or_else(|| by_rule(old), |it| it.held);
+        let noted =
+            |it: &Exception| it.held_of(old.as_ref().map(|side| side.value.cells), selection.columns(id));
+        let mut held = self.exceptions.rows.get(&id).map_or_else(|| by_rule(old), noted);
         // A row that was in the state while in transit is the same after its arrival.
         let is_same = event.is_arrival() && old.is_some();
         let is_altered = || !is_same && !(selection.columns(id) & event.changed).is_empty();
@@ -247,9 +267,14 @@ impl<'s> Section<'s> {
         }
         let expected = by_rule(new);
         if held != expected {
-            self.exceptions.may_be_anywhere |= is && held != Held::Current;
-            let value =
-                new.as_ref().filter(|_| expected == Held::Current).map(|side| side.value.cells.clone());
+            self.exceptions.may_be_anywhere |= match held {
+                Held::Current => new.as_ref().is_some_and(|side| matches(base, side)),
+                _ => is,
+            };
+            let value = new
+                .as_ref()
+                .filter(|_| expected == Held::Current || held == Held::Current)
+                .map(|side| side.value.cells.clone());
             self.exceptions.rows.insert(id, Exception { held, value });
         } else if !self.exceptions.rows.is_empty() {
             self.exceptions.rows.remove(&id);
@@ -280,7 +305,11 @@ impl<'s> Section<'s> {
     /// For a row of the final result that the client would not hold by the rule.
     #[inline]
     pub fn enter(&mut self, id: RowId, cells: &Cells) {
-        let held = self.exceptions.rows.remove(&id).map_or(Held::Nothing, |it| it.held);
+        let held = self
+            .exceptions
+            .rows
+            .remove(&id)
+            .map_or(Held::Nothing, |it| it.held_of(Some(cells), self.selection.columns(id)));
         self.correct(id, held, Some(cells));
     }
 
@@ -311,7 +340,8 @@ impl<'s> Section<'s> {
     pub fn settle(&mut self, binding: &Binding, count: usize) -> bool {
         for _ in 0..count {
             let Some((id, Exception { held, value })) = self.exceptions.rows.pop_first() else { break };
-            self.correct(id, held, value.as_ref().filter(|cells| binding.shows(self.selection, id, cells)));
+            let is_shown = |cells: &&Cells| held != Held::Current && binding.shows(self.selection, id, cells);
+            self.correct(id, held, value.as_ref().filter(is_shown));
         }
         self.exceptions.rows.is_empty()
     }

@@ -207,7 +207,6 @@ impl<'c, 'a> Steady<'c, 'a> {
             if !section.exceptions.may_be_anywhere {
                 let out = &mut *section.out;
                 merge.take_updates(|time, hits, update| {
-                    let Some(update) = update else { return Some(()) };
                     hits.is_inside().then(|| out.copy(Some(time).filter(|_| !is_alone), update))
                 });
             }

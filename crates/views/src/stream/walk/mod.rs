@@ -67,11 +67,11 @@ pub struct Walk {
     carried: FastMap<RowId, Carried>,
     /// For an area: all that the base, the band and every binding so far have covered.
     watched: Rect,
-    /// Those since the last long step have their edges in this ring. Each row inside it is in the result, and the client
-    /// holds it unless `exceptions.may_be_anywhere`.
+    /// The band and the present binding have their edges in this ring. Each row inside it is in the result, and the client
+    /// holds it by the rule unless `exceptions.may_be_anywhere`.
     ring: Ring,
-    /// The others lie within these.
-    former_rings: Vec<Sieve>,
+    /// The base's edge, if the ring has left that behind.
+    base_edge: Option<Sieve>,
     pub band: Option<Box<Band>>,
     /// How many times the band has been loaded.
     loads: u32,
@@ -108,7 +108,7 @@ impl Walk {
             base: binding.clone(),
             watched: binding.target.region().bounds,
             ring: binding.target.region().edge(),
-            former_rings: Vec::new(),
+            base_edge: None,
             binding,
             exceptions: Exceptions::default(),
             first_step: None,
@@ -185,7 +185,7 @@ impl Walk {
         if self.joined.is_empty() && !end.has_changed(tables, cx.reader.start) {
             return Ok(None);
         }
-        let (keys, mut sieves);
+        let (keys, sieves);
         let clue = match &self.binding.target {
             Target::Keys(rows) if rows.len() > KEYS_BY_INDEX => Clue::Tables(tables),
             Target::Keys(rows) if !rows.is_empty() => {
@@ -194,9 +194,9 @@ impl Walk {
             }
             _ if cx.reader.is_probing() => return Ok(None),
             Target::Area(_) if self.watched.size() > 0 => {
-                sieves = SmallVec::from_buf([self.ring.sieve()]);
-                self.former_rings.iter().for_each(|sieve| sieves.push(*sieve));
-                Clue::Near(tables, &sieves)
+                let ring = self.ring.sieve();
+                sieves = [ring, self.base_edge.unwrap_or(ring)];
+                Clue::Near(tables, &sieves[..1 + usize::from(self.base_edge.is_some())])
             }
             Target::Owner(owner) => Clue::Owned(tables, *owner),
             Target::Shared => Clue::Tables(tables),
@@ -213,7 +213,6 @@ impl Walk {
                 let mut most = COPIES_AT_ONCE;
                 merge.take_updates(|time, hits, update| {
                     most = most.checked_sub(1)?;
-                    let Some(update) = update else { return Some(()) };
                     let is_sent = hits.is_inside() & !self.exceptions.may_be_anywhere || {
                         end.work.add(Price::Change, 1);
                         self.take_short_move(Some(hits.mark()).filter(|_| hits.is_lone())?)?

@@ -22,8 +22,8 @@ use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Field, MinRevision};
 use zonedb_model::{Point, Position, Rect, RowId, rare};
 
-/// Each point is tested against each ring, so further steps only widen the last.
-const FORMER_RINGS_MAX: usize = 16;
+/// The base gets a ring of its own once it would make the walk's this many times wider.
+const LONG_STEP_TIMES: f64 = 1.25;
 
 /// A row that decides what a selection is about.
 pub struct BindingRow {
@@ -169,16 +169,16 @@ impl Walk {
     pub(super) fn watch(&mut self, area: Rect, ring: Ring) {
         let both = [self.watched, area].into_iter().filter(|area| area.size() > 0);
         self.watched = both.reduce(Rect::joined).unwrap_or_default();
-        // One circle around both ends of a long step would hold far more changes than the two views do.
-        let joined = self.ring.joined(ring);
-        let is_long =
-            joined.outer.powi(2) > self.ring.outer.powi(2) + ring.outer.powi(2) && joined.inner <= 0.0;
-        if is_long && self.former_rings.len() < FORMER_RINGS_MAX {
+        // Only the changes in the base and in the present result matter, however long the path between them.
+        let base = self.base.target.region().edge();
+        let (inner, outer) = (self.ring.joined(ring).inner, base.joined(ring).outer);
+        // One circle around both ends of a long path would hold far more changes than the two views do.
+        let is_long = outer > LONG_STEP_TIMES * ring.outer;
+        if is_long {
             rare!("gateway: a view takes a long step");
-            self.former_rings.push(std::mem::replace(&mut self.ring, Ring { inner: 0.0, ..ring }).sieve());
-        } else {
-            self.ring = joined;
         }
+        self.ring = Ring { inner, outer: if is_long { ring.outer } else { outer }, ..ring };
+        self.base_edge = is_long.then(|| base.sieve());
     }
 
     /// Takes the changes that the aiming rows have at `time`.
