@@ -142,6 +142,9 @@ pub struct NodeReport {
     pub heaviest: Vec<Consumer>,
     /// Only for an operator: the last transaction that each shard's log no longer has.
     pub trimmed: Box<[(ShardId, Position)]>,
+    /// Only for an operator: for each shard that it writes, the version of that shard's game, and the tables that have
+    /// rows which are behind that game.
+    pub migrations: Box<std::collections::BTreeMap<ShardId, (u64, Vec<MigrationProgress>)>>,
     /// What it last heard from the backup agent.
     pub backup: Option<Box<BackupReport>>,
 }
@@ -172,8 +175,6 @@ pub struct ReplicaReport {
     pub stall: Option<Stall>,
     /// From a shard's writer only: the ticks, repeating timers and start hooks that have lately failed or been late.
     pub tick_troubles: Vec<TickTrouble>,
-    /// From a shard's writer only: the version of its game, and the tables that have rows which are behind that game.
-    pub migrations: Option<(u64, Vec<MigrationProgress>)>,
 }
 
 /// A group's lack of progress. It is displayed as the rest of a sentence whose subject is the group.

@@ -109,7 +109,8 @@ impl Status {
     }
 
     fn migrations_of(&self, shard: ShardId) -> Option<&[MigrationProgress]> {
-        let (game_version, tables) = self.writing(shard.into())?.1.migrations.as_ref()?;
+        let (game_version, tables) =
+            self.reports.get(&self.writing(shard.into())?.0)?.migrations.get(&shard)?;
         (*game_version == self.map.game_version).then_some(tables)
     }
 
@@ -447,7 +448,6 @@ mod tests {
             dead_letters: 0,
             stall: None,
             tick_troubles: vec![],
-            migrations: None,
         };
         let replicas = vec![writer(Group::Directory), writer(ShardId(0).into())];
         let mut report = NodeReport { id, game_version: 2, replicas, ..NodeReport::default() };

@@ -142,6 +142,7 @@ impl Stage {
         let blank = |id| NodeReport {
             run_times: Default::default(),
             trimmed: Box::default(),
+            migrations: Box::default(),
             id,
             map_version: map.version,
             clock_doubt: self.wrong_clocks.contains(&id).then(|| {
@@ -179,7 +180,6 @@ impl Stage {
                 dead_letters: 0,
                 stall: None,
                 tick_troubles: Vec::new(),
-                migrations: None,
             };
             reports.get_mut(&writer).unwrap().replicas.push(report);
         }

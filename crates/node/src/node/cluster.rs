@@ -468,6 +468,7 @@ impl Node {
         NodeReport {
             run_times: Box::new(self.context.accounts.run_times().collect()),
             trimmed: Box::default(),
+            migrations: Box::default(),
             backup: self.backup_report().map(Box::new),
             heaviest: node.accounts.heaviest(),
             id: node.me(),
@@ -571,7 +572,10 @@ impl Node {
             _ if !is_own_join && !matches!(from, Peer::Operator(_)) => return,
             Order::Status => {
                 let trimmed = self.replicas.iter().filter_map(Replica::trimmed).collect();
-                Response::Report(Box::new(NodeReport { trimmed, ..self.report() }))
+                let shards = self.replicas.iter().filter_map(Replica::shard);
+                let migrations =
+                    Box::new(shards.filter_map(|it| Some((it.id(), it.migration_progress()?))).collect());
+                Response::Report(Box::new(NodeReport { trimmed, migrations, ..self.report() }))
             }
             Order::ReadShared(wanted) => Response::Shared(self.context.shared_page(wanted)),
             Order::Introduce if self.context.lists_vacated_replicas() => Response::Failed(ALL_MOVED.into()),

@@ -269,7 +269,6 @@ impl Replica {
             dead_letters,
             stall,
             tick_troubles: self.tick_troubles(),
-            migrations: self.shard().and_then(|shard| shard.migration_progress()),
         }
     }
 
