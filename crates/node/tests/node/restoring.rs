@@ -5,7 +5,8 @@ use bytes::Bytes;
 use zonedb_format::backup::{BackupOrder, BackupResponse, LogPage, Piece, StagedPiece, Tip};
 use zonedb_format::map::Map;
 use zonedb_format::operator::{Order, Response, Role};
-use zonedb_model::{HistoryId, Position, ShardId, Stamp, Timestamp, codec};
+use zonedb_format::replica::GroupId;
+use zonedb_model::{HistoryId, NodeId, Position, ShardId, Stamp, Timestamp, codec};
 use zonedb_node::{CheckpointJob, Recovered};
 use zonedb_shard::Shard;
 
@@ -248,6 +249,30 @@ fn each_restart_of_all_nodes_is_recorded_with_its_parent_and_a_floor_just_above_
         rig.players.active = true;
         rig.run(ms(500));
     }
+}
+
+/// Bug backup-2990. A node that is behind is told not to wait for the other two, and both come back before it can go on.
+#[test]
+#[should_panic(expected = "the timeline began below a committed transaction")]
+fn a_timeline_begins_above_the_logs_of_nodes_that_were_given_up_and_have_come_back() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    // The directory's log stands still, so the node that misses the zone's commits can be its writer again.
+    rig.censored = ShardId(GroupId::DIRECTORY.0);
+    rig.lose(|_, _, _| true);
+    rig.hosts[0].crash();
+    rig.run(ms(3000));
+    let last = rig.auditor.last_stamp(ZONE);
+    (1..3).for_each(|node| rig.hosts[node].crash());
+    rig.run(ms(100));
+    rig.lose_nothing();
+    rig.restart(0);
+    rig.run(ms(1000));
+    let order = Order::Override { without: vec![NodeId(1), NodeId(2)] };
+    assert!(matches!(rig.order(0, order), Response::Done { .. }));
+    (1..3).for_each(|node| rig.restart(node));
+    rig.until("all are back", ms(10_000), Rig::is_ready);
+    let starts = rig.hosts[0].node.as_ref().unwrap().survey().starts;
+    assert!(starts[1].floor > last, "the timeline began below a committed transaction");
 }
 
 #[test]
