@@ -37,3 +37,27 @@ So the scheduler refuses more and strands fewer, but views still fall 20 s behin
 2. Give a stream compact hot state, write a frame once, and take upkeep out of the turn. None of these is built.
 3. Let frames of more than one window share their windows, since a late gateway does not yet get cheaper for each second of play.
 4. Measure the build of `packaging/optimize`.
+
+## After steady frames, and with an optimized build
+
+Each pair ran by turns on a quiet 32-core machine, with the checker on. No run broke a promise.
+`142f0ca9` has [steady frames](steady-frames.md), [the shorter call path](call-path-again.md) and [the new admission](late-gateways.md). These runs do not separate their gains.
+
+| `world.toml --gateways 9` | View p50 | View p99 | Ack p99 | Frames a second, in thousands | Exit |
+|---|---|---|---|---|---|
+| `b9551da5` | 100, 79, 74 | 297, 305, 231 | 36, 30, 27 | 177, 228, 244 | 1, 1, 1 |
+| `142f0ca9` | 56, 48, 52 | 131, 105, 117 | 32, 24, 29 | 359, 398, 383 | 1, 1, 1 |
+| `142f0ca9`, in the second pair | 52, 49, 48 | 120, 104, 101 | 30, 24, 23 | 382, 397, 401 | 1, 1, 1 |
+| `55c4e469`, built by `packaging/optimize` | 45, 44, 44 | 89, 84, 84 | 18, 17, 16 | 410, 413, 413 | 0, 0, 0 |
+
+The commits between the last two are not about speed, so we take that gain to be the optimized build's. It saves nodes a tenth of their time, and takes the gateways just below saturation, at 92 to 94%. There is little slack for a busy host.
+
+| `capacity.toml --gateways 8 --edges 4 --scale 0.6`, cut to 20 s | View p99 | Ack p99 | µs a player-second in gateways | In edges | In nodes |
+|---|---|---|---|---|---|
+| `142f0ca9` | 231, 215, 200 | 22, 19, 19 | 129, 129, 125 | 137 | 115, 111, 111 |
+| `55c4e469`, optimized | 204, 174, 209 | 14, 14, 15 | 119, 118, 112 | 137 | 100, 99, 102 |
+
+That is 2,400 players a core, on four cores of each kind, and it still misses. The edges are saturated at 9 to 10 frames a second for each player, or 14 µs a frame.
+A tick of 72 ms would therefore need about 190 µs of an edge. The p99 of subscriptions was 4 to 7 s against a bound of 1 s, which has not been traced.
+
+The next things to try are five or six edges with three nodes, a tick of 80 ms, and a cheaper nearest K. The target of 4,000 players a core also needs gateways at about a third of their cost.
