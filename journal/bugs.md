@@ -181,7 +181,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [access-8](bugs/access-8-one-guest-makes-a-place-in-driftmere-unviewable.md) | One guest makes a place in Driftmere unviewable for ever | fixed |
 | [access-25](bugs/access-25-guest-limit-multiplied.md) | Through an edge, an address could make 120 guests a minute for each gateway | fixed |
 | [access-500](bugs/access-500-a-few-guests-fill-a-place-with-chat.md) | A few guests make a place in Driftmere unviewable for as long as they talk | partly fixed |
-| [access-505](bugs/access-505-guests-fill-the-room-for-messages-set-aside.md) | Dozens of guests can fill a zone's room for messages that are set aside, and then slow its borders | fixed |
+| [access-505](bugs/access-505-guests-fill-the-room-for-messages-set-aside.md) | Dozens of guests can fill a zone's room for messages that are set aside, and then slow its borders | open |
 
 ## Hangs and slow recovery
 

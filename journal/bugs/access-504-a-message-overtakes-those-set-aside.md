@@ -12,7 +12,7 @@ Without room a message counted as having no payer, so it ran at once unless its 
 
 ## Fix
 
-It never runs while its payer has messages that are set aside. At first it waited in its queue. Since access-505 it is set aside too, or goes back.
+It waits in its queue while its payer has messages that are set aside, as the documents said.
 
 ## Test
 
@@ -20,7 +20,7 @@ It never runs while its payer has messages that are set aside. At first it waite
 
 ## Cost
 
-See access-505.
+What is behind it in that queue waits too, until one message that was set aside has run. See access-505.
 
 ## Review
 

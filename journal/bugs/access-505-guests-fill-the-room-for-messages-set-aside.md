@@ -1,6 +1,6 @@
 # access-505: Dozens of guests can fill a zone's room for messages that are set aside, and then slow its borders
 
-**Status:** fixed
+**Status:** open
 
 ## How it showed
 
@@ -14,19 +14,16 @@ A caller is refused only once its messages have been set aside, so each new gues
 
 ## Fix
 
-No message waits in its queue for room any more. Once the room is full, one that would be set aside goes back if its payer has over a thousandth of the room. Other payers may fill it to twice its size, and then theirs go back too.
-A returned message has not run, so it overtakes nothing ([access-504](access-504-a-message-overtakes-those-set-aside.md)). A caller who has under a thousandth is refused no call.
-
-A reply or a returned message cannot go back, and losing it could lose a refund. So it is set aside unless both limits have been passed, and only then becomes a dead letter. Without that bound, a `.returned()` that sends again could grow the room for ever.
-A message whose sender is in the same zone has the same limits, since to send it back would log it twice and free no room.
-An ordered message whose predecessor is set aside waits with its row, as any early one does.
-
-An earlier attempt was built and undone. A zone that had used half its room told all nodes so, and every zone then let one caller's calls send 128 KiB in two seconds. To fill the room by calls then took some hundreds of guests.
+One attempt was built and undone. A zone that had used half its room told all nodes so, and every zone then let one caller's calls send 128 KiB in two seconds. To fill the room by calls then took some hundreds of guests.
 But eighteen guests could now get honest large calls refused in the whole world, which was [access-852](access-852-crowded-zone-gets-calls-refused-everywhere.md). The attempt also did not limit what handlers send.
+
+A second attempt, in `5ec46564` and `c630b0da`, sent a message without room back, and made a reply without room a dead letter. Both tests passed, but it broke C11 on real processes with no fault.
+After 88 guests had filled the room, an honest call's request committed, and neither its `.replied()` nor its `.returned()` ran. Half an exchange is worse than a slow border, so that was undone too.
 
 These were considered too:
 
 - To run the message at once breaks its payer's order, which was access-504, and does not help if its function is throttled.
+- To send it back breaks the promise that a throttled function's messages are not dropped.
 - To allow each caller one call beyond that ration brings the bug back, since each guest needs only one.
 - To ration only the calls in the crowded zone still refuses honest players there, and the guests can send from next door.
 - More room only takes more guests, and more memory.
@@ -35,13 +32,9 @@ A new guest's first large call looks the same as an honest player's, so no rule 
 
 ## Test
 
-These are in `crates/shard/tests/shard/waiting.rs`:
-
-- `calls_that_fill_the_room_for_messages_that_are_set_aside_hold_up_no_bystander`
-- `callers_who_fill_the_room_for_messages_that_are_set_aside_close_no_border`
-- `a_message_without_room_goes_back_and_overtakes_nothing`
-- `messages_that_cannot_leave_fill_the_room_to_twice_its_size_and_then_become_dead_letters`
+Two tests in `crates/shard/tests/shard/waiting.rs` are expected to fail. `calls_that_send_much_do_not_fill_the_room_for_messages_that_are_set_aside` fills the room by calls,
+and `callers_who_fill_the_room_for_messages_that_are_set_aside_close_no_border` fills it through a handler.
 
 ## Cost
 
-A throttled handler no longer gets every message. Guests who fill the room twice over get an honest message sent back, but only one that would have been set aside. The room can take 512 MiB, and beyond that a thousandth of 256 MiB of each payer's replies.
+None.

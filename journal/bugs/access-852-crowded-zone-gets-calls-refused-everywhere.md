@@ -22,7 +22,7 @@ The bug harms only those who cross into that zone or have messages set aside the
 
 ## Cost
 
-That opened access-505 again, which has since been fixed in another way.
+access-505 is open again.
 
 ## Review
 

@@ -62,11 +62,6 @@ impl Limits {
         self.queue_bytes.max(1 << 20).saturating_mul(RUNAWAY_QUEUE_FACTOR)
     }
 
-    /// Whoever has no more than this in a room of `runaway_bytes` is not what has filled it.
-    pub(crate) fn small_share_bytes(&self) -> usize {
-        self.runaway_bytes() / 1000
-    }
-
     /// A session holds little if it takes no more than this, which is usually 4 KiB.
     pub(crate) fn small_session_bytes(&self) -> usize {
         self.call_bytes_per_caller / 1024

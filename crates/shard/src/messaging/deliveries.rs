@@ -20,7 +20,6 @@ pub fn deliver_in(
     row_message: &RowMessage,
 ) -> Cause {
     if turn != Turn::Aside {
-        tx.has_no_room = turn == Turn::NoRoom;
         return deliver(tx, context, row_message);
     }
     let payer = Payer::of_row_message(row_message);

@@ -12,9 +12,9 @@ use zonedb_model::{Value, rare};
 
 /// Whether the shard is full of parked messages, of which over a thousandth have this one's caller and handler.
 pub fn is_crowded_by(tx: &Transaction, row_message: &RowMessage) -> bool {
-    let (limits, by_source) = (&tx.writer.limits, &tx.writer.detours.by_source);
-    tx.bytes_in_shared_room() >= limits.runaway_bytes()
-        && by_source.get(&source(row_message)).is_some_and(|bytes| *bytes > limits.small_share_bytes())
+    let (limit, by_source) = (tx.writer.limits.runaway_bytes(), &tx.writer.detours.by_source);
+    tx.bytes_in_shared_room() >= limit
+        && by_source.get(&source(row_message)).is_some_and(|bytes| *bytes > limit / 1000)
 }
 
 /// Parks a message that has no better place to wait, until the next review at least.

@@ -130,7 +130,7 @@ fn fire_timers(state: &mut State, writer: &mut Writer, context: &mut Context) ->
         match writer.take_turn_of_timer(state, context, row) {
             Turn::Now => firing::fire_timer(Transaction::new(state, writer, context.wall), context, row),
             Turn::Aside => {}
-            Turn::Later | Turn::NoRoom => return count,
+            Turn::Later => return count,
         }
     }
     CHORES_PER_TICK

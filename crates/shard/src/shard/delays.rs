@@ -1,8 +1,7 @@
 //! The messages and timers that have been set aside, so that one payer's do not hold up everybody else's.
 //!
 //! One is set aside if its payer is beyond its share of the log, if its function is throttled, or if the node is short of
-//! time and its payer is heavy. The payer's later ones then join it, and the payers take turns. A message that finds no
-//! room goes back to its sender, so it neither overtakes those nor holds up its queue.
+//! time and its payer is heavy. The payer's later ones then join it, and the payers take turns. Nothing is dropped.
 //!
 //! A message is kept in the system state, and the log shows it as one that the shard has sent to itself. A timer stays on its
 //! row, and only the writer's agenda passes over it.

@@ -33,9 +33,6 @@ impl<'a> Transaction<'a> {
         args: &Cells,
         scene: Scene,
     ) -> Result<(Value, Plan), String> {
-        if self.has_no_room {
-            return Err("its zone has too many messages waiting".into());
-        }
         if self.state.is_withheld(scene.row) {
             return Err("its row is still being moved or deleted".into());
         }

@@ -46,8 +46,6 @@ pub struct Transaction<'a> {
     /// Its run has read a shared table, of which the zone has no copy, or an index whose table is being migrated. It is
     /// blocked too, and any kind of run then waits.
     pub is_unserved: bool,
-    /// Its message may neither run nor be set aside. It ends as if its run had failed.
-    pub has_no_room: bool,
 }
 
 impl<'a> Transaction<'a> {
@@ -71,7 +69,6 @@ impl<'a> Transaction<'a> {
             is_blocked: false,
             is_swamped: false,
             is_unserved: false,
-            has_no_room: false,
         }
     }
 

@@ -14,8 +14,6 @@ use zonedb_model::{Key, RowId, Timestamp};
 pub enum Turn {
     Now,
     Aside,
-    /// There is no room to set this message aside, so it fails without a run.
-    NoRoom,
     /// It waits where it is, and so does all that is behind it.
     Later,
 }
@@ -30,13 +28,16 @@ impl Transaction<'_> {
 }
 
 impl Writer {
-    fn turn(&self, context: &Context, payer: Payer, handler: &str) -> Turn {
+    /// `payer` is `None` for what cannot be set aside.
+    fn turn(&self, context: &Context, payer: Option<Payer>, handler: &str) -> Turn {
         let must_wait = context.logic.must_wait(Entry::Handler(handler));
-        let gives_way = self.lines_aside.by_payer.contains_key(&payer)
-            || self.payers.is_beyond_log_share(payer, context.wall)
-            || context.is_suspended(self, Entry::Handler(handler), payer)
-            || must_wait && (!context.logic.must_yield() || self.payers.is_heavy(payer, context.wall));
-        match (gives_way, must_wait) {
+        let gives_way = |payer| {
+            self.lines_aside.by_payer.contains_key(&payer)
+                || self.payers.is_beyond_log_share(payer, context.wall)
+                || context.is_suspended(self, Entry::Handler(handler), payer)
+                || must_wait && (!context.logic.must_yield() || self.payers.is_heavy(payer, context.wall))
+        };
+        match (payer.is_some_and(gives_way), must_wait) {
             (true, _) => Turn::Aside,
             (false, true) => Turn::Later,
             (false, false) => Turn::Now,
@@ -50,37 +51,26 @@ impl Writer {
         {
             return if context.logic.must_yield() { Turn::Later } else { Turn::Now };
         }
-        match self.turn(context, Payer::of_row_message(row_message), &row_message.handler) {
-            Turn::Aside if !self.has_room_aside(state, row_message) => Turn::NoRoom,
-            turn => turn,
+        let (payer, delayed) = (Payer::of_row_message(row_message), &state.system_state.delayed);
+        let has_room = delayed.bytes < self.limits.runaway_bytes();
+        if !has_room && delayed.bytes_of(payer) > 0 {
+            // It must not overtake those.
+            return Turn::Later;
         }
-    }
-
-    /// Once the room is full, only payers who have little there may add to it, up to twice its size. It is no use to
-    /// send back a message that is on its way back, or whose sender is here, so that must pass both of those limits.
-    fn has_room_aside(&self, state: &State, row_message: &RowMessage) -> bool {
-        let (delayed, room) = (&state.system_state.delayed, self.limits.runaway_bytes());
-        let has_little =
-            delayed.bytes_of(Payer::of_row_message(row_message)) <= self.limits.small_share_bytes();
-        let has_reserve = delayed.bytes / 2 < room;
-        if row_message.is_returning() || state.route(row_message.from).is_none() {
-            has_little || has_reserve
-        } else {
-            delayed.bytes < room || has_little && has_reserve
-        }
+        self.turn(context, has_room.then_some(payer), &row_message.handler)
     }
 
     /// Whether the first of a row's timers may fire now. It sets nothing aside, so it may be asked of any row.
     pub fn may_fire_timer(&self, state: &State, context: &Context, row: RowId) -> bool {
         let first = self.agenda.timers(state, row).first().expect("a timer is due");
-        self.turn(context, state.payer_of_timer(row, first), &first.handler) == Turn::Now
+        self.turn(context, Some(state.payer_of_timer(row, first)), &first.handler) == Turn::Now
     }
 
     /// Says what is to be done with the first of a row's timers, and sets it aside if that is the answer.
     pub fn take_turn_of_timer(&mut self, state: &State, context: &Context, row: RowId) -> Turn {
         let (first, rest) = self.agenda.timers(state, row).split_first().expect("a timer is due");
         let (payer, due) = (state.payer_of_timer(row, first), first.due);
-        let turn = self.turn(context, payer, &first.handler);
+        let turn = self.turn(context, Some(payer), &first.handler);
         if turn == Turn::Aside {
             // A row's timers fire in order. So once another payer's is due behind this one, the row gets a turn of its own.
             let (payer, until) = match rest.iter().find(|timer| timer.payer != first.payer) {

@@ -34,8 +34,7 @@ impl Writer {
     pub fn has_too_many_messages(&self, state: &State, caller: Key) -> bool {
         let delayed = &state.system_state.delayed;
         let room = self.limits.runaway_bytes().saturating_sub(delayed.bytes());
-        let share = (room / ROOM_DIVISOR).max(self.limits.small_share_bytes());
-        delayed.bytes_of(Payer::Caller(caller)) > self.limits.queue_bytes.min(share)
+        delayed.bytes_of(Payer::Caller(caller)) > self.limits.queue_bytes.min(room / ROOM_DIVISOR)
             || self.has_too_many_row_transfers(caller)
     }
 
