@@ -49,8 +49,10 @@ Each pair ran by turns on a quiet 32-core machine, with the checker on. No run b
 | `142f0ca9` | 56, 48, 52 | 131, 105, 117 | 32, 24, 29 | 359, 398, 383 | 1, 1, 1 |
 | `142f0ca9`, in the second pair | 52, 49, 48 | 120, 104, 101 | 30, 24, 23 | 382, 397, 401 | 1, 1, 1 |
 | `55c4e469`, built by `packaging/optimize` | 45, 44, 44 | 89, 84, 84 | 18, 17, 16 | 410, 413, 413 | 0, 0, 0 |
+| `b9551da5`, in the third pair | 72, 86, 67 | 192, 335, 189 | 26, 31, 23 | 254, 208, 269 | 1, 1, 1 |
+| `891630f0`, with [shared keyframes](late-streams.md) | 53, 51, 48 | 120, 109, 104 | 31, 26, 23 | 377, 389, 399 | 1, 1, 1 |
 
-The commits between the last two are not about speed, so we take that gain to be the optimized build's. It saves nodes a tenth of their time, and takes the gateways just below saturation, at 92 to 94%. There is little slack for a busy host.
+The commits between those of the second pair are not about speed, so we take that gain to be the optimized build's. It saves nodes a tenth of their time, and takes the gateways just below saturation, at 92 to 94%. There is little slack for a busy host.
 
 | `capacity.toml --gateways 8 --edges 4 --scale 0.6`, cut to 20 s | View p99 | Ack p99 | µs a player-second in gateways | In edges | In nodes |
 |---|---|---|---|---|---|
@@ -61,3 +63,6 @@ That is 2,400 players a core, on four cores of each kind, and it still misses. T
 A tick of 72 ms would therefore need about 190 µs of an edge. The p99 of subscriptions was 4 to 7 s against a bound of 1 s, which has not been traced.
 
 The next things to try are five or six edges with three nodes, a tick of 80 ms, and a cheaper nearest K. The target of 4,000 players a core also needs gateways at about a third of their cost.
+
+One result looks like a loss. In a flood with faults, 3,000 bots over TLS committed 5,384 calls a second on `fc1857e4`, against 11,128 on `32adee39`. Fewer were left behind, 442 against 2,874, but both broke L1 and S5.
+That is one run each on a busy machine. The rule of one call for each late frame is the first thing to check.
