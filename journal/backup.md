@@ -90,3 +90,20 @@ The host's load differed between partners, and the first set shows no such effec
 - The cut respects what passed between shards, and not what passed through a client. Of two calls to different zones within one survey, it may have only the later.
 - One agent uploads the log in one stream, and a restore holds the whole world in one process.
 - A family of restores can use up its [ranges of keys](bugs/backup-10-keys-minted-twice.md).
+
+## How the agent checks its store
+
+The agent reads from followers when it can. It takes snapshots every `--snapshot-every`, and also once the log since the last ones is four times their size and over 256 MiB. It keeps up with a store that limits a name to one write a second, as R2 does.
+
+If the nodes have trimmed their logs meanwhile, the agent starts over with new snapshots by itself. The moments before the gap can still be restored.
+It does the same within a minute if the store loses or damages objects that the newest moment needs, and reports the moments that were lost with them as a gap.
+For that it reads each object in S3 back once. In a folder it reads the newest snapshots, and the log since, every minute.
+A snapshot, segment or game that the store fails to read three times while it answers other reads, as with a bad sector, counts as damaged, but is not deleted for that.
+The agent does not start over for that while the store is also failing or slow to take its writes, because it would lose its buffer.
+Nor does it if what it stored on starting over cannot be read either, or more than 16 objects cannot. `zonedb status` then says that the backup cannot be checked, as it does whenever two of these checks fail in a row. It lists no gap for that, but counts no moment since the first of those checks, so the age rises until one succeeds. The agent then checks every 10 s.
+No agent starts while it cannot read the last segment of its timeline, and no restore works while it cannot read the `cluster`, `lineage`, `newest`, `oldest` or last segment of any timeline. The error names the object. Delete it if the fault lasts.
+Each minute the agent also lists the objects of one older set of snapshots and its log in each timeline, and reports the moments whose objects have gone as a gap. With the default flags that covers a week in about three hours. Only `zonedb backup verify` finds damage within those older objects.
+
+If only a snapshot is damaged or unreadable, the restore uses the one before it, and warns. A restore that is killed before it has founded the cluster can be run again on the same nodes.
+If a second restore begins on those nodes while the first is still running, the first fails and founds nothing.
+One that is killed later has finished, and `zonedb status` shows the nodes becoming ready.

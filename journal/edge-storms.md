@@ -58,3 +58,8 @@ In a smaller run on a starved host, an edge finished 4,600 handshakes in 3.5 s, 
 
 We expected a longer pause to leave the gateways more time for those who were behind. It lost, and was removed: see the commit "Count a backlog of resumes as a storm".
 Our guess is that a paused client gets its frame outside its lane, where it shares nothing. If so, the pause during handshakes costs the gateways time too, and should be tried without.
+
+## The thresholds of rebalancing
+
+- An edge moves clients only while it is at least 70% busy, and another has a quarter less of both work and clients, and at least 100 fewer clients for each thread.
+- Each thread begins with 4 clients a second, and doubles that up to 128 while they arrive. If they do not, it waits for 10 s, and twice as long each further time.

@@ -10,7 +10,7 @@ the bots on others. Their traffic goes through a tunnel, which is one thread on 
 processes without closing their sockets, and drops every write that was not synced. Links between servers use TLS.
 
 The load is [`outside.toml`](../workloads/outside.toml): 8,000 players and 16,000 calls a second on 64 zones, for 150 s.
-It ran as in [docs/benchmarking.md](../docs/benchmarking.md#on-separate-machines), with `--in-full 1000`.
+It ran as in [the bench's manual](../testing/bench/README.md#on-separate-machines), with `--in-full 1000`.
 The faults were not announced to the checker, so it judged safety throughout and progress at the end, but not
 how long each wait was (`--patience`).
 

@@ -109,3 +109,25 @@ players. Both gateways were short of CPU, and long rounds make the shortcut appl
 - The simulator reaches drafts, heavy identities and the bound on drafts' memory. It does not reach the shared log or the cut in guests' entitlement.
 - `login_wave.toml` and `raid.toml` were run only on a host that gave each gateway a fifth to a third of a core. Both broke L1 and S5 there, with the bots themselves seconds late.
   A fifth of `login_wave.toml`, on two thirds of a core for each gateway, kept its promises and missed its bounds. They need a quiet host.
+
+## The shares, the tick and the refusals at `4175695d`
+
+Each player is entitled to about 50 µs of work in every tick, which is several ordinary frames.
+Anything more, such as a large snapshot, waits in a queue and is done in short slices, with light players first. The queue gets the time that live frames leave over, and a quarter to a half if they leave none.
+Heavy players, who have lately taken more than that entitlement and several times the mean, then get an eighth between them. Guests together get at most half of
+a thread while signed-in players want it too. Reconnecting does not clear a
+player's account. Each thread shares out its own time, while a player's limits on connections and subscriptions hold for the whole gateway.
+
+| Client | Tick |
+|---|---|
+| Most | `--longest-tick`, which is 72 ms |
+| One that makes 8 or more calls a second, until it makes fewer than 5 | 33 ms at most, which leaves room for its link |
+| Any, on a thread with few clients or quiet ones | At most 0.25 ms for each client that gets changes in a tick, or 0.025 ms for each client if that is more |
+
+An answer to a client with the 33 ms tick shares the packet of its next frame, and any other goes at once.
+
+Once a client's frame is 200 ms late, the client may make one call for each frame that it gets, and may be four calls ahead. So those who call most often are refused first, and two calls a second are taken until frames are half a second apart.
+A frame that is over a second late earns fewer calls, in proportion. These refusals come with the client's next frame, or after about 0.4 s.
+A late gateway also reports that its clients are costly, so part of its region goes to gateways that have more time.
+A thread refuses none for lateness while it gets fewer than 1,000 calls a second, in bursts of up to 5,000.
+A client that waits for its own link, a stopped zone or nothing but a snapshot does not count as late. When the load falls, refusals end within a few frames.

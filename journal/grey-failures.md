@@ -97,3 +97,14 @@ Three gateways and one edge were offered far more than they could take, on a dev
 |--:|--:|--:|--:|--:|
 | 2,250 | 752 | 0 | 0 | 0 |
 | 4,500 | 2,481 | 0 | 3,652 | 530 |
+
+## The thresholds
+
+A server is *slow* if, for a third of the last 1.6 s, its peers have waited for it 40 ms more than twice as long as for others of its kind. So nothing moves when all are
+loaded alike. Work returns a second after the server has recovered. That wait doubles with each relapse, up to 64 s, and starts afresh after 64 s without one.
+
+A gateway that is slow from its load keeps its clients, since they would swamp the others. That is assumed while it uses a tenth of a core or more, unless every other gateway uses over twice as much. Its way to the nodes is judged in any case.
+A slow edge keeps its clients, because it cannot be told from one that was placed near its players on purpose. One slow link between two servers that are otherwise well stays in use.
+
+A silent node's shards elect new writers after 200 ms. A node whose loop is busy keeps them for 700 ms, and one that stalled and came back in the last 30 s is given up to 500 ms more.
+An edge leaves a silent gateway after 300 ms, or after 800 ms if a silent gateway has come back in the last 10 s.

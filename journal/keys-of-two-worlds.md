@@ -21,3 +21,9 @@ Two cases are refused although they are harmless, and the operator can delete th
 - A row that has gone from its world through an unrelated one comes back under that one's name.
 
 Keys in ordinary columns are not checked, because the schema does not say which table they belong to.
+
+## The ranges of restored worlds
+
+A restore also makes it unlikely that two restored worlds mint the same keys. It notes itself in the backup, so that the next restore from there takes another range, and it begins at a random place in the first quarter of its range.
+A founded shard has 275 billion keys. The first restore from a backup gets half of what its world had left, the second a sixth, and the sixtieth 75 million. A restore warns if a shard gets fewer than 268 million, and is never refused for keys.
+Two backups of one world give out the same ranges. If the busiest shard of each world mints a million keys, their first restores share a key with a chance of about 1 in 17,000, and their tenth with 1 in 280.

@@ -76,3 +76,11 @@ forward secret. TLS 1.3 makes a new key exchange when it resumes, so its recorde
 - A flood from many addresses competes with honest logins as an equal. It cannot take more than the listener's share from frames.
 - A worker that is full drops its oldest socket that has not said hello, whatever the address.
 - A TypeScript file under `--page` is read whole and stripped for each request, so its size counts 256 times at worst.
+
+## Costs on the clients' port
+
+TLS handshakes and plain HTTP run on threads of a lower priority, which get about a third of a core that frames also want, and all of an idle one.
+In a storm of connections, when over 256 handshakes wait for each thread, clients that came in the last 5 s get only about three frames a second. Their answers are not held up, and they miss no change.
+
+A login costs about 0.3 ms of CPU with an ECDSA P-256 key, over twice that with P-384, and nearly four times with RSA-2048.
+Connection tracking takes 23% of the time that a frame takes on the wire, and `notrack` rules save over half of that. BBR costs about 7% more for each frame than CUBIC.

@@ -46,3 +46,7 @@ The worlds were upgraded from 23e19fe7 and 501c02f in mid-play, restored from ba
 A second tester restored worlds that had been killed under load, with rows and messages in transit and a shared table: from all folders, from folders of mixed ages, from copies of running nodes, from damaged logs, from folders of 23e19fe7,
 and without each node in turn of a world with one replica. Whenever the latest disks were given, every confirmed call was there and every message ran once. Every restored world went on under load without a stop.
 One warning was wrong: each second copy of a doubled row was counted against the lost rows, so it said that no key led to a lost row when one did.
+
+## Which copy of a doubled row a restore keeps
+
+Of a row that was doubled, a restore keeps the copy that was called last, or else the one to which its key led. If one copy has been deleted, it keeps the other. Two different rows that were minted under one key count as such copies. A call that waited for a lost message has an unknown outcome. `zonedb backup verify` warns of such a world, as the restore does.

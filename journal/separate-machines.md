@@ -7,7 +7,7 @@ The first runs on many machines ([scale.md](scale.md)) had four weaknesses.
 - **A machine's bots all came from one region.** An edge beside such bots would talk to one or two gateways, in large batches. A real load balancer gives it players from everywhere.
 - **A fault hit one process,** and the commands that made a run were not in the repository.
 
-[docs/benchmarking.md](../docs/benchmarking.md#on-separate-machines) says how to make a run now. This page says why it works as it does.
+[The bench's manual](../testing/bench/README.md#on-separate-machines) says how to make a run now. This page says why it works as it does.
 All figures here are from one 32-core machine that was shared with other work, at a load of 60 to 130, with loopback addresses as the hosts.
 
 ## One coordinator, which gives no orders

@@ -11,7 +11,7 @@ They had two causes. A node that can choose a time can take a wrong one from oth
 
 ## The decision
 
-A node never takes a time. Other clocks decide only whether it may write, and the map fixes whose clocks those are. `crates/node/src/time` has the rules, and [the runbook](../docs/operations.md#when-a-node-may-not-write-by-its-clock) states them.
+A node never takes a time. Other clocks decide only whether it may write, and the map fixes whose clocks those are. `crates/node/src/time` has the rules, and [the runbook](../docs/operating/stopped-shards.md#a-clock-is-wrong) states them.
 
 If most clocks of a jury are right, then any half of it has a right one. So a confirmed clock was within 5 s of a right one when that was read, or 7 s with the allowance for the round trip.
 Readings age by the monotonic clock, so what is left is a monotonic clock that has stood still. A suspension shows as a step, which discards all readings. A pause of all clocks shows only as others moving ahead, which discards the readings that agree.

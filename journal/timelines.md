@@ -55,3 +55,7 @@ These ran on real processes.
 
 The floor had replaced the first design's test of overlap, and both are needed. A timeline's beginning is taken as its end less the time that it covers, which needs no new object and outlives the retention.
 Two agents' clocks may differ, so an overlap counts only beyond the length of a gap. A copy that restarts does not escape, because each start between two timelines is tested.
+
+## The rule for a continuation
+
+A timeline **continues** an earlier one if it descends from it, began with every transaction that is stored of it, and overlaps with it by no more than 10 s, or three intervals if that is longer. Such timelines read as one backup and share one `--keep`.

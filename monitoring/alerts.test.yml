@@ -14,7 +14,7 @@ tests:
             exp_annotations:
               summary: "A server does not answer."
               description: "Start it again. One more failure may stop a zone."
-              runbook: docs/operations.md#repair
+              runbook: docs/operating/repair.md#servers-that-stop
   - interval: 1m
     input_series:
       - { series: 'up{job="zonedb-node"}', values: 1x40 }
@@ -32,7 +32,7 @@ tests:
             exp_annotations:
               summary: "Shard 3 has work and is not committing it (unreplicated)."
               description: "Run `zonedb status`, which gives the reason."
-              runbook: docs/operations.md#repair
+              runbook: docs/operating/stopped-shards.md#find-the-cause
   - interval: 1m
     input_series:
       - { series: 'zonedb_shard_stalled_seconds{shard="3",cause="unreplicated"}', values: 4x40 }
@@ -50,7 +50,7 @@ tests:
             exp_annotations:
               summary: "Clients are waiting for a shard that has no majority."
               description: "Run `zonedb status`, and bring back the nodes that it names."
-              runbook: docs/operations.md#repair
+              runbook: docs/operating/repair.md#servers-that-stop
   - interval: 1m
     input_series:
       - { series: 'zonedb_gateway_stalled_connections', values: 0x40 }
@@ -68,7 +68,7 @@ tests:
             exp_annotations:
               summary: "An edge can use no gateway, and turns its clients away."
               description: "Look at its network and its log."
-              runbook: docs/operations.md#repair
+              runbook: docs/operating/repair.md#servers-that-stop
   - interval: 1m
     input_series:
       - { series: 'zonedb_edge_usable_gateways', values: 4x40 }
@@ -87,7 +87,7 @@ tests:
             exp_annotations:
               summary: "A gateway refuses over 5% of its calls."
               description: "Run `zonedb status`, which names the heaviest players and zones."
-              runbook: docs/operations.md#heavy-players-and-zones
+              runbook: docs/operating/monitor.md#overload
   - interval: 1m
     input_series:
       - { series: 'zonedb_gateway_refusals_total', values: 0+10x40 }
@@ -106,7 +106,7 @@ tests:
             exp_annotations:
               summary: "A restarted node has not caught up, perhaps because it waits for another."
               description: "Run `zonedb status`, which says for whom it waits."
-              runbook: docs/operations.md#when-a-shard-waits-for-a-machine-that-is-gone
+              runbook: docs/operating/stopped-shards.md#a-machine-is-gone
   - interval: 1m
     input_series:
       - { series: 'zonedb_recovering_replicas', values: 0x40 }
@@ -124,7 +124,7 @@ tests:
             exp_annotations:
               summary: "A node keeps standing for election."
               description: "Look for a failing network, or a machine that is short of processors."
-              runbook: docs/operations.md#watch
+              runbook: docs/operating/monitor.md#servers
   - interval: 1m
     input_series:
       - { series: 'zonedb_elections_started_total', values: 7x40 }
@@ -142,7 +142,7 @@ tests:
             exp_annotations:
               summary: "An edge keeps moving clients off gateways that fall silent."
               description: "Look for a gateway that is short of processors, or for lost packets."
-              runbook: docs/operations.md#watch
+              runbook: docs/operating/monitor.md#servers
   - interval: 1m
     input_series:
       - { series: 'zonedb_edge_failovers_total', values: 7x40 }
@@ -160,7 +160,7 @@ tests:
             exp_annotations:
               summary: "A node's disk is full or failing."
               description: "Make room, or replace the disk."
-              runbook: docs/operations.md#repair
+              runbook: docs/operating/repair.md#disks
   - interval: 1m
     input_series:
       - { series: 'zonedb_disk_failed', values: 0x40 }
@@ -179,7 +179,7 @@ tests:
             exp_annotations:
               summary: "A node may not write, because other clocks do not confirm its own."
               description: "`zonedb status` says why. Do not restart the node before its clock is right."
-              runbook: docs/operations.md#when-a-node-may-not-write-by-its-clock
+              runbook: docs/operating/stopped-shards.md#a-clock-is-wrong
   - interval: 1m
     input_series:
       - { series: 'zonedb_clock_confirmed', values: 0x40 }
@@ -198,7 +198,7 @@ tests:
             exp_annotations:
               summary: "A node has damaged files that it has not written again."
               description: "Make room, or replace the disk."
-              runbook: docs/operations.md#repair
+              runbook: docs/operating/repair.md#disks
   - interval: 1m
     input_series:
       - { series: 'zonedb_disk_damaged', values: 0x40 }
@@ -216,7 +216,7 @@ tests:
             exp_annotations:
               summary: "A node's disk has lost what was written to it."
               description: "Replace the disk."
-              runbook: docs/operations.md#repair
+              runbook: docs/operating/repair.md#disks
   - interval: 1m
     input_series:
       - { series: 'zonedb_damage_found_total', values: 7x40 }
@@ -236,7 +236,7 @@ tests:
             exp_annotations:
               summary: "The p99 of commits is over 100 ms."
               description: "Look at the disks, and at the network between nodes."
-              runbook: docs/operations.md#watch
+              runbook: docs/operating/monitor.md#servers
   - interval: 1m
     input_series:
       - { series: 'zonedb_commit_seconds_bucket{le="0.016384"}', values: 0+600x40 }
@@ -258,7 +258,7 @@ tests:
             exp_annotations:
               summary: "The p99 of a change's wait for its frame is over 250 ms."
               description: "Add gateways, or edges if those are busy."
-              runbook: docs/operations.md#grow-and-shrink
+              runbook: docs/operating/grow-and-shrink.md#add-a-server
   - interval: 1m
     input_series:
       - { series: 'zonedb_gateway_delivery_seconds_bucket{le="0.131072"}', values: 0+600x40 }
@@ -278,7 +278,7 @@ tests:
             exp_annotations:
               summary: "A node refuses its heaviest callers."
               description: "Run `zonedb status`, which names the heaviest players and zones."
-              runbook: docs/operations.md#heavy-players-and-zones
+              runbook: docs/operating/monitor.md#overload
   - interval: 1m
     input_series:
       - { series: 'zonedb_overloaded_total', values: 7x40 }
@@ -296,7 +296,7 @@ tests:
             exp_annotations:
               summary: "The game has sent messages that nobody would take."
               description: "Read them with `zonedb dead-letters`, and clear them once they are dealt with."
-              runbook: docs/operations.md#watch
+              runbook: docs/operating/monitor.md#the-game
   - interval: 1m
     input_series:
       - { series: 'zonedb_dead_letters', values: 0x40 }
@@ -314,7 +314,7 @@ tests:
             exp_annotations:
               summary: "One of the game's functions is slow, and is being throttled."
               description: "The node's log names the function and its zone."
-              runbook: docs/operations.md#watch
+              runbook: docs/operating/monitor.md#the-game
   - interval: 1m
     input_series:
       - { series: 'zonedb_throttled_functions', values: 0x40 }
@@ -332,7 +332,7 @@ tests:
             exp_annotations:
               summary: "One of the game's ticks fails or runs late."
               description: "Run `zonedb status`, which names the tick and its zone."
-              runbook: docs/operations.md#watch
+              runbook: docs/operating/monitor.md#the-game
   - interval: 1m
     input_series:
       - { series: 'zonedb_troubled_ticks', values: 0x40 }
@@ -350,7 +350,7 @@ tests:
             exp_annotations:
               summary: "A server has refused its secrets file, and keeps its old secrets."
               description: "Its log says why. Correct the file before the server restarts."
-              runbook: docs/operations.md#rotating-secrets
+              runbook: docs/operating/secure.md#rotate-a-secret
   - interval: 1m
     input_series:
       - { series: 'zonedb_secrets_refused', values: 0x40 }
@@ -369,7 +369,7 @@ tests:
             exp_annotations:
               summary: "Servers of one kind have different versions of the secrets file."
               description: "Finish this step of the rotation before you begin the next."
-              runbook: docs/operations.md#rotating-secrets
+              runbook: docs/operating/secure.md#rotate-a-secret
   - interval: 1m
     input_series:
       - { series: 'zonedb_secrets_version', values: 2x40 }
@@ -388,7 +388,7 @@ tests:
             exp_annotations:
               summary: "A node keeps refusing connections, as it does for a wrong secret."
               description: "Its log has the address. Look for a server that a rotation has left behind, or for an intruder."
-              runbook: docs/operations.md#a-leaked-secret
+              runbook: docs/operating/secure.md#a-leaked-secret
   - interval: 1m
     input_series:
       - { series: 'zonedb_link_refusals_total', values: 7x40 }
@@ -406,7 +406,7 @@ tests:
             exp_annotations:
               summary: "The newest moment that can be restored is over 30 s old."
               description: "See that the backup agent runs, and that it can reach its store. `zonedb status` and its log say what it waits for, or why it stopped."
-              runbook: docs/operations.md#watch
+              runbook: docs/operating/backup.md#watch-the-backup
   - interval: 1m
     input_series:
       - { series: 'zonedb_backup_age_seconds', values: 2x40 }
@@ -424,7 +424,7 @@ tests:
             exp_annotations:
               summary: "No server knows of a backup."
               description: "Start `zonedb backup run`. Remove this rule if the world needs no backup."
-              runbook: docs/operations.md#watch
+              runbook: docs/operating/backup.md#start-a-backup
   - interval: 1m
     input_series:
       - { series: 'zonedb_backup_age_seconds', values: 2x40 }
@@ -442,7 +442,7 @@ tests:
             exp_annotations:
               summary: "The backup has a gap, to which the world cannot be restored."
               description: "Run `zonedb backup verify`, and find out why the agent fell behind."
-              runbook: docs/operations.md#watch
+              runbook: docs/operating/backup.md#watch-the-backup
   - interval: 1m
     input_series:
       - { series: 'zonedb_backup_gaps_total', values: 7x40 }
@@ -460,7 +460,7 @@ tests:
             exp_annotations:
               summary: "The backup's history forks, so a restore needs --timeline."
               description: "Run `zonedb backup verify`, which lists the timelines, and delete those of any copy of the world."
-              runbook: docs/operations.md#watch
+              runbook: docs/operating/backup.md#timelines
   - interval: 1m
     input_series:
       - { series: 'zonedb_backup_forked', values: 0x40 }
@@ -478,7 +478,7 @@ tests:
             exp_annotations:
               summary: "The backup agent keeps failing to write to its store."
               description: "The agent's log has the store's error."
-              runbook: docs/operations.md#watch
+              runbook: docs/operating/backup.md#watch-the-backup
   - interval: 1m
     input_series:
       - { series: 'zonedb_backup_store_failures_total', values: 7x40 }

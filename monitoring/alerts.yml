@@ -10,7 +10,7 @@ groups:
         annotations:
           summary: "A server does not answer."
           description: "Start it again. One more failure may stop a zone."
-          runbook: docs/operations.md#repair
+          runbook: docs/operating/repair.md#servers-that-stop
 
       - alert: ZonedbShardStalled
         expr: zonedb_shard_stalled_seconds > 10
@@ -18,7 +18,7 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has work and is not committing it ({{ $labels.cause }})."
           description: "Run `zonedb status`, which gives the reason."
-          runbook: docs/operations.md#repair
+          runbook: docs/operating/stopped-shards.md#find-the-cause
 
       - alert: ZonedbClientsStalled
         expr: zonedb_gateway_stalled_connections > 0
@@ -27,7 +27,7 @@ groups:
         annotations:
           summary: "Clients are waiting for a shard that has no majority."
           description: "Run `zonedb status`, and bring back the nodes that it names."
-          runbook: docs/operations.md#repair
+          runbook: docs/operating/repair.md#servers-that-stop
 
       - alert: ZonedbEdgeCutOff
         expr: zonedb_edge_usable_gateways == 0
@@ -36,7 +36,7 @@ groups:
         annotations:
           summary: "An edge can use no gateway, and turns its clients away."
           description: "Look at its network and its log."
-          runbook: docs/operations.md#repair
+          runbook: docs/operating/repair.md#servers-that-stop
 
       - alert: ZonedbCallsRefused
         expr: rate(zonedb_gateway_refusals_total[5m]) / rate(zonedb_gateway_calls_total[5m]) > 0.05
@@ -45,7 +45,7 @@ groups:
         annotations:
           summary: "A gateway refuses over 5% of its calls."
           description: "Run `zonedb status`, which names the heaviest players and zones."
-          runbook: docs/operations.md#heavy-players-and-zones
+          runbook: docs/operating/monitor.md#overload
 
       - alert: ZonedbReplicasRecovering
         expr: zonedb_recovering_replicas > 0
@@ -54,7 +54,7 @@ groups:
         annotations:
           summary: "A restarted node has not caught up, perhaps because it waits for another."
           description: "Run `zonedb status`, which says for whom it waits."
-          runbook: docs/operations.md#when-a-shard-waits-for-a-machine-that-is-gone
+          runbook: docs/operating/stopped-shards.md#a-machine-is-gone
 
       - alert: ZonedbFrequentElections
         expr: rate(zonedb_elections_started_total[2m]) > 0
@@ -63,7 +63,7 @@ groups:
         annotations:
           summary: "A node keeps standing for election."
           description: "Look for a failing network, or a machine that is short of processors."
-          runbook: docs/operations.md#watch
+          runbook: docs/operating/monitor.md#servers
 
       - alert: ZonedbFrequentFailovers
         expr: rate(zonedb_edge_failovers_total[2m]) > 0
@@ -72,7 +72,7 @@ groups:
         annotations:
           summary: "An edge keeps moving clients off gateways that fall silent."
           description: "Look for a gateway that is short of processors, or for lost packets."
-          runbook: docs/operations.md#watch
+          runbook: docs/operating/monitor.md#servers
 
   - name: zonedb-storage
     rules:
@@ -83,7 +83,7 @@ groups:
         annotations:
           summary: "A node's disk is full or failing."
           description: "Make room, or replace the disk."
-          runbook: docs/operations.md#repair
+          runbook: docs/operating/repair.md#disks
 
       - alert: ZonedbClockUnconfirmed
         expr: zonedb_clock_confirmed == 0 and zonedb_replicas > 0
@@ -92,7 +92,7 @@ groups:
         annotations:
           summary: "A node may not write, because other clocks do not confirm its own."
           description: "`zonedb status` says why. Do not restart the node before its clock is right."
-          runbook: docs/operations.md#when-a-node-may-not-write-by-its-clock
+          runbook: docs/operating/stopped-shards.md#a-clock-is-wrong
 
       - alert: ZonedbDiskDamaged
         expr: zonedb_disk_damaged == 1
@@ -101,7 +101,7 @@ groups:
         annotations:
           summary: "A node has damaged files that it has not written again."
           description: "Make room, or replace the disk."
-          runbook: docs/operations.md#repair
+          runbook: docs/operating/repair.md#disks
 
       - alert: ZonedbDiskLosesData
         expr: increase(zonedb_damage_found_total[1h]) > 0
@@ -109,7 +109,7 @@ groups:
         annotations:
           summary: "A node's disk has lost what was written to it."
           description: "Replace the disk."
-          runbook: docs/operations.md#repair
+          runbook: docs/operating/repair.md#disks
 
   - name: zonedb-latency
     rules:
@@ -120,7 +120,7 @@ groups:
         annotations:
           summary: "The p99 of commits is over 100 ms."
           description: "Look at the disks, and at the network between nodes."
-          runbook: docs/operations.md#watch
+          runbook: docs/operating/monitor.md#servers
 
       - alert: ZonedbSlowFrames
         expr: histogram_quantile(0.99, rate(zonedb_gateway_delivery_seconds_bucket[5m])) > 0.25
@@ -129,7 +129,7 @@ groups:
         annotations:
           summary: "The p99 of a change's wait for its frame is over 250 ms."
           description: "Add gateways, or edges if those are busy."
-          runbook: docs/operations.md#grow-and-shrink
+          runbook: docs/operating/grow-and-shrink.md#add-a-server
 
       - alert: ZonedbWriterOverloaded
         expr: rate(zonedb_overloaded_total[2m]) > 0
@@ -138,7 +138,7 @@ groups:
         annotations:
           summary: "A node refuses its heaviest callers."
           description: "Run `zonedb status`, which names the heaviest players and zones."
-          runbook: docs/operations.md#heavy-players-and-zones
+          runbook: docs/operating/monitor.md#overload
 
   - name: zonedb-game
     rules:
@@ -149,7 +149,7 @@ groups:
         annotations:
           summary: "The game has sent messages that nobody would take."
           description: "Read them with `zonedb dead-letters`, and clear them once they are dealt with."
-          runbook: docs/operations.md#watch
+          runbook: docs/operating/monitor.md#the-game
 
       - alert: ZonedbSlowFunction
         expr: zonedb_throttled_functions > 0
@@ -158,7 +158,7 @@ groups:
         annotations:
           summary: "One of the game's functions is slow, and is being throttled."
           description: "The node's log names the function and its zone."
-          runbook: docs/operations.md#watch
+          runbook: docs/operating/monitor.md#the-game
 
       - alert: ZonedbTroubledTick
         expr: zonedb_troubled_ticks > 0
@@ -167,7 +167,7 @@ groups:
         annotations:
           summary: "One of the game's ticks fails or runs late."
           description: "Run `zonedb status`, which names the tick and its zone."
-          runbook: docs/operations.md#watch
+          runbook: docs/operating/monitor.md#the-game
 
   - name: zonedb-secrets
     rules:
@@ -178,7 +178,7 @@ groups:
         annotations:
           summary: "A server has refused its secrets file, and keeps its old secrets."
           description: "Its log says why. Correct the file before the server restarts."
-          runbook: docs/operations.md#rotating-secrets
+          runbook: docs/operating/secure.md#rotate-a-secret
 
       - alert: ZonedbSecretsDiffer
         expr: max by (job) (zonedb_secrets_version) != min by (job) (zonedb_secrets_version)
@@ -187,7 +187,7 @@ groups:
         annotations:
           summary: "Servers of one kind have different versions of the secrets file."
           description: "Finish this step of the rotation before you begin the next."
-          runbook: docs/operations.md#rotating-secrets
+          runbook: docs/operating/secure.md#rotate-a-secret
 
       - alert: ZonedbWrongSecret
         expr: rate(zonedb_link_refusals_total[2m]) > 0
@@ -196,7 +196,7 @@ groups:
         annotations:
           summary: "A node keeps refusing connections, as it does for a wrong secret."
           description: "Its log has the address. Look for a server that a rotation has left behind, or for an intruder."
-          runbook: docs/operations.md#a-leaked-secret
+          runbook: docs/operating/secure.md#a-leaked-secret
 
   - name: zonedb-backup
     rules:
@@ -207,7 +207,7 @@ groups:
         annotations:
           summary: "The newest moment that can be restored is over 30 s old."
           description: "See that the backup agent runs, and that it can reach its store. `zonedb status` and its log say what it waits for, or why it stopped."
-          runbook: docs/operations.md#watch
+          runbook: docs/operating/backup.md#watch-the-backup
 
       - alert: ZonedbBackupMissing
         expr: absent(zonedb_backup_age_seconds)
@@ -216,7 +216,7 @@ groups:
         annotations:
           summary: "No server knows of a backup."
           description: "Start `zonedb backup run`. Remove this rule if the world needs no backup."
-          runbook: docs/operations.md#watch
+          runbook: docs/operating/backup.md#start-a-backup
 
       - alert: ZonedbBackupGap
         expr: max(increase(zonedb_backup_gaps_total[1h])) > 0
@@ -224,7 +224,7 @@ groups:
         annotations:
           summary: "The backup has a gap, to which the world cannot be restored."
           description: "Run `zonedb backup verify`, and find out why the agent fell behind."
-          runbook: docs/operations.md#watch
+          runbook: docs/operating/backup.md#watch-the-backup
 
       - alert: ZonedbBackupForked
         expr: max(zonedb_backup_forked) > 0
@@ -233,7 +233,7 @@ groups:
         annotations:
           summary: "The backup's history forks, so a restore needs --timeline."
           description: "Run `zonedb backup verify`, which lists the timelines, and delete those of any copy of the world."
-          runbook: docs/operations.md#watch
+          runbook: docs/operating/backup.md#timelines
 
       - alert: ZonedbBackupStoreFailing
         expr: rate(zonedb_backup_store_failures_total[2m]) > 0
@@ -242,4 +242,4 @@ groups:
         annotations:
           summary: "The backup agent keeps failing to write to its store."
           description: "The agent's log has the store's error."
-          runbook: docs/operations.md#watch
+          runbook: docs/operating/backup.md#watch-the-backup

@@ -1,4 +1,4 @@
-# A Prometheus configuration for the cluster of docs/operations.md. The alerts find zonedb's servers by these job names.
+# A Prometheus configuration for the cluster of docs/operating/deploy.md. The alerts find zonedb's servers by these job names.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s

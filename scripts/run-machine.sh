@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Does one machine's share of a run on separate machines. Every machine is given the same command but for INDEX,
-# which is its place in the list of hosts, from 0. See docs/benchmarking.md.
+# which is its place in the list of hosts, from 0. See testing/bench/README.md.
 #
 #   ZONEDB_BENCH_SECRET=... scripts/run-machine.sh HOSTS INDEX FOLDER WORKLOAD [OPTIONS of `zonedb-bench machine`]
 #

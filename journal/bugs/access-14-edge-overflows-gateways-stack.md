@@ -26,6 +26,6 @@ None.
 
 An independent review sent a gateway 7,400 packets of random and damaged records with only the edge secret. It neither crashed nor grew, and an honest player's calls all committed.
 A gateway does not enforce an edge's window, however: a flood of large packets took it from 32 to 625 MB in 8 s. That is left as it is. An edge that was taken over can also open any number of channels and clients,
-and `docs/operations.md` says that it can disturb the clients of other edges.
+and `docs/operating/secure.md` says that it can disturb the clients of other edges.
 
 The script that first showed the bug had stopped running, because it named version 8 of the handshake. With only that number changed, it finds the bug fixed. With the old number it still shows the bug on `501c02f`.

@@ -18,7 +18,7 @@ The reader is right to refuse, since an old copy of the world leaves the same re
 ## Fix
 
 None has been made. The test passes if a named node is awaited again as soon as it asks for the clock. That line has not been run in the simulator, and a node that can send but not hear would then stop every zone, whatever the operator says (reasoned).
-A named node that really is gone, and alone had the last stored transaction, would still fork the history, as [the manual](../../docs/backup.md) says.
+A named node that really is gone, and alone had the last stored transaction, would still fork the history, as [the manual](../../docs/operating/backup.md) says.
 
 ## Test
 

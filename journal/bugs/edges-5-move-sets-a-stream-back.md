@@ -14,7 +14,7 @@ A gateway ignores the frontier of a token that it cannot open, and the edge's fl
 
 The edge sends a frontier that it knows to be true as floors too. It says `Redefined` only if the new gateway could open the token, and otherwise `Expired`.
 
-The client still gets a snapshot at such a move, as `docs/operations.md` says. Gateways do not yet open tokens with every listed secret.
+The client still gets a snapshot at such a move, as the manual then said. Gateways do not yet open tokens with every listed secret.
 
 ## Test
 

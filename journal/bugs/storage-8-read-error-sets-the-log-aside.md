@@ -14,7 +14,7 @@ raft-engine tried to cut the file, and the refusal counted as damage. An interru
 
 An interrupted read is made again. Any other failed read fails the medium, and an attempt in which the medium has failed never finds damage.
 
-Files that an earlier release set aside in this way are intact. [The guide](../../docs/operations.md) says how to put them back.
+Files that an earlier release set aside in this way are intact. [The guide](../../docs/operating/stopped-shards.md#every-replica-has-lost-its-files) says how to put them back.
 
 ## Test
 

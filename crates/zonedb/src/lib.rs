@@ -48,7 +48,7 @@ enum Verb {
     Found(operate::found::Args),
     /// Swap the game's logic, without dropping a player.
     Publish(operate::publish::Args),
-    /// Load many rows from JSON lines.
+    /// Load many rows from JSON lines or CSV.
     Load(operate::load::Args),
     /// Set the rows of shared tables from a file.
     Share(operate::share::Args),
@@ -61,7 +61,7 @@ enum Verb {
     /// Keep a continuous backup, or check one.
     #[command(subcommand)]
     Backup(backup::Verb),
-    /// Make a cluster of the new nodes that --join lists, with the world as it was at a moment in a backup.
+    /// Make a cluster of the new nodes that --join lists, from a moment in a backup or from old data folders.
     Restore(backup::restore::Args),
     /// Write the tables as JSON lines, as they are now or as they were at a moment in a backup.
     Export(backup::export::Args),
@@ -150,4 +150,30 @@ fn run() -> anyhow::Result<()> {
     let result = runtime.block_on(tokio::task::LocalSet::new().run_until(cli.verb.run()));
     runtime.shutdown_background();
     result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Cli;
+    use clap::{Command, CommandFactory};
+
+    /// The full names of the commands that can be run, such as `zonedb backup run`.
+    fn full_names(command: &Command) -> Vec<String> {
+        let name = command.get_name();
+        if !command.has_subcommands() {
+            return vec![name.to_owned()];
+        }
+        command.get_subcommands().flat_map(full_names).map(|rest| format!("{name} {rest}")).collect()
+    }
+
+    #[test]
+    fn the_reference_has_one_row_for_each_command() {
+        let lines = include_str!("../../../docs/commands.md").lines();
+        let mut documented =
+            Vec::from_iter(lines.filter_map(|line| line.strip_prefix("| `")?.split('`').next()));
+        let mut actual = full_names(&Cli::command());
+        documented.sort_unstable();
+        actual.sort_unstable();
+        assert_eq!(documented, actual);
+    }
 }

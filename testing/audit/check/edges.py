@@ -1,4 +1,4 @@
-"""Holds the connections to edges against docs/protocol.md and docs/operations.md.
+"""Holds the connections to edges against docs/protocol.md and docs/operating.
 
 What goes through an edge meets every other check too. These are the promises about the connection itself.
 """

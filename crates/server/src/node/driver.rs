@@ -47,7 +47,7 @@ const RECORD_LENGTHS_WITHIN: Duration = Duration::from_secs(2);
 const ALREADY_FOUNDED: &str = "this node already belongs to a cluster, which was founded before";
 const MAP_LOST: &str = "this node already belongs to a cluster, which was founded before, and has lost its log or was \
     cut off then. Start the cluster's other nodes. If none has its files, put those back or restore a backup onto new \
-    nodes: see \"Every replica of a shard has lost its files\" in docs/operations.md. \
+    nodes: see \"Every replica of a shard has lost its files\" in docs/operating/stopped-shards.md. \
     Empty its folder only if you need nothing in it";
 
 pub struct Driver {

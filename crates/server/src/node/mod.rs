@@ -31,7 +31,18 @@ use zonedb_storage::{Folder, Scrubber, keep_new_files_private};
 /// A whole cluster may dial at once.
 const BACKLOG: u32 = 4096;
 
+const FAULTS: &str = "\
+To rehearse faults, start a node, a gateway or an edge with --testing, and write these lines to its standard input:
+  isolate both|in|out|off     Drop its traffic with other servers
+  cut node ID|gateway ID|off  Drop its traffic with that one server
+  slow_net MS, slow_disk MS   Delay what it sends to servers, or each sync. 0 ends the delay
+  disk_full on|off            Make writes and syncs fail
+  disk_cramped on|off         Make the disk seem nearly full, though writes succeed
+  clock_ahead MS              Make its wall clock read ahead of the machine's
+  power_loss                  Drop unsynced writes, print `powerless`, and freeze with open sockets until killed";
+
 #[derive(clap::Args)]
+#[command(after_help = FAULTS)]
 pub struct Args {
     /// Where to listen for nodes, gateways and operators.
     #[arg(long, env = "ZONEDB_LISTEN", default_value = "127.0.0.1:7400", value_name = "IP:PORT")]

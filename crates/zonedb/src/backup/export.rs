@@ -32,6 +32,7 @@ const FORMAT: &str = "\
 It writes FOLDER/TABLE.jsonl for each table, with a line for each row in the order of the keys. `zonedb load` takes
 such a file back, with the same keys. DuckDB reads it too:
   SELECT sum(row.gold) FROM 'FOLDER/player.jsonl'
+A /, \\, : or % in a table's name is escaped in its file's name, as in a URL.
 Each line names its cluster, since a key is unique only within one world. Only their owner can read the files.
 Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
 Rows are written as migrated. If a migration fails for some, they go to FOLDER/unmigrated.ndjson and the command fails.

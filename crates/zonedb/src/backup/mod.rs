@@ -16,7 +16,8 @@ use zonedb_model::{HistoryId, TimelineId, Timestamp};
 
 const LOCATIONS: &str = "\
 A LOCATION is a folder, or s3://BUCKET/PREFIX. S3 is set up by the usual variables: AWS_ACCESS_KEY_ID,
-AWS_SECRET_ACCESS_KEY and AWS_REGION. For another server set AWS_ENDPOINT, and AWS_ALLOW_HTTP=true if it has no TLS.";
+AWS_SECRET_ACCESS_KEY and AWS_REGION. For another server set AWS_ENDPOINT, and AWS_ALLOW_HTTP=true if it has no TLS.
+A request may take 30 s, so set AWS_TIMEOUT=5m if one shard's snapshot needs longer.";
 
 /// The verbs under `zonedb backup`.
 #[derive(clap::Subcommand)]

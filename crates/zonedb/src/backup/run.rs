@@ -47,7 +47,7 @@ pub struct Args {
     /// How far back it must be possible to restore. Gaps do not count.
     #[arg(long, default_value = "7d", value_name = "DURATION", value_parser = humantime::parse_duration)]
     keep: Duration,
-    /// The time between the moments that can be restored.
+    /// The time between the moments that can be restored. Each costs at most two writes to the store.
     #[arg(long, default_value = "1s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     interval: Duration,
     /// The longest time between snapshots of all shards. A busy world has them sooner, to keep a restore short.

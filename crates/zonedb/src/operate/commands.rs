@@ -11,7 +11,14 @@ use zonedb_server::access::Access;
 /// A command that works without the directory waits only this long for it to take a record.
 const RECORD_WITHIN: Duration = Duration::from_secs(5);
 
+const RECORDS: &str = "\
+It lists each publish, drain, load, share, restore, found, finalize, stop-waiting and dead-letters --clear. A publish of
+the game that was running already is listed as republish. A publish or a drain is always recorded. The other commands
+only warn if they cannot record themselves because the directory is down.
+The times are by the directory's clock and a backup's are by its agent's, so restore with --before-publish rather than --at.";
+
 #[derive(clap::Args)]
+#[command(after_help = RECORDS)]
 pub struct Args {
     /// Read them from the backup in this folder or s3:// URL, which has them all. A cluster keeps the last 4,096.
     #[arg(long, value_name = "LOCATION")]

@@ -18,9 +18,36 @@ const NAMES_WITHIN: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(20);
 
 const FORMAT: &str = "\
-Each line is a transaction: its shard, position, cause and changes, the messages that it sent, and what it
-`needs` of other shards. A picture is a line for each row and each row in transit, and then one with its position.
-Each shard's lines are in order and have no gaps, through any failover. There is no order across shards.";
+Each line is a transaction: its `shard`, `position`, `time` in microseconds, logical timestamp (`stamp`), `cause` and
+`changes`, the messages that it `sent`, and what it `needs` of other shards.
+A picture is a line for each row and each row in transit, and then one with its position.
+Each shard's lines are in order and have no gaps, through any failover. There is no order across shards.
+
+A cause has one of these values of `kind`:
+  call        It has an `id` (caller, session and number), `name`, `args`, `row`, and either `committed` (the value)
+              or `rejected` (the reason).
+  message     It has the `message` as in its sender's `sent`, with `args` by number, and its `fate`: handled,
+              forwarded, returned or dead, with a `reason`. The `id`, `to` and `from` stay the same on every hop, and
+              on the way back the message is `returning`. One that has to wait in its zone is logged as forwarded to
+              that zone, and again when it goes on.
+  timer       It has the `row` and the `handler`. Setting or cancelling a timer is not printed.
+  connect, disconnect
+              It has the `row` whose hook ran.
+  arrival     Rows arrive. An owned row whose owner has gone on departs again in another arrival.
+  cascade     Rows are deleted after their `owner`, which owned too much to delete in one transaction.
+  release, load, upkeep
+              No game code runs.
+
+A change's `columns` depend on its `op`:
+  insert, arrive, delete
+              The whole row, without its key. It may lack an optional column, or one added since it was written.
+  update      The columns that changed. `old` has their former values.
+  depart      The whole row, as it goes `to` another shard. `old` is the row before, or null if it is new.
+  release     Those of the departure with the same `to` and `seq`, which the shard now forgets.
+  condemn     None. The row's owner, which owned too much for one transaction, is deleted, and no query or picture
+              has the row from here on. A later delete has its columns.
+  expect, complete
+              None. Between the two, such an owner and then its rows arrive `from` another shard.";
 
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]

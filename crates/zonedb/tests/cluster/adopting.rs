@@ -1,5 +1,5 @@
 //! Folders that are empty, copied, moved or rolled back, and `zonedb adopt`.
-//! These tests also run the procedures in docs/operations.md for a shard that waits for a folder.
+//! These tests also run the procedures in docs/operating/stopped-shards.md for a shard that waits for a folder.
 
 use crate::disks::copy_folder;
 use crate::fencing::{addresses, elsewhere, logged, one_zone, walk};

@@ -1,5 +1,5 @@
 //! Two processes with one node id: replacements, copies of data folders, and reused addresses.
-//! These tests also run the procedures in docs/operations.md for replacing a machine.
+//! These tests also run the procedures in docs/operating/grow-and-shrink.md for replacing a machine.
 
 use crate::adopting::adopt;
 use crate::disks::copy_folder;

@@ -7,7 +7,6 @@ use zonedb_model::ShardId;
 
 const ALERTS: &str = include_str!("../../../../monitoring/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../monitoring/dashboard.json");
-const OPERATIONS: &str = include_str!("../../../../docs/operations.md");
 
 fn metrics_in(text: &str) -> BTreeSet<&str> {
     let words = text.split(|row_message: char| !row_message.is_ascii_alphanumeric() && row_message != '_');
@@ -58,12 +57,14 @@ async fn servers_export_every_metric_that_the_alerts_and_the_dashboard_name() {
 }
 
 #[test]
-fn every_alert_links_to_a_section_of_the_operations_guide() {
-    let headings = OPERATIONS.lines().filter_map(|line| line.strip_prefix("##"));
+fn every_alert_links_to_a_section_of_the_manual() {
     let anchor = |heading: &str| heading.trim_start_matches(['#', ' ']).to_lowercase().replace(' ', "-");
-    let links: Vec<_> = headings.map(|heading| format!("docs/operations.md#{}", anchor(heading))).collect();
     for alert in ALERTS.split("- alert: ").skip(1) {
-        let runbook = alert.lines().find_map(|line| line.trim().strip_prefix("runbook: "));
-        assert!(links.iter().any(|link| Some(link.as_str()) == runbook), "{alert}");
+        let runbook = alert.lines().find_map(|line| line.trim().strip_prefix("runbook: docs/operating/"));
+        let (page, section) = runbook.and_then(|link| link.split_once('#')).expect(alert);
+        let path = format!("{}/../../docs/operating/{page}", env!("CARGO_MANIFEST_DIR"));
+        let text = std::fs::read_to_string(path).expect(alert);
+        let mut headings = text.lines().filter_map(|line| line.strip_prefix("##"));
+        assert!(headings.any(|heading| anchor(heading) == section), "{alert}");
     }
 }

@@ -1,4 +1,4 @@
-//! Secrets are rotated while the cluster runs, in the steps that `docs/operations.md` gives.
+//! Secrets are rotated while the cluster runs, in the steps that `docs/operating/secure.md` gives.
 
 use crate::front_door::{Wire, hello};
 use crate::harness::{

@@ -1,4 +1,4 @@
-//! `zonedb restore --from-folders`. These tests also run the procedure in docs/operations.md for a staging world.
+//! `zonedb restore --from-folders`. These tests also run the procedure in docs/operating/restore.md for a staging world.
 
 use super::games::{quotes, share_price};
 use super::{stderr_of_failure, stdout};

@@ -1,4 +1,4 @@
-//! Edges behind real HAProxy, which is configured as `docs/operations.md` says.
+//! Edges behind real HAProxy, which is configured as `docs/operating/connect.md` says.
 
 use super::{heart_of, shape, total, until_edges_use, walk_to_gateway};
 use crate::harness::stage::{Stage, inventory, say, view, walk};
@@ -13,7 +13,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use zonedb_client::Event;
 
-const OPERATIONS: &str = include_str!("../../../../../docs/operations.md");
+const MANUAL: &str = include_str!("../../../../../docs/operating/connect.md");
 
 struct Haproxy {
     port: Port,
@@ -23,7 +23,7 @@ struct Haproxy {
 impl Haproxy {
     fn start(cluster: &Cluster) -> Self {
         let (port, path) = (Port::reserve(), cluster.folder().join("haproxy.cfg"));
-        let example = OPERATIONS.split_once("```haproxy\n").unwrap().1.split_once("```").unwrap().0;
+        let example = MANUAL.split_once("```haproxy\n").unwrap().1.split_once("```").unwrap().0;
         let mut config = example.replace("bind :443", &format!("bind {}", port.address));
         config = config.replace("maxconn 9000", "maxconn 100");
         for (edge, number) in cluster.edges.iter().zip(1..) {
