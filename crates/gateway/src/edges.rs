@@ -6,6 +6,9 @@ use zonedb_format::map::Share;
 use zonedb_format::versions::Release;
 use zonedb_model::{EdgeId, FastMap, GatewayId, SessionId};
 
+/// The most queued turns that pass an edge's full window in a row.
+const PASSES_MAX: u32 = 8;
+
 #[derive(Default)]
 pub struct Edges {
     /// The gateways to which each edge could move a client, in the order of their ids.
@@ -14,12 +17,22 @@ pub struct Edges {
     spread: FastMap<EdgeId, Vec<GatewayId>>,
     /// The URL and the release of each edge process.
     pub releases: BTreeMap<EdgeId, (String, Release)>,
-    /// The edges whose windows are full, each with the clients whose turns have come meanwhile.
-    congested: FastMap<EdgeId, Vec<ClientId>>,
-    /// The same for the edges that can take no more long frames.
-    laden: FastMap<EdgeId, Vec<ClientId>>,
-    /// Those clients, once their edge has room again.
-    overdue: VecDeque<ClientId>,
+    rooms: FastMap<EdgeId, Room>,
+    /// The edges that have room again, and clients who have waited for it.
+    with_overdue: VecDeque<EdgeId>,
+}
+
+/// Whether an edge can take more frames, and who waits until it can.
+#[derive(Default)]
+struct Room {
+    /// Its window is full.
+    is_congested: bool,
+    /// The clients whose turns came while it was, in that order.
+    waiting: VecDeque<ClientId>,
+    /// If it can take no more long frames: the clients who wait to send one.
+    waiting_with_long: Option<VecDeque<ClientId>>,
+    /// How many queued turns may pass the full window. Each waiting client that is served earns the queue one.
+    passes: u32,
 }
 
 impl Edges {
@@ -47,40 +60,67 @@ impl Edges {
     }
 
     pub fn set_laden(&mut self, edge: EdgeId, is_laden: bool) {
+        let room = self.rooms.entry(edge).or_default();
         if is_laden {
-            self.laden.entry(edge).or_default();
+            room.waiting_with_long.get_or_insert_default();
         } else {
-            self.overdue.extend(self.laden.remove(&edge).unwrap_or_default());
+            room.waiting.extend(room.waiting_with_long.take().unwrap_or_default());
         }
+        self.note_whether_overdue(edge);
     }
 
     pub fn set_congested(&mut self, edge: EdgeId, is_congested: bool) {
-        if is_congested {
-            self.congested.entry(edge).or_default();
-        } else {
-            self.overdue.extend(self.congested.remove(&edge).unwrap_or_default());
-        }
+        self.rooms.entry(edge).or_default().is_congested = is_congested;
+        self.note_whether_overdue(edge);
     }
 
     pub fn forget(&mut self, edge: EdgeId) {
         self.usable.remove(&edge);
         self.spread.remove(&edge);
         self.releases.remove(&edge);
-        self.congested.remove(&edge);
-        self.laden.remove(&edge);
+        self.rooms.remove(&edge);
+        self.note_whether_overdue(edge);
+    }
+
+    fn note_whether_overdue(&mut self, edge: EdgeId) {
+        self.with_overdue.retain(|other| *other != edge);
+        if self.rooms.get(&edge).is_some_and(|room| !room.is_congested && !room.waiting.is_empty()) {
+            self.with_overdue.push_back(edge);
+        }
     }
 
     /// If this edge has no room for the next frame: the list on which to put a client whose turn has come.
-    pub fn waiting_list(&mut self, edge: EdgeId, may_be_long: bool) -> Option<&mut Vec<ClientId>> {
-        let laden = if may_be_long { self.laden.get_mut(&edge) } else { None };
-        laden.or_else(|| self.congested.get_mut(&edge))
+    ///
+    /// Waiting clients take all the room that an edge makes before a queue is served. So a queued turn that `may_pass`
+    /// goes ahead within bounds, or a snapshot would never be made while the edge is busy.
+    pub fn waiting_list(
+        &mut self,
+        edge: EdgeId,
+        may_be_long: bool,
+        may_pass: bool,
+    ) -> Option<&mut VecDeque<ClientId>> {
+        let room = self.rooms.get_mut(&edge)?;
+        let is_laden = room.waiting_with_long.is_some();
+        if is_laden && may_be_long {
+            return room.waiting_with_long.as_mut();
+        }
+        if room.is_congested && !is_laden && may_pass && room.passes > 0 {
+            room.passes -= 1;
+            return None;
+        }
+        room.is_congested.then_some(&mut room.waiting)
     }
 
+    /// The next client that has waited for an edge which now has room.
     pub fn next_overdue(&mut self) -> Option<ClientId> {
-        self.overdue.pop_front()
+        let room = self.rooms.get_mut(self.with_overdue.front()?).expect("a forgotten edge is not listed");
+        let client = room.waiting.pop_front();
+        room.passes = PASSES_MAX.min(room.passes + 1);
+        self.with_overdue.pop_front_if(|_| room.waiting.is_empty());
+        client
     }
 
     pub fn has_overdue(&self) -> bool {
-        !self.overdue.is_empty()
+        !self.with_overdue.is_empty()
     }
 }

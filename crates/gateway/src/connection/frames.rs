@@ -148,7 +148,7 @@ impl Connection {
             self.wants_turn = !cx.scheduler.is_starved_in_queue(cx.now, &self.standing, &cx.config);
         }
         if !self.wants_turn {
-            self.serve(cx, services, cx.scheduler.budget(cx.now, &self.standing, &cx.config))?;
+            self.serve(cx, services, cx.scheduler.budget(cx.now, &self.standing, &cx.config), false)?;
         }
         if !self.is_postponed || cx.now - self.pace.beat > POSTPONED_ANSWERS_WAIT {
             self.tell_answers(cx);
@@ -167,7 +167,7 @@ impl Connection {
             self.wants_turn = true;
             return Ok(());
         }
-        self.serve(cx, services, cx.config.slice)?;
+        self.serve(cx, services, cx.config.slice, !self.standing.is_heavy)?;
         self.note_whether_served(cx, &services.feeds);
         Ok(())
     }
@@ -187,14 +187,21 @@ impl Connection {
         self.leave_if_overdue(cx, services)
     }
 
-    fn serve(&mut self, cx: &mut Context, services: &mut Services, slice: Duration) -> Result<(), Farewell> {
+    /// `may_pass` says whether the turn may go ahead of those that wait for its edge.
+    fn serve(
+        &mut self,
+        cx: &mut Context,
+        services: &mut Services,
+        slice: Duration,
+        may_pass: bool,
+    ) -> Result<(), Farewell> {
         if self.is_blocked {
             self.pace.is_owed_turn = true;
             return Ok(());
         }
         let may_be_long =
             self.stream.has_snapshots_ready() || self.stream.draft_bytes() >= Some(LONG_FRAME_BYTES);
-        if let Some(waiting) = cx.edges.waiting_list(self.edge, may_be_long) {
+        if let Some(waiting) = cx.edges.waiting_list(self.edge, may_be_long, may_pass) {
             rare!("gateway: a turn waits for room on an edge's link");
             waiting.extend((!std::mem::replace(&mut self.is_postponed, true)).then_some(self.client));
             return Ok(());

@@ -309,6 +309,24 @@ fn a_client_whose_draft_is_discarded_while_its_edges_link_is_full_still_gets_its
 }
 
 #[test]
+fn snapshots_are_made_although_waiting_clients_take_all_the_room_that_their_edge_makes() {
+    let mut world = World::with_crowded_zone(|config| config.lane_connections = 1);
+    for player in 10..20 {
+        let client = world.rig.connect(player, None);
+        world.rig.gateway.on_edge_input(world.rig.now, Input::Congested(EDGE, true));
+        world.subscribe(client, city(1, 1));
+    }
+    for _ in 0..1000 {
+        for is_congested in [true, false] {
+            world.rig.gateway.on_edge_input(world.rig.now, Input::Congested(EDGE, is_congested));
+            world.play(if is_congested { 12 } else { 1 });
+        }
+    }
+    let snapshots = sections(&world.told).filter(|section| section.fresh && section.subscription.0 == 1);
+    assert_eq!(snapshots.count(), 10);
+}
+
+#[test]
 fn a_change_to_an_owners_rows_costs_the_same_however_many_it_has() {
     let work_of_changes = |owned: u64| {
         let mut world = World::new(2, |_| {});
