@@ -27,7 +27,7 @@ struct State {
     /// `None` until it is first said.
     readiness: Option<Result<(), &'static str>>,
     readiness_said_at: Option<Instant>,
-    counters: HashMap<&'static str, IntCounter>,
+    counters: HashMap<String, IntCounter>,
     gauges: HashMap<&'static str, Gauge>,
     labelled_gauges: HashMap<&'static str, GaugeVec>,
     histograms: BTreeMap<&'static str, (&'static str, Spans)>,
@@ -41,10 +41,10 @@ impl Monitor {
     }
 
     /// Publishes a total that a core keeps. `zonedb_` is put before every name.
-    pub fn counter(&self, name: &'static str, help: &str, total: u64) {
+    pub fn counter(&self, name: &str, help: &str, total: u64) {
         let mut state = self.state();
         let new = || self.register(IntCounter::new(format!("zonedb_{name}"), help));
-        let counter = state.counters.entry(name).or_insert_with(new);
+        let counter = state.counters.entry(name.to_owned()).or_insert_with(new);
         counter.inc_by(total.saturating_sub(counter.get()));
     }
 

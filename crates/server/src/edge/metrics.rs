@@ -52,6 +52,7 @@ impl Metrics {
         }
         let sum = |figure: fn(&zonedb_edge::Metrics) -> u64| threads().map(|thread| figure(&thread.core)).sum::<u64>();
         let usable = threads().map(|thread| thread.core.usable_gateways).min().unwrap_or(0);
+        sockets.publish(&self.monitor, "edge", &listener);
         stages.publish(&self.monitor);
         network.publish(&self.monitor);
         self.monitor.spans("edge_turn_seconds", "Turns of a thread's loop, which all else waits for", &turns);
@@ -70,13 +71,6 @@ impl Metrics {
             ("edge_hand_overs_total", "Clients moved to another gateway because theirs asked for it", sum(|core| core.hand_overs)),
             ("edge_failovers_total", "Clients resumed because their gateway or its link failed", sum(|core| core.failovers)),
             ("edge_rebalanced_total", "Clients sent to an edge that has room", sum(|core| core.redirects)),
-            ("edge_accepted_total", "Sockets accepted", listener.accepted),
-            ("edge_limited_total", "Sockets closed at once, for their address's limits", listener.limited),
-            ("edge_dismissed_total", "Clients closed for bad input, silence or a limit", sockets.dismissed + listener.refused),
-            ("edge_writes_total", "Writes to clients' sockets", sockets.writes),
-            ("edge_blocked_total", "Those that a socket did not take whole", sockets.blocked),
-            ("edge_client_sent_bytes_total", "Sent to clients", sockets.sent_bytes),
-            ("edge_client_received_bytes_total", "Received from clients", sockets.received_bytes),
             ("edge_link_writes_total", "Writes to gateways", net.writes),
             ("edge_link_sent_bytes_total", "Sent to gateways", net.sent_bytes),
             ("edge_link_received_bytes_total", "Received from gateways", net.received_bytes),

@@ -64,6 +64,7 @@ impl Metrics {
         if self.threads.iter().all(|(came, _)| now - *came < STUCK_AFTER) {
             self.monitor.set_ready(all.unready.map_or(Ok(()), Err));
         }
+        sockets.publish(&self.monitor, "gateway", &listener);
         all.edge_stages.publish(&self.monitor);
         edge_links.publish(&self.monitor);
         let edges = edge_links.net.traffic();
@@ -109,16 +110,9 @@ impl Metrics {
             ("gateway_feeds_reopened_total", "Feeds that had to be opened again", core.feeds_reopened),
             ("gateway_work_microseconds_total", "The estimated time of the work charged to identities, and of building mirrors", core.work_nanos / 1000),
             ("gateway_heavy_work_microseconds_total", "The part done for heavy identities, in spare time", core.heavy_work_nanos / 1000),
-            ("gateway_accepted_total", "Sockets accepted", listener.accepted),
-            ("gateway_limited_total", "Sockets closed by a limit on their address, on handshakes or on HTTP requests", listener.limited),
-            ("gateway_dismissed_total", "Clients closed for bad input, silence or a limit", sockets.dismissed + listener.refused),
             ("gateway_refused_sign_ins_total", "Credentials refused", all.refused_sign_ins),
             ("gateway_refused_connections_total", "Connections that the game's onAdmit hook refused", core.refused_connections),
             ("gateway_kicks_total", "Connections that a kick ended", core.kicks),
-            ("gateway_writes_total", "Writes to clients' sockets", sockets.writes),
-            ("gateway_blocked_total", "Those that a socket did not take whole", sockets.blocked),
-            ("gateway_client_sent_bytes_total", "Sent to clients", sockets.sent_bytes),
-            ("gateway_client_received_bytes_total", "Received from clients", sockets.received_bytes),
             ("link_writes_total", "Writes to the sockets of other servers and operators", net.writes),
             ("edge_link_writes_total", "Writes on links between edges and gateways", edges.writes),
             ("edge_link_sent_bytes_total", "Sent on those links", edges.sent_bytes),

@@ -36,6 +36,7 @@ pub use listener::{Listener, ListenerCounts};
 pub use request::is_loopback;
 pub use tls::crypto_provider;
 
+use crate::monitor::Monitor;
 use inlet::{Arrival, Load};
 use mio::{Events, Interest, Poll, Token};
 use outbox::{Outbox, Pool};
@@ -86,6 +87,24 @@ pub struct Counts {
     pub blocked: u64,
     pub sent_bytes: u64,
     pub received_bytes: u64,
+}
+
+impl Counts {
+    /// Publishes the counters that edges and gateways both have, under names that begin with `server`.
+    #[rustfmt::skip]
+    pub(crate) fn publish(&self, monitor: &Monitor, server: &str, listener: &ListenerCounts) {
+        for (name, help, total) in [
+            ("accepted_total", "Sockets accepted", listener.accepted),
+            ("limited_total", "Sockets closed by a limit on their address, on handshakes or on HTTP requests", listener.limited),
+            ("dismissed_total", "Clients closed for bad input, silence or a limit", self.dismissed + listener.refused),
+            ("writes_total", "Writes to clients' sockets", self.writes),
+            ("blocked_total", "Writes that a client's socket did not take whole", self.blocked),
+            ("client_sent_bytes_total", "Sent to clients", self.sent_bytes),
+            ("client_received_bytes_total", "Received from clients", self.received_bytes),
+        ] {
+            monitor.counter(&format!("{server}_{name}"), help, total);
+        }
+    }
 }
 
 impl std::ops::AddAssign for Counts {

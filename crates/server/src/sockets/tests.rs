@@ -3,10 +3,56 @@ use super::reading::{BYTES_A_TURN, PILED_BYTES_PAUSE};
 use super::sources::{Limits, Network, Sources};
 use super::*;
 use std::io::Write;
+use std::net::{TcpListener, TcpStream};
 use std::time::Instant;
 use tokio_rustls::rustls::ServerConfig;
 use zonedb_protocol::websocket::{Opcode, put_frame};
 use zonedb_protocol::{Answer, Frame, ServerMessage, Subprotocol};
+
+/// Stands in for the listener, and hands WebSockets to one worker.
+struct Door {
+    listener: TcpListener,
+    worker: inlet::Worker,
+    sources: Sources,
+}
+
+impl Door {
+    fn new(connections_max: usize) -> (Self, Sockets) {
+        let (worker, inlet) = inlet::pair(connections_max).unwrap();
+        let (listener, sources) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), Sources::new(Limits::default(), 1));
+        (Self { listener, worker, sources }, Sockets::new(inlet).unwrap())
+    }
+
+    /// The listener has read `early_bytes`, and `unread` waits in the socket.
+    fn connect(
+        &self,
+        subprotocol: Subprotocol,
+        early_bytes: Vec<u8>,
+        unread: &[u8],
+        tls: Option<&Arc<ServerConfig>>,
+    ) -> TcpStream {
+        let mut client = TcpStream::connect(self.listener.local_addr().unwrap()).unwrap();
+        let (socket, address) = self.listener.accept().unwrap();
+        if !unread.is_empty() {
+            client.write_all(unread).unwrap();
+            socket.peek(&mut [0]).unwrap();
+        }
+        socket.set_nonblocking(true).unwrap();
+        let (transport, address) =
+            (Transport::new(mio::net::TcpStream::from_std(socket), tls).unwrap(), address.ip());
+        let arrival = Arrival { transport, address, subprotocol, response: String::new(), early_bytes };
+        self.worker.hand_over(arrival, self.sources.admit(Instant::now(), Network::of(address)).unwrap());
+        client
+    }
+
+    /// Connects a client that has said hello in JSON.
+    fn greet(&self, unread: &[u8], tls: Option<&Arc<ServerConfig>>) -> TcpStream {
+        let mut hello = Vec::new();
+        put_frame(Opcode::Text, Some([0; 4]), br#"{"type":"hello"}"#, &mut hello);
+        self.connect(Subprotocol::JSON, hello, unread, tls)
+    }
+}
 
 /// Takes turns until `is_wanted` says yes to an input, and has the client do `step` before each.
 fn run_until<T>(sockets: &mut Sockets, mut step: impl FnMut(), is_wanted: impl Fn(Input) -> Option<T>) -> T {
@@ -25,22 +71,8 @@ fn run_until<T>(sockets: &mut Sockets, mut step: impl FnMut(), is_wanted: impl F
 
 #[tokio::test]
 async fn a_client_that_is_not_being_read_is_alive_while_it_takes_what_it_was_sent() {
-    let (worker, inlet) = inlet::pair(1).unwrap();
-    let (mut sockets, sources) = (Sockets::new(inlet).unwrap(), Sources::new(Limits::default(), 1));
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let (socket, address) = listener.accept().unwrap();
-    socket.set_nonblocking(true).unwrap();
-    let mut early_bytes = Vec::new();
-    put_frame(Opcode::Text, Some([0; 4]), br#"{"type":"hello"}"#, &mut early_bytes);
-    let arrival = Arrival {
-        transport: Transport::new(mio::net::TcpStream::from_std(socket), None).unwrap(),
-        address: address.ip(),
-        subprotocol: Subprotocol::JSON,
-        response: String::new(),
-        early_bytes,
-    };
-    worker.hand_over(arrival, sources.admit(Instant::now(), Network::of(address.ip())).unwrap());
+    let (door, mut sockets) = Door::new(1);
+    let mut client = door.greet(&[], None);
     let id = run_until(&mut sockets, || {}, |it| if let Input::Hello(id, ..) = it { Some(id) } else { None });
     sockets.send_raw(id, |out| out.resize(128 << 20, 0));
     run_until(&mut sockets, || {}, |it| matches!(it, Input::Blocked(_)).then_some(()));
@@ -58,25 +90,9 @@ async fn part_of_a_tls_record_is_a_sign_of_life() {
     let (chain, key) = (vec![identity.cert.der().clone()], identity.signing_key.serialize_der());
     let tls = ServerConfig::builder_with_provider(crypto_provider()).with_safe_default_protocol_versions();
     let tls = tls.unwrap().with_no_client_auth().with_single_cert(chain, key.try_into().unwrap()).unwrap();
-    let (worker, inlet) = inlet::pair(1).unwrap();
-    let (mut sockets, sources) = (Sockets::new(inlet).unwrap(), Sources::new(Limits::default(), 1));
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let (socket, address) = listener.accept().unwrap();
+    let (door, mut sockets) = Door::new(1);
     // The header of a record of 4 KiB, and its first byte.
-    client.write_all(&[22, 3, 3, 16, 0, 1]).unwrap();
-    socket.peek(&mut [0]).unwrap();
-    socket.set_nonblocking(true).unwrap();
-    let mut early_bytes = Vec::new();
-    put_frame(Opcode::Text, Some([0; 4]), br#"{"type":"hello"}"#, &mut early_bytes);
-    let arrival = Arrival {
-        transport: Transport::new(mio::net::TcpStream::from_std(socket), Some(&tls.into())).unwrap(),
-        address: address.ip(),
-        subprotocol: Subprotocol::JSON,
-        response: String::new(),
-        early_bytes,
-    };
-    worker.hand_over(arrival, sources.admit(Instant::now(), Network::of(address.ip())).unwrap());
+    let _client = door.greet(&[22, 3, 3, 16, 0, 1], Some(&tls.into()));
     sockets.read(Moment(0), Timestamp(0)).unwrap();
     assert!(matches!(sockets.next_input(), Some(Input::Hello(..))));
     assert!(matches!(sockets.next_input(), Some(Input::Alive(_))));
@@ -85,27 +101,13 @@ async fn part_of_a_tls_record_is_a_sign_of_life() {
 #[tokio::test]
 async fn a_turn_decodes_only_one_of_many_long_messages_whose_last_bytes_come_together() {
     const CLIENTS: usize = 8;
-    let (worker, inlet) = inlet::pair(CLIENTS).unwrap();
-    let (mut sockets, sources) = (Sockets::new(inlet).unwrap(), Sources::new(Limits::default(), 1));
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (door, mut sockets) = Door::new(CLIENTS);
     let mut garbage = Vec::new();
     put_frame(Opcode::Binary, Some([0; 4]), &[0xff; BYTES_A_TURN], &mut garbage);
     let last_byte = garbage.pop().unwrap();
     let mut clients = Vec::new();
     for _ in 0..CLIENTS {
-        clients.push(std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap());
-        let (socket, address) = listener.accept().unwrap();
-        clients.last().unwrap().write_all(&[last_byte]).unwrap();
-        socket.peek(&mut [0]).unwrap();
-        socket.set_nonblocking(true).unwrap();
-        let arrival = Arrival {
-            transport: Transport::new(mio::net::TcpStream::from_std(socket), None).unwrap(),
-            address: address.ip(),
-            subprotocol: Subprotocol::BINARY,
-            response: String::new(),
-            early_bytes: garbage.clone(),
-        };
-        worker.hand_over(arrival, sources.admit(Instant::now(), Network::of(address.ip())).unwrap());
+        clients.push(door.connect(Subprotocol::BINARY, garbage.clone(), &[last_byte], None));
     }
     for turn in 1..=CLIENTS {
         sockets.read(Moment(0), Timestamp(0)).unwrap();
@@ -116,23 +118,9 @@ async fn a_turn_decodes_only_one_of_many_long_messages_whose_last_bytes_come_tog
 #[tokio::test]
 async fn an_answer_goes_past_the_frames_of_others_and_shares_a_write_with_its_own() {
     const CLIENTS: usize = 3 * writing::FRAMES_A_FLUSH;
-    let (worker, inlet) = inlet::pair(CLIENTS).unwrap();
-    let (mut sockets, sources) = (Sockets::new(inlet).unwrap(), Sources::new(Limits::default(), 1));
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (door, mut sockets) = Door::new(CLIENTS);
     let connect = |_| {
-        let client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let (socket, address) = listener.accept().unwrap();
-        socket.set_nonblocking(true).unwrap();
-        let mut early_bytes = Vec::new();
-        put_frame(Opcode::Text, Some([0; 4]), br#"{"type":"hello"}"#, &mut early_bytes);
-        let arrival = Arrival {
-            transport: Transport::new(mio::net::TcpStream::from_std(socket), None).unwrap(),
-            address: address.ip(),
-            subprotocol: Subprotocol::JSON,
-            response: String::new(),
-            early_bytes,
-        };
-        worker.hand_over(arrival, sources.admit(Instant::now(), Network::of(address.ip())).unwrap());
+        let client = door.greet(&[], None);
         (
             client,
             run_until(&mut sockets, || {}, |it| if let Input::Hello(id, ..) = it { Some(id) } else { None }),

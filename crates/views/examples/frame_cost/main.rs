@@ -11,8 +11,8 @@
 // A measurement needs the clock that the crate itself may not read.
 #![allow(clippy::disallowed_types)]
 
-#[path = "../../tests/oracle/no_players.rs"]
-mod no_players;
+#[path = "../../tests/oracle/host.rs"]
+mod host;
 mod replay;
 mod scenes;
 mod world;

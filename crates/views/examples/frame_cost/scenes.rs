@@ -62,6 +62,22 @@ const MARCH: Scene = Scene {
     ..COUNTRY
 };
 
+const FIELD: Scene = Scene {
+    name: "field",
+    seconds: 1,
+    tick_ms: 33,
+    grid: [6, 5],
+    scenery: [9375, 250, 104],
+    players: 5625,
+    area: [0., 0., 6., 5.],
+    region: [1., 0., 5., 4.],
+    toward: [0., 0., 6., 5.],
+    metres_a_second: 5.,
+    rates: [20., 0.6, 0.02],
+    moves_are_periodic: true,
+    ..COUNTRY
+};
+
 /// The first two are from `world.toml`, the next five are from `three_armies.toml`, and the last two are from `action.toml`.
 /// `slow` is the march on an overloaded gateway, which makes long frames. In `late` it also refuses most moves.
 pub const SCENES: [Scene; 9] = [
@@ -97,35 +113,16 @@ pub const SCENES: [Scene; 9] = [
         hp_below: Some(91.),
         ..MARCH
     },
-    Scene {
-        name: "field",
-        seconds: 1,
-        tick_ms: 33,
-        grid: [6, 5],
-        scenery: [9375, 250, 104],
-        players: 5625,
-        area: [0., 0., 6., 5.],
-        region: [1., 0., 5., 4.],
-        toward: [0., 0., 6., 5.],
-        metres_a_second: 5.,
-        rates: [20., 0.6, 0.02],
-        moves_are_periodic: true,
-        ..COUNTRY
-    },
+    FIELD,
     Scene {
         name: "battle",
-        seconds: 1,
-        tick_ms: 33,
         grid: [2, 2],
-        scenery: [9375, 250, 104],
         players: 1000,
         area: [0.7, 0.7, 1.3, 1.3],
         region: [0.7, 0.7, 1.3, 1.3],
         toward: [0.7, 0.7, 1.3, 1.3],
-        metres_a_second: 5.,
         rates: [20., 2., 0.02],
-        moves_are_periodic: true,
         views: &[(144, Some(100), "player"), (30, None, "item chat")],
-        ..COUNTRY
+        ..FIELD
     },
 ];

@@ -1,13 +1,13 @@
 //! Plays a scene on real shards, and records what a gateway's feeds would bring.
 
-use crate::no_players::NoPlayers;
+use crate::host::{NoPlayers, context, new_call};
 use crate::scenes::{Scene, Zones};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::Outline;
 use zonedb_format::log::Batch;
-use zonedb_format::request::{Ask, Call, Request};
+use zonedb_format::request::{Ask, Request};
 use zonedb_model::logic::Logic;
 use zonedb_model::schema::Schema;
 use zonedb_model::*;
@@ -155,19 +155,8 @@ impl<'s> World<'s> {
     /// Returns false if the shard declines the call, because the player is still on its way there.
     fn call(&mut self, shard: ShardId, key: Key, name: &str, args: impl IntoIterator<Item = Value>) -> bool {
         self.calls += 1;
-        let call = Call {
-            id: CallId { caller: key, session: SessionId(key.0), number: self.calls },
-            row: RowId::new(self.schema.table_named("player").unwrap().id, key),
-            name: name.into(),
-            args: Cells::numbered(args),
-            after: None,
-            arrival: None,
-            settled_below: self.calls,
-            born: Timestamp(self.now.0),
-            searched: None,
-            game_version: 1,
-            claims: None,
-        };
+        let row = RowId::new(self.schema.table_named("player").unwrap().id, key);
+        let call = new_call(self.now, (key, self.calls), row, name, Cells::numbered(args));
         let request = Request { ticket: 0, shard, awaiting: None, ask: Ask::Call(call) };
         // Calls come at any time between two commits, so that the timestamps of neighbouring zones interleave.
         let early =
@@ -181,14 +170,7 @@ impl<'s> World<'s> {
         early: u64,
         input: impl FnOnce(&mut Shard, &mut Context) -> T,
     ) -> T {
-        let mut context = Context {
-            wall: Timestamp(self.now.0 - early),
-            game_version: 1,
-            schema: &self.schema,
-            logic: &mut *self.logic,
-            shared: None,
-            ticks_from: Some(Timestamp(0)),
-        };
+        let mut context = context(Timestamp(self.now.0 - early), &self.schema, &mut *self.logic);
         input(&mut self.shards[usize::from(shard.0)], &mut context)
     }
 

@@ -6,8 +6,8 @@
 
 mod definition;
 mod feeds;
+mod host;
 mod judge;
-mod no_players;
 mod play;
 mod queries;
 #[allow(dead_code)]

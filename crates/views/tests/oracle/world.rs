@@ -1,6 +1,6 @@
 //! Real shards, whose calls, envelopes and clocks the test chooses at random.
 
-use crate::no_players::NoPlayers;
+use crate::host::{NoPlayers, context, new_call};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use zonedb_format::log::{Batch, Receipt};
@@ -56,15 +56,7 @@ impl World {
     /// Gives a shard an input, and commits what that leads to.
     fn lend<T>(&mut self, shard: ShardId, input: impl FnOnce(&mut Shard, &mut Context) -> T) -> T {
         let index = usize::from(shard.0);
-        let (wall, logic) = (Timestamp(self.now.0 + self.skews[index]), &mut *self.logic);
-        let mut context = Context {
-            wall,
-            game_version: 1,
-            schema: &self.schema,
-            logic,
-            shared: None,
-            ticks_from: Some(Timestamp(0)),
-        };
+        let mut context = context(Timestamp(self.now.0 + self.skews[index]), &self.schema, &mut *self.logic);
         let shard = &mut self.shards[index];
         let output = input(shard, &mut context);
         while let Some(batch) = shard.seal() {
@@ -112,19 +104,10 @@ impl World {
         args: [Value; N],
     ) {
         self.calls += 1;
-        let call = Call {
-            id: CallId { caller: Key(99), session: SessionId(99), number: self.calls },
-            row: RowId::new(self.schema.table_named(table).unwrap().id, key),
-            name: name.into(),
-            args: Cells::numbered(args),
-            after: None,
-            arrival: None,
-            settled_below: self.calls,
-            born: Timestamp(self.now.0),
-            searched: None,
-            game_version: 1,
-            claims: Some(access::Claims { roles: vec!["designer".into()], values: Vec::new() }.into()),
-        };
+        let row = RowId::new(self.schema.table_named(table).unwrap().id, key);
+        let claims = Some(access::Claims { roles: vec!["designer".into()], values: Vec::new() }.into());
+        let call =
+            Call { claims, ..new_call(self.now, (Key(99), self.calls), row, name, Cells::numbered(args)) };
         _ = self.ask(shard, None, Ask::Call(call));
     }
 
