@@ -27,7 +27,17 @@ declare module "zonedb" {
 
   /** The type of a row's position. */
   export interface PositionType<T> extends Type<T> {
-    /** Rounds each position that is written to so many metres. Clients are then sent a move in fewer bytes. */
+    /**
+     * Rounds each position that is written to so many metres. Clients are then sent a move in fewer bytes.
+     *
+     * The rounded value is the one that is stored, so logic, queries and clients all see it. Rounding goes to the
+     * nearest multiple in the same zone, and halves go up. After a publish that adds or changes a precision, a row
+     * keeps its position until it next moves.
+     *
+     * A move of up to 31 times the precision costs each watcher 4 bytes, up to 255 times 5 bytes, and up to 4,095
+     * times 6 bytes. A longer one costs about 20. A move of under half the precision is lost, so logic that adds up
+     * such moves should keep the exact position in a hidden column.
+     */
     precision(metres: 0.001 | 0.01 | 0.1 | 1): Type<T>;
   }
 
@@ -115,7 +125,12 @@ declare module "zonedb" {
     readonly centre: Point;
   }
 
-  /** Part of a search's rows. A step that must complete gives a limit, so that others' rows cannot swamp it. */
+  /**
+   * Part of a search's rows. A step that must complete gives a limit, so that others' rows cannot swamp it.
+   *
+   * Only the rows that a search returns cost steps. `all`, `ownedBy` and `find` also take time only for those, but
+   * `within`, `nearby` and `between` first sort all that their circle or range holds.
+   */
   export interface Page {
     /** The most rows to return. */
     limit?: number;
@@ -148,7 +163,11 @@ declare module "zonedb" {
     within<T extends AnyTable>(table: T, centre: Point, radius: number, page?: Page): Row<T>[];
     /**
      * The rows at most `radius` from `centre`, nearest first, in this zone and over its borders. The table must be
-     * `.visibleAcross()` that far. A row of another zone is a slightly older copy, and can be changed only by a message.
+     * `.visibleAcross()` that far. A row of another zone is a slightly older copy, and can be changed only by a
+     * message.
+     *
+     * A row that is crossing the border is seen where it is going. Only rows with a position are found, and none that
+     * is further from this zone than the declared distance, even if the centre is outside the zone.
      */
     nearby<T extends AnyTable>(table: T, centre: Point, radius: number, page?: { limit?: number }): Row<T>[];
     ownedBy<T extends AnyTable>(table: T, owner: Key, page?: Page): Row<T>[];
@@ -159,6 +178,7 @@ declare module "zonedb" {
       value: Row<T>[C],
       page?: Page,
     ): Row<T>[];
+    /** This zone's rows whose `.indexed()` column is from `min` to `max`, both included. */
     between<T extends AnyTable, C extends keyof Row<T>>(
       table: T,
       column: C,
@@ -167,7 +187,19 @@ declare module "zonedb" {
       page?: Page,
     ): Row<T>[];
 
-    /** Leave the key out to have a new one made. Give one only in a call or hook addressed to that key. */
+    /**
+     * Leave the key out to have a new one made. Give one only in a call or hook addressed to that key.
+     *
+     * A run that is addressed to a key may also delete its row and insert it again, as for a respawn, wherever the
+     * row is. Any run may do that to a row of its zone whose key the zone made. Clients see one update, and the row's
+     * timers and owned rows are deleted.
+     *
+     * A run on a row that does not exist may create rows of other tables under the same key, so `onConnect` can make
+     * a player together with its profile. Once the row has moved, such an insert is rejected. Use a call on the other
+     * table then, or an owned row with a new key.
+     *
+     * Rows, changes and arguments must be plain objects. A `Map`, an array or an inherited field rejects the run.
+     */
     insert<T extends AnyTable>(
       table: T,
       row: Partial<Inputs<T["__fields"]>> & Omit<Given<T["__fields"]>, "id">,
@@ -194,7 +226,13 @@ declare module "zonedb" {
       delayMs: number,
       args?: Given<F>,
     ): void;
-    /** The same, for a timer that fires after every interval until it is cancelled, even if its handler throws. */
+    /**
+     * The same, for a timer that fires after every interval until it is cancelled, even if its handler throws.
+     *
+     * The timer skips the times that pass while it is late. If the clock is set back, so that for a whole interval
+     * the timer is due over an interval and a second ahead, it returns to the times that it has skipped. It fires for
+     * no time twice, and for none before its first.
+     */
     setInterval<F extends Fields>(
       table: AnyTable,
       key: Key,
@@ -208,17 +246,29 @@ declare module "zonedb" {
     /** The roles in the caller's JWT. A guest has none. Only calls, `onAdmit` and `onConnect` know them. */
     readonly roles: string[];
     hasRole(role: string): boolean;
-    /** A claim of the caller's JWT that the game declares with `claims`, or undefined if the JWT lacks it. */
+    /**
+     * A claim of the caller's JWT that the game declares with `claims`, or undefined if the JWT lacks it.
+     *
+     * `sub` is a claim too, but `exp`, `nbf` and `aud` are not available.
+     */
     claim<T = unknown>(name: string): T | undefined;
     /**
      * Once this transaction has committed, ends every connection of the player whose row it is addressed to, and
      * tells the clients why. The game needs an `onAdmit` hook on that table, which can keep the player out.
+     *
+     * The kicked sessions cannot resume for ten seconds. If the player had over 16 sessions, its new sessions wait
+     * for that long too. Calls that were already on their way may still run. `onDisconnect` follows as usual: a
+     * connection that `onAdmit` refuses does not count as a return, though one that gets no verdict does.
      */
     kick(reason: string): void;
 
     /** Ends the transaction, undoes it, and tells the caller why. It cannot be caught. */
     reject(reason: string): never;
-    /** Writes to the node's log, as `console.log` does. */
+    /**
+     * Writes to the node's log, as `console.log` does.
+     *
+     * Line breaks and other control characters are escaped there.
+     */
     log(...words: unknown[]): void;
   }
 
@@ -237,7 +287,13 @@ declare module "zonedb" {
   export interface Handler<F extends Fields> {
     /** Runs on the sender's row if the message is rejected, or its row does not exist. */
     returned(undo: (ctx: Context, args: Values<F>, reason: string) => void): Handler<F>;
-    /** One row takes the messages of all ordered handlers from another row in the order that they were sent. */
+    /**
+     * One row takes the messages of all ordered handlers from another row in the order that they were sent.
+     *
+     * A message that is returned counts as taken. Messages do not wait for each other's acknowledgements, but each
+     * costs up to two more small transactions. Plain messages can overtake each other while either row crosses a
+     * border, or while one payer's messages are set aside.
+     */
     ordered(): Handler<F>;
   }
   export interface Request<F extends Fields, R> {
@@ -260,7 +316,12 @@ declare module "zonedb" {
     params: F,
     run: (ctx: Context, args: Values<F>) => Plain | Plain[] | void,
   ): Call<F>;
-  /** What messages and timers run. No client can. */
+  /**
+   * What messages and timers run. No client can.
+   *
+   * A handler that is exported under two names still has one timer for each row. A publish may turn a handler into a
+   * request: its timers go on firing, and `cancelTimer` still takes it.
+   */
   export function handler<F extends Fields>(
     params: F,
     run: (ctx: Context, args: Values<F>) => void,
@@ -272,21 +333,71 @@ declare module "zonedb" {
   ): Request<F, R>;
   /** A key that depends only on the text. A row with that key stands for the text in the whole world. */
   export function keyOf(text: string): Key;
-  /** Runs on the caller's row of `table` when a player comes online, and not when it merely reconnects. */
+  /**
+   * Runs on the caller's row of `table` when a player comes online, and not when it merely reconnects.
+   *
+   * A second tab, or a reload within ten seconds, does not run it, even if the game has deleted the row.
+   *
+   * A publish that brings a game's first `onConnect` or `onDisconnect`, or moves them to another table, runs
+   * `onConnect` for all who are connected, unless they are still online in that table. Calls that are made before
+   * their gateway hears of that publish do not wait for the hook. Other changes to the hooks run nothing, and hooks
+   * that are gone mark nobody offline.
+   *
+   * If the hook exceeds a limit of a run, none of the connection's calls to the player's row runs. A client that had
+   * been welcomed stops after its second try, and reports the error. In a game with `onAdmit` the client is not
+   * welcomed, and goes on trying.
+   */
   export function onConnect(table: AnyTable, run: (ctx: Context) => void): unknown;
+  /**
+   * Runs on the player's row ten seconds after the last moment at which any server can have served the player.
+   *
+   * It first waits to hear from every gateway that the player is not back, which normally takes under a second. A
+   * gateway that cannot be heard is waited for until it counts as dead. That takes 15 s of silence, or 22 s while a
+   * node is silent too, and a running directory unless the gateway was shut down.
+   */
   export function onDisconnect(table: AnyTable, run: (ctx: Context) => void): unknown;
   /**
    * Runs on the caller's row of `table` for every connection and every resume, before anything else. It may only
    * read. `ctx.reject` refuses the connection, and so does an exception. It must not return true or false.
+   *
+   * It also runs for every move between gateways, and may run more than once for one connection. If the player's zone
+   * does not answer a new connection within 1.5 s, the client is sent to another gateway, and in the end reconnects.
+   * A publish that adds the hook runs it for all who are connected. One that changes it applies to later connections
+   * and resumes.
    */
   export function onAdmit(table: AnyTable, run: (ctx: Context) => void): unknown;
   /** The claims of players' JWTs that `ctx.claim` may read. Export it under any name. */
   export function claims(...names: [string, ...string[]]): unknown;
-  /** Runs once in the life of each zone, before its other logic. If it fails, it is tried again. */
+  /**
+   * Runs once in the life of each zone, before its other logic. If it fails, it is tried again.
+   *
+   * Hooks run in the order declared. One that fails is tried every 5 s and at each publish. The later hooks wait for
+   * it, and the zone's other logic does not. A zone knows a hook by its exported name.
+   */
   export function onZoneStart(run: (ctx: Context) => void): unknown;
-  /** Runs in every zone once in each interval, as one transaction. `elapsedMs` is the interval, unless runs were skipped. */
+  /**
+   * Runs in every zone once in each interval, as one transaction. `elapsedMs` is the interval, unless runs were
+   * skipped.
+   *
+   * After a publish or a failover, a tick runs at once for the current period, unless that period's run has taken
+   * effect. A zone knows a tick by its exported name, so a new name ends the wait of a tick that has run by a clock
+   * that was ahead.
+   *
+   * A message that this or a start hook sends returns to its zone, where `.returned` runs with the same `ctx.key`.
+   *
+   * A run is late if it begins a whole interval, or a second, after it was due. A function that fails or is late is
+   * logged at once, and then every 5 s with its counts. Each of its first eight different errors is logged at once
+   * too. `zonedb status` lists it until it has had no trouble for 30 s and one interval.
+   */
   export function everyZone(intervalMs: number, run: (ctx: Context, elapsedMs: number) => void): unknown;
-  /** Runs for every row of a table once in each interval. Each run is a transaction, and calls are served between them. */
+  /**
+   * Runs for every row of a table once in each interval. Each run is a transaction, and calls are served between
+   * them.
+   *
+   * A pass takes the rows that are in the zone as it begins. If it goes on into a later period, its remaining runs
+   * count for that period, and the next pass leaves those rows out. Each row's `elapsedMs` counts from its own
+   * previous turn.
+   */
   export function everyRow<T extends AnyTable>(
     table: T,
     intervalMs: number,
@@ -317,7 +428,12 @@ declare module "zonedb" {
   export interface Select {
     /** Narrows the tables to those named, unless the argument is null. */
     only(tables: Operand<string[] | null>): this;
-    /** Holds for every row if the argument is null, and otherwise for none that lacks the column. */
+    /**
+     * Holds for every row if the argument is null, and otherwise for none that lacks the column.
+     *
+     * Only numbers, keys and strings have an order. The column must be of the same kind in all the tables that have
+     * it.
+     */
     where(column: string, test: "==" | "!=" | "<" | "<=" | ">" | ">=", value: Operand<Plain>): this;
   }
   export interface Unscoped extends Select {
