@@ -89,3 +89,16 @@ because feeds and calls take their share first. Prefetching a turn's sessions wa
 - **Answers and frames shared one window.** A flood of refused calls then stopped every frame on the channel. They now have one each.
 - **Handshakes were served in order of arrival, with a seventh of a busy core.** In `storm.toml --tls` 50,000 clients came back at once. Each waited in line until it gave up,
   3.7 million connections were closed, and 48,948 clients never got back in. The listener now begins the newest handshake first, and gets a third of a busy core.
+
+## When an edge gives up a client
+
+A gateway is not in touch with the cluster if no node that answers it knows any group's leader. An edge that has only such gateways, and has lost touch with another, asks each client once to try another edge, and goes on serving those that stay.
+
+An edge that has had no usable gateway for 1.2 s sends its clients away,
+so that they can try another edge. An edge too overloaded to do that on time does so once it has found every gateway silent and 1.5 s have passed without a packet from any. After 2 s it sends no more heartbeats. It also asks a client to reconnect if the new gateway's clock differs from the first one's by more than 20 s, because the client dates its calls by that clock. So does a gateway when the nodes' time has moved by that much.
+A client that every usable gateway has turned away, for instance because each lags behind what the client has seen, goes back to the one that was asked longest ago.
+It is sent away only if all of them were asked within the last second, if it has gone back twice without its stream advancing,
+or if it has not been welcomed yet and each one that was asked over a second ago needs the player's own shard, or its key's home, for that.
+
+An edge sends unanswered calls again when it moves a client, by these same rules, and so does a gateway that moves a client between its threads.
+If that attempt is refused, the edge asks for the call's first answer. The call is answered `Unknown` only if its row has none, or cannot be reached for ten seconds.

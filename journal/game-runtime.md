@@ -114,3 +114,11 @@ can put a shard on a node that is behind it, and that writer then does nothing. 
 
 The wait is short, since every packet says which map its sender has, and the receiver asks for it: the directory is not needed. A node that cannot *load* the
 new game tries again at growing intervals, and fails `zonedb status --check` meanwhile. `crates/node/tests/node/publishing.rs` has the three ways to meet an old game.
+
+## What waits for a new game
+
+A game that takes more than a million steps to load is loaded on another thread, and is published once the nodes have loaded it.
+Nodes take up a new game one by one, from the directory or from each other. Until a node has it, its calls run the old one. No row, message or timer
+meets a game older than the one that wrote it: whatever would bring them together waits until the node has caught up. So a new table, variant or handler and the code that uses it
+can be published together. A call or a connection also waits if the node lacks the call, or if it would otherwise miss a claim or the `onAdmit` hook.
+A stream waits until its gateway has the game that wrote its next change.

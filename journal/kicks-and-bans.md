@@ -60,3 +60,10 @@ must end with it. A caller without any costs one byte between gateway and node, 
 
 - An operator cannot ban a player of a game that has no `onAdmit`, except by publishing one.
 - The log does not say which roles a caller had, or that a transaction kicked.
+
+## The timing of kicks and moves
+
+A kick takes effect within a second if the writer can reach the gateways, directly or through another node, and is repeated every second until each has acknowledged it.
+
+A move that goes on without the new verdict takes a gateway's word that the player was connected and not kicked within the last minute. A later rejection ends the connection.
+So a ban that comes without a kick is not certain to stop a connected player at its next move: until the player's shard answers, it plays on as it would have without the move.

@@ -44,3 +44,7 @@ The simulator's and the audit's forgers now move an untagged position by 2^30 or
 
 In one of these runs, at 8df43c4b, a gateway panicked in `Limit::rank`, because a walk was given a change of a table that it does not read. A window that had outlived its mirror would do that, and d0022c3d has since tied windows to their mirrors.
 That cause is inferred from the code. The same mix (`fuzz.py 53 25 gateways=3 publish=false 'kinds=["row"]' bulk=5000 storm=400 pad=0 'faults=["two","gateway","pause"]'`, with the additions above) passed three more runs without that commit and nine with it.
+
+## When a whole seal is sent
+
+A whole seal comes about once a second, in a connection's first frame, and in any frame that changes the subscriptions or the frontier's shards.

@@ -193,3 +193,19 @@ And a lease was replaced by a connection with a higher number, which the client 
 The simulator had missed these because its faults rarely last as long as a lease. `--focus leases` lines them up.
 
 **What is left.** [hooks-14](bugs/hooks-14-stopped-directory-and-zone.md), and a gateway that crashes while the directory is stopped ([hooks-15](bugs/hooks-15-stopped-gateway-is-awaited.md)). In both, a server cannot tell a stop from a partition.
+
+## When servers close a connection
+
+The ten seconds count from the last moment at which any server can have served the player. So a server closes a connection, with the code `Unavailable`, before the cluster could count the player as away:
+
+- An edge does so when no gateway has confirmed the connection for two seconds.
+- A gateway does so when it has been unable to reach the directory for ten seconds, some node does not answer it, and the player's own zone has not confirmed the connection for three seconds.
+- In a game with `onAdmit`, it does so too when it has not heard the player's own zone for ten seconds, since that zone may have kicked the player.
+
+A node cannot wait for a gateway that it does not know, such as one that has started while the directory is stopped or that node is away. Until a gateway is on the map and
+every node with a zone has answered it, it therefore welcomes a player only once the player's zone has recorded the connection. It then has the zone confirm
+the connection once a second. If the first confirmation takes over 1.5 seconds, or a later one about two, it ends the connection with the code `Unavailable`, and the client tries another gateway. A game without hooks is not affected.
+
+A player who connects just as its zone is about to run `onDisconnect` waits for that zone, but for at most 1.5 s.
+
+When other players' rows make an `onDisconnect` exceed its limits, the hook is tried again. A zone's writer repeats at most one such `onDisconnect` a second, but first tries are not spaced out, and after a failover the new writer tries each afresh.

@@ -33,3 +33,13 @@ Dropping a timer that keeps failing would be simpler, but would break C9. Chargi
 ## Not covered
 
 One run can still hold the thread for its 250 ms, and the node's other zones wait for that long.
+
+## What counts against a run
+
+A run whose time ends inside a built-in, or in code with no loop or call,
+is stopped where it stands about 20 ms later, and its rejection names the call or handler instead of a line. So does the rejection of a run that
+overflows the stack inside a built-in, such as with a chain of 100,000 iterators.
+
+The time that a new writer takes to build an index does not count against any run, except a tick or a start hook in a zone of at most 1,024 small rows, where it is next to none.
+
+The first tries of a slow start hook take half of the thread, beginning with the zones that are called. Each zone's other logic waits for its try.

@@ -66,3 +66,10 @@ The simulator's `--subjects` now makes every second player collide with another,
 
 The simulator's check of L4 is looser than the guarantee here. With `--subjects` it excuses any client that has not been welcomed while its key's home or row is out of reach.
 So it does not check that a returning subject gets in through one of the two zones after its home.
+
+## Which zones a sign-in needs
+
+A5 rests on a claim that a key's home commits before the first sign-in under that key, and that backups keep. A world does not know who had a key before its claim, as for rows that were loaded or that a release without claims made.
+There the first subject to sign in gets the key. If two subjects already shared one, the other starts anew under its second key.
+
+The first sign-in of a guest, or of a subject that is no number, touches its key's home too (A5). Later ones of that subject need the home or one of the two zones after it, which keep copies of the claim, and take about 0.1 s more without the home. A zone that was stopped at the last sign-in may lack its copy, and a restored world has none until the next. A move between gateways needs none of them.

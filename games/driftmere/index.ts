@@ -41,7 +41,7 @@ const LEAST_LINE_BYTES = 1 << 10;
 /** A player may always have this much chat in a zone. One who has signed in may have more while the zone's is under `CHAT_BYTES_A_ZONE`. */
 const CHAT_BYTES_FREE = 4 << 10;
 const CHAT_BYTES_A_ZONE = 3 << 19;
-/** Guests' keys begin here, as docs/protocol.md says. Anybody can make many guests, so they may say less. */
+/** Guests' keys begin here (docs/guides/sign-in.md). Anybody can make many guests, so they may say less. */
 const FIRST_GUEST = 2 ** 51 + 2 ** 50;
 
 const bytesOf = (lines: { payload: Uint8Array }[], least = 64) =>

@@ -1,4 +1,4 @@
-"""What a frame holds, as docs/guarantees.md defines it. The audit, the record check and the fuzzer all judge by this.
+"""What a frame holds, as testing/checker/frames.md defines it. The audit, the record check and the fuzzer use it.
 
 Each of them reads the logs and evaluates its own game's queries. This module takes one select through one frame, and
 says which changes it is owed: those whose row is in its result just before their transaction or just after it.

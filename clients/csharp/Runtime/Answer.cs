@@ -5,7 +5,7 @@ using System.Runtime.CompilerServices;
 
 namespace ZoneDb
 {
-    /// <summary>Why the system said no. Section 6 of docs/protocol.md explains each code.</summary>
+    /// <summary>Why the system said no. docs/limits.md explains each code.</summary>
     public enum ErrorCode { Protocol, Unauthorized, UnknownName, BadArguments, Limit, Overloaded, Unavailable, Idle, Clock, Expired, Forbidden }
 
     /// <summary>The system, and not the game, said no to a call, a subscription or a connection.</summary>

@@ -4,7 +4,7 @@ using System.Linq;
 
 namespace ZoneDb.Tests
 {
-    /// <summary>Works out from `zonedb log` what a client that watches the whole world must have seen, as docs/guarantees.md defines it.</summary>
+    /// <summary>Works out from `zonedb log` what a client that watches the whole world must have seen, as testing/checker/frames.md defines it.</summary>
     sealed class Logs
     {
         readonly Json[] transactions;

@@ -1,4 +1,4 @@
-//! Live queries as a game declares them. `docs/guarantees.md` says what each one matches.
+//! Live queries as a game declares them. `testing/checker/frames.md` says what each one matches.
 
 use crate::order::Order;
 use crate::schema::{Field, Schema, Type};

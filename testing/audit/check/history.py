@@ -247,7 +247,7 @@ class History:
         return CLOCK_ERROR_S + self.skew_s("node", logged_s - reach_s, logged_s + reach_s)
 
     def true_state(self, frontier):
-        """Each row's last step, as docs/guarantees.md defines it, once the frontier is found to be consistent."""
+        """Each row's last step, as testing/checker/frames.md defines it, at a consistent frontier."""
         self.check_consistent(frontier)
         state, count = self.rows_at(frontier)
         if count != len(state):

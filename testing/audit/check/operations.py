@@ -1,4 +1,4 @@
-"""Holds what the operator saw against docs/operating, and a gateway's limits against docs/protocol.md."""
+"""Holds what the operator saw against docs/operating, and a gateway's limits against docs/limits.md."""
 
 from collections import Counter
 

@@ -1,4 +1,4 @@
-"""Driftmere's queries, evaluated as docs/guarantees.md defines them.
+"""Driftmere's queries, evaluated as testing/checker/frames.md defines them.
 
 Each gives, for a true state, its `result` and the `shards` that the frontier must have. Its `selects` are what
 definition.py takes through a frame.

@@ -2,7 +2,7 @@
 """fuzz.py [SEED [SECONDS [NAME=VALUE ...]]]: random queries, transactions and faults on a real cluster.
 
 It records all that its watchers are sent, and then judges each frame against a model that it builds from `zonedb log`
-and that follows docs/guarantees.md: S1 to S6, S8, R1 to R7 and "What a frame holds", change by change.
+and that follows docs/guarantees.md: S1 to S6, S8, R1 to R7 and testing/checker/frames.md, change by change.
 
 The queries are by area, nearest K, key, owner and column, of events and of shared tables, with filters, orders and limits.
 The watchers resume from old tokens on other gateways, read slowly, and come and go. Two in three speak binary, and half ask for

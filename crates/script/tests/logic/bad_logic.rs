@@ -198,7 +198,7 @@ fn a_run_has_a_million_turns_or_calls() {
     assert_eq!(World::new(calls).call("long", []), Ok(Value::Null));
 }
 
-/// The prices in `docs/game-api.md`. Each figure here includes the step of the loop's turn.
+/// The prices in `docs/limits.md`. Each figure here includes the step of the loop's turn.
 #[test]
 fn each_kind_of_work_costs_its_documented_steps() {
     let branches = "if (n % 2) sum++;".repeat(20);

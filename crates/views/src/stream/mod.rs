@@ -4,7 +4,7 @@
 //! [`Stream::advance`] makes the frame from that frontier to a later one, from the mirrors. A live client, a slow one and
 //! one that has just brought its token from another gateway differ only in how far back their frontiers are.
 //!
-//! A frame is defined in `docs/guarantees.md`, and is made as a `draft`, in four stages:
+//! A frame is defined in `testing/checker/frames.md`, and is made as a `draft`, in four stages:
 //! 1. `cut` picks its end: one logical timestamp, in all that the mirrors have heard.
 //! 2. `walk` takes each selection through the transactions up to there, and `section` writes its changes. `band` keeps the
 //!    last row of a nearest K or a limit, and `locate` finds the rows that columns come to name. `merge` reads the

@@ -1,4 +1,4 @@
-//! What a query matches, as `docs/guarantees.md` defines it.
+//! What a query matches, as `testing/checker/frames.md` defines it.
 
 use super::{Cut, Held, Version};
 use std::cmp::Ordering;

@@ -1,4 +1,4 @@
-//! The changes that a frame must hold, by "What a frame holds" in `docs/guarantees.md`.
+//! The changes that a frame must hold, by "What a frame holds" in `testing/checker/frames.md`.
 
 use super::walk::{Joining, Walk};
 use super::{Cut, Held, Lens, QueryBinding, Timeline, Version};
