@@ -1,13 +1,15 @@
 //! What a node is given, and what it asks for in return.
 
 use crate::disk::{CheckpointJob, Write};
-use crate::retention::LONG_HISTORY_DIVISOR;
 use zonedb_format::feed::LONG_HISTORY_BYTES;
 use zonedb_format::map::Holds;
 use zonedb_format::replica::GroupId;
 use zonedb_format::{Message, Peer};
 use zonedb_model::ticks::TickCounts;
 use zonedb_model::{NodeId, ShardId, Spans};
+
+/// History beyond the assured retention may take this fraction of a log's limit.
+pub const LONG_HISTORY_DIVISOR: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -3,6 +3,7 @@
 use crate::accounts::Accounts;
 use crate::api::{Config, Effect, Metrics};
 use crate::backfill::Backfills;
+use crate::disk::{CheckpointJob, DiskOp};
 use crate::gateways::GatewayReports;
 use crate::incarnations::Incarnations;
 use crate::peers::Peers;
@@ -264,6 +265,23 @@ impl NodeContext {
         } else {
             self.peers.push(to, &item, true, &mut self.effects);
         }
+    }
+
+    /// Has the driver store a checkpoint.
+    pub fn store_checkpoint(&mut self, job: CheckpointJob) {
+        assert!(self.checkpointing.insert(job.group), "a group has one checkpoint under way at a time");
+        if !self.writes.has_failed() {
+            self.effects.push(Effect::Checkpoint(job));
+        }
+    }
+
+    /// Erases whatever the disk has of a group.
+    pub fn erase(&mut self, group: GroupId) {
+        self.writes.push(DiskOp::Clear(group));
+        if !self.writes.has_failed() {
+            self.effects.push(Effect::DropCheckpoint(group));
+        }
+        self.fetching.remove(&group);
     }
 
     /// From `span` to twice `span`.

@@ -2,9 +2,12 @@
 
 use crate::disk::CheckpointJob;
 use zonedb_directory::Directory;
+use zonedb_format::backup::TimelineStart;
+use zonedb_format::command::Command;
 use zonedb_format::replica::{Cover, GroupId};
-use zonedb_model::Grid;
 use zonedb_model::codec::{self, Malformed};
+use zonedb_model::ticks::TickTrouble;
+use zonedb_model::{Grid, Position};
 use zonedb_shard::Shard;
 
 pub enum Machine {
@@ -51,5 +54,41 @@ impl Machine {
             Self::Shard(shard) => shard,
             Self::Directory(_) => unreachable!("only a shard has a writer or feeds"),
         }
+    }
+
+    /// The last position that is committed and applied. For the directory, it is the map's version.
+    pub fn position(&self) -> Position {
+        match self {
+            Self::Shard(shard) => shard.committed(),
+            Self::Directory(directory) => Position(directory.as_ref().map_or(0, |it| it.map().version)),
+        }
+    }
+
+    /// Only a writer's, so that a sum over the cluster counts each once.
+    pub fn dead_letter_count(&self) -> usize {
+        match self {
+            Self::Shard(shard) if shard.is_writer() => shard.dead_letter_count(),
+            _ => 0,
+        }
+    }
+
+    /// The latest game that may have written its rows.
+    pub fn game_version(&self) -> u64 {
+        if let Self::Shard(shard) = self { shard.game_version() } else { 0 }
+    }
+
+    /// The ticks, repeating timers and start hooks that have lately failed or been late, if it is a shard's writer.
+    pub fn tick_troubles(&self) -> Vec<TickTrouble> {
+        if let Self::Shard(shard) = self { shard.tick_troubles() } else { Vec::new() }
+    }
+
+    /// The starts of the logical clock that this replica knows to be recorded. A shard has none.
+    pub fn starts(&self) -> &[TimelineStart] {
+        if let Self::Directory(Some(directory)) = self { directory.starts() } else { &[] }
+    }
+
+    /// The commands that this replica knows to be recorded. A shard has none.
+    pub fn commands(&self) -> &[Command] {
+        if let Self::Directory(Some(directory)) = self { directory.commands() } else { &[] }
     }
 }

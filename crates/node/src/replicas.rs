@@ -1,10 +1,12 @@
 //! A node's replicas, and which of them have something to do. No poll looks at the others.
 
 use crate::context::NodeContext;
+use crate::disk::RecoveredGroup;
 use crate::replica::Replica;
-use std::collections::BTreeSet;
-use zonedb_format::replica::GroupId;
-use zonedb_model::{FastMap, Moment};
+use std::collections::{BTreeMap, BTreeSet};
+use zonedb_format::replica::{GroupId, Origin};
+use zonedb_format::replication::Item;
+use zonedb_model::{FastMap, Moment, NodeId, ShardId, rare};
 
 struct Hosted {
     replica: Replica,
@@ -79,6 +81,14 @@ impl Replicas {
         }
     }
 
+    /// Where to send someone who came here for a group's writer.
+    pub fn hint(&self, node: &NodeContext, group: GroupId) -> Option<NodeId> {
+        match self.get(group) {
+            Some(replica) => replica.writer_hint(node),
+            None => node.writer_of(group).filter(|writer| *writer != node.me()),
+        }
+    }
+
     pub fn groups(&self) -> Vec<GroupId> {
         self.hosted.keys().copied().collect()
     }
@@ -89,6 +99,82 @@ impl Replicas {
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
         self.hosted.values_mut().map(|hosted| &mut hosted.replica)
+    }
+
+    /// Returns the groups of which the disk has something that is not a whole replica.
+    pub fn recover(
+        &mut self,
+        node: &mut NodeContext,
+        stored: BTreeMap<GroupId, RecoveredGroup>,
+    ) -> Vec<GroupId> {
+        let mut damaged = Vec::new();
+        for (group, disk) in stored {
+            let was_erased = disk.state.is_none() && disk.records.is_empty() && !disk.corrupt;
+            let origin = Origin::of(disk.state.as_deref());
+            let is_foreign = origin.as_ref().is_some_and(|it| it.history != node.map().world.history);
+            let on_map = node.map().placement_of(group.into()).is_some();
+            let recover = || match origin {
+                Some(origin) => Replica::restored(node, group, &origin, disk),
+                None => Replica::recover(node, group, disk),
+            };
+            match (on_map && !is_foreign).then(recover) {
+                Some(Ok(mut replica)) => {
+                    if node.trust.is_adopted() {
+                        replica.drive(node, |consensus, host| consensus.adopt(host));
+                    }
+                    node.peers.clock.recall(replica.last_stamp());
+                    self.insert(group, replica);
+                }
+                None if is_foreign => node.erase(group),
+                _ => {
+                    if !was_erased {
+                        rare!("node: a damaged replica was erased");
+                        tracing::warn!(%group, "a replica's files are damaged or missing, so it will be mended from the others");
+                    }
+                    damaged.push(group);
+                }
+            }
+        }
+        damaged
+    }
+
+    /// Deletes the replicas that the map has retired, and makes those that it has added.
+    pub fn follow_map(&mut self, node: &mut NodeContext) {
+        for group in self.groups() {
+            if self.get(group).is_some_and(|replica| node.is_retired(group, replica.id)) {
+                self.remove(group).expect("it was there just now").delete(node);
+            }
+        }
+        let mut missing = Vec::new();
+        for (group, placement) in node.map().groups() {
+            let mut group_members = placement.replicas.iter().chain(&placement.leaving);
+            let mine = group_members.find(|(_, host)| *host == node.me());
+            missing.extend(mine.filter(|_| self.get(group.into()).is_none()).map(|(id, _)| (group, *id)));
+        }
+        for (group, id) in missing {
+            self.insert(group.into(), Replica::empty(node, group.into(), id));
+        }
+        self.rouse_all(node.now);
+    }
+
+    /// The zones that its writers have long had envelopes for, in order.
+    pub fn unreached(&self) -> Box<[ShardId]> {
+        BTreeSet::from_iter(self.iter().flat_map(|replica| replica.unreached())).into_iter().collect()
+    }
+
+    /// Tells all nodes of the quota violations that its shards have.
+    pub fn share_quota_violations(&mut self, node: &mut NodeContext) {
+        if !node.quota_violations.is_review_due(node.now) {
+            return;
+        }
+        let writers = self.iter_mut().filter_map(Replica::writing);
+        let own: Vec<_> = writers.flat_map(|mut writing| writing.quota_violations()).collect();
+        node.quota_violations.hear(node.now, &own);
+        node.quota_violations.review(node.now, &node.config.limits.shard);
+        if !own.is_empty() {
+            let others: Vec<_> = node.map().nodes.keys().copied().filter(|it| *it != node.me()).collect();
+            others.into_iter().for_each(|to| node.post(to, Item::QuotaViolations(own.clone())));
+        }
     }
 
     pub fn rouse_all(&mut self, now: Moment) {

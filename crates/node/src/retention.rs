@@ -2,14 +2,12 @@
 //!
 //! Logs are kept in memory, so a long retention has a bound in bytes too. Without it, ordinary load would fill a log.
 
+use crate::api::LONG_HISTORY_DIVISOR;
 use crate::context::NodeContext;
 use std::time::Duration;
 use zonedb_consensus::Log;
 use zonedb_format::feed::RETENTION_SLACK;
 use zonedb_model::Moment;
-
-/// History beyond the assured retention may take this fraction of a log's limit.
-pub const LONG_HISTORY_DIVISOR: usize = 8;
 
 /// An entry expires at the age `longest`, or at the age `assured` if `bytes` follow it.
 #[derive(Clone, Copy)]

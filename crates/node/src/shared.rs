@@ -6,7 +6,7 @@
 //! the shared shard has stopped. The copy is kept only in memory.
 
 use crate::context::NodeContext;
-use crate::replica::Extraction;
+use crate::extraction::Extraction;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::BTreeSet;

@@ -45,26 +45,32 @@ impl NodeContext {
     }
 }
 
-impl Node {
-    /// The addresses at which the driver must dial these nodes, whatever the map says.
-    pub fn moved_nodes(&self) -> impl Iterator<Item = (NodeId, &str)> + Clone {
-        self.addresses.introduced.iter().map(|(node, (address, _))| (*node, address.as_str()))
-    }
-
+impl Addresses {
     /// At every tick, while it holds its id.
-    pub(super) fn announce_address(&mut self) {
-        let (node, addresses) = (&mut self.context, &mut self.addresses);
-        for table in [&mut addresses.announced, &mut addresses.introduced] {
+    pub fn announce(&mut self, node: &mut NodeContext) {
+        for table in [&mut self.announced, &mut self.introduced] {
             table.retain(|_, (_, at)| node.now - *at < REMEMBERED_FOR);
         }
-        if node.now >= addresses.announce_at && node.is_listed_elsewhere() {
-            addresses.announce_at = node.now + ANNOUNCE_EVERY;
+        if node.now >= self.announce_at && node.is_listed_elsewhere() {
+            self.announce_at = node.now + ANNOUNCE_EVERY;
             let me = Peer::Node(node.me());
             for peer in witnesses(node).into_iter().filter(|peer| *peer != me) {
                 let moved = Fencing::Moved(node.peers.badge.incarnation, node.config.address.clone());
                 node.send(peer, Message::Fencing(moved));
             }
         }
+    }
+
+    pub fn on_others_moved(&mut self, node: &NodeContext, others: Vec<(NodeId, String)>) {
+        let known = others.into_iter().filter(|(other, _)| node.map().nodes.contains_key(other));
+        self.introduced.extend(known.map(|(other, address)| (other, (address, node.now))));
+    }
+}
+
+impl Node {
+    /// The addresses at which the driver must dial these nodes, whatever the map says.
+    pub fn moved_nodes(&self) -> impl Iterator<Item = (NodeId, &str)> + Clone {
+        self.addresses.introduced.iter().map(|(node, (address, _))| (*node, address.as_str()))
     }
 
     pub(super) fn on_moved(&mut self, from: NodeId, incarnation: Incarnation, address: String) {
@@ -76,10 +82,5 @@ impl Node {
             let others = others.map(|(node, (address, _))| (*node, address.clone())).collect();
             self.context.send(Peer::Node(from), Message::Fencing(Fencing::OthersMoved(others)));
         }
-    }
-
-    pub(super) fn on_others_moved(&mut self, others: Vec<(NodeId, String)>) {
-        let known = others.into_iter().filter(|(node, _)| self.context.map().nodes.contains_key(node));
-        self.addresses.introduced.extend(known.map(|(node, address)| (node, (address, self.context.now))));
     }
 }

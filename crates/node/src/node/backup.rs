@@ -1,7 +1,7 @@
 //! The node's answers to the backup agent.
 
 use super::Node;
-use crate::replica::Replica;
+use super::routing::group_of;
 use zonedb_format::backup::{
     BackupOrder, BackupReport, BackupResponse, BackupStatus, LogPage, SnapshotPage, Survey,
 };
@@ -51,7 +51,7 @@ impl Node {
             }
             BackupOrder::ReadLogs(_, tips) => {
                 let pages = tips.into_iter().map_while(|(shard, tip)| {
-                    let replica = Self::group_of(shard).and_then(|group| self.replicas.get(group));
+                    let replica = group_of(shard).and_then(|group| self.replicas.get(group));
                     (budget > 0).then(|| {
                         (shard, replica.map_or(LogPage::Nothing, |it| it.read_log(tip, &mut budget)))
                     })
@@ -60,18 +60,20 @@ impl Node {
             }
             BackupOrder::ReadSnapshot { shard, at_least, resume, limit, .. } => {
                 let budget = budget.min(limit);
-                let replica = Self::group_of(shard).and_then(|group| self.replicas.get_mut(group));
+                let replica = group_of(shard).and_then(|group| self.replicas.get_mut(group));
                 let page = replica.map(|it| it.read_snapshot(&mut self.context, at_least, resume, budget));
                 BackupResponse::Snapshot(page.unwrap_or(SnapshotPage::Unavailable))
             }
-            BackupOrder::Stage(piece) => return self.stage(piece),
-            BackupOrder::Claim(history) => return self.on_claim(history),
-            BackupOrder::Found(map) => return self.found_restored(*map),
+            BackupOrder::Stage(piece) => return self.stager().stage(piece),
+            BackupOrder::Claim(history) => return self.stager().on_claim(history),
+            BackupOrder::Found(map) => {
+                return self.stager().check_founding(&map).err().unwrap_or_else(|| self.on_found(*map));
+            }
         })
     }
 
     fn commands(&self) -> &[Command] {
-        self.replicas.get(GroupId::DIRECTORY).map_or(&[], Replica::commands)
+        self.replicas.get(GroupId::DIRECTORY).map_or(&[], |directory| directory.machine().commands())
     }
 
     /// What it would answer a backup agent now.

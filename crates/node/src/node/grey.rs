@@ -2,16 +2,34 @@
 
 use super::Node;
 use crate::api::Effect;
-use std::collections::BTreeSet;
+use crate::context::NodeContext;
 use zonedb_format::{Message, Peer};
 use zonedb_health::{Backoff, Received};
-use zonedb_model::{Moment, ShardId, rare};
+use zonedb_model::{Moment, rare};
 
 /// Whether the node's peers find it slow, and for how long it then takes no writers back.
 #[derive(Default)]
 pub struct Slowness {
     pub is_slow: bool,
     pub backoff: Backoff,
+}
+
+impl Slowness {
+    /// At every tick.
+    pub fn judge(&mut self, node: &NodeContext) {
+        let is_slow = node.peers.is_found_slow();
+        if is_slow {
+            rare!("node: its peers find it slow");
+            self.backoff.note_failure(node.now);
+        }
+        match (std::mem::replace(&mut self.is_slow, is_slow), is_slow) {
+            (false, true) => {
+                tracing::warn!("this node's peers find it slow: check its network and its processor")
+            }
+            (true, false) => tracing::info!("this node's peers no longer find it slow"),
+            _ => {}
+        }
+    }
 }
 
 impl Node {
@@ -37,39 +55,11 @@ impl Node {
         node.effects.extend(node.detours.outgoing().map(|(to, message)| Effect::Send(to, message)));
     }
 
-    /// At every tick.
-    pub(super) fn judge_slowness(&mut self) {
-        let is_slow = self.context.peers.is_found_slow();
-        if is_slow {
-            rare!("node: its peers find it slow");
-            self.slowness.backoff.note_failure(self.context.now);
-        }
-        match (std::mem::replace(&mut self.slowness.is_slow, is_slow), is_slow) {
-            (false, true) => {
-                tracing::warn!("this node's peers find it slow: check its network and its processor")
-            }
-            (true, false) => tracing::info!("this node's peers no longer find it slow"),
-            _ => {}
-        }
-    }
-
     /// Whether it is in touch with no group's leader.
     pub(super) fn is_stranded(&self) -> bool {
         match self.replicas.iter().next() {
             Some(_) => self.replicas.iter().all(|replica| replica.leader().is_none()),
-            None => self.is_directory_silent(),
+            None => self.cluster.is_directory_silent(&self.context),
         }
-    }
-
-    /// The servers that it reaches only through another node, in order.
-    pub(super) fn cut_links(&self) -> Box<[Peer]> {
-        BTreeSet::from_iter(self.context.detours.iter().map(|(peer, _)| peer)).into_iter().collect()
-    }
-
-    /// The zones that its writers have long had envelopes for, in order.
-    pub(super) fn unreached(&self) -> Box<[ShardId]> {
-        BTreeSet::from_iter(self.replicas.iter().flat_map(|replica| replica.unreached()))
-            .into_iter()
-            .collect()
     }
 }

@@ -199,7 +199,9 @@ impl Node {
             (Fencing::Moved(incarnation, address), Peer::Node(node), State::Holding) => {
                 self.on_moved(node, incarnation, address)
             }
-            (Fencing::OthersMoved(others), Peer::Node(_), State::Holding) => self.on_others_moved(others),
+            (Fencing::OthersMoved(others), Peer::Node(_), State::Holding) => {
+                self.addresses.on_others_moved(&self.context, others)
+            }
             (message, ..) => self.claimant().on_claim_message(from, message),
         }
     }

@@ -3,6 +3,7 @@
 mod addresses;
 mod backup;
 mod cluster;
+mod games;
 mod grey;
 mod identity;
 mod presence;
@@ -68,6 +69,7 @@ pub struct Node {
     context: NodeContext,
     replicas: Replicas,
     cluster: cluster::Cluster,
+    games: games::GameLoader,
     identity: identity::Identity,
     addresses: addresses::Addresses,
     backup: backup::Backup,
@@ -96,12 +98,13 @@ impl Node {
         let confirmed_time = context.trust.record.confirmed_time;
         context.with_time(|time| time.recall(confirmed_time));
         let identity = identity::Identity::new(context.random.random());
-        let cluster = cluster::Cluster::new(load, context.atlas.version(), recovered.groups);
+        let cluster = cluster::Cluster::new(context.atlas.version(), recovered.groups);
         let roll_call = roll_call::RollCall::new(context.random.random());
         let mut node = Self {
             context,
             replicas: Replicas::default(),
             cluster,
+            games: games::GameLoader::new(load),
             identity,
             addresses: addresses::Addresses::default(),
             backup: backup::Backup::default(),
@@ -227,7 +230,7 @@ impl Node {
     pub fn on_checkpointed(&mut self, now: Moment, group: GroupId, bytes: Bytes) {
         self.context.set_time(now);
         self.context.checkpointing.remove(&group);
-        if !self.on_staged_checkpoint(group, &bytes)
+        if !self.stager().on_staged_checkpoint(group, &bytes)
             && let Some(replica) = self.replicas.touch(group)
         {
             replica.on_checkpointed(&mut self.context, bytes);
@@ -374,26 +377,6 @@ impl Node {
         budgets.applies = APPLIES_PER_POLL;
     }
 
-    /// Tells all nodes of the quota violations that its shards have.
-    fn share_quota_violations(&mut self) {
-        let node = &mut self.context;
-        if !node.quota_violations.is_review_due(node.now) {
-            return;
-        }
-        let mut own = Vec::new();
-        for group in self.replicas.groups() {
-            own.extend(self.replicas.get_mut(group).expect("it is hosted").quota_violations());
-        }
-        node.quota_violations.hear(node.now, &own);
-        node.quota_violations.review(node.now, &node.config.limits.shard);
-        if !own.is_empty() {
-            let others: Vec<_> = node.map().nodes.keys().copied().filter(|it| *it != node.me()).collect();
-            others
-                .into_iter()
-                .for_each(|to| node.post(to, zonedb_format::replication::Item::QuotaViolations(own.clone())));
-        }
-    }
-
     fn tick(&mut self) {
         let node = &mut self.context;
         let now = node.now;
@@ -408,7 +391,7 @@ impl Node {
         node.accounts.tick(now, || self.replicas.iter().map(Replica::log_bytes).sum());
         self.audience.retain(|_, pinged| now - *pinged < AUDIENCE_FOR);
         node.detours.tick(now);
-        self.judge_slowness();
+        self.slowness.judge(&self.context);
         self.judge_health();
         // Nodes that share no group have the directory's writer in common.
         if let Some(node) = self.context.writer_of(GroupId::DIRECTORY) {
@@ -424,11 +407,11 @@ impl Node {
         }
         self.tend_trust();
         if self.identity.is_held() || self.map().is_none() {
-            self.announce_address();
+            self.addresses.announce(&mut self.context);
             self.keep_in_touch();
             self.clock_seeker().seek_clock();
             self.row_search().search();
-            self.share_quota_violations();
+            self.replicas.share_quota_violations(&mut self.context);
             self.context.tend_shared();
         }
         let is_map_confirmed = self.has_confirmed_map();
@@ -585,9 +568,9 @@ impl Node {
             metrics.replicas += 1;
             metrics.writers += u64::from(replica.role() == Role::Writer);
             metrics.recovering += u64::from(matches!(replica.role(), Role::Starting | Role::CatchingUp));
-            metrics.dead_letters += replica.dead_letter_count() as u64;
-            metrics.troubled_ticks += replica.tick_troubles().len() as u64;
-            metrics.feeds += replica.feed_count() as u64;
+            metrics.dead_letters += replica.machine().dead_letter_count() as u64;
+            metrics.troubled_ticks += replica.machine().tick_troubles().len() as u64;
+            metrics.feeds += replica.feeds.len() as u64;
             metrics.log_bytes += replica.log_bytes() as u64;
         }
         metrics

@@ -13,7 +13,6 @@
 
 use super::Node;
 use crate::context::NodeContext;
-use crate::replica::Replica;
 use crate::replicas::Replicas;
 use crate::stamp_clock::StampClock;
 use rand::Rng;
@@ -81,7 +80,7 @@ fn writes_directory(replicas: &Replicas) -> bool {
 
 /// The recorded starts of the clock up to that of this timeline. There are none unless this node has that one.
 pub(super) fn starts_through(replicas: &Replicas, timeline: TimelineId) -> &[TimelineStart] {
-    let starts = replicas.get(GroupId::DIRECTORY).map_or(&[][..], Replica::starts);
+    let starts = replicas.get(GroupId::DIRECTORY).map_or(&[][..], |it| it.machine().starts());
     &starts[..starts.iter().rposition(|it| it.id == timeline).map_or(0, |index| index + 1)]
 }
 

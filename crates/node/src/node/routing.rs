@@ -46,12 +46,16 @@ impl Node {
                 self.context.learn(update);
                 self.follow_map();
             }
-            (Message::Pong { map_version, .. }, Peer::Node(from)) => self.ask_for_map(from, map_version),
+            (Message::Pong { map_version, .. }, Peer::Node(from)) => {
+                self.cluster.ask_for_map(&mut self.context, from, map_version)
+            }
             (Message::ReportTaken { map_version, is_stalled, stopped }, Peer::Node(from)) => {
                 self.row_search().set_stopped(stopped);
-                self.on_report_taken(from, map_version, is_stalled)
+                self.cluster.on_report_taken(&mut self.context, from, map_version, is_stalled)
             }
-            (Message::Response { response, .. }, Peer::Node(from)) => self.on_response(from, response),
+            (Message::Response { response, .. }, Peer::Node(from)) => {
+                self.cluster.on_response(&mut self.context, from, response)
+            }
             (Message::NodeReport(report), Peer::Node(from)) => self.on_node_report(from, *report),
             (Message::GatewayReport(report), _) => self.on_gateway_report(from, report),
             (Message::FindRows(rows), _) => self.row_search().on_find_rows(from, &rows),
@@ -73,22 +77,9 @@ impl Node {
         }
     }
 
-    /// `None` for a shard that no world has, whose number might be taken for the directory's.
-    pub(super) fn group_of(shard: ShardId) -> Option<GroupId> {
-        (usize::from(shard.0) < ShardId::LIMIT).then(|| shard.into())
-    }
-
-    /// Where to send someone who came here for a group's writer.
-    pub(super) fn hint(&self, group: GroupId) -> Option<NodeId> {
-        match self.replicas.get(group) {
-            Some(replica) => replica.writer_hint(&self.context),
-            None => self.context.writer_of(group).filter(|writer| *writer != self.context.me()),
-        }
-    }
-
     /// Returns what the request cost, which has been charged to its zone and its caller.
     pub(super) fn on_request(&mut self, from: Peer, request: &Request) -> Cost {
-        let Some(group) = Self::group_of(request.shard) else { return Cost::default() };
+        let Some(group) = group_of(request.shard) else { return Cost::default() };
         if matches!(request.ask, Ask::Load(_) | Ask::Upload(_) | Ask::AroundLoad(_) | Ask::DeadLetters { .. })
             && !matches!(from, Peer::Operator(_))
         {
@@ -98,8 +89,10 @@ impl Node {
         let in_time = self.context.check_arrival(request);
         // Until its batch may be sealed, the replica has nothing to do about a request but run it.
         let taken = match self.replicas.touch_by(group, self.context.seal_at, self.context.now) {
-            Some(replica) => in_time.and_then(|()| replica.on_request(&mut self.context, from, request)),
-            None => Err(Decline::NotWriter(self.hint(group))),
+            Some(replica) => in_time.and_then(|()| {
+                replica.writing_or_decline(&self.context)?.on_request(&mut self.context, from, request)
+            }),
+            None => Err(Decline::NotWriter(self.replicas.hint(&self.context, group))),
         };
         let bytes = taken.unwrap_or_else(|decline| {
             self.decline(from, request, decline);
@@ -109,7 +102,7 @@ impl Node {
     }
 
     pub(super) fn decline(&mut self, asker: Peer, request: &Request, why: Decline) {
-        if let Some(replica) = Self::group_of(request.shard).and_then(|it| self.replicas.get_mut(it)) {
+        if let Some(replica) = group_of(request.shard).and_then(|it| self.replicas.get_mut(it)) {
             replica.note_declined();
         }
         self.context.metrics.declined += 1;
@@ -118,7 +111,7 @@ impl Node {
     }
 
     fn on_feed_request(&mut self, reader: Peer, request: FeedRequest) {
-        let group = |feed: FeedId| Self::group_of(feed.shard);
+        let group = |feed: FeedId| group_of(feed.shard);
         match request {
             FeedRequest::Open { feed, start, stories, feed_filter } => {
                 match group(feed).and_then(|it| self.replicas.touch(it)) {
@@ -134,14 +127,14 @@ impl Node {
             }
             FeedRequest::Close(feed) => {
                 if let Some(replica) = group(feed).and_then(|group| self.replicas.get_mut(group)) {
-                    replica.close_feed(&mut self.context, reader, feed);
+                    replica.feeds.close(&mut self.context, reader, feed);
                 }
             }
             FeedRequest::Renew(feeds) => {
                 let mut sent = Vec::with_capacity(feeds.len());
                 for feed in feeds {
                     let replica = group(feed).and_then(|group| self.replicas.get_mut(group));
-                    match replica.and_then(|replica| replica.renew_feed(self.context.now, reader, feed)) {
+                    match replica.and_then(|replica| replica.feeds.renew(self.context.now, reader, feed)) {
                         Some(position) => sent.push((feed, position)),
                         None => self.deny_feed(reader, feed),
                     }
@@ -152,7 +145,8 @@ impl Node {
     }
 
     fn deny_feed(&mut self, reader: Peer, feed: FeedId) {
-        let why = Ending::NotHere(Self::group_of(feed.shard).and_then(|group| self.hint(group)));
+        let why =
+            Ending::NotHere(group_of(feed.shard).and_then(|group| self.replicas.hint(&self.context, group)));
         self.context.send(reader, Message::FeedEvent(FeedEvent::Ended { feed, why }));
     }
 
@@ -164,7 +158,7 @@ impl Node {
         if self.map().is_some() && !self.claimant().admit(from, header.incarnation) {
             return;
         }
-        self.ask_for_map(from, header.map_version);
+        self.cluster.ask_for_map(&mut self.context, from, header.map_version);
         if self.map().is_some() {
             let answer = self.claimant().exchange_versions(from, header.versions);
             self.context.peers.on_header(from, &header, answer, self.context.time.age_of(header.echo));
@@ -215,36 +209,37 @@ impl Node {
                     &envelopes,
                 )
             }
-            Item::Preload(game) => self.preload(sender, &game),
+            Item::Preload(game) => self.games.preload(&self.context, sender, &game),
             // Until it has recovered its replicas, it does not know the stamps in their logs.
             Item::Clock(ClockMessage::Wanted { .. }) if !self.cluster.unclaimed.is_empty() => {}
             Item::Clock(replica_message) => self.clock_seeker().on_clock_message(sender, replica_message),
-            Item::Preloading => self.on_preloading(),
+            Item::Preloading => self.games.on_preloading(&self.context),
             Item::QuotaViolations(quota_violations) => {
                 self.context.quota_violations.hear(self.context.now, &quota_violations)
             }
             Item::Ack(ack) if exist(ack.from, ack.to) => {
                 self.context.writers.insert(ack.from.into(), sender);
-                if let Some(replica) = self.replicas.touch(ack.to.into()) {
-                    replica.on_ack(&mut self.context, ack);
-                    replica.on_writer_found(&mut self.context, sender, ack.from);
+                if let Some(mut writing) = self.replicas.touch(ack.to.into()).and_then(Replica::writing) {
+                    writing.on_ack(&mut self.context, ack);
+                    writing.on_writer_found(&mut self.context, sender, ack.from);
                 }
             }
             Item::WriterWanted { from, to } if exist(from, to) => self.on_writer_wanted(sender, from, to),
             Item::WriterFound { from, to } if exist(from, to) => {
                 self.context.writers.insert(to.into(), sender);
-                if let Some(replica) = self.replicas.touch(from.into()) {
-                    replica.on_writer_found(&mut self.context, sender, to);
+                if let Some(mut writing) = self.replicas.touch(from.into()).and_then(Replica::writing) {
+                    writing.on_writer_found(&mut self.context, sender, to);
                 }
             }
             Item::Border(update) if exist(update.from, update.to) => {
-                if let Some(replica) = self.replicas.get_mut(update.to.into()) {
-                    replica.on_border_update(&mut self.context, sender, update);
+                if let Some(mut writing) = self.replicas.get_mut(update.to.into()).and_then(Replica::writing)
+                {
+                    writing.on_border_update(&mut self.context, sender, update);
                 }
             }
             Item::BorderWanted { from, to, is_for_silence } if exist(from, to) => {
-                if let Some(replica) = self.replicas.get_mut(to.into()) {
-                    replica.on_border_wanted(&mut self.context, sender, from, is_for_silence);
+                if let Some(mut writing) = self.replicas.get_mut(to.into()).and_then(Replica::writing) {
+                    writing.on_border_wanted(&mut self.context, sender, from, is_for_silence);
                 }
             }
             Item::Redirect { from, to, writer } if exist(from, to) => {
@@ -292,7 +287,7 @@ impl Node {
         let answer = match self.replicas.touch(to.into()).map(|replica| replica.check_open(&self.context)) {
             Some(Ok(())) => Item::WriterFound { from, to },
             Some(Err(Decline::NotWriter(writer))) => Item::Redirect { from, to, writer },
-            None => Item::Redirect { from, to, writer: self.hint(to.into()) },
+            None => Item::Redirect { from, to, writer: self.replicas.hint(&self.context, to.into()) },
             Some(Err(_)) => return,
         };
         self.context.post(sender, answer);
@@ -312,13 +307,24 @@ impl Node {
         }
         self.context.writers.insert(from.into(), sender);
         let replica: Option<&mut Replica> = self.replicas.touch(to.into());
-        let taken =
-            replica.map(|replica| replica.on_envelopes(&mut self.context, versions, previous, envelopes));
+        let taken = replica.map(|replica| {
+            replica.writing_or_decline(&self.context)?.on_envelopes(
+                &mut self.context,
+                versions,
+                previous,
+                envelopes,
+            )
+        });
         let writer = match taken {
             Some(Err(Decline::NotWriter(writer))) => writer,
-            None => self.hint(to.into()),
+            None => self.replicas.hint(&self.context, to.into()),
             Some(_) => return,
         };
         self.context.post(sender, Item::Redirect { from, to, writer });
     }
+}
+
+/// `None` for a shard that no world has, whose number might be taken for the directory's.
+pub(super) fn group_of(shard: ShardId) -> Option<GroupId> {
+    (usize::from(shard.0) < ShardId::LIMIT).then(|| shard.into())
 }

@@ -2,6 +2,7 @@
 
 use super::Node;
 use crate::context::NodeContext;
+use crate::replica::Replica;
 use crate::replicas::Replicas;
 use zonedb_format::{Message, Peer};
 use zonedb_model::{NodeId, RowId, ShardId};
@@ -23,8 +24,8 @@ impl RowSearch<'_> {
     pub(super) fn set_stopped(&mut self, stopped: Vec<ShardId>) {
         if *self.context.search.stopped != stopped {
             self.context.search.stopped = stopped.into();
-            for group in self.replicas.groups() {
-                self.replicas.get_mut(group).expect("it is hosted").learn_stopped(&*self.context);
+            for mut writing in self.replicas.iter_mut().filter_map(Replica::writing) {
+                writing.learn_stopped(self.context);
             }
         }
     }
@@ -61,7 +62,8 @@ impl RowSearch<'_> {
             return;
         }
         for group in self.replicas.groups() {
-            if self.replicas.get_mut(group).expect("it is hosted").on_rows_found(found) {
+            let writing = self.replicas.get_mut(group).and_then(Replica::writing);
+            if writing.is_some_and(|mut writing| writing.on_rows_found(found)) {
                 self.replicas.touch(group);
             }
         }

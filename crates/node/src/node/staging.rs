@@ -9,8 +9,9 @@
 //! A restart forgets who was overtaken, so the node then takes nothing from a restore until that has claimed it again.
 
 use super::Node;
+use super::routing::group_of;
+use crate::context::NodeContext;
 use crate::disk::{CheckpointJob, DiskOp, RecoveredGroup, WriteId};
-use crate::replica::Replica;
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use zonedb_format::backup::{BackupResponse, StagedPiece};
@@ -43,11 +44,28 @@ fn is_staged_for(history: HistoryId, disk: &RecoveredGroup) -> bool {
         && !disk.corrupt
 }
 
+/// The parts of a node that a restore writes to. It has no replicas yet.
+pub struct Stager<'a> {
+    staging: &'a mut Staging,
+    context: &'a mut NodeContext,
+    unclaimed: &'a mut BTreeMap<GroupId, RecoveredGroup>,
+}
+
 impl Node {
+    pub(super) fn stager(&mut self) -> Stager<'_> {
+        Stager {
+            staging: &mut self.staging,
+            context: &mut self.context,
+            unclaimed: &mut self.cluster.unclaimed,
+        }
+    }
+}
+
+impl Stager<'_> {
     /// Whether this restore is the last to have claimed the node.
     fn check_claim(&self, history: HistoryId) -> Result<(), Response> {
         let refuse = |why: &str| Err(Response::Failed(why.into()));
-        if self.map().is_some() {
+        if self.context.atlas.map().is_some() {
             return refuse("this node belongs to a cluster, and a restore never writes over one");
         }
         let claims = &self.staging.claims;
@@ -61,14 +79,14 @@ impl Node {
     }
 
     pub(super) fn on_claim(&mut self, history: HistoryId) -> Response {
-        if self.map().is_none() && !self.staging.claims.contains(&history) {
+        if self.context.atlas.map().is_none() && !self.staging.claims.contains(&history) {
             self.staging.claims.push(history);
         }
         self.check_claim(history).err().unwrap_or(Response::Done { map_version: 0 })
     }
 
     pub(super) fn stage(&mut self, staged: StagedPiece) -> Response {
-        let Some(group) = Self::group_of(staged.shard) else {
+        let Some(group) = group_of(staged.shard) else {
             return Response::Failed(format!("no world has a shard {}", staged.shard));
         };
         if let Err(refusal) = self.check_claim(staged.history) {
@@ -77,7 +95,7 @@ impl Node {
         if self.staging.sender.replace(staged.history) != Some(staged.history) {
             self.erase_staged_but_for(staged.history);
         }
-        Response::Backup(match self.cluster.unclaimed.get(&group) {
+        Response::Backup(match self.unclaimed.get(&group) {
             Some(disk) if is_staged_for(staged.history, disk) => {
                 let is_durable = self.context.writes.is_synced(self.staging.marked);
                 if is_durable { BackupResponse::Staged(staged.piece.total) } else { BackupResponse::Storing }
@@ -91,10 +109,10 @@ impl Node {
             (disk.state.is_none() || Origin::of(disk.state.as_deref()).is_some())
                 && !is_staged_for(history, disk)
         };
-        let stored = self.cluster.unclaimed.extract_if(.., is_stale).map(|(group, _)| group);
+        let stored = self.unclaimed.extract_if(.., is_stale).map(|(group, _)| group);
         for group in stored.chain(std::mem::take(&mut self.staging.arriving).into_keys()) {
             self.staging.erased = self.context.writes.next_id();
-            Replica::erase(&mut self.context, group);
+            self.context.erase(group);
         }
     }
 
@@ -114,7 +132,7 @@ impl Node {
             let node = &mut self.context;
             if !node.checkpointing.contains(&group) && node.writes.is_synced(self.staging.erased) {
                 let checkpoint = origin.checkpoint(group, image);
-                Replica::hand_to_driver(node, CheckpointJob::new(group, move || checkpoint));
+                node.store_checkpoint(CheckpointJob::new(group, move || checkpoint));
                 *arriving = Arriving::Storing;
             }
         }
@@ -129,32 +147,30 @@ impl Node {
         self.staging.marked = self.context.writes.next_id();
         self.context.writes.push(DiskOp::State(group, mark.clone()));
         let disk = RecoveredGroup { state: Some(mark), checkpoint, ..RecoveredGroup::default() };
-        self.cluster.unclaimed.insert(group, disk);
+        self.unclaimed.insert(group, disk);
         true
     }
 
-    pub(super) fn found_restored(&mut self, map: Map) -> Response {
+    /// Whether the restored cluster may be founded with this map.
+    pub(super) fn check_founding(&self, map: &Map) -> Result<(), Response> {
         let (history, me) = (map.world.history, self.context.me());
-        if self.map().is_none() {
-            if let Err(refusal) = self.check_claim(history) {
-                return refusal;
-            }
-            let is_staged =
-                |group| self.cluster.unclaimed.get(&group).is_some_and(|it| is_staged_for(history, it));
+        if self.context.atlas.map().is_none() {
+            self.check_claim(history)?;
+            let is_staged = |group| self.unclaimed.get(&group).is_some_and(|it| is_staged_for(history, it));
             let mine = map.groups().filter(|(_, placement)| placement.nodes().any(|node| node == me));
             let mut shards =
                 mine.map(|(group, _)| GroupId::from(group)).filter(|group| group.shard().is_some());
             if let Some(group) = shards.find(|group| !is_staged(*group)) {
-                return Response::Failed(format!("node {me} lacks the restored state of {group}"));
+                return Err(Response::Failed(format!("node {me} lacks the restored state of {group}")));
             }
         }
-        self.on_found(map)
+        Ok(())
     }
 
     /// The node has joined a cluster, so the states that have not been stored in full never will be.
     pub(super) fn end_staging(&mut self) {
-        for group in std::mem::take(&mut self.staging).arriving.into_keys() {
-            Replica::erase(&mut self.context, group);
+        for group in std::mem::take(self.staging).arriving.into_keys() {
+            self.context.erase(group);
         }
     }
 }

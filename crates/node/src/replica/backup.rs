@@ -9,7 +9,7 @@ use crate::machine::Machine;
 use bytes::Bytes;
 use rand::Rng;
 use std::time::Duration;
-use zonedb_consensus::Durable;
+use zonedb_consensus::{Durable, Log};
 use zonedb_format::backup::{LogPage, Piece, ReplicaSurvey, SnapshotPage, Tip};
 use zonedb_format::members::Members;
 use zonedb_format::record::{BatchRef, Payload};
@@ -38,6 +38,19 @@ struct Ready {
 }
 
 impl BackupSnapshot {
+    /// Holds on to a checkpoint that has just been stored, if the agent is waiting for one.
+    pub fn keep(&mut self, node: &mut NodeContext, log: &Log, index: u64, checkpoint: &Bytes) {
+        if std::mem::take(&mut self.is_wanted)
+            && let Some(Base { position, stamp, .. }) = log.base_at(index)
+        {
+            let mut image = &checkpoint[..];
+            codec::take::<Cover>(&mut image).expect("this replica has just encoded it");
+            let (id, tip, image) =
+                (node.random.random(), Tip::new(position, stamp), checkpoint.slice_ref(image));
+            self.ready = Some(Ready { id, tip, image, expires: node.now + KEPT_UNREAD_FOR });
+        }
+    }
+
     pub fn expire(&mut self, now: Moment) {
         self.ready.take_if(|ready| now > ready.expires);
     }
@@ -125,24 +138,11 @@ impl Replica {
         if !can_store || !is_far_enough || self.snapshots.is_fetching() {
             return SnapshotPage::Unavailable;
         }
-        if self.position() >= at_least {
+        if self.machine.position() >= at_least {
             self.backup.is_wanted = true;
             self.begin_checkpoint(node);
         }
         SnapshotPage::Pending
-    }
-
-    /// Holds on to a checkpoint that has just been stored, if the agent is waiting for one.
-    pub(super) fn keep_for_backup(&mut self, node: &mut NodeContext, index: u64, checkpoint: &Bytes) {
-        if std::mem::take(&mut self.backup.is_wanted)
-            && let Some(Base { position, stamp, .. }) = self.log().base_at(index)
-        {
-            let mut image = &checkpoint[..];
-            codec::take::<Cover>(&mut image).expect("this replica has just encoded it");
-            let (id, tip, image) =
-                (node.random.random(), Tip::new(position, stamp), checkpoint.slice_ref(image));
-            self.backup.ready = Some(Ready { id, tip, image, expires: node.now + KEPT_UNREAD_FOR });
-        }
     }
 
     /// A founder of a restored shard. Its log has been trimmed through entry 1, and `staged` is already durable.
@@ -160,7 +160,7 @@ impl Replica {
             .ok_or(Malformed)?;
         let state = Some(Durable::first_state(me.replica, origin.base, origin.members.clone()));
         let mut replica = Self::recover(node, group, RecoveredGroup { state, ..staged })?;
-        if replica.position() != origin.base.position {
+        if replica.machine.position() != origin.base.position {
             return Err(Malformed);
         }
         replica.drive(node, |consensus, host| consensus.save(host));

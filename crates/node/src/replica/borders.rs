@@ -5,7 +5,9 @@
 //! which is also how two writers find each other. That brings no snapshot from a writer that is sending it updates already:
 //! those may only be late, and on a slow link each snapshot would cause the silence that asks for the next.
 
-use super::{Replica, on_grid};
+use super::admission::is_stalled;
+use super::on_grid;
+use super::writer::Writing;
 use crate::context::NodeContext;
 use std::time::Duration;
 use zonedb_format::replication::Item;
@@ -38,10 +40,10 @@ struct Link {
     snapshot_at: Moment,
 }
 
-impl Replica {
+impl Writing<'_> {
     /// Sends heartbeats, and looks for silent neighbours. Returns when to do so again.
     pub(super) fn tend_borders(&mut self, node: &mut NodeContext) -> Option<Moment> {
-        let (neighbours, shard) = (&mut self.writer.as_mut()?.neighbours, self.machine.shard());
+        let (neighbours, shard) = (&mut self.writer.neighbours, &mut *self.shard);
         if !shard.sees_over_borders() {
             return None;
         }
@@ -66,7 +68,7 @@ impl Replica {
             }
         }
         // A writer that cannot commit may have been replaced, so it lets its neighbours' copies expire.
-        if !self.is_stalled(node.now) {
+        if !is_stalled(self.consensus, node.now) {
             self.send_border_updates(node, true);
         }
         Some(next)
@@ -74,9 +76,8 @@ impl Replica {
 
     /// Sends the neighbours what has committed since their last updates.
     pub(super) fn send_border_updates(&mut self, node: &mut NodeContext, even_if_empty: bool) {
-        let Some(writer) = &mut self.writer else { return };
-        for update in self.machine.shard().take_border_updates(even_if_empty) {
-            let link = writer.neighbours.links.entry(update.to).or_default();
+        for update in self.shard.take_border_updates(even_if_empty) {
+            let link = self.writer.neighbours.links.entry(update.to).or_default();
             if let Some(bytes) = update.snapshot_bytes() {
                 let transfer = Duration::from_secs_f64(bytes as f64 / SNAPSHOT_BYTES_A_SECOND);
                 link.snapshot_at = node.now + transfer.max(SNAPSHOT_GAP);
@@ -89,11 +90,10 @@ impl Replica {
 
     /// The writer of the zone `from`, which is on the node `sender`, has sent an update.
     pub fn on_border_update(&mut self, node: &mut NodeContext, sender: NodeId, update: BorderUpdate) {
-        let Some(writer) = &mut self.writer else { return };
         let (from, to) = (update.from, update.to);
-        match self.machine.shard().receive_border_update(update) {
+        match self.shard.receive_border_update(update) {
             BorderReception::Taken => {
-                let link = writer.neighbours.links.entry(from).or_default();
+                let link = self.writer.neighbours.links.entry(from).or_default();
                 (link.node, link.updated) = (Some(sender), Some(node.now));
             }
             BorderReception::Gap => {
@@ -111,9 +111,10 @@ impl Replica {
         from: ShardId,
         is_for_silence: bool,
     ) {
-        let is_stalled = self.is_stalled(node.now);
-        let Some(writer) = self.writer.as_mut().filter(|_| !is_stalled) else { return };
-        let (shard, link) = (self.machine.shard(), writer.neighbours.links.entry(from).or_default());
+        if is_stalled(self.consensus, node.now) {
+            return;
+        }
+        let (shard, link) = (&mut *self.shard, self.writer.neighbours.links.entry(from).or_default());
         if link.node.replace(sender) != Some(sender) {
             // A new writer sends nothing until it is asked.
             node.post(sender, Item::BorderWanted { from: shard.id(), to: from, is_for_silence: false });

@@ -3,7 +3,7 @@
 //! Each runs just after its row's envelope, before anything can send the row on. Until then it has done nothing, so it is
 //! like a request that the network has delayed: the shard checks its order and its first answer only when it runs.
 
-use super::Replica;
+use super::writer::Writing;
 use crate::accounts::REQUEST_OVERHEAD;
 use crate::context::NodeContext;
 use std::time::Duration;
@@ -62,12 +62,11 @@ fn decline(node: &mut NodeContext, asker: Peer, request: &Request, why: Decline)
     node.send(asker, Message::Reply(Reply::new(request.ticket, Err(why))));
 }
 
-impl Replica {
+impl Writing<'_> {
     /// Runs the requests that wait for this envelope. Their callers pay, and they share the slice for timers and messages.
     pub(super) fn run_chasers(&mut self, node: &mut NodeContext, envelope: &Envelope) {
-        let Some(writer) = &mut self.writer else { return };
         let due: Vec<_> =
-            writer.chasers.0.extract_if(.., |(.., request)| awaits(request, envelope)).collect();
+            self.writer.chasers.0.extract_if(.., |(.., request)| awaits(request, envelope)).collect();
         for (_, asker, request) in due {
             let taken = match node.game.as_ref().is_some_and(|game| game.scheduler.is_slice_used()) {
                 true => Err(Decline::Early),
@@ -84,7 +83,7 @@ impl Replica {
 
     /// Declines the requests that have waited in vain. Returns when the next wait ends.
     pub(super) fn expire_chasers(&mut self, node: &mut NodeContext) -> Option<Moment> {
-        let waiting = &mut self.writer.as_mut()?.chasers.0;
+        let waiting = &mut self.writer.chasers.0;
         let count = waiting.partition_point(|(until, ..)| *until <= node.now);
         for (_, asker, request) in waiting.drain(..count) {
             decline(node, asker, &request, Decline::NotArrived);

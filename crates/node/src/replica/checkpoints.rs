@@ -4,7 +4,6 @@
 //! never trimmed beyond a durable one.
 
 use super::{Replica, UPKEEP_EVERY};
-use crate::api::Effect;
 use crate::context::NodeContext;
 use crate::disk::CheckpointJob;
 use crate::retention::Retention;
@@ -12,8 +11,9 @@ use bytes::Bytes;
 use rand::Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
-use zonedb_consensus::Log;
+use zonedb_consensus::{Consensus, Log};
 use zonedb_format::replica::Cover;
+use zonedb_format::request::Decline;
 use zonedb_model::{Moment, rare};
 
 /// The most routine checkpoints that a node has under way. Each holds a frozen copy of a shard.
@@ -79,6 +79,38 @@ impl Checkpoints {
         }
     }
 
+    /// The size of the log as its limits count it. They leave out what is kept only for followers, up to the size of a
+    /// snapshot. A follower that reads faster than the shard writes never needs more than that.
+    pub fn counted_bytes(&self, log: &Log) -> usize {
+        log.bytes() - log.bytes_through(self.expired).min(self.bytes)
+    }
+
+    /// Whether the retained log leaves room for requests. Timers and envelopes are let in regardless.
+    pub fn check_log_size(&self, node: &NodeContext, log: &Log) -> Result<(), Decline> {
+        if self.counted_bytes(log) > node.config.limits.log_bytes { Err(Decline::Overloaded) } else { Ok(()) }
+    }
+
+    /// The last entry that no live follower is waiting for. Those up to `overdue` are kept only for a follower that is
+    /// making progress, since its snapshot would otherwise begin again for ever, and only while there is room for them.
+    fn oldest_awaited(&self, node: &NodeContext, consensus: &Consensus, overdue: u64) -> u64 {
+        if !consensus.is_leader() {
+            return u64::MAX;
+        }
+        let has_room =
+            !node.writes.is_cramped && self.counted_bytes(consensus.log()) < node.config.limits.log_bytes / 2;
+        let followers = consensus
+            .log()
+            .members()
+            .group_members()
+            .filter(|group_member| node.peers.is_up(group_member.node));
+        let awaited = followers.filter_map(|group_member| {
+            let matched = consensus.matched(group_member)?;
+            let is_advancing = consensus.last_advance(group_member).is_some_and(|at| node.now - at < GRACE);
+            Some(if is_advancing && has_room { matched } else { matched.max(overdue) })
+        });
+        awaited.min().unwrap_or(u64::MAX)
+    }
+
     fn note_commit(&mut self, now: Moment, committed: u64, log: &Log, retention: Retention) {
         if committed > self.commits.back().map_or(self.committed_long_ago, |(_, index)| *index) {
             self.commits.push_back((now, committed));
@@ -128,14 +160,7 @@ impl Replica {
         if !node.checkpointing.contains(&self.group) {
             let job = self.checkpoint_job();
             self.checkpoints.storing = Some(self.applied);
-            Self::hand_to_driver(node, job);
-        }
-    }
-
-    pub fn hand_to_driver(node: &mut NodeContext, job: CheckpointJob) {
-        assert!(node.checkpointing.insert(job.group), "a group has one checkpoint under way at a time");
-        if !node.writes.has_failed() {
-            node.effects.push(Effect::Checkpoint(job));
+            node.store_checkpoint(job);
         }
     }
 
@@ -144,7 +169,7 @@ impl Replica {
             Some(index) => {
                 node.metrics.checkpoints += 1;
                 self.checkpoints.stored(index, bytes.len());
-                self.keep_for_backup(node, index, &bytes);
+                self.backup.keep(node, self.consensus.log(), index, &bytes);
                 self.offer_checkpoint(node, index, bytes);
             }
             None => self.install_snapshot(node, bytes.len()),
@@ -166,9 +191,9 @@ impl Replica {
         }
         let retained = self.checkpoints.first_retained();
         let overdue = retention.with_grace(GRACE).last_expired(self.log(), node.now);
-        self.end_feeds_before(node, retained.min(overdue + 1));
-        let for_followers = self.oldest_awaited(node, overdue);
-        let for_feeds = self.oldest_fed().map_or(u64::MAX, |next| next - 1);
+        self.feeds.end_before(node, retained.min(overdue + 1));
+        let for_followers = self.checkpoints.oldest_awaited(node, &self.consensus, overdue);
+        let for_feeds = self.feeds.oldest_entry().map_or(u64::MAX, |next| next - 1);
         let durable = self.checkpoints.index.min(self.consensus.committed()).min(self.consensus.persisted());
         let through =
             retention.last_expired(self.log(), node.now).min(retained - 1).min(durable).min(for_feeds);
@@ -178,30 +203,5 @@ impl Replica {
             rare!("node: a log was trimmed");
             self.drive(node, |consensus, host| consensus.trim(host, through));
         }
-    }
-
-    /// The size of the log as its limits count it. They leave out what is kept only for followers, up to the size of a
-    /// snapshot. A follower that reads faster than the shard writes never needs more than that.
-    pub(super) fn counted_log_bytes(&self) -> usize {
-        let log = self.log();
-        log.bytes() - log.bytes_through(self.checkpoints.expired).min(self.checkpoints.bytes)
-    }
-
-    /// The last entry that no live follower is waiting for. Those up to `overdue` are kept only for a follower that is
-    /// making progress, since its snapshot would otherwise begin again for ever, and only while there is room for them.
-    fn oldest_awaited(&self, node: &NodeContext, overdue: u64) -> u64 {
-        if !self.consensus.is_leader() {
-            return u64::MAX;
-        }
-        let has_room = !node.writes.is_cramped && self.counted_log_bytes() < node.config.limits.log_bytes / 2;
-        let followers =
-            self.log().members().group_members().filter(|group_member| node.peers.is_up(group_member.node));
-        let awaited = followers.filter_map(|group_member| {
-            let matched = self.consensus.matched(group_member)?;
-            let is_advancing =
-                self.consensus.last_advance(group_member).is_some_and(|at| node.now - at < GRACE);
-            Some(if is_advancing && has_room { matched } else { matched.max(overdue) })
-        });
-        awaited.min().unwrap_or(u64::MAX)
     }
 }

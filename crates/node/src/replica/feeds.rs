@@ -12,6 +12,7 @@ use crate::parcel::{Detail, Digests, Parcel};
 use std::time::Duration;
 use zonedb_consensus::Log;
 use zonedb_format::feed::{EXPIRES_AFTER, Ending, FeedEvent, FeedId, Part, Since, Start};
+use zonedb_format::replica::GroupId;
 use zonedb_format::replication::Health;
 use zonedb_format::{Message, Peer};
 use zonedb_model::planted::Bug;
@@ -31,7 +32,15 @@ const PAUSE_MAX: Duration = Duration::from_millis(15);
 const PART_BYTES: usize = 32 << 10;
 const FEEDS_MAX: usize = 4096;
 
-pub struct Feed {
+/// The feeds that one replica serves.
+pub struct Feeds {
+    group: GroupId,
+    open: Vec<Feed>,
+    /// Those that are level are sent nothing before this.
+    pump_at: Moment,
+}
+
+struct Feed {
     reader: Peer,
     id: FeedId,
     detail: Detail,
@@ -59,6 +68,92 @@ struct Cursor {
     due: Option<Moment>,
 }
 
+impl Feeds {
+    pub(super) fn new(group: GroupId, now: Moment) -> Self {
+        Self { group, open: Vec::new(), pump_at: now }
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    fn job(&self, reader: Peer, id: FeedId) -> Job {
+        Job { group: self.group, reader, track: id.track }
+    }
+
+    pub fn close(&mut self, node: &mut NodeContext, reader: Peer, id: FeedId) {
+        if let Some(index) = self.open.iter().position(|feed| (feed.reader, feed.id) == (reader, id)) {
+            self.open.remove(index);
+            node.backfills.leave(self.job(reader, id));
+        }
+    }
+
+    /// `None` for a feed that it does not know. Otherwise the last position sent, if its feed snapshot is done.
+    pub fn renew(&mut self, now: Moment, reader: Peer, id: FeedId) -> Option<Option<Position>> {
+        let feed = self.open.iter_mut().find(|feed| (feed.reader, feed.id) == (reader, id))?;
+        feed.renewed = now;
+        Some(if let Stage::Batches(cursor) = &feed.stage { Some(cursor.sent) } else { None })
+    }
+
+    pub(super) fn expire(&mut self, node: &NodeContext) {
+        self.open.retain(|feed| node.now - feed.renewed < EXPIRES_AFTER);
+    }
+
+    /// Ends every feed, and sends its reader to `hint`.
+    pub(super) fn end_all(&mut self, node: &mut NodeContext, hint: Option<zonedb_model::NodeId>) {
+        let why = Ending::NotHere(hint);
+        self.open.drain(..).for_each(|feed| end(node, feed.reader, feed.id, why));
+    }
+
+    /// The oldest entry that some feed has yet to send.
+    pub(super) fn oldest_entry(&self) -> Option<u64> {
+        self.open.iter().filter_map(Feed::next_entry).min()
+    }
+
+    /// A reader that renews its feed and does not read it must not hold the log for ever.
+    pub(super) fn end_before(&mut self, node: &mut NodeContext, oldest: u64) {
+        let is_stuck = |feed: &mut Feed| {
+            node.backfills.congested.contains(&feed.reader)
+                && feed.next_entry().is_some_and(|next| next < oldest)
+        };
+        for feed in self.open.extract_if(.., is_stuck).collect::<Vec<_>>() {
+            end(node, feed.reader, feed.id, Ending::Trimmed);
+        }
+    }
+
+    /// Sends to the feeds that are level. Returns when to go on, if anything is left to send.
+    pub(super) fn pump(
+        &mut self,
+        node: &mut NodeContext,
+        log: &Log,
+        applied: u64,
+        game_version: u64,
+    ) -> Option<Moment> {
+        if node.now < self.pump_at {
+            return self.open.first().map(|_| self.pump_at);
+        }
+        let (feeds, effects) = (&mut self.open, node.effects.len());
+        let (upto, mut digests) = (last_to_feed(log, applied), Digests::default());
+        let has_auditors = feeds.iter().filter(|feed| feed.detail.stories).count() > 1;
+        let pump = |feed: &mut Feed| {
+            let held = if has_auditors { feed.hold_if_auditor(node.now, upto) } else { None };
+            held.or_else(|| {
+                feed.send_batches(node, log, (upto, game_version), usize::MAX, &mut digests);
+                feed.due()
+            })
+        };
+        let again = feeds.iter_mut().filter(|feed| feed.owed().is_none()).filter_map(pump).min();
+        if feeds.len() > UNPACED_FEEDS && node.effects.len() > effects {
+            self.pump_at = node.now + (PAUSE_PER_FEED * feeds.len() as u32).min(PAUSE_MAX);
+        }
+        again
+    }
+}
+
 impl Replica {
     pub fn open_feed(
         &mut self,
@@ -69,12 +164,12 @@ impl Replica {
         detail: Detail,
     ) {
         let is_replaced = |feed: &Feed| (feed.reader, feed.id.track) == (reader, id.track);
-        if self.feeds.iter().any(|feed| is_replaced(feed) && feed.id.opening >= id.opening) {
+        if self.feeds.open.iter().any(|feed| is_replaced(feed) && feed.id.opening >= id.opening) {
             return;
         }
-        self.feeds.retain(|feed| !is_replaced(feed));
+        self.feeds.open.retain(|feed| !is_replaced(feed));
         let stage = match start {
-            _ if !self.may_serve(node) || self.feeds.len() >= FEEDS_MAX => {
+            _ if !self.may_serve(node) || self.feeds.open.len() >= FEEDS_MAX => {
                 return end(node, reader, id, Ending::NotHere(self.writer_hint(node)));
             }
             Start::FeedSnapshot(since) => Stage::Queued(since),
@@ -92,7 +187,7 @@ impl Replica {
         let owed = feed.owed().expect("a new feed is not level");
         if !node.backfills.enter(
             node.now,
-            self.job(reader, id),
+            self.feeds.job(reader, id),
             owed,
             node.config.limits.feed_snapshots_waiting,
         ) {
@@ -100,11 +195,7 @@ impl Replica {
             node.metrics.feed_snapshots_refused += 1;
             return end(node, reader, id, Ending::Busy);
         }
-        self.feeds.push(feed);
-    }
-
-    fn job(&self, reader: Peer, id: FeedId) -> Job {
-        Job { group: self.group, reader, track: id.track }
+        self.feeds.open.push(feed);
     }
 
     /// A follower on an unwell node would lag, so it leaves its readers to the writer.
@@ -123,101 +214,42 @@ impl Replica {
         (is_leaving && !self.consensus.is_leader()).then(|| Ending::NotHere(self.writer_hint(node)))
     }
 
-    pub fn close_feed(&mut self, node: &mut NodeContext, reader: Peer, id: FeedId) {
-        if let Some(index) = self.feeds.iter().position(|feed| (feed.reader, feed.id) == (reader, id)) {
-            self.feeds.remove(index);
-            node.backfills.leave(self.job(reader, id));
-        }
-    }
-
-    /// `None` for a feed that it does not know. Otherwise the last position sent, if its feed snapshot is done.
-    pub fn renew_feed(&mut self, now: Moment, reader: Peer, id: FeedId) -> Option<Option<Position>> {
-        let feed = self.feeds.iter_mut().find(|feed| (feed.reader, feed.id) == (reader, id))?;
-        feed.renewed = now;
-        Some(if let Stage::Batches(cursor) = &feed.stage { Some(cursor.sent) } else { None })
-    }
-
-    pub(super) fn expire_feeds(&mut self, node: &NodeContext) {
-        self.feeds.retain(|feed| node.now - feed.renewed < EXPIRES_AFTER);
-    }
-
     pub(super) fn end_feeds(&mut self, node: &mut NodeContext) {
-        self.end_feeds_for(node, self.writer_hint(node));
-    }
-
-    /// Ends every feed, and sends its reader to `hint`.
-    pub(super) fn end_feeds_for(&mut self, node: &mut NodeContext, hint: Option<zonedb_model::NodeId>) {
-        let why = Ending::NotHere(hint);
-        self.feeds.drain(..).for_each(|feed| end(node, feed.reader, feed.id, why));
+        self.feeds.end_all(node, self.writer_hint(node));
     }
 
     pub(super) fn tend_feeds(&mut self, node: &mut NodeContext) {
         let (log, applied) = (self.consensus.log(), self.applied);
-        for feed in self.feeds.extract_if(.., |feed| feed.has_diverged(log, applied)) {
+        for feed in self.feeds.open.extract_if(.., |feed| feed.has_diverged(log, applied)) {
             rare!("node: a reader has transactions that the shard has lost");
             end(node, feed.reader, feed.id, Ending::Diverged);
         }
-        if let Some(seen) = self.feeds.iter().filter_map(|feed| Some(feed.claim()?.0)).max() {
-            self.commit_if_behind(node, seen);
+        if let Some(seen) = self.feeds.open.iter().filter_map(|feed| Some(feed.claim()?.0)).max()
+            && let Some(mut writing) = self.writing()
+        {
+            writing.commit_if_behind(node, seen);
         }
         if !self.may_serve(node) {
             self.end_feeds(node);
         } else if let Some(why) = self.why_stranded(node) {
             let drained =
                 |feed: &mut Feed| matches!(feed.stage, Stage::Batches(Cursor { level: true, due: None, .. }));
-            for feed in self.feeds.extract_if(.., drained) {
+            for feed in self.feeds.open.extract_if(.., drained) {
                 rare!("node: a stranded replica ended a feed");
                 end(node, feed.reader, feed.id, why);
             }
         }
     }
 
-    /// The oldest entry that some feed has yet to send.
-    pub(super) fn oldest_fed(&self) -> Option<u64> {
-        self.feeds.iter().filter_map(Feed::next_entry).min()
-    }
-
-    /// A reader that renews its feed and does not read it must not hold the log for ever.
-    pub(super) fn end_feeds_before(&mut self, node: &mut NodeContext, oldest: u64) {
-        let is_stuck = |feed: &mut Feed| {
-            node.backfills.congested.contains(&feed.reader)
-                && feed.next_entry().is_some_and(|next| next < oldest)
-        };
-        for feed in self.feeds.extract_if(.., is_stuck).collect::<Vec<_>>() {
-            end(node, feed.reader, feed.id, Ending::Trimmed);
-        }
-    }
-
-    /// Sends to the feeds that are level. Returns when to go on, if anything is left to send.
-    pub(super) fn pump_feeds(&mut self, node: &mut NodeContext) -> Option<Moment> {
-        if node.now < self.pump_at {
-            return self.feeds.first().map(|_| self.pump_at);
-        }
-        let mut feeds = std::mem::take(&mut self.feeds);
-        let (log, upto, mut digests) = (self.log(), self.last_to_feed(), Digests::default());
-        let (effects, game_version) = (node.effects.len(), self.game_met());
-        let has_auditors = feeds.iter().filter(|feed| feed.detail.stories).count() > 1;
-        let pump = |feed: &mut Feed| {
-            let held = if has_auditors { feed.hold_if_auditor(node.now, upto) } else { None };
-            held.or_else(|| {
-                feed.send_batches(node, log, (upto, game_version), usize::MAX, &mut digests);
-                feed.due()
-            })
-        };
-        let again = feeds.iter_mut().filter(|feed| feed.owed().is_none()).filter_map(pump).min();
-        drop(digests);
-        if feeds.len() > UNPACED_FEEDS && node.effects.len() > effects {
-            self.pump_at = node.now + (PAUSE_PER_FEED * feeds.len() as u32).min(PAUSE_MAX);
-        }
-        self.feeds = feeds;
-        again
-    }
-
     /// Sends one piece to a feed that is not level, and returns what it is owed after that.
     pub fn backfill(&mut self, node: &mut NodeContext, job: Job) -> Option<Owed> {
-        let (log, upto, game_version) = (self.consensus.log(), self.last_to_feed(), self.game_met());
-        let feed =
-            self.feeds.iter_mut().find(|feed| (feed.reader, feed.id.track) == (job.reader, job.track))?;
+        let log = self.consensus.log();
+        let (upto, game_version) = (last_to_feed(log, self.applied), self.machine.game_version());
+        let feed = self
+            .feeds
+            .open
+            .iter_mut()
+            .find(|feed| (feed.reader, feed.id.track) == (job.reader, job.track))?;
         let work = match &mut feed.stage {
             Stage::Queued(since) => {
                 let retained = self.checkpoints.first_retained();
@@ -246,15 +278,6 @@ impl Replica {
         };
         node.budgets.spend_on_feeds(work);
         feed.owed()
-    }
-
-    /// The latest game that may have written what it feeds.
-    fn game_met(&self) -> u64 {
-        self.shard().map_or(0, |shard| shard.game_version())
-    }
-
-    fn last_to_feed(&self) -> u64 {
-        if Bug::FeedUncommitted.is_planted() { self.log().end().index } else { self.applied }
     }
 }
 
@@ -354,4 +377,8 @@ impl Feed {
 
 fn end(node: &mut NodeContext, reader: Peer, feed: FeedId, why: Ending) {
     node.send(reader, Message::FeedEvent(FeedEvent::Ended { feed, why }));
+}
+
+fn last_to_feed(log: &Log, applied: u64) -> u64 {
+    if Bug::FeedUncommitted.is_planted() { log.end().index } else { applied }
 }

@@ -73,7 +73,7 @@ impl Replica {
             }
             Output::Store(change) => {
                 if std::mem::take(&mut self.has_remains) {
-                    Self::erase(node, group);
+                    node.erase(group);
                 }
                 node.writes.push(DiskOp::of(group, change));
             }

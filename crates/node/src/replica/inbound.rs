@@ -4,7 +4,9 @@
 //! What is kept here is only a copy: the sender holds every envelope until it is acknowledged. Dropping them would be
 //! safe, but each would then wait for the sender to time out. A sender's window bounds how many there are.
 
-use super::Replica;
+use super::admission::awaits_shared_tables;
+use super::outbox_senders::send_ack;
+use super::writer::Writing;
 use crate::context::NodeContext;
 use crate::scheduler::Work;
 use rand::Rng;
@@ -13,7 +15,7 @@ use zonedb_format::request::Decline;
 use zonedb_format::shared::Version;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Moment, Stamp, rare};
-use zonedb_shard::{Envelope, Reception};
+use zonedb_shard::{Envelope, Reception, Shard};
 
 /// The latest game and the latest shared tables that the sender of some envelopes had met.
 #[derive(Clone, Copy)]
@@ -24,9 +26,9 @@ pub struct Versions {
 
 impl Versions {
     /// Whether the envelopes must wait for the node's copy of the shared tables. A zone that runs without it takes them.
-    fn outrun(self, node: &NodeContext, receiver: &Replica) -> bool {
+    fn outrun(self, node: &NodeContext, receiver: &Shard) -> bool {
         self.shared.position > node.shared.version().unwrap_or_default()
-            && !receiver.awaits_shared_tables(node)
+            && !awaits_shared_tables(receiver, node)
             && !Bug::ArriveAheadOfSharedTables.is_planted()
     }
 }
@@ -42,7 +44,7 @@ fn stamp_before(index: usize, previous: Option<Stamp>, envelopes: &[Envelope]) -
     envelopes[..index].last().map(|envelope| envelope.stamp).or(previous)
 }
 
-impl Replica {
+impl Writing<'_> {
     /// `envelopes` are all from one shard, in order. `previous` is the sender's `Shard::stamp_before` the first.
     pub fn on_envelopes(
         &mut self,
@@ -51,15 +53,16 @@ impl Replica {
         previous: Option<Stamp>,
         envelopes: &[Envelope],
     ) -> Result<(), Decline> {
-        self.admit(node)?;
+        self.admit(node, None)?;
         let Some(from) = envelopes.first().map(|envelope| envelope.from) else { return Ok(()) };
-        let Some(deferred) = self.deferred().iter_mut().find(|deferred| deferred.envelopes[0].from == from)
+        let Some(deferred) =
+            self.writer.deferred.iter_mut().find(|deferred| deferred.envelopes[0].from == from)
         else {
             if let Some(taken) = self.take_envelopes(node, versions, previous, envelopes) {
                 rare!("node: envelopes were deferred");
                 let previous = stamp_before(taken, previous, envelopes);
                 let envelopes = envelopes[taken..].iter().cloned().collect();
-                self.deferred().push(Deferred { versions, previous, envelopes });
+                self.writer.deferred.push(Deferred { versions, previous, envelopes });
             }
             return Ok(());
         };
@@ -72,15 +75,15 @@ impl Replica {
         }
         // If the sender has missed an acknowledgement, its window is still full of what has been taken.
         if envelopes[0].seq < deferred.envelopes[0].seq
-            && let Some(ack) = self.machine.shard().ack(from)
+            && let Some(ack) = self.shard.ack(from)
         {
-            Self::send_ack(node, ack);
+            send_ack(node, ack);
         }
         Ok(())
     }
 
     pub(super) fn has_deferred_envelopes(&self) -> bool {
-        self.writer.as_ref().is_some_and(|writer| !writer.deferred.is_empty())
+        !self.writer.deferred.is_empty()
     }
 
     /// Takes the deferred envelopes that may now run. Returns when to try the rest.
@@ -89,8 +92,8 @@ impl Replica {
             return None;
         }
         // Whatever is in the way, its end will advance this replica.
-        self.admit(node).ok()?;
-        let mut all = std::mem::take(self.deferred());
+        self.admit(node, None).ok()?;
+        let mut all = std::mem::take(&mut self.writer.deferred);
         // The first sender may use up the slice, so each must sometimes be the first.
         let first = node.random.random_range(0..all.len());
         all.rotate_left(first);
@@ -99,14 +102,14 @@ impl Replica {
             *previous = stamp_before(taken.unwrap_or(0), *previous, envelopes.make_contiguous());
             taken.map(|taken| envelopes.drain(..taken)).is_some()
         });
-        *self.deferred() = all;
-        let retry_at = node.game.as_ref()?.scheduler.retry_at(self.machine.shard().id(), node.now);
+        self.writer.deferred = all;
+        let retry_at = node.game.as_ref()?.scheduler.retry_at(self.shard.id(), node.now);
         // A later game, or a later copy of the shared tables, will advance this replica.
-        let met = self.machine.shard().game_version();
+        let met = self.shard.game_version();
         let may_run = |it: &Deferred| {
-            it.versions.game.max(met) <= node.game_version() && !it.versions.outrun(node, self)
+            it.versions.game.max(met) <= node.game_version() && !it.versions.outrun(node, self.shard)
         };
-        self.writer.as_ref()?.deferred.iter().any(may_run).then_some(retry_at)
+        self.writer.deferred.iter().any(may_run).then_some(retry_at)
     }
 
     /// If an envelope has to wait, returns how many came before it.
@@ -120,8 +123,7 @@ impl Replica {
         let mut taken = 0;
         while taken < envelopes.len() {
             // The very next envelope may send a row on, so the requests that wait for that row come before it.
-            let (rest, chasers) =
-                (&envelopes[taken..], &self.writer.as_ref().expect("it was admitted").chasers);
+            let (rest, chasers) = (&envelopes[taken..], &self.writer.chasers);
             let part = rest.split_inclusive(|envelope| chasers.wait_for(envelope)).next().unwrap_or(rest);
             let previous = stamp_before(taken, previous, envelopes);
             if let Some(count) = self.take_in_one_go(node, versions, previous, part) {
@@ -141,12 +143,12 @@ impl Replica {
         previous: Option<Stamp>,
         envelopes: &[Envelope],
     ) -> Option<usize> {
-        if versions.outrun(node, self) {
+        if versions.outrun(node, self.shard) {
             rare!("node: envelopes waited for the shared tables");
             return Some(0);
         }
         self.set_terms(node);
-        let shard = self.machine.shard();
+        let shard = &mut *self.shard;
         shard.set_clock(node.peers.stamp());
         shard.set_senders_shared_version(versions.shared);
         let game = node.game.as_mut().expect("it was admitted");
@@ -169,13 +171,9 @@ impl Replica {
             }
         }
         if let Some(ack) = repeated.and_then(|source| shard.ack(source)) {
-            Self::send_ack(node, ack);
+            send_ack(node, ack);
         }
         self.charge_zone(node, uncommitted);
         waiting
-    }
-
-    fn deferred(&mut self) -> &mut Vec<Deferred> {
-        &mut self.writer.as_mut().expect("it was admitted").deferred
     }
 }

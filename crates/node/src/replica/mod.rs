@@ -1,8 +1,9 @@
-//! One replica of one group. Each sub-protocol has a file of its own, and adds its methods to [`Replica`].
+//! One replica of one group. Each sub-protocol has a file and a type of its own, and [`Replica`] joins them.
 //!
 //! Raft is never ticked. Inputs change the state, and [`Replica::advance`] then does what follows from them:
 //! at every poll in which there was input, often while something is outstanding, and otherwise once a second.
 
+mod admission;
 mod apply;
 mod awaiting;
 mod backup;
@@ -16,16 +17,15 @@ mod outbox_senders;
 mod planning;
 mod progress;
 mod reshape;
-mod shared;
 mod snapshots;
 mod storage;
 mod writer;
 
 pub use inbound::Versions;
-pub use shared::Extraction;
 pub use storage::Stored;
 
 use crate::context::NodeContext;
+use crate::extraction::Extraction;
 use crate::machine::Machine;
 use std::time::Duration;
 use zonedb_consensus::{Consensus, Log};
@@ -58,13 +58,12 @@ pub struct Replica {
     /// One of these two, once it leads and has applied an entry of its own term.
     writer: Option<writer::Writer>,
     planner: Option<Box<Planner>>,
-    feeds: Vec<feeds::Feed>,
+    pub feeds: feeds::Feeds,
     checkpoints: checkpoints::Checkpoints,
     snapshots: snapshots::Snapshots,
     progress: progress::Progress,
     backup: backup::BackupSnapshot,
 
-    pump_at: Moment,
     tend_at: Moment,
     upkeep_at: Moment,
 }
@@ -149,14 +148,14 @@ impl Replica {
         }
         let applying = self.apply(node);
         let writing = self.write(node);
-        let chasing = self.expire_chasers(node);
-        let bordering = self.tend_borders(node);
+        let chasing = self.writing().and_then(|mut writing| writing.expire_chasers(node));
+        let bordering = self.writing().and_then(|mut writing| writing.tend_borders(node));
         let planning = self.plan(node);
         if self.consensus.is_leader() {
             let applied = self.applied;
             self.drive(node, |consensus, host| consensus.on_applied(host, applied));
         }
-        let feeding = self.pump_feeds(node);
+        let feeding = self.feeds.pump(node, self.consensus.log(), self.applied, self.machine.game_version());
         let tending = (!self.is_settled(node)).then_some(self.tend_at);
         [applying, writing, chasing, bordering, planning, feeding, tending]
             .into_iter()
@@ -175,7 +174,9 @@ impl Replica {
         self.drive(node, |consensus, host| consensus.tend(host));
         if self.has_started() {
             self.tend_fetch(node);
-            self.tend_outbox_senders(node);
+            if let Some(mut writing) = self.writing() {
+                writing.tend_outbox_senders(node);
+            }
             self.reshape(node);
         }
         self.tend_feeds(node);
@@ -187,7 +188,7 @@ impl Replica {
             return self.has_stopped(node);
         }
         let quiet = if self.consensus.is_leader() {
-            !self.is_reshaping && self.outbox_senders_are_settled()
+            !self.is_reshaping && self.writer.as_ref().is_none_or(|writer| writer.outbox_senders.is_empty())
         } else {
             self.caught_up && (self.feeds.is_empty() || self.why_stranded(node).is_none())
         };
@@ -196,7 +197,7 @@ impl Replica {
 
     fn upkeep(&mut self, node: &mut NodeContext) {
         self.drive(node, |consensus, host| consensus.watch_members(host));
-        self.expire_feeds(node);
+        self.feeds.expire(node);
         self.snapshots.expire(node.now);
         self.backup.expire(node.now);
         self.sample_progress(node);
@@ -223,11 +224,7 @@ impl Replica {
 
     /// Who to ask instead of this node.
     pub fn writer_hint(&self, node: &NodeContext) -> Option<NodeId> {
-        let transferee = self.consensus.transferee();
-        transferee
-            .or(self.leader())
-            .map(|group_member| group_member.node)
-            .filter(|writer| *writer != node.me())
+        admission::writer_hint(&self.consensus, node)
     }
 
     pub fn role(&self) -> Role {
@@ -246,20 +243,13 @@ impl Replica {
         }
     }
 
-    /// The last position that is committed and applied. For the directory, it is the map's version.
-    fn position(&self) -> Position {
-        match &self.machine {
-            Machine::Shard(shard) => shard.committed(),
-            Machine::Directory(directory) => Position(directory.as_ref().map_or(0, |it| it.map().version)),
-        }
-    }
-
     pub fn report(&self, node: &NodeContext) -> ReplicaReport {
-        let (role, log, position, stall) = (self.role(), self.log(), self.position(), self.stall(node));
+        let (role, log, position, stall) =
+            (self.role(), self.log(), self.machine.position(), self.stall(node));
         let steady = log.proposed_members().is_empty() && log.members().is_steady();
         let voters = log.members().voters.iter().filter(|_| role == Role::Writer && steady);
         let voters = voters.map(|group_member| group_member.replica).collect();
-        let dead_letters = self.dead_letter_count() as u64;
+        let dead_letters = self.machine.dead_letter_count() as u64;
         ReplicaReport {
             group: self.group.into(),
             role,
@@ -268,8 +258,13 @@ impl Replica {
             voters,
             dead_letters,
             stall,
-            tick_troubles: self.tick_troubles(),
+            tick_troubles: self.machine.tick_troubles(),
         }
+    }
+
+    /// The state that it has applied.
+    pub fn machine(&self) -> &Machine {
+        &self.machine
     }
 
     /// Its shard, unless it is a replica of the directory.
@@ -277,21 +272,14 @@ impl Replica {
         if let Machine::Shard(shard) = &self.machine { Some(shard) } else { None }
     }
 
-    pub fn feed_count(&self) -> usize {
-        self.feeds.len()
-    }
-
-    /// Only a writer's, so that a sum over the cluster counts each once.
-    pub fn dead_letter_count(&self) -> usize {
-        match &self.machine {
-            Machine::Shard(shard) if shard.is_writer() => shard.dead_letter_count(),
-            _ => 0,
-        }
-    }
-
     /// Its shard, and the last transaction that its log no longer has.
     pub fn trimmed(&self) -> Option<(zonedb_model::ShardId, Position)> {
         Some((self.shard()?.id(), self.log().base().position))
+    }
+
+    /// For the shared shard's replica. Returns whether there is more to do at once.
+    pub fn extract_shared(&self, node: &mut NodeContext) -> bool {
+        Extraction::advance(node, self.shard(), self.log(), self.applied)
     }
 
     pub fn log_bytes(&self) -> usize {

@@ -6,13 +6,13 @@
 //! in turn and ever less often. So what waits for a stopped shard costs almost nothing, however large it is.
 
 use super::Replica;
+use super::writer::Writing;
 use crate::context::NodeContext;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use zonedb_format::replication::Item;
-use zonedb_format::request::Decline;
 use zonedb_model::{FastMap, Moment, NodeId, Seq, ShardId, rare};
-use zonedb_shard::Ack;
+use zonedb_shard::{Ack, Shard};
 
 const RESEND_AFTER: Duration = Duration::from_millis(250);
 /// A large window is not sent again until it has had time to be acknowledged at this rate. It must cross two
@@ -27,10 +27,15 @@ const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// A shard whose writer has not been found for this long counts as stopped, whether or not the directory can say so.
 const STOPPED_AFTER: Duration = Duration::from_secs(3);
 
-/// One for each destination with envelopes on their way.
-pub type OutboxSenders = FastMap<ShardId, OutboxSender>;
+#[derive(Default)]
+pub struct OutboxSenders {
+    /// One for each destination with envelopes on their way.
+    senders: FastMap<ShardId, OutboxSender>,
+    /// The shards whose writers those have long been asking for.
+    unreached: BTreeSet<ShardId>,
+}
 
-pub struct OutboxSender {
+struct OutboxSender {
     via: NodeId,
     /// The number and size of each envelope on its way.
     window: VecDeque<(Seq, usize)>,
@@ -54,18 +59,26 @@ impl OutboxSender {
     }
 }
 
-impl Replica {
+impl OutboxSenders {
+    pub fn is_empty(&self) -> bool {
+        self.senders.is_empty()
+    }
+
+    /// The destinations that count as stopped.
+    pub fn unreached(&self) -> &BTreeSet<ShardId> {
+        &self.unreached
+    }
+
     /// Sends the envelopes for `to` that have not been sent, as far as the window allows.
-    pub(super) fn dispatch(&mut self, node: &mut NodeContext, to: ShardId) {
-        let (Some(writer), Some(via)) = (&mut self.writer, node.writer_of(to.into())) else { return };
+    pub fn dispatch(&mut self, node: &mut NodeContext, shard: &Shard, to: ShardId) {
+        let Some(via) = node.writer_of(to.into()) else { return };
         let resend_at = node.now + RESEND_AFTER;
         let new =
             || OutboxSender { via, window: VecDeque::new(), window_bytes: 0, resend_at, asking_since: None };
-        let outbox_sender = writer.outbox_senders.entry(to).or_insert_with(new);
+        let outbox_sender = self.senders.entry(to).or_insert_with(new);
         if outbox_sender.asking_since.is_some() {
             return;
         }
-        let shard = self.machine.shard();
         let mut envelopes = Vec::new();
         for envelope in shard.envelopes(to, outbox_sender.window.back().map_or(Seq(0), |(seq, _)| *seq)) {
             if outbox_sender.window_bytes >= node.config.limits.outbox_sender_bytes {
@@ -89,14 +102,13 @@ impl Replica {
                 },
             );
         } else if outbox_sender.window.is_empty() {
-            writer.outbox_senders.remove(&to);
+            self.senders.remove(&to);
         }
     }
 
-    pub(super) fn tend_outbox_senders(&mut self, node: &mut NodeContext) {
-        let Some(writer) = &mut self.writer else { return };
-        let from = self.machine.shard().id();
-        for (&to, outbox_sender) in writer.outbox_senders.iter_mut() {
+    /// Asks for the writer of each destination that has not answered in time.
+    fn tend(&mut self, node: &mut NodeContext, from: ShardId) {
+        for (&to, outbox_sender) in self.senders.iter_mut() {
             let (is_due, is_silent) =
                 (node.now >= outbox_sender.resend_at, node.peers.is_silent(outbox_sender.via));
             if is_due || is_silent {
@@ -116,83 +128,90 @@ impl Replica {
             };
             node.post(via, Item::WriterWanted { from, to });
         }
+    }
+
+    /// Returns when to tend the senders next, unless the redirect is out of date.
+    fn on_redirect(
+        &mut self,
+        node: &mut NodeContext,
+        from: NodeId,
+        to: ShardId,
+        named: Option<NodeId>,
+    ) -> Option<Moment> {
+        let outbox_sender = self.senders.get_mut(&to).filter(|outbox_sender| outbox_sender.via == from)?;
+        let election_wait = outbox_sender.time_asking(node.now).clamp(ELECTION_WAIT_MIN, ELECTION_WAIT_MAX);
+        let wait =
+            if named.is_some() { Duration::ZERO } else { election_wait }.max(outbox_sender.pause(node.now));
+        outbox_sender.resend_at = outbox_sender.resend_at.min(node.now + wait);
+        node.writers.extend(named.map(|writer| (to.into(), writer)));
+        Some(node.now + election_wait)
+    }
+}
+
+impl Writing<'_> {
+    pub(super) fn tend_outbox_senders(&mut self, node: &mut NodeContext) {
+        self.writer.outbox_senders.tend(node, self.shard.id());
         self.review_unreached(node);
     }
 
     /// Tells its shard if the destinations that count as stopped have changed.
     fn review_unreached(&mut self, node: &NodeContext) {
-        let Some(writer) = &mut self.writer else { return };
-        let stopped =
-            writer.outbox_senders.iter().filter(|(_, it)| it.time_asking(node.now) >= STOPPED_AFTER);
+        let outbox = &mut self.writer.outbox_senders;
+        let stopped = outbox.senders.iter().filter(|(_, it)| it.time_asking(node.now) >= STOPPED_AFTER);
         let unreached: BTreeSet<_> = stopped.map(|(to, _)| *to).collect();
-        if writer.unreached != unreached {
-            writer.unreached = unreached;
+        if outbox.unreached != unreached {
+            outbox.unreached = unreached;
             self.learn_stopped(node);
         }
     }
 
-    /// The destinations that count as stopped.
-    pub fn unreached(&self) -> impl Iterator<Item = ShardId> {
-        self.writer.iter().flat_map(|writer| &writer.unreached).copied()
-    }
-
-    /// Whether it writes, and would take envelopes as soon as it has room.
-    pub fn check_open(&self, node: &NodeContext) -> Result<(), Decline> {
-        self.admit(node).or_else(|decline| if decline == Decline::Overloaded { Ok(()) } else { Err(decline) })
-    }
-
     /// The node `sender` has shown that it writes `to`.
     pub fn on_writer_found(&mut self, node: &mut NodeContext, sender: NodeId, to: ShardId) {
-        let outbox_sender = self.writer.as_mut().and_then(|writer| writer.outbox_senders.get_mut(&to));
-        if let Some(outbox_sender) =
-            outbox_sender.filter(|outbox_sender| outbox_sender.asking_since.is_some())
-        {
+        let outbox = &mut self.writer.outbox_senders;
+        if let Some(outbox_sender) = outbox.senders.get_mut(&to).filter(|it| it.asking_since.is_some()) {
             rare!("node: envelopes were sent again");
             (outbox_sender.via, outbox_sender.asking_since, outbox_sender.resend_at) =
                 (sender, None, node.now + RESEND_AFTER);
-            self.dispatch(node, to);
+            outbox.dispatch(node, self.shard, to);
             self.review_unreached(node);
-        }
-    }
-
-    pub(super) fn outbox_senders_are_settled(&self) -> bool {
-        self.writer.as_ref().is_none_or(|writer| writer.outbox_senders.is_empty())
-    }
-
-    pub fn on_redirect(&mut self, node: &mut NodeContext, from: NodeId, to: ShardId, named: Option<NodeId>) {
-        let outbox_sender = self.writer.as_mut().and_then(|writer| writer.outbox_senders.get_mut(&to));
-        if let Some(outbox_sender) = outbox_sender.filter(|outbox_sender| outbox_sender.via == from) {
-            let election_wait =
-                outbox_sender.time_asking(node.now).clamp(ELECTION_WAIT_MIN, ELECTION_WAIT_MAX);
-            self.tend_at = self.tend_at.min(node.now + election_wait);
-            let wait = if named.is_some() { Duration::ZERO } else { election_wait }
-                .max(outbox_sender.pause(node.now));
-            outbox_sender.resend_at = outbox_sender.resend_at.min(node.now + wait);
-            node.writers.extend(named.map(|writer| (to.into(), writer)));
         }
     }
 
     pub fn on_ack(&mut self, node: &mut NodeContext, ack: Ack) {
         // A release is a transaction. If there can be none now, the envelopes go again and so does this.
-        if self.admit(node).is_err() {
+        if self.admit(node, None).is_err() {
             return;
         }
-        self.machine.shard().set_clock(node.peers.stamp());
-        self.machine.shard().acknowledge(node.wall, ack);
-        if let Some(outbox_sender) =
-            self.writer.as_mut().and_then(|writer| writer.outbox_senders.get_mut(&ack.from))
-        {
+        self.shard.set_clock(node.peers.stamp());
+        self.shard.acknowledge(node.wall, ack);
+        let outbox = &mut self.writer.outbox_senders;
+        if let Some(outbox_sender) = outbox.senders.get_mut(&ack.from) {
             while let Some((_, bytes)) = outbox_sender.window.pop_front_if(|(seq, _)| *seq <= ack.seq) {
                 outbox_sender.window_bytes -= bytes;
                 outbox_sender.resend_at = node.now + RESEND_AFTER.max(outbox_sender.transfer_time());
             }
-            self.dispatch(node, ack.from);
+            outbox.dispatch(node, self.shard, ack.from);
         }
     }
+}
 
-    pub(super) fn send_ack(node: &mut NodeContext, ack: Ack) {
-        if let Some(writer) = node.writer_of(ack.to.into()) {
-            node.post(writer, Item::Ack(ack));
+impl Replica {
+    /// The destinations that count as stopped.
+    pub fn unreached(&self) -> impl Iterator<Item = ShardId> {
+        self.writer.iter().flat_map(|writer| writer.outbox_senders.unreached()).copied()
+    }
+
+    pub fn on_redirect(&mut self, node: &mut NodeContext, from: NodeId, to: ShardId, named: Option<NodeId>) {
+        if let Some(writer) = &mut self.writer
+            && let Some(at) = writer.outbox_senders.on_redirect(node, from, to, named)
+        {
+            self.tend_at = self.tend_at.min(at);
         }
+    }
+}
+
+pub fn send_ack(node: &mut NodeContext, ack: Ack) {
+    if let Some(writer) = node.writer_of(ack.to.into()) {
+        node.post(writer, Item::Ack(ack));
     }
 }

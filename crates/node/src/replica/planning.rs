@@ -5,8 +5,6 @@ use crate::context::NodeContext;
 use crate::machine::Machine;
 use zonedb_directory::{Directory, Effect, Planner};
 use zonedb_format::Message;
-use zonedb_format::backup::TimelineStart;
-use zonedb_format::command::Command;
 use zonedb_format::operator::{DirectoryOrder, Response};
 use zonedb_format::record::Payload;
 use zonedb_model::{Moment, Stamp, TimelineId};
@@ -27,7 +25,7 @@ impl Replica {
 
     /// A node's map is ahead of a writer's only if the directory has lost commits. New changes would then reuse versions.
     pub(super) fn is_behind_map(&self, node: &NodeContext) -> bool {
-        self.position().0 < node.atlas.version()
+        self.machine.position().0 < node.atlas.version()
     }
 
     /// `None` unless this replica writes the directory, and will go on doing so.
@@ -54,24 +52,14 @@ impl Replica {
         may_propose
     }
 
-    /// The starts of the logical clock that this replica knows to be recorded. A shard has none.
-    pub fn starts(&self) -> &[TimelineStart] {
-        if let Machine::Directory(Some(directory)) = &self.machine { directory.starts() } else { &[] }
-    }
-
-    /// The commands that this replica knows to be recorded. A shard has none.
-    pub fn commands(&self) -> &[Command] {
-        if let Machine::Directory(Some(directory)) = &self.machine { directory.commands() } else { &[] }
-    }
-
     /// The answer to an order that the record of commands settles without the planner.
     pub fn answer_from_commands(&self, order: &DirectoryOrder) -> Option<Response> {
         match order {
             DirectoryOrder::Commands if self.planner.is_some() => {
-                Some(Response::Commands(self.commands().to_vec()))
+                Some(Response::Commands(self.machine.commands().to_vec()))
             }
             DirectoryOrder::Record(command) => {
-                let recorded = self.commands().iter().find(|known| known.id == command.id)?;
+                let recorded = self.machine.commands().iter().find(|known| known.id == command.id)?;
                 Some(Response::Done { map_version: recorded.map_version })
             }
             _ => None,

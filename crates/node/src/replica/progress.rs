@@ -11,10 +11,12 @@
 //! writer that is deposed and elected again does not start them afresh.
 
 use super::Replica;
+use super::admission::awaits_shared_tables;
 use crate::context::NodeContext;
 use crate::machine::Machine;
 use std::time::Duration;
 use zonedb_format::operator::{Stall, StallCause};
+use zonedb_format::replica::GroupId;
 use zonedb_format::request::Decline;
 use zonedb_model::{Moment, Position};
 
@@ -39,9 +41,20 @@ pub struct Progress {
     logged: Option<&'static str>,
 }
 
+impl Progress {
+    fn log_stall(&mut self, group: GroupId, stall: Option<Stall>) {
+        let cause = stall.as_ref().map(|stall| stall.cause.name());
+        match (std::mem::replace(&mut self.logged, cause) != cause, stall) {
+            (true, Some(stall)) => tracing::error!("{group} {stall}"),
+            (true, None) => tracing::warn!("{group} is no longer stalled on this node"),
+            (false, _) => {}
+        }
+    }
+}
+
 impl Replica {
     pub(super) fn sample_progress(&mut self, node: &NodeContext) {
-        let (position, obstacle, now) = (self.position(), self.obstacle(node), node.now);
+        let (position, obstacle, now) = (self.machine.position(), self.obstacle(node), node.now);
         let progress = &mut self.progress;
         if progress.term.0 != self.consensus.term() {
             progress.term = (self.consensus.term(), now);
@@ -58,17 +71,7 @@ impl Replica {
         let (was_asked, has_answered) = (progress.was_asked, progress.has_answered);
         progress.unanswered_since = follow(progress.unanswered_since, was_asked, has_answered);
         (progress.was_asked, progress.has_answered) = (false, false);
-        self.log_stall(node);
-    }
-
-    fn log_stall(&mut self, node: &NodeContext) {
-        let stall = self.stall(node);
-        let cause = stall.as_ref().map(|stall| stall.cause.name());
-        match (std::mem::replace(&mut self.progress.logged, cause) != cause, stall) {
-            (true, Some(stall)) => tracing::error!("{} {stall}", self.group),
-            (true, None) => tracing::warn!("{} is no longer stalled on this node", self.group),
-            (false, _) => {}
-        }
+        self.progress.log_stall(self.group, self.stall(node));
     }
 
     /// Counts a request that was declined, for whatever reason.
@@ -81,7 +84,7 @@ impl Replica {
         let Progress { waiting_since, unanswered_since, has_answered, position, .. } = self.progress;
         let long =
             |since: Option<Moment>| since.map(|it| node.now - it).filter(|span| *span >= STALLED_AFTER);
-        let waiting = long(waiting_since).filter(|_| position == self.position());
+        let waiting = long(waiting_since).filter(|_| position == self.machine.position());
         let unanswered = long(unanswered_since).filter(|_| self.consensus.is_leader() && !has_answered);
         if let Some(sign) = self.shard().and_then(|shard| shard.lost_history()) {
             let span = waiting.max(unanswered).unwrap_or_default();
@@ -127,13 +130,13 @@ impl Replica {
         if node.game.as_ref().is_none_or(|game| game.version < shard.game_version()) {
             return Some(StallCause::NoGame);
         }
-        if self.awaits_shared_tables(node) {
+        if awaits_shared_tables(shard, node) {
             return Some(StallCause::NoSharedTables);
         }
         if !node.is_time_confirmed() {
             return Some(StallCause::UnknownTime);
         }
-        match self.admit(node).and(self.check_log_size(node)) {
+        match self.admit(node).and(self.checkpoints.check_log_size(node, self.log())) {
             Err(Decline::Overloaded) => Some(StallCause::Overloaded),
             Err(_) => Some(StallCause::ChangingWriter),
             Ok(()) => shard

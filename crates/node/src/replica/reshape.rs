@@ -4,11 +4,12 @@
 use super::Replica;
 use crate::context::NodeContext;
 use std::time::Duration;
+use zonedb_consensus::Consensus;
 use zonedb_consensus::members::Beliefs;
 use zonedb_format::members::{GroupMember, Members};
 use zonedb_format::record::Payload;
 use zonedb_format::replication::Health;
-use zonedb_model::rare;
+use zonedb_model::{ReplicaId, rare};
 
 /// A follower is level enough to be promoted, or to take over, if it lacks no more committed entries than this,
 const LAG_MAX: u64 = 64;
@@ -17,7 +18,51 @@ const DELAY_MAX: Duration = Duration::from_millis(500);
 /// A node is given its writers back once it has been well for this long.
 const WELL_FOR: Duration = Duration::from_secs(1);
 
+/// What a leader knows of how well the other members keep up.
+struct Followers<'a> {
+    leader: ReplicaId,
+    consensus: &'a Consensus,
+}
+
+impl Followers<'_> {
+    fn is_fit(&self, node: &NodeContext, group_member: GroupMember) -> bool {
+        let is_level = |lag: u64| {
+            let matched = self.consensus.log().end().index - lag;
+            matched + LAG_MAX >= self.consensus.committed()
+                || self.consensus.log().slot(matched + 1).is_some_and(|slot| node.now - slot.at <= DELAY_MAX)
+        };
+        group_member.replica != self.leader
+            && node.peers.is_up(group_member.node)
+            && self.consensus.lag_of(group_member).is_some_and(is_level)
+    }
+
+    /// Whether entries are flowing to it, however far behind it is.
+    fn is_following(&self, node: &NodeContext, group_member: GroupMember) -> bool {
+        group_member.replica == self.leader
+            || node.peers.is_up(group_member.node) && self.consensus.lag_of(group_member).is_some()
+    }
+
+    fn next_members(&self, node: &NodeContext, wanted: &[GroupMember]) -> Option<Members> {
+        let members = self.consensus.log().members();
+        let has_members =
+            |group_member: GroupMember| self.consensus.matched(group_member) >= Some(members.index);
+        let machine = |group_member: GroupMember| {
+            node.map().nodes.get(&group_member.node).map(|member| &member.machine)
+        };
+        let beliefs = Beliefs {
+            is_following: &|group_member| self.is_following(node, group_member),
+            is_ready: &|group_member| self.is_fit(node, group_member) && has_members(group_member),
+            share_a_machine: &|one, other| machine(one) == machine(other),
+        };
+        zonedb_consensus::members::next(members, wanted, &beliefs)
+    }
+}
+
 impl Replica {
+    fn followers(&self) -> Followers<'_> {
+        Followers { leader: self.id, consensus: &self.consensus }
+    }
+
     pub(super) fn reshape(&mut self, node: &mut NodeContext) {
         if self.writer.is_none() && self.planner.is_none() || self.is_handing_over() {
             return;
@@ -28,23 +73,6 @@ impl Replica {
         } else {
             self.change_members(node) || self.restore_writer(node)
         };
-    }
-
-    fn is_fit(&self, node: &NodeContext, group_member: GroupMember) -> bool {
-        let is_level = |lag: u64| {
-            let matched = self.log().end().index - lag;
-            matched + LAG_MAX >= self.consensus.committed()
-                || self.log().slot(matched + 1).is_some_and(|slot| node.now - slot.at <= DELAY_MAX)
-        };
-        group_member.replica != self.id
-            && node.peers.is_up(group_member.node)
-            && self.consensus.lag_of(group_member).is_some_and(is_level)
-    }
-
-    /// Whether entries are flowing to it, however far behind it is.
-    fn is_following(&self, node: &NodeContext, group_member: GroupMember) -> bool {
-        group_member.replica == self.id
-            || node.peers.is_up(group_member.node) && self.consensus.lag_of(group_member).is_some()
     }
 
     /// Hands over to the best voter there is. Returns whether there is one, now or soon. A writer that leaves only
@@ -68,8 +96,11 @@ impl Replica {
                 spread,
             )
         };
-        let transferee =
-            voters.iter().copied().filter(|group_member| self.is_fit(node, *group_member)).min_by_key(merit);
+        let transferee = voters
+            .iter()
+            .copied()
+            .filter(|group_member| self.followers().is_fit(node, *group_member))
+            .min_by_key(merit);
         if transferee.is_some_and(|transferee| self.consensus.hand_over(node.now, transferee)) {
             rare!("node: a writer left its node");
         }
@@ -81,9 +112,9 @@ impl Replica {
         let wanted = node.placement(self.group).writer;
         let transferee =
             self.log().members().voters.iter().copied().find(|group_member| group_member.node == wanted);
-        let Some(transferee) = transferee
-            .filter(|transferee| self.is_fit(node, *transferee) && node.peers.well_for(wanted) >= WELL_FOR)
-        else {
+        let Some(transferee) = transferee.filter(|transferee| {
+            self.followers().is_fit(node, *transferee) && node.peers.well_for(wanted) >= WELL_FOR
+        }) else {
             return false;
         };
         if node.budgets.handovers > 0 && self.consensus.hand_over(node.now, transferee) {
@@ -107,13 +138,14 @@ impl Replica {
             return false;
         }
         let (me, wanted) = (GroupMember { replica: self.id, node: node.me() }, wanted.collect::<Vec<_>>());
-        match self.next_members(node, &wanted) {
+        match self.followers().next_members(node, &wanted) {
             // A leader never removes itself: it hands over, and is removed by its transferee.
             Some(next) if !next.is_voter(self.id) => _ = self.flee(node, false),
             // A membership is in force at once, so one without a working majority would stop the group.
             Some(next)
-                if next
-                    .has_majority(|group_member| group_member == me || self.is_fit(node, group_member)) =>
+                if next.has_majority(|group_member| {
+                    group_member == me || self.followers().is_fit(node, group_member)
+                }) =>
             {
                 rare!("node: a group's members changed");
                 let next = Members { index: self.log().end().index + 1, ..next };
@@ -123,20 +155,5 @@ impl Replica {
             _ => {}
         }
         true
-    }
-
-    fn next_members(&self, node: &NodeContext, wanted: &[GroupMember]) -> Option<Members> {
-        let members = self.log().members();
-        let has_members =
-            |group_member: GroupMember| self.consensus.matched(group_member) >= Some(members.index);
-        let machine = |group_member: GroupMember| {
-            node.map().nodes.get(&group_member.node).map(|member| &member.machine)
-        };
-        let beliefs = Beliefs {
-            is_following: &|group_member| self.is_following(node, group_member),
-            is_ready: &|group_member| self.is_fit(node, group_member) && has_members(group_member),
-            share_a_machine: &|one, other| machine(one) == machine(other),
-        };
-        zonedb_consensus::members::next(members, wanted, &beliefs)
     }
 }

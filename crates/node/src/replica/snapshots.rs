@@ -256,7 +256,7 @@ impl Replica {
                     && !node.checkpointing.contains(&self.group) =>
             {
                 self.snapshots.incoming = Some(Incoming::Storing { cover, machine, base: piece.base });
-                Self::hand_to_driver(node, CheckpointJob::new(self.group, move || bytes));
+                node.store_checkpoint(CheckpointJob::new(self.group, move || bytes));
             }
             _ => _ = self.stop_fetching(node),
         }
@@ -271,7 +271,7 @@ impl Replica {
         self.checkpoints.stored(cover.index, bytes);
         if cover.index > self.applied {
             (self.machine, self.applied, self.caught_up) = (machine, cover.index, false);
-            self.end_feeds_for(node, None);
+            self.feeds.end_all(node, None);
         }
         self.drive(node, |consensus, host| consensus.on_snapshot_stored(host, base, cover.members));
     }

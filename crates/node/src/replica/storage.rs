@@ -2,7 +2,6 @@
 
 use super::host::ReplicaHost;
 use super::{Replica, UPKEEP_EVERY};
-use crate::api::Effect;
 use crate::context::NodeContext;
 use crate::disk::{DiskOp, RecoveredGroup};
 use crate::machine::Machine;
@@ -67,12 +66,11 @@ impl Replica {
             is_reshaping: false,
             writer: None,
             planner: None,
-            feeds: Vec::new(),
+            feeds: super::feeds::Feeds::new(group, node.now),
             checkpoints: super::checkpoints::Checkpoints::new(node),
             snapshots: Default::default(),
             progress: Default::default(),
             backup: Default::default(),
-            pump_at: node.now,
             tend_at: node.now,
             upkeep_at: node.now + UPKEEP_EVERY.mul_f32(node.random.random()),
         }
@@ -99,19 +97,10 @@ impl Replica {
         self.consensus.transcribe().map(|change| DiskOp::of(self.group, change))
     }
 
-    /// Erases whatever the disk has of a group.
-    pub fn erase(node: &mut NodeContext, group: GroupId) {
-        node.writes.push(DiskOp::Clear(group));
-        if !node.writes.has_failed() {
-            node.effects.push(Effect::DropCheckpoint(group));
-        }
-        node.fetching.remove(&group);
-    }
-
     pub fn delete(mut self, node: &mut NodeContext) {
         rare!("node: a replica was deleted");
         tracing::info!(group = %self.group, replica = %self.id, "deleted a replica that has left its group");
         self.end_feeds(node);
-        Self::erase(node, self.group);
+        node.erase(self.group);
     }
 }

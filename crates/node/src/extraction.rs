@@ -1,7 +1,7 @@
 //! Makes the versions of the shared tables from the shared shard's committed log, on the node of its writer.
 
-use super::Replica;
 use crate::context::NodeContext;
+use zonedb_consensus::Log;
 use zonedb_format::log::{Batch, Change};
 use zonedb_format::record::Payload;
 use zonedb_format::shared::Version;
@@ -20,18 +20,18 @@ pub struct Extraction {
     unread: Option<(Rows, Option<Version>)>,
 }
 
-impl Replica {
-    /// For the shared shard's replica. Returns whether there is more to do at once.
-    pub fn extract_shared(&self, node: &mut NodeContext) -> bool {
+impl Extraction {
+    /// Follows the shared shard's log as far as the entry `applied`. Returns whether there is more to do at once.
+    pub fn advance(node: &mut NodeContext, shard: Option<&Shard>, log: &Log, applied: u64) -> bool {
         let kept = node.shared.extraction.take();
         let is_readable = |shard: &&Shard| shard.is_writer() && shard.game_version() <= node.game_version();
-        let Some(shard) = self.shard().filter(is_readable) else { return false };
-        let kept = kept.filter(|kept| kept.position >= self.log().base().position);
-        let mut extraction = kept.unwrap_or_else(|| self.begin_extraction(node));
+        let Some(shard) = shard.filter(is_readable) else { return false };
+        let kept = kept.filter(|kept| kept.position >= log.base().position);
+        let mut extraction = kept.unwrap_or_else(|| Self::begin(node, shard, log));
         let mut latest = extraction.read_rows();
         if extraction.unread.is_none() {
-            let (first, mut rows) = (self.log().first_not(|slot| slot.position <= extraction.position), 0);
-            for slot in (first..=self.applied).filter_map(|index| self.log().slot(index)) {
+            let (first, mut rows) = (log.first_not(|slot| slot.position <= extraction.position), 0);
+            for slot in (first..=applied).filter_map(|index| log.slot(index)) {
                 if let Payload::Batch(batch) = slot.payload() {
                     rows += extraction.take(shard.id(), &batch.share(&slot.record), &mut latest);
                 }
@@ -49,14 +49,14 @@ impl Replica {
     }
 
     /// Goes on from the node's copy if it can, and otherwise from the shard's rows.
-    fn begin_extraction(&self, node: &NodeContext) -> Extraction {
+    fn begin(node: &NodeContext, shard: &Shard, log: &Log) -> Self {
         let from_copy =
             |copy: &SharedTables, position| Extraction { draft: copy.clone(), position, unread: None };
         let copy = node.shared.copy.as_ref();
-        if let Some(copy) = copy.filter(|copy| copy.version().position >= self.log().base().position) {
+        if let Some(copy) = copy.filter(|copy| copy.version().position >= log.base().position) {
             return from_copy(copy, copy.version().position);
         }
-        let image = self.shard().expect("it is a shard's writer").image();
+        let image = shard.image();
         let (position, version) = (image.position(), image.shared_version());
         if let Some(copy) = copy.filter(|copy| Some(copy.version()) == version) {
             return from_copy(copy, position);
@@ -65,9 +65,7 @@ impl Replica {
         let draft = node.indexed(SharedTables::empty(version.map_or(position, |version| version.position)));
         Extraction { draft, position, unread: Some((image.into_rows(), version)) }
     }
-}
 
-impl Extraction {
     /// Puts some more of `unread` into the draft. Returns their version once it has them all.
     fn read_rows(&mut self) -> Option<SharedTables> {
         let (rows, version) = self.unread.as_mut()?;
