@@ -168,3 +168,14 @@ pub enum Operand {
         column: ColumnId,
     },
 }
+
+#[test]
+fn a_type_scope_or_operand_that_nests_without_end_is_malformed() {
+    use crate::codec::{Malformed, decode, encode};
+    let endless = |step: &[u8]| step.repeat(1_000_000);
+    let list = encode(&Type::List(Type::Bool.into()));
+    assert_eq!(decode(&list), Ok(Type::List(Type::Bool.into())));
+    assert_eq!(decode::<Type>(&endless(&list[..1])), Err(Malformed));
+    assert_eq!(decode::<Scope>(&endless(&[4])), Err(Malformed));
+    assert_eq!(decode::<Operand>(&endless(&[3, 0])), Err(Malformed));
+}
