@@ -1,15 +1,14 @@
 //! One file for each group, named by its number. It holds a label and then the checkpoint.
 
 use super::Medium;
-use super::folder::place_aside;
-use super::manifest::damage;
+use super::aside::place_aside;
+use super::inventory::Inventory;
 use super::medium::{if_found, make_folder};
 use bytes::Bytes;
-use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
-use zonedb_format::label::{LABEL_BYTES, Label};
+use zonedb_format::label::LABEL_BYTES;
 use zonedb_format::replica::GroupId;
 use zonedb_node::Recovered;
 
@@ -18,18 +17,6 @@ pub const FOLDER: &str = "checkpoints";
 pub struct Checkpoints {
     folder: PathBuf,
     medium: Medium,
-}
-
-/// The checkpoints that should be on the disk. A running node compares its files with this.
-#[derive(Default)]
-pub struct Inventory(BTreeMap<GroupId, Expected>);
-
-#[derive(Default)]
-struct Expected {
-    /// `None` while the file is being replaced.
-    label: Option<Label>,
-    bytes: u64,
-    is_damaged: bool,
 }
 
 impl Checkpoints {
@@ -47,7 +34,7 @@ impl Checkpoints {
     ) -> io::Result<Self> {
         let folder = make_folder(data.join(FOLDER))?;
         let (mut inventory, mut unusable) = (Inventory::default(), Vec::new());
-        let is_expected = |group| medium.checkpoints().0.contains_key(&group);
+        let is_expected = |group| medium.checkpoints().get(group).is_some();
         for entry in fs::read_dir(&folder)? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == "tmp") {
@@ -90,21 +77,21 @@ impl Checkpoints {
     pub fn replace(&self, group: GroupId, checkpoint: &[u8]) -> io::Result<()> {
         let path = self.path(group);
         let label = self.medium.owner().label(&path, checkpoint);
-        self.medium.checkpoints().0.entry(group).and_modify(|expected| expected.label = None);
+        self.medium.checkpoints().forget_label(group);
         self.medium.replace(&path, &[&label, checkpoint])?;
         self.medium.checkpoints().expect(group, Some(label), checkpoint.len());
         Ok(())
     }
 
     pub fn remove(&self, group: GroupId) -> io::Result<()> {
-        self.medium.checkpoints().0.remove(&group);
+        self.medium.checkpoints().remove(group);
         let path = self.path(group);
         if path.try_exists()? { self.medium.remove(&path) } else { Ok(()) }
     }
 
     /// Whether the group should have a checkpoint, and that is missing, not the last one, or known to be damaged.
     pub fn is_lost(&self, group: GroupId) -> io::Result<bool> {
-        let label = match self.medium.checkpoints().0.get(&group) {
+        let label = match self.medium.checkpoints().get(group) {
             None => return Ok(false),
             Some(expected) if expected.is_damaged => return Ok(true),
             Some(expected) => expected.label,
@@ -130,50 +117,6 @@ impl Checkpoints {
         }
         groups.sort_unstable();
         Ok(groups)
-    }
-}
-
-impl Inventory {
-    /// The label of each checkpoint that is thought to be intact.
-    pub fn labels(&self) -> Vec<(GroupId, Label)> {
-        let intact = self.0.iter().filter(|(_, expected)| !expected.is_damaged);
-        intact.filter_map(|(group, expected)| Some((*group, expected.label?))).collect()
-    }
-
-    /// Records that the file with this label is damaged. Returns false if it has been replaced or removed since.
-    pub fn mark_damaged(&mut self, group: GroupId, label: Label) -> bool {
-        let expected = self.0.get_mut(&group).filter(|expected| expected.label == Some(label));
-        expected.map(|expected| expected.is_damaged = true).is_some()
-    }
-
-    /// The groups whose checkpoints must be written again.
-    pub fn damaged(&self) -> Vec<GroupId> {
-        self.0.iter().filter(|(_, expected)| expected.is_damaged).map(|(group, _)| *group).collect()
-    }
-
-    /// The size of the largest checkpoint.
-    pub fn largest_bytes(&self) -> u64 {
-        self.0.values().map(|expected| expected.bytes).max().unwrap_or_default()
-    }
-
-    fn replace_by(&mut self, found: Self, in_memory: &[GroupId]) -> io::Result<()> {
-        let mut lost = Vec::new();
-        for group in in_memory.iter().filter(|group| !found.0.contains_key(group)) {
-            if let Some(expected) = self.0.get_mut(group) {
-                tracing::error!("the checkpoint of {group} is damaged: it will be written again from memory");
-                expected.is_damaged = true;
-                lost.push(group);
-            }
-        }
-        if !lost.is_empty() {
-            return Err(damage(format!("{} checkpoints are damaged", lost.len())));
-        }
-        *self = found;
-        Ok(())
-    }
-
-    fn expect(&mut self, group: GroupId, label: Option<Label>, bytes: usize) {
-        self.0.insert(group, Expected { label, bytes: bytes as u64, is_damaged: false });
     }
 }
 

@@ -10,6 +10,7 @@
 //! corrupt/       what failed its checks, kept for an operator to look at and delete
 //! ```
 
+use super::aside::{CORRUPT, place_aside};
 use super::medium::{if_found, make_folder, sync_ancestors, sync_folder};
 use super::relabel::relabel;
 use super::sums::file_id;
@@ -20,7 +21,6 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 use zonedb_format::label::Owner;
 use zonedb_format::migrations::folder::{IdentityOfFormat2, UNLABELLED};
 use zonedb_format::versions::{ClusterVersion, FOLDER, Release};
@@ -28,7 +28,6 @@ use zonedb_model::{HistoryId, NodeId};
 
 pub(super) const IDENTITY: &str = "identity.toml";
 pub(super) const LOCK: &str = "lock";
-const CORRUPT: &str = "corrupt";
 
 pub struct Folder {
     path: PathBuf,
@@ -376,18 +375,6 @@ pub(super) fn is_claimed_by(folder: &Path, medium: &Medium) -> io::Result<bool> 
 
 fn holds_lock(folder: &Path, medium: &Medium) -> io::Result<bool> {
     Ok(if_found(fs::metadata(folder.join(LOCK)))?.is_some_and(|found| Some(file_id(&found)) == medium.lock()))
-}
-
-/// A new, empty place for what was found corrupt.
-pub(super) fn place_aside(folder: &Path) -> io::Result<PathBuf> {
-    let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let (corrupt, mut count) = (make_folder(folder.join(CORRUPT))?, 1);
-    let mut place = corrupt.join(seconds.to_string());
-    while place.try_exists()? {
-        count += 1;
-        place = corrupt.join(format!("{seconds}-{count}"));
-    }
-    make_folder(place)
 }
 
 fn cannot_read(folder: &Path) -> String {

@@ -11,10 +11,14 @@
 //! synced, and what cannot be understood is set aside and reported.
 
 mod adopt;
+mod aside;
 mod checkpoints;
+mod damage;
 #[cfg(all(test, target_os = "linux", target_env = "gnu"))]
 mod fault_tests;
 mod folder;
+mod inventory;
+mod layout;
 mod log;
 mod log_files;
 #[cfg(test)]
@@ -43,9 +47,11 @@ pub use repair::{Memory, is_blank};
 pub use salvage::Remains;
 pub use scrub::Scrubber;
 
+use crate::aside::place_aside;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use checkpoints::Checkpoints;
+use damage::as_damage;
 use log::Log;
 use log_files::LogFiles;
 use purger::Purger;
@@ -344,17 +350,6 @@ fn do_chores(
     }
 }
 
-/// Says what is wrong with the log's contents. Returns `None` if it is the disk that does not work.
-fn as_damage(error: &raft_engine::Error) -> Option<String> {
-    use raft_engine::Error::{Codec, Corruption, InvalidArgument, Io};
-    match error {
-        Corruption(why) | InvalidArgument(why) => Some(why.clone()),
-        Codec(error) => Some(error.to_string()),
-        Io(error) if error.kind() == std::io::ErrorKind::InvalidData => Some(error.to_string()),
-        _ => None,
-    }
-}
-
 fn open_or_set_aside(folder: &Path, medium: &Medium) -> Result<(Log, Recovered)> {
     match Log::open(folder, medium) {
         Err(error) if let Some(why) = as_damage(&error) => {
@@ -369,7 +364,7 @@ fn open_or_set_aside(folder: &Path, medium: &Medium) -> Result<(Log, Recovered)>
 /// Nobody can tell what a damaged log held, so the node starts as if with a new disk. The checkpoints
 /// go first: a crash in between finds the damage again.
 fn set_all_aside(folder: &Path, why: &str) -> Result<()> {
-    let aside = folder::place_aside(folder)?;
+    let aside = place_aside(folder)?;
     tracing::error!(
         "the log is corrupt ({why}): setting it aside in {}, to copy from other nodes",
         aside.display()

@@ -3,11 +3,13 @@
 //! raft-engine would cut its newest files at the first batch that it cannot read. So [`super::tail`] decides beforehand
 //! where they end, and raft-engine is allowed to cut nothing.
 
-use super::log_files::LogFiles;
+use super::layout::{FILE_BYTES, HEADER_BYTES};
+use super::log_files::{Engine, LogFiles};
 use super::manifest::{self, Lengths};
 use super::medium::{make_folder, sync_folder};
 use super::purger::Purger;
-use super::{Medium, originals, tail};
+use super::{Medium, originals};
+use crate::layout::Seal;
 use bytes::Bytes;
 use raft_engine::{Command, Config, Error, LogBatch, MessageExt, ReadableSize, Result};
 use serde::{Deserialize, Serialize};
@@ -18,7 +20,6 @@ use std::sync::Arc;
 use std::time::SystemTime;
 use std::{fs, io};
 use zonedb_consensus::StoredEntry as Entry;
-use zonedb_format::label::LABEL_BYTES;
 use zonedb_format::replica::GroupId;
 use zonedb_model::codec;
 use zonedb_node::{DiskOp, Recovered, RecoveredGroup};
@@ -26,10 +27,6 @@ use zonedb_node::{DiskOp, Recovered, RecoveredGroup};
 pub const FOLDER: &str = "log";
 /// The file that an idle node syncs. Nothing reads it.
 pub const PROBE: &str = "pulse";
-/// raft-engine begins a new file once the last is this long.
-pub const FILE_BYTES: u64 = 16 << 20;
-/// A file begins with its label and raft-engine's header, whose last eight bytes are an alignment. Ours is always 0.
-pub const HEADER_BYTES: usize = LABEL_BYTES + 69;
 
 /// raft-engine's group for what belongs to the node as a whole. Ours are numbered from 1.
 const NODE: u64 = 1 << 32;
@@ -44,10 +41,8 @@ const TRIM_POINT: &[u8] = b"floor";
 /// The trim point of a group that has no records. Copies of records that were replaced may lie beyond its last, and only
 /// a later record would hide them.
 const ALL_TRIMMED: u64 = u64::MAX;
-/// See [`tail::Seal`].
+/// See [`Seal`].
 const SEAL: &[u8] = b"seal";
-
-pub type Engine = raft_engine::Engine<LogFiles>;
 
 /// An inode's number and its time of birth, which no copy has. Both are needed, since file systems reuse the numbers.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -92,7 +87,7 @@ pub struct Log {
     batch: LogBatch,
     folder_id: FolderId,
     /// Set once the manifest names it.
-    seal: Option<tail::Seal>,
+    seal: Option<Seal>,
     trim_points: HashMap<GroupId, u64>,
     /// The index after each group's last record.
     ends: HashMap<GroupId, u64>,

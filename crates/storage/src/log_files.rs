@@ -3,11 +3,12 @@
 //! It puts a label before each file, which raft-engine does not see. It keeps the manifest in step with the files that
 //! are made and deleted. And it refuses a write that would take the room which the log needs in order to shrink again.
 
-use super::log::FILE_BYTES;
-use super::manifest::{self, APPENDED, COPIED, Lengths, MANIFEST, Manifest};
+use super::layout::{APPENDED, COPIED, FILE_BYTES, Seal};
+use super::manifest::{self, Lengths, MANIFEST, Manifest};
 use super::medium::{self, if_found, sync_folder};
-use super::tail::{self, Seal};
+use super::tail::{self};
 use super::{Medium, mark};
+use crate::damage::damage;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use std::collections::BTreeMap;
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -19,6 +20,8 @@ use zonedb_format::label::{LABEL_BYTES, Owner};
 
 /// The room on the disk is measured each time that this much has been written to the log.
 pub const MEASURE_EVERY_BYTES: usize = 1 << 20;
+
+pub type Engine = raft_engine::Engine<LogFiles>;
 
 /// Clones share their state.
 #[derive(Clone)]
@@ -62,8 +65,7 @@ impl LogFiles {
             lengths.entry(name).and_modify(|length| *length = marked.max(*length));
         }
         for (name, &synced) in synced.iter().filter(|(_, synced)| **synced > 0) {
-            let length =
-                lengths.get_mut(name).ok_or_else(|| manifest::damage(format!("{name} is missing")))?;
+            let length = lengths.get_mut(name).ok_or_else(|| damage(format!("{name} is missing")))?;
             *length = synced.max(*length);
         }
         manifest::clear_unlisted(folder, medium, &stored.lengths)?;
@@ -153,7 +155,7 @@ impl LogFiles {
 
     fn note_damage(&self, why: String) -> io::Error {
         self.0.medium.note_log_damage(&why);
-        manifest::damage(why)
+        damage(why)
     }
 
     /// The free space on the disk, in bytes.
@@ -286,7 +288,7 @@ impl Handle for File {
     /// Recovery cuts a file where it takes its end to be torn. What was durable cannot be torn.
     fn truncate(&self, length: usize) -> io::Result<()> {
         if (length as u64) < self.durable.load(Relaxed) {
-            return Err(manifest::damage(format!("{} cannot be read past byte {length}", self.name)));
+            return Err(damage(format!("{} cannot be read past byte {length}", self.name)));
         }
         self.inner.truncate(length + LABEL_BYTES)
     }

@@ -2,6 +2,7 @@
 
 use super::tests::{append, edit, log_files, write_and_wait};
 use super::*;
+use crate::layout::HEADER_BYTES;
 use std::fs;
 use std::path::PathBuf;
 use tempfile::TempDir;
@@ -71,8 +72,8 @@ fn a_log_that_lacks_any_part_of_its_older_files_is_set_aside() {
     }
     type Fault = fn(&[PathBuf]);
     let faults: [(&str, Fault); 8] = [
-        ("the middle file cut to its header", |files| cut(&files[1], log::HEADER_BYTES)),
-        ("the first file cut to its header", |files| cut(&files[0], log::HEADER_BYTES)),
+        ("the middle file cut to its header", |files| cut(&files[1], HEADER_BYTES)),
+        ("the first file cut to its header", |files| cut(&files[0], HEADER_BYTES)),
         ("the first file deleted", |files| fs::remove_file(&files[0]).unwrap()),
         ("the middle file deleted", |files| fs::remove_file(&files[1]).unwrap()),
         ("the last file deleted", |files| fs::remove_file(&files[2]).unwrap()),
@@ -97,9 +98,7 @@ fn a_log_of_format_2_is_converted_and_a_hole_that_it_had_is_found() {
     let old = stored(1, 40);
     turn_into_format_2(old.path());
     let (cut, gapped) = (copy_of(&old), copy_of(&old));
-    edit(&log_files(cut.path())[1], |bytes| {
-        bytes.truncate(log::HEADER_BYTES - zonedb_format::label::LABEL_BYTES)
-    });
+    edit(&log_files(cut.path())[1], |bytes| bytes.truncate(HEADER_BYTES - zonedb_format::label::LABEL_BYTES));
     fs::remove_file(&log_files(gapped.path())[1]).unwrap();
     let found = [&old, &old, &cut, &gapped].map(|folder| recover(folder.path(), "here"));
     assert_eq!(found, [(40, true), (40, true), (0, false), (0, false)]);

@@ -8,10 +8,10 @@
 //! deleted at a start. Any other that is not listed has been put there by somebody, and is set aside.
 
 use super::Medium;
-use super::folder::place_aside;
-use super::log::HEADER_BYTES;
+use super::aside::place_aside;
+use super::damage::damage;
+use super::layout::{APPENDED, COPIED, HEADER_BYTES, Seal, number_of};
 use super::medium::{if_found, sync_folder};
-use super::tail::Seal;
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind, Read};
@@ -21,10 +21,6 @@ use zonedb_model::codec;
 
 /// The manifest's name in the log's folder.
 pub const MANIFEST: &str = "manifest";
-/// The extension of the files that new batches are appended to.
-pub const APPENDED: &str = "raftlog";
-/// The extension of the files that a purge copies old records to.
-pub const COPIED: &str = "rewrite";
 
 /// The least length of each file in bytes, by its name. A length does not count the label.
 pub type Lengths = BTreeMap<String, u64>;
@@ -55,11 +51,6 @@ impl Manifest {
             emptied: Lengths::new(),
         })
     }
-}
-
-/// An error which says that the log is damaged, as opposed to one which says that the disk does not work.
-pub fn damage(why: String) -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, why)
 }
 
 /// The manifest of the log in `folder`, with its label.
@@ -142,11 +133,6 @@ pub fn clear_unlisted(folder: &Path, medium: &Medium, lengths: &Lengths) -> io::
 
 fn of_the_same_kind<'a>(lengths: &'a Lengths, name: &'a str) -> impl Iterator<Item = &'a String> {
     lengths.keys().filter(move |listed| listed.ends_with(APPENDED) == name.ends_with(APPENDED))
-}
-
-/// raft-engine numbers each kind of file without gaps.
-pub fn number_of(name: &str) -> Option<u64> {
-    name.split_once('.')?.0.parse().ok()
 }
 
 /// The names of the log files that are in `folder`, in order.

@@ -8,8 +8,8 @@
 //! folder at another address, which may have been made of a running node, and have a later mark than log.
 
 use super::Medium;
+use super::layout::Seal;
 use super::medium::if_found;
-use super::tail::Seal;
 use std::path::Path;
 use std::{fs, io};
 use zonedb_format::label::Owner;

@@ -7,7 +7,7 @@
 //! A file or folder that somebody has deleted is not an error here. The node would have to restart from its disk, and
 //! its memory is then the only good copy.
 
-use super::checkpoints::Inventory;
+use super::inventory::Inventory;
 use super::sums::{FileId, Sum, file_id};
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use std::collections::HashMap;

@@ -4,7 +4,8 @@
 //! writing after it (storage-1). An earlier record with the same index may be one that was replaced, so a batch is mended
 //! only if the result has the checksum that was stored with it.
 
-use super::manifest::{self, COPIED};
+use super::layout::COPIED;
+use super::manifest::{self};
 use super::tail::{self, Batch};
 use raft_engine::internals::list_entries;
 use std::collections::HashMap;

@@ -3,8 +3,8 @@
 //! It copies before it deletes, and a copy that ran out of room would free nothing. So raft-engine's own purge, which may
 //! copy all that is wanted, runs only if that fits beside the reserve. Otherwise the files go one at a time.
 
-use super::log::{Engine, FILE_BYTES};
-use super::log_files::{LogFiles, MEASURE_EVERY_BYTES};
+use super::layout::FILE_BYTES;
+use super::log_files::{Engine, LogFiles, MEASURE_EVERY_BYTES};
 use super::medium::forget_cached;
 use super::{Medium, as_damage};
 use raft_engine::Result;

@@ -5,9 +5,11 @@
 //! after a crash. A file that was damaged or foreign before is left alone too, for the start to find.
 
 use super::checkpoints::Checkpoints;
-use super::manifest::{self, APPENDED, COPIED, Lengths, MANIFEST, Manifest};
+use super::layout::{APPENDED, COPIED};
+use super::manifest::{self, Lengths, MANIFEST, Manifest};
 use super::medium::if_found;
 use super::{Medium, log, rewrite, tail};
+use crate::layout::FILE_BYTES;
 use std::path::Path;
 use std::{fs, io};
 use zonedb_format::label::{LABEL_BYTES, Owner};
@@ -61,7 +63,7 @@ fn relabel_log(folder: &Path, from: Option<Owner>, medium: &Medium) -> io::Resul
 /// only when the last is full. So most losses from before the conversion still show.
 fn infer_lengths(folder: &Path, names: &[String]) -> io::Result<Lengths> {
     let mut lengths = Lengths::new();
-    for (extension, full) in [(APPENDED, log::FILE_BYTES), (COPIED, 0)] {
+    for (extension, full) in [(APPENDED, FILE_BYTES), (COPIED, 0)] {
         let number = |name: &String| name.strip_suffix(extension)?.strip_suffix('.')?.parse::<u64>().ok();
         let numbered: Vec<_> = names.iter().filter_map(|name| Some((number(name)?, name))).collect();
         for pair in numbered.windows(2) {

@@ -3,7 +3,7 @@
 //! The new log is made whole in a folder of its own before the old one is moved aside. So if there is no log in
 //! its place, the new one is whole, and otherwise it may not be.
 
-use super::folder::place_aside;
+use super::aside::place_aside;
 use super::log::{FOLDER, Log};
 use super::manifest::{self, Lengths};
 use super::medium::{make_folder, stored_bytes, sync_folder};

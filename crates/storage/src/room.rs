@@ -4,9 +4,10 @@
 //! after a new manifest has been written, and that takes room. So the file is emptied instead, and an empty file beside it
 //! says that this was meant. Nothing is emptied unless the log has been read without it, and has given just the same.
 
-use super::log::{FILE_BYTES, FOLDER, Log};
+use super::layout::{APPENDED, COPIED, FILE_BYTES};
+use super::log::{FOLDER, Log};
 use super::log_files::LogFiles;
-use super::manifest::{self, APPENDED, COPIED, Lengths};
+use super::manifest::{self, Lengths};
 use super::medium::sync_folder;
 use super::{Medium, tail};
 use anyhow::Result;

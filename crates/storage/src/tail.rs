@@ -17,8 +17,8 @@
 //! ```
 
 use super::Medium;
-use super::log::HEADER_BYTES;
-use super::manifest::{APPENDED, damage, number_of};
+use super::damage::damage;
+use super::layout::{APPENDED, HEADER_BYTES, Seal, number_of};
 use std::path::Path;
 use std::{fs, io};
 use zonedb_format::label::LABEL_BYTES;
@@ -28,10 +28,6 @@ const FRAME_BYTES: usize = 16;
 const CHECKSUM_BYTES: usize = 4;
 /// Bounds the search for a later batch in a file that has no seals.
 const CANDIDATES_MAX: usize = 1000;
-
-/// The last value in each appended batch. It is drawn anew whenever a log is opened, and no player knows it. So a batch that
-/// has it is neither part of the records of a torn one, nor left over from another file in a block that was never written.
-pub type Seal = [u8; 12];
 
 pub fn new_seal() -> Seal {
     [&b"end:"[..], &zonedb_net::random().to_le_bytes()].concat().try_into().expect("the parts fill a seal")

@@ -1,6 +1,7 @@
 //! The real disk held against `Recovered::apply`, which says what each operation means.
 
 use super::*;
+use crate::layout::{APPENDED, COPIED, HEADER_BYTES};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -68,7 +69,7 @@ fn read(folder: &Path) -> Recovered {
 }
 
 pub fn log_files(folder: &Path) -> Vec<PathBuf> {
-    files_of_kind(folder, manifest::APPENDED)
+    files_of_kind(folder, APPENDED)
 }
 
 pub fn files_of_kind(folder: &Path, extension: &str) -> Vec<PathBuf> {
@@ -116,7 +117,7 @@ proptest! {
         let folder = tempfile::tempdir().unwrap();
         let states = carry_out(plan, folder.path(), &mut Recovered::default());
         edit(&log_files(folder.path())[0], |bytes| {
-            bytes.truncate(bytes.len() - cut.index(bytes.len() - log::HEADER_BYTES));
+            bytes.truncate(bytes.len() - cut.index(bytes.len() - HEADER_BYTES));
             bytes.extend(junk);
         });
         let mut model = read(folder.path());
@@ -203,7 +204,7 @@ fn damage_in_an_old_file_sets_the_whole_disk_aside() {
     disk.close();
     let files = log_files(folder.path());
     assert_eq!(files.len(), 2);
-    edit(&files[0], |bytes| bytes[log::HEADER_BYTES..][..16].fill(0));
+    edit(&files[0], |bytes| bytes[HEADER_BYTES..][..16].fill(0));
     assert!(read(folder.path()).groups.is_empty());
     let aside = fs::read_dir(folder.path().join("corrupt")).unwrap().next().unwrap().unwrap().path();
     assert_eq!(log_files(&aside).len(), 2);
@@ -336,7 +337,7 @@ fn a_file_whose_header_was_lost_keeps_what_is_written_to_it_afterwards() {
 fn a_file_of_copies_whose_header_was_lost_keeps_what_is_copied_to_it_afterwards() {
     let (folder, mut model) = (tempfile::tempdir().unwrap(), Recovered::default());
     drop(Log::open(folder.path(), &Medium::default()).unwrap());
-    let [copies] = &files_of_kind(folder.path(), manifest::COPIED)[..] else { panic!("a new log has one") };
+    let [copies] = &files_of_kind(folder.path(), COPIED)[..] else { panic!("a new log has one") };
     fs::File::options()
         .write(true)
         .open(copies)

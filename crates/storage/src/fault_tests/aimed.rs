@@ -4,6 +4,7 @@ use super::power::Platter;
 use super::stand_in::{BUSY, SLOW, StandIn, holds};
 use super::sweeps::recover;
 use super::watch::{Call, Fault, Step};
+use crate::layout::{APPENDED, COPIED};
 use crate::tests::{edit, files_of_kind, log_files};
 use crate::{Disk, Folder, Medium, Scrubber, has_lost_files, manifest, medium, rewrite, tail};
 use nix::errno::Errno;
@@ -65,7 +66,7 @@ fn so_does_one_that_an_earlier_release_has_since_listed_as_synced() {
         let log = node.data().join("log");
         let Some(owner) = manifest::owner(&log).unwrap() else { return };
         let mut listed = manifest::verify(&log, owner).unwrap().unwrap();
-        for (name, length) in listed.lengths.iter_mut().filter(|(name, _)| name.ends_with(manifest::COPIED)) {
+        for (name, length) in listed.lengths.iter_mut().filter(|(name, _)| name.ends_with(COPIED)) {
             *length = tail::end_of_intact_batches(name, &fs::read(log.join(name)).unwrap());
         }
         fs::write(log.join(manifest::MANIFEST), manifest::encode(&log, owner, &listed)).unwrap();
@@ -112,7 +113,7 @@ fn tear_each_copy(check: impl Fn(&Platter, &[Recovered])) {
         Step::Sync(path) if let [first, _, ..] = platter.unsynced_writes(path)[..] => {
             let torn = platter.after_power_cut(|page| page != Some(Platter::page_after(first)));
             check(&torn, &node.states[acknowledged..node.states.len().min(acknowledged + 2)]);
-            tried += usize::from(path.extension().is_some_and(|kind| kind == manifest::COPIED));
+            tried += usize::from(path.extension().is_some_and(|kind| kind == COPIED));
         }
         _ => {}
     });
@@ -212,8 +213,7 @@ fn a_log_is_not_deleted_because_it_cannot_be_read() {
 #[test]
 fn a_log_with_a_sector_that_is_never_read_again_is_replaced_from_memory() {
     let mut node = started();
-    let oldest =
-        files_of_kind(&node.data(), manifest::COPIED)[0].file_name().unwrap().to_string_lossy().into_owned();
+    let oldest = files_of_kind(&node.data(), COPIED)[0].file_name().unwrap().to_string_lossy().into_owned();
     // The new log has no file of that name.
     node.watch.set_faults(&[Fault::always(Call::Read, oldest.leak())]);
     let found = node.reopen(false);
@@ -404,9 +404,7 @@ fn add_small_batches(mut node: StandIn) -> (StandIn, PathBuf, Vec<usize>) {
     }
     let mut starts = Vec::new();
     node.watch.replay(|step, _| match step {
-        Step::Write(path, at, _) if path.extension().is_some_and(|it| it == manifest::APPENDED) => {
-            starts.push(*at)
-        }
+        Step::Write(path, at, _) if path.extension().is_some_and(|it| it == APPENDED) => starts.push(*at),
         _ => {}
     });
     let file = log_files(&node.data()).remove(0);
@@ -555,7 +553,7 @@ fn a_disk_that_has_no_room_for_all_that_is_wanted_is_purged_a_file_at_a_time() {
     node.disk().set_wanted_bytes(24 * 90_000);
     node.checkpoint(BUSY, "rows".into());
     node.stop();
-    assert!(!first.exists() && !files_of_kind(&data, manifest::COPIED).is_empty());
+    assert!(!first.exists() && !files_of_kind(&data, COPIED).is_empty());
     node.start();
 }
 
@@ -606,15 +604,13 @@ fn so_does_one_that_is_full_of_unfinished_copies_and_it_loses_nothing() {
     let (mut acknowledged, mut emptied) = (0, Vec::new());
     node.watch.replay(|step, platter| match step {
         Step::Acknowledged => acknowledged += 1,
-        Step::Sync(path)
-            if acknowledged > 0 && path.extension().is_some_and(|kind| kind == manifest::COPIED) =>
-        {
+        Step::Sync(path) if acknowledged > 0 && path.extension().is_some_and(|kind| kind == COPIED) => {
             let states = &node.states[acknowledged..node.states.len().min(acknowledged + 2)];
             emptied.extend(make_room(&platter.after_power_cut(|_| true), states));
         }
         _ => {}
     });
-    assert!(emptied.iter().any(|path| path.extension().is_some_and(|kind| kind == manifest::COPIED)));
+    assert!(emptied.iter().any(|path| path.extension().is_some_and(|kind| kind == COPIED)));
 }
 
 /// Starts a node on `platter` with no byte free, and returns the files that it has emptied.

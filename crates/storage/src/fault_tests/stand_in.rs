@@ -2,7 +2,7 @@
 
 use super::power::Platter;
 use super::watch::Watch;
-use crate::manifest::{APPENDED, COPIED};
+use crate::layout::{APPENDED, COPIED};
 use crate::tests::{contents, files_of_kind};
 use crate::{Disk, Folder, Medium, Memory, Report};
 use bytes::Bytes;
