@@ -4,8 +4,8 @@
 mod compound;
 
 use crate::copies::{self, Scratch};
-use crate::engine::{Cx, Js, JsResult};
 use crate::failure::Failure;
+use crate::js::{Cx, Js, JsResult};
 use crate::raw::{self, Name, Owned, Raw};
 use compound::Layout;
 use rquickjs::{Exception, qjs};

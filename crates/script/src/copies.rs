@@ -3,7 +3,7 @@
 //! No budget counts such a copy, and an abandoned run does not free it, because `guard` skips destructors. So text is
 //! copied only up to a limit, and copies that must last while the game's code runs are kept in a [`Scratch`].
 
-use crate::engine::{Js, JsResult};
+use crate::js::{Js, JsResult};
 use rquickjs::Coerced;
 use std::cell::{RefCell, RefMut};
 

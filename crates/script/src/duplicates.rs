@@ -1,8 +1,7 @@
 //! Refuses an object that has one name twice, such as a table with two columns of one name. JavaScript keeps only the
 //! last, so nothing that runs the game could notice.
 
-use crate::program::Module;
-use crate::strip::locate;
+use crate::module::{Module, locate};
 use oxc::allocator::Allocator;
 use oxc::ast::AstKind;
 use oxc::ast::ast::PropertyKind;

@@ -9,10 +9,12 @@
 use crate::arena::Arena;
 use crate::budget::{self, Budget, STACK_OVERFLOW, Spent};
 use crate::copies::excerpt;
+use crate::exceptions::{MESSAGE_LIMIT_BYTES, message_of, shortened, stack_of};
 use crate::failure::{Failure, WITHHELD};
 use crate::guard::Exit;
 use crate::heap::{self, Heap};
-use crate::program::{self, Program};
+use crate::js::{Cx, Js, JsObject, JsResult};
+use crate::program::Program;
 use crate::watchdog::Watchdog;
 use crate::{context, guard, stateless};
 use rquickjs::context::{EvalOptions, intrinsic::*};
@@ -22,26 +24,17 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::LazyLock;
 
-pub(crate) type Cx = Ctx<'static>;
-pub(crate) type Js = rquickjs::Value<'static>;
-pub(crate) type JsObject = Object<'static>;
-pub(crate) type JsResult<T = Js> = rquickjs::Result<T>;
-
 /// Modules need `Promise` and `Eval`, though the game is given neither.
 type BuiltIns = (Date, Eval, RegExpCompiler, RegExp, Json, MapSet, TypedArrays, Promise);
 
 const LIBRARY: &str = "zonedb";
 /// A game can reach the library's objects, so the library is held to the same rules as the game.
 static LIBRARY_CODE: LazyLock<String> = LazyLock::new(|| {
-    let module = program::Module { code: crate::LIBRARY.into(), marks: Vec::new() };
+    let module = crate::module::Module { code: crate::LIBRARY.into(), marks: Vec::new() };
     stateless::enforce(LIBRARY, module).expect("the library keeps no state").code
 });
 /// How QuickJS begins to refuse a spread of over 65,534 arguments. That is a limit of the stack too.
 const TOO_MANY_ARGUMENTS: &str = "too many arguments in function call";
-/// A rejection is logged and sent to the caller.
-pub(crate) const MESSAGE_LIMIT_BYTES: usize = 1000;
-/// Enough for the ten frames that QuickJS lists, unless a game has given a function an enormous name.
-const TRACE_LIMIT_BYTES: usize = 4096;
 
 pub(crate) struct Engine {
     pub exports: JsObject,
@@ -256,19 +249,6 @@ fn describe(thrown: Js) -> (String, Option<String>) {
     let text = || excerpt(&thrown, MESSAGE_LIMIT_BYTES).unwrap_or_else(|| "the game threw".into());
     let message = exception.as_ref().and_then(message_of).unwrap_or_else(text);
     (message, exception.as_ref().and_then(stack_of))
-}
-
-pub(crate) fn message_of(error: &Exception<'static>) -> Option<String> {
-    excerpt(&error.get::<_, Option<Js>>("message").ok()??, MESSAGE_LIMIT_BYTES)
-}
-
-pub(crate) fn stack_of(error: &Exception<'static>) -> Option<String> {
-    excerpt(&error.get::<_, Option<Js>>("stack").ok()??, TRACE_LIMIT_BYTES)
-}
-
-pub(crate) fn shortened(mut text: String) -> String {
-    text.truncate(text.floor_char_boundary(MESSAGE_LIMIT_BYTES));
-    text
 }
 
 struct Files(Rc<Program>);

@@ -2,8 +2,8 @@
 
 use crate::arena::Arena;
 use crate::budget::Budget;
-use crate::engine::{Cx, Js};
 use crate::guard;
+use crate::js::{Cx, Js};
 use rquickjs::allocator::Allocator;
 use rquickjs::qjs;
 use std::cell::Cell;

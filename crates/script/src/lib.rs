@@ -17,12 +17,15 @@ mod declare;
 mod duplicates;
 mod engine;
 mod evolution;
+mod exceptions;
 mod failure;
 mod glances;
 mod guard;
 mod heap;
+mod js;
 mod loading;
 mod migrate;
+mod module;
 mod probe;
 mod program;
 mod queries;
@@ -93,7 +96,7 @@ pub fn compile_dropping(
     probe::check_queries(sources)?;
     let mut declared = declare::read(&description, &previous.schema, lineage.signatures, Purpose::Publish)?;
     if lineage.has_rounded_floats {
-        rounding::keep_column_defaults(&mut declared, &previous.schema);
+        rounding::keep_column_defaults(&mut declared.schema, &mut declared.exact_defaults, &previous.schema);
     }
     evolution::record(&mut declared, &previous.schema, drops)?;
     evolution::check_spent_migrations(&declared, &previous.schema, || {
@@ -214,7 +217,9 @@ fn start_with(game: &Game, prelude: Option<&str>, steps: i64) -> Result<(Engine,
     let mut declared = declare::read(&engine.description, &game.schema, signatures, Purpose::Load)?;
     match has_rounded_floats {
         None => rounding::keep_constants(&mut declared.schema, &game.schema),
-        Some(true) => rounding::keep_column_defaults(&mut declared, &game.schema),
+        Some(true) => {
+            rounding::keep_column_defaults(&mut declared.schema, &mut declared.exact_defaults, &game.schema)
+        }
         Some(false) => {}
     }
     evolution::recall(&mut declared.schema, &game.schema);

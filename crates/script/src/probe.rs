@@ -7,7 +7,8 @@
 
 use crate::budget::LOAD_STEPS;
 use crate::engine::Engine;
-use crate::program::{Module, Program};
+use crate::module::Module;
+use crate::program::Program;
 use crate::sources::Sources;
 use crate::strip;
 use oxc::allocator::Allocator;

@@ -1,5 +1,6 @@
 //! A game's JavaScript, as it is stored in the directory, with the way back to its TypeScript's lines.
 
+use crate::module::Module;
 use crate::signatures::Signatures;
 use crate::sources::{self, Links, Sources};
 use crate::{callees, duplicates, stateless, strip};
@@ -23,20 +24,6 @@ pub(crate) struct Program {
     /// It is loaded only to read what it declares, and release 0.1 let it make functions from text meanwhile.
     #[serde(skip)]
     pub may_make_functions: bool,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Module {
-    pub code: String,
-    /// In order.
-    pub marks: Vec<Mark>,
-}
-
-/// From this line and column of the JavaScript on, the code came from `source_line`. All count from 1.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Mark {
-    pub at: (u32, u32),
-    pub source_line: u32,
 }
 
 /// What a game inherits from those that were published before it. It is stored after the [`Program`].
@@ -141,28 +128,5 @@ impl Bundle {
     /// The frames of a QuickJS stack trace that are in these modules, innermost first, each as `file.ts:line`.
     pub fn trace(&self, stack: &str) -> Vec<String> {
         stack.lines().filter_map(|frame| self.0.blame(frame)).collect()
-    }
-}
-
-impl Module {
-    pub fn source_line(&self, at: (u32, u32)) -> u32 {
-        // A place in a line's indentation belongs to the statement that follows it.
-        let next = self.marks.partition_point(|mark| mark.at <= at);
-        let indented = |mark: &&Mark| {
-            let line = self.code.lines().nth((at.0 as usize).saturating_sub(1)).unwrap_or_default();
-            mark.at.0 == at.0 && line.chars().take(mark.at.1 as usize - 1).all(char::is_whitespace)
-        };
-        let mark = self.marks.get(next).filter(indented).or(self.marks.get(next.saturating_sub(1)));
-        mark.map_or(1, |mark| mark.source_line)
-    }
-
-    /// Inserts text that has no line breaks.
-    pub fn insert(&mut self, offset: u32, text: &str) {
-        let at = strip::locate(&self.code, offset);
-        let first = self.marks.partition_point(|mark| mark.at <= at);
-        for mark in self.marks[first..].iter_mut().take_while(|mark| mark.at.0 == at.0) {
-            mark.at.1 += text.len() as u32;
-        }
-        self.code.insert_str(offset as usize, text);
     }
 }

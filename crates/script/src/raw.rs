@@ -4,7 +4,7 @@
 //! number. Setting one property thus makes about ten calls into C. The types here rely instead on the rule of `engine`, that
 //! the context outlives every value. `journal/cheaper-calls.md` has the measurements.
 
-use crate::engine::{Cx, Js, JsResult};
+use crate::js::{Cx, Js, JsResult};
 use rquickjs::{Error, qjs};
 use std::mem::ManuallyDrop;
 use std::ops::Deref;

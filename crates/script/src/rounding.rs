@@ -1,7 +1,6 @@
 //! Keeps working the worlds whose games were compiled by the first versions of zonedb, which could misread the
 //! last digits of a float constant. Such a game's stored schema differs slightly from what its program declares.
 
-use crate::declare::Declared;
 use zonedb_model::query::{Centre, Operand, Scope};
 use zonedb_model::schema::Schema;
 use zonedb_model::{ColumnId, TableId, Value};
@@ -15,8 +14,12 @@ pub(crate) struct ExactDefault {
 }
 
 /// Puts back the column defaults that `previous` misread, so that publishing the same source changes no row.
-pub(crate) fn keep_column_defaults(declared: &mut Declared, previous: &Schema) {
-    for table in &mut declared.schema.tables {
+pub(crate) fn keep_column_defaults(
+    schema: &mut Schema,
+    exact_defaults: &mut Vec<ExactDefault>,
+    previous: &Schema,
+) {
+    for table in &mut schema.tables {
         for column in &mut table.columns {
             let old = previous.table(table.id).and_then(|old| old.column(column.id)?.default.as_ref());
             if let Some((old, new)) = old.zip(column.default.as_mut())
@@ -24,7 +27,7 @@ pub(crate) fn keep_column_defaults(declared: &mut Declared, previous: &Schema) {
                 && is_near(old, new)
             {
                 let value = std::mem::replace(new, old.clone());
-                declared.exact_defaults.push(ExactDefault { table: table.id, column: column.id, value });
+                exact_defaults.push(ExactDefault { table: table.id, column: column.id, value });
             }
         }
     }

@@ -10,8 +10,7 @@
 //! which `super` is found. Those are reported too.
 
 use crate::glances;
-use crate::program::Module;
-use crate::strip::locate;
+use crate::module::{Module, locate};
 use oxc::allocator::Allocator;
 use oxc::ast::AstKind;
 use oxc::ast::ast::{Expression, Statement};

@@ -1,6 +1,6 @@
 //! TypeScript to JavaScript. Types are dropped, not checked: that is the editor's job.
 
-use crate::program::{Mark, Module};
+use crate::module::{Mark, Module, locate};
 use crate::sources::commonjs;
 use oxc::allocator::Allocator;
 use oxc::codegen::{Codegen, CodegenOptions};
@@ -85,13 +85,6 @@ pub(crate) fn imports(name: &str, text: &str) -> BTreeMap<String, Vec<String>> {
         imports.entry(import.name.to_string()).and_modify(|names| names.push(binding.name.to_string()));
     }
     imports
-}
-
-/// The line and column of a byte, both from 1.
-pub(crate) fn locate(text: &str, offset: u32) -> (u32, u32) {
-    let before = &text[..text.floor_char_boundary(offset as usize)];
-    let line = before.rsplit('\n').next().unwrap_or_default();
-    (before.matches('\n').count() as u32 + 1, line.chars().count() as u32 + 1)
 }
 
 fn report(name: &str, text: &str, diagnostics: &Diagnostics) -> Result<(), String> {

@@ -1,7 +1,7 @@
 //! The part of `ctx` that concerns who the caller is: its roles and claims, and kicking it.
 
 use super::{Args, ROW_BYTES_PER_STEP, ROW_STEPS, Run, text};
-use crate::engine::JsResult;
+use crate::js::JsResult;
 use crate::raw::Owned;
 use zonedb_model::access::Claims;
 use zonedb_model::logic::Entry;

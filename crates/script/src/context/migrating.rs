@@ -6,7 +6,8 @@
 use super::Run;
 use crate::convert::Shape;
 use crate::declare::Declared;
-use crate::engine::{Engine, JsObject, JsResult};
+use crate::engine::Engine;
+use crate::js::{JsObject, JsResult};
 use crate::runtime::BoundTable;
 use rquickjs::Function;
 use zonedb_model::logic::Entry;

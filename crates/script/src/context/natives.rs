@@ -2,8 +2,8 @@
 
 use super::{Run, access, with_run};
 use crate::budget::STACK_OVERFLOW;
-use crate::engine::{Cx, Js, JsObject, JsResult};
 use crate::guard;
+use crate::js::{Cx, Js, JsObject, JsResult};
 use crate::raw::{Borrowed, Owned, Raw};
 use rquickjs::{Error, Exception, Object, qjs};
 use std::ffi::{c_int, c_void};

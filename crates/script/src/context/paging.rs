@@ -2,7 +2,7 @@
 
 use super::Run;
 use crate::convert::Shape;
-use crate::engine::{Cx, Js, JsResult};
+use crate::js::{Cx, Js, JsResult};
 use crate::runtime::BoundTable;
 use zonedb_model::logic::Paging;
 use zonedb_model::schema::{Field, Type};

@@ -2,7 +2,7 @@
 
 use super::{Converter, Shape};
 use crate::copies;
-use crate::engine::{Cx, Js, JsResult};
+use crate::js::{Cx, Js, JsResult};
 use crate::raw::Owned;
 use zonedb_model::schema::{Field, Type};
 use zonedb_model::{Cells, Row, Value, VariantId};
