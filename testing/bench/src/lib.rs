@@ -17,12 +17,14 @@ mod fleet;
 mod folder;
 mod game;
 mod host;
+mod latencies;
 mod measure;
 mod part;
 mod plan;
 mod progress;
 mod report;
 mod scoreboard;
+mod trade;
 mod verbs;
 mod workload;
 

@@ -1,6 +1,6 @@
 //! What the bots write down as they go. It is cheap to add to, and is made sense of after the run.
 
-use crate::measure::Latencies;
+use crate::latencies::Latencies;
 use crate::plan::Member;
 use crate::workload::CallClass;
 use serde::{Deserialize, Serialize};

@@ -2,8 +2,8 @@
 
 use super::random;
 use super::topology::{Instance, Topology};
-use crate::part::Trade;
 use crate::plan::Plan;
+use crate::trade::Trade;
 use anyhow::{Context, Result};
 use ring::hmac;
 use std::net::Ipv4Addr;

@@ -18,8 +18,8 @@ pub use topology::{Host, Instance, PORTS_PER_SERVER, Topology};
 pub use world::{fill_world, found_world};
 
 use crate::certificate::Certificate;
-use crate::part::Trade;
 use crate::plan::Plan;
+use crate::trade::Trade;
 use anyhow::{Context, Result, bail};
 use std::hash::{BuildHasher, RandomState};
 use std::net::{Ipv4Addr, TcpListener};

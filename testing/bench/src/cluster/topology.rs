@@ -1,7 +1,7 @@
 //! Which server processes a cluster has, on which hosts, and with how many cores each.
 
-use crate::part::Trade;
 use crate::plan::Plan;
+use crate::trade::Trade;
 use std::ops::Range;
 
 /// A process may be limited to 20,000 open files, and a server turns away clients beyond 19,000.

@@ -1,8 +1,8 @@
 //! The list of hosts: which machines a run has, and what each of them runs.
 
 use crate::cluster::{Host, PORTS_PER_SERVER, Topology};
-use crate::part::Trade;
 use crate::plan::Plan;
+use crate::trade::Trade;
 use crate::workload::Options;
 use anyhow::{Context, Result, bail, ensure};
 

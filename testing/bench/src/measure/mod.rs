@@ -3,16 +3,15 @@
 //! Outcomes add up, so a run on one machine is a run of one part.
 
 mod diaries;
-mod latencies;
 mod series;
 mod views;
 
-pub use latencies::Latencies;
 pub use series::{Figure, SLICE, all_series};
 pub use views::{Lookup, Sending, sendings_of};
 
 use crate::bots::diary::{Diary, Tally};
 use crate::cluster::Injury;
+use crate::latencies::Latencies;
 use crate::part::{Footprint, MachineLoad, Recording, ServerWatch};
 use crate::plan::{CONVERGENCE, Part, Plan};
 use crate::workload::Source;

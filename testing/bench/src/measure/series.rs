@@ -1,8 +1,8 @@
 //! Which samples go into which figure.
 
-use super::Latencies;
 use crate::bots::diary::{CallEntry, Diary};
 use crate::cluster::{Injury, Region};
+use crate::latencies::Latencies;
 use crate::plan::Plan;
 use crate::workload::{CallClass, Expect, Metric};
 use serde::{Deserialize, Serialize};

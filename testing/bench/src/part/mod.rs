@@ -11,7 +11,7 @@ mod servers;
 mod spool;
 
 pub use crew::work;
-pub use footprint::{Footprint, Trade};
+pub use footprint::Footprint;
 pub use histograms::Histogram;
 pub use logs::{Recorder, await_stillness};
 pub use machine::{InterfaceLoad, MachineLoad, MachineWatch};
@@ -25,6 +25,7 @@ use crate::host::{self, now};
 use crate::plan::{CONVERGENCE, Part, Plan, Share};
 use crate::progress::Progress;
 use crate::scoreboard::{Count, Scoreboard};
+use crate::trade::Trade;
 use crate::workload::Source;
 use anyhow::{Context, Result, bail, ensure};
 use crew::Crew;

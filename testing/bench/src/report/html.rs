@@ -1,7 +1,7 @@
 //! The report as one page that needs nothing else: plots over time, with the faults marked on them.
 
 use super::{Amount, Instant, Report};
-use crate::part::Trade;
+use crate::trade::Trade;
 
 const WIDTH: f64 = 900.0;
 const HEIGHT: f64 = 220.0;

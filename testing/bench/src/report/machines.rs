@@ -1,7 +1,8 @@
 //! The tables of a report that show what grows with a cluster: each machine's load, and each server's links.
 
 use super::{ProcessRow, Report};
-use crate::part::{InterfaceLoad, Trade};
+use crate::part::InterfaceLoad;
+use crate::trade::Trade;
 use std::fmt::{Formatter, Result};
 
 impl Report {

@@ -8,9 +8,11 @@ mod text;
 
 use crate::bots::diary::{SLOT_US, Traffic};
 use crate::cli::Outputs;
-use crate::measure::{FaultMark, Figure, Latencies, Outcome, SLICE, Second, all_series};
-use crate::part::{Footprint, MachineLoad, Trade};
+use crate::latencies::Latencies;
+use crate::measure::{FaultMark, Figure, Outcome, SLICE, Second, all_series};
+use crate::part::{Footprint, MachineLoad};
 use crate::plan::Plan;
+use crate::trade::Trade;
 use crate::workload::{Expect, Metric, Options};
 use anyhow::{Context, Result, ensure};
 use gateways::GatewayRow;

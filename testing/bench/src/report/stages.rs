@@ -1,8 +1,8 @@
 //! Where a call's time goes, from the histograms in the servers' own metrics. Each stage is timed on one clock.
 
 use super::Amount;
-use crate::part::Trade::{self, Edge, Gateway, Node};
 use crate::part::{Footprint, Histogram};
+use crate::trade::Trade::{self, Edge, Gateway, Node};
 use serde::Serialize;
 use std::fmt::{Formatter, Result};
 

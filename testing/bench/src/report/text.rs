@@ -1,7 +1,7 @@
 //! The report for a terminal. What matters most comes last, and the very last line sums it up.
 
 use super::{Amount, Expectation, GatewayRow, Grade, Report, Spread, StageRow};
-use crate::part::Trade;
+use crate::trade::Trade;
 use std::fmt::{Display, Formatter, Result};
 
 const VIOLATIONS_SHOWN: usize = 20;
