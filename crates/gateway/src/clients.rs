@@ -1,6 +1,7 @@
 //! All connections, by each of their names.
 
-use crate::connection::{ClientId, Connection};
+use crate::client_id::ClientId;
+use crate::connection::Connection;
 use crate::effects::ConnectionId;
 use std::collections::BTreeSet;
 use zonedb_edge::ConnectionIndex;

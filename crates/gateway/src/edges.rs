@@ -1,6 +1,6 @@
 //! What a gateway knows of the edges through which its clients come.
 
-use crate::connection::ClientId;
+use crate::client_id::ClientId;
 use std::collections::{BTreeMap, VecDeque};
 use zonedb_format::map::Share;
 use zonedb_format::versions::Release;

@@ -4,8 +4,9 @@ mod prefetching;
 mod serving;
 
 use crate::allowance::Allowance;
+use crate::client_id::ClientId;
 use crate::clients::Clients;
-use crate::connection::{ClientId, Connection, Farewell};
+use crate::connection::{Connection, Farewell};
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId, Effect};
 use crate::feeds::Feeds;

@@ -3,7 +3,8 @@
 //! The key's home decides. A claim is for good, so three things can stand in for a home that has stopped: this
 //! gateway's memory, the record of an admission that an edge brings, and the copies that two other shards keep.
 
-use crate::connection::{ClientId, EarlyBytes, is_attested};
+use crate::client_id::ClientId;
+use crate::connection::{EarlyBytes, is_attested};
 use crate::context::Context;
 use crate::effects::{Admitted, ConnectionId};
 use crate::router::{Finished, Router};

@@ -10,6 +10,7 @@
 
 mod allowance;
 mod checkups;
+mod client_id;
 mod clients;
 mod cluster;
 mod config;

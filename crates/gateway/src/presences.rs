@@ -11,7 +11,7 @@
 //! A connection that waits for the first verdict of `onAdmit` is an *applicant*. If it is refused, it has never counted
 //! as a return, so a banned player cannot stay online by dialling again and again.
 
-use crate::connection::ClientId;
+use crate::client_id::ClientId;
 use crate::context::Context;
 use crate::effects::ConnectionId;
 use smallvec::SmallVec;

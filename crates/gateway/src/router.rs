@@ -22,7 +22,7 @@ mod search;
 #[cfg(test)]
 mod tests;
 
-use crate::connection::ClientId;
+use crate::client_id::ClientId;
 use crate::context::Context;
 use dispatches::Dispatches;
 pub use routes::RouteHint;

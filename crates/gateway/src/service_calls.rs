@@ -3,7 +3,8 @@
 //! Each is the only call of a session of its own, which the driver derives from the service's idempotency key.
 //! So the record of calls that makes a client's resent call run once does the same for a repeated request.
 
-use crate::connection::{ClientId, answer_to, check_call, inquire};
+use crate::client_id::ClientId;
+use crate::connection::{answer_to, check_call, inquire};
 use crate::context::{Context, Services};
 use crate::router::Finished;
 use zonedb_format::registry::Claimant;

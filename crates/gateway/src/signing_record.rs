@@ -3,7 +3,7 @@
 //! A gateway has no disk, so only this record can tell it that it has been started without that secret, and would turn
 //! every guest away. The record is made when the first guest comes, and follows each rotation.
 
-use crate::connection::ClientId;
+use crate::client_id::ClientId;
 use crate::context::Context;
 use crate::key_claims::recorded;
 use crate::router::{Finished, Router};

@@ -11,6 +11,7 @@ pub use admission::is_attested;
 pub use calls::{answer_to, check_call, inquire};
 pub use greeting::EarlyBytes;
 
+use crate::client_id::ClientId;
 use crate::context::{Context, Services};
 use crate::effects::{Admitted, ConnectionId};
 use crate::scheduler::Standing;
@@ -25,13 +26,6 @@ use zonedb_views::work::Step;
 
 /// A connection has at most this many searches for rows under way, because calls wait behind them at the nodes.
 const SEARCHES_AT_ONCE: usize = 32;
-
-/// The core's own name for a connection. Unlike the driver's, it is never used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ClientId {
-    pub slot: u32,
-    pub serial: u32,
-}
 
 /// Why a connection is closed.
 pub enum Farewell {

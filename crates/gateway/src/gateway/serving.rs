@@ -1,7 +1,8 @@
 //! Carries out the scheduler's tasks, and charges each connection for its work.
 
 use super::{Gateway, UPKEEP_EVERY};
-use crate::connection::{ClientId, Connection, Farewell};
+use crate::client_id::ClientId;
+use crate::connection::{Connection, Farewell};
 use crate::context::{Context, Services};
 use crate::scheduler::{Lane, Line, Task, place_in_sweep};
 use std::time::Duration;

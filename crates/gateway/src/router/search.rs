@@ -6,7 +6,7 @@
 //! row. No answer means nothing at all, so a row is never taken to be absent because its home has stopped.
 
 use super::{Dispatch, Router};
-use crate::connection::ClientId;
+use crate::client_id::ClientId;
 use crate::context::Context;
 use std::time::Duration;
 use zonedb_format::Message;

@@ -16,7 +16,7 @@ mod sweep;
 
 use crate::Config;
 use crate::allowance::Allowance;
-use crate::connection::ClientId;
+use crate::client_id::ClientId;
 use load::Load;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

@@ -4,7 +4,7 @@
 //! ends at the latest position there is. Neighbours in the world share a lane, and so share what their frames read.
 
 use crate::Config;
-use crate::connection::ClientId;
+use crate::client_id::ClientId;
 use std::ops::Range;
 use std::time::Duration;
 use zonedb_model::{Moment, Point, ShardId};
