@@ -2,49 +2,21 @@
 
 use super::cut::Cut;
 use super::draft::{Draft, Terms};
-use super::reader::Stop;
+use super::request::Stop;
 use super::resolution::Resolution;
 use super::wants::merge;
-use super::{Query, Sealer, Stream, Workbench};
+use super::{Query, Request, Stream, Wait, Workbench};
+use crate::Mirrors;
 use crate::work::Step;
-use crate::{Limits, Mirrors, Want};
-use std::time::Duration;
 use zonedb_format::feed::Since;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Frontier, Position, RowId, ShardId, Stamp, rare};
+use zonedb_model::{Frontier, Position, ShardId, Stamp, rare};
 use zonedb_protocol::{Frame, Ops, Reset, Section, SubscriptionId};
 
 /// A frame spans at most this many times its limit on changes of all a shard's changes, whether they concern it or not.
 const STRIDE_TIMES_LIMIT: usize = 16;
 /// Or this many times the shard's rows, if that is more. Reading the past at a frame's end costs in proportion to those.
 const STRIDE_TIMES_ROWS: usize = 4;
-
-/// What a connection asks of its stream in one turn.
-#[derive(Clone, Copy)]
-pub struct Request<'a> {
-    pub mirrors: &'a dyn Mirrors,
-    pub limits: Limits,
-    pub sealer: Sealer<'a>,
-    /// About how much work the turn may do.
-    pub budget: Duration,
-    /// The same, for work that is costly to interrupt. It is no less.
-    pub longest_budget: Duration,
-    /// Make a frame even if it would say only that the frontier has moved.
-    pub even_if_empty: bool,
-}
-
-impl Request<'_> {
-    #[inline]
-    pub(super) fn is_spent(&self) -> bool {
-        self.mirrors.work().spent() >= self.budget
-    }
-
-    /// Call it after some progress that the next turn will keep, in work that is costly to interrupt.
-    #[inline]
-    pub(super) fn check_budget(&self) -> Result<(), Stop> {
-        if self.mirrors.work().spent() < self.longest_budget { Ok(()) } else { Err(Stop::Budget) }
-    }
-}
 
 /// What has come of a turn.
 #[expect(clippy::large_enum_variant, reason = "nearly every outcome is a frame")]
@@ -71,27 +43,6 @@ pub struct Progress {
     pub too_large: Vec<SubscriptionId>,
     /// Why the frame has gone without new subscriptions, or without those to shared tables.
     pub waits: Vec<Wait>,
-}
-
-/// Why a stream cannot move on just now.
-#[derive(Clone, Debug)]
-pub enum Wait {
-    /// These shards must be mirrored.
-    Mirrors(Vec<Want>),
-    /// This mirror has not got far enough.
-    Progress(ShardId),
-    /// A row transfer that set out for this shard has not reached an owner whose rows the client has asked for.
-    RowTransfer(ShardId),
-    /// This mirror does not reach far enough back.
-    Past(ShardId, Since),
-    /// History no longer reaches to where this row was found.
-    Search(RowId),
-    /// Columns name these rows, which have not been found yet.
-    Rows(Vec<RowId>),
-    /// A column names more rows than this subscription, or its stream, may follow.
-    TooManyRows(SubscriptionId),
-    /// The token that the stream began with is of transactions that the logs do not have.
-    FalseToken,
 }
 
 /// The work on the next frame that has been done so far.

@@ -7,7 +7,8 @@
 use super::cut::Cut;
 use super::follow::Anchor;
 use super::part::Part;
-use super::reader::{Findings, Reader, Stop, Time};
+use super::reader::{Findings, Reader, Time};
+use super::request::Stop;
 use super::resolution::Resolution;
 use super::scan::Cuts;
 use super::steady::Steady;

@@ -29,8 +29,10 @@ mod ordered;
 mod owned;
 mod part;
 mod reader;
+mod request;
 mod resolution;
 mod scan;
+mod sealer;
 mod section;
 mod shared_tables;
 mod sources;
@@ -41,8 +43,10 @@ mod walk;
 mod wants;
 mod workbench;
 
-pub use advance::{Outcome, Progress, Request, Wait};
-pub use token::{Resumed, Sealer, TokenKeys};
+pub use advance::{Outcome, Progress};
+pub use request::{Request, Wait};
+pub use sealer::{Sealer, TokenKeys};
+pub use token::Resumed;
 pub use workbench::Workbench;
 
 use crate::plan::{Plan, Selection};

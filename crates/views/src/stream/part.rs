@@ -2,7 +2,8 @@
 
 use super::band::Band;
 use super::binding::Binding;
-use super::reader::{Reader, Stop, Time};
+use super::reader::{Reader, Time};
+use super::request::Stop;
 use super::scan::{Cuts, Scan};
 use super::section::{Output, Section};
 use super::walk::{Context, Walk};

@@ -89,28 +89,6 @@ impl Time {
     }
 }
 
-/// Why work on a draft has stopped.
-pub enum Stop {
-    /// The turn's budget is spent. The next turn goes on from here.
-    Budget,
-    Wait(Vec<Wait>),
-    /// The draft must begin again once it has these mirrors, and searches have found these rows.
-    Lacks {
-        mirrors: Vec<Want>,
-        rows: Vec<RowId>,
-    },
-    /// The draft must begin again, and end no later than this.
-    EndAt(Stamp),
-    /// A subscription's changes have outgrown the frame.
-    TooLarge,
-}
-
-impl From<Wait> for Stop {
-    fn from(wait: Wait) -> Self {
-        Self::Wait(vec![wait])
-    }
-}
-
 /// What the selections of one draft have found out together.
 #[derive(Default)]
 pub struct Findings {

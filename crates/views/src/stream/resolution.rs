@@ -6,7 +6,7 @@ use super::cut::Cut;
 use super::draft::Draft;
 use super::follow::{Anchor, Whereabouts};
 use super::part::Part;
-use super::reader::Stop;
+use super::request::Stop;
 use super::wants::Reads;
 use crate::Want;
 use crate::work::Step;

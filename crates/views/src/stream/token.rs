@@ -11,74 +11,22 @@
 
 use super::binding::{Binding, Target};
 use super::follow::{Anchor, Whereabouts};
+use super::sealer::{Sealer, TokenKeys, seal_id};
 use super::{Query, Request, Stream, Workbench};
 use crate::Mirrors;
 use crate::plan::{Plan, Resolved};
-use aes_gcm_siv::aead::{Aead, KeyInit, Payload};
-use aes_gcm_siv::{Aes128GcmSiv, Nonce};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use siphasher::sip::{SipHasher13, SipHasher24};
+use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
-use std::hash::Hasher;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Frontier, Grid, HistoryId, Key, Point, RowId, Stamp, codec, rare};
-use zonedb_protocol::{FRONTIER_TAG_BYTES, Reset, Subscription, SubscriptionId};
+use zonedb_model::{Frontier, Grid, Point, RowId, Stamp, codec, rare};
+use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 /// A seal's horizon is this many microseconds beyond the latest transaction that its gateway has heard of.
 const SEAL_LASTS: u64 = 1_000_000;
 /// No mirror holds this many positions, so a claim of more than this beyond a seal is refused without reading any.
 const CLAIM_MAX: u64 = 1 << 30;
-
-/// The keys that protect tokens. They are the same on every gateway of a cluster.
-pub struct TokenKeys {
-    pub secret: [u8; 16],
-    /// Tells these keys from those of another secret.
-    id: u32,
-    /// Whether plans' fingerprints are made with that secret.
-    has_fingerprints: bool,
-    cipher: Aes128GcmSiv,
-    frontier: [u8; 16],
-    admission: [u8; 16],
-}
-
-impl TokenKeys {
-    /// Derives the keys from one secret. `configured` is the one that the gateway was started with.
-    pub fn new(secret: &[u8; 16], configured: &[u8; 16]) -> Self {
-        let derive =
-            |purpose: &[u8]| siphasher::sip128::SipHasher24::new_with_key(secret).hash(purpose).as_bytes();
-        Self {
-            secret: *secret,
-            id: u128::from_le_bytes(derive(b"id")) as u32,
-            has_fingerprints: secret == configured,
-            admission: derive(b"admission"),
-            frontier: derive(b"frontier"),
-            // The label changes with the layout of the token state, so that no other layout is ever opened.
-            cipher: Aes128GcmSiv::new(&derive(b"token state 3").into()),
-        }
-    }
-
-    /// Authenticates the positions of a frontier as following the seal with this id.
-    fn tag_frontier(&self, seal_id: u64, frontier: &Frontier) -> u64 {
-        let mut hasher = SipHasher24::new_with_key(&self.frontier);
-        hasher.write_u64(seal_id.to_le());
-        frontier.iter().for_each(|(_, position)| hasher.write_u64(position.0.to_le()));
-        hasher.finish()
-    }
-
-    /// Authenticates what a gateway tells an edge of a client's admission.
-    pub fn tag_admission(&self, bytes: &[u8]) -> u64 {
-        SipHasher24::new_with_key(&self.admission).hash(bytes)
-    }
-
-    #[inline]
-    fn fingerprint(&self, plan: &Plan) -> u64 {
-        match self.has_fingerprints {
-            true => plan.fingerprint,
-            false => SipHasher13::new_with_key(&self.secret).hash(&plan.definition),
-        }
-    }
-}
 
 /// The plaintext of a seal. Whatever a query can hide has a fixed width, so that the length reveals nothing either.
 #[derive(Serialize, Deserialize)]
@@ -127,16 +75,6 @@ impl From<&SealedAnchor> for Anchor {
     }
 }
 
-/// Makes and opens the seals of one caller's tokens.
-///
-/// A seal is a byte that says whether it has a frontier tag, the encrypted token state, and that tag.
-#[derive(Clone, Copy)]
-pub struct Sealer<'a> {
-    pub keys: &'a TokenKeys,
-    pub history: HistoryId,
-    pub caller: Key,
-}
-
 /// A token whose seal some gateway made for this caller, and whose frontier may follow from that seal.
 pub struct OpenedToken<'a> {
     state: TokenState,
@@ -149,41 +87,9 @@ pub(super) fn checksum(subscription: &Subscription) -> [u8; 4] {
     (SipHasher13::new().hash(&codec::encode(subscription)) as u32).to_le_bytes()
 }
 
-/// Half of the cipher's authentication tag, which comes last.
-fn seal_id(ciphertext: &[u8]) -> Option<u64> {
-    ciphertext.last_chunk().copied().map(u64::from_le_bytes)
-}
-
 impl<'a> Sealer<'a> {
-    /// Returns the nonce and the associated data. The cipher lets a nonce be used again, so gateways need no counters.
-    fn context(&self, is_tagged: u8) -> (Nonce, [u8; 8]) {
-        let mut nonce = [is_tagged; 12];
-        nonce[..8].copy_from_slice(&self.caller.0.to_le_bytes());
-        (nonce.into(), self.history.0.to_le_bytes())
-    }
-
-    fn encrypt(&self, state: &TokenState, is_tagged: bool, out: &mut Vec<u8>) {
-        let (nonce, aad) = self.context(is_tagged.into());
-        out.clear();
-        codec::append(state, out);
-        let ciphertext = self.keys.cipher.encrypt(&nonce, Payload { msg: out, aad: &aad });
-        out.clear();
-        out.push(is_tagged.into());
-        out.extend(ciphertext.expect("a token state is far below the cipher's limit"));
-    }
-
     pub fn open(&self, frontier: &Frontier, seal: &[u8]) -> Option<OpenedToken<'a>> {
-        let (&is_tagged, mut ciphertext) = seal.split_first()?;
-        if is_tagged != 0 {
-            let tag;
-            (ciphertext, tag) = ciphertext.split_last_chunk::<FRONTIER_TAG_BYTES>()?;
-            if u64::from_le_bytes(*tag) != self.keys.tag_frontier(seal_id(ciphertext)?, frontier) {
-                return None;
-            }
-        }
-        let (nonce, aad) = self.context(is_tagged);
-        let plaintext = self.keys.cipher.decrypt(&nonce, Payload { msg: ciphertext, aad: &aad }).ok()?;
-        let state: TokenState = codec::decode(&plaintext).ok()?;
+        let state: TokenState = codec::decode(&self.decrypt(frontier, seal)?).ok()?;
         let follows = frontier.shards().eq(state.frontier.shards())
             && frontier
                 .iter()

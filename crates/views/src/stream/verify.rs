@@ -12,7 +12,7 @@ use super::binding::Target;
 use super::cut::Cut;
 use super::follow::{Anchor, Whereabouts, find_all, point_of};
 use super::nearest::Nearest;
-use super::reader::Stop;
+use super::request::Stop;
 use super::{Request, Stream, Wait};
 use crate::Mirrors;
 use crate::work::Step;
