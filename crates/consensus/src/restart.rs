@@ -36,8 +36,9 @@ use raft::eraftpb::Entry;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
+use zonedb_format::doubt::Doubt;
 use zonedb_format::members::{GroupMember, Members};
-use zonedb_format::operator::{Doubt, StallCause};
+use zonedb_format::operator::StallCause;
 use zonedb_format::record::{self, Payload};
 use zonedb_format::replica::EntryId;
 use zonedb_format::replication::{DiskVersion, RecoveryResponse, ReplicaMessage, StopEvidence};

@@ -1,8 +1,9 @@
 //! The replicated state machine.
 
 use zonedb_format::backup::TimelineStart;
+use zonedb_format::checkpoint;
 use zonedb_format::command::Command;
-use zonedb_format::map::{Delta, Edit, Map, checkpoint};
+use zonedb_format::map::{Delta, Edit, Map};
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::{Stamp, TimelineId};
 
@@ -26,12 +27,12 @@ impl Directory {
     }
 
     pub fn restore(snapshot: &[u8]) -> Result<Self, Malformed> {
-        let (map, commands, starts) = checkpoint::decode(snapshot)?;
+        let (map, commands, starts) = checkpoint::directory::decode(snapshot)?;
         Ok(Self { map, commands, starts })
     }
 
     pub fn snapshot(&self) -> Vec<u8> {
-        checkpoint::encode(&self.map, &self.commands, &self.starts)
+        checkpoint::directory::encode(&self.map, &self.commands, &self.starts)
     }
 
     /// The recent starts of the logical clock, oldest first. Each is the parent of the next.

@@ -1,11 +1,9 @@
 //! What nodes say to each other so that only one process at a time acts under each node id.
 
 use crate::map::Member;
-use crate::migrations::folder::{RetiredBranch, raise_takeovers};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use zonedb_model::NodeId;
-use zonedb_model::codec::{self, Malformed};
 
 /// A disk of format 2 has fewer moves than this, and a process that has taken an id over has more. So it outranks the
 /// machine that it replaces, even if no witness has an incarnation of that one.
@@ -37,30 +35,6 @@ impl Incarnation {
 
 /// The greatest incarnation that the sender knows of each node. The literature calls it a crash vector.
 pub type CrashVector = Vec<(NodeId, Incarnation)>;
-
-/// What a node stores of the processes and the addresses of its cluster.
-#[derive(Debug, Default, PartialEq)]
-pub struct IncarnationTable {
-    pub vector: CrashVector,
-    /// The addresses that the map still lists, though the whole cluster has left them.
-    pub vacated: Vec<(NodeId, String)>,
-    /// Those of them that other nodes of this cluster have moved to.
-    pub reused: Vec<String>,
-}
-
-impl IncarnationTable {
-    pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(&self.vector, &self.vacated, RetiredBranch::default(), &self.reused))
-    }
-
-    pub fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
-        let (mut vector, vacated, _): (_, _, RetiredBranch) = codec::take(&mut bytes)?;
-        if bytes.is_empty() {
-            raise_takeovers(&mut vector);
-        }
-        Ok(Self { vector, vacated, reused: codec::decode(bytes).unwrap_or_default() })
-    }
-}
 
 /// The messages by which a process takes a node id, or learns that it has lost it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

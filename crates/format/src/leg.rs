@@ -5,7 +5,6 @@
 //! and exactly one of its messages is under way at a time. So an exchange survives whatever a message survives.
 
 use crate::log::RowMessageId;
-use crate::migrations::log::StoredWaiting;
 use crate::request::Outcome;
 use serde::{Deserialize, Serialize};
 use zonedb_model::{Cells, Frontier, Position, RowId, ShardId, Value};
@@ -73,8 +72,7 @@ impl Leg {
 }
 
 /// Who waits for the result of a request, beyond the row that sent it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(from = "StoredWaiting", into = "StoredWaiting")]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Waiting {
     /// The client's call that began the exchange. A timer, hook or message may begin one too, and then there is none.
     pub call: Option<CallSite>,

@@ -5,7 +5,7 @@
 //! | What | Where to begin |
 //! |---|---|
 //! | A replica's log | [`record`], whose batches are in [`log`] and whose commands for the directory are in [`map`] |
-//! | The rest of a data folder | [`label`], [`replica`], [`map::checkpoint`], [`trust`], [`fencing::IncarnationTable`] |
+//! | The rest of a data folder | [`label`], [`replica`], [`checkpoint`], [`trust`], [`incarnation_table`] |
 //! | A backup | [`backup::objects`] |
 //! | The messages between servers | [`handshake`], then [`Message`], and [`replication`] for those between nodes |
 //!
@@ -13,13 +13,16 @@
 //! [migration](migrations) to gain a field. [`versions`] numbers the formats, and `tests/golden` pins their bytes.
 
 pub mod backup;
+pub mod checkpoint;
 pub mod command;
 pub mod detour;
+pub mod doubt;
 pub mod edge;
 pub mod feed;
 mod feed_filter;
 pub mod fencing;
 pub mod handshake;
+pub mod incarnation_table;
 pub mod label;
 pub mod leg;
 pub mod log;
@@ -29,6 +32,7 @@ mod message;
 pub mod migrations;
 pub mod minting;
 pub mod operator;
+mod peer;
 pub mod record;
 pub mod registry;
 pub mod rehearsal;
@@ -42,4 +46,5 @@ pub mod trust;
 pub mod versions;
 
 pub use feed_filter::FeedFilter;
-pub use message::{Message, Peer};
+pub use message::Message;
+pub use peer::Peer;

@@ -10,22 +10,7 @@ use crate::shared::CopyMessage;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zonedb_model::access::{Kick, KickId};
-use zonedb_model::{EdgeId, GatewayId, Key, NodeId, RowId, SessionId, ShardId};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Peer {
-    Node(NodeId),
-    Gateway(GatewayId),
-    /// Drawn at random by each operator's tool.
-    Operator(u64),
-    /// Only a destination: the n-th address that this process was started with, for use before it has
-    /// a map. What comes back is from a `Node`.
-    Seed(u16),
-    /// A node's process that does not hold its id yet, under a name drawn at random.
-    Starting(u64),
-    /// A process that holds clients' connections. It talks only to gateways.
-    Edge(EdgeId),
-}
+use zonedb_model::{GatewayId, Key, RowId, SessionId, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -115,4 +100,20 @@ pub enum Message {
         /// The node is in touch with no group's leader, as on the losing side of a partition.
         is_stranded: bool,
     },
+}
+
+#[test]
+fn only_a_later_release_decodes_the_new_record_and_message() {
+    use crate::map::Edit;
+    use crate::rehearsal::{NEXT, Novelty, VERSION, play_in_thread};
+    use crate::versions::ClusterVersion;
+    use zonedb_model::codec::{Malformed, decode, encode};
+    play_in_thread(Some(NEXT));
+    assert_eq!(Novelty::allowed_at(ClusterVersion::NEWEST), None);
+    let novelty = Novelty::allowed_at(VERSION).unwrap();
+    let (edit, message) = (encode(&Edit::Rehearsal(novelty)), encode(&Message::Rehearsal(novelty)));
+    assert!(decode::<Edit>(&edit).is_ok() && decode::<Message>(&message).is_ok());
+    play_in_thread(None);
+    assert_eq!((decode::<Edit>(&edit), decode::<Message>(&message)), (Err(Malformed), Err(Malformed)));
+    assert_eq!(Novelty::allowed_at(VERSION), None);
 }

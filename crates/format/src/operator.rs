@@ -4,6 +4,7 @@
 
 use crate::backup::{BackupOrder, BackupReport, BackupResponse};
 use crate::command::Command;
+use crate::doubt::Doubt;
 use crate::map::{Group, Map, Member};
 use crate::shared::{Page, PageRequest};
 use crate::versions::{ClusterVersion, Release};
@@ -224,31 +225,6 @@ pub enum StallCause {
     MapLost,
     /// The clock of the writer's node is not confirmed. That node's report says why.
     UnknownTime,
-}
-
-/// Why a replica may lack what its node has acknowledged. It is stored, so the order of the variants must not change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Doubt {
-    /// It started with nothing, or with damaged files.
-    Empty,
-    /// Its folder is a copy, is at a new address, or has been followed by another. This one yields to `zonedb adopt`.
-    Moved,
-    /// A peer has heard that the process which last wrote its folder had synced more.
-    RolledBack,
-    /// No witness of its last stop still has the folder on which it was one. This is only reported, and never stored.
-    WitnessesLost,
-}
-
-/// The rest of a sentence whose subject is a node's folder.
-impl fmt::Display for Doubt {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Empty => "was empty or damaged",
-            Self::Moved => "has been moved or copied, and may not be its latest",
-            Self::RolledBack => "is older than one that it has had",
-Self::WitnessesLost => "was stopped before witnesses whose folders have all been replaced, and needs `zonedb adopt` once their old processes have surely ended",
-        })
-    }
 }
 
 impl StallCause {

@@ -57,17 +57,3 @@ impl<'de> Deserialize<'de> for Novelty {
         Self::known().ok_or_else(|| serde::de::Error::custom("an unknown variant"))
     }
 }
-
-#[test]
-fn only_a_later_release_decodes_the_new_record_and_message() {
-    use crate::{Message, map::Edit};
-    use zonedb_model::codec::{Malformed, decode, encode};
-    play_in_thread(Some(NEXT));
-    assert_eq!(Novelty::allowed_at(ClusterVersion::NEWEST), None);
-    let novelty = Novelty::allowed_at(VERSION).unwrap();
-    let (edit, message) = (encode(&Edit::Rehearsal(novelty)), encode(&Message::Rehearsal(novelty)));
-    assert!(decode::<Edit>(&edit).is_ok() && decode::<Message>(&message).is_ok());
-    play_in_thread(None);
-    assert_eq!((decode::<Edit>(&edit), decode::<Message>(&message)), (Err(Malformed), Err(Malformed)));
-    assert_eq!(Novelty::allowed_at(VERSION), None);
-}

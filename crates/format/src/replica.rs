@@ -1,8 +1,8 @@
 //! What a node stores for each replica, beside the [records](crate::record) of its log.
 
+use crate::doubt::Doubt;
 use crate::map::Group;
 use crate::members::{GroupMember, Members, NO_REPLICA};
-use crate::operator::Doubt;
 use crate::replication::DiskVersion;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -3,9 +3,9 @@
 //! Raft's own messages never cross the network, so protobuf never reads from it. Any packet may be lost,
 //! repeated or late.
 
+use crate::doubt::Doubt;
 use crate::fencing::{CrashVector, Incarnation};
 use crate::members::Members;
-use crate::operator::Doubt;
 use crate::replica::{Base, EntryId, GroupId};
 use crate::shard::borders::BorderUpdate;
 use crate::shard::mail::{Ack, Envelope};

@@ -7,7 +7,8 @@
 
 use crate::disk::{DiskOp, WriteId};
 use std::cmp::Ordering;
-use zonedb_format::fencing::{CrashVector, Incarnation, IncarnationTable};
+use zonedb_format::fencing::{CrashVector, Incarnation};
+use zonedb_format::incarnation_table::IncarnationTable;
 use zonedb_model::{FastMap, Moment, NodeId};
 
 struct Known {

@@ -7,7 +7,8 @@ use crate::faults::{Kind, What, links};
 use crate::network::node_id;
 use crate::sim::{Sim, trace};
 use std::time::Duration;
-use zonedb_format::operator::{Doubt, StallCause};
+use zonedb_format::doubt::Doubt;
+use zonedb_format::operator::StallCause;
 
 impl Sim {
     pub fn draw_witnessed_stop(&mut self) -> (What, Duration) {

@@ -1,13 +1,10 @@
 //! A node as the map lists it, and which nodes count as one machine.
 
 use super::Holds;
-use crate::migrations::map::StoredMember;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use zonedb_model::NodeId;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(from = "StoredMember", into = "StoredMember")]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Member {
     pub address: String,
     /// Nodes that fail together have the same. For a member with a `host`, [`name_machines`] sets it.

@@ -1,7 +1,6 @@
 //! The directory's picture of the cluster. Every server keeps a copy, and carries on with an old one.
 
 mod changes;
-pub mod checkpoint;
 mod member;
 
 pub use changes::{Atlas, Delta, Edit, MapUpdate};

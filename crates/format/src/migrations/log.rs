@@ -58,7 +58,7 @@ impl<'de> de::Visitor<'de> for StoryVisitor {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct StoredWaiting(StoredCall, Vec<OpenRequest>);
+struct StoredWaiting(StoredCall, Vec<OpenRequest>);
 
 /// The first two variants are encoded as the `Option` that logs had here before exchanges kept their steps.
 #[derive(Serialize, Deserialize)]
@@ -66,6 +66,18 @@ enum StoredCall {
     None,
     Some(CallSite),
     WithSteps(CallSite, Frontier, Vec<ShardId>),
+}
+
+impl Serialize for Waiting {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        StoredWaiting::from(self.clone()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Waiting {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        StoredWaiting::deserialize(deserializer).map(Self::from)
+    }
 }
 
 impl From<Waiting> for StoredWaiting {

@@ -76,11 +76,23 @@ const SEPARATOR: char = '\0';
 
 /// The format from before members had hosts.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct StoredMember {
+struct StoredMember {
     address: String,
     machine: String,
     holds: Holds,
     draining: bool,
+}
+
+impl Serialize for Member {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        StoredMember::from(self.clone()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Member {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        StoredMember::deserialize(deserializer).map(Self::from)
+    }
 }
 
 impl From<Member> for StoredMember {

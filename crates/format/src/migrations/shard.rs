@@ -1,8 +1,8 @@
 //! Reads the shards' checkpoints of folder formats 2 to 4, and of backup formats 1 and 2.
 
+use crate::checkpoint::shard::Checkpoint;
 use crate::log::DeadLetter;
 use crate::shard::calls::Calls;
-use crate::shard::checkpoint::Checkpoint;
 use crate::shard::leases::Leases;
 use crate::shard::mail::{DeferredTask, Envelope};
 use crate::shard::queue::Queue;

@@ -3,7 +3,6 @@
 pub mod archives;
 pub mod borders;
 pub mod calls;
-pub mod checkpoint;
 pub mod delayed;
 pub mod leases;
 pub mod mail;

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use std::fmt::Debug;
 use std::fs;
 use std::path::PathBuf;
-use zonedb_format::fencing::IncarnationTable;
+use zonedb_format::incarnation_table::IncarnationTable;
 use zonedb_format::replica::{Cover, Origin, Provenance, Saved};
 use zonedb_format::versions::{ClusterVersion, FOLDER};
 use zonedb_format::{Message, handshake, log, map, record, replication, shard, trust};
@@ -113,7 +113,7 @@ fn log_records() {
 #[test]
 fn a_shards_state() {
     stored("system-change", derived::<shard::system_change::SystemChange>);
-    stored("checkpoint", derived::<shard::checkpoint::Checkpoint>);
+    stored("checkpoint", derived::<zonedb_format::checkpoint::shard::Checkpoint>);
 }
 
 #[test]

@@ -3,7 +3,8 @@
 use crate::doubts::start_adopted;
 use crate::fencing::{core, one_zone};
 use crate::rig::{Rig, ms};
-use zonedb_format::operator::{Doubt, Role, StallCause};
+use zonedb_format::doubt::Doubt;
+use zonedb_format::operator::{Role, StallCause};
 use zonedb_format::replication::ReplicaMessage;
 use zonedb_model::NodeId;
 use zonedb_node::Recovered;

@@ -5,9 +5,9 @@
 
 use crate::state::State;
 use std::collections::hash_map::IntoIter;
+use zonedb_format::checkpoint::shard::Checkpoint;
 use zonedb_format::feed::Outline;
 use zonedb_format::log::DeadLetter;
-use zonedb_format::shard::checkpoint::Checkpoint;
 use zonedb_format::shared::Version;
 use zonedb_model::codec::Malformed;
 use zonedb_model::{Cells, FastMap, Position, Row, RowId, Seq, Stamp};

@@ -3,9 +3,9 @@
 use crate::game::{int, player};
 use crate::world::{GRID, SHARDS, World, key_at, middle};
 use std::time::Duration;
+use zonedb_format::checkpoint::shard::Checkpoint;
 use zonedb_format::log::{Cause, Fate};
 use zonedb_format::request::Ask;
-use zonedb_format::shard::checkpoint::Checkpoint;
 use zonedb_model::ticks::Interval;
 use zonedb_model::{ColumnId, Position, ShardId, Timestamp, Value};
 use zonedb_shard::Shard;

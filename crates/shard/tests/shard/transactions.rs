@@ -2,9 +2,9 @@
 
 use crate::game::{ITEM, MARKS, PLAYER, player};
 use crate::world::{GRID, SHARDS, World, key_at, middle, point};
+use zonedb_format::checkpoint::shard::Checkpoint;
 use zonedb_format::log::Change;
 use zonedb_format::request::{Answer, Ask, Load, Outcome, Request};
-use zonedb_format::shard::checkpoint::Checkpoint;
 use zonedb_model::{Cells, Key, NewRow, ShardId, Value};
 use zonedb_shard::Shard;
 

@@ -1,8 +1,8 @@
 //! The directory's checkpoint: the map, each recorded command, a separator, and the starts of the logical clock.
 
-use super::Map;
 use crate::backup::TimelineStart;
 use crate::command::Command;
+use crate::map::Map;
 use crate::migrations::folder::precedes_retired_marks;
 use zonedb_model::codec::{self, Malformed};
 
