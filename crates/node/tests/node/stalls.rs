@@ -107,7 +107,7 @@ fn ordinary_load_does_not_fill_a_log_with_a_short_retention() {
 /// Bug hooks-17.
 #[test]
 fn ordinary_load_does_not_fill_a_log_with_a_retention_of_a_day() {
-    let seconds = seconds_retained(ms(86_400_000), 240, 300);
+    let seconds = seconds_retained(ms(86_400_000), 180, 240);
     assert!((55..75).contains(&seconds), "a large log has {seconds} s, and not a minute");
 }
 
