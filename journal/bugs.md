@@ -592,4 +592,4 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-2630](bugs/replication-2630-absent-founder-counts-as-a-lost-disk.md) | A shard waits after one bad disk, if one of its founders has yet to start | fixed |
 | [replication-2790](bugs/replication-2790-stop-outlives-its-witness.md) | After a slow shutdown, one lost or moved folder needs an operator | open |
 | [replication-2633](bugs/replication-2633-some-simulated-worlds-stay-stopped.md) | Some simulated worlds stay stopped | fixed |
-| [backup-2990](bugs/backup-2990-stop-waiting-forks-the-history.md) | `stop-waiting` can make a backup count as forked, although the named nodes have come back | open |
+| [backup-2990](bugs/backup-2990-stop-waiting-forks-the-history.md) | `stop-waiting` can make a backup count as forked, although the named nodes have come back | fixed |

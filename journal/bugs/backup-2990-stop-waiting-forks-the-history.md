@@ -1,6 +1,6 @@
 # backup-2990: `stop-waiting` can make a backup count as forked, although the named nodes have come back
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -9,21 +9,24 @@ Readers of the backup then refused with "the backup's history forks", although n
 
 ## Cause
 
-The directory records each start of the logical clock with a floor, which should be above every log. The roll call (`crates/node/src/node/roll_call.rs`) leaves out a named node until that node answers the roll call itself,
-whatever else has been heard from it. With both others named, the writer proposed the timeline at once, with the floor of its own logs. The answer that came about 15 ms later had a stamp that was 188 ms higher.
+The directory records each start of the logical clock with a floor, which should be above every log. The roll call (`crates/node/src/node/roll_call.rs`) left out a named node until that node answered the roll call itself,
+whatever else had been heard from it. With both others named, the writer proposed the timeline at once, with the floor of its own logs. The answer that came about 15 ms later had a stamp that was 188 ms higher.
 The backup had stored transactions above the floor, so the new timeline could not be shown to follow the old one. That the new timeline had no moment yet played no part.
 
 The reader is right to refuse, since an old copy of the world leaves the same record.
 
 ## Fix
 
-None has been made. The test passes if a named node is awaited again as soon as it asks for the clock. That line has not been run in the simulator, and a node that can send but not hear would then stop every zone, whatever the operator says (reasoned).
-A named node that really is gone, and alone had the last stored transaction, would still fork the history, as [the manual](../../docs/operating/backup.md) says.
+The roll call leaves out a named node only while that node and the writer do not hear each other. The nodes that have just elected the writer do, so they are always awaited.
+
+The first candidate awaited a named node again as soon as it asked for the clock. It was not kept, because a node that can send but not hear asks for ever and never answers, and would have stopped every zone whatever the operator said.
+A named node that really is gone, and alone had the last stored transaction, still forks the history, as [the manual](../../docs/operating/backup.md) says.
 
 ## Test
 
-`a_timeline_begins_above_the_logs_of_nodes_that_were_given_up_and_have_come_back` in `crates/node/tests/node/restoring.rs` is expected to fail.
+`a_timeline_begins_above_the_logs_of_nodes_that_were_given_up_and_have_come_back` in `crates/node/tests/node/restoring.rs` fails without the fix.
+`a_node_that_was_given_up_and_can_send_but_not_hear_does_not_hold_up_the_clock` is beside it.
 
 ## Cost
 
-None, since nothing has changed.
+A named node that goes away during the roll call delays the clock by up to a second.

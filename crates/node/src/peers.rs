@@ -213,6 +213,14 @@ impl Peers {
         self.links.get(&node).is_some_and(|link| !link.down && self.waking - link.heard < span)
     }
 
+    /// Whether `node` and this one have lately heard each other, and it takes part. It need not be watched.
+    pub fn is_in_touch(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| {
+            link.health != Health::Gone
+                && self.waking - link.heard.min(link.mutual) <= DOWN_AFTER + link.grace
+        })
+    }
+
     /// Whether `node` has said that its disk takes no new entries.
     pub fn is_blocked(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.is_blocked)

@@ -44,7 +44,8 @@ impl RollCall {
         Self { life, nonce: life, ..Self::default() }
     }
 
-    /// The operator's word holds for each of these nodes until it answers.
+    /// The operator's word holds for each of these nodes until it answers. One that is in touch is awaited all the same,
+    /// since it is about to answer, and its logs may have the highest stamp.
     pub fn stop_waiting_for(&mut self, nodes: &[NodeId]) {
         self.waived.extend(nodes);
     }
@@ -55,8 +56,9 @@ impl RollCall {
             return Vec::new();
         }
         let RollCall { answers, waived, .. } = self;
+        let is_left_out = |other: NodeId| waived.contains(&other) && !node.peers.is_in_touch(other);
         let holders = other_holders(node).into_iter();
-        holders.filter(|node| !answers.contains_key(node) && !waived.contains(node)).collect()
+        holders.filter(|other| !answers.contains_key(other) && !is_left_out(*other)).collect()
     }
 
     fn begin_round(&mut self, earlier_answers: BTreeMap<NodeId, u64>) {

@@ -253,7 +253,6 @@ fn each_restart_of_all_nodes_is_recorded_with_its_parent_and_a_floor_just_above_
 
 /// Bug backup-2990. A node that is behind is told not to wait for the other two, and both come back before it can go on.
 #[test]
-#[should_panic(expected = "the timeline began below a committed transaction")]
 fn a_timeline_begins_above_the_logs_of_nodes_that_were_given_up_and_have_come_back() {
     let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
     // The directory's log stands still, so the node that misses the zone's commits can be its writer again.
@@ -273,6 +272,24 @@ fn a_timeline_begins_above_the_logs_of_nodes_that_were_given_up_and_have_come_ba
     rig.until("all are back", ms(10_000), Rig::is_ready);
     let starts = rig.hosts[0].node.as_ref().unwrap().survey().starts;
     assert!(starts[1].floor > last, "the timeline began below a committed transaction");
+}
+
+/// Such a node asks for the clock for ever, and answers no roll call.
+#[test]
+fn a_node_that_was_given_up_and_can_send_but_not_hear_does_not_hold_up_the_clock() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    (0..3).for_each(|node| rig.hosts[node].crash());
+    rig.run(ms(100));
+    (0..3).for_each(|node| rig.restart(node));
+    rig.hosts[2].deaf = true;
+    rig.run(ms(1000));
+    let has_clock = |rig: &Rig| rig.hosts[0].node.as_ref().unwrap().timeline().is_some();
+    assert!(!has_clock(&rig));
+    for node in 0..2 {
+        let order = Order::Override { without: vec![NodeId(2)] };
+        assert!(matches!(rig.order(node, order), Response::Done { .. }));
+    }
+    rig.until("the clock runs", ms(5000), |rig| has_clock(rig));
 }
 
 #[test]
