@@ -41,8 +41,10 @@ A single slow answer with another cause, such as a failover, also allows the 16 
 
 ## Review
 
-The TypeScript client's `Attempts` was driven on virtual time.
+The TypeScript client's `Attempts` and `LossProbe` were driven on virtual time.
 
 - **The longer limit slowed the search of a long list.** With twelve addresses that hang, the seventh was dialled after 12.6 s and not 5.6, and the twelfth after 24.8 s and not 10.3. A round now has an attempt for each address, which gives 4.5 and 9.5 s.
   With up to four addresses that all hang, a client still dials nothing new for up to 8 s. Its sockets stay open meanwhile, and more of them would burden a server that has too many handshakes.
+- **An uneven server kept renewing the pings.** With answers spread evenly over 20 to 300 ms, 15% of calls got one. A slow answer in spite of a ping, or two in a row, now stops them for 32 prompt answers.
+  That leaves 0.05%, and 0.8% if one answer in twenty stalls. At 3% loss, 0.65% of the model's calls wait for TCP's timeout, where 0.39% did.
 - **A stopping edge sent its clients away before another thread had closed its port.** On a shared port they could come back to it, as in 3 of 100 runs on a busy machine. The port is now closed first.

@@ -2,7 +2,8 @@
 //
 // TCP sends a lost packet again as soon as a later one is acknowledged, but waits for its timeout if there is none.
 // A ping is that later packet. It helps only a link that loses packets, and would add to a slow server's work. So a
-// connection pings only after one slow answer between prompt ones, and stops at two slow answers in a row.
+// connection pings only after one slow answer between prompt ones, and stops once the server seems to be the cause:
+// at two slow answers in a row, or at one that a ping has not helped.
 
 /** TCP's timeout exceeds the round trip by at least this. An answer is slow if it exceeds the quickest by as much. */
 const TCP_TIMEOUT = 200;
@@ -10,6 +11,8 @@ const TCP_TIMEOUT = 200;
 const MARGIN = 20;
 /** How many pings one sign of loss allows. */
 const PINGS = 16;
+/** A server counts as slow until this many answers in a row have not been. */
+const RECOVERY = 32;
 
 /** Its times are whole milliseconds, so that clients in all languages compute the same. */
 export class LossProbe {
@@ -17,6 +20,7 @@ export class LossProbe {
   /** The longest time that a prompt answer has taken lately. */
   private usual = 0;
   private pingsLeft = 0;
+  private recoveryLeft = 0;
   /** The last answer was prompt, and needed no ping. */
   private isPrompt = false;
   private hasPinged = false;
@@ -25,7 +29,9 @@ export class LossProbe {
     const took = Math.floor(time);
     this.quickest = Math.min(this.quickest, took);
     const isSlow = took >= this.quickest + TCP_TIMEOUT;
-    if (isSlow) this.pingsLeft = this.isPrompt ? PINGS : 0;
+    const isLoss = this.isPrompt && !this.hasPinged && this.recoveryLeft === 0;
+    if (isSlow) [this.pingsLeft, this.recoveryLeft] = isLoss ? [PINGS, 0] : [0, RECOVERY];
+    else this.recoveryLeft = Math.max(0, this.recoveryLeft - 1);
     [this.isPrompt, this.hasPinged] = [!this.hasPinged && !isSlow, false];
     if (this.isPrompt) this.usual = Math.max(took, Math.floor((15 * this.usual + took) / 16));
   }

@@ -79,15 +79,18 @@ fn answering(name: &str, times: &[u64], pinged: &[u64]) -> Scene {
     scene
 }
 
-fn late_answers() -> [Scene; 5] {
+fn late_answers() -> [Scene; 7] {
     let mut busy = answering("a call that follows an unanswered one gets no ping", &[40, 300, 40], &[]);
     busy.call("ping", json!({})).call("ping", json!({})).wait(100).does(&[]);
     busy.receive(committed(4, Value::Null)).wait(20).does(&["send 04"]).wait(500).does(&[]);
+    let recovery = [&[40, 300, 300][..], &[40; 32], &[300, 40, 100]].concat();
     [
         answering("a link that has lost nothing gets no ping", &[40, 120, 40, 239, 40, 900], &[]),
         answering("after a loss, a late answer gets a ping", &[40, 240, 40, 60, 100, 40, 115, 170], &[4, 8]),
         answering("a server that stays slow gets no ping", &[40, 300, 500, 40, 900, 900, 40, 300], &[]),
         answering("no ping is sent if TCP's timeout would come first", &[40, 300, 220, 900], &[]),
+        answering("a ping that does not help is the last", &[40, 300, 40, 300, 40, 300, 40, 300], &[4]),
+        answering("a slow server is trusted again after 32 prompt answers", &recovery, &[38]),
         busy,
     ]
 }
