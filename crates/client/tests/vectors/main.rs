@@ -424,31 +424,32 @@ fn settling() -> Scene {
 
 #[test]
 fn the_shared_vectors_are_what_this_client_does() {
-    let scenes = [values(), changes(), resets(), calls(true), calls(false), failed_exchange(), connections()]
-        .into_iter()
-        .chain([
-            births("pending", None),
-            births_of_overlapping_calls(),
-            births("unknown", Some(answer(1, Answer::Unknown))),
-            births("committed", Some(committed(1, Value::Null))),
-        ])
-        .chain([entries_between_changes()])
-        .chain(disbelieved_tokens())
-        .chain(violations())
-        .chain(accounts())
-        .chain(restores())
-        .chain(publishes())
-        .chain(stops())
-        .chain(slow_starts())
-        .chain([bad_arguments(), settling(), rare_seals()])
-        .chain(failover::scenes())
-        .chain(real_links::scenes())
-        .chain(version_2::scenes())
-        .chain([ordered::scene()])
-        .chain(histories::scenes())
-        .chain(short_forms::scenes())
-        .chain(misfits::scenes());
-    let scenes: Vec<_> = scenes.map(|scene| scene.finish()).collect();
+    // Scenes are large, and a chain of their arrays would overflow the stack.
+    let mut scenes =
+        vec![values(), changes(), resets(), calls(true), calls(false), failed_exchange(), connections()];
+    scenes.extend([
+        births("pending", None),
+        births_of_overlapping_calls(),
+        births("unknown", Some(answer(1, Answer::Unknown))),
+        births("committed", Some(committed(1, Value::Null))),
+    ]);
+    scenes.extend([entries_between_changes()]);
+    scenes.extend(disbelieved_tokens());
+    scenes.extend(violations());
+    scenes.extend(accounts());
+    scenes.extend(restores());
+    scenes.extend(publishes());
+    scenes.extend(stops());
+    scenes.extend(slow_starts());
+    scenes.extend([bad_arguments(), settling(), rare_seals()]);
+    scenes.extend(failover::scenes());
+    scenes.extend(real_links::scenes());
+    scenes.extend(version_2::scenes());
+    scenes.extend([ordered::scene()]);
+    scenes.extend(histories::scenes());
+    scenes.extend(short_forms::scenes());
+    scenes.extend(misfits::scenes());
+    let scenes: Vec<_> = scenes.into_iter().map(|scene| scene.finish()).collect();
     let text = format!("[\n{}\n]\n", scenes.join(",\n"));
     serde_json::from_str::<Json>(&text).unwrap();
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/vectors.json");
