@@ -60,7 +60,7 @@ The commits between those of the second pair are not about speed, so we take tha
 | `55c4e469`, optimized | 204, 174, 209 | 14, 14, 15 | 119, 118, 112 | 137 | 100, 99, 102 |
 
 That is 2,400 players a core, on four cores of each kind, and it still misses. The edges are saturated at 9 to 10 frames a second for each player, or 14 µs a frame.
-A tick of 72 ms would therefore need about 190 µs of an edge. The p99 of subscriptions was 4 to 7 s against a bound of 1 s, which has not been traced.
+A tick of 72 ms would therefore need about 190 µs of an edge. The p99 of subscriptions was 4 to 7 s against a bound of 1 s, which [has been fixed since](full-edges.md).
 
 The next things to try are five or six edges with three nodes, a tick of 80 ms, and a cheaper nearest K. The target of 4,000 players a core also needs gateways at about a third of their cost.
 
