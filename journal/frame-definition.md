@@ -15,7 +15,7 @@ The code had two frame-makers, and three ways to suspend a frame.
 
 ## The decision
 
-A change is sent exactly if its row is in the result just before its transaction or just after it, and a frame ends at any one timestamp. [The guarantees](../testing/checker/frames.md) have the details.
+A change is sent exactly if its row is in the result just before its transaction or just after it, and a frame ends at any one timestamp. [The definition](../testing/checker/frames.md) has the details.
 What a client is sent no longer depends on where its frames end, so no end is wrong. These choices were left to make.
 
 **Which rows does the client hold?** A stream stores no results, and a copy of one for each frame would cost as much as a snapshot. So the binding of the frame's start stays the rule, and a map has the exceptions.

@@ -26,7 +26,7 @@ They were weighed by reasoning, and only the last was built.
 - **One caller's large moves** are limited to a rate, because a bounded move can still be repeated without end.
 - **Call records** that are too large to travel [stay behind](call-records.md#no-caller-can-spoil-anothers-calls).
 
-The limits are in [game-api.md](../docs/limits.md#quotas). `crates/zonedb/tests/cluster/large_rows.rs` moves and deletes 36 MB on real processes, also over links of 100 Mbit/s.
+The limits are in [limits.md](../docs/limits.md#quotas). `crates/zonedb/tests/cluster/large_rows.rs` moves and deletes 36 MB on real processes, also over links of 100 Mbit/s.
 Its test of recovery makes the stopped state with relays that drop what the old links dropped, and not with the old binary.
 
 **Bytes were not the only cost.** The first limit allowed an owner 250,000 empty rows. In a development build on a busy host, `ctx.delete` of that owner took 174 ms on one node and 347 ms on the next, where the run

@@ -232,6 +232,8 @@ declare module "zonedb" {
      * The timer skips the times that pass while it is late. If the clock is set back, so that for a whole interval
      * the timer is due over an interval and a second ahead, it returns to the times that it has skipped. It fires for
      * no time twice, and for none before its first.
+     *
+     * A run that waits because its search finds too many rows is also tried at each of the timer's times.
      */
     setInterval<F extends Fields>(
       table: AnyTable,

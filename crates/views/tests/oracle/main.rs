@@ -1,4 +1,4 @@
-//! Compares the frames of a real gateway with a naive evaluation of "What a frame holds" in `testing/checker/frames.md`.
+//! Compares the frames of a real gateway with a naive evaluation of `testing/checker/frames.md`.
 //!
 //! Each seed makes up a game's queries, a history of real shards, the lag of each feed, the gateway's budgets, and the
 //! client's resumes. The checker judges the same runs, so that a mistake in either model shows as a disagreement.
