@@ -152,18 +152,17 @@ impl ClockSeeker<'_> {
         self.context.post(node, Item::Clock(wanted));
     }
 
-    /// Takes the reading in a packet's header.
+    /// Takes the stamp in a packet's header. The packet may be from a process that has ended, so only an answer brings a timeline.
     pub(super) fn on_clock_reading(&mut self, from: NodeId, reading: Reading) {
         if lacks_clock(self.context, self.replicas) {
             self.ask_for_clock(from);
-        } else if self
-            .context
-            .peers
-            .clock
-            .timeline()
-            .is_some_and(|it| it == reading.timeline || other_holders(self.context).contains(&from))
+        } else if let Some(timeline) = self.context.peers.clock.timeline()
+            && (timeline == reading.timeline || other_holders(self.context).contains(&from))
         {
-            self.context.peers.clock.hear(reading);
+            self.context.peers.clock.hear(Reading { timeline, ..reading });
+            if reading.timeline > timeline {
+                self.ask_for_clock(from);
+            }
         }
     }
 
@@ -183,9 +182,12 @@ impl ClockSeeker<'_> {
             }
             ClockMessage::Running { nonce, .. } | ClockMessage::Lacking { nonce, .. }
                 if nonce != self.roll_call.nonce
-                    || !lacks_clock(self.context, self.replicas)
+                    || self.replicas.iter().next().is_none()
                     || self.context.map().groups().all(|(_, it)| it.nodes().all(|node| node != from)) => {}
+            ClockMessage::Running { reading, .. }
+                if Some(reading.timeline) <= self.context.peers.clock.timeline() => {}
             ClockMessage::Running { reading, .. } => self.run_clock(reading),
+            ClockMessage::Lacking { .. } if !lacks_clock(self.context, self.replicas) => {}
             ClockMessage::Lacking { life, logged, .. } => {
                 self.context.peers.clock.recall(logged);
                 self.roll_call.waived.remove(&from);

@@ -4,6 +4,7 @@ use crate::rig::{Rig, Shape, ZONE, ms};
 use zonedb_format::Message;
 use zonedb_format::map::Group;
 use zonedb_format::operator::{NodeReport, Order, Response, Role, StallCause};
+use zonedb_format::replication::Reading;
 use zonedb_format::request::{Ask, Call, Request};
 use zonedb_model::*;
 
@@ -194,6 +195,35 @@ fn after_all_have_restarted_every_zone_waits_for_every_node_or_for_the_operator(
     assert!(write_in(&mut rig, zone) > expulsion);
     let after = timelines(&rig);
     assert!(after[0].is_some() && after != before && after.iter().all(|it| *it == after[0]), "{after:?}");
+}
+
+#[test]
+fn a_late_packet_brings_no_earlier_timeline_back() {
+    let mut rig = unreplicated();
+    let ((zone, node), directory) = (outlying_zone(&mut rig, 0), holder(&mut rig, Group::Directory));
+    let (stamp, before) = (Stamp(write_in(&mut rig, zone).0 + 5_000_000), timelines(&rig));
+    rig.deliver_reading(directory, node, Reading { timeline: TimelineId(before[0].unwrap().0 + 1), stamp });
+    rig.run(ms(500));
+    assert_eq!(timelines(&rig), before);
+    assert!(write_in(&mut rig, zone) >= stamp);
+}
+
+#[test]
+fn two_running_clocks_become_one_if_the_operator_gave_up_a_node_that_had_one() {
+    let mut rig = unreplicated();
+    let ((zone, _), (_, survivor)) = (outlying_zone(&mut rig, 0), outlying_zone(&mut rig, 1));
+    let directory = holder(&mut rig, Group::Directory);
+    (rig.hosts[survivor].deaf, rig.hosts[survivor].mute) = (true, true);
+    (0..rig.hosts.len()).filter(|node| *node != survivor).for_each(|node| rig.restart(node));
+    rig.run(ms(6000));
+    rig.order(directory, Order::Override { without: vec![NodeId(survivor as u32)] });
+    write_in(&mut rig, zone);
+    let apart = timelines(&rig);
+    assert_ne!(apart[directory], apart[survivor]);
+
+    (rig.hosts[survivor].deaf, rig.hosts[survivor].mute) = (false, false);
+    rig.run(ms(2000));
+    assert_eq!(timelines(&rig), vec![apart[directory].max(apart[survivor]); apart.len()]);
 }
 
 #[test]

@@ -16,7 +16,7 @@ use zonedb_format::feed::{FeedId, FeedRequest, Start};
 use zonedb_format::fencing::Incarnation;
 use zonedb_format::map::{Holds, Map, Member, World};
 use zonedb_format::operator::{Order, ReplicaReport, Response, Role};
-use zonedb_format::replication::{self, Header, Health, Item, ReplicaMessage};
+use zonedb_format::replication::{self, Header, Health, Item, Reading, ReplicaMessage};
 use zonedb_format::{FeedFilter, Message, Peer};
 use zonedb_model::schema::Game;
 use zonedb_model::*;
@@ -212,6 +212,23 @@ impl Rig {
 
     /// A packet arrives from this incarnation of `from`.
     pub fn deliver_packet(&mut self, from: usize, incarnation: Incarnation, to: usize, item: Option<Item>) {
+        self.deliver_with_clock(from, incarnation, to, item, None);
+    }
+
+    /// A packet arrives whose header has this reading of the logical clock.
+    pub fn deliver_reading(&mut self, from: usize, to: usize, reading: Reading) {
+        let incarnation = self.hosts[from].node.as_ref().unwrap().incarnation();
+        self.deliver_with_clock(from, incarnation, to, None, Some(reading));
+    }
+
+    fn deliver_with_clock(
+        &mut self,
+        from: usize,
+        incarnation: Incarnation,
+        to: usize,
+        item: Option<Item>,
+        clock: Option<Reading>,
+    ) {
         let history = self.hosts[to].node.as_ref().unwrap().map().unwrap().world.history;
         let mut packet = vec![0; Header::BYTES];
         Header {
@@ -227,7 +244,7 @@ impl Rig {
             sync_time: Duration::ZERO,
             finds_slow: false,
             echo: 0,
-            clock: None,
+            clock,
         }
         .write(&mut packet);
         item.into_iter().for_each(|item| codec::append(&item, &mut packet));
