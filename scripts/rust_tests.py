@@ -1,6 +1,8 @@
-"""`./test quick`: runs the tests of the cores and a few simulator seeds, all side by side.
+"""Runs the Rust tests for `./test`. With `quick`, it runs only the cores' tests and a few seeds.
 
-It builds the whole workspace, as `./test` does. Cargo would build the dependencies again for any
+Suites that do not depend on real time run side by side. Each of the others has the machine alone.
+
+It always builds the whole workspace. Cargo would build the dependencies again for any
 smaller set of crates, because their features would differ.
 """
 
@@ -12,8 +14,10 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
 from pathlib import Path
 
-# Their tests start processes, use real time, or run thousands of seeds.
-SLOW_CRATES = {"bench", "net", "operator", "server", "sim", "storage", "zonedb"}
+# Their tests start servers or use real time.
+REAL_TIME_CRATES = {"bench", "net", "operator", "server", "zonedb"}
+# Their tests try thousands of seeds or faults.
+SLOW_CRATES = {"sim", "storage"}
 SEEDS = 32
 
 
@@ -24,7 +28,7 @@ class Suite:
     folder: Path
 
 
-def build() -> list[Suite]:
+def build(is_quick: bool) -> list[Suite]:
     command = ["cargo", "test", "--workspace", "--locked", "--no-run"]
     command += ["--message-format=json-render-diagnostics"]
     built = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
@@ -36,9 +40,9 @@ def build() -> list[Suite]:
             continue
         folder, target = Path(artifact["manifest_path"]).parent, artifact["target"]["name"]
         if artifact["profile"]["test"]:
-            if folder.name not in SLOW_CRATES:
+            if not (is_quick and folder.name in REAL_TIME_CRATES | SLOW_CRATES):
                 suites.append(Suite(f"{folder.name}: {target}", [executable, "--quiet"], folder))
-        elif target == "zonedb-sim":
+        elif is_quick and target == "zonedb-sim":
             suites.append(Suite(f"sim: {SEEDS} seeds", [executable, f"--seeds={SEEDS}"], folder))
     return suites
 
@@ -47,18 +51,26 @@ def run(suite: Suite) -> subprocess.CompletedProcess[str]:
     return subprocess.run(suite.command, cwd=suite.folder, capture_output=True, text=True, check=False)
 
 
-def main() -> int:
-    suites, failed = build(), 0
-    began = time.monotonic()
-    with ThreadPoolExecutor(len(suites)) as pool:
+def run_all(suites: list[Suite], at_once: int) -> int:
+    """Returns how many of the suites failed."""
+    began, failed = time.monotonic(), 0
+    with ThreadPoolExecutor(at_once) as pool:
         names = {pool.submit(run, suite): suite.name for suite in suites}
         for future in as_completed(names):
             result = future.result()
-            if result.returncode != 0:
-                failed += 1
-                print(result.stdout + result.stderr)
+            failed += result.returncode != 0
             verdict = "FAILED" if result.returncode != 0 else "ok"
-            print(f"{verdict:6} {time.monotonic() - began:3.0f} s  {names[future]}", flush=True)
+            print(f"{verdict:6} {time.monotonic() - began:3.0f} s  {names[future]}")
+            summary = result.stdout.strip().rpartition("\n")[2]
+            print(result.stdout + result.stderr if result.returncode != 0 else summary, flush=True)
+    return failed
+
+
+def main() -> int:
+    suites = build(is_quick=sys.argv[1:] == ["quick"])
+    alone = [suite for suite in suites if suite.folder.name in REAL_TIME_CRATES]
+    together = [suite for suite in suites if suite not in alone]
+    failed = run_all(together, len(together)) + run_all(alone, 1)
     print(f"suites: {len(suites) - failed} passed, {failed} failed")
     return 1 if failed else 0
 
