@@ -27,3 +27,12 @@ A leader without the clock does not become a writer at all. A check in `admit` w
 
 The simulator fails any run in which a node with a replica gets another timeline than a running node with a replica has. In a fifth of the timed outages every node restarts and one machine is late.
 The checker then requires both that no shard commits before that machine is back, and that all do soon after. In the other outages some node keeps the clock, and L3 has no new excuse.
+
+## A timeline in a late packet
+
+Seed 411600204 with `--focus shared` failed at `4175695d`, once in 30,000 seeds. A node's packets were held up for 2.4 s, in which every node lost power and a new clock started.
+The rule against late packets covered only nodes without a clock. A node that had one took the greater timeline from any header, so the old process's packets brought the old timeline back.
+No stamp went back, but the nodes disagreed on the timeline under which the backup is stored.
+
+A header now gives only its stamp. If it names a greater timeline, the node asks the sender, and takes the timeline from the answer, as a node without a clock does.
+Two clocks that both run still become one, a round trip later. `crates/node/tests/node/stamps.rs` has a test of each case.
