@@ -570,7 +570,6 @@ impl Gateway {
             clients: self.clients.len() as u32,
             mirrors: self.services.as_ref().map_or(0, |services| services.feeds.len() as u32),
             client_cost,
-            is_cost_outdated: self.cx.scheduler.load.is_cost_outdated(),
             is_full,
             crowds: crowds.into_iter().collect(),
             heaviest,

@@ -95,17 +95,13 @@ impl Surveyor {
 }
 
 /// How many clients each can serve for one on the median gateway.
-///
-/// A gateway cannot measure its cost while it refuses calls. If the cost of quieter times could make it seem fast, it would
-/// be given ever more clients, and its overload would never end.
 fn speeds(serving: &[&GatewayReport], care: &Care) -> BTreeMap<GatewayId, f64> {
-    let measured = serving.iter().filter(|report| !report.is_cost_outdated);
-    let mut costs: Vec<_> = measured.filter_map(|report| report.client_cost).collect();
+    let mut costs: Vec<_> = serving.iter().filter_map(|report| report.client_cost).collect();
     costs.sort_unstable();
     let usual = costs.get(costs.len() / 2).filter(|cost| !cost.is_zero());
     let dearness = |report: &GatewayReport| {
         let ratio = report.client_cost.zip(usual).map_or(1.0, |(cost, usual)| cost.div_duration_f64(*usual));
-        ratio.powf(care.power).clamp(if report.is_cost_outdated { 1.0 } else { CHEAPEST }, DEAREST)
+        ratio.powf(care.power).clamp(CHEAPEST, DEAREST)
     };
     serving.iter().map(|report| (report.id, 1.0 / dearness(report))).collect()
 }

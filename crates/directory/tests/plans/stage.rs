@@ -26,8 +26,6 @@ pub struct Stage {
     /// How many times as much a client costs some of them as it does the rest.
     pub slowness: BTreeMap<GatewayId, f64>,
     pub are_full: bool,
-    /// Those that have refused calls since they measured their costs.
-    pub overloaded: BTreeSet<GatewayId>,
     /// The zone that each session stands in.
     pub clients: Vec<ShardId>,
     /// Every delta that was applied.
@@ -64,7 +62,6 @@ impl Stage {
             run_times: BTreeMap::new(),
             gateways: BTreeSet::new(),
             are_full: false,
-            overloaded: BTreeSet::new(),
             slowness: BTreeMap::new(),
             clients: Vec::new(),
             deltas: Vec::new(),
@@ -221,7 +218,6 @@ impl Stage {
                 clients,
                 mirrors: 0,
                 client_cost,
-                is_cost_outdated: self.overloaded.contains(&id),
                 is_full: self.are_full,
                 crowds,
                 heaviest: Vec::new(),

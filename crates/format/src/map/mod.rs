@@ -234,8 +234,6 @@ pub struct GatewayReport {
     pub mirrors: u32,
     /// What one client takes of each round of its sweep, if it can tell.
     pub client_cost: Option<Duration>,
-    /// It has had to refuse calls since it measured that cost, so its clients may now cost far more.
-    pub is_cost_outdated: bool,
     /// Its rounds follow each other without a pause.
     pub is_full: bool,
     /// How many of its clients stand in each zone.

@@ -23,8 +23,6 @@ pub struct Load {
     sample: Sample,
     /// What one client took of each round, in the latest samples that count.
     costs: VecDeque<Duration>,
-    /// How many more samples must count before most of those are later than the last refusal.
-    samples_owed: usize,
 }
 
 #[derive(Default)]
@@ -60,19 +58,11 @@ impl Load {
             return;
         }
         let sample = std::mem::replace(&mut self.sample, Sample { since: now, ..Sample::default() });
-        if sample.was_flooded {
-            self.samples_owed = SAMPLES_MAX.div_ceil(2);
-        } else if sample.newcomers * NEWCOMER_ONE_IN < clients {
-            self.samples_owed = self.samples_owed.saturating_sub(1);
+        if !sample.was_flooded && sample.newcomers * NEWCOMER_ONE_IN < clients {
             let busy = sample.worked.saturating_sub(sample.left_out).div_duration_f64(now - sample.since);
             self.costs.truncate(SAMPLES_MAX - 1);
             self.costs.push_front(round.mul_f64(busy.min(1.0)) / clients as u32);
         }
-    }
-
-    /// Whether the reported cost is from before calls were last refused.
-    pub fn is_cost_outdated(&self) -> bool {
-        self.samples_owed > 0
     }
 
     /// What one client takes of each round, if that is known, and whether so many take over half of the longest tick.
@@ -114,14 +104,5 @@ mod tests {
         assert_eq!(run(load, 40, 500, Load::note_flood), (Some(25), false));
         assert_eq!(run(load, 40, 250, |it| (0..100).for_each(|_| it.note_newcomer())), (Some(25), false));
         assert_eq!(run(load, 8, 200, |_| {}), (Some(200), true));
-    }
-
-    #[test]
-    fn a_cost_is_outdated_from_a_refusal_until_it_has_been_measured_again() {
-        let load = &mut Load::default();
-        assert_eq!((run(load, 40, 12, |_| {}).0, load.is_cost_outdated()), (Some(12), false));
-        assert_eq!((run(load, 1, 900, Load::note_flood).0, load.is_cost_outdated()), (Some(12), true));
-        assert_eq!((run(load, 7, 200, |_| {}).0, load.is_cost_outdated()), (Some(12), true));
-        assert_eq!((run(load, 1, 200, |_| {}).0, load.is_cost_outdated()), (Some(200), false));
     }
 }

@@ -86,7 +86,6 @@ fn a_gateway_that_has_never_asked_a_node_for_anything_is_told_of_its_new_writers
         mirrors: 0,
         client_cost: None,
         is_full: false,
-        is_cost_outdated: false,
         crowds: Vec::new(),
     };
     rig.ask_as(GATEWAY, 0, Message::GatewayReport(report));

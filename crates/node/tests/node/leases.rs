@@ -39,7 +39,6 @@ fn gateway_report() -> Message {
         client_cost: None,
         heaviest: Vec::new(),
         is_full: false,
-        is_cost_outdated: false,
         crowds: Vec::new(),
     })
 }

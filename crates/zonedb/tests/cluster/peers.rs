@@ -120,7 +120,6 @@ fn requests(cluster: &Cluster, shard: ShardId, round: u64) -> Vec<Message> {
             edges: Vec::new(),
             edge_address: String::new(),
             is_full: true,
-            is_cost_outdated: false,
             client_cost: None,
             heaviest: Vec::new(),
             id: GatewayId(round),
