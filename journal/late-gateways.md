@@ -71,3 +71,27 @@ Eight gateways of ten took turns at rounds of over 2 s, and reconnects rose by t
 
 Giving the queue three quarters of the thread when most clients wait in it was meant for storms of resumes. The bystanders of a costly crowd then waited 583 ms, against a bound of 300.
 Both are in the commit "Hand clients over between the turns of a late gateway".
+
+## Why the load is uneven
+
+A gateway that refuses calls keeps the cost that it measured in quieter times, while its healthy neighbours report what their clients cost now. So it seems fast, and keeps more than its share.
+With one army on two gateways, one had about 5,400 clients and refused about three quarters of their calls throughout the march. The other had 3,400, and refused far fewer.
+
+Two rules against that were tried. These are single runs. Those of the whole `three_armies.toml` had 32 cores, and their host withheld the processor time that is given.
+
+| Rule | One army: calls that failed | Whole: calls that failed | Refused by each gateway | Reconnects | Marshals' view p99, s | Promises | Withheld, s |
+|---|--:|--:|---|--:|--:|---|--:|
+| The earlier cost stands (kept) | 50% | 32% | 0 to 72% | 82,452 | 12 | Kept | 85 |
+| An earlier cost never makes a gateway seem fast, nor counts for the median | 38% | 33% | 0 to 68% | 90,777 | 21 | Kept | 195 |
+| Costs are measured while calls are refused | Not run | 28% | 26 to 40% on eight, and none on two | 106,531 | Unfinished | **S5 broken** | 3 |
+
+Neither was kept, since the marshals fell further behind as more clients were moved. The second row is the commit "Give an overloaded gateway no more clients for its earlier cost".
+The likely cause, which has not been traced, is that a marshal is handed over however far behind it is. Its next gateway must then fetch the past of some thirty zones. That should be settled before the load is evened out.
+
+Most reconnects probably come from the march itself. The workload has no separate edges, about 55,000 crossings, and regions of very few zones where the armies are.
+
+## Two suspicions that were not confirmed
+
+- **That one call for each frame halved a flood's commits.** The flood with faults of [capacity-runs.md](capacity-runs.md) committed 10,202 calls a second in one run on 7 reserved cores, and kept every promise. The 5,384 and 11,128 there came from a busy machine. The old commit was not run again.
+- **That this rule limits `hot_zone.toml`.** In two runs of 16 s on a quiet machine, the zone's writer used 99 to 100% of its core. The gateways used 75 to 84%, and the traced one had rounds of 72 ms, at which no call is refused for lateness.
+  The runs committed 99,518 and 132,832 calls a second. In the second, frames got as much of each turn as all other work had taken. One run cannot tell that from the host's noise, so it was not kept.

@@ -62,3 +62,8 @@ The bug stays open until `three_armies.toml` has passed: 4,200 marchers on a gat
 ## Since one call for each frame
 
 Refusals now come promptly, and a late gateway no longer gathers a marching crowd ([late-gateways.md](../late-gateways.md)). `three_armies.toml` still breaks L1 and S5 for its marshals, and has 38% of its calls refused.
+
+## Since marshals became cheaper
+
+`three_armies.toml` kept every promise in two runs of two, and 24% and 32% of its calls failed. `action.toml` and `storm_tls.toml` kept them in one run each.
+The bug stays open. The workload meets 3 of its 20 bounds, a view was up to 36 s late, and a rule that moved 29% more clients [broke S5 again](../late-gateways.md#why-the-load-is-uneven).
