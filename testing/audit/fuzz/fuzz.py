@@ -19,6 +19,7 @@ import os
 import random
 import select
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -26,10 +27,9 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from harness import now, require
-from scene import Socket, World, judge, jwt
-
+sys.path.append(str(Path(__file__).resolve().parents[1]))
 import definition as frames
+from launcher import Stage, WebSocket, World, eventually, is_ready, judge, jwt, now, require
 from wire.encodings import Binary, Json, forms_read
 
 words = [word for word in sys.argv[1:] if "=" not in word]
@@ -305,12 +305,13 @@ class Client:
         """Resumes from the last token or, if `goes_back`, from any of the recent ones."""
         self.encoding = Binary() if self.key % 3 else Json()
         try:
-            self.link = Socket(pick(self.world.gateway_ports), self.encoding.subprotocol)
+            self.link = WebSocket(pick(self.world.gateways), self.encoding.subprotocol)
         except OSError:
             self.back_at = now() + 0.2
             return
         self.connections, self.unanswered, self.stalled, self.deaf_until = self.connections + 1, 0, [], 0
-        hello = dict(type="hello", credential=jwt(self.key), session=self.session, connection=self.connections)
+        credential = jwt(self.key, self.world.secrets["jwt-secret"], roles=["designer"])
+        hello = dict(type="hello", credential=credential, session=self.session, connection=self.connections)
         hello["partial_resets"] = self.key % 2 == 1
         if self.tokens:
             del self.tokens[rng.randrange(len(self.tokens)) + 1 if self.goes_back else len(self.tokens) :]
@@ -412,26 +413,26 @@ def begin_fault(world):
     """Returns when to end it, and how."""
     kind = pick(M.faults)
     stats["fault " + kind] += 1
-    port = pick(world.gateway_ports if kind == "gateway" else world.node_ports)
+    port = pick(world.gateways if kind == "gateway" else world.nodes)
     kind = pick(["kill", "pause", "slow", "isolate"]) if kind == "gateway" else kind
     if kind == "drain":
         order = lambda *more: threading.Thread(
-            target=world._command, args=("drain", *more, f"127.0.0.1:{port}")
+            target=world.tool, args=("drain", *more, f"127.0.0.1:{port}")
         ).start()
         order()
         return now() + 3, lambda: order("--undo")
     if kind == "wipe":  # Only the first time, since a shard with two lost disks waits.
         world.kill(port)
         if stats["fault wipe"] == 1:
-            shutil.rmtree(world.folder / f"data-{port}")
+            shutil.rmtree(world.data(port))
         return now() + 0.5, lambda: world.restart(port)
     if kind == "two":
-        ports = rng.sample(world.node_ports, 2) if chance(0.7) else world.node_ports + world.gateway_ports
+        ports = rng.sample(world.nodes, 2) if chance(0.7) else world.nodes + world.gateways
         [world.kill(port) for port in ports]
         return now() + pick([0, 1, 4]), lambda: [world.restart(port) for port in ports]
     if kind == "pause":
-        world.pause(port)
-        return now() + pick([0.05, 0.15, 0.3, 1.5]), lambda: world.go_on(port)
+        world.servers[port].send_signal(signal.SIGSTOP)
+        return now() + pick([0.05, 0.15, 0.3, 1.5]), lambda: world.servers[port].send_signal(signal.SIGCONT)
     if kind == "kill":
         world.kill(port)
         return now() + pick([0, 1, 3]), lambda: world.restart(port)
@@ -479,7 +480,7 @@ def play(world):
         if M.publish and now() > due["publish"] and not (publisher and publisher.is_alive()):
             due["publish"] = now() + rng.random() * 8
             VERSIONS.append(next_version(VERSIONS[-1]))
-            publisher = threading.Thread(target=world._publish, args=(game_source(len(VERSIONS) - 1),))
+            publisher = threading.Thread(target=world.publish, args=(game_source(len(VERSIONS) - 1),))
             publisher.start()
         if M.share and now() > due["share"] and not (publisher and publisher.is_alive()):
             due["share"] = now() + rng.random() * 6
@@ -488,8 +489,8 @@ def play(world):
                 for key in range(pick([0, 5, 20, 20 + M.bulk]))
                 if chance(0.8)
             ]
-            (world.folder / "shared.json").write_text(json.dumps({pick(SHARED): rows}))
-            publisher = threading.Thread(target=world._command, args=("share", "shared.json"))
+            (world.stage.folder / "shared.json").write_text(json.dumps({pick(SHARED): rows}))
+            publisher = threading.Thread(target=world.tool, args=("share", "shared.json"))
             publisher.start()
         for watcher in watchers:
             while watcher.link and len(watcher.wanted) < M.each and chance(0.05):
@@ -929,10 +930,15 @@ def check():
         "--steer",
         "on" if M.steer else "off",
     ]
-    with World(game_source(0), N, N, M.nodes, M.gateways, flags, ["--retention", str(M.retention)]) as world:
-        with open(world.folder / "log.json", "w") as log:
+    with Stage() as stage:
+        world = World(stage, nodes=M.nodes).found(game_source(0), zones=f"{N}x{N}", founding=["--retention", M.retention])
+        for _ in range(M.gateways):
+            world.serve("gateway", stage.ports.pop(0), ("secret", "admin-token", "jwt-secret"), *flags)
+        require(eventually(lambda: all(map(is_ready, world.gateways)), 30), "the gateways are not ready")
+        env = stage.env | world.environment("admin-token")
+        with open(world.stage.folder / "log.json", "w") as log:
             follower = subprocess.Popen(
-                [world.binary, "log", "-f", *map(str, range(SHARED_SHARD + 1))], env=world.env, stdout=log
+                [world.binary, "log", "-f", *map(str, range(SHARED_SHARD + 1))], env=env, stdout=log
             )
         try:
             watchers = play(world)
@@ -944,7 +950,8 @@ def check():
             require("exit" not in M.unjudged or "panicked" in str(deaths), f"a server exited: {deaths}")
             return False, f"a server died: {deaths}"
         require(has_followed, "`zonedb log` stopped")
-        history = History((world.folder / "log.json").read_text().split("\n")[:-1], world.home)
+        lines = (stage.folder / "log.json").read_text().split("\n")[:-1]
+        history = History(lines, lambda key: frames.home_zone(key, N * N))
     stats["transactions"] = sum(history.end.values())
     for watcher in watchers:
         judge_watcher(watcher, history)

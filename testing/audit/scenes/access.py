@@ -6,21 +6,8 @@ import signal
 import socket
 import time
 
-from stage import (
-    GAME,
-    Player,
-    World,
-    eventually,
-    expect,
-    expect_receipts,
-    fetch,
-    is_listening,
-    is_ready,
-    jwt,
-    require,
-    scene,
-    secrets_of,
-)
+from launcher import eventually, fetch, is_listening, is_ready, jwt, require, secrets_of
+from stage import GAME, Player, World, expect, expect_receipts, scene
 
 
 @scene("A8", "A9")

@@ -7,7 +7,8 @@ import signal
 import time
 from pathlib import Path
 
-from stage import GAME, World, eventually, expect, fetch, jwt, require, scene
+from launcher import eventually, fetch, jwt, require
+from stage import GAME, World, expect, scene
 
 
 def download(stage, port, name="index.js"):

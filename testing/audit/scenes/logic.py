@@ -6,7 +6,8 @@ import re
 import time
 from pathlib import Path
 
-from stage import GAME, World, eventually, expect, require, scene
+from launcher import eventually, require
+from stage import GAME, World, expect, scene
 
 GAMES = Path(__file__).resolve().parents[3] / "games"
 MORE = GAME + 'import { everyZone, onAdmit, onZoneStart } from "zonedb";\n'

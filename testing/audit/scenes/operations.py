@@ -5,7 +5,8 @@ import shutil
 import signal
 import time
 
-from stage import GAME, Player, World, eventually, expect, expect_receipts, is_ready, require, scene
+from launcher import eventually, is_ready, require
+from stage import GAME, Player, World, expect, expect_receipts, scene
 
 
 @scene("O15")
