@@ -78,3 +78,26 @@ def old_bindings_and_hooks_outlive_a_publish(stage):
     shutil.copy(Path(__file__).with_name("hooks.mjs"), stage.folder)
     words = "--experimental-websocket", "--no-warnings", "hooks.mjs", f"ws://127.0.0.1:{gateway}", stage.binary
     expect(*stage.run(*words, env=world.environment("admin-token"), binary="node"))
+
+
+@scene("N30", "N46", "N47")
+def clients_keep_guests_and_outlast_slow_links_and_refusals(stage):
+    require(shutil.which("node") and shutil.which("mcs"), "there is no Node or no Mono")
+    world = World(stage).found()
+    gateway, here = world.gateway(), Path(__file__).resolve().parent
+    download(stage, gateway)
+    stage.write("client/package.json", '{"type": "module"}')
+    shutil.copy(here / "links.mjs", stage.folder)
+    words = "--experimental-websocket", "--no-warnings", "links.mjs", gateway, stage.ports.pop(0)
+    expect(*stage.run(*words, jwt(1, world.secrets["jwt-secret"]), binary="node"))
+    program = """using ZoneDb;
+class Guest { static void Main(string[] servers) {
+  var client = new Client(new Options { Servers = servers });
+  client.Welcomed += _ => { System.Console.WriteLine(client.Me); client.Dispose(); System.Environment.Exit(0); };
+  for (;;) { client.Update(); System.Threading.Thread.Sleep(10); }
+} }"""
+    stage.write("Guest.cs", program)
+    require(*stage.run("-out:Guest.exe", "Guest.cs", *(here.parents[2] / "clients/csharp/Runtime").rglob("*.cs"), binary="mcs"))
+    play = lambda home: stage.run("Guest.exe", f"ws://127.0.0.1:{gateway}", binary="mono", env={"XDG_DATA_HOME": home})
+    first, again, other = (play(str(stage.folder / name)) for name in "aab")
+    expect(first[0] and first == again != other, f"the guests of two starts are {first} and {again}")

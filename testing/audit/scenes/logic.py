@@ -1,5 +1,6 @@
 """What a publish refuses, what a game can see of its server, and `zonedb test`."""
 
+import contextlib
 import itertools
 import json
 import re
@@ -126,3 +127,35 @@ def zones_read_shared_tables_whose_shard_is_stopped(stage):
     for key, home in homes.items():
         if home in spared(pair):
             expect((told := world.player(gateway, key).call("price")).get("value") == 7, f"zone {home} answers {told}")
+
+
+@scene("N25", "N26", "N27")
+def limits_hold_and_nothing_is_ignored(stage):
+    game = MORE + """import { onConnect, onDisconnect } from "zonedb";
+export const mark = table({ id: t.key(), at: t.position(), who: t.key() });
+export const hello = onConnect(player, (ctx) => { while (ctx.key === 2) {} });
+export const bye = onDisconnect(player, (ctx) => { ctx.insert(mark, { at: ctx.zone.centre, who: ctx.key }); });
+export const page = call(player, { after: t.key().optional() }, (ctx, { after }) =>
+  ctx.ownedBy(receipt, ctx.key, { limit: 7, after }).map((row) => row.id));
+export const roll = call(player, {}, (ctx) => ctx.random(1, 6));
+export const local = call(player, {}, () => (1).toLocaleString("de"));
+"""
+    world = World(stage).found()
+    extra = "export const extra = table({ id: t.key(), %s });"
+    columns = "a: t.string(1, 16)", "a: t.u8(), a: t.u8()", "a: t.u8().default(1).default(2)"
+    expect_refusals(world, [(extra % faulty, extra % "a: t.u8()") for faulty in columns])
+    require(*world.publish(game))
+    gateway = world.gateway()
+    player, swamped, keys = world.player(gateway).walk(), world.player(gateway, 2), []
+    with contextlib.suppress(OSError):
+        swamped.step()
+        swamped.wait(lambda message: message["type"] == "goodbye")
+    expect(swamped.heard[-1].get("error", {}).get("code") == "limit", f"its player is told {swamped.heard[-1]}")
+    while page := player.call("page", after=keys[-1] if keys else None)["value"]:
+        expect(len(page) <= 7 and len(keys := keys + page) < 99, f"a page is {page}")
+    expect(keys == [row["id"] for row in world.rows("receipt")], f"the pages add up to {keys}")
+    for name in "roll", "local":
+        expect(player.call(name)["outcome"] == "rejected", f"`{name}` has ignored an argument")
+    player.socket.close()
+    require(eventually(lambda: world.rows("mark"), 40), "`onDisconnect` does not run")
+    expect([row["who"] for row in world.rows("mark")] == [1], "`onDisconnect` has run without `onConnect`")

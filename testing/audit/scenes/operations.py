@@ -1,6 +1,7 @@
 """Waiting shards, the backup's window and `zonedb dev`."""
 
 import json
+import os
 import shutil
 import signal
 import time
@@ -96,3 +97,26 @@ def dev_has_its_data_after_ctrl_c(stage):
         receipts |= player.walk(5).receipts
         dev.send_signal(signal.SIGINT)
         expect(eventually(lambda: dev.poll() is not None, 30), "`zonedb dev` does not stop")
+
+
+@scene("N45", "N50")
+def a_long_run_on_a_shared_core_deposes_no_writer(stage):
+    """Each node shares its core with four busy loops, and all servers have had SIGHUP."""
+    search = 'const text = "a".repeat(100_000); for (;;) text.lastIndexOf("b");'
+    world = World(stage).found(GAME + f"export const stall = call(player, {{}}, () => {{ {search} }});")
+    world.gateway()
+    player, cores = world.player(world.edge()).walk(3), sorted(os.sched_getaffinity(0))
+    servers = [*world.servers.values(), world.back_up()]
+    for server in servers:
+        server.send_signal(signal.SIGHUP)
+    for port, core in zip(world.nodes, cores * 3):
+        stage.run("-apc", core, world.servers[port].pid, binary="taskset")
+        for _ in range(4):
+            stage.spawn("loop", ["taskset", "-c", core, "sh", "-c", "while :; do :; done"])
+    writer = lambda shard: world.status()["zones"][shard]["writer"]
+    shard = player.call("clock")["shard"]
+    before, answer = writer(shard), player.call("stall")
+    expect(all(server.poll() is None for server in servers), "SIGHUP has ended a server")
+    expect(answer["outcome"] == "rejected", f"the call ends as {answer}")
+    require("time" in answer["reason"] or " ms" in answer["reason"], f"the call did not run out of time: {answer}")
+    expect(writer(shard) == before, "the writer has changed")

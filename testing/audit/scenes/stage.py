@@ -4,10 +4,11 @@ import contextlib
 import json
 import random
 import threading
+import time
 from pathlib import Path
 
 import launcher
-from launcher import CannotRun, WebSocket, eventually, jwt, now, require
+from launcher import CannotRun, WebSocket, eventually, is_listening, jwt, now, require
 
 SCENES = []
 GAME = Path(__file__).with_name("game.ts").read_text()
@@ -30,6 +31,35 @@ class World(launcher.World):
     def found(self, game=GAME, *flags, **options):
         return super().found(game, *flags, **options)
 
+    def restore(self, *flags):
+        self.start_nodes()
+        require(eventually(lambda: all(map(is_listening, self.nodes)), 30), "the nodes do not listen")
+        expect(*self.tool("restore", *flags))
+        return self
+
+    def back_up(self, *flags):
+        """Starts an agent, and returns it once the folder `backup` has a moment from after this call."""
+        wanted = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(time.time() + 3))
+        command = [self.binary, "backup", "run", "--to", "backup", *flags]
+        agent = self.stage.spawn("agent", command, self.environment("admin-token"))
+        require(eventually(lambda: self.tool("status")[0], 30), "the world has no status")
+        has_moment = eventually(lambda: ((self.status().get("backup") or {}).get("newest") or "") >= wanted, 60)
+        require(has_moment, f"the backup does not advance: {self.stage.said('agent')[-400:]}")
+        return agent
+
+    def load_players(self, keys):
+        rows = (dict(id=key, at=dict(x=key % 200, y=key * 7 % 200), steps=1, name="") for key in keys)
+        self.stage.write("rows.jsonl", "".join(json.dumps({"table": "player", "row": row}) + "\n" for row in rows))
+        self.must("load", "rows.jsonl")
+
+    def rows(self, table):
+        self.must("export", "rows", "--tables", table)
+        lines = (self.stage.folder / f"rows/{table}.jsonl").read_text().splitlines()
+        return sorted((json.loads(line)["row"] for line in lines), key=lambda row: row["id"])
+
+    def files(self, node):
+        return {path: path.read_bytes() for path in self.data(node).rglob("*") if path.is_file()}
+
     def player(self, port, key=1, **options):
         return Player(port, jwt(key, self.secrets["jwt-secret"]), **options)
 
@@ -37,10 +67,10 @@ class World(launcher.World):
 class Player(WebSocket):
     """One connection. `first` is the welcome or the goodbye, or None if the upgrade was refused."""
 
-    def __init__(self, port, credential=None, origin=None, token=None):
+    def __init__(self, port, credential=None, origin=None, token=None, subprotocol="zonedb.v2.json"):
         self.number, self.first, self.heard, self.receipts, self.outcomes = 0, None, [], {}, []
         with contextlib.suppress(launcher.UpgradeRefused):
-            super().__init__(port, origin=origin, seconds=20)
+            super().__init__(port, subprotocol, origin, seconds=20)
             self.say(type="hello", credential=credential, token=token)
             self.first = self.wait(lambda message: message["type"] in ("welcome", "goodbye"))
         self.is_welcome = bool(self.first) and self.first["type"] == "welcome"
