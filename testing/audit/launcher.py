@@ -54,7 +54,7 @@ def judge(check):
 
 
 def free_ports(count):
-    first = int(os.environ.get("PROBE_PORT", 14000))
+    first = int(os.environ.get("PROBE_PORT", "14000"))
     free = []
     for port in range(first, first + 100):
         with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
@@ -114,7 +114,13 @@ class Stage:
 
     def spawn(self, name, command, env=()):
         with open(self.folder / f"{name}.txt", "a") as text:
-            options = dict(cwd=self.folder, env=self.env | dict(env), stdin=subprocess.PIPE, stdout=text, stderr=text)
+            options = {
+                "cwd": self.folder,
+                "env": self.env | dict(env),
+                "stdin": subprocess.PIPE,
+                "stdout": text,
+                "stderr": text,
+            }
             self.processes.append(subprocess.Popen(list(map(str, command)), **options))
         return self.processes[-1]
 
@@ -123,8 +129,10 @@ class Stage:
 
     def run(self, *words, env=(), binary=None, seconds=90, errors=subprocess.STDOUT):
         """Whether the command succeeded, and all that it printed."""
-        options = dict(cwd=self.folder, env=self.env | dict(env), stdout=subprocess.PIPE, stderr=errors)
-        done = subprocess.run([binary or self.binary, *map(str, words)], **options, text=True, timeout=seconds)
+        options = {"cwd": self.folder, "env": self.env | dict(env), "stdout": subprocess.PIPE, "stderr": errors}
+        done = subprocess.run(
+            [binary or self.binary, *map(str, words)], **options, text=True, timeout=seconds, check=False
+        )
         return done.returncode == 0, done.stdout
 
 
@@ -278,7 +286,7 @@ class WebSocket:
         self.socket.settimeout(seconds)
         try:
             data = self.socket.recv(1 << 16)
-        except socket.timeout:
+        except TimeoutError:
             return False
         if not data:
             raise ConnectionError("the gateway closed the connection")

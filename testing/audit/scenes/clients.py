@@ -97,7 +97,15 @@ class Guest { static void Main(string[] servers) {
   for (;;) { client.Update(); System.Threading.Thread.Sleep(10); }
 } }"""
     stage.write("Guest.cs", program)
-    require(*stage.run("-out:Guest.exe", "Guest.cs", *(here.parents[2] / "clients/csharp/Runtime").rglob("*.cs"), binary="mcs"))
+    require(
+        *stage.run(
+            "-langversion:7.2",
+            "-out:Guest.exe",
+            "Guest.cs",
+            *(here.parents[2] / "clients/csharp/Runtime").rglob("*.cs"),
+            binary="mcs",
+        )
+    )
     play = lambda home: stage.run("Guest.exe", f"ws://127.0.0.1:{gateway}", binary="mono", env={"XDG_DATA_HOME": home})
     first, again, other = (play(str(stage.folder / name)) for name in "aab")
     expect(first[0] and first == again != other, f"the guests of two starts are {first} and {again}")

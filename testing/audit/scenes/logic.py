@@ -131,7 +131,9 @@ def zones_read_shared_tables_whose_shard_is_stopped(stage):
 
 @scene("N25", "N26", "N27")
 def limits_hold_and_nothing_is_ignored(stage):
-    game = MORE + """import { onConnect, onDisconnect } from "zonedb";
+    game = (
+        MORE
+        + """import { onConnect, onDisconnect } from "zonedb";
 export const mark = table({ id: t.key(), at: t.position(), who: t.key() });
 export const hello = onConnect(player, (ctx) => { while (ctx.key === 2) {} });
 export const bye = onDisconnect(player, (ctx) => { ctx.insert(mark, { at: ctx.zone.centre, who: ctx.key }); });
@@ -140,6 +142,7 @@ export const page = call(player, { after: t.key().optional() }, (ctx, { after })
 export const roll = call(player, {}, (ctx) => ctx.random(1, 6));
 export const local = call(player, {}, () => (1).toLocaleString("de"));
 """
+    )
     world = World(stage).found()
     extra = "export const extra = table({ id: t.key(), %s });"
     columns = "a: t.string(1, 16)", "a: t.u8(), a: t.u8()", "a: t.u8().default(1).default(2)"

@@ -102,8 +102,8 @@ def dev_has_its_data_after_ctrl_c(stage):
 @scene("N45", "N50")
 def a_long_run_on_a_shared_core_deposes_no_writer(stage):
     """Each node shares its core with four busy loops, and all servers have had SIGHUP."""
-    search = 'const text = "a".repeat(100_000); for (;;) text.lastIndexOf("b");'
-    world = World(stage).found(GAME + f"export const stall = call(player, {{}}, () => {{ {search} }});")
+    slow = 'const [a, b] = ["a".repeat(4e6) + "a", "a".repeat(4e6) + "b"]; while (a < b);'
+    world = World(stage).found(GAME + f"export const stall = call(player, {{}}, () => {{ {slow} }});")
     world.gateway()
     player, cores = world.player(world.edge()).walk(3), sorted(os.sched_getaffinity(0))
     servers = [*world.servers.values(), world.back_up()]
@@ -118,5 +118,5 @@ def a_long_run_on_a_shared_core_deposes_no_writer(stage):
     before, answer = writer(shard), player.call("stall")
     expect(all(server.poll() is None for server in servers), "SIGHUP has ended a server")
     expect(answer["outcome"] == "rejected", f"the call ends as {answer}")
-    require("time" in answer["reason"] or " ms" in answer["reason"], f"the call did not run out of time: {answer}")
+    require("too long" in answer["reason"], f"the call did not run out of time: {answer}")
     expect(writer(shard) == before, "the writer has changed")

@@ -7,9 +7,11 @@ import shutil
 import signal
 import threading
 import time
+from typing import ClassVar
+
+from stage import World, expect, expect_receipts, scene
 
 from launcher import eventually, is_listening, require
-from stage import World, expect, expect_receipts, scene
 
 
 @scene("N14", "N16", "N20", "N21")
@@ -44,7 +46,9 @@ def copies_of_a_world_are_told_apart(stage):
     twin.kill(*twin.servers)
     for other in stranger, twin:
         mixed = folders[0], other.data(other.nodes[1]), folders[2]
-        expect(not spare.tool("restore", "--from-folders", *mixed)[0], f"a restore mixes in a folder of the {other.name}")
+        expect(
+            not spare.tool("restore", "--from-folders", *mixed)[0], f"a restore mixes in a folder of the {other.name}"
+        )
     done, said = spare.tool("restore", "--from", "backup")
     expect(not done and "--timeline" in said, f"a restore from a forked backup says {said}")
     timeline = re.search(rf"timeline (\d+), .*:{world.nodes[0]}", said)[1]
@@ -63,7 +67,9 @@ def copies_of_a_world_are_told_apart(stage):
     stranger.player(stranger.gateway(), 2).walk(40)
     before = stranger.rows("receipt")
     done, said = stranger.tool("load", "out/receipt.jsonl")
-    expect(not done and "mint" in said and stranger.rows("receipt") == before, f"a load of another world's keys: {said}")
+    expect(
+        not done and "mint" in said and stranger.rows("receipt") == before, f"a load of another world's keys: {said}"
+    )
 
 
 @scene("N10")
@@ -126,7 +132,7 @@ def a_file_is_read_in_one_way_or_not_at_all(stage):
 class CarelessStore(http.server.BaseHTTPRequestHandler):
     """A bucket that takes every write, whatever its conditions."""
 
-    objects = {}
+    objects: ClassVar = {}
 
     def answer(self):
         sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
@@ -151,8 +157,8 @@ class CarelessStore(http.server.BaseHTTPRequestHandler):
 @scene("N17")
 def an_agent_refuses_a_store_that_ignores_conditions(stage):
     world, port = World(stage).found(), stage.ports.pop(0)
-    world.env = dict(AWS_ENDPOINT=f"http://127.0.0.1:{port}", AWS_ALLOW_HTTP="true", AWS_REGION="nowhere")
-    world.env |= dict(AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy", NO_PROXY="127.0.0.1")
+    world.env = {"AWS_ENDPOINT": f"http://127.0.0.1:{port}", "AWS_ALLOW_HTTP": "true", "AWS_REGION": "nowhere"}
+    world.env |= {"AWS_ACCESS_KEY_ID": "dummy", "AWS_SECRET_ACCESS_KEY": "dummy", "NO_PROXY": "127.0.0.1"}
     stage.env = {name: value for name, value in stage.env.items() if not name.startswith("AWS")}
     with http.server.ThreadingHTTPServer(("127.0.0.1", port), CarelessStore) as store:
         threading.Thread(target=store.serve_forever, daemon=True).start()

@@ -8,15 +8,18 @@ import subprocess
 import threading
 import time
 
-from launcher import WebSocket, base64url, eventually, is_ready, jwt, now, require
 from stage import GAME, Player, World, expect, scene
+
+from launcher import WebSocket, base64url, eventually, is_ready, jwt, now, require
 from wire.encodings import Binary
 
 
 def rsa_key(path):
     """Makes a key, and returns its public half as a JWK."""
     subprocess.run(["openssl", "genrsa", "-out", path, "2048"], check=True, capture_output=True)
-    modulus = subprocess.check_output(["openssl", "rsa", "-in", path, "-noout", "-modulus"], text=True).partition("=")[2]
+    modulus = subprocess.check_output(["openssl", "rsa", "-in", path, "-noout", "-modulus"], text=True).partition("=")[
+        2
+    ]
     return {"kty": "RSA", "kid": "only", "alg": "RS256", "e": "AQAB", "n": base64url(bytes.fromhex(modulus)).decode()}
 
 
@@ -44,10 +47,10 @@ def a_providers_tokens_get_in_only_as_documented(stage):
         flags = "--jwt-key-set", f"{issuer}/.well-known/openid-configuration", "--jwt-audience", "game", "--threads", 1
         gateway = world.serve("gateway", stage.ports.pop(0), ("secret", "admin-token"), *flags)
         require(eventually(lambda: is_ready(gateway) and sign_in(aud="game").is_welcome, 30), stage.said(gateway))
-        for claims in dict(aud=["shop", "game"]), dict(client_id="game"), dict(azp="game"):
+        for claims in {"aud": ["shop", "game"]}, {"client_id": "game"}, {"azp": "game"}:
             expect(sign_in(**claims).is_welcome, f"{claims} is refused")
-        wrong = [{}, dict(aud="shop"), dict(aud="shop", azp="game"), dict(client_id="shop", azp="game")]
-        for claims in wrong + [dict(aud="game", iss=other) for other in (f"{issuer}/tenant", "", None)]:
+        wrong = [{}, {"aud": "shop"}, {"aud": "shop", "azp": "game"}, {"client_id": "shop", "azp": "game"}]
+        for claims in wrong + [{"aud": "game", "iss": other} for other in (f"{issuer}/tenant", "", None)]:
             expect(not sign_in(**claims).is_welcome, f"{claims} gets in")
         for roles, outcome in ("gm", "committed"), (["a", "gm"], "committed"), ("former gm", "refused"):
             expect(sign_in(aud="game", roles=roles).call("ban")["outcome"] == outcome, f"{roles} is not {outcome}")
@@ -73,8 +76,15 @@ def a_gateway_without_the_guests_secret_stops(stage):
 def call_in_binary(port, credential, **hello):
     """Sends a `step` right behind the hello if the encoding can, and returns the welcome and the answer."""
     link, encoding, heard = WebSocket(port, Binary.subprotocol, seconds=20), Binary(), {}
-    args = dict(tag=1, to=dict(x=1, y=1), name="")
-    call = dict(type="call", number=1, settled_below=1, born=time.time_ns() // 1000, name="step", args=args)
+    args = {"tag": 1, "to": {"x": 1, "y": 1}, "name": ""}
+    call = {
+        "type": "call",
+        "number": 1,
+        "settled_below": 1,
+        "born": time.time_ns() // 1000,
+        "name": "step",
+        "args": args,
+    }
     unsent = dict(type="hello", credential=credential, session=time.time_ns() >> 16, connection=1, **hello), call
     while "answer" not in heard:
         for data in encoding.ready(*unsent):

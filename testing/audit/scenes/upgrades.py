@@ -5,8 +5,9 @@ import os
 import shutil
 import time
 
-from launcher import eventually, is_listening, is_ready, require
 from stage import GAME, World, expect, expect_receipts, scene
+
+from launcher import eventually, is_listening, is_ready, require
 
 FIRST_GAME = GAME.partition("import { shared }")[0]
 
@@ -34,7 +35,7 @@ def folders_of_earlier_releases_open_and_migrate(stage):
         world = World(stage, f"old{n}-")
         world.binary = binary
         gateway = world.found(FIRST_GAME).serve("gateway", stage.ports.pop(0), ("secret", "admin-token", "jwt-secret"))
-        require(eventually(lambda: is_ready(gateway), 30), stage.said(gateway))
+        require(eventually(lambda port=gateway: is_ready(port), 30), stage.said(gateway))
         with world.player(gateway, subprotocol="zonedb.v1.json").walk(100).walking() as player:
             time.sleep(0.5)
             world.kill(*world.nodes, gateway)
@@ -126,13 +127,19 @@ def a_migration_throws_and_is_mended_after_a_restore(stage):
     world.kill(world.nodes[0])
     world.restart(world.nodes[0])
     expect(eventually(lambda: "spoilt" in world.tool("status")[1], 60), "the status does not give the error")
-    expect(world.player(gateway, 7).call("step", tag=1, to=dict(x=1, y=1), name="")["outcome"] == "rejected", "row 7 runs")
-    other = world.player(gateway, 8).call("step", tag=1, to=dict(x=1, y=1), name="+")
+    expect(
+        world.player(gateway, 7).call("step", tag=1, to={"x": 1, "y": 1}, name="")["outcome"] == "rejected",
+        "row 7 runs",
+    )
+    other = world.player(gateway, 8).call("step", tag=1, to={"x": 1, "y": 1}, name="+")
     expect(other["outcome"] == "committed", f"a sound row's call ends as {other}")
     expect(not world.tool("export", "out")[0], "an export has a row that is not migrated")
     world.back_up().kill()
     for each in world, World(stage, "copy").restore("--from", "backup"):
-        expect(eventually(lambda: "spoilt" in each.tool("status")[1], 60), f"`{each.name}` does not give the error")
+        expect(
+            eventually(lambda each=each: "spoilt" in each.tool("status")[1], 60),
+            f"`{each.name}` does not give the error",
+        )
         expect(not each.tool("status", "--check")[0], "the check passes")
         require(*each.publish(migrating(GAME)))
         expect(each.becomes_whole(), "the corrected migration does not end")
