@@ -1,5 +1,6 @@
 using System;
 using System.Collections.Generic;
+using System.Diagnostics;
 using System.IO;
 using System.Linq;
 
@@ -47,6 +48,19 @@ namespace ZoneDb.Tests
                         if (scene["steps"][index]["do"][0].Text == "receive") Damage(scene, index);
             });
 
+            // It takes a fixed sample, unless FUZZ_SECONDS asks for a random search of that length.
+            Program.Test("no damage to a scene's messages causes a crash", () =>
+            {
+                int seconds = int.Parse(Environment.GetEnvironmentVariable("FUZZ_SECONDS") ?? "0");
+                int first = seconds > 0 ? new Random().Next(1 << 30) : 0, seed = first;
+                for (var clock = Stopwatch.StartNew(); seed < first + 1000 || clock.Elapsed.TotalSeconds < seconds; seed++)
+                {
+                    try { new Scenes(scenes[seed % scenes.Length]).ReplayDamaged(new Random(seed)); }
+                    catch (Exception error) { throw new Exception($"the seed {seed} fails", error); }
+                }
+                if (seconds > 0) Console.WriteLine($"{seed - first} damaged scenes have run.");
+            });
+
             Program.Test("a call waits while 1,024 before it to its row may need their answers remembered", () =>
             {
                 var player = new Scenes(scenes[0], 3);
@@ -85,6 +99,34 @@ namespace ZoneDb.Tests
                 Check.That(player.core.Events[0].Kind == EventKind.Violation, "a short message is a violation");
                 new Scenes(scene, index).Receive(whole.Select((each, i) => i == at ? (byte)~each : each).ToArray());
             }
+        }
+
+        void ReplayDamaged(Random random)
+        {
+            var steps = scene["steps"].Items.Select(step => step["do"]).ToArray();
+            int messages = steps.Count(step => step[0].Text == "receive");
+            foreach (var step in steps)
+            {
+                if (step[0].Text == "receive")
+                {
+                    var bytes = step[1].Hex.ToList();
+                    while (random.Next(messages + 1) == 0) Edit(bytes, random);
+                    Receive(bytes.ToArray());
+                    continue;
+                }
+                // These steps rely on the game and the rows that the undamaged scene has.
+                try { Do(step); }
+                catch when (new[] { "call", "bad call", "subscribe", "sorted" }.Contains(step[0].Text)) { }
+            }
+        }
+
+        static void Edit(List<byte> bytes, Random random)
+        {
+            bool replacesOne = random.Next(2) == 0;
+            int at = random.Next(bytes.Count + 1);
+            bytes.RemoveRange(at, Math.Min(replacesOne ? 1 : random.Next(3), bytes.Count - at));
+            for (int count = replacesOne ? 1 : random.Next(11); count > 0; count--)
+                bytes.Insert(at, (byte)new[] { random.Next(256), random.Next(13), 255 }[random.Next(3)]);
         }
 
         void Replay()

@@ -1,6 +1,6 @@
 // What a game declares, as far as a client needs it: names, types, and the columns that each query shows.
 
-import { Reader } from "./bytes.js";
+import { Malformed, Reader } from "./bytes.js";
 import { readValue, type Value } from "./values.js";
 
 export type Type =
@@ -150,6 +150,7 @@ function readType(reader: Reader, tableId: ReadTableId): Type {
 function readSelect(reader: Reader, tables: Table[], tableId: ReadTableId): Table[] {
   const sources = reader.list(() => {
     const [table, shown] = [tables[tableId()], reader.bits()];
+    if (!table) throw new Malformed();
     return { ...table, columns: table.columns.filter((column) => shown.includes(column.id)) };
   });
   const row = () => [tableId(), operand()];

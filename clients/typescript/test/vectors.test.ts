@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import fc from "fast-check";
 import { Core } from "../src/core.js";
 import { DEFAULTS, type Effect, type Event } from "../src/events.js";
 import { Inflater } from "../src/inflater.js";
@@ -158,6 +159,38 @@ test("a message that is cut short anywhere is a violation, and no crash", () => 
       }
     });
   }
+});
+
+// It takes a fixed sample, unless FUZZ_SECONDS asks for a random search of that length.
+test("no damage to a scene's messages causes a crash", async () => {
+  const inserted = fc.array(fc.oneof(fc.nat(255), fc.nat(12), fc.constant(255)), { maxLength: 10 });
+  const edit = fc.record({ message: fc.nat(), at: fc.nat(), removed: fc.nat(2), inserted });
+  const replacement = edit.map((it) => ({ ...it, removed: 1, inserted: it.inserted.slice(0, 1) }));
+  const damage = fc.noBias(fc.array(fc.oneof(edit, replacement), { minLength: 1, maxLength: 3 }));
+  const survives = fc.asyncProperty(fc.nat(scenes.length - 1), damage, async (index, edits) => {
+    const steps = scenes[index].steps.map((step): Step["do"] => [...step.do]);
+    const messages = steps.filter(([input]) => input === "receive");
+    for (const { message, at, removed, inserted } of messages.length > 0 ? edits : []) {
+      const step = messages[message % messages.length];
+      const start = 2 * (at % (step[1].length / 2 + 1));
+      step[1] =
+        step[1].slice(0, start) + Buffer.from(inserted).toString("hex") + step[1].slice(start + 2 * removed);
+    }
+    const { inputs } = player(scenes[index]);
+    for (const [input, ...args] of steps) {
+      try {
+        await inputs[input](...args);
+      } catch (error) {
+        // These steps rely on the game and the rows that the undamaged scene has.
+        if (!["call", "bad call", "subscribe", "sorted"].includes(input)) throw error;
+      }
+    }
+  });
+  const ms = 1000 * Number(process.env.FUZZ_SECONDS ?? 0);
+  await fc.assert(
+    survives,
+    ms ? { numRuns: Infinity, interruptAfterTimeLimit: ms } : { numRuns: 1000, seed: 1 },
+  );
 });
 
 test("a call waits while 1,024 before it may need their answers remembered", () => {

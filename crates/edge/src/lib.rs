@@ -30,5 +30,5 @@ pub use limits::{CLOCKS_DIFFER_BY, Limits};
 pub use link::Admission;
 pub use link::Reach;
 #[doc(hidden)]
-pub use link::{Down, Up, packed_frame};
+pub use link::{Down, Receiver, Up, packed_frame};
 pub use session::{household, is_first, is_move, key_unconfirmed};

@@ -109,12 +109,12 @@ impl Outbox {
 
 /// Holds only a frame that has partly come. Whole ones are decoded where they were read.
 #[derive(Default)]
-pub(crate) struct Inbox {
+pub struct Inbox {
     partial: Vec<u8>,
     /// Edges face the internet, so what only other servers may say is not even decoded.
     pub is_from_edge: bool,
     /// The marks that have come. The link empties it after each `take`.
-    pub marks: Vec<Mark>,
+    pub(crate) marks: Vec<Mark>,
 }
 
 impl Inbox {

@@ -32,6 +32,8 @@ mod wakeups;
 
 pub use config::{Config, EdgeLinks, Encryption, SECRETS_MAX, Secret, random, random_secret};
 pub use faults::Fault;
+#[doc(hidden)]
+pub use frame::Inbox;
 pub use frame::{MARK_LENGTHS, MESSAGE_BYTES_MAX};
 pub use handshake::{ask_admission, has_namesake_at};
 pub use link::QUEUE_BYTES_MAX;

@@ -46,6 +46,8 @@ pub use medium::Medium;
 pub use repair::{Memory, is_blank};
 pub use salvage::Remains;
 pub use scrub::Scrubber;
+#[doc(hidden)]
+pub use tail::end_of_intact_batches;
 
 use crate::aside::place_aside;
 use anyhow::{Context, Result};

@@ -43,7 +43,7 @@ fn file(command: &Command, words: &[OsString]) -> Option<(PathBuf, Vec<String>)>
 }
 
 /// `verbs` leads from `command` to the verb that is being run. It is `None` if that verb is not under `command`.
-fn with_defaults(mut command: Command, table: &Table, verbs: Option<&[String]>) -> Result<Command> {
+pub fn with_defaults(mut command: Command, table: &Table, verbs: Option<&[String]>) -> Result<Command> {
     for (key, value) in table.iter().filter(|(_, value)| !value.is_table()) {
         ensure!(key != "config", "a config file cannot name another");
         let known = set_default(&mut command, key, &texts(key, value)?, verbs)?;

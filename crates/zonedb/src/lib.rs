@@ -1,7 +1,7 @@
 //! The `zonedb` command line, with one module for each verb. The servers themselves are in `zonedb-server`.
 
 mod backup;
-mod config;
+pub mod config;
 mod dev;
 pub mod operate;
 mod play;
@@ -14,7 +14,7 @@ use zonedb_server::{edge, gateway, logging, node};
 
 #[derive(Parser)]
 #[command(name = "zonedb", version, about)]
-struct Cli {
+pub struct Cli {
     /// A TOML file whose keys are the names of flags. Flags and the environment override it.
     #[arg(long, global = true, env = "ZONEDB_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,

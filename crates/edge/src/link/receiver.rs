@@ -10,6 +10,7 @@ use zonedb_model::codec::{self, Malformed};
 
 /// Takes packets apart again. A long record comes out only when it is whole.
 #[derive(Default)]
+#[doc(hidden)]
 pub struct Receiver {
     /// The sequence number of the last packet that came.
     pub arrived: u64,
@@ -58,6 +59,7 @@ impl Receiver {
     }
 
     /// The next item that has come. After an error the channel is of no more use.
+    #[allow(clippy::should_implement_trait, reason = "the caller chooses the type of record")]
     pub fn next<R: Record>(&mut self) -> Option<Result<Received<R>, Malformed>> {
         let packet = std::mem::take(&mut self.packets.front_mut()?.records);
         let mut rest = &packet[self.offset..];

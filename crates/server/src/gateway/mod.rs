@@ -10,7 +10,7 @@ mod links;
 mod metrics;
 mod sign_in;
 
-pub use sign_in::{admit_unsigned, is_oversized_number};
+pub use sign_in::{Args as SignInArgs, SignIn, admit_unsigned, is_oversized_number};
 
 use crate::access::{Access, ticket_secret};
 use crate::clock::Clock;
@@ -26,7 +26,7 @@ use anyhow::{Context, Result, ensure};
 use axum::http::Uri;
 use driver::Driver;
 use links::Links;
-use sign_in::{Authenticator, SignIn};
+use sign_in::Authenticator;
 use std::io::Write;
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -16,11 +16,11 @@ mod inlet;
 mod listener;
 mod opening;
 mod outbox;
-mod proxy;
+pub mod proxy;
 mod pulse;
 mod rate;
 mod reading;
-mod request;
+pub mod request;
 mod roster;
 mod sources;
 #[cfg(test)]

@@ -31,7 +31,7 @@ pub async fn read_header(socket: &mut TcpStream) -> io::Result<Option<IpAddr>> {
 }
 
 /// Returns `None` until the whole header has come.
-fn header_length(bytes: &[u8]) -> io::Result<Option<usize>> {
+pub fn header_length(bytes: &[u8]) -> io::Result<Option<usize>> {
     let may_start_with = |prefix: &[u8]| bytes.iter().zip(prefix).all(|(byte, wanted)| byte == wanted);
     let (length, limit) = if may_start_with(v2::PROTOCOL_PREFIX) {
         let rest = |&[.., high, low]: &[u8; V2_FIXED_BYTES]| usize::from(u16::from_be_bytes([high, low]));
@@ -47,7 +47,8 @@ fn header_length(bytes: &[u8]) -> io::Result<Option<usize>> {
     Ok(length.filter(|&length| length <= bytes.len()))
 }
 
-fn client(header: &[u8]) -> io::Result<Option<IpAddr>> {
+/// Returns `None` if the header names no client.
+pub fn client(header: &[u8]) -> io::Result<Option<IpAddr>> {
     if header.starts_with(v2::PROTOCOL_PREFIX) {
         let header = v2::Header::try_from(header).map_err(invalid)?;
         return Ok(match (header.command, header.addresses) {

@@ -102,7 +102,8 @@ fn advice(error: &Error, has_name: bool) -> &'static str {
     }
 }
 
-fn json_lines(input: impl BufRead, schema: &Schema) -> impl Iterator<Item = (u64, ParsedRow)> {
+/// The rows of a file of JSON lines, each with its line.
+pub fn json_lines(input: impl BufRead, schema: &Schema) -> impl Iterator<Item = (u64, ParsedRow)> {
     (1..).zip(input.lines()).filter_map(move |(number, line)| {
         // Files that were joined have a mark in the middle too.
         let parsed = match line.as_deref().map(|line| line.trim_start_matches(BYTE_ORDER_MARK).trim()) {

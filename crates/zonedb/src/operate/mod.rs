@@ -12,7 +12,7 @@ pub mod log;
 mod log_json;
 pub mod publish;
 pub mod share;
-mod spreadsheet;
+pub mod spreadsheet;
 pub mod status;
 pub mod stop_waiting;
 

@@ -1,0 +1,67 @@
+//! The files that people write.
+
+use crate::Target;
+use crate::seeds::{FIELDS, SCHEMA, texts};
+use zonedb::operate::load::json_lines;
+use zonedb::operate::spreadsheet::Dialect;
+use zonedb_protocol::json::shared_contents;
+use zonedb_server::secrets::{Secrets, parse_toml};
+
+pub const TARGETS: &[Target] = &[
+    Target { name: "config", parse: config, seeds: configs },
+    Target { name: "csv", parse: csv, seeds: sheets },
+    Target { name: "json-rows", parse: json_rows, seeds: json_files },
+];
+
+/// A config file, or a file of secrets.
+fn config(input: &[u8]) -> bool {
+    let (path, text) = ("file".as_ref(), String::from_utf8_lossy(input));
+    let is_config = parse_toml(path, &text).is_ok_and(|table| {
+        let command = <zonedb::Cli as clap::CommandFactory>::command();
+        zonedb::config::with_defaults(command, &table, Some(&["gateway".into()]))
+            .is_ok_and(|command| command.try_get_matches_from(["zonedb", "gateway"]).is_ok())
+    });
+    is_config | parse_toml::<Secrets>(path, &text).is_ok()
+}
+
+fn configs() -> Vec<Vec<u8>> {
+    texts([
+        "join = ['a:1', 'b:1']\nlog-json = true\n[gateway]\nguests = 'off'\nlongest-tick = 50\nlisten = '127.0.0.1:1'",
+        "secret = ['new', 'old']\njwt-secret = \"é\"",
+    ])
+}
+
+fn csv(input: &[u8]) -> bool {
+    let dialect = Dialect::default();
+    let sheets =
+        SCHEMA.tables.iter().filter_map(|table| dialect.rows(dialect.decode(input), &SCHEMA, table).ok());
+    sheets.flatten().filter(|(_, row)| row.is_ok()).count() > 0
+}
+
+fn sheets() -> Vec<Vec<u8>> {
+    let plain =
+        "\u{feff}id,at.x,at.y,text,count,flag,grade\n1,1.5,2,\"Zoë \"\"the\"\"\nred\",2000,true,fine\n";
+    let mut sheets = texts([
+        plain,
+        "sep=;\r\nTitel;;\r\n ID ;Ratio;Flag;# Notiz\r\n1;2.000,50;WAHR;x\r\n;;;\r\n2;1,5E+3;nein\r\n",
+        "id\tat.owner\tgear.item\tfriends\tblob\torders\n3\t1\t7\t[1,2]\tAQI=\t\"[\"\"rest\"\"]\"\n",
+    ]);
+    sheets.push(plain.encode_utf16().flat_map(u16::to_le_bytes).collect());
+    sheets
+}
+
+/// The file of a `zonedb load` or of a `zonedb share`.
+fn json_rows(input: &[u8]) -> bool {
+    let loaded = json_lines(Dialect::default().decode(input), &SCHEMA).filter(|(_, row)| row.is_ok()).count();
+    shared_contents(&SCHEMA, &String::from_utf8_lossy(input)).is_ok() | (loaded > 0)
+}
+
+fn json_files() -> Vec<Vec<u8>> {
+    texts([
+        &format!(
+            r#"{{"table":"hero","row":{{"id":1,"at":{{"x":1.5,"y":2}},{FIELDS}}},"cluster":5,"ancestors":[4]}}"#
+        ),
+        r#"{"table":"gem","row":{"at":{"table":"hero","key":1}}}"#,
+        &format!(r#"{{"kind":[{{"id":1,{FIELDS}}},{{"id":2.0}}]}}"#),
+    ])
+}
