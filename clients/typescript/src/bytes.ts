@@ -6,11 +6,15 @@ export class Malformed extends Error {
   }
 }
 
+/** How deep a type, a scope or an operand may contain itself. The servers have the same limit. */
+const NESTING_LIMIT = 512;
+
 const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
 const encoder = new TextEncoder();
 
 export class Reader {
   private at = 0;
+  private depth = 0;
   private readonly view: DataView;
 
   constructor(private readonly source: Uint8Array) {
@@ -89,6 +93,14 @@ export class Reader {
 
   option<T>(item: () => T): T | undefined {
     return this.bool() ? item() : undefined;
+  }
+
+  /** Reads the part through which something contains itself. Without a bound, a short message would overflow the stack. */
+  nested<T>(item: () => T): T {
+    if (++this.depth > NESTING_LIMIT) throw new Malformed();
+    const value = item();
+    this.depth--;
+    return value;
   }
 
   /** The choice that an enum's number names. */

@@ -106,7 +106,7 @@ function readFields(reader: Reader, tableId: ReadTableId): Field[] {
     const [id, name, type, optional] = [
       reader.byte(),
       reader.text(),
-      readType(reader, tableId),
+      reader.nested(() => readType(reader, tableId)),
       reader.bool(),
     ];
     const absent = reader.option(() => readValue(new Reader(reader.bytes()), type));
@@ -132,7 +132,7 @@ function readType(reader: Reader, tableId: ReadTableId): Type {
   const kind = reader.oneOf(KINDS);
   if (kind === "int") return { kind, min: reader.signed(), max: reader.signed() };
   if (kind === "key") return { kind, min: 0, max: Number.MAX_SAFE_INTEGER };
-  if (kind === "list") return { kind, item: readType(reader, tableId) };
+  if (kind === "list") return { kind, item: reader.nested(() => readType(reader, tableId)) };
   if (kind === "struct") return { kind, name: reader.text(), fields: readFields(reader, tableId) };
   if (kind === "enum") {
     const variant = () => ({ id: reader.varint(), name: reader.text(), fields: readFields(reader, tableId) });
@@ -155,12 +155,12 @@ function readSelect(reader: Reader, tables: Table[], tableId: ReadTableId): Tabl
   });
   const row = () => [tableId(), operand()];
   const operand = (): unknown => reader.oneOf([reader.bytes, reader.byte, () => "the caller", column])();
-  const column = () => [row(), reader.byte()];
+  const column = () => [reader.nested(row), reader.byte()];
   const within = () => [reader.oneOf([operand, row])(), operand(), reader.option(operand)];
   reader.option(operand);
   let order: Table["order"];
   const ordered = () => {
-    scope();
+    reader.nested(scope);
     order = { column: reader.text(), descending: reader.bool() };
     reader.option(operand);
   };

@@ -4,11 +4,13 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import fc from "fast-check";
+import { Malformed, Reader } from "../src/bytes.js";
 import { Core } from "../src/core.js";
 import { DEFAULTS, type Effect, type Event } from "../src/events.js";
 import { Inflater } from "../src/inflater.js";
 import { Encoder } from "../src/codec.js";
 import { sortRows } from "../src/order.js";
+import { readSchema } from "../src/schema.js";
 import type { Saved } from "../src/stream.js";
 import { packArguments } from "../src/values.js";
 
@@ -191,6 +193,20 @@ test("no damage to a scene's messages causes a crash", async () => {
     survives,
     ms ? { numRuns: Infinity, interruptAfterTimeLimit: ms } : { numRuns: 1000, seed: 1 },
   );
+});
+
+test("a schema that nests without end, or selects an absent table, is malformed", () => {
+  const [toColumnType, toSelect] = ["01000000010000", "000001000001"];
+  const endless = (hex: string) => hex.repeat(100_000);
+  for (const hex of [
+    toColumnType + endless("08"), // Lists.
+    toColumnType + endless("0a00010000010000"), // Enums.
+    toSelect + "0001" + endless("0300"), // Columns of rows that columns name.
+    toSelect + "0000" + endless("04"), // Orders.
+    toSelect + "010701",
+  ]) {
+    assert.throws(() => readSchema(new Reader(Buffer.from(hex, "hex"))), Malformed);
+  }
 });
 
 test("a call waits while 1,024 before it may need their answers remembered", () => {

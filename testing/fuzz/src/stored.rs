@@ -3,7 +3,7 @@
 use crate::seeds::{golden, in_repository};
 use crate::{Target, decodes};
 use std::path::{Path, PathBuf};
-use zonedb_format::backup::objects::{self, Base, Lineage, Segment};
+use zonedb_format::backup::objects::{self, Lineage, Segment};
 use zonedb_format::command::Command;
 use zonedb_format::fencing::IncarnationTable;
 use zonedb_format::label::{LABEL_BYTES, Owner};
@@ -13,6 +13,7 @@ use zonedb_format::replica::{Cover, Origin, Provenance, Saved};
 use zonedb_format::shard::checkpoint::Checkpoint;
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::{map, trust};
+use zonedb_model::schema::Game;
 use zonedb_model::{Grid, HistoryId, ShardId, codec};
 use zonedb_shard::Shard;
 
@@ -103,7 +104,8 @@ fn backup_object(input: &[u8]) -> bool {
     };
     let _ = unframe(objects::LOG, input);
     unframe(objects::LOG, &framed).is_ok_and(|body| codec::decode::<Segment>(&body).is_ok())
-        | decodes::<Base>(body)
+        | codec::decode(body).is_ok_and(shard_checkpoint)
+        | decodes::<Game>(body)
         | decodes::<Lineage>(body)
         | decodes::<Vec<Command>>(body)
 }
