@@ -4,13 +4,13 @@ use crate::seeds::{golden, in_repository};
 use crate::{Target, decodes};
 use std::path::{Path, PathBuf};
 use zonedb_format::backup::objects::{self, Lineage, Segment};
+use zonedb_format::checkpoint::shard::Checkpoint;
 use zonedb_format::command::Command;
-use zonedb_format::fencing::IncarnationTable;
+use zonedb_format::incarnation_table::IncarnationTable;
 use zonedb_format::label::{LABEL_BYTES, Owner};
 use zonedb_format::log::{Story, Txn};
 use zonedb_format::record::{self, Payload};
 use zonedb_format::replica::{Cover, Origin, Provenance, Saved};
-use zonedb_format::shard::checkpoint::Checkpoint;
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::{map, trust};
 use zonedb_model::schema::Game;
@@ -83,7 +83,7 @@ fn shard_checkpoints() -> Vec<Vec<u8>> {
 
 /// The directory's checkpoint, and the small values of a node.
 fn node_state(input: &[u8]) -> bool {
-    map::checkpoint::decode(input).is_ok()
+    zonedb_format::checkpoint::directory::decode(input).is_ok()
         | decodes::<Saved>(input)
         | IncarnationTable::decode(input).is_ok()
         | decodes::<map::Map>(input)

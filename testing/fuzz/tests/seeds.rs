@@ -18,3 +18,14 @@ fn each_target_accepts_most_of_its_seeds_and_survives_their_damage() {
         }
     }
 }
+
+/// Each line of the file has a target's name, and an input in base64.
+#[test]
+fn the_inputs_that_once_failed_cause_no_panic() {
+    use base64::prelude::*;
+    for line in include_str!("failed.txt").lines() {
+        let (name, input) = line.split_once(' ').unwrap();
+        let target = zonedb_fuzz::targets().find(|target| target.name == name).unwrap();
+        (target.parse)(&BASE64_STANDARD.decode(input).unwrap());
+    }
+}

@@ -57,7 +57,12 @@ impl<'de> Visitor<'de> for Parts {
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Map, A::Error> {
         let (version, ticks_from, cluster_version) = match next(&mut parts)? {
             HAS_TICKS_FROM => match next(&mut parts)? {
-                HAS_CLUSTER_VERSION => next(&mut parts)?,
+                HAS_CLUSTER_VERSION => match next(&mut parts)? {
+                    (_, _, ClusterVersion::FIRST) => {
+                        return Err(A::Error::custom("no map names the first version"));
+                    }
+                    versions => versions,
+                },
                 version => (version, next(&mut parts)?, ClusterVersion::FIRST),
             },
             version => (version, None, ClusterVersion::FIRST),

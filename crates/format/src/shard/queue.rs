@@ -72,7 +72,8 @@ impl<T: Weighed> Queue<T> {
 
     pub fn pop(&mut self) -> Option<T> {
         let item = self.items.pop_front()?;
-        self.bytes -= item.weight();
+        // The count comes from a checkpoint, and nothing holds it against the items there.
+        self.bytes = self.bytes.saturating_sub(item.weight());
         self.done += 1;
         if self.items.is_empty() {
             // A shard may have a queue to each of thousands, nearly all of them empty.
