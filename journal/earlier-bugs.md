@@ -90,9 +90,9 @@
 | The players of a gateway that had started while the directory was down were seen off within four seconds, though connected | Review | `a_gateway_that_is_not_on_the_map_keeps_its_players_until_the_directory_is_back` |
 | After a bad token, both clients blamed the gateway if one of that token's shards joined later at an older position, and dropped the connection | The simulator, seed 68868 | `and_so_may_a_shard_of_that_token_that_joins_later_but_only_on_that_connection`, and a vector |
 | After a power cut, dead gateways held all 16 of a player's leases. Its arrival had no place, and it was seen off when they ended, though connected | The independent audit, on 13 machines | `a_player_whose_places_are_all_held_by_a_dead_gateway_is_not_seen_off_while_it_waits_for_one` |
-| A publish that reordered or replaced parameters gave the arguments of calls under way, subscriptions and tokens to the wrong ones | Testing from outside (issue 15) | `reordered_parameters_keep_the_arguments_of_calls_subscriptions_and_tokens`, `a_number_is_never_given_to_another_parameter` |
-| A resent call ran twice if a publish had changed the row that it is addressed to | Testing from outside (issue 15) | `a_call_cannot_be_addressed_to_another_row_in_one_publish_or_two`, `a_call_keeps_its_address_for_ever` |
-| `zonedb log` named old arguments by the newest game's parameters | Testing from outside (issue 25) | `the_argument_of_a_removed_parameter_is_refused_and_keeps_its_name_in_the_log` |
+| A publish that reordered or replaced parameters gave the arguments of calls under way, subscriptions and tokens to the wrong ones | Testing from outside | `reordered_parameters_keep_the_arguments_of_calls_subscriptions_and_tokens`, `a_number_is_never_given_to_another_parameter` |
+| A resent call ran twice if a publish had changed the row that it is addressed to | Testing from outside | `a_call_cannot_be_addressed_to_another_row_in_one_publish_or_two`, `a_call_keeps_its_address_for_ever` |
+| `zonedb log` named old arguments by the newest game's parameters | Testing from outside | `the_argument_of_a_removed_parameter_is_refused_and_keeps_its_name_in_the_log` |
 | A resume token held the position of each followed row in clear, also when the query hid it. Its length, and the timing of empty frames, revealed a little too | An attack from outside | `a_token_does_not_reveal_a_position_that_the_query_hides` |
 | A query that followed a minted key before its row existed never showed the row (R1) | An attack from outside | `a_minted_key_that_is_followed_before_its_row_exists_is_shown_when_it_does` |
 | A row that was given to a deleted owner was shown to new connections, but not to one that had seen the owner deleted (R1) | An attack from outside | `a_row_given_to_a_deleted_owner_is_shown_to_old_and_new_connections_alike` |
@@ -100,20 +100,20 @@
 | The checker excused nearly any expired reset in a run with wrong clocks | An attack from outside | `s6_a_cut_within_retention_while_clocks_may_be_wrong_by_more_than_the_retention` |
 | A JWT was accepted early if its `nbf` was text or beyond 64 bits, and with an `aud` that was a number | An attack from outside | `forged_expired_and_unsigned_jwts_are_refused` |
 | The limit on one query's snapshot was applied to the whole frame, so that queries within it failed | An attack from outside | `snapshots_that_fit_the_limit_one_by_one_all_arrive_at_first_and_after_a_reset` |
-| A query that branched on an argument or on the caller always took the first branch, and could show hidden columns | Testing from outside (issue 15) | `every_way_of_looking_at_an_argument_is_refused` |
-| A point's `z` was dropped in silence by game logic, defaults and queries, as was anything beside an `owner` | Testing from outside (issue 15) | `a_point_has_only_x_and_y` |
-| `cancelTimer` on a row in another zone committed, and the timer fired | Testing from outside (issue 25) | `a_timer_is_cancelled_or_the_call_is_rejected` |
-| A renamed handler's old timers could not be cancelled, and setting one again made two | Testing from outside (issue 25) | `a_renamed_handler_has_one_timer_under_all_its_names` |
-| Floats changed in their last digit on their way through JSON | Testing from outside (issue 25) | `float_constants_are_exact`, `floats_are_exact_through_json_calls_and_loads`, `it_starts_and_is_published_again_without_changing_a_row` |
-| A default of `Infinity` or `NaN` became null, or no default | Testing from outside (issue 25) | `a_default_that_cannot_be_stored_is_refused` |
-| `<` on a bool, bytes, a point or a list was accepted, and matched nothing | Testing from outside (issue 25) | `only_numbers_and_strings_have_an_order` |
+| A query that branched on an argument or on the caller always took the first branch, and could show hidden columns | Testing from outside | `every_way_of_looking_at_an_argument_is_refused` |
+| A point's `z` was dropped in silence by game logic, defaults and queries, as was anything beside an `owner` | Testing from outside | `a_point_has_only_x_and_y` |
+| `cancelTimer` on a row in another zone committed, and the timer fired | Testing from outside | `a_timer_is_cancelled_or_the_call_is_rejected` |
+| A renamed handler's old timers could not be cancelled, and setting one again made two | Testing from outside | `a_renamed_handler_has_one_timer_under_all_its_names` |
+| Floats changed in their last digit on their way through JSON | Testing from outside | `float_constants_are_exact`, `floats_are_exact_through_json_calls_and_loads`, `it_starts_and_is_published_again_without_changing_a_row` |
+| A default of `Infinity` or `NaN` became null, or no default | Testing from outside | `a_default_that_cannot_be_stored_is_refused` |
+| `<` on a bool, bytes, a point or a list was accepted, and matched nothing | Testing from outside | `only_numbers_and_strings_have_an_order` |
 | A player whom timers moved over a border every 2.5 s stayed online after its gateway died | An attack from outside | `a_player_that_timers_keep_moving_over_a_border_goes_offline_when_its_gateway_dies` |
 | A row with 16 leases that moved just after declining another went offline while that session was connected | Review | `a_full_row_that_moves_just_after_turning_a_session_away_stays_online` |
 | `onDisconnect` ran for a connected player if the news of its return was delayed outside its zone's writer | Review | `a_player_who_is_back_stays_online_although_its_zone_does_not_hear_of_it` |
 | Players in healthy zones could not sign in while the home shard of their keys was stopped (L3) | An attack from outside | `a_player_whose_home_zone_is_stopped_plays_on_a_gateway_that_has_just_started` |
 | A call could delete its row and insert it again only in the key's home zone, and was rejected elsewhere with a false reason | An attack from outside | `a_player_respawns_under_its_own_key_wherever_it_stands` |
 | A test expected both of two racing pick-ups to commit, although the game rightly rejects one that runs after the item has arrived. The system was right | `./test` on a busy machine | `a_second_pick_up_commits_while_the_first_is_on_its_way_and_is_rejected_once_the_item_has_come` |
-| A `zonedb load` that was killed could not be run again to its end, and doubled its rows without keys | Testing from outside (issue 25) | `a_load_that_was_killed_is_run_again_to_its_end_and_makes_each_row_once` |
+| A `zonedb load` that was killed could not be run again to its end, and doubled its rows without keys | Testing from outside | `a_load_that_was_killed_is_run_again_to_its_end_and_makes_each_row_once` |
 | A run that passed its memory limit inside `bind` crashed the node, because QuickJS frees a half-built object when an allocation is refused | An attack from outside | `running_out_of_memory_inside_a_built_in_costs_only_the_run`, `a_run_can_be_out_of_memory_at_any_allocation` |
 | A built-in that neither yields nor allocates, such as `flat(Infinity)` on shared arrays, hung the node | An attack from outside | `a_run_that_never_yields_is_stopped`, `a_run_can_be_stopped_at_any_instruction` |
 | A game kept state between calls through a field's initializer, `RegExp.prototype.compile`, and 25 other ways | Two from outside, the rest by trying | `no_call_sees_what_an_earlier_one_did` |
@@ -138,7 +138,7 @@
 | Queries with large arguments made a token that no gateway would read, so the next reconnect stopped the client | Use as an application | `queries_with_the_largest_arguments_resume` |
 | Both clients' encoders, and the JSON protocol, dropped a point's `z` in silence | Use as an application | `nothing in the arguments is dropped in silence`, and a vector |
 | A session that reconnected while its player had as many connections as allowed closed another session's as well as its own | Review | `a_session_that_reconnects_at_the_limit_closes_only_its_own_old_connection` |
-| Errors from the runtime, the shard and QuickJS showed callers values that queries hide | Testing from outside (issue 15) | `an_error_shows_its_values_to_the_servers_log_and_not_to_the_caller`, `no_error_of_the_engine_shows_a_caller_a_value` |
+| Errors from the runtime, the shard and QuickJS showed callers values that queries hide | Testing from outside | `an_error_shows_its_values_to_the_servers_log_and_not_to_the_caller`, `no_error_of_the_engine_shows_a_caller_a_value` |
 | Messages to a row in a healthy zone waited for as long as the home shard of its key was stopped | Review | `messages_reach_a_player_whose_home_zone_is_stopped` |
 | One unanswered call to a stopped zone held up a busy session's calls to healthy zones, because clients counted the window of 1,024 calls over the whole session and not for each row (L3) | An attack from outside | `an_unanswered_call_to_a_stopped_zone_does_not_hold_up_the_sessions_other_calls`, and the vector `each_row_settles_its_own_calls` |
 | 300 timers whose handler loops for ever stopped their zone, caused elections, and got other zones' calls refused. Messages, calls and hooks could do the same | An attack from outside | `hundreds_of_endless_timers_messages_and_calls_hold_up_nothing_else_and_none_is_lost`, `slow_scripts` |
