@@ -19,4 +19,4 @@ Running earlier logic on a later schema would be a new feature. A game's program
 
 ## Test
 
-[`backup/last_good_source_refused.py`](../../testing/known-bugs/backup/last_good_source_refused.py), which is expected to fail.
+`testing/known-bugs/backup/last_good_source_refused.py` showed the refusal up to commit 77cd9168. It was deleted, because the runbook describes that refusal.

@@ -32,6 +32,7 @@ A node's slice for requests was timed by the thread's processor time, so that a 
 An attempt's p99 fell from about 800 to 570 ms, and refusals for overload from 31 to 0. But 365 calls failed in all, against 377, so it was not kept.
 
 Counting each decline that leads on as progress was not tried. It must not let the loop between a stopped zone and the source of a move put off the refusal that C8 promises.
+Even then it would weaken C8: a gateway cannot tell whether a slow trail ends at a stopped zone, so such a call would be refused after more than two seconds.
 
 ## Test
 

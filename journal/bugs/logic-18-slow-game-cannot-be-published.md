@@ -20,6 +20,7 @@ That alone did not help a player who crossed a border. The node that had tried t
 So that node now asks all the others to load a slow game, and holds the publish back while any says that it is loading.
 
 What is left: a node that misses this request loads the game after the publish. Its zones go on, but rows and messages that come to them wait, and so do their calls if the game reads claims.
+One attempt had such a node count as unwell while it loads, so that it hands its writers over. With loads of 2 s on two nodes of three, a call still waited for 1.6 s. That was not traced, and the attempt was not kept.
 
 ## Test
 

@@ -15,9 +15,14 @@ The last node is the only witness of the second one's [stop](../witnessed-stops.
 
 None was tried. Without the wait, the model loses a committed entry. A witness that stops in order could store that its token was never used, which would help a moved folder but not a lost one (reasoned).
 
+No rule without a clock can end the wait for a lost folder and keep witnessed stops (reasoned). Those let the second node go on from its stop with only its witness, and the fix would let it go on from the same stop with only the other two.
+If the witness's old process was merely frozen, and the second node's disk goes back to the stop, both happen, and neither side hears of the other.
+
 ## Test
 
 `a_shard_outlives_one_disk_after_a_slow_shutdown` in `crates/node/tests/node/stops.rs` is expected to fail.
+
+Seed 412700255 of `--focus upgrade` on commit 4175695d ends in this wait. The simulator's operator never adopts there, because it reads only the waiting node's own stalls, and only the other nodes report one.
 
 ## Cost
 

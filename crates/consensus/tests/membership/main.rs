@@ -270,7 +270,7 @@ fn it_finds_a_stop_that_counts_twice() {
 }
 
 #[test]
-#[ignore = "its bounds are among the wide ones"]
+#[ignore = "its bounds are among the wide ones, with 25 million states: run it with --ignored"]
 fn it_finds_a_stop_that_outlasts_its_members() {
     finds(Flaw::StopOutlastsMembers, A_STOP_IN_A_MOVE, NOTHING_LOST);
 }
