@@ -13,7 +13,7 @@ install -D "$from/zonedb" "$root/usr/bin/zonedb"
 install -D -m 644 -t "$root/usr/lib/systemd/system" "$from"/systemd/*.service
 install -D -m 644 "$from/systemd/zonedb.sysusers" "$root/usr/lib/sysusers.d/zonedb.conf"
 install -D -m 644 "$from/LICENSE" "$doc/copyright"
-cp -r "$from"/{README.md,docs} "$doc"
+cp -r "$from"/{README.md,docs,clients,crates,testing} "$doc"
 node "$here/unlink-absent.mjs" "$doc"
 gzip -9n <"$from/CHANGELOG.md" >"$doc/changelog.gz"
 install -d "$root/etc/zonedb"

@@ -24,6 +24,9 @@ stop_dev() { [ -z "$dev" ] || { kill "$dev" && wait "$dev"; }; }
 trap 'stop_dev || true; rm -rf "$work"' EXIT
 fail() { echo "FAILED: $*" >&2 && exit 1; }
 check_links() {
+  for page in clients/{typescript,react,csharp}/README.md clients/reconnecting.md checker/frames.md zonedb.d.ts; do
+    grep -rqP "\]\([^)]*$page[#)]" "$1/docs" || fail "the manual in $1 has lost its link to $page"
+  done
   while IFS=: read -r document link; do
     [ -e "$(dirname "$document")/${link#](}" ] || fail "$document links to ${link#](}, which is not there"
   done < <(grep -rPo --include='*.md' '\]\([^):#\s]+(?=[#)])' "$1")
