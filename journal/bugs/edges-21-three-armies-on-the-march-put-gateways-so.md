@@ -34,8 +34,8 @@ Beyond that, clients can still fall further behind until the overload ends, sinc
 ## Test
 
 `the_changes_of_other_owners_rows_are_not_read` in `crates/gateway/tests/gateway/long_work.rs` is the test of the index of owners.
-`a_gateway_that_can_afford_one_frame_a_turn_carries_a_crowd` in `crates/gateway/tests/gateway/crowds.rs` shows what is left, and is expected to fail. In 8 s its gateway refuses 340 calls, and a client falls over 3 s behind.
-If frames may pass their players' steps, the same gateway refuses none, and no client is over 0.5 s behind at the end.
+`a_gateway_that_can_afford_one_frame_a_turn_carries_a_crowd` in `crates/gateway/tests/gateway/crowds.rs` failed while each step took a frame: in 8 s its gateway refused 340 calls, and a client fell over 3 s behind. It passes now.
+`a_deep_overload_leaves_no_client_far_behind` beside it shows what is left, and is expected to fail. Its slow gateway keeps clients within 0.6 s at 50 calls a second. At 1,700, a client is 6.8 s behind before any call is refused.
 The workload `workloads/three_armies.toml` shows it at full size. That needs a whole machine with 32 cores and 45 GB, so `./test` does not run it.
 
 ## Cost

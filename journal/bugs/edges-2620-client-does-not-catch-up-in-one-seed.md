@@ -19,7 +19,7 @@ None was tried.
 ## Test
 
 `clients_catch_up_through_an_edge_with_tiny_windows` in `testing/sim/tests/seeds.rs` runs that seed. It passes with the new frames, which need no frame for each pivot and so may have removed the cause.
-But any change to what the cores send gives a seed another course, so the bug stays open, without a failing test, until a sweep of tens of thousands of seeds has passed.
+But any change to what the cores send gives a seed another course, so the bug stays open, without a failing test, until a sweep of tens of thousands of seeds has passed. No scene on the cores was written, since the cause is unknown.
 
 ## Cost
 

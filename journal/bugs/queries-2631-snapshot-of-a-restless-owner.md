@@ -14,4 +14,5 @@ So neither the search for the owner nor the snapshot itself is slow. The likely 
 
 ## Test
 
-It has none yet.
+`the_first_snapshot_of_a_restless_owners_rows_is_not_put_off` in `crates/gateway/tests/gateway/large_owners.rs` is expected to fail. If a feed snapshot takes 1 s, the first snapshot takes 1.1 s for an owner that stays, and 3.1 s for one that goes round three zones.
+That fits one fetch after another. The delay stands for the rows and the load, so the test does not show why a fetch is slow.

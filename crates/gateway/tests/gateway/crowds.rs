@@ -509,3 +509,18 @@ fn idle_connections_hardly_lengthen_the_tick() {
     crowd.measure(600, 3, 1);
     assert!(crowd.bystanders_delay < Duration::from_millis(25), "{:?}", crowd.bystanders_delay);
 }
+
+/// edges-21. The gateway keeps up with fewer calls, so refusing more would keep its clients current.
+#[test]
+#[should_panic(expected = "clients are far behind")]
+fn a_deep_overload_leaves_no_client_far_behind() {
+    let mut crowd = Crowd::new();
+    let (_, calm) = crowd.measure(10_000, 5, 150);
+    assert!(calm < Duration::from_secs(3), "{calm:?}");
+    crowd.step_every = Duration::from_millis(300);
+    for second in 1..=30 {
+        crowd.play(Duration::from_secs(1), 150);
+        let delay = crowd.longest_delay();
+        assert!(delay < Duration::from_secs(6), "clients are far behind: {delay:?} after {second} s");
+    }
+}

@@ -1,8 +1,9 @@
 //! Owners whose moves and deletions take several transactions, which no client may notice (C4).
 
 use crate::logs::{World, at, text};
-use crate::resuming::{EAST, GAME, WEST, middle};
+use crate::resuming::{EAST, GAME, MIDDLE, WEST, middle};
 use std::collections::BTreeSet;
+use std::time::Duration;
 use zonedb_format::log::Expected;
 use zonedb_model::{Frontier, Row};
 use zonedb_protocol::Op;
@@ -85,4 +86,36 @@ fn a_large_owners_rows_go_in_one_frame_however_many_are_purged_when_its_client_r
         world.pass(1);
         assert_eq!(sizes(&world, 3), [0]);
     }
+}
+
+/// How long the first snapshot of the player's rows takes, if a feed snapshot takes a second, as a large one does on a
+/// busy gateway. A player who `is_restless` changes zones every 100 ms.
+fn wait_for_first_snapshot(is_restless: bool) -> Duration {
+    let mut world = world();
+    (world.feed_snapshot_delay, world.pace) = (Duration::from_secs(1), Duration::from_millis(7));
+    world.subscribe("bag", []);
+    let began = world.rig.now;
+    for (from, to) in [(WEST, MIDDLE), (MIDDLE, EAST), (EAST, WEST)].into_iter().cycle().take(600) {
+        world.pass_briefly(10);
+        if !sizes(&world, 0).is_empty() {
+            break;
+        }
+        if is_restless {
+            let expected = Expected { owner: player(&world).id, from };
+            world.set_expected(to, expected, true);
+            world.travel(from, to, world.row("player", 1, &[("at", at(middle(to)))]));
+            (1..=3).for_each(|key| world.travel(from, to, sign(&world, key)));
+            world.set_expected(to, expected, false);
+        }
+    }
+    assert_eq!(sizes(&world, 0), [3]);
+    world.rig.now - began
+}
+
+/// queries-2631.
+#[test]
+#[should_panic(expected = "the snapshot was put off")]
+fn the_first_snapshot_of_a_restless_owners_rows_is_not_put_off() {
+    let (still, restless) = (wait_for_first_snapshot(false), wait_for_first_snapshot(true));
+    assert!(restless <= 2 * still, "the snapshot was put off from {still:?} to {restless:?}");
 }

@@ -54,6 +54,10 @@ pub struct World {
     pub schema: Schema,
     /// The time from one transaction to the next.
     pub pace: Duration,
+    /// How long a feed snapshot takes to arrive.
+    pub feed_snapshot_delay: Duration,
+    /// The feeds whose snapshots are on their way, and when each arrives.
+    delayed: Vec<(FeedId, Moment)>,
     configure: fn(&mut Config),
     /// Each with the last position that it has had, or what feed snapshot it is waiting for.
     feeds: Vec<(FeedId, Start, FeedFilter)>,
@@ -89,6 +93,8 @@ impl World {
             told,
             schema,
             pace: Duration::from_secs(2),
+            feed_snapshot_delay: Duration::ZERO,
+            delayed: Vec::new(),
             configure,
             feeds,
             clock: 0,
@@ -335,6 +341,9 @@ impl World {
             let (FeedRequest::Open { feed, .. } | FeedRequest::Close(feed)) = request else { continue };
             self.feeds.retain(|(other, ..)| (other.shard, other.track) != (feed.shard, feed.track));
             if let FeedRequest::Open { start, feed_filter, .. } = request {
+                if matches!(start, Start::FeedSnapshot(_)) && !self.feed_snapshot_delay.is_zero() {
+                    self.delayed.push((feed, self.rig.now + self.feed_snapshot_delay));
+                }
                 self.feeds.push((feed, start, feed_filter));
             }
         }
@@ -350,9 +359,11 @@ impl World {
 
     /// Sends each feed all that it lacks.
     pub fn feed(&mut self) {
-        for (feed, start, feed_filter) in
-            self.feeds.iter_mut().filter(|(it, ..)| !self.silent.contains(&it.shard))
-        {
+        self.delayed.retain(|(_, due)| *due > self.rig.now);
+        let sends = |feed: &FeedId| {
+            !self.silent.contains(&feed.shard) && self.delayed.iter().all(|(it, _)| it != feed)
+        };
+        for (feed, start, feed_filter) in self.feeds.iter_mut().filter(|(it, ..)| sends(it)) {
             let log = &self.logs[usize::from(feed.shard.0)];
             let events =
                 log.feed(*feed, *feed_filter, std::mem::replace(start, Start::After(log.outline.position)));
