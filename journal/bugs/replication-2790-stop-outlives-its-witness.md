@@ -22,7 +22,7 @@ If the witness's old process was merely frozen, and the second node's disk goes 
 
 `a_shard_outlives_one_disk_after_a_slow_shutdown` in `crates/node/tests/node/stops.rs` is expected to fail.
 
-Seed 412700255 of `--focus upgrade` on commit 4175695d ends in this wait. The simulator's operator never adopts there, because it reads only the waiting node's own stalls, and only the other nodes report one.
+Seed 412700255 of `--focus upgrade` on commit 4175695d ends in this wait. That commit's simulated operator reads only the waiting node's own stalls, and only the other nodes report one. `zonedb status` reads every replica's, and so does the simulated operator now, once the faults have ended. With that change alone, the seed passes on that commit.
 
 ## Cost
 

@@ -5,7 +5,7 @@ use crate::dice::millis;
 use crate::disk::Harm;
 use crate::faults::{Kind, What, links};
 use crate::network::node_id;
-use crate::sim::{Sim, trace};
+use crate::sim::{Phase, Sim, trace};
 use std::time::Duration;
 use zonedb_format::doubt::Doubt;
 use zonedb_format::operator::StallCause;
@@ -43,14 +43,24 @@ impl Sim {
     /// At every round. The operator adopts a folder whose witnesses were replaced, once their old processes have ended.
     pub fn look_after_stops(&mut self) {
         for index in 0..self.nodes.len() {
-            let wanted = (node_id(index), Doubt::WitnessesLost);
-            let stalls = self.nodes[index].core.as_ref().map(|core| core.stalls()).unwrap_or_default();
-            if stalls.iter().any(|(_, it)| matches!(&it.cause, StallCause::Doubted { doubted, .. } if doubted.contains(&wanted))) {
+            if self.is_told_to_adopt(index) {
                 trace!(self, "Node({index}) has lost the witnesses of its stop, and is adopted");
                 self.stop_node(index, self.now + millis(1));
                 let (address, contents) = (self.address_of(index), self.nodes[index].disk.contents());
                 self.nodes[index].disk.adopt(contents, &address);
             }
         }
+    }
+
+    /// As in `zonedb status`, any node's report can name the folder. While faults go on, only the node's own counts,
+    /// because another's may be about a disk that has been rolled back since.
+    fn is_told_to_adopt(&self, index: usize) -> bool {
+        let (wanted, is_stormy) =
+            ((node_id(index), Doubt::WitnessesLost), matches!(self.phase, Phase::Stormy { .. }));
+        let reporters = self.nodes.iter().enumerate().filter(|(other, _)| *other == index || !is_stormy);
+        let mut stalls = reporters.filter_map(|(_, node)| node.core.as_ref()).flat_map(|core| core.stalls());
+        let names_it =
+            |cause| matches!(cause, StallCause::Doubted { doubted, .. } if doubted.contains(&wanted));
+        self.nodes[index].core.is_some() && stalls.any(|(_, stall)| names_it(stall.cause))
     }
 }
