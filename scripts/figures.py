@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""The plots of docs/performance.md and docs/scale.md, and the lines of the CSV files that they are drawn from.
+"""The plots in journal/reports, and the lines of the CSV files that they are drawn from.
 
     scripts/figures.py line REPORT.json           a run's figures, from `commits` on
     scripts/figures.py slices REPORT.json STEP    the same for every STEP seconds of it, from `second` on
-    scripts/figures.py bounds REPORT.json RUN     each expectation and its figure, as in docs/bounds.csv
-    scripts/figures.py classes REPORT.json RUN    each class's latency over time, for docs/scale.csv
+    scripts/figures.py bounds REPORT.json RUN     each expectation and its figure, as in journal/reports/bounds.csv
+    scripts/figures.py classes REPORT.json RUN    each class's latency over time, for journal/reports/scale.csv
     scripts/figures.py draw                       needs matplotlib
 
 A slice's latencies are those of its worst second, and its memory and disk are the most that it saw.
@@ -15,7 +15,7 @@ import json
 import sys
 from pathlib import Path
 
-DOCS = Path(__file__).resolve().parent.parent / "docs"
+REPORTS = Path(__file__).resolve().parent.parent / "journal" / "reports"
 
 
 def of_role(report, role):
@@ -69,7 +69,7 @@ def classes(report, run):
 
 
 def read(series):
-    with open(DOCS / "performance.csv") as file:
+    with open(REPORTS / "performance.csv") as file:
         return [row for row in csv.DictReader(file) if row["series"] == series]
 
 
@@ -112,8 +112,8 @@ def draw_over_time(figure, series, panels):
 
 
 def of_run(run, prefix):
-    """The rows of docs/scale.csv whose `what` begins so, each with its values."""
-    with open(DOCS / "scale.csv") as file:
+    """The rows of journal/reports/scale.csv whose `what` begins so, each with its values."""
+    with open(REPORTS / "scale.csv") as file:
         rows = [row for row in csv.DictReader(file) if row["run"] == run and row["what"].startswith(prefix)]
     return [(row, [float(value) for value in row["values"].split()]) for row in rows]
 
@@ -165,7 +165,7 @@ def draw():
         for axes in figure.axes:
             if not axes.get_legend():
                 axes.legend()
-        figure.savefig(DOCS / f"{name}.svg", metadata={"Date": None, "Creator": None})
+        figure.savefig(REPORTS / f"{name}.svg", metadata={"Date": None, "Creator": None})
 
 
 if __name__ == "__main__":

@@ -1,0 +1,179 @@
+# Figures of earlier commits
+
+This was the page on performance up to `4175695d`. [The final runs](final-runs.md) follow it.
+
+`world.toml`, the main job, is 2,500 players a core. **The build of `packaging/optimize` meets its bounds on a quiet host,** with gateways that are 93% busy. A plain release build misses them.
+A player receives 40% of the bytes that `23e19fe7` sent. The target of 4,000 players a core over TLS is missed.
+
+## Current results
+
+These are from 32-core virtual machines, with the checker on. Times are in milliseconds, and *waited* is [explained below](#how-it-was-measured).
+[The journal](edge-measurements.md) has the runs with their commits, and [a later entry](gateway-regression.md) has more. On starved hosts, three workloads have fallen so far behind that they broke L1.
+
+| `world.toml --gateways 9`, alternately | Waited, s | View p50 | View p99 | Ack p99 | Country, kbit/s |
+|---|---|---|---|---|---|
+| *Bound* | | *50* | *100* | *50* | *64* |
+| `55c4e469`, optimized | 1 | 45, 44, 44 | 89, 84, 84 | 18, 17, 16 | 10.9 |
+| `142f0ca9`, plain | 1 to 3 | 52, 49, 48 | 120, 104, 101 | 30, 24, 23 | 10.9 |
+| `891630f0`, plain, in another pair | 1 to 6 | 53, 51, 48 | 120, 109, 104 | 31, 26, 23 | 10.9 |
+| `b9551da5`, plain, in that pair | 1 to 4 | 72, 86, 67 | 192, 335, 189 | 26, 31, 23 | 24 |
+
+None of these runs broke a promise. `capacity.toml`, over TLS and through edges, has a p99 of 174 to 209 at only 2,400 players a core, optimized. [The journal](capacity-runs.md) has those runs.
+`three_armies.toml` and `storm_tls.toml` [overload their gateways](../docs/known-issues.md), and broke L1 and S5 when they were last run.
+
+The other figures on this page are of older code. Of the following, each row is one run.
+
+| Workload and options | Waited, s | Exit | Result |
+|---|--:|--:|---|
+| `faults.toml --tls --gateways 9 --edges 4` | 27 | 0 | View p99 69, slowest view 730, no reconnects |
+| `festival.toml --tls --edges 7` | 17 | 0 | No reconnects |
+| `raid.toml --tls` | 50 | 0 | No reconnects |
+| `raid.toml --tls --edges 6` | 207 | 1 | Raiders' p99 215, against 150. An earlier run exited 0 |
+
+## What is missed
+
+| Workload and options | Waited, s | Figure | Bound |
+|---|--:|---|---|
+| `world.toml`, with its own 8 gateways | 25 | View p50 64, p99 151 | 50, 100 |
+| `world.toml --gateways 9 --edges 5` | 1 | View p50 62, p99 134 | 50, 100 |
+| `world.toml --tls --machines 10 --gateways 7` | 117 | View p50 154, p99 725 | 50, 100 |
+| `internet.toml` | 8 | View p50 136, p99 216, p99.9 257, with no reconnects | 115, 170, 220 |
+| `storm.toml --tls --gateways 13 --edges 8` | up to 53 | Slowest resume 12,296. One bound [cannot have a sample](edge-measurements.md#what-stands-in-the-way) behind edges | 3,000 |
+| `peak_faults.toml` | 2 | View p99 313 before any fault, and slowest resume 3,230. It met 7 of 13 bounds | 100, 2,000 |
+| `login_wave.toml` | 1 | Players' view p99 699 during the wave. It met 4 of 9 bounds | 150 |
+| `hot_zone.toml` | | See [floods](floods.md#still-missed) | |
+| `ten_minutes.toml`, which has never exited 0 | | View p99 113 to 155, before edges | 100 |
+| `overload.toml` on a busy host, once the flood is over | | View p99 116 and 163, and 52 and 70 for acknowledgements, before edges | 100, 50 |
+| `world.toml --backup`, at a small scale on a busy host | | View p99 119 to 608, and [60 to 691 without it](backup.md#measurements) | 100 |
+| Many machines | | See [scale](../docs/scale.md) | |
+
+The limit is the CPU of gateways and edges, of which about half goes on [socket writes](#where-a-player-second-goes). In a wave of logins it is TLS handshakes.
+Not measured: any machine that is not virtual. **All the figures from here on are of `1f32755` or older code,** without edges or TLS.
+
+## How it was measured
+
+Figures are from virtual machines that ran nothing else: 32 cores of an AMD EPYC, 125 GiB, and one virtual disk for all nodes.
+Each server had a core of its own, with three replicas synced and the checker on. No run broke a promise. Workloads were unchanged, but for the options named.
+Times are in milliseconds. See [benchmarking](../testing/bench/README.md) for what they mean.
+
+The hosts had other tenants. *Waited* is how long the 32 cores together waited for the host's during a run. *Memory* is what a separate
+program took for each dependent read in 128 MiB meanwhile: about 290 ns while the host was quiet, and 430 to 600 while it was busy.
+
+```sh
+git checkout COMMIT && cargo build --release --bin zonedb --bin zonedb-bench
+target/release/zonedb-bench workloads/world.toml --gateways 9 --report world.json
+scripts/figures.py draw    # the plots, from performance.csv
+```
+
+The bench first [touches the machine's memory](cold-memory.md). Without that, a fresh virtual machine's first run is 10 to 15 ms slower.
+
+[performance.csv](reports/performance.csv) has these runs and those of older commits, with memory, disk and cores. Its latencies are of all bots and the whole run, bad links and faults included.
+[bounds.csv](reports/bounds.csv) has the command and every bound of the newest 45, in order. All are from machine C. The newest commit, `547f7fa`, differs from `077a67e` only in [how a mirror's index grows](gateway-cache.md#the-last-queue-that-doubled).
+
+## The main job
+
+`world.toml --gateways 9`: 30,000 players and 58,200 commits a second on 12 server cores.
+
+![The p99 from call to view in world.toml, at the baseline and since 796c3e2](reports/world-runs.svg)
+
+| Machine | Commit | View p50 | p99 | Ack p99 | Waited, s | Memory, ns | Exit |
+|---|---|---|---|---|---|---|---|
+| | *Bound* | *50* | *100* | *50* | | | |
+| A, by turns | `796c3e2` | 49, 43, 40 | 100.1, 92, 85 | 24, 19, 16 | 126, 14, 4 | | 1, 0, 0 |
+| | [baseline](baseline.md) `7b11c56` | 66, 63, 56 | 236, 175, 181 | 37, 33, 41 | 26, 17, 3 | | 1, 1, 1 |
+| B | `704beff` | 39, 39, 38 | 84, 84, 85 | 15, 17, 16 | 9, 3, 3 | | 0, 0, 0 |
+| C, busy | `32f785b` | 58 | 151 | 52 | | | 1 |
+| C, quiet | `2c19b59` | 28, 28, 28 | 62, 61, 61 | 20, 21, 22 | 0, 0, 0 | | 0, 0, 0 |
+| C, quiet and then busy | `077a67e` | 25, 49, 50 | 52, 115, 120 | 16, 39, 55 | 0, 12, 17 | 292, 467, 480 | 0, 1, 1 |
+| C, busy, by turns | baseline | 117, 125, 137 | 557, 717, 1,270 | 245, 628, 933 | 46, 44, 95 | 507, 498, 497 | 1, 1, 1 |
+| | `077a67e` | 52, 54, 55 | 128, 143, 142 | 51, 86, 81 | 32, 77, 52 | 489, 496, 503 | 1, 1, 1 |
+| C, busy | `547f7fa` | 53, 51, 49 | 119, 111, 115 | 42, 36, 49 | 6, 10, 4 | 482, 483, 476 | 1, 1, 1 |
+
+Against the baseline the median p99 fell from 181 to 92 on machine A, and from 717 to 142 on a busy C. A gateway's memory fell from 1,340 to 590 MiB, and a node's rose from 1,070 to 1,210.
+**Only runs made by turns can be compared:** the same binaries gave 52 and, a minute later, 115. On hosts that were busier still, [shorter trials](cold-memory.md) had a p99 of 0.5 to 2 s.
+
+Gateways are the limit. They are always busy, and sent 731,000 frames a second in the quiet run, against 402,000 in the next.
+
+## The other workloads
+
+On a busy host, three times running at `077a67e`, and then again at `547f7fa`. All exited 0 but the one in bold.
+
+| Workload | Load | Figure (bound) | `077a67e` | `547f7fa` |
+|---|---|---|---|---|
+| `borders.toml` | 2,000 zones, over 2,000 crossings/s | Crossings' view p99 (150) | 61, 60, 66 | 53 |
+| `festival.toml` | 30,000 in one zone | The crowd's view p99 (150) | 57, 56, 57 | 55 |
+| `raid.toml` | 5,000 commits/s to 30,000 streams | Raiders' view p99 (150) | 58, 60, 57 | 54 |
+| `storm.toml --gateways 13` | 50,000 resumes over a failover | Slowest resume (3,000), with no snapshot | 1,136, 1,180, 1,112 | 1,130 |
+| | and a gateway's death | The same | 1,684, 1,686, 1,703 | 1,715 |
+| `one_zone.toml` | 60,032 commits/s, one writer | View p99 (100) | 63, 44, 54 | 29, 27, 31 |
+| | | Ack p99 (50) | **54**, 35, 45 | 22, 21, 24 |
+
+## Latency against load
+
+`world.toml --gateways 9 --scale S`, once each. The plot is of the busy host.
+
+![Latency against load](reports/load.svg)
+
+| Scale | 0.1 | 0.5 | 1 | 1.15 | 1.25 | 1.5 |
+|---|--:|--:|--:|--:|--:|--:|
+| Players a core | 250 | 1,250 | 2,500 | 2,875 | 3,125 | 3,750 |
+| View p99: `704beff` on B | 7.0 | 30 | 84, 84, 85 | 103 | | 178 |
+| `077a67e` on a busy C | 9.7 | 44 | 128, 143, 142 | | 200 | 759 |
+
+The target at a tenth of the load is 20. At 1.5 on the busy host, 0.8% of the calls failed.
+
+## Past the limit
+
+`overload.toml --gateways 9` is the same world with eight times the calls from 15 s to 35 s. The plot is of `077a67e` on the busy host.
+
+![Calls, latency and memory through a flood](reports/overload.svg)
+
+Three calls in four were refused, and about 119,000 a second were committed, with a p99 of 1 to 3 s. No server passed 1,439 MiB. The median was back within
+four seconds, and no call failed from 45 s on. But it **exited 1**, as it did at `547f7fa`: the p99 from then on was 116 and 163, since that host misses the bound with no flood too.
+On quieter hosts it exited 0, at `796c3e2` (1,494 MiB) and at `2c19b59` (1,910 MiB, and a p99 of 2.9 s over the whole run). Earlier code [did much worse](overload.md#the-second-collapse).
+
+## Ten minutes
+
+`ten_minutes.toml --gateways 9` on machine C. **All four runs exited 1.** Earlier code [stalled at 600 s and stopped purging its disk](ten-minutes.md). These did neither.
+
+| Commit | View p50 | p99 | A node's memory, after a minute | Its disk | Waited, s | Latency over time |
+|---|--:|--:|---|---|--:|---|
+| `f76259d` | 37 | 155 | 1.3 to 1.4 GiB | 0.7 to 1.2 GiB | 130 | Level for 530 s, and then the median rose from 35 to 90 |
+| `5fa0b84` | 46 | 113 | 1.2 to 1.3 | 0.7 to 1.5 | 3 | Level, on a host that was slow throughout |
+| `2c19b59` | 32 | 141 | 1.3 to 1.4 | 0.7 to 1.6 | 93 | A hump from 220 s to 360 s, while the host was busy. The last minute's p99 was 74 |
+| `077a67e` | 58 | 132 | 1.2 | up to 1.2 | 373 | Below. Level, on a host that was busy throughout. The last minute's p99 was 131 |
+
+![Latency, memory and disk over ten minutes](reports/ten-minutes.svg)
+
+An idle connection takes 2.3 KiB of a gateway's memory, against a target of 32. That is at `547f7fa`, by `scripts/idle-connections.py PORT PID` against `ZONEDB_STEER=off zonedb dev`.
+
+## A writer and its watchers
+
+At `077a67e`, once each, with the same 5,000 calls a second in one zone.
+
+| Workload | The writer's core | From taking a call to its commit, mean |
+|---|--:|--:|
+| `watched_by_300.toml` | 43% | 1.88 |
+| `watched_by_30000.toml` | 35% | 1.77 |
+
+## Where a player-second goes
+
+At `547f7fa`, on the busy host, a player costs 297 µs a second in gateways and 82 in nodes, and is sent 13 frames. A gateway
+[sends frames as often as it can](frames.md), so its cost is the whole core, not the least that would do.
+The shares are from `perf record -g` over all nine gateways, for ten seconds of one more run, with frame pointers. Its p99 was 117.
+
+| Socket writes | Making frames | Mirroring | Reads | The rest |
+|--:|--:|--:|--:|--:|
+| 56% | 22% | 9% | 2% | 11% |
+
+There a write cost 12 µs in a gateway. It has cost [10.2 in a loop that does nothing else](gateway-cache.md), and no way that we tried makes it cheaper.
+So the bare writes would be about half of a gateway.
+
+## Under faults
+
+`faults.toml` at `547f7fa`, once, on the busy host: 8,000 players, 15,900 commits a second, ten faults. It exited 0.
+
+| | Slowest ack through nodes' faults | Spared zones' view p99: power loss | Pause | Slowest view | View p99 at the end |
+|---|--:|--:|--:|--:|--:|
+| *Bound* | *3,000* | *150* | *150* | *5,000* | *150* |
+| Measured | 662 | 31.2 | 28.4 | 3,381 | 28.7 |
