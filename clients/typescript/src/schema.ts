@@ -101,6 +101,9 @@ function readDeclarations(reader: Reader, tableId: ReadTableId): Schema {
 /** How each extension that this client uses changes the schema, by its number. The others are skipped. */
 const EXTENSIONS: Record<number, (reader: Reader, schema: Schema) => void> = {};
 
+/** A set of fields is a mask of this many bits. */
+const FIELD_LIMIT = 64;
+
 function readFields(reader: Reader, tableId: ReadTableId): Field[] {
   return reader.list(() => {
     const [id, name, type, optional] = [
@@ -109,6 +112,7 @@ function readFields(reader: Reader, tableId: ReadTableId): Field[] {
       reader.nested(() => readType(reader, tableId)),
       reader.bool(),
     ];
+    if (id >= FIELD_LIMIT) throw new Malformed();
     const absent = reader.option(() => readValue(new Reader(reader.bytes()), type));
     return { id, name, type, optional, absent: absent ?? (optional ? null : undefined) };
   });

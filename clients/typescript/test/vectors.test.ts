@@ -195,7 +195,7 @@ test("no damage to a scene's messages causes a crash", async () => {
   );
 });
 
-test("a schema that nests without end, or selects an absent table, is malformed", () => {
+test("a schema that nests without end, or has an impossible id, is malformed", () => {
   const [toColumnType, toSelect] = ["01000000010000", "000001000001"];
   const endless = (hex: string) => hex.repeat(100_000);
   for (const hex of [
@@ -204,6 +204,7 @@ test("a schema that nests without end, or selects an absent table, is malformed"
     toSelect + "0001" + endless("0300"), // Columns of rows that columns name.
     toSelect + "0000" + endless("04"), // Orders.
     toSelect + "010701",
+    "0100000001ff0000000000000000", // A column with the id 255.
   ]) {
     assert.throws(() => readSchema(new Reader(Buffer.from(hex, "hex"))), Malformed);
   }

@@ -54,7 +54,8 @@ impl Parked {
         if queue.is_empty() {
             self.row_messages.remove(&row);
         }
-        self.bytes -= weight(&row_message);
+        // The count comes from a checkpoint, and nothing holds it against the messages there.
+        self.bytes = self.bytes.saturating_sub(weight(&row_message));
         Some(row_message)
     }
 }
