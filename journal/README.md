@@ -2,6 +2,7 @@
 
 One file for each key decision: the problem, what was tried, the numbers, and what we guessed wrong. Many figures here were taken
 on a machine that was busy with other work, and say so. The ones to quote are in [docs/performance.md](../docs/performance.md).
+The independent testers and reviewers that these entries mention were language models.
 
 | | |
 |---|---|
@@ -13,8 +14,8 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 | **Clients** | [The wire format](wire-format.md), [its short forms](short-forms.md), [its versions](protocol-versions.md), [structs and enums](structs-and-enums.md), [events](events.md), [two clients alike](typescript-client.md), [what the clients got wrong](client-defects.md), [leaving a dead or stopping server](client-failover.md), [real links](real-links.md), [real providers](real-providers.md), [spreadsheets](spreadsheets.md), [a client for Unity](csharp-client.md), [React and the packages](react-and-packages.md), [keeping guests](guests-are-kept.md) |
 | **Access** | [Kicks and bans](kicks-and-bans.md), [calls over HTTP](http-calls.md), [rotating secrets](rotating-secrets.md), [one key for each subject](subject-keys.md) |
 | **Backups** | [Backup and restore](backup.md), [timelines](timelines.md), [salvage](salvage.md), [keys of two worlds](keys-of-two-worlds.md) |
-| **Checking** | [The checker](checker.md), [judging frames](frame-oracle.md), [the simulator](simulator.md), [edges in the simulator](simulating-edges.md), [the independent audit](independent-audit.md), [a game's own tests](game-tests.md), [test switches](test-switches.md), [faults on separate machines](faults-on-machines.md), [every bug found](bugs.md) |
-| **Measuring** | [How latency is measured](measuring-latency.md), [the baseline](baseline.md), [what a release of fixes cost](cost-of-the-fixes.md), [a machine's first run](cold-memory.md), [ten minutes](ten-minutes.md), [many machines](scale.md), [how they are coordinated](separate-machines.md), [their runs](scale-runs.md), [a call's stages and what grows](stages-and-growth.md), [real power cuts](real-power-cuts.md), [optimized builds](optimized-builds.md) |
+| **Checking** | [The checker](checker.md), [judging frames](frame-oracle.md), [the simulator](simulator.md), [edges in the simulator](simulating-edges.md), [the independent audit](independent-audit.md), [a game's own tests](game-tests.md), [test switches](test-switches.md), [faults on separate machines](faults-on-machines.md), [fuzzing, old data and old programs](proof.md), [every bug found](bugs.md) |
+| **Measuring** | [How latency is measured](measuring-latency.md), [the baseline](baseline.md), [what a release of fixes cost](cost-of-the-fixes.md), [a machine's first run](cold-memory.md), [ten minutes](ten-minutes.md), [many machines](scale.md), [how they are coordinated](separate-machines.md), [their runs](scale-runs.md), [a call's stages and what grows](stages-and-growth.md), [real power cuts](real-power-cuts.md), [the largest runs](largest-runs.md), [the whole world over TLS](whole-world.md), [optimized builds](optimized-builds.md) |
 
 ## Still missed or unproven
 
@@ -57,7 +58,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - `world.toml` has 15 to 48 ms of slack on a quiet host, and misses on a busy one, as does `overload.toml` once its flood is over. The newest commit has had only a busy one.
 - `ten_minutes.toml` has never exited 0. Its stall and its growing disk [are mended](ten-minutes.md), but no run since has had a quiet host for ten minutes.
 - A server's first minute is slower on a machine whose memory is backed on demand ([cold-memory.md](cold-memory.md)).
-- In a flood of calls the p99 is 1 to 6 s, and on a busy machine an answer has taken 7.5 s of the 10 allowed ([overload.md](overload.md)). The simulator does not overload a gateway.
+- In a flood of calls the p99 is 1 to 6 s, and on a busy machine an answer has taken 7.5 s of the 10 allowed ([overload.md](overload.md)).
 - Frames made from shared chunks a cell were not built, only two designs on either side of them ([finding-changes.md](finding-changes.md)).
 - Old values rebuilt from a checkpoint were measured in one shard, not in a cluster ([old-values.md](old-values.md)).
 - Short rounds halved the time to an acknowledgement, but cost lightly loaded nodes half as much CPU again, and doubled its p99 in one run of
@@ -68,7 +69,7 @@ on a machine that was busy with other work, and say so. The ones to quote are in
 - With edges, the best runs on separate machines missed the bounds on latency: by a little at 30,000 players, and by 60% at 120,000. Real power cuts broke no promise, but the waits after the loss of a gateway and of an edge were twice their bounds.
   The whole world has not been run with edges ([scale-with-edges.md](scale-with-edges.md)). The items below are from before edges.
 - The whole world has kept every promise in one run, on older code, and missed its seven bounds on latency. The largest world to meet them all has 120,000 players, for
-  150 s and at 375 a core, which is 35% fewer than at 30,000 ([docs/scale.md](../docs/scale.md)). That too is one run, on older code.
+  150 s and at 375 a core, which is 35% fewer than at 30,000 ([largest-runs.md](largest-runs.md)). That too is one run, on older code.
 - A commit takes twice as long among 136 machines as among 22. A node's many links to gateways can do that alone, and pausing for longer did not cure it ([scale.md](scale.md#the-links)).
   The whole world's drift and slow seconds have not been traced for certain.
 - A node's bound on pictures is tested in the cores and the simulator, not by a backlog at the whole world's size ([backfills.md](backfills.md)).

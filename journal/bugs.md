@@ -461,6 +461,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [calls-2100](bugs/calls-2100-writes-in-place-keep-a-row-walking.md) | Calls that only write in place kept a row walking, and so held off its timers | fixed |
 | [calls-1981](bugs/calls-1981-messages-to-itself-hold-off-timers.md) | A row that moves by messages to itself fires none of its timers until it stops | partly fixed |
 | [calls-2481](bugs/calls-2481-walker-still-fires-no-timer.md) | A row that moves by messages to itself could still fire none of its own timers | partly fixed |
+| [calls-3000](bugs/calls-3000-admission-waits-for-a-slow-move.md) | A player's admission waits for a move that takes seconds | open |
 | [calls-2900](bugs/calls-2900-slow-hops-use-up-a-calls-time.md) | A call is refused while slow shards are still leading it to its row | open |
 | [calls-2482](bugs/calls-2482-timer-starves-messages.md) | On slow disks, a timer that gave its row away held off that row's messages | fixed |
 | [checks-1241](bugs/checks-1241-deposed-twin-counts-as-leader.md) | The simulator took a deposed twin for a leader while its group was between two others | fixed |
@@ -592,4 +593,5 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-2630](bugs/replication-2630-absent-founder-counts-as-a-lost-disk.md) | A shard waits after one bad disk, if one of its founders has yet to start | fixed |
 | [replication-2790](bugs/replication-2790-stop-outlives-its-witness.md) | After a slow shutdown, one lost or moved folder needs an operator | open |
 | [replication-2633](bugs/replication-2633-some-simulated-worlds-stay-stopped.md) | Some simulated worlds stay stopped | fixed |
+| [queries-3001](bugs/queries-3001-needless-reset-after-an-outage.md) | A needless snapshot after an outage longer than the retention | open |
 | [backup-2990](bugs/backup-2990-stop-waiting-forks-the-history.md) | `stop-waiting` can make a backup count as forked, although the named nodes have come back | fixed |

@@ -58,4 +58,4 @@ Each old binary ran four nodes with its own Driftmere. It loaded 60,800 rows, en
 
 With a preloaded clock, `zonedb dev` committed a call within 4 s, and had lost none, after a week away, a crash, suspensions of 30 s to a week, and a renamed or copied folder. Two of the first five runs seemed to lack the last call, though both worlds had it. In the one whose output was kept, the check had ignored the transaction that `log --picture` prints after a follower's picture.
 
-`smoke.toml` passed. `faults.toml` ran once, unpinned, at a load average of up to 95, and broke L1 and S5: thousands of bots were still owed frames at its end. Its 15 servers got 2.5 cores in all. That points to starvation, but only a run on a quiet machine can show it.
+`smoke.toml` passed. `faults.toml` ran once, unpinned, at a load average of up to 95, and broke L1 and S5: thousands of bots were still owed frames at its end. Its 15 servers got 2.5 cores in all. That points to starvation, and [on a quiet machine](final-runs.md) `d9ae5b76` kept every promise and met all eight bounds.

@@ -4,7 +4,7 @@ These are the first runs of [edges](edges.md) on separate machines. No promise w
 **None met all its bounds on latency, and 400,000 players have not been run with edges.** Each column is one run, on code from shortly before `608da0f`.
 
 The machines were virtual, with eight cores and 32 GiB, on shared AMD EPYC hosts. Their network is a tunnel with a round trip of at least 2 ms. The hosts took up to 1.5 of a machine's eight cores away.
-Bots ran beside their edges, so **the last hop was loopback**. Clients used TLS. The commands are in [docs/scale.md](../docs/scale.md#making-a-run), with the layouts below.
+Bots ran beside their edges, so **the last hop was loopback**. Clients used TLS. The commands are in [largest-runs.md](largest-runs.md#making-a-run), with the layouts below.
 
 | | Bound | [Run 1](reports/province-1.txt) | [Run 2](reports/province-2.txt) | [Run 3](reports/duchy-1.txt) | [Run 4](reports/duchy-2.txt) |
 |---|---|---|---|---|---|
