@@ -53,7 +53,7 @@ Founding it and loading 20.2 million rows took 12 s, and signing everyone in 21 
 
 Misses are in italics. 833 players a core is therefore what the cluster *carried*, and not a result within the bounds.
 
-![Latency over time in both runs](../docs/whole-world.svg)
+![Latency over time in both runs](reports/whole-world.svg)
 
 Run 15 was getting worse before any fault, and at the end over 1% of its changes never came. Run 16 drifts too: its median is 81 ms at first and 92 at the end.
 
@@ -72,7 +72,7 @@ Each fault hit one process, which is the workload's unit, and not the others on 
 for its frame on average, 48 ms, and the rest of its way takes about 35. Run 15 tried thirteen frames a second, and the slowest machines dropped packets all along.
 [The journal](scale.md#the-drift-and-the-slow-seconds) has what is known of the drift, and of the single slow seconds of up to 1.3 s.
 
-![Each machine's CPU](../docs/whole-world-cpu.svg)
+![Each machine's CPU](reports/whole-world-cpu.svg)
 
 **What was checked.** 495 million transactions, 8.9 million moves, all 435 million calls, and 25 million frames, with 210 bots row by row.
 1.7 million of those frames were skipped, because their bots had teleported or walked beyond their part's logs. Calls in such places are held against the logs by
