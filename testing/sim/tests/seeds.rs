@@ -675,3 +675,17 @@ fn the_operator_keeps_a_replacement_until_its_shards_can_spare_it() {
 fn a_change_that_has_the_timestamp_of_a_centres_crossing_is_sent() {
     all_pass(&[7_402_639, 7_407_804]);
 }
+
+/// Open bug calls-3000.
+#[test]
+#[should_panic(expected = "away, though it could use")]
+fn a_player_is_admitted_soon_after_a_node_has_restarted() {
+    all_pass_with(Some(Focus::Kicks), &[411_200_298, 421_200_120]);
+}
+
+/// Open bug queries-3001.
+#[test]
+#[should_panic(expected = "all that it lacked was within retention")]
+fn a_crossing_after_a_long_outage_needs_no_snapshot() {
+    all_pass(&[410_101_538]);
+}
