@@ -5,6 +5,7 @@
 //! | `1f32755` (0.1) | 2 | |
 //! | `501c02f` | 3 | 1 |
 //! | `23e19fe7` (0.2) | 4 | 2 |
+//! | `ff2859ff` (0.3) | 5 | 3 |
 //! | This one | 5 | 3 |
 //!
 //! Those two numbers tell apart what was written before clusters had a version. Every later change to a record or a message
@@ -42,10 +43,12 @@ pub struct ClusterVersion(pub u16);
 impl ClusterVersion {
     /// That of release 0.3, and of all data that names none.
     pub const FIRST: Self = Self(1);
+    /// That of release 0.4.
+    pub const SECOND: Self = Self(2);
     /// The oldest version at which this release can run a cluster.
     pub const OLDEST: Self = Self::FIRST;
     /// The version that has all of this release's records and messages.
-    pub const NEWEST: Self = Self::FIRST;
+    pub const NEWEST: Self = Self::SECOND;
 }
 
 impl Default for ClusterVersion {
