@@ -63,6 +63,7 @@ impl Request {
             Ask::Registry(request) => Some(request.key),
             Ask::Locate(_)
             | Ask::Head(_)
+            | Ask::Close(..)
             | Ask::Load(_)
             | Ask::Upload(_)
             | Ask::AroundLoad(_)
@@ -98,6 +99,9 @@ pub enum Ask {
     /// Answered by a transaction of this shard that changes nothing, and so follows all that it had committed before.
     Head(ShardId),
     Registry(RegistryRequest),
+    /// Closes a zone's time up to this stamp, so that all its further transactions are later. Unless its log has reached
+    /// the stamp, it commits a transaction that has exactly that stamp and changes nothing. It takes cluster version 2.
+    Close(ShardId, Stamp),
 }
 
 impl Ask {

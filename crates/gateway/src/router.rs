@@ -225,7 +225,7 @@ impl Dispatch {
     /// The shard that it must ask, if that does not depend on where its row is.
     fn fixed_shard(&self) -> Option<ShardId> {
         match self.ask {
-            Ask::Head(shard) => Some(shard),
+            Ask::Head(shard) | Ask::Close(shard, _) => Some(shard),
             Ask::Registry(request) => Some(request.shard),
             _ => self.awaited_at(),
         }
@@ -694,7 +694,7 @@ impl Router {
         }
         self.bytes -= weight(&ask);
         if let (Some(route), Ok(Answer::Done { .. })) = (route.find(&mut self.routes, row), &result)
-            && !matches!(ask, Ask::Await { .. } | Ask::Head(_) | Ask::Registry(_))
+            && !matches!(ask, Ask::Await { .. } | Ask::Head(_) | Ask::Close(..) | Ask::Registry(_))
         {
             (route.unanswered_since, route.answered) = (None, cx.now);
             (route.misses, route.lacks_writer) = (0, false);

@@ -7,7 +7,7 @@ use zonedb_format::FeedFilter;
 use zonedb_format::log::Batch;
 use zonedb_format::record::{BatchRef, Payload};
 use zonedb_format::sifting::{Digest, Sifted};
-use zonedb_model::{FastMap, Position};
+use zonedb_model::{FastMap, Position, Stamp};
 
 const FULL_BYTES: usize = 32 << 10;
 /// Blanks take no room here, but its reader gives each a place.
@@ -60,6 +60,11 @@ impl Parcel {
 
     pub fn is_empty(&self) -> bool {
         self.head.is_none()
+    }
+
+    /// Whether it has a transaction with this stamp, or a later one.
+    pub fn reaches(&self, stamp: Stamp) -> bool {
+        self.head.as_ref().is_some_and(|head| head.stamp >= stamp)
     }
 
     pub fn has_news(&self) -> bool {

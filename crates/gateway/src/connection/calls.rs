@@ -224,6 +224,7 @@ impl Connection {
                 | Ask::Upload(_)
                 | Ask::AroundLoad(_)
                 | Ask::Registry(_)
+                | Ask::Close(..)
                 | Ask::DeadLetters { .. },
                 _,
             ) => {}

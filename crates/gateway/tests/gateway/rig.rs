@@ -7,6 +7,7 @@ use zonedb_format::map::{
     GatewayEntry, GatewayReport, Holds, Map, MapUpdate, Member, Placement, Share, World,
 };
 use zonedb_format::request::{Answer, Ask, Decline, PresenceAck, PresenceReport, Reply};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_format::{Message, Peer, request};
 use zonedb_gateway::{Admitted, Config, ConnectionId, Effect, Gateway};
 use zonedb_model::schema::{Game, Schema};
@@ -29,6 +30,8 @@ pub struct Rig {
     /// But for renewals, which the rig answers.
     pub feed_requests: Vec<FeedRequest>,
     map_version: u64,
+    /// That of the next map.
+    pub cluster_version: ClusterVersion,
     /// How far the node's clock is ahead of `now`, if it is confirmed.
     pub clock_error: Option<Duration>,
     /// The world is a row of zones. Each has its gateway, if any.
@@ -98,6 +101,7 @@ impl Rig {
             replies: VecDeque::new(),
             feed_requests: Vec::new(),
             map_version: 0,
+            cluster_version: ClusterVersion::NEWEST,
             clock_error: Some(Duration::ZERO),
             servers,
             are_redirected: false,
@@ -137,7 +141,7 @@ impl Rig {
         let map = Map {
             version: self.map_version,
             ticks_from: None,
-            cluster_version: Default::default(),
+            cluster_version: self.cluster_version,
             world: World { history: HISTORY, grid, replicas: 1, retention: self.retention },
             nodes: BTreeMap::from([(NODE, Member::new("node", "machine", Holds::Both))]),
             gateways: gateways.map(|id| (id, GatewayEntry::from(id.0.to_string()))).collect(),

@@ -88,7 +88,7 @@ impl Caller {
     fn of(from: Peer, request: &Request) -> Self {
         match request.ask {
             Ask::Locate(row) => Self::Lookup(row),
-            Ask::Head(_) => Self::Lookup(RowId::default()),
+            Ask::Head(_) | Ask::Close(..) => Self::Lookup(RowId::default()),
             _ => request.identity().map_or(Self::Operator(from), Self::Identity),
         }
     }
@@ -287,6 +287,7 @@ fn size(request: &Request) -> usize {
             }
             Ask::Locate(_)
             | Ask::Head(_)
+            | Ask::Close(..)
             | Ask::Registry(_)
             | Ask::AroundLoad(_)
             | Ask::SearchArchives(_)

@@ -90,6 +90,9 @@ impl Node {
         // Until its batch may be sealed, the replica has nothing to do about a request but run it.
         let taken = match self.replicas.touch_by(group, self.context.seal_at, self.context.now) {
             Some(replica) => in_time.and_then(|()| {
+                if let Ask::Close(_, stamp) = request.ask {
+                    replica.feeds.hasten(from, stamp);
+                }
                 replica.writing_or_decline(&self.context)?.on_request(&mut self.context, from, request)
             }),
             None => Err(Decline::NotWriter(self.replicas.hint(&self.context, group))),

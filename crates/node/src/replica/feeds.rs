@@ -52,7 +52,7 @@ enum Stage {
     /// The feed snapshot is taken when its turn comes.
     Queued(Option<Since>),
     FeedSnapshot(Box<FeedSnapshot>),
-    Batches(Cursor),
+    Batches(Box<Cursor>),
 }
 
 struct Cursor {
@@ -66,6 +66,8 @@ struct Cursor {
     /// What it has read and not sent, and until when that may wait.
     parcel: Parcel,
     due: Option<Moment>,
+    /// Its reader's frames are waiting for it to reach this stamp.
+    awaited: Option<Stamp>,
 }
 
 impl Feeds {
@@ -97,6 +99,15 @@ impl Feeds {
         let feed = self.open.iter_mut().find(|feed| (feed.reader, feed.id) == (reader, id))?;
         feed.renewed = now;
         Some(if let Stage::Batches(cursor) = &feed.stage { Some(cursor.sent) } else { None })
+    }
+
+    /// Sends a reader's feeds up to `stamp` as soon as that has committed, even if they have nothing that it asked for.
+    pub fn hasten(&mut self, reader: Peer, stamp: Stamp) {
+        for feed in self.open.iter_mut().filter(|feed| feed.reader == reader) {
+            if let Stage::Batches(cursor) = &mut feed.stage {
+                cursor.awaited = Some(stamp);
+            }
+        }
     }
 
     pub(super) fn expire(&mut self, node: &NodeContext) {
@@ -180,7 +191,7 @@ impl Replica {
             Start::After(sent) | Start::AfterStamped(sent, _) => {
                 let claimed = if let Start::AfterStamped(_, stamp) = start { Some(stamp) } else { None };
                 let next = self.log().first_not(|slot| slot.position <= sent).min(self.applied + 1);
-                Stage::Batches(Cursor { claimed, ..Cursor::new(next, sent) })
+                Stage::Batches(Cursor { claimed, ..Cursor::new(next, sent) }.into())
             }
         };
         let feed = Feed { reader, id, detail, renewed: node.now, stage };
@@ -232,8 +243,7 @@ impl Replica {
         if !self.may_serve(node) {
             self.end_feeds(node);
         } else if let Some(why) = self.why_stranded(node) {
-            let drained =
-                |feed: &mut Feed| matches!(feed.stage, Stage::Batches(Cursor { level: true, due: None, .. }));
+            let drained = |feed: &mut Feed| feed.owed().is_none() && feed.due().is_none();
             for feed in self.feeds.open.extract_if(.., drained) {
                 rare!("node: a stranded replica ended a feed");
                 end(node, feed.reader, feed.id, why);
@@ -264,7 +274,8 @@ impl Replica {
                 let (index, part, work) =
                     feed_snapshot.next_part(log, node.config.limits.piece_bytes.min(PART_BYTES));
                 if let Part::End(outline) = &part {
-                    feed.stage = Stage::Batches(Cursor::new(feed_snapshot.next_entry(), outline.position));
+                    feed.stage =
+                        Stage::Batches(Cursor::new(feed_snapshot.next_entry(), outline.position).into());
                 }
                 node.send(
                     feed.reader,
@@ -283,15 +294,15 @@ impl Replica {
 
 impl Cursor {
     fn new(next: u64, sent: Position) -> Self {
-        Self { next, sent, claimed: None, level: false, parcel: Parcel::default(), due: None }
+        Self { next, sent, claimed: None, level: false, parcel: Parcel::default(), due: None, awaited: None }
     }
 }
 
 impl Feed {
     /// `None` once it is level.
     fn owed(&self) -> Option<Owed> {
-        match self.stage {
-            Stage::Batches(Cursor { level: true, .. }) => None,
+        match &self.stage {
+            Stage::Batches(cursor) if cursor.level => None,
             _ if self.detail.stories => Some(Owed::Audit),
             Stage::Batches(_) => Some(Owed::Backlog),
             Stage::Queued(_) | Stage::FeedSnapshot(_) => Some(Owed::FeedSnapshot),
@@ -354,6 +365,9 @@ impl Feed {
                 work += cursor.parcel.add(slot, self.detail, digests);
             }
             cursor.next += u64::from(more);
+            if cursor.awaited.take_if(|stamp| cursor.parcel.reaches(*stamp)).is_some() {
+                cursor.due = Some(node.now);
+            }
             let is_due = cursor.parcel.has_news() || cursor.due.is_some_and(|due| due <= node.now);
             if (cursor.parcel.is_full(self.detail) || !more && is_due)
                 && let Some(batch) = cursor.parcel.take()

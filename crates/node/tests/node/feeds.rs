@@ -1,11 +1,12 @@
 //! What a reader is sent.
 
 use crate::rig::{Rig, Shape, TEST, ZONE, ms, open};
-use zonedb_format::Message;
-use zonedb_format::feed::{Ending, FeedEvent, FeedId, Part, Since, Start};
+use zonedb_format::feed::{Ending, FeedEvent, FeedId, FeedRequest, Part, Since, Start};
 use zonedb_format::log::Batch;
 use zonedb_format::operator::{DirectoryOrder, Order, Role};
 use zonedb_format::replication::ReplicaMessage;
+use zonedb_format::request::{Ask, Request};
+use zonedb_format::{FeedFilter, Message};
 use zonedb_model::{NodeId, Position, ShardId, Stamp};
 use zonedb_node::Recovered;
 
@@ -116,6 +117,30 @@ fn a_quiet_zone_ends_the_feed_of_a_reader_that_has_more_than_its_writer() {
     assert!(!diverges(&mut rig, follower, ahead, stamp), "a follower may merely be behind");
     assert!(diverges(&mut rig, writer, ahead, stamp));
     assert_eq!(rig.auditor.end(ZONE), end.next());
+}
+
+#[test]
+fn a_zone_closes_its_time_once_at_the_stamp_asked_for_and_tells_a_filtered_feed_at_once() {
+    let mut rig = Rig::new(Shape::default());
+    rig.players.active = false;
+    rig.run(ms(3000));
+    let ([writer, ..], end) = (rig.cast(), rig.auditor.end(ZONE));
+    let (feed, feed_filter) = (FeedId { shard: ZONE, track: 0, opening: 1 }, FeedFilter::default());
+    let open = FeedRequest::Open { feed, start: Start::After(end), stories: false, feed_filter };
+    rig.ask(writer, Message::FeedRequest(open));
+    rig.run(ms(100));
+    let last = rig.auditor.last_stamp(ZONE).0;
+    let mut close = |stamp| {
+        let request = Request { ticket: 1, shard: ZONE, awaiting: None, ask: Ask::Close(ZONE, Stamp(stamp)) };
+        rig.ask(writer, Message::Request(request));
+        rig.run(ms(15));
+        rig.received.drain(..).filter_map(feed_event).find_map(|event| match event {
+            FeedEvent::Batch { batch, .. } => Some((batch.last().0 - end.0, batch.stamp.0 - last)),
+            _ => None,
+        })
+    };
+    let heard = [last + 7, last + 7, last + 3, u64::MAX, last + 9].map(&mut close);
+    assert_eq!(heard, [Some((1, 7)), None, None, None, Some((2, 9))]);
 }
 
 #[test]

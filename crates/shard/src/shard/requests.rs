@@ -5,7 +5,7 @@
 
 use crate::admin::{loads, registry, uploads};
 use crate::dedup::{outcomes, screening, searches};
-use crate::limits::{OVERTAKEN_TIMER_DELAY_MAX, shorten};
+use crate::limits::{OVERTAKEN_TIMER_DELAY_MAX, STAMP_MAX, shorten};
 use crate::messaging::{dead_letters, exchanges};
 use crate::moves::row_transfers;
 use crate::outputs::Held;
@@ -16,7 +16,7 @@ use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use zonedb_format::log::{Cause, Receipt};
 use zonedb_format::request::{
-    AroundLoad, Ask, Awaited, Call, Chase, Decline, Function, Limit, Outcome, Request,
+    Answer, AroundLoad, Ask, Awaited, Call, Chase, Decline, Function, Limit, Outcome, Request,
 };
 use zonedb_format::shard::calls::{Called, Calls};
 use zonedb_format::shard::payers::QuotaViolation;
@@ -25,7 +25,7 @@ use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shard::timers::Timer;
 use zonedb_model::access::Claims;
 use zonedb_model::logic::Entry;
-use zonedb_model::{Key, Position, RowId, Value, rare};
+use zonedb_model::{Key, Position, RowId, Stamp, Value, rare};
 
 pub fn serve(tx: Transaction, context: &mut Context, request: &Request) -> Held {
     let row = match &request.ask {
@@ -42,6 +42,7 @@ pub fn serve(tx: Transaction, context: &mut Context, request: &Request) -> Held 
         Ask::SearchArchives(search) => return searches::serve_search(tx, search),
         Ask::Await { site, .. } => return exchanges::serve_await(tx, site.position),
         Ask::Head(_) => return tx.answer(Cause::Upkeep, Outcome::Committed(Value::Null)),
+        Ask::Close(_, stamp) => return close(tx, *stamp),
         Ask::Call(call) => call.row,
         Ask::Locate(row) => *row,
         Ask::Presence(presence) => presence.row,
@@ -59,6 +60,7 @@ pub fn serve(tx: Transaction, context: &mut Context, request: &Request) -> Held 
         Ask::Locate(_) if tx.state.may_be_condemned(row) => tx.reply(Err(Decline::Early)),
         Ask::Locate(_)
         | Ask::Head(_)
+        | Ask::Close(..)
         | Ask::Registry(_)
         | Ask::SearchArchives(_)
         | Ask::Await { .. }
@@ -70,6 +72,19 @@ pub fn serve(tx: Transaction, context: &mut Context, request: &Request) -> Held 
             tx.answer(Cause::Upkeep, Outcome::Committed(Value::Bool(exists)))
         }
     }
+}
+
+/// Makes the log reach `stamp`. A later stamp would leave the asker's other zones behind in turn, and never let them rest.
+fn close(mut tx: Transaction, stamp: Stamp) -> Held {
+    let (shard, position, outcome) = (tx.state.id, tx.state.position, Outcome::Committed(Value::Null));
+    if stamp <= tx.state.stamp {
+        return tx.reply(Ok(Answer::Done { shard, position, outcome }));
+    }
+    if stamp > STAMP_MAX {
+        return tx.reply(Err(Decline::Early));
+    }
+    tx.txn.stamp = stamp;
+    tx.answer(Cause::Upkeep, outcome)
 }
 
 /// The decline, if this shard does not speak for the row.

@@ -61,6 +61,7 @@ pub fn needs_game(ask: &Ask) -> bool {
         ask,
         Ask::Locate(_)
             | Ask::Head(_)
+            | Ask::Close(..)
             | Ask::Registry(_)
             | Ask::SearchArchives(_)
             | Ask::Await { .. }

@@ -172,7 +172,7 @@ impl Play {
         for _ in 0..milliseconds {
             let told = self.rig.pass(Duration::from_millis(1), |ask| match ask {
                 Ask::Locate(row) => self.world.locate(*row),
-                Ask::Head(shard) => self.world.ask(*shard, None, ask.clone()),
+                Ask::Head(shard) | Ask::Close(shard, _) => self.world.ask(*shard, None, ask.clone()),
                 other => panic!("the gateway asked for {other:?}"),
             });
             self.world.now = self.world.now.max(self.rig.now);
