@@ -19,6 +19,8 @@ pub struct Source {
 impl Source {
     /// Its name in a file of shared tables.
     pub const MEMBER: &str = "zonedb:source";
+    /// The member of that file which lists the migrations that each table's rows have had.
+    pub const MIGRATIONS_MEMBER: &str = "zonedb:migrations";
 
     /// Whether the keys that `minter` has minted mean the same rows in this source.
     pub fn has_keys_of(&self, minter: HistoryId) -> bool {

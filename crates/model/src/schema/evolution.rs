@@ -145,6 +145,27 @@ impl Schema {
         fields.find(|field| field.id == column).and_then(|field| field.default.clone()).unwrap_or_default()
     }
 
+    /// See [`Evolution::migrations`].
+    pub fn migrations_of(&self, table: TableId) -> Vec<&String> {
+        self.evolution(table).into_iter().flat_map(Evolution::migrations).collect()
+    }
+
+    /// Checks that a row which was exported after the migrations that it has `had` means the same in `table`. No column
+    /// need show that it does not, since a migration may change only a unit. The error is a sentence for an operator.
+    pub fn check_exported(&self, table: TableId, had: &[String], ignored: &[String]) -> Result<(), String> {
+        let here = self.migrations_of(table);
+        let counts = |name: &&String| !ignored.contains(name);
+        if let Some(name) = here.iter().copied().filter(counts).find(|name| !had.contains(name)) {
+            return Err(format!("it was exported without the migration `{name}`, which this world has had"));
+        }
+        match had.iter().filter(counts).find(|name| !here.contains(name)) {
+            Some(name) => {
+                Err(format!("it was exported with the migration `{name}`, which this world has not had"))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Checks a whole row that comes from outside. The error is a sentence for an operator.
     pub fn check_row(&self, table: &Table, cells: &Cells) -> Result<(), String> {
         let evolution = self.evolution(table.id).filter(|evolution| evolution.changes_rows());
@@ -165,6 +186,12 @@ impl Evolution {
     /// Whether any stored row may be behind.
     pub fn changes_rows(&self) -> bool {
         self.is_dropped || !self.revisions.is_empty()
+    }
+
+    /// The names of the migrations that the table has had, or came with.
+    pub fn migrations(&self) -> impl Iterator<Item = &String> {
+        let ran = self.revisions.iter().flat_map(|revision| &revision.migration);
+        self.skipped.iter().chain(ran.map(|migration| &migration.name))
     }
 
     /// The revisions that a row has yet to go through, in order.

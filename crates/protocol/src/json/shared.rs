@@ -11,7 +11,11 @@ use zonedb_model::{Faults, Key, NewRow, RowId};
 
 /// The rows of each table, by its name. A plain map would keep only the last list of a table that is named twice.
 #[derive(Default)]
-struct Tables<'a>(BTreeMap<String, Vec<&'a RawValue>>, Option<Source>);
+struct Tables<'a> {
+    rows: BTreeMap<String, Vec<&'a RawValue>>,
+    source: Option<Source>,
+    migrations: Option<BTreeMap<String, Vec<String>>>,
+}
 
 impl<'de> Deserialize<'de> for Tables<'de> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
@@ -28,14 +32,18 @@ impl<'de> Visitor<'de> for Tables<'de> {
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut entries: A) -> Result<Self, A::Error> {
         while let Some(name) = entries.next_key::<String>()? {
-            if name == Source::MEMBER && self.1.is_none() {
-                self.1 = Some(entries.next_value()?);
+            if name == Source::MEMBER && self.source.is_none() {
+                self.source = Some(entries.next_value()?);
                 continue;
             }
-            if self.0.contains_key(&name) {
+            if name == Source::MIGRATIONS_MEMBER && self.migrations.is_none() {
+                self.migrations = Some(entries.next_value()?);
+                continue;
+            }
+            if self.rows.contains_key(&name) {
                 return Err(de::Error::custom(format!("the table `{name}` is named twice")));
             }
-            self.0.insert(name, entries.next_value()?);
+            self.rows.insert(name, entries.next_value()?);
         }
         Ok(self)
     }
@@ -59,9 +67,15 @@ impl<'a> SharedRows<'a> {
     }
 
     pub fn add_json(&mut self, text: &str) -> Result<(), String> {
-        let Tables(tables, source) = serde_json::from_str(text).map_err(|error| {
+        let Tables { rows: tables, source, migrations } = serde_json::from_str(text).map_err(|error| {
             format!(r#"{error}. Write it like {{ "itemKind": [{{ "id": 1, "name": "sword" }}] }}"#)
         })?;
+        if source.is_some() || migrations.is_some() {
+            let mut migrations = migrations.unwrap_or_default();
+            for name in tables.keys() {
+                self.check_exported(name, &migrations.remove(name).unwrap_or_default())?;
+            }
+        }
         if source.is_some_and(|source| self.contents.source.replace(source).is_some()) {
             return Err("only one of the files may be an export".into());
         }
@@ -80,6 +94,17 @@ impl<'a> SharedRows<'a> {
             self.add_table(&name, rows.into_iter().zip(1..).map(read))?;
         }
         Ok(())
+    }
+
+    fn check_exported(&self, name: &str, had: &[String]) -> Result<(), String> {
+        let Some(table) = self.schema.table_named(name) else { return Ok(()) };
+        self.schema.check_exported(table.id, had, &[]).map_err(|why| {
+            let list = serde_json::json!({ name: self.schema.migrations_of(table.id) });
+            format!(
+                "table `{name}`: {why}. Once its rows fit the running game, say so in the file with \"{}\": {list}",
+                Source::MIGRATIONS_MEMBER
+            )
+        })
     }
 
     /// Takes all the rows of a table, each with the words for its place in its file.

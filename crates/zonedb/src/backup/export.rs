@@ -33,7 +33,8 @@ It writes FOLDER/TABLE.jsonl for each table, with a line for each row in the ord
 such a file back, with the same keys. DuckDB reads it too:
   SELECT sum(row.gold) FROM 'FOLDER/player.jsonl'
 A /, \\, : or % in a table's name is escaped in its file's name, as in a URL.
-Each line names its cluster, since a key is unique only within one world. Only their owner can read the files.
+Each line names its cluster, since a key is unique only within one world, and any migrations that its row has had.
+Only their owner can read the files.
 Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
 Rows are written as migrated. If a migration fails for some, they go to FOLDER/unmigrated.ndjson and the command fails.
 All the tables are of one moment. Timers, and messages that were under way at that moment, are not exported.";
@@ -120,18 +121,27 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
     }
     let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
     made.with_context(|| format!("cannot make the folder {}", folder.display()))?;
-    let mut failures = Vec::new();
+    let (mut failures, mut shared_migrations) = (Vec::new(), Map::new());
     let (mut count, mut shared, source) = (0, Map::new(), json!(restored.source()));
     for table in stored().filter(|table| names.is_empty() || names.contains(&table.name)) {
         let (rows, path) = (&mut rows[usize::from(table.id.0)], folder.join(file_name(table)));
         rows.sort_unstable_by_key(|row| row.id);
         failures.extend(migrate(restored, table, rows)?);
+        let (mut source, migrations) = (source.clone(), schema.migrations_of(table.id));
+        if !migrations.is_empty() {
+            source["migrations"] = json!(migrations);
+            shared_migrations
+                .extend(schema.is_shared(table.id).then(|| (table.name.clone(), json!(migrations))));
+        }
         write_table(schema, table, rows, &source, &path)
             .with_context(|| format!("cannot write {}", path.display()))?;
         count += rows.len();
         if schema.is_shared(table.id) {
             shared.insert(table.name.clone(), rows.iter().map(|row| whole_row(schema, table, row)).collect());
         }
+    }
+    if !shared_migrations.is_empty() {
+        shared.insert(Source::MIGRATIONS_MEMBER.into(), shared_migrations.into());
     }
     if !shared.is_empty() {
         shared.insert(Source::MEMBER.into(), source);

@@ -22,7 +22,8 @@ const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
   {"table": "item", "row": {"at": {"table": "player", "key": 7}, "payload": ""}}
 A CSV file has the rows of one table, under headings such as id, at.x, at.y and gold.
 Leave a key out to have one minted. An owned row without a key comes right after its owner.
-The files that `zonedb export` writes can be loaded in any order, and their rows keep their keys.
+The files that `zonedb export` writes can be loaded in any order, and their rows keep their keys. A load runs no
+migration, so it refuses an exported row that has had other migrations than its table.
 Every row is checked before the first is made, and is kept in TMPDIR meanwhile. If any is refused, none is made.
 If a load is interrupted, run the same command again: it makes just the rows that are missing, and none once the job
 has finished. To load the same rows a second time, or other rows from a file of the same name, give another --job."#;
@@ -39,6 +40,9 @@ pub struct Args {
     /// such load is a new one, and cannot be run again to finish it [default: the file's name, without its folder]
     #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     job: Option<String>,
+    /// Migrations in which exported rows may differ from this world, because the rows fit the running game as they are.
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    ignore_migrations: Vec<String>,
     #[command(flatten)]
     dialect: Dialect,
     #[command(flatten)]
@@ -67,7 +71,7 @@ pub async fn run(args: Args) -> Result<()> {
                 let sheet = args.dialect.rows(input, schema, table).context(UNCHANGED)?;
                 Box::new(sheet.map(|(line, row)| (line, row.map(|row| (row, None)))))
             }
-            None => Box::new(json_lines(input, schema)),
+            None => Box::new(json_lines(input, schema, &args.ignore_migrations)),
         };
     let rows = rows.inspect(|_| spinner.inc(1));
     let load = operator.check_load(job.as_deref(), rows).await.context(UNCHANGED)?;
@@ -102,13 +106,17 @@ fn advice(error: &Error, has_name: bool) -> &'static str {
     }
 }
 
-/// The rows of a file of JSON lines, each with its line.
-pub fn json_lines(input: impl BufRead, schema: &Schema) -> impl Iterator<Item = (u64, ParsedRow)> {
+/// The rows of a file of JSON lines, each with its line. `ignored` is what `--ignore-migrations` names.
+pub fn json_lines(
+    input: impl BufRead,
+    schema: &Schema,
+    ignored: &[String],
+) -> impl Iterator<Item = (u64, ParsedRow)> {
     (1..).zip(input.lines()).filter_map(move |(number, line)| {
         // Files that were joined have a mark in the middle too.
         let parsed = match line.as_deref().map(|line| line.trim_start_matches(BYTE_ORDER_MARK).trim()) {
             Ok("") => return None,
-            Ok(line) => row(line, schema).map_err(|why| format!("{why:#}")),
+            Ok(line) => row(line, schema, ignored).map_err(|why| format!("{why:#}")),
             Err(error) if error.kind() == ErrorKind::InvalidData => Err(NOT_UTF_8.into()),
             Err(error) => Err(error.to_string()),
         };
@@ -124,15 +132,21 @@ struct Line {
     cluster: Option<HistoryId>,
     #[serde(default)]
     ancestors: Vec<HistoryId>,
+    migrations: Option<Vec<String>>,
 }
 
-fn row(line: &str, schema: &Schema) -> Result<(NewRow, Option<Source>)> {
-    let Line { table, row, cluster, ancestors } = serde_json::from_str(line).map_err(|why| {
+fn row(line: &str, schema: &Schema, ignored: &[String]) -> Result<(NewRow, Option<Source>)> {
+    let Line { table, row, cluster, ancestors, migrations } = serde_json::from_str(line).map_err(|why| {
         anyhow!(
             "{}: see `zonedb load --help` for the format",
             why.to_string().replace(" at line 1 column ", " at character ")
         )
     })?;
+    if let Some(table) = schema.table_named(&table).filter(|_| cluster.is_some() || migrations.is_some()) {
+        schema.check_exported(table.id, &migrations.unwrap_or_default(), ignored).map_err(|why| {
+            anyhow!("{why}. Once the rows fit the running game, name that migration with --ignore-migrations")
+        })?;
+    }
     let row = json::new_row(schema, &table, row).map_err(|why| anyhow!(why))?;
     Ok((row, cluster.map(|cluster| Source { cluster, ancestors })))
 }

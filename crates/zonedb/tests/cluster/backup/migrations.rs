@@ -170,3 +170,64 @@ async fn revised_tables_can_be_loaded_and_a_followed_log_names_their_columns() {
         assert_eq!(line.matches(&format!(r#""{column}":7"#)).count(), 2, "{line}");
     }
 }
+
+/// Follows "Undo a bad publish" in `docs/operating/restore.md`, for a bad version that has also changed a unit.
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_a_bad_publish_deleted_come_back_only_with_its_migration() {
+    let first = r#"import { call, migrate, shared, t, table } from "zonedb";
+        export const player = table({ id: t.key(), gold: t.u32() });
+        export const price = shared({ id: t.key(), gold: t.u32() });"#;
+    let good = format!(
+        "{first} export const inCopper = migrate(player, (old) => ({{ gold: old.gold * 100 }}));
+        export const pricesInCopper = migrate(price, (old) => ({{ gold: old.gold * 100 }}));"
+    );
+    let bad = format!("{good} export const rest = call(player, {{}}, (ctx) => ctx.delete(player, ctx.key));");
+    let give = async |cluster: &Cluster, command: &[&str], text: &str| {
+        std::fs::write(cluster.folder().join(command[1]), text).unwrap();
+        cluster.cli(command).await
+    };
+    let export = async |cluster: &Cluster| {
+        stdout(cluster.cli(&["export", "out"]).await);
+        let read = |name| std::fs::read_to_string(cluster.folder().join("out").join(name)).unwrap();
+        (read("player.jsonl").lines().next().unwrap().to_owned(), read("shared-tables.json"))
+    };
+    let _turn = take_turn().await;
+    let game = Some(zonedb_script::compile(&Sources::single(first), None).unwrap());
+    let (live, store) =
+        (Cluster::start_out_of_turn(Shape { game, ..Shape::default() }).await, Store::in_folder());
+    let line = |id| format!("{}\n", json!({ "table": "player", "row": { "id": id, "gold": 7 } }));
+    stdout(give(&live, &["load", "players.jsonl"], &[1, 2].map(line).concat()).await);
+    stdout(give(&live, &["share", "prices.json"], r#"{ "price": [{ "id": 1, "gold": 3 }] }"#).await);
+    let (old_line, old_prices) = export(&live).await;
+    let mut agent = store.agent(&live);
+    agent.start();
+    backed_up_past(&live, now()).await;
+    stdout(give(&live, &["publish", "index.ts"], &bad).await);
+    let (version, client) =
+        (live.operator.latest_map().await.unwrap().game_version, live.client(Key(1)).await);
+    eventually("the bad call", async || client.call("rest", json!({})).await.ok()).await;
+    stdout(give(&live, &["publish", "index.ts"], &good).await);
+    backed_up_past(&live, now()).await;
+
+    let refusal = stderr_of_failure(give(&live, &["load", "deleted.jsonl"], &old_line).await);
+    assert!(refusal.contains("without the migration `inCopper`"), "{refusal}");
+    let refusal = stderr_of_failure(give(&live, &["share", "prices.json"], &old_prices).await);
+    assert!(refusal.contains("without the migration `pricesInCopper`"), "{refusal}");
+
+    let (staging, _) =
+        store.restore(Shape::default(), &["--copy", "--before-publish", &version.to_string()]).await;
+    let refusal = stderr_of_failure(give(&staging, &["load", "later.jsonl"], &export(&live).await.0).await);
+    assert!(refusal.contains("`inCopper`, which this world has not had"), "{refusal}");
+    stdout(give(&staging, &["publish", "index.ts"], &good).await);
+    let (new_line, new_prices) = export(&staging).await;
+    stdout(give(&live, &["load", "deleted.jsonl"], &new_line).await);
+    stdout(give(&live, &["share", "prices.json"], &new_prices).await);
+
+    let mut converted: Json = serde_json::from_str(&old_line).unwrap();
+    converted["row"] = json!({ "id": 3, "gold": 700 });
+    stdout(
+        give(&live, &["load", "own.jsonl", "--ignore-migrations", "inCopper"], &converted.to_string()).await,
+    );
+    assert_eq!(rows(&live, "player").await, [1, 2, 3].map(|id| json!({ "id": id, "gold": 700 })));
+    assert_eq!(rows(&live, "price").await, [json!({ "id": 1, "gold": 300 })]);
+}
