@@ -243,9 +243,18 @@
     freezeAll("a global variable or a built-in", builtIns, moduleClass);
 
     if (!cursors.length && !buffers.length) return undefined;
-    return function rewind() {
-      for (let at = 0; at < cursors.length; at++) cursors[at][0].lastIndex = cursors[at][1];
-      for (let at = 0; at < buffers.length; at++) apply(copyBytes, buffers[at][0], [buffers[at][1]]);
+    function restore(indexes, contents) {
+      for (let at = 0; at < indexes.length; at++) indexes[at][0].lastIndex = indexes[at][1];
+      for (let at = 0; at < contents.length; at++) apply(copyBytes, contents[at][0], [contents[at][1]]);
+    }
+    const rewind = () => restore(cursors, buffers);
+    // Rewinds in the midst of a run, and returns the function that gives that run its own state back.
+    rewind.suspend = () => {
+      const indexes = cursors.map(([pattern]) => [pattern, pattern.lastIndex]);
+      const contents = buffers.map(([bytes]) => [bytes, new Bytes(bytes)]);
+      rewind();
+      return () => restore(indexes, contents);
     };
+    return rewind;
   };
 });

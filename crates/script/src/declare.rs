@@ -314,6 +314,9 @@ fn table(
     let mut table =
         Table { id, name: name.into(), key_name: key_name.clone(), columns: vec![], indexes: vec![] };
     let (old, mut added) = (previous.table(id), Vec::new());
+    if previous.table_named(name).is_none() {
+        signatures.take_table_name(name);
+    }
     if let Some(old) = old {
         migrate::key_may_follow(old, &table, former_key.as_deref())?;
         signatures.rename(&old.name, name);

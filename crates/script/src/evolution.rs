@@ -64,8 +64,7 @@ pub(crate) fn used_ids(table: &Table, schema: &Schema) -> ColumnSet {
 
 /// Whether a table has had the migration of this name.
 pub(crate) fn has_had(evolution: &Evolution, name: &str) -> bool {
-    let ran = evolution.revisions.iter().flat_map(|revision| &revision.migration);
-    ran.map(|migration| &migration.name).chain(&evolution.skipped).any(|known| known == name)
+    evolution.migrations().any(|known| known == name)
 }
 
 /// For a game that is being published. `drops` names the tables, and as `table.column` the columns, that may be lost.
@@ -99,57 +98,64 @@ pub(crate) fn record(declared: &mut Declared, previous: &Schema, drops: &[String
     Ok(())
 }
 
-/// Refuses a game that seems to count on a migration which has already run, as one that was rolled back does.
+/// Refuses a game that may count on a migration which the world has had, and which therefore would not run.
 ///
-/// Either it makes a change to the columns that came with that migration, or it brings the migration back in place of
-/// another. `exported_before` gives the migrations of the previous game.
+/// Going forward again after a rollback, and going back to a game that exports an old migration, can be the very same
+/// publish. So the operator must name each such migration as `spent`. `exported_before` gives those of the previous game.
 pub(crate) fn check_spent_migrations(
     declared: &Declared,
     previous: &Schema,
+    spent: &[String],
     exported_before: impl FnOnce() -> Vec<(TableId, String)>,
 ) -> Result<(), String> {
     let exported_before = LazyCell::new(exported_before);
-    for past in previous.evolutions() {
-        let id = past.table;
-        let Some((old, new)) = previous.table(id).zip(declared.schema.table(id)) else { continue };
-        let next = declared.schema.evolution(id).and_then(|it| it.revisions.get(past.revisions.len()));
-        let is_migrated = next.is_some_and(|revision| revision.migration.is_some());
-        let changes = if is_migrated { Vec::new() } else { column_changes(&old.columns, &new.columns, next) };
-        let spent = || past.revisions.iter().filter_map(|it| Some((it.migration.as_ref()?, it)));
-        let is_exported = |it: &Migration| declared.migrations.contains_key(&(id, it.name.clone()));
-        let was_exported = |it: &Migration| exported_before.contains(&(id, it.name.clone()));
-        let is_counted_on = |it: &Migration, revision| {
-            column_changes(&it.before, &it.after, Some(revision))
-                .iter()
-                .any(|change| changes.contains(change))
-                || !was_exported(it) && spent().any(|(other, _)| was_exported(other) && !is_exported(other))
-        };
-        if let Some((Migration { name, .. }, _)) =
-            spent().find(|&(it, revision)| is_exported(it) && is_counted_on(it, revision))
-        {
-            return Err(format!(
-                "the migration `{name}` has run in an earlier publish, and would not run for this change to `{}`: give \
-                 it a new name to run it again, or remove it",
-                new.name
-            ));
+    let mut doubts = Vec::new();
+    for migration @ (id, name) in declared.migrations.keys() {
+        let Some((old, new)) = previous.table(*id).zip(declared.schema.table(*id)) else { continue };
+        match (previous.evolution(*id).filter(|past| has_had(past, name)), spent.contains(name)) {
+            (None, true) => {
+                return Err(format!(
+                    "the migration `{name}` is not spent: this world has not had it, so it would run"
+                ));
+            }
+            (Some(past), false) => {
+                let added = declared.new_columns.get(id).copied().unwrap_or_default();
+                let returns = || (!exported_before.contains(migration)).then(|| "brings it back".into());
+                let doubt = column_at_stake(name, past, old, new, added).or_else(returns);
+                doubts.extend(doubt.map(|doubt| (name.as_str(), doubt)));
+            }
+            _ => {}
         }
     }
-    Ok(())
+    let Some((name, doubt)) = doubts.first() else { return Ok(()) };
+    let names = spent.iter().map(String::as_str).chain(doubts.iter().map(|(name, _)| *name));
+    Err(format!(
+        "this world has had the migration `{name}`, so it would not run again, but this publish {doubt}. To run it again, \
+         give it a new name. If no row that has had it needs it again, run `zonedb publish --spent {}`",
+        Vec::from_iter(names).join(",")
+    ))
 }
 
-/// The names of the columns that a publish adds (`true`) and discards. A retyped column is among both.
-fn column_changes<'a>(
-    before: &'a [Field],
-    after: &'a [Field],
-    revision: Option<&Revision>,
-) -> Vec<(&'a str, bool)> {
-    let reset = revision.map(|it| it.resets.view().columns()).unwrap_or_default();
-    let kept = ColumnSet::from_iter(before.iter().map(|column| column.id)) & !reset;
-    let columns = after.iter().map(|it| (it, true)).chain(before.iter().map(|it| (it, false)));
-    columns
-        .filter(|(it, _)| !kept.contains(it.id))
-        .map(|(it, is_added)| (it.name.as_str(), is_added))
-        .collect()
+/// Describes a change from `old` to `new` that may be meant to go with the migration `name`. Any column that is dropped
+/// may be, since the function may have been edited to save it. A retyped one is not, for a new migration must return it.
+fn column_at_stake(
+    name: &str,
+    past: &Evolution,
+    old: &Table,
+    new: &Table,
+    added: ColumnSet,
+) -> Option<String> {
+    let kept = new.column_ids() & !added;
+    let is_only_in_one = |column: &&Field| {
+        !kept.contains(column.id) && [old, new].iter().any(|table| table.column_named(&column.name).is_none())
+    };
+    if let Some(dropped) = old.columns.iter().find(is_only_in_one) {
+        return Some(format!("drops `{}.{}`", new.name, dropped.name));
+    }
+    let migration = past.revisions.iter().flat_map(|it| &it.migration).find(|it| it.name == name)?;
+    let could_fill = |column: &&Field| migration.after.iter().any(|it| it.name == column.name);
+    let returning = new.columns.iter().filter(is_only_in_one).find(could_fill)?;
+    Some(format!("adds `{}.{}` again", new.name, returning.name))
 }
 
 /// For a game that is being loaded: puts back what [`record`] wrote into its `stored` schema.

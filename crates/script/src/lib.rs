@@ -78,15 +78,20 @@ pub fn driftmere() -> Game {
 /// Compiles a game that may follow `previous`, whose tables, columns and parameters keep their ids. The error is
 /// for the game's developer.
 pub fn compile(sources: &Sources, previous: Option<&Game>) -> Result<Game, String> {
-    compile_dropping(sources, previous, &[])
+    compile_with(sources, previous, &Consent::default())
 }
 
-/// The same for a game that may lack the tables, and as `table.column` the columns, that `drops` names.
-pub fn compile_dropping(
-    sources: &Sources,
-    previous: Option<&Game>,
-    drops: &[String],
-) -> Result<Game, String> {
+/// What the operator has said of a publish, without which it would be refused.
+#[derive(Clone, Debug, Default)]
+pub struct Consent {
+    /// The tables, and as `table.column` the columns, that the game may lack.
+    pub drops: Vec<String>,
+    /// The migrations that the world has had, and that are not meant to run again.
+    pub spent: Vec<String>,
+}
+
+/// The same as [`compile`], with the operator's consent to some changes.
+pub fn compile_with(sources: &Sources, previous: Option<&Game>, consent: &Consent) -> Result<Game, String> {
     let none = Game::default();
     let previous = previous.unwrap_or(&none);
     let program = Program::build(sources)?;
@@ -98,8 +103,8 @@ pub fn compile_dropping(
     if lineage.has_rounded_floats {
         rounding::keep_column_defaults(&mut declared.schema, &mut declared.exact_defaults, &previous.schema);
     }
-    evolution::record(&mut declared, &previous.schema, drops)?;
-    evolution::check_spent_migrations(&declared, &previous.schema, || {
+    evolution::record(&mut declared, &previous.schema, &consent.drops)?;
+    evolution::check_spent_migrations(&declared, &previous.schema, &consent.spent, || {
         examine(previous).map(|old| old.migrations.into_keys().collect()).unwrap_or_default()
     })?;
     may_follow(&previous.schema, &declared.schema)?;

@@ -16,6 +16,7 @@ use zonedb_model::{Cells, ColumnId, Value, VariantId};
 
 /// Arguments have one bit for each parameter number, in a 64-bit word.
 const NUMBERS_LIMIT: usize = 64;
+const DROPPED: &str = "dropped:";
 
 /// The parameter numbers and call addresses of a game and of all the games that were published before it.
 /// They are listed in the order in which they were first declared, but a handler that returns goes to the end.
@@ -46,6 +47,7 @@ pub(crate) enum Role {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Address {
+    /// The table's present name, or [`DROPPED`] and its last name once another table has taken that.
     table: String,
     /// The parameter that gives the row's key, or `None` for the caller's row.
     key: Option<String>,
@@ -131,6 +133,13 @@ impl Signatures {
         ))
     }
 
+    /// Notes that a table takes a name which the previous game lacked. Any call that has been addressed to that name has
+    /// its records in a table that was dropped.
+    pub(crate) fn take_table_name(&mut self, name: &str) {
+        let addresses = self.0.iter_mut().flat_map(|signature| &mut signature.address);
+        addresses.filter(|it| it.table == name).for_each(|it| it.table.insert_str(0, DROPPED));
+    }
+
     /// Moves all that is known of a table, or of a column as `table.column`, to its new name.
     pub(crate) fn rename(&mut self, old: &str, new: &str) {
         if old == new {
@@ -209,9 +218,13 @@ impl Address {
 
 impl std::fmt::Display for Address {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let table = match self.table.strip_prefix(DROPPED) {
+            Some(name) => format!("dropped `{name}`"),
+            None => format!("`{}`", self.table),
+        };
         match &self.key {
-            Some(key) => write!(f, "the `{}` that the argument `{key}` names", self.table),
-            None => write!(f, "the caller's `{}`", self.table),
+            Some(key) => write!(f, "the {table} that the argument `{key}` names"),
+            None => write!(f, "the caller's {table}"),
         }
     }
 }

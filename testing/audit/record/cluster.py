@@ -238,7 +238,8 @@ class Cluster:
         (self.folder / "game").mkdir(exist_ok=True)
         (self.folder / "game" / "index.ts").write_text(game)
         drops = [f"--drop=sheep.wool{self.migrations - 1}_{n}" for n in range(16) if self.migrations]
-        done = await self.tool("publish", "game", *drops) is not None
+        spent = [f"--spent=sheep{n}" for n in range(1, self.migrations)]
+        done = await self.tool("publish", "game", *drops, *spent) is not None
         self.note("publish", edition=self.edition, migrations=self.migrations, done=done)
         self.migrations += done and "migrations" in self.extras
         self.edition += 1

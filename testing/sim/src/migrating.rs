@@ -8,7 +8,7 @@ use crate::sim::Sim;
 use std::sync::Arc;
 use zonedb_format::FeedFilter;
 use zonedb_model::schema::Game;
-use zonedb_script::Sources;
+use zonedb_script::{Consent, Sources};
 
 const REVISIONS: usize = 12;
 /// The game logs this if it reads a row that is not as its own migrations leave one.
@@ -22,7 +22,10 @@ pub fn compile_sequence(base: &str) -> Vec<Arc<Game>> {
             Sources::single(&[base, &declarations(revision), include_str!("migrating.ts")].concat());
         let drops =
             Vec::from_iter(revision.checked_sub(1).map(|last| format!("pilgrim{}.slot{last}", revision / 2)));
-        let game = zonedb_script::compile_dropping(&sources, games.last().map(|it| &**it), &drops);
+        let previous = games.last().map(|it| &**it);
+        let past = previous.iter().flat_map(|game| game.schema.evolutions());
+        let spent = past.flat_map(|evolution| evolution.migrations().cloned()).collect();
+        let game = zonedb_script::compile_with(&sources, previous, &Consent { drops, spent });
         games.push(game.expect("the simulator's game compiles").into());
     }
     games

@@ -20,6 +20,8 @@ pub(crate) struct BoundRevisions {
     evolution: Evolution,
     /// One for each revision.
     migrations: Vec<Option<BoundMigration>>,
+    /// See `rewind.suspend` in `js/sandbox.js`.
+    suspend: Option<Function<'static>>,
 }
 
 struct BoundMigration {
@@ -48,7 +50,18 @@ impl BoundRevisions {
             })
         };
         let migrations = evolution.revisions.iter().map(|it| it.migration.as_ref().map(bind).transpose());
-        Ok(Self { evolution: evolution.clone(), migrations: migrations.collect::<JsResult<_>>()? })
+        let suspend = engine.rewind.as_ref().map(|rewind| rewind.get("suspend")).transpose()?;
+        Ok(Self { evolution: evolution.clone(), migrations: migrations.collect::<JsResult<_>>()?, suspend })
+    }
+
+    /// Lets `evaluate` find the game's constants as they were sealed, and leaves them as the run around it had them.
+    /// After an error that run ends, and is rewound like any other.
+    fn with_sealed_constants<T>(&self, evaluate: impl FnOnce() -> JsResult<T>) -> JsResult<T> {
+        let Some(suspend) = &self.suspend else { return evaluate() };
+        let resume: Function = suspend.call(())?;
+        let result = evaluate()?;
+        resume.call::<_, ()>(())?;
+        Ok(result)
     }
 
     /// How many revisions a row must have had before its stored value in this column is final.
@@ -104,8 +117,10 @@ impl Run<'_> {
         let mut steps = due.iter().zip(&revisions.migrations[revisions.migrations.len() - due.len()..]);
         self.is_migrating.set(true);
         let result = steps.try_fold(cells.clone(), |cells, (revision, bound)| {
-            let change =
-                |(migration, bound)| self.game.budget.apart(|| self.change(migration, bound, key, &cells));
+            let change = |(migration, bound)| {
+                let evaluate = || self.change(migration, bound, key, &cells);
+                self.game.budget.apart(|| revisions.with_sealed_constants(evaluate))
+            };
             let patch = revision.migration.as_ref().zip(bound.as_ref()).map(change).transpose()?;
             Ok(revision.reset(&cells).view().patch(patch.unwrap_or_default().view()))
         });
@@ -136,7 +151,9 @@ impl Run<'_> {
     ) -> JsResult<Cells> {
         let (convert, name) = (self.convert, &migration.name);
         let fail = |why: &str| convert.fail(&format!("the migration `{name}` {why}"));
-        let Some(run) = &bound.run else { return fail("is still needed: export it again") };
+        let Some(run) = &bound.run else {
+            return fail("is still needed: export it again, and name it with --spent");
+        };
         let returned = convert.raw.call(run, [&*convert.row(&bound.before, key, cells)?])?;
         self.pay(0)?;
         if !returned.is_object() {

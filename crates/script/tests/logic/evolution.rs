@@ -3,14 +3,23 @@
 use crate::{HEAD, World, assert_says};
 use zonedb_model::Value;
 use zonedb_model::schema::Game;
-use zonedb_script::Sources;
+use zonedb_script::{Consent, Sources};
+
+fn publish(text: &str, previous: Option<&Game>, drops: &[&str]) -> Result<Game, String> {
+    publish_spent(text, previous, drops, &[])
+}
 
 /// Also checks that the game loads, and that to publish it again changes nothing.
-fn publish(text: &str, previous: Option<&Game>, drops: &[&str]) -> Result<Game, String> {
+fn publish_spent(
+    text: &str,
+    previous: Option<&Game>,
+    drops: &[&str],
+    spent: &[&str],
+) -> Result<Game, String> {
     let sources =
         Sources::single(&format!("{HEAD}import {{ event, migrate, shared }} from 'zonedb'; {text}"));
-    let drops = Vec::from_iter(drops.iter().map(|name| name.to_string()));
-    let game = zonedb_script::compile_dropping(&sources, previous, &drops)?;
+    let [drops, spent] = [drops, spent].map(|names| names.iter().map(|name| name.to_string()).collect());
+    let game = zonedb_script::compile_with(&sources, previous, &Consent { drops, spent })?;
     zonedb_script::load(&game).unwrap();
     assert!(zonedb_script::compile(&sources, Some(&game)) == Ok(game.clone()));
     Ok(game)
@@ -91,12 +100,59 @@ fn a_game_that_was_rolled_back_cannot_count_on_its_spent_migration() {
         let second = publish(&(pet(forward) + &fix), Some(&first), drops).unwrap();
         publish(&(pet(&format!("{forward} c: t.u8().optional()")) + &fix), Some(&second), &[]).unwrap();
         let tidied = publish(&pet(forward), Some(&second), &[]).unwrap();
-        publish(&(pet(forward) + &fix), Some(&tidied), &[]).unwrap();
+        assert_says(publish(&(pet(forward) + &fix), Some(&tidied), &[]), &["brings it back", "--spent fix`"]);
+        publish_spent(&(pet(forward) + &fix), Some(&tidied), &[], &["fix"]).unwrap();
 
         let third = publish(&back, Some(&second), drops_back).unwrap();
-        let why = if forward == text { "a new migrate(pet" } else { "`fix` has run" };
+        let why = if forward == text { "a new migrate(pet" } else { "has had the migration `fix`" };
         assert_says(publish(&(pet(forward) + &fix), Some(&third), drops), &[why]);
         publish(&(pet(forward) + &again), Some(&third), drops).unwrap();
+    }
+}
+
+#[test]
+fn no_column_is_dropped_or_added_again_beside_a_spent_migration_without_the_operators_word() {
+    let [fix, other] =
+        ["fix", "other"].map(|name| format!("export const {name} = migrate(pet, () => ({{}}));"));
+    let [a, b, c] = ["a", "b", "c"].map(|name| format!("{name}: t.u8().default(0),"));
+    let (forward, both) = (pet(&b) + &fix, pet(&format!("{a}{b}")) + &fix);
+    let first = publish(&pet(&a), None, &[]).unwrap();
+    let second = publish(&forward, Some(&first), &["pet.a"]).unwrap();
+    let founded = publish(&forward, None, &[]).unwrap();
+    let [rolled_back, skipped] =
+        [&second, &founded].map(|it| publish(&pet(&a), Some(it), &["pet.b"]).unwrap());
+    let widened = publish(&both, Some(&first), &[]).unwrap();
+    let narrowed = publish_spent(&(pet(&a) + &fix), Some(&widened), &["pet.b"], &["fix"]).unwrap();
+    for (previous, source, drops, why) in [
+        (&rolled_back, forward.clone() + &other, &["pet.a"][..], "drops `pet.a`"),
+        (&skipped, forward.clone(), &["pet.a"], "drops `pet.a`"),
+        (&skipped, both.clone(), &[], "brings it back"),
+        (&second, pet(&c) + &fix, &["pet.b"], "drops `pet.b`"),
+        (&second, pet(&c) + &fix + &other, &["pet.b"], "drops `pet.b`"),
+        (&founded, pet(&c) + &fix, &["pet.b"], "drops `pet.b`"),
+        (&narrowed, both.clone(), &[], "adds `pet.b` again"),
+    ] {
+        assert_says(publish(&source, Some(previous), drops), &[why, "a new name", "--spent fix`"]);
+        publish_spent(&source, Some(previous), drops, &["fix"]).unwrap();
+    }
+    assert_says(publish_spent(&forward, Some(&first), &["pet.a"], &["fix"]), &["`fix` is not spent"]);
+}
+
+#[test]
+fn a_call_cannot_be_addressed_to_a_table_that_has_taken_the_name_of_its_dropped_one() {
+    let [pat, stroke] =
+        ["pat", "stroke"].map(|name| format!("export const {name} = call(pet, {{}}, () => {{}});"));
+    let beast = "export const beast = table({ id: t.key() });";
+    let first = publish(&(pet("") + beast + &pat), None, &[]).unwrap();
+    let dropped = publish(beast, Some(&first), &["pet"]).unwrap();
+    for tables in [pet("") + beast, pet("").replace(';', ".was('beast');")] {
+        let returned = publish(&format!("{tables}{stroke}"), Some(&dropped), &[]).unwrap();
+        for previous in [&dropped, &returned] {
+            assert_says(
+                publish(&format!("{tables}{pat}"), Some(previous), &[]),
+                &["dropped `pet`", "a new name"],
+            );
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use crate::world::{SHARDS, World, middle, point};
 use zonedb_format::request::{Ask, Decline};
 use zonedb_model::schema::Game;
 use zonedb_model::{ShardId, Value};
-use zonedb_script::Sources;
+use zonedb_script::{Consent, Sources};
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -50,8 +50,10 @@ impl Scene {
 
     fn publish(&mut self, source: &str, drops: &[&str]) {
         let drops = Vec::from_iter(drops.iter().map(|name| name.to_string()));
+        let spent = self.game.schema.evolutions().flat_map(|it| it.migrations().cloned()).collect();
+        let consent = Consent { drops, spent };
         self.game =
-            zonedb_script::compile_dropping(&Sources::single(source), Some(&self.game), &drops).unwrap();
+            zonedb_script::compile_with(&Sources::single(source), Some(&self.game), &consent).unwrap();
         self.world.switch_to(self.world.game_version + 1, &self.game);
     }
 
@@ -272,4 +274,22 @@ fn a_row_of_the_greatest_size_goes_through_a_revision() {
     assert_eq!(scene.behind(), 0);
     assert!(scene.ask(A, key, "pay", &[Value::Int(3)]).contains("Committed"));
     assert!(scene.ask(A, key, "pay", &[Value::Int(300)]).contains("at most 65536 bytes"));
+}
+
+#[test]
+fn each_evaluation_of_a_migration_has_the_sealed_constants_and_leaves_its_caller_its_own() {
+    let first = r#"const DIGIT = /\d/g;
+        const append = (row) => ({ gold: row.gold * 10 + Number(DIGIT.exec("789")?.[0] ?? 0) });
+        export const one = migrate(hero, append);
+        export const count = call(hero, {}, (ctx) => [1, 2, 3].map(() => `${DIGIT.exec("123")}:${me(ctx).gold}`).join());"#;
+    let mut scene = Scene::new();
+    let [written, swept] = [(); 2].map(|()| scene.world.join(A, A));
+    scene.add(first);
+    scene.add(&format!("{first} export const two = migrate(hero, append);"));
+    scene.assert_gives(A, written, "count", "1:177,2:177,3:177");
+    scene.assert_gives(A, written, "look", "177,177");
+    scene.ask(A, written, "move", &[point(1, 1)]);
+    scene.world.wait(2);
+    assert_eq!(scene.behind(), 0);
+    [written, swept].into_iter().for_each(|key| scene.assert_gives(A, key, "gold", "177"));
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use zonedb_directory::ORDER_KEPT_FOR;
 use zonedb_model::schema::Game;
 use zonedb_operator::Operator;
-use zonedb_script::Sources;
+use zonedb_script::{Consent, Sources};
 use zonedb_server::access::Access;
 
 #[derive(clap::Args)]
@@ -22,6 +22,10 @@ pub struct Args {
     /// Tables, and columns as TABLE.COLUMN, that the game no longer declares. Their values are deleted.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     drop: Vec<String>,
+    /// Migrations that this world has had, and that are not meant to run again. A publish must name each one that it
+    /// brings back, or whose table loses a column or gets one back.
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    spent: Vec<String>,
     #[command(flatten)]
     access: Access,
 }
@@ -30,9 +34,10 @@ pub async fn run(args: Args) -> Result<()> {
     let sources = Sources::read(&args.game)?;
     let operator = super::reach(&args.access).await?;
     let mut map = operator.latest_map().await?;
+    let consent = Consent { drops: args.drop, spent: args.spent };
     loop {
         let refusal = |why| anyhow!("{why}\nNothing was published, and the cluster runs what it ran before.");
-        let game = zonedb_script::compile_dropping(&sources, Some(&map.game), &args.drop)
+        let game = zonedb_script::compile_with(&sources, Some(&map.game), &consent)
             .and_then(|game| check_handlers(&map.game, &game, &args.break_handlers).map(|()| game))
             .map_err(refusal)?;
         check_removed_migrations(&operator, &map.game, &game)
