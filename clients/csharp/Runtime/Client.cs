@@ -73,7 +73,7 @@ namespace ZoneDb
         public event Action<ClientState> StateChanged { add { stateChanged.Add(value); } remove { stateChanged.Remove(value); } }
         /// <summary>Every result is now true at this frontier, and its row listeners have run.</summary>
         public event Action<Frontier> FrameApplied { add { frameApplied.Add(value); } remove { frameApplied.Remove(value); } }
-        /// <summary>After a reconnect, the stream goes on with nothing missed.</summary>
+        /// <summary>After a reconnect, the stream goes on with nothing missed: no subscription has failed or is replaced.</summary>
         public event Action<Client> Resumed { add { resumed.Add(value); } remove { resumed.Remove(value); } }
         /// <summary>The stream was cut, and every result is replaced.</summary>
         public event Action<ResetReason> Reset { add { reset.Add(value); } remove { reset.Remove(value); } }
@@ -268,6 +268,7 @@ namespace ZoneDb
             {
                 case EventKind.Change: Find(told.Change.Subscription)?.OnChange(told.Change); break;
                 case EventKind.Frame: frameApplied.Emit(Frontier, OnError); break;
+                case EventKind.Replaced: Find((int)told.Id)?.OnReplaced(); break;
                 case EventKind.Ready: Find((int)told.Id)?.OnReady(); break;
                 case EventKind.Connected: OnConnected(); break;
                 case EventKind.Resumed: resumed.Emit(this, OnError); break;

@@ -1,3 +1,4 @@
+using System;
 using System.Linq;
 
 namespace ZoneDb
@@ -57,6 +58,14 @@ namespace ZoneDb
                 int index = Table.IndexOf(column);
                 return index < 0 ? default(Value) : cells[index];
             }
+        }
+
+        /// <summary>For bindings: a column's value. It throws if the query does not show that column, which would otherwise seem null.</summary>
+        public Value Declared(string column)
+        {
+            int index = Table.IndexOf(column);
+            if (index < 0) throw new InvalidCastException($"the query no longer shows `{Table.Name}.{column}`, so generate the bindings again");
+            return cells[index];
         }
 
         public override string ToString() =>

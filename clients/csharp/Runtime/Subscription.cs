@@ -15,7 +15,7 @@ namespace ZoneDb
         internal readonly int Id;
         Listeners<Change> changed;
         Listeners<Row> emitted;
-        Listeners<Subscription> ready;
+        Listeners<Subscription> replaced, ready;
         Listeners<Refusal> failed;
 
         internal Subscription(Client client, int id)
@@ -28,6 +28,8 @@ namespace ZoneDb
         public event Action<Change> Changed { add { changed.Add(value); } remove { changed.Remove(value); } }
         /// <summary>The game has emitted an event that the query matches. It comes once, in order with the changes, and is never in the rows.</summary>
         public event Action<Row> Emitted { add { emitted.Add(value); } remove { emitted.Remove(value); } }
+        /// <summary>A snapshot has replaced the result, as after a reset or a publish, so changes and events may have been missed.</summary>
+        public event Action<Subscription> Replaced { add { replaced.Add(value); } remove { replaced.Remove(value); } }
         /// <summary>The result is whole: at first, and again after a reset.</summary>
         public event Action<Subscription> Ready { add { ready.Add(value); } remove { ready.Remove(value); } }
         /// <summary>It is over: the server refused it, the game has dropped the query, or the client stopped before it began.</summary>
@@ -49,11 +51,23 @@ namespace ZoneDb
 
         internal Dictionary<long, Row> RowsOf(string table) => Client.ResultOf(this)?.RowsOf(table) ?? NoRows;
 
+        /// <summary>Throws if the result's query does not show a table that the bindings have, which would otherwise seem empty.</summary>
+        internal void CheckShown(string table)
+        {
+            var query = Client.ResultOf(this)?.Query;
+            if (query == null) return;
+            foreach (var shown in query.Shown)
+                if (shown.Name == table) return;
+            throw new InvalidCastException($"the query `{query.Name}` no longer shows `{table}`, so generate the bindings again");
+        }
+
         internal void OnChange(Change change)
         {
             if (change.IsEvent) emitted.Emit(change.New, Client.OnError);
             else changed.Emit(change, Client.OnError);
         }
+
+        internal void OnReplaced() => replaced.Emit(this, Client.OnError);
 
         internal void OnReady()
         {
@@ -75,6 +89,7 @@ namespace ZoneDb
 
         public EventView(Subscription subscription, string name, Func<Row, T> wrap)
         {
+            subscription.Ready += _ => subscription.CheckShown(name);
             subscription.Emitted += row =>
             {
                 if (row.Table.Name == name) happened.Emit(wrap(row), subscription.Client.OnError);
@@ -111,6 +126,7 @@ namespace ZoneDb
             this.subscription = subscription;
             this.table = table;
             this.wrap = wrap;
+            subscription.Ready += _ => subscription.CheckShown(table);
             subscription.Changed += OnChange;
         }
 
@@ -121,22 +137,28 @@ namespace ZoneDb
         /// <summary>A row left the result, for whatever reason.</summary>
         public event Action<T> Deleted { add { deleted.Add(value); } remove { deleted.Remove(value); } }
 
-        public int Count => subscription.RowsOf(table).Count;
+        public int Count => Checked().RowsOf(table).Count;
 
         /// <summary>Finds the row with this key, if the result has it.</summary>
         public bool TryGet(long key, out T row)
         {
             Row found;
-            row = subscription.RowsOf(table).TryGetValue(key, out found) ? wrap(found) : default(T);
+            row = Checked().RowsOf(table).TryGetValue(key, out found) ? wrap(found) : default(T);
             return found != null;
         }
 
         /// <summary>A new list of the rows, in the order of the query's <c>.orderBy()</c>, or by key if it has none.</summary>
-        public List<T> Sorted() => subscription.Sorted(table).ConvertAll(row => wrap(row));
+        public List<T> Sorted() => Checked().Sorted(table).ConvertAll(row => wrap(row));
 
-        public Enumerator GetEnumerator() => new Enumerator(subscription.RowsOf(table).GetEnumerator(), wrap);
+        public Enumerator GetEnumerator() => new Enumerator(Checked().RowsOf(table).GetEnumerator(), wrap);
         IEnumerator<T> IEnumerable<T>.GetEnumerator() => GetEnumerator();
         IEnumerator IEnumerable.GetEnumerator() => GetEnumerator();
+
+        Subscription Checked()
+        {
+            subscription.CheckShown(table);
+            return subscription;
+        }
 
         void OnChange(Change change)
         {

@@ -44,6 +44,7 @@ namespace ZoneDb.Tests
                 play.Test("a client plays over TLS, and does not trust a stranger's certificate", play.Encryption);
                 play.Test("a client that no server answers stops, and says why", play.NoServer);
                 play.Test("old bindings outlast the first field of an enum", () => play.FirstField(repository));
+                play.Test("old bindings throw for a renamed table or optional column", () => play.Renames(repository));
                 play.Test("every frame is right through the loss of a writer and of the player's edge", play.Faults);
             }
         }
@@ -118,13 +119,16 @@ namespace ZoneDb.Tests
             Check.That(Create_.Create(count: Value.Null).Count == null && Kind_.Walk(5).AsWalk.Value.Steps == 5, "what is given is kept");
         }
 
-        void FirstField(string repository)
-        {
-            cluster.Publish(File.ReadAllText(Path.Combine(repository, "clients/csharp/Tests~/game.ts"))
+        static string WithFirstField(string repository) =>
+            File.ReadAllText(Path.Combine(repository, "clients/csharp/Tests~/game.ts"))
                 .Replace("\"poor\", \"unknown\", \"very-fine\"", "{ poor: {}, unknown: {}, \"very-fine\": {}, rare: { by: t.key() } }")
                 .Replace("default(\"poor\")", "default({ kind: \"poor\" })")
                 .Replace("[\"very-fine\"]", "[{ kind: \"very-fine\" }]")
-                .Replace(".where(\"grade\", \"==\", grade)", "") + "export const later = call(walker, {}, () => {});");
+                .Replace(".where(\"grade\", \"==\", grade)", "") + "export const later = call(walker, {}, () => {});";
+
+        void FirstField(string repository)
+        {
+            cluster.Publish(WithFirstField(repository));
             var client = Connect(new Options { GuestStorage = null });
             Until("the new game has come", () => client.Schema.Calls.Any(call => call.Name == "later"));
             var game = new Game(client);
@@ -133,6 +137,26 @@ namespace ZoneDb.Tests
             var mules = game.Queries.Stable().Mule;
             Until("the mule has come", () => mules.Count == 1);
             Check.That(mules.Single().Grade == Grade.VeryFine, "an old variant is read");
+        }
+
+        /// <summary>Bug leads-20.</summary>
+        void Renames(string repository)
+        {
+            cluster.Publish(WithFirstField(repository).Replace("subscription", "ticket")
+                .Replace("at: t.owner(walker), ...awkward })", "at: t.owner(walker), ...awkward }).was(\"subscription\")")
+                .Replace("grade: Grade.optional(), order", "rank: Grade.optional().was(\"grade\"), order").Replace("grade: args.grade", "rank: args.grade"));
+            var reported = new List<Exception>();
+            var client = Connect(new Options { GuestStorage = null }, reported.Add);
+            Until("the new game has come", () => client.Schema.Tables.Any(table => table.Name == "ticket"));
+            var game = new Game(client);
+            Commit(game.Calls.Join(new Point(1, 1)));
+            Commit(game.Calls.Hire(new[] { HireOrder.Idle() }, Grade.VeryFine));
+            var mules = game.Queries.Stable().Mule;
+            Until("the mule has come", () => mules.Count == 1);
+            Check.Throws<InvalidCastException>(() => mules.Single().Grade.ToString());
+            var tickets = game.Queries.Queries_().Subscription_;
+            Until("the missing table is reported", () => reported.OfType<InvalidCastException>().Any());
+            Check.Throws<InvalidCastException>(() => tickets.ToList());
         }
 
         void Events()

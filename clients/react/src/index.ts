@@ -18,6 +18,8 @@ export interface QueryOptions<Events> {
   enabled?: boolean;
   /** Hears each event that the query matches, once and in order. It may be a new function at every render. */
   onEvent?: (...args: EventArguments<Events>) => void;
+  /** Hears that a snapshot has replaced the result, as after a reset or a publish, so events may have been missed. */
+  onReplaced?: () => void;
 }
 
 /**
@@ -36,11 +38,13 @@ export function useQuery<G extends Game, Name extends keyof Queries<G> & string>
   const fixedArgs = copyOfArguments(client, name, args);
   const key = keyOf(name, fixedArgs);
   const loading = useMemo(() => emptyResult(client, name), [client, name]);
-  const listener = useRef<((name: any, event: any) => void) | undefined>(undefined);
-  useEffect(() => void (listener.current = options?.onEvent as typeof listener.current));
-  const onEvent = (name: string, event: unknown) => listener.current?.(name, event);
+  const latest = useRef<QueryOptions<any> | undefined>(undefined);
+  useEffect(() => void (latest.current = options as typeof latest.current));
+  const onEvent = (name: any, event: any) => latest.current?.onEvent?.(name, event);
+  const onReplaced = () => latest.current?.onReplaced?.();
   const subscribe = useCallback(
-    (onChange: () => void) => (enabled ? watch(client, name, fixedArgs, { onChange, onEvent }) : () => {}),
+    (onChange: () => void) =>
+      enabled ? watch(client, name, fixedArgs, { onChange, onEvent, onReplaced }) : () => {},
     [client, key, enabled], // The key stands for the name and the arguments.
   );
   const read = () => (enabled && resultOf(client, key)) || loading;

@@ -28,6 +28,7 @@ type AnyResult = QueryResult<any>;
 interface Watcher {
   onChange(): void;
   onEvent(name: string, event: unknown): void;
+  onReplaced?(): void;
 }
 
 const queriesByClient = new WeakMap<Client, Map<string, SharedQuery>>();
@@ -100,7 +101,7 @@ function fieldsOf(value: any, type: Type | undefined): Field[] {
 
 /** The result of a query that has no rows yet. */
 export function emptyResult(db: Client, name: string): AnyResult {
-  return { status: "loading", rows: byTable(db, name, () => NO_ROWS), error: undefined };
+  return { status: "loading", rows: byTable(tablesOf(db, name), () => NO_ROWS), error: undefined };
 }
 
 /** The latest result of a query that some component watches, once there is one. */
@@ -130,8 +131,8 @@ export function watch(db: Client, name: string, args: unknown, watcher: Watcher)
 }
 
 /** A publish may have taken away a table or the whole query. A component that still reads it gets no rows. */
-function byTable(db: Client, name: string, rowsOf: (table: string) => readonly unknown[]): AnyResult["rows"] {
-  const rows = Object.fromEntries(tablesOf(db, name).map((table) => [table, rowsOf(table)]));
+function byTable(tables: string[], rowsOf: (table: string) => readonly unknown[]): AnyResult["rows"] {
+  const rows = Object.fromEntries(tables.map((table) => [table, rowsOf(table)]));
   return new Proxy(rows, {
     get: (rows, table) =>
       typeof table === "string" && !(table in rows) ? NO_ROWS : Reflect.get(rows, table),
@@ -154,6 +155,7 @@ class SharedQuery {
   private readonly changedTables = new Set<string>();
   private error?: Error;
   private hasEnded = false;
+  private wasReady = false;
 
   constructor(
     private readonly db: Client,
@@ -174,10 +176,13 @@ class SharedQuery {
     };
     for (const change of ["insert", "update", "delete"] as const)
       this.subscription.on(change, (...[table]) => noteChange(table));
-    this.subscription.on("event", (name, event) => this.tell(name, event));
+    this.subscription.on("event", (name, event) => this.tell((watcher) => watcher.onEvent(name, event)));
     this.subscription.on("ready", () => {
       [this.error, this.retryMs] = [undefined, RETRY_MS.first];
       this.copySoon();
+      // The first result of a retry replaces one too, so the subscription's own "replaced" would not do.
+      if (this.wasReady) this.tell((watcher) => watcher.onReplaced?.());
+      this.wasReady = true;
     });
     this.subscription.on("result", () => this.copySoon());
     this.subscription.on("failed", (error) => this.fail(error));
@@ -200,10 +205,10 @@ class SharedQuery {
   }
 
   /** A listener that throws is reported, and the others still hear the event. */
-  private tell(name: string, event: unknown): void {
+  private tell(news: (watcher: Watcher) => void): void {
     for (const watcher of [...this.watchers]) {
       try {
-        watcher.onEvent(name, event);
+        news(watcher);
       } catch (error) {
         queueMicrotask(() => {
           throw error;
@@ -228,7 +233,8 @@ class SharedQuery {
         ? result.rows[table]
         : subscription!.sorted(table);
     };
-    this.result = { status, rows: byTable(this.db, this.name, rowsOf), error };
+    const tables = status === "ready" ? subscription!.tables : tablesOf(this.db, this.name);
+    this.result = { status, rows: byTable(tables, rowsOf), error };
     this.changedTables.clear();
   }
 }

@@ -47,7 +47,7 @@ type Events = {
   state: [state: State];
   /** Every result is now true at this frontier, and its row listeners have run. */
   frame: [frontier: Frontier];
-  /** After a reconnect, the stream goes on with nothing missed. */
+  /** After a reconnect, the stream goes on with nothing missed: no subscription has failed or is replaced. */
   resumed: [];
   /** The stream was cut, and every result is replaced. */
   reset: [why: Reset];
@@ -241,8 +241,9 @@ export class Client<G extends Game = Game> extends Emitter<Events> {
         this.waiting.get(event.number)?.(event.answer);
         this.waiting.delete(event.number);
         break;
+      case "replaced":
       case "ready":
-        this.subscriptions.get(event.id)?.emit("ready");
+        this.subscriptions.get(event.id)?.emit(event.type);
         break;
       case "failed":
         this.subscriptions.get(event.id)?.emit("failed", event.error);

@@ -201,7 +201,7 @@ export class Core {
   private onFrame(frame: Frame): void {
     if (!this.world) throw new Malformed();
     if (frame.reset) this.events.push({ type: "reset", why: frame.reset });
-    else if (this.resuming) this.events.push({ type: "resumed" });
+    else if (this.resuming && this.stream.missesNothingIn(frame)) this.events.push({ type: "resumed" });
     this.resuming = this.hasOfferedToken = false;
     this.stream.apply(frame, this.world.schema);
     this.events.push({ type: "frame" });

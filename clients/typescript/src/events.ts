@@ -80,7 +80,7 @@ export type Event =
   | { type: "disconnected"; why: Disconnect }
   | { type: "stopped"; error: Refusal }
   | { type: "reset"; why: Reset }
-  | { type: "ready" | "ended"; id: number }
+  | { type: "replaced" | "ready" | "ended"; id: number }
   | { type: "failed"; id: number; error: Refusal }
   | { type: "answer"; number: number; answer: Answer }
   | { type: "stalled"; shards: number[] }

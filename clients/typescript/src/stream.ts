@@ -197,6 +197,15 @@ export class Stream {
     return entries.every(({ request }) => isSame(request, this.entry(request.id)?.request ?? request));
   }
 
+  /** Whether every subscription that has been ready, and was not given up, goes on from its result in this frame. */
+  missesNothingIn({ sections, ended }: Frame): boolean {
+    const begun = this.entries.filter((entry) => entry.wasReady && entry.intent !== "unwanted");
+    return begun.every(({ request, intent, result }) => {
+      const isFresh = sections.some((it) => it.fresh && it.subscription === request.id);
+      return intent === "wanted" && result && !isFresh && !ended.includes(request.id);
+    });
+  }
+
   /** After an error the rows are as they were, and the results must be discarded. */
   apply(frame: Frame, schema: Schema): void {
     this.checkEnd(frame);
@@ -284,6 +293,7 @@ export class Stream {
 
   private reportReady(entry: Entry): void {
     if (entry.intent !== "wanted") return;
+    if (entry.wasReady) this.events.push({ type: "replaced", id: entry.request.id });
     entry.wasReady = true;
     this.events.push({ type: "ready", id: entry.request.id });
   }

@@ -19,6 +19,8 @@ type Events<Tables, GameEvents> = {
   delete: Inserted<Tables>;
   /** The game has emitted an event that the query matches. It comes once, in order with the changes to rows. */
   event: Inserted<GameEvents>;
+  /** A snapshot has replaced the result, as after a reset or a publish, so changes and events may have been missed. */
+  replaced: [];
   /** The result is whole: at first, and again after a reset. */
   ready: [];
   /** `hasResult` has changed. */
@@ -55,6 +57,12 @@ export class Subscription<Tables, GameEvents = any> extends Emitter<Events<Table
   /** Whether it has a whole result. While it has none, as between a reset and its snapshot, having no rows means nothing. */
   get hasResult(): boolean {
     return this.result() !== undefined;
+  }
+
+  /** The names of the result's tables. After a publish they stay as they were until the result is replaced. */
+  get tables(): (keyof Tables & string)[] {
+    // What has no key is an event.
+    return this.shown().flatMap(({ name, keyName }) => (keyName ? [name as keyof Tables & string] : []));
   }
 
   /** @internal */

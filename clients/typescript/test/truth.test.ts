@@ -240,3 +240,25 @@ test("`useQuery` tells arguments apart by the objects and lists that their gette
     assert.deepEqual(packed, expected);
   }
 });
+
+test("React shows a result under its own table's name, though the news of a rename has come", async (t) => {
+  const { server, watch, resultOf } = await start(t);
+  watch("near");
+  await setImmediate();
+  server.frame({ id: 1, fresh: true, key: 1 });
+  server.send(receivedIn(scenes.find(({ name }: any) => name.includes("old table's name")))[2]);
+  await setImmediate();
+  const { status, rows } = resultOf("near");
+  assert.deepEqual([status, rows.hero.length], ["ready", 1]);
+});
+
+test("a subscription and a React query are told of each snapshot that replaces their result", async (t) => {
+  const { server, db } = await start(t);
+  const heard: string[] = [];
+  db.subscribe("mine").on("replaced", () => heard.push("mine"));
+  react.watch(db, "near", {}, { onChange() {}, onEvent() {}, onReplaced: () => heard.push("near") });
+  await setImmediate();
+  for (const ids of [[1, 2], [2], [1]]) server.frame(...ids.map((id) => ({ id, fresh: true })));
+  await setImmediate();
+  assert.deepEqual(heard, ["near", "mine"]);
+});

@@ -14,7 +14,7 @@ use zonedb_protocol::ErrorCode;
 pub use serde;
 pub use zonedb_model::Key;
 
-/// A row does not fit its type, because the game has changed since the bindings were generated.
+/// A row does not fit its type, or its query no longer shows its table, because the game has changed since the bindings were generated.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("`{table}` does not fit the bindings, so generate them again: {problem}")]
 pub struct Outdated {
@@ -81,13 +81,27 @@ impl<'a, R: DeserializeOwned> Table<'a, R> {
 
     /// Its rows as of the last frame, in the query's order, or by key if the query has none.
     pub fn rows(&self) -> Result<Vec<R>, Outdated> {
-        self.subscription.sorted(self.name).iter().map(parse).collect()
+        self.read(None)?.iter().map(parse).collect()
     }
 
     /// The row with this key, if the result has it.
     pub fn get(&self, key: Key) -> Result<Option<R>, Outdated> {
-        self.subscription.row(self.name, key).as_ref().map(parse).transpose()
+        self.read(Some(key))?.first().map(parse).transpose()
     }
+
+    fn read(&self, key: Option<Key>) -> Result<Vec<Row>, Outdated> {
+        self.subscription.rows_if_shown(self.name, key).ok_or_else(|| not_shown(self.name))
+    }
+}
+
+/// For a row of a table that the bindings do not know. It may be passed over only if its query still shows all
+/// the tables that they do know. Otherwise it may belong to one of those, under a new name.
+pub fn check_tables(row: &Row, known: &[&str]) -> Result<(), Outdated> {
+    known.iter().find(|table| !row.query_shows(table)).map_or(Ok(()), |table| Err(not_shown(table)))
+}
+
+fn not_shown(table: &str) -> Outdated {
+    Outdated { table: table.into(), problem: "the query no longer shows a table of that name".into() }
 }
 
 /// A [`Change`] to one table.

@@ -181,7 +181,7 @@ fn a_shard_that_has_left_may_not_return_below_its_floor_except_in_another_histor
     assert_eq!(rig.events(), [Event::GameChanged, Event::Disconnected(Disconnect::Redirected)]);
     assert_eq!(rig.open(2).0.floors, positions(&[]));
     rig.hear(frame(&[(0, 1)], true, &[]));
-    assert_eq!(rig.events(), [Event::Connected, Event::Ready(FIRST)]);
+    assert_eq!(rig.events(), [Event::Connected, Event::Replaced(FIRST), Event::Ready(FIRST)]);
 }
 
 #[test]
@@ -228,7 +228,21 @@ fn a_resume_and_a_reset_are_told_apart_and_an_older_token_can_be_restored() {
     rig.reconnect();
     rig.events();
     rig.hear(frame_with(&[(0, 99)], true, &[], |frame| frame.reset = Some(Reset::Expired)));
-    assert_eq!((rig.events(), rig.hp()), (vec![Event::Reset(Reset::Expired), Event::Ready(FIRST)], None));
+    assert_eq!(
+        (rig.events(), rig.hp()),
+        (vec![Event::Reset(Reset::Expired), Event::Replaced(FIRST), Event::Ready(FIRST)], None)
+    );
+}
+
+/// Bug leads-21.
+#[test]
+fn a_client_whose_result_is_replaced_as_it_comes_back_is_not_told_that_it_resumed() {
+    let mut rig = Rig::watching();
+    rig.reconnect();
+    rig.events();
+    rig.hear(frame(&[(0, 11)], true, &[]));
+    assert_eq!(rig.events(), [Event::Replaced(FIRST), Event::Ready(FIRST)]);
+    assert!(!rig.core.is_resuming());
 }
 
 #[test]
@@ -338,7 +352,7 @@ fn the_snapshot_for_a_bad_token_may_be_older_than_the_token() {
     rig.reconnect();
     rig.events();
     rig.hear(frame_with(&[(0, 9)], true, &[], |frame| frame.reset = Some(Reset::BadToken)));
-    assert_eq!(rig.events(), [Event::Reset(Reset::BadToken), Event::Ready(FIRST)]);
+    assert_eq!(rig.events(), [Event::Reset(Reset::BadToken), Event::Replaced(FIRST), Event::Ready(FIRST)]);
 }
 
 #[test]

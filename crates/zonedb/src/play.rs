@@ -121,6 +121,7 @@ pub async fn subscribe(SubscribeArgs { query, args, once, player }: SubscribeArg
         query: query.clone(),
         schema: Default::default(),
         expander: Expander::default(),
+        has_begun: false,
         end: end.clone(),
     };
     let prepare = |builder: Builder| match once {
@@ -156,6 +157,8 @@ struct Printer {
     query: String,
     schema: std::sync::Arc<Schema>,
     expander: Expander,
+    /// Whether a snapshot has been printed.
+    has_begun: bool,
     end: mpsc::Sender<Result<()>>,
 }
 
@@ -177,9 +180,10 @@ impl Printer {
         }
     }
 
-    fn print(&self, frame: &Frame) -> std::io::Result<()> {
+    fn print(&mut self, frame: &Frame) -> std::io::Result<()> {
         let mut out = std::io::BufWriter::new(std::io::stdout().lock());
-        if frame.reset.is_some() {
+        let is_snapshot = frame.sections.iter().any(|section| section.fresh);
+        if is_snapshot && std::mem::replace(&mut self.has_begun, true) || frame.reset.is_some() {
             writeln!(out, "{}", json!({ "op": "reset" }))?;
         }
         for op in frame.sections.iter().flat_map(|section| section.ops.iter().flatten()) {
@@ -197,7 +201,10 @@ impl Printer {
 fn comment(event: &Event, end: &mpsc::Sender<Result<()>>) {
     match event {
         Event::Resumed => eprintln!("resumed, with nothing missed"),
-        Event::Reset(why) => eprintln!("the stream was cut ({why:?}), and began again from a snapshot"),
+        Event::Reset(why) => eprintln!("the stream was cut ({why:?})"),
+        Event::Replaced(_) => {
+            eprintln!("began again from a snapshot, so changes and events may have been missed")
+        }
         Event::Stalled(shards) if shards.is_empty() => eprintln!("no longer waiting"),
         Event::Stalled(shards) => eprintln!("waiting for the shards {}", json!(shards)),
         Event::Stopped(error) | Event::SubscriptionFailed { error, .. } => {

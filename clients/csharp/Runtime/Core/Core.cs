@@ -205,7 +205,7 @@ namespace ZoneDb
         {
             if (World == null) throw new ViolationException();
             if (frame.Reset.HasValue) Tell(EventKind.Reset, frame.Reset.Value);
-            else if (IsResuming) Tell(EventKind.Resumed);
+            else if (IsResuming && Stream.MissesNothingIn(frame)) Tell(EventKind.Resumed);
             IsResuming = hasOfferedToken = false;
             Stream.Apply(frame, World.Schema);
             Tell(EventKind.Frame);

@@ -21,7 +21,7 @@ namespace ZoneDb
 
     internal enum EventKind
     {
-        Connected, Caller, Credential, Resumed, Game, Frame, Disconnected, Stopped, Reset, Ready, Ended, Failed, Answer, Stalled, Change, Violation,
+        Connected, Caller, Credential, Resumed, Game, Frame, Disconnected, Stopped, Reset, Replaced, Ready, Ended, Failed, Answer, Stalled, Change, Violation,
     }
 
     internal struct Event

@@ -10,6 +10,8 @@ namespace ZoneDb
         internal Token Token;
         /// <summary>The rows of each of the token's subscriptions, by id.</summary>
         internal Dictionary<int, Row[]> Rows;
+        /// <summary>Their queries, as the game defined them when those rows came.</summary>
+        internal Dictionary<int, Signature> Queries;
         internal Frontier Floors;
         internal long? History, Caller;
 
@@ -161,6 +163,7 @@ namespace ZoneDb
         {
             Token = CopyToken(entry => entry.Result != null && !isOutdated),
             Rows = isOutdated ? new Dictionary<int, Row[]>() : CopyRows(),
+            Queries = entries.ToDictionary(entry => entry.Request.Id, entry => entry.Result?.Query),
             Floors = Floors.Copy(),
             History = history,
             Caller = caller,
@@ -185,7 +188,7 @@ namespace ZoneDb
             {
                 var entry = Find(request.Id);
                 if (entry == null) entries.Add(entry = new Entry { Request = request, Intent = Intent.Unwanted });
-                entry.Result = new Result(saved.Rows[request.Id]);
+                entry.Result = new Result(saved.Rows[request.Id]) { Query = saved.Queries[request.Id] };
                 lastId = Math.Max(lastId, request.Id);
                 foreach (var row in saved.Rows[request.Id]) changes.Add(new Change(request.Id, null, row));
                 ReportChanges();
@@ -193,6 +196,12 @@ namespace ZoneDb
             }
             entries.Sort((one, other) => one.Request.Id.CompareTo(other.Request.Id));
         }
+
+        /// <summary>Whether every subscription that has been ready, and was not given up, goes on from its result in this frame.</summary>
+        public bool MissesNothingIn(Frame frame) =>
+            entries.Where(entry => entry.WasReady && entry.Intent != Intent.Unwanted).All(entry =>
+                entry.Intent == Intent.Wanted && entry.Result != null && !frame.Ended.Contains(entry.Request.Id)
+                && !frame.Sections.Any(section => section.IsFresh && section.Subscription == entry.Request.Id));
 
         /// <summary>After an exception the rows are as they were, and the results must be discarded.</summary>
         public void Apply(Frame frame, Schema schema)
@@ -208,7 +217,7 @@ namespace ZoneDb
                     var entry = Find(section.Subscription);
                     if (entry == null || entry.Result == null && !section.IsFresh)
                         throw new ViolationException("S6: changes came without a snapshot, or for no subscription");
-                    if (section.IsFresh) entry.Result = new Result();
+                    if (section.IsFresh) entry.Result = new Result { Query = schema.Query(entry.Request.Query) };
                     entry.Result.Apply(section, Frontier, frame, schema, schema.Query(entry.Request.Query), changes);
                 }
             }
@@ -327,6 +336,7 @@ namespace ZoneDb
         void ReportReady(Entry entry)
         {
             if (entry.Intent != Intent.Wanted) return;
+            if (entry.WasReady) events.Add(Event.Of(EventKind.Replaced, null, entry.Request.Id));
             entry.WasReady = true;
             events.Add(Event.Of(EventKind.Ready, null, entry.Request.Id));
         }

@@ -24,6 +24,9 @@ namespace ZoneDb
         /// <summary>How far each shard's changes have got in the section that is being applied.</summary>
         readonly Frontier reached = new Frontier();
 
+        /// <summary>Its query, as the game defined it at the snapshot.</summary>
+        public Signature Query;
+
         public Result() { }
 
         public Result(IEnumerable<Row> rows)

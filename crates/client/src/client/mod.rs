@@ -147,7 +147,7 @@ impl Client {
     }
 
     /// Like `subscribe`, and `on_change` is told of each row of the snapshot, and of every change after.
-    /// A reset shows as each old row's deletion, and then each new row's insertion.
+    /// A reset shows as each old row's deletion, and then each new row's insertion. `Event::Replaced` tells of it.
     pub async fn subscribe_with(
         &self,
         query: &str,
@@ -282,6 +282,15 @@ impl Subscription {
 
     pub fn row(&self, table: &str, key: Key) -> Option<Row> {
         row::one(&self.client.shared.lock().core, self.id, table, key)
+    }
+
+    /// A table's sorted rows, or only the one with this key. `None` if the query shows no such table.
+    pub(crate) fn rows_if_shown(&self, table: &str, key: Option<Key>) -> Option<Vec<Row>> {
+        let core = &self.client.shared.lock().core;
+        (!row::lacks_table(core, self.id, table)).then(|| match key {
+            Some(key) => Vec::from_iter(row::one(core, self.id, table, key)),
+            None => row::sorted(core, self.id, table),
+        })
     }
 }
 

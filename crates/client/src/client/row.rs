@@ -3,6 +3,7 @@
 use crate::{Core, Observer};
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
+use zonedb_model::query::QueryDef;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, CellsRef, ColumnSet, Key, RowId, Value};
 use zonedb_protocol::{Subscription, SubscriptionId, json};
@@ -14,6 +15,8 @@ pub struct Row {
     id: RowId,
     cells: Cells,
     shown: ColumnSet,
+    /// The index of its query in the schema.
+    query: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -40,8 +43,14 @@ impl Change {
 
 impl Row {
     fn new(schema: &Arc<Schema>, query: &str, id: RowId, cells: CellsRef) -> Self {
-        let shown = schema.query_named(query).map_or(cells.columns(), |query| query.columns(id.table()));
-        Self { schema: schema.clone(), id, cells: cells.to_cells(), shown }
+        let query = schema.queries.iter().position(|it| it.name == query);
+        let shown = query.map_or(cells.columns(), |index| schema.queries[index].columns(id.table()));
+        Self { schema: schema.clone(), id, cells: cells.to_cells(), shown, query }
+    }
+
+    /// Whether the query that brought this row shows a table of that name.
+    pub(crate) fn query_shows(&self, table: &str) -> bool {
+        self.query.is_some_and(|index| shows(&self.schema, &self.schema.queries[index], table))
     }
 
     pub fn id(&self) -> RowId {
@@ -85,6 +94,18 @@ impl std::fmt::Debug for Row {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{} {}", self.table(), self.to_json())
     }
+}
+
+fn shows(schema: &Schema, query: &QueryDef, table: &str) -> bool {
+    let mut sources = query.selects.iter().flat_map(|select| &select.sources);
+    schema.table_named(table).is_some_and(|table| sources.any(|source| source.table == table.id))
+}
+
+/// Whether the subscription goes on, and its query shows no table of that name.
+pub(super) fn lacks_table(core: &Core, subscription: SubscriptionId, table: &str) -> bool {
+    let schema = core.schema_of_results();
+    let query = core.wanted(subscription).and_then(|wanted| schema.query_named(&wanted.query));
+    query.is_some_and(|query| !shows(schema, query, table))
 }
 
 /// By key. There are none once the subscription has failed.

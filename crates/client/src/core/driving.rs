@@ -177,8 +177,8 @@ impl Core {
         };
         let had_events = self.events.len();
         self.has_offered_token = false;
-        let resumed = std::mem::take(&mut self.resuming).then_some(Event::Resumed);
-        self.events.extend(frame.reset.map(Event::Reset).or(resumed));
+        let has_resumed = std::mem::take(&mut self.resuming) && self.stream.misses_nothing_in(frame);
+        self.events.extend(frame.reset.map(Event::Reset).or(has_resumed.then_some(Event::Resumed)));
         if let Err(violation) = self.stream.apply(frame, schema, observer, &mut self.events) {
             self.events.truncate(had_events);
             self.violated(now, violation, observer);

@@ -44,6 +44,8 @@ struct Entry {
     /// Whether the application has been told `Event::Ready` at least once.
     was_ready: bool,
     rows: Option<Rows>,
+    /// The one under which its rows last changed. A later game may lack its query, or name its tables otherwise.
+    schema: Arc<Schema>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -117,7 +119,7 @@ impl Stream {
     pub fn subscribe(&mut self, query: String, args: Cells) -> Subscription {
         self.last_id += 1;
         let subscription = Subscription { id: SubscriptionId(self.last_id), query, args };
-        self.entries.push(Entry::new(subscription.clone(), Intent::Wanted));
+        self.entries.push(Entry::new(subscription.clone(), Intent::Wanted, &self.schema));
         subscription
     }
 
@@ -153,7 +155,7 @@ impl Stream {
 
     pub fn drop_results(&mut self, observer: &mut impl Observer) {
         self.report_replaced(observer);
-        self.entries.iter_mut().for_each(|entry| _ = entry.drop_rows(&self.schema, observer));
+        self.entries.iter_mut().for_each(|entry| _ = entry.drop_rows(observer));
     }
 
     /// The positions that were seen stay, as floors. The results are kept aside for `report_replaced`.
@@ -194,7 +196,7 @@ impl Stream {
             match renumbering.query(&entry.subscription.query, &entry.subscription.args) {
                 Some(args) => entry.subscription.args = args,
                 None => {
-                    entry.drop_rows(&self.schema, observer);
+                    entry.drop_rows(observer);
                     lost.push(entry.subscription.id);
                 }
             }
@@ -240,16 +242,18 @@ impl Stream {
         for (subscription, rows) in saved.results {
             let id = subscription.id;
             self.last_id = self.last_id.max(id.0);
+            let schema = self.schema.clone();
             match self.entry(id) {
                 Some(entry) => {
-                    entry.rows = Some(rows);
+                    (entry.rows, entry.schema) = (Some(rows), schema);
                     if !entry.was_ready {
                         entry.report_ready(events);
                     }
                 }
-                None => self
-                    .entries
-                    .push(Entry { rows: Some(rows), ..Entry::new(subscription, Intent::Unwanted) }),
+                None => self.entries.push(Entry {
+                    rows: Some(rows),
+                    ..Entry::new(subscription, Intent::Unwanted, &self.schema)
+                }),
             }
         }
         self.entries.sort_by_key(|entry| entry.subscription.id);
@@ -264,6 +268,15 @@ impl Stream {
         };
         self.caller.zip(saved.caller).is_none_or(|(own, other)| own == other)
             && !self.entries.iter().any(clashes)
+    }
+
+    /// Whether every subscription that has been ready, and was not given up, goes on from its result in this frame.
+    pub fn misses_nothing_in(&self, frame: &Frame) -> bool {
+        self.entries.iter().filter(|entry| entry.was_ready && entry.intent != Intent::Unwanted).all(|entry| {
+            let id = entry.subscription.id;
+            let is_fresh = frame.sections.iter().any(|section| section.fresh && section.subscription == id);
+            entry.intent == Intent::Wanted && entry.rows.is_some() && !is_fresh && !frame.ended.contains(&id)
+        })
     }
 
     /// After an error the results are half changed, and must be discarded.
@@ -286,7 +299,7 @@ impl Stream {
         for section in frame.sections.iter().filter(|section| section.fresh) {
             let replaced =
                 self.entries.iter_mut().find(|entry| entry.subscription.id == section.subscription);
-            replaced.map(|entry| entry.drop_rows(&self.schema, observer));
+            replaced.map(|entry| entry.drop_rows(observer));
         }
         if !Arc::ptr_eq(&self.schema, schema) {
             self.schema = schema.clone();
@@ -296,6 +309,9 @@ impl Stream {
             let id = section.subscription;
             let entry = self.entry(id).filter(|entry| entry.rows.is_some() || section.fresh);
             let entry = entry.ok_or(Violation::BadSection(id))?;
+            if !Arc::ptr_eq(&entry.schema, schema) {
+                entry.schema = schema.clone();
+            }
             if O::ROWS {
                 observer.result(&entry.subscription, schema);
             }
@@ -306,7 +322,7 @@ impl Stream {
         }
         self.entries.retain_mut(|entry| {
             let ended = entry.intent == Intent::Failed || frame.ended.contains(&entry.subscription.id);
-            if ended && entry.drop_rows(schema, observer) {
+            if ended && entry.drop_rows(observer) {
                 events.push_back(Event::Ended(entry.subscription.id));
             }
             // One that is still wanted waits to be told why it failed.
@@ -353,19 +369,20 @@ impl Stream {
 }
 
 impl Entry {
-    fn new(subscription: Subscription, intent: Intent) -> Self {
-        Self { subscription, intent, was_ready: false, rows: None }
+    fn new(subscription: Subscription, intent: Intent, schema: &Arc<Schema>) -> Self {
+        Self { subscription, intent, was_ready: false, rows: None, schema: schema.clone() }
     }
 
     fn report_ready(&mut self, events: &mut VecDeque<Event>) {
         if self.intent == Intent::Wanted {
-            self.was_ready = true;
+            let was_ready = std::mem::replace(&mut self.was_ready, true);
+            events.extend(was_ready.then_some(Event::Replaced(self.subscription.id)));
             events.push_back(Event::Ready(self.subscription.id));
         }
     }
 
     /// Returns whether it had a result.
-    fn drop_rows(&mut self, schema: &Arc<Schema>, observer: &mut impl Observer) -> bool {
-        self.rows.take().map(|rows| rows.report_dropped(&self.subscription, schema, observer)).is_some()
+    fn drop_rows(&mut self, observer: &mut impl Observer) -> bool {
+        self.rows.take().map(|rows| rows.report_dropped(&self.subscription, &self.schema, observer)).is_some()
     }
 }

@@ -85,10 +85,14 @@ pub enum Event {
     /// Trying again would not help, so the client has gone offline. Each subscription that has never been
     /// `Ready` has failed with the same error, and new ones fail until the client goes online again.
     Stopped(Error),
-    /// The stream goes on from the token, with nothing missed.
+    /// The stream goes on from the token, with nothing missed. If some subscription has failed or is `Replaced`
+    /// instead, that is all that is reported.
     Resumed,
     /// The stream was cut and every result replaced. Each is `Ready` again.
     Reset(Reset),
+    /// A snapshot has replaced the subscription's result, so it may have missed changes and events. The cause may be
+    /// a `Reset`, a publish that changed its query, or the loss of its token. `Ready` follows.
+    Replaced(SubscriptionId),
     /// The subscription has a whole result.
     Ready(SubscriptionId),
     /// A frame has ended the subscription, and its result is gone.

@@ -297,7 +297,7 @@ fn restores() -> [Scene; 4] {
     [same, other_query, other_player, unwanted]
 }
 
-fn publishes() -> [Scene; 3] {
+fn publishes() -> [Scene; 5] {
     let published = |name, old, new| {
         let sources = zonedb_script::Sources::single(&GAME.replace(old, new));
         let schema = zonedb_script::compile(&sources, None).unwrap().schema.into();
@@ -322,7 +322,18 @@ fn publishes() -> [Scene; 3] {
         published("a redefined query's result is replaced alone", r#"hero.without("gold")"#, "hero");
     partial.subscribe("mine", json!({})).frame(frame(&[(0, 6), (1, 5)], [snapshot(1, 1), snapshot(2, 1)]));
     partial.frame(frame(&[(0, 7), (1, 5)], [snapshot(1, 2)])).step("closed").reconnect();
-    [revealed, dropped, partial]
+    partial.frame(frame(&[(0, 8), (1, 5)], []));
+
+    let mut missed = watching("a client that comes back to a redefined or dropped query has not resumed");
+    missed.step("closed").reconnect().frame(frame(&[(0, 6), (1, 5)], [snapshot(1, 2)]));
+    let failure =
+        ServerMessage::SubscriptionFailed { id: SubscriptionId(1), error: error(ErrorCode::UnknownName) };
+    missed.step("closed").reconnect().receive(failure.clone()).frame(frame(&[(0, 7), (1, 5)], []));
+
+    let mut renamed =
+        published("a failed query's rows leave under their old table's name", "hero", "champion");
+    renamed.receive(failure).frame(frame(&[(0, 6), (1, 5)], []));
+    [revealed, dropped, partial, missed, renamed]
 }
 
 fn stops() -> [Scene; 3] {

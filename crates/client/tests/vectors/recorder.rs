@@ -334,7 +334,7 @@ impl Scene {
             Event::Disconnected(why) => json!(["disconnected", variant(why)]),
             Event::Stopped(error) => json!(["stopped", error.code]),
             Event::Reset(why) => json!(["reset", variant(why)]),
-            Event::Ready(id) | Event::Ended(id) => json!([variant(event), id]),
+            Event::Replaced(id) | Event::Ready(id) | Event::Ended(id) => json!([variant(event), id]),
             Event::SubscriptionFailed { id, error } => json!(["failed", id, error.code]),
             Event::Answer { number, answer: Answer::Committed { shard, position, value } } => {
                 json!(["committed", number, shard, position, json::value_to_json(&self.schema, value)])

@@ -153,7 +153,9 @@ async fn a_redefined_query_gets_a_new_snapshot_and_no_other_is_cut() {
     let look = async || online.row(followed, walker.id()).is_some_and(shows_gold).then_some(());
     crate::harness::eventually("gold to be shown", look).await;
     away.go_online(stage.gateway(0));
-    assert_eq!(away.came_back().await, None);
+    let is_news = |event: &Event| matches!(event, Event::Resumed | Event::Reset(_) | Event::Replaced(_));
+    let news = away.event("to come back", |event| is_news(event).then(|| event.clone())).await;
+    assert_eq!(news, Event::Replaced(followed));
     assert!(away.row(followed, walker.id()).is_some_and(shows_gold));
 
     walker.commit(walk(at(105, 50))).await;

@@ -134,6 +134,7 @@ impl Module<'_> {
             ["Query", "Change"].map(|suffix| self.types.claim(pascal(&query.name) + suffix));
         let (mut getters, mut variants, mut arms) = (String::new(), String::new(), String::new());
         let (mut members, mut taken) = (scope(), Scope::new(["Self"]));
+        let mut tables = Vec::new();
         for source in query.selects.iter().flat_map(|select| &select.sources) {
             let Some(table) = self.schema.table(source.table) else { continue };
             let is_shown = |column: &Field| source.columns.contains(column.id);
@@ -147,6 +148,7 @@ impl Module<'_> {
                 true => (row.clone(), "typed::parse(change.row())"),
                 false => (format!("typed::RowChange<{row}>"), "typed::RowChange::of(change)"),
             };
+            tables.push(name);
             variants += &format!("    {variant}({content}),\n");
             arms += &format!("            {name:?} => on_change({parse}.map({change}::{variant})),\n");
             if !table.is_event() {
@@ -172,7 +174,7 @@ impl Module<'_> {
         mut on_change: impl FnMut(Result<{change}, typed::Outdated>) + Send + 'static,
     ) -> Result<{result}, Error> {{
         let listen = move |change: &zonedb_client::Change| match change.row().table() {{
-{arms}            _ => {{}}
+{arms}            _ => typed::check_tables(change.row(), &{tables:?}).unwrap_or_else(|why| on_change(Err(why))),
         }};
         self.0.subscribe_with({name:?}, {arguments}?, listen).await.map({result})
     }}
@@ -227,6 +229,10 @@ pub enum {change} {{
             }
             if field.optional {
                 kind = format!("Option<{kind}>");
+            }
+            // Serde would read a field that is missing, as after a rename, as `None`.
+            if field.optional && !are_params {
+                options.push("deserialize_with = \"Option::deserialize\"".into());
             }
             if field.optional && field.kind == Type::Float {
                 options.push(format!(

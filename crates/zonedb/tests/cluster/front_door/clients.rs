@@ -348,3 +348,29 @@ async fn subscribe_fails_if_it_cannot_write_its_rows() {
         assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("cannot write"));
     }
 }
+
+/// Bug libraries-1.
+#[tokio::test]
+async fn subscribe_prints_a_reset_before_the_snapshot_of_a_redefined_query() {
+    use tokio::io::{AsyncBufReadExt, BufReader};
+    let game = r#"
+        import { call, query, t, table } from "zonedb";
+        export const player = table({ id: t.key(), gold: t.u32() });
+        export const join = call(player, {}, (ctx) => ctx.insert(player, { id: ctx.key, gold: 5 }));
+        export const rich = query({}, (q) => q.from(player).where("gold", ">", 1).keys(7));"#;
+    let cluster = crate::types::start(game).await;
+    assert!(cluster.cli(&["call", "join", "--as", "7"]).await.status.success());
+    let mut command = tokio::process::Command::from(crate::harness::zonedb());
+    command.args(["subscribe", "rich", "--as", "7"]).kill_on_drop(true).stdout(std::process::Stdio::piped());
+    command.env("ZONEDB_JWT_SECRET", crate::harness::JWT_SECRET).env("ZONEDB_URL", &cluster.urls()[0]);
+    let mut child = command.spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    let mut next_op = async || {
+        let line = crate::harness::patiently("a line", lines.next_line()).await.unwrap().unwrap();
+        serde_json::from_str::<serde_json::Value>(&line).unwrap()["op"].take()
+    };
+    // The line of a frontier has no op.
+    assert_eq!([next_op().await, next_op().await], [json!("enter"), json!(null)]);
+    crate::types::publish(&cluster, &game.replace(", 1)", ", 100)")).await;
+    assert_eq!([next_op().await, next_op().await], [json!("reset"), json!(null)]);
+}

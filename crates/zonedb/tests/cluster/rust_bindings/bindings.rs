@@ -34,7 +34,7 @@ impl Game {
         let listen = move |change: &zonedb_client::Change| match change.row().table() {
             "walker" => on_change(typed::RowChange::of(change).map(EveryoneChange::Walker)),
             "stomp" => on_change(typed::parse(change.row()).map(EveryoneChange::Stomp)),
-            _ => {}
+            _ => typed::check_tables(change.row(), &["walker", "stomp"]).unwrap_or_else(|why| on_change(Err(why))),
         };
         self.0.subscribe_with("everyone", typed::arguments(args)?, listen).await.map(EveryoneQuery)
     }
@@ -51,7 +51,7 @@ impl Game {
     ) -> Result<MineQuery, Error> {
         let listen = move |change: &zonedb_client::Change| match change.row().table() {
             "thing" => on_change(typed::RowChange::of(change).map(MineChange::Thing)),
-            _ => {}
+            _ => typed::check_tables(change.row(), &["thing"]).unwrap_or_else(|why| on_change(Err(why))),
         };
         self.0.subscribe_with("mine", typed::arguments(())?, listen).await.map(MineQuery)
     }
@@ -68,7 +68,7 @@ impl Game {
     ) -> Result<ShopQuery, Error> {
         let listen = move |change: &zonedb_client::Change| match change.row().table() {
             "ware" => on_change(typed::RowChange::of(change).map(ShopChange::Ware)),
-            _ => {}
+            _ => typed::check_tables(change.row(), &["ware"]).unwrap_or_else(|why| on_change(Err(why))),
         };
         self.0.subscribe_with("shop", typed::arguments(())?, listen).await.map(ShopQuery)
     }
@@ -104,7 +104,7 @@ impl<'de> Deserialize<'de> for Grade {
 pub struct Option_ {
     pub item: typed::Key,
     pub grade: Grade,
-    #[serde(serialize_with = "typed::finite")]
+    #[serde(deserialize_with = "Option::deserialize", serialize_with = "typed::finite")]
     pub wear: Option<f64>,
 }
 
@@ -155,9 +155,9 @@ pub struct ThingRow {
     pub crate_: typed::Bytes,
     #[serde(rename = "hitPoints")]
     pub hit_points: i64,
-    #[serde(rename = "hit_points")]
+    #[serde(rename = "hit_points", deserialize_with = "Option::deserialize")]
     pub hit_points_: Option<Vec<String>>,
-    #[serde(serialize_with = "typed::finite")]
+    #[serde(deserialize_with = "Option::deserialize", serialize_with = "typed::finite")]
     pub luck: Option<f64>,
     pub order: Order,
 }

@@ -153,3 +153,44 @@ async fn old_bindings_outlast_the_first_field_of_an_enum() {
         .unwrap();
     assert_eq!(game.mine().await.unwrap().thing().rows().unwrap()[0].order, order);
 }
+
+/// Bug libraries-2.
+#[tokio::test]
+async fn rows_leave_by_their_old_names_when_a_publish_ends_their_query_and_renames_their_table() {
+    let (cluster, game) = start().await;
+    eventually("a step", async || game.move_(MoveArgs { to: Point::default() }).await.ok()).await;
+    let (sender, mut changes) = tokio::sync::mpsc::unbounded_channel();
+    let listen = move |change| _ = sender.send(change);
+    let _everyone = game.everyone_with(EveryoneArgs::default(), listen).await.unwrap();
+    crate::types::publish(&cluster, &with_walkers_renamed().replace("everyone", "everybody")).await;
+    let row = EveryoneWalkerRow { id: Key(1), at: Point::default(), steps: 1 };
+    for change in [RowChange::Insert(row.clone()), RowChange::Delete(row)] {
+        assert_eq!(patiently("a change", changes.recv()).await, Some(Ok(EveryoneChange::Walker(change))));
+    }
+}
+
+/// Bug leads-20.
+#[tokio::test]
+async fn old_bindings_are_outdated_by_the_renaming_of_a_table_or_of_an_optional_column() {
+    let (cluster, game) = start().await;
+    eventually("a step", async || game.move_(MoveArgs { to: Point::default() }).await.ok()).await;
+    game.0.call("make", json!({ "type": false, "crate": "", "order": { "kind": "idle" } })).await.unwrap();
+    let later = with_walkers_renamed()
+        .replace("  luck: t.float().optional().default(0.5),\n", "")
+        .replace("...awkward }", r#"...awkward, fortune: t.float().optional().default(0.5).was("luck") }"#);
+    crate::types::publish(&cluster, &later).await;
+    eventually("the new game", async || game.0.schema().table_named("hiker").map(drop)).await;
+    let (sender, mut changes) = tokio::sync::mpsc::unbounded_channel();
+    let listen = move |change| _ = sender.send(change);
+    let everyone = game.everyone_with(EveryoneArgs::default(), listen).await.unwrap();
+    assert_eq!(everyone.walker().rows().unwrap_err().table, "walker");
+    assert_eq!(everyone.walker().get(Key(1)).unwrap_err().table, "walker");
+    assert_eq!(patiently("a change", changes.recv()).await.unwrap().unwrap_err().table, "walker");
+    let error = game.mine().await.unwrap().thing().rows().unwrap_err();
+    assert!(error.problem.contains("luck"), "{error}");
+}
+
+fn with_walkers_renamed() -> String {
+    let end = "default(\"mine\"),\n})";
+    GAME.replace("walker", "hiker").replace(end, &format!(r#"{end}.was("walker")"#))
+}
