@@ -27,8 +27,12 @@ pub struct RunError {
 /// The failures that a shard treats differently.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RunErrorKind {
-    /// The game has said no, or has thrown an error.
+    /// The game has said no.
     Rejected,
+    /// The game has thrown an error, or has not caught one.
+    Threw,
+    /// The run has failed after it was refused a value that is beyond a limit, such as that on the size of a row.
+    OverLimit,
     /// The run has used up its processor time, which includes the time of the host's searches.
     OutOfTime,
     /// The run has used up its steps, its memory or its stack.
@@ -38,7 +42,7 @@ pub enum RunErrorKind {
 impl RunError {
     /// Whether the run has used up a whole budget, as an endless loop does.
     pub fn has_run_away(&self) -> bool {
-        self.kind != RunErrorKind::Rejected
+        matches!(self.kind, RunErrorKind::OutOfTime | RunErrorKind::OverBudget)
     }
 }
 
@@ -116,7 +120,8 @@ pub enum Entry<'a> {
     Request(&'a str),
     /// On the row that asked, with the reply. If the request has no such part, the result is the reply.
     Replied(&'a str, &'a Value),
-    /// On the row that asked, with the reason that the request failed. If the request has no such part, nothing runs.
+    /// On the row that asked, with the reason that the request failed. It has no result, but if the request has no such
+    /// part, the result is the reason.
     Failed(&'a str, &'a str),
     Connect,
     Disconnect,
@@ -225,6 +230,8 @@ pub trait Host {
     fn assume_migrated(&mut self, _row: Row) {}
     /// Says that the run has failed at a row which cannot be migrated, so that it is made again later if it can wait.
     fn on_migration_failed(&mut self) {}
+    /// Says that some of the run's time and memory has gone into migrating a row.
+    fn on_migrated(&mut self) {}
 
     /// The runtime has checked the types. `key` is `None` to mint one. A chosen key can be created only in its home.
     fn insert(&mut self, table: TableId, key: Option<Key>, cells: Cells) -> Result<Key, String>;

@@ -64,33 +64,44 @@
   }
 
   function meterBuiltIns() {
-    const size = (value) => Number(value?.length ?? value?.size) || 0;
+    // An argument counts only where the built-in walks it. A row may have a column named `length` or `size`.
+    const { isArray } = Array;
+    const length = (value) => Number(value?.length) || 0;
+    const size = (value) => Number(value?.size) || 0;
+    const characters = (value) => (typeof value === "string" || value instanceof String ? value.length : 0);
+    const spread = (values) => values.reduce((sum, value) => sum + (isArray(value) ? value.length : 1), 0);
+    const items = (value) => (value instanceof Set || value instanceof Map ? size(value) : length(value));
     const meter = (owner, names, cost) => {
-      for (const name of names.split(" "))
-        wrap(owner, name, (self, args) => charge(cost(size(self), size(args[0]), args)));
+      for (const name of names.split(" ")) wrap(owner, name, (self, args) => charge(cost(self, args)));
     };
     const walks =
-      "concat copyWithin fill flat includes indexOf join lastIndexOf reverse slice splice toReversed toSpliced with";
+      "copyWithin fill flat includes indexOf join lastIndexOf reverse slice splice toReversed toSpliced with";
+    const sorting = (n) => n * Math.log2(n + 1);
     for (const { prototype } of [Array, TypedArray]) {
-      meter(prototype, walks + " set toLocaleString", (n, m) => (n + m) / 4);
-      meter(prototype, "shift unshift", (n) => n / 64);
-      meter(prototype, "sort toSorted", (n) => n * Math.log2(n + 1));
+      meter(prototype, walks + " toLocaleString", (self) => length(self) / 4);
+      meter(prototype, "concat", (self, args) => (length(self) + spread(args)) / 4);
+      meter(prototype, "set", (_, args) => length(args[0]) / 4);
+      meter(prototype, "shift unshift", (self) => length(self) / 64);
+      meter(prototype, "sort toSorted", (self) => sorting(length(self)));
     }
     // A search may compare the whole needle at every place.
+    const searching = (n, m) => (n * (1 + Math.min(m, n))) / 32;
+    meter(String.prototype, "includes indexOf lastIndexOf replace replaceAll split", (self, args) =>
+      searching(length(self), characters(args[0])),
+    );
+    meter(String.prototype, "endsWith startsWith", (_, args) => characters(args[0]) / 32);
     meter(
       String.prototype,
-      "includes indexOf lastIndexOf replace replaceAll split",
-      (n, m) => (n * (1 + Math.min(m, n))) / 32,
+      "isWellFormed localeCompare normalize trim trimEnd trimStart",
+      (self) => length(self) / 32,
     );
-    meter(String.prototype, "endsWith startsWith", (n, m) => m / 32);
-    meter(String.prototype, "isWellFormed localeCompare normalize trim trimEnd trimStart", (n) => n / 32);
     meter(
       Set.prototype,
       "difference intersection isDisjointFrom isSubsetOf isSupersetOf symmetricDifference union",
-      (n, m) => n + m,
+      (self, args) => size(self) + size(args[0]),
     );
-    meter(JSON, "parse", (_, m) => m / 4);
-    meter(Array, "from", (_, m) => m);
+    meter(JSON, "parse", (_, args) => characters(args[0]) / 4);
+    meter(Array, "from", (_, args) => items(args[0]));
   }
 
   // Freezing a prototype would otherwise forbid `this.name = ...` in everything that inherits from it.

@@ -233,7 +233,7 @@ declare module "zonedb" {
      * the timer is due over an interval and a second ahead, it returns to the times that it has skipped. It fires for
      * no time twice, and for none before its first.
      *
-     * A run that waits because its search finds too many rows is also tried at each of the timer's times.
+     * A run that waits at a limit is also tried at each of the timer's times.
      */
     setInterval<F extends Fields>(
       table: AnyTable,

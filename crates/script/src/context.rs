@@ -189,13 +189,22 @@ impl<'a> Run<'a> {
         else {
             return Ok(None);
         };
-        self.row_for_game(table, id.key(), &cells).map(Some)
+        self.row_for_game(table, id.key(), &cells, |_| 0).map(Some)
     }
 
+    /// The run pays `steps` for the row as the game sees it, which has no column that a publish has dropped.
     #[inline]
-    fn row_for_game(&self, table: &BoundTable, key: Key, stored: &Cells) -> JsResult<Owned> {
+    fn row_for_game(
+        &self,
+        table: &BoundTable,
+        key: Key,
+        stored: &Cells,
+        steps: impl Fn(&Cells) -> i64,
+    ) -> JsResult<Owned> {
         let migrated = self.migrated(table, key, stored)?.filter(|_| !Bug::ReadUnmigratedRows.is_planted());
-        self.convert.row(&table.shape, key, migrated.as_ref().unwrap_or(stored))
+        let cells = migrated.as_ref().inspect(|_| self.host().on_migrated()).unwrap_or(stored);
+        self.pay(steps(cells))?;
+        self.convert.row(&table.shape, key, cells)
     }
 
     fn bounds(&self, Rect { min, max }: Rect) -> JsResult<Owned> {
@@ -329,6 +338,15 @@ impl<'a> Run<'a> {
         Ok(cells)
     }
 
+    /// A timer's delay or interval, which is the fourth argument.
+    fn delay(&self, args: &Args, least_ms: f64, rule: &str) -> JsResult<Duration> {
+        match args.at(3).as_number().filter(|ms| *ms >= least_ms) {
+            Some(ms) if ms <= DELAY_LIMIT_MS => Ok(Duration::from_micros((ms * 1000.0).round() as u64)),
+            Some(_) => self.convert.fail_at_limit(rule),
+            None => self.convert.fail(rule),
+        }
+    }
+
     fn cancel_timers(&self, on: RowId, handlers: &[String]) -> JsResult<Owned> {
         let cancelled = handlers.iter().try_for_each(|handler| self.host().cancel_timer(on, handler));
         self.done(cancelled)
@@ -343,8 +361,7 @@ impl<'a> Run<'a> {
         self.pay(ROW_STEPS)?;
         let divisor = if self.host().is_completing() { COMPLETING_SEARCH_DIVISOR } else { 1 };
         self.convert.raw.array(found.iter().map(|row| {
-            self.pay(row_steps(&row.cells) / divisor)?;
-            self.row_for_game(table, row.id.key(), &row.cells)
+            self.row_for_game(table, row.id.key(), &row.cells, |cells| row_steps(cells) / divisor)
         }))
     }
 }
@@ -377,8 +394,7 @@ fn get(run: &Run, args: &Args) -> JsResult<Owned> {
     let table = run.table_to_read(args)?;
     let id = RowId::new(table.table.id, run.convert.key(&args.at(1))?);
     let Some(cells) = run.host().get(id) else { return run.done(Ok(())) };
-    run.pay_for(&cells)?;
-    run.row_for_game(table, id.key(), &cells)
+    run.row_for_game(table, id.key(), &cells, row_steps)
 }
 
 fn insert(run: &Run, args: &Args) -> JsResult<Owned> {
@@ -414,6 +430,7 @@ fn update(run: &Run, args: &Args) -> JsResult<Owned> {
     if let Some(stored) = stored
         && let Some(migrated) = run.migrated(table, id.key(), &stored)?
     {
+        run.host().on_migrated();
         patch = migrated.view().patch(patch.view());
     }
     let updated = run.host().update(id, &patch);
@@ -516,11 +533,8 @@ fn ask(run: &Run, args: &Args) -> JsResult<Owned> {
 
 fn set_timer(run: &Run, args: &Args) -> JsResult<Owned> {
     let ((_, on), handler) = (run.row(args)?, run.handler(args)?);
-    let Some(ms) = args.at(3).as_number().filter(|ms| (0.0..=DELAY_LIMIT_MS).contains(ms)) else {
-        return run.convert.fail("a timer's delay is in milliseconds, from none to a hundred years");
-    };
-    let (delay, cells) =
-        (Duration::from_micros((ms * 1000.0).round() as u64), run.arguments_for(handler, &args.at(4))?);
+    let delay = run.delay(args, 0.0, "a timer's delay is in milliseconds, from none to a hundred years")?;
+    let cells = run.arguments_for(handler, &args.at(4))?;
     run.cancel_timers(on, &handler.other_names)?;
     let set = run.host().set_timer(on, &handler.params.title, delay, cells);
     run.done(set)
@@ -528,11 +542,9 @@ fn set_timer(run: &Run, args: &Args) -> JsResult<Owned> {
 
 fn set_interval(run: &Run, args: &Args) -> JsResult<Owned> {
     let ((_, on), handler) = (run.row(args)?, run.handler(args)?);
-    let Some(ms) = args.at(3).as_number().filter(|ms| (1.0..=DELAY_LIMIT_MS).contains(ms)) else {
-        return run.convert.fail("a timer's interval is in milliseconds, from 1 to a hundred years");
-    };
-    let (interval, cells) =
-        (Duration::from_micros((ms * 1000.0).round() as u64), run.arguments_for(handler, &args.at(4))?);
+    let interval =
+        run.delay(args, 1.0, "a timer's interval is in milliseconds, from 1 to a hundred years")?;
+    let cells = run.arguments_for(handler, &args.at(4))?;
     run.cancel_timers(on, &handler.other_names)?;
     let set = run.host().set_interval(on, &handler.params.title, interval, cells);
     run.done(set)

@@ -115,6 +115,8 @@ pub(crate) struct Converter {
     pub cx: Cx,
     /// The run's latest error whose message a caller may see: one from `fail`, or one that the game threw.
     pub vetted: Cell<Option<Failure>>,
+    /// Whether the run has been refused a value for a limit, and not for its type.
+    pub is_over_limit: Cell<bool>,
     /// The values that have been read so far of a list, or of some arguments.
     pub items: Scratch<Value>,
     /// The same, of an object.
@@ -123,6 +125,8 @@ pub(crate) struct Converter {
     pub names: Names,
     /// The class of `{}`, and the identity of its prototype.
     plain: (qjs::JSClassID, Option<usize>),
+    /// Release 0.1 read an object's own properties, and ignored any that it inherits.
+    ignores_inherited: bool,
     _specimens: Vec<Owned>,
 }
 
@@ -141,7 +145,7 @@ pub(crate) struct Names {
 }
 
 impl Converter {
-    pub fn new(cx: &Cx) -> JsResult<Self> {
+    pub fn new(cx: &Cx, ignores_inherited: bool) -> JsResult<Self> {
         let raw = Raw::of(cx);
         let names = Names {
             x: raw.intern("x")?,
@@ -161,9 +165,11 @@ impl Converter {
         kept.push(raw.bytes(&[])?);
         Ok(Self {
             plain: (raw::class_of(&empty), raw::identity(&*raw.prototype(&empty)?)),
+            ignores_inherited,
             _specimens: kept,
             cx: cx.clone(),
             vetted: Cell::new(None),
+            is_over_limit: Cell::new(false),
             items: Scratch::default(),
             fields: Scratch::default(),
             raw,
@@ -174,6 +180,7 @@ impl Converter {
     /// Drops all that the last run has left here.
     pub fn reset(&self) {
         self.vetted.set(None);
+        self.is_over_limit.set(false);
         self.items.clear();
         self.fields.clear();
     }
@@ -181,6 +188,12 @@ impl Converter {
     /// Throws an error whose message quotes none of the run's values.
     pub fn fail<T>(&self, message: &str) -> JsResult<T> {
         self.fail_with(Failure::public(message.into()))
+    }
+
+    /// The same, for a value that is beyond a limit.
+    pub fn fail_at_limit<T>(&self, message: &str) -> JsResult<T> {
+        self.is_over_limit.set(true);
+        self.fail(message)
     }
 
     /// The game's code sees only the public wording, since it may pass an error's message on to `ctx.reject`.
@@ -298,7 +311,7 @@ impl Converter {
             }
             Ok(())
         })?;
-        if raw::identity(&*self.raw.prototype(object)?) != self.plain.1 {
+        if raw::identity(&*self.raw.prototype(object)?) != self.plain.1 && !self.ignores_inherited {
             // A getter of its class, or a field that it inherits, is not among an object's own keys.
             let unread = shape.fields.iter().filter(|(_, field)| !given.contains(field.id));
             for name in unread.map(|(name, _)| *name).chain(shape.key.filter(|_| key.is_none())) {
@@ -327,7 +340,7 @@ impl Converter {
 
     #[inline]
     pub fn check_size(&self, shape: &Shape, cells: &Cells) -> JsResult<()> {
-        if Row::is_oversized(cells) { self.fail(&oversized(shape)) } else { Ok(()) }
+        if Row::is_oversized(cells) { self.fail_at_limit(&oversized(shape)) } else { Ok(()) }
     }
 
     pub fn field(&self, shape: &Shape, field: &Field, value: &Js) -> JsResult<Value> {
@@ -428,10 +441,12 @@ impl Converter {
             self.untyped(value)?
         };
         let small = |read: &Value| Cells::numbered([read.clone()]).view().bytes().len() <= Row::LIMIT_BYTES;
-        read.filter(small).map_or_else(
-            || self.fail("a call may return a boolean, number, string, Uint8Array or point { x, y } and nothing else, or a list of them, and not a large one"),
-            Ok,
-        )
+        let rule = "a call may return a boolean, number, string, Uint8Array or point { x, y } and nothing else, or a list of them, and not a large one";
+        match read {
+            Some(read) if small(&read) => Ok(read),
+            Some(_) => self.fail_at_limit(rule),
+            None => self.fail(rule),
+        }
     }
 
     fn untyped(&self, value: &Js) -> JsResult<Option<Value>> {

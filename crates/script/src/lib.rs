@@ -220,6 +220,7 @@ fn start_with(game: &Game, prelude: Option<&str>, steps: i64) -> Result<(Engine,
     let has_rounded_floats = lineage.as_ref().map(|lineage| lineage.has_rounded_floats);
     let signatures = lineage.unwrap_or_default().signatures;
     let mut declared = declare::read(&engine.description, &game.schema, signatures, Purpose::Load)?;
+    declared.is_from_first_release = has_rounded_floats.is_none();
     match has_rounded_floats {
         None => rounding::keep_constants(&mut declared.schema, &game.schema),
         Some(true) => {

@@ -56,6 +56,8 @@ pub(crate) struct Bindings {
     pub stop: Js,
     /// The last argument of a search.
     pub paging: Shape,
+    /// See `Program::is_strict`.
+    pub is_strict: bool,
 }
 
 pub(crate) struct BoundTable {
@@ -116,16 +118,18 @@ impl Supervisor<'_> {
         let report = |failure| run.report(name, failure, *observer);
         let attempt = || {
             let result = invoke(&run);
+            let is_over_limit = bindings.convert.is_over_limit.get();
+            let unless_over_limit = |kind| if is_over_limit { RunErrorKind::OverLimit } else { kind };
             let result = match (run.rejection.take(), result, engine.budget.spent()) {
                 (Some(reason), _, _) => {
                     drop(engine.cx.catch());
-                    Err(reason.into())
+                    Err(RunError { kind: unless_over_limit(RunErrorKind::Rejected), reason })
                 }
                 (None, Err(error), _) => {
                     let (failure, spent) =
                         engine.explain(&error, run.thrown_at.take(), &bindings.convert.vetted);
                     Err(RunError {
-                        kind: spent.map_or(RunErrorKind::Rejected, Spent::kind),
+                        kind: spent.map_or(unless_over_limit(RunErrorKind::Threw), Spent::kind),
                         reason: report(failure),
                     })
                 }
@@ -167,7 +171,7 @@ impl Logic for Runtime {
         let Some(routine) = bindings.routine(entry)? else { return Ok(Value::Null) };
         let (function, third) = match (entry, &routine.undo, &routine.on_reply) {
             (Entry::Returned(name, _), None, _) => return Err(format!("`{name}` has no .returned()").into()),
-            (Entry::Failed(..), None, _) => return Ok(Value::Null),
+            (Entry::Failed(_, reason), None, _) => return Ok(Value::Text(reason.into())),
             (Entry::Replied(_, reply), _, None) => return Ok(reply.clone()),
             (Entry::Returned(_, reason) | Entry::Failed(_, reason), Some(undo), _) => {
                 (undo, Some(Value::Text(reason.into())))
@@ -269,7 +273,7 @@ impl Bindings {
         let ticks = schema.ticks().map(|tick| Ok((tick.name.clone(), routine(&tick.name, &[])?)));
         let tables: Vec<_> = schema.tables.iter().map(table).collect::<JsResult<_>>()?;
         Ok(Self {
-            convert: Converter::new(cx)?,
+            convert: Converter::new(cx, declared.is_from_first_release)?,
             budget: engine.budget.clone(),
             table_indexes: tables
                 .iter()
@@ -286,6 +290,7 @@ impl Bindings {
             admit: hook(&declared.admit)?,
             claims: schema.access().claims.clone(),
             stop: context::uncatchable(cx, "rejected")?,
+            is_strict: engine.is_strict(),
             paging: context::paging::shape(cx)?,
         })
     }

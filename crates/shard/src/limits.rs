@@ -91,8 +91,8 @@ pub const MOVE_BYTES_A_SECOND: usize = 1 << 20;
 
 pub const MOVE_BURST_BYTES: usize = 64 << 20;
 
-/// A search is large if its rows come to this much, each counted as an owned row is. That is 1,024 small rows.
-pub const LARGE_SEARCH_BYTES: usize = 512 << 10;
+/// Fewer rows than this, each counted as an owned row is, are indexed in under a millisecond. That is 1,024 small rows.
+pub const QUICKLY_INDEXED_BYTES: usize = 512 << 10;
 
 /// A rejection's text, or a line of the game's log, is cut here.
 pub const TEXT_BYTES: usize = 2048;
@@ -105,7 +105,7 @@ pub fn shorten(mut text: String) -> String {
     text
 }
 
-/// The most events that one transaction logs. Those for other zones count as its messages.
+/// The most events that one transaction emits, with those for other zones.
 pub const EVENTS_PER_TRANSACTION: usize = 4096;
 
 // Owners and moves
@@ -172,6 +172,10 @@ pub const ABSENT_DIVISOR: usize = 4;
 
 const RUNAWAY_QUEUE_FACTOR: usize = 64;
 
+/// A zone is full once its parked messages take `Limits::runaway_bytes`. Callers and handlers that have few of them may
+/// fill this many times as much.
+pub const WAITING_ROOM_FACTOR: usize = 2;
+
 /// An operator is given dead letters until there are this many bytes of them.
 pub const DEAD_LETTER_PAGE_BYTES: usize = 128 << 10;
 
@@ -203,15 +207,35 @@ pub const POINTER_FRESH_FOR: Duration = Duration::from_secs(5);
 /// How often a writer looks for a way to send on its parked messages.
 pub const PARKED_REVIEW_EVERY: Duration = Duration::from_millis(500);
 
-/// A swamped run has used a whole budget, so its row's messages are tried this seldom.
-pub const REST_WHEN_SWAMPED: Duration = Duration::from_secs(30);
-
 /// While room is scarce, a row that so many reviews have asked for in vain gives up its place, and its messages join the
 /// queue to the stopped shard. That is 30 s, in which a node can ask for 19,200 rows.
 pub const SEARCHES_IN_VAIN: usize = 60;
 
 /// A caller and handler whose parked messages take no more than this have their rows searched for first.
 pub const FEW_PARKED_BYTES: usize = 4 << 10;
+
+// Steps that wait
+
+/// A step that has met a quota, or a row that is not ready, is first tried again after this long.
+pub const SHORT_REST_MIN: Duration = Duration::from_millis(500);
+
+/// It then rests for this part of the time that it has waited, up to `SHORT_REST_MAX`.
+pub const SHORT_REST_DIVISOR: u32 = 8;
+
+pub const SHORT_REST_MAX: Duration = Duration::from_secs(5);
+
+/// But it rests for at least this many times as long as its run took.
+pub const REST_PER_RUN_TIME: u32 = 100;
+
+/// A step that has gone beyond a limit may have used a whole budget. It rests for as long as it has waited, within these.
+pub const LONG_REST_MIN: Duration = Duration::from_secs(30);
+
+pub const LONG_REST_MAX: Duration = Duration::from_secs(240);
+
+/// Once such a step has failed again, its zone tries no other for this long, or for so many times as long as the run took.
+pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+pub const PAUSE_PER_RUN_TIME: u32 = 20;
 
 // Leases
 
@@ -240,8 +264,8 @@ pub const OVERTAKEN_TIMER_DELAY_MAX: Duration = Duration::from_secs(1);
 /// How far clocks may differ before one of them counts as wrong.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 
-/// A timer whose row is withheld or whose run is blocked is tried again after this long.
-pub const TIMER_RETRY: Duration = Duration::from_millis(500);
+/// A repeating timer with at least this interval logs every run, also one that fails or changes nothing.
+pub const LOGGED_INTERVAL_MIN: Duration = Duration::from_secs(1);
 
 /// A shorter gap in a repeating timer's times is not remembered. If the clock comes back to it, the timer waits for that long.
 pub const TIMER_GAP_MIN: Duration = Duration::from_secs(10);

@@ -77,7 +77,7 @@ pub fn sweep(state: &mut State, writer: &mut Writer, context: &mut Context) {
     unmigrated.rest(wall, rest, writer.tail.bytes() - before);
     if unmigrated.next_deadline(wall).is_none() {
         // Messages may have been waiting for an index.
-        writer.detours.end_rests();
+        writer.end_short_rests(state);
     }
 }
 

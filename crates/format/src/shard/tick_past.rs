@@ -32,6 +32,15 @@ impl Past {
         self.shorten(SPANS_MAX, period);
     }
 
+    /// For a tick whose periods were of `interval`, and no longer are. Only their starts are recorded, so the last run may
+    /// have been at any time in its period, up to `latest`. This bars every period of the new interval that has such a time.
+    pub fn cover_last_period(&mut self, interval: Interval, latest: Timestamp) {
+        if let Some(&(_, end)) = self.spans.iter().rfind(|(start, _)| *start <= latest) {
+            let period_end = interval.period_at(Timestamp(end.0.saturating_sub(1))) + interval.duration();
+            self.add_span((end, period_end.min(latest).max(end)), Interval(1));
+        }
+    }
+
     /// Records the periods of `other` that are not before `first`.
     pub fn merge(&mut self, other: &Self, first: Timestamp, interval: Interval, now: Timestamp) {
         for &(start, end) in other.spans.iter().filter(|span| span.1 > first) {

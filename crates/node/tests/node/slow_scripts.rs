@@ -383,6 +383,21 @@ fn timers_that_run_away_take_under_a_hundredth_of_the_thread_and_hold_up_no_othe
     world.rig.until("the other's timers have fired", ms(100), |rig| World::logged(rig, "0 ms") == 10);
 }
 
+/// Each timer has a payer of its own, so no payer's throttling holds back the others.
+#[test]
+fn endless_timers_that_wait_for_a_publish_leave_the_thread_to_other_calls() {
+    let mut world = World::new(3, MONSTERS);
+    let callers = Vec::from_iter(world.keys(ZONE).take(COUNT));
+    let light = |caller| world.request_by(caller, ZONE, "light", &[Value::Int(1), Value::Int(30)]);
+    let requests = callers.into_iter().map(light).collect();
+    world.ask_until_answered(world.writer(ZONE), requests);
+    world.rig.run(ms(40_000));
+    let [retries] = world.runs_in(ms(60_000), [30]);
+    assert!((1..=80).contains(&retries), "{retries} runs in a minute");
+    assert!(world.rig.players.longest_wait < ms(500), "a call took {:?}", world.rig.players.longest_wait);
+    assert_eq!(world.rig.total(|metrics| metrics.troubled_ticks), 1);
+}
+
 #[test]
 fn a_tick_leaves_out_a_row_that_runs_away_and_rests_where_all_do() {
     let mut world = World::new(6, MONSTERS);

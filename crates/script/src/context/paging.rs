@@ -21,7 +21,8 @@ pub(crate) fn shape(cx: &Cx) -> JsResult<Shape> {
 
 impl Run<'_> {
     pub(super) fn paging(&self, table: &BoundTable, given: &Js) -> JsResult<Paging> {
-        if given.is_undefined() {
+        // The releases whose games are not strict had no pages, and ignored this argument.
+        if given.is_undefined() || !self.game.is_strict {
             return Ok(Paging::ALL);
         }
         let (_, values) = self.convert.read(&self.game.paging, given)?;

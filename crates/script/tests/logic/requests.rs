@@ -21,7 +21,7 @@ fn a_reply_or_a_failure_reaches_its_own_function_or_passes_through() {
     let (none, by, five) = (Cells::default(), Cells::numbered([Value::Int(3)]), Value::Int(5));
     assert_eq!(world.run(row, Entry::Request("bare"), &none), Ok(Value::Int(7)));
     assert_eq!(world.run(row, Entry::Replied("bare", &five), &none), Ok(five.clone()));
-    assert_eq!(world.run(row, Entry::Failed("bare", "no"), &none), Ok(Value::Null));
+    assert_eq!(world.run(row, Entry::Failed("bare", "no"), &none), Ok(Value::Text("no".into())));
     assert_eq!(world.run(row, Entry::Replied("whole", &five), &by), Ok(Value::Int(15)));
     world.run(row, Entry::Failed("whole", "sold"), &by).unwrap();
     world.run(row, Entry::Returned("note", "gone"), &none).unwrap();

@@ -117,11 +117,32 @@ fn it_runs_by_the_same_rules_as_any_other_game() {
         ("globalThis.TILES = new Map([[1, new Uint8Array([5])]])", "TILES.get(1)[0]"),
         ("globalThis.SUMS = new Map([[1, {}]])", "SUMS.get(1).sum ??= 5"),
         ("globalThis.hurt = new Function('n', 'return n + 2')", "hurt(3)"),
-        ("", "ctx.insert(hero, Object.assign(Object.create({ level: 2 }), { at: { x: 1, y: 1 } })) && 5"),
     ] {
         let game =
             of_release_0_1(constant, &format!("export const go = call(hero, {{}}, (ctx) => {use_it});"));
         let outcome = zonedb_script::load(&game).and_then(|_| World::of(&game).call("go", []));
         assert!(outcome.is_err(), "{constant}");
+    }
+}
+
+/// Bug upgrades-5. Timers fire as soon as the nodes are back, before anybody can publish a corrected game.
+#[test]
+fn what_its_release_ignored_is_still_ignored_until_the_game_is_published_again() {
+    for ignored in [
+        "ctx.update(hero, id, Object.create({ level: 2 }))",
+        "Array.from([hero, hero], ctx.all)",
+        "ctx.all(hero, null)",
+        "ctx.find(hero, 'level', 1, 1)",
+        "ctx.all(hero, { limit: 0 })[0].id",
+    ] {
+        let source = format!(
+            "export const go = call(hero, {{}}, (ctx) => {{
+               const id = ctx.insert(hero, {{ at: {{ x: 1, y: 1 }} }});
+               {ignored};
+               return ctx.get(hero, id).level;
+             }});"
+        );
+        assert_eq!(World::of(&of_release_0_1("", &source)).call("go", []), Ok(Value::Int(1)), "{ignored}");
+        assert!(World::new(&source).call("go", []).is_err(), "{ignored}");
     }
 }

@@ -251,8 +251,12 @@ impl Summary {
         let shared = self.shared.iter().flat_map(|it| &it.tick_troubles);
         let lines: Vec<_> = of_zones.chain(shared.map(|it| format!("\n  the shared shard: {it}"))).collect();
         let listed = lines[..lines.len().min(LISTED_MAX)].concat();
-        (!lines.is_empty())
-            .then(|| format!("TICKS that have lately failed or been late: {}.{listed}", lines.len()))
+        (!lines.is_empty()).then(|| {
+            format!(
+                "TICKS, TIMERS AND MESSAGES that wait, or have lately failed or been late: {}.{listed}",
+                lines.len()
+            )
+        })
     }
 
     fn groups(&self) -> impl Iterator<Item = (Group, &Quorum)> {

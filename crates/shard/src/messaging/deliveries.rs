@@ -4,6 +4,7 @@ use crate::messaging::{exchanges, handlers, holding, ordering};
 use crate::txn::context::Context;
 use crate::txn::transaction::Transaction;
 use crate::txn::turns::Turn;
+use crate::writer::waits::Step;
 use std::sync::Arc;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Cause, Change, Fate, RowMessage};
@@ -32,7 +33,8 @@ pub fn deliver_in(
 
 pub fn deliver(tx: &mut Transaction, context: &mut Context, row_message: &RowMessage) -> Cause {
     tx.charge_to(Payer::of_row_message(row_message));
-    let fate = match (&row_message.leg, tx.state.route(row_message.addressee())) {
+    let route = tx.state.route(row_message.addressee());
+    let fate = match (&row_message.leg, route) {
         (Leg::Conclusion(site, outcome), _) => exchanges::take_conclusion(tx, row_message, *site, outcome),
         (_, Some(via)) => {
             rare!("shard: letter forwarded");
@@ -50,11 +52,15 @@ pub fn deliver(tx: &mut Transaction, context: &mut Context, row_message: &RowMes
         (Leg::OrderedTaken, None) => ordering::take_acknowledgement(tx, row_message),
         (Leg::OrderedClosed { last }, None) => ordering::take_close(tx, row_message, *last),
     };
+    if fate != Fate::Forwarded || route.is_some() {
+        tx.writer.waits.end(&Step::of(row_message));
+    }
     Cause::Message { row_message: row_message.clone(), fate }
 }
 
 fn awaits_withheld_row(tx: &Transaction, row_message: &RowMessage) -> bool {
-    tx.state.is_withheld(row_message.addressee())
+    (tx.state.is_withheld(row_message.addressee())
+        || tx.writer.detours.withholdings.hides_gift_of(tx.state, row_message))
         && row_message.leg.runs_logic()
         && holding::may_hold(tx, row_message)
 }

@@ -11,7 +11,6 @@ use crate::messaging::{dead_letters, handlers, holding};
 use crate::moves::row_transfers;
 use crate::outputs::Held;
 use crate::txn::context::Context;
-use crate::txn::effects::Scene;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use std::sync::Arc;
@@ -43,11 +42,9 @@ pub fn take_request(
     let RowMessage { from, to, handler, args, .. } = row_message.clone();
     let mut waiting = after_step(tx, row_message, waiting);
     waiting.requests.push(OpenRequest { from, to, handler, args });
-    let run =
-        tx.run(context, Entry::Request(&row_message.handler), &row_message.args, Scene::of(row_message));
-    if tx.is_unserved && holding::may_hold(tx, row_message) {
+    let Some(run) = holding::run_for(tx, context, Entry::Request(&row_message.handler), row_message) else {
         return holding::hold(tx, row_message);
-    }
+    };
     match run.and_then(|run| step(tx, context, run, row_message, &waiting)) {
         Ok(Some(value)) => resolve(tx, row_message, waiting, Ok(value)),
         Ok(None) => {}
@@ -75,6 +72,12 @@ pub fn take_reply(
     waiting.steps.iter().for_each(|(shard, position)| tx.need(shard, position));
     let (result, fate) = match run.and_then(|run| step(tx, context, run, row_message, &waiting)) {
         Ok(None) => return Fate::Handled,
+        // The request has no `.returned()`, and no call or other request will hear that it has failed.
+        Ok(Some(Value::Text(reason)))
+            if reply.is_err() && waiting.call.is_none() && waiting.requests.is_empty() =>
+        {
+            return dead_letters::bury(tx, row_message, reason);
+        }
         Ok(Some(value)) => (reply.clone().and(Ok(value)), Fate::Handled),
         // The other side has committed its part, so an operator must be able to see what was not done here.
         Err(reason) => (reply.clone().and(Err(reason.clone())), dead_letters::bury(tx, row_message, reason)),

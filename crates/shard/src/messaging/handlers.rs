@@ -30,8 +30,8 @@ pub fn plan_message(
         _ => Entry::Handler(&row_message.handler),
     };
     let scene = Scene::of(row_message);
-    // What a zone's tick has sent comes back to that zone, where no row stands for it.
-    if !(tx.state.rows.contains_key(&scene.row) || row_message.is_returning() && scene.row.is_zone()) {
+    // A `.returned()` must undo its sender's part even if that row has gone, or there never was one.
+    if !(tx.state.rows.contains_key(&scene.row) || row_message.is_returning()) {
         return Some(Err(format!("there is no row with the key {}", scene.row.key())));
     }
     Some(holding::run_for(tx, context, entry, row_message)?.map(|(_, plan)| plan))

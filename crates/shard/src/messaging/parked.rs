@@ -7,11 +7,11 @@
 //!
 //! What a writer hears of stopped shards and of rows is only a hint. A wrong one costs time and nothing else.
 //!
-//! A message also waits here while its row is withheld (see `large_owners`) or its run is blocked (see `completing`),
+//! A message also waits here while its row is withheld (see `large_owners`) or its run has to wait (see `completing`),
 //! and between its rounds if it is going to and fro between two shards that do not know where its row is.
 //! One of a call's exchange waits here for the rows that were sent with it (see `behind_rows`).
 
-use crate::limits::{CHORES_PER_TICK, PARKED_REVIEW_EVERY, PARKED_ROWS, REST_WHEN_SWAMPED, SEARCHES_IN_VAIN};
+use crate::limits::{CHORES_PER_TICK, PARKED_REVIEW_EVERY, PARKED_ROWS, SEARCHES_IN_VAIN};
 use crate::messaging::deliveries;
 use crate::moves::large_owners::release_detained;
 use crate::state::State;
@@ -21,6 +21,7 @@ use crate::txn::transaction::Transaction;
 use crate::txn::turns::Turn;
 use crate::writer::Writer;
 use crate::writer::detours::rows_to;
+use crate::writer::waits::Step;
 use zonedb_format::log::{Cause, Fate, RowMessage};
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::ShardId;
@@ -39,6 +40,7 @@ fn unpark(
     let cause = match next_hop(tx.state, row_message) {
         None => deliveries::deliver_in(&mut tx, turn, context, row_message),
         Some(usual) => {
+            tx.writer.waits.end(&Step::of(row_message));
             tx.send_via(
                 after_rows(tx.state, row_message),
                 found_in.filter(|shard| *shard != tx.state.id).unwrap_or(usual),
@@ -64,14 +66,15 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
         detours.last_review = wall;
         detours.wanted.clear();
         detours.wanted_first.clear();
-        detours.resting.retain(|_, since| (*since..*since + REST_WHEN_SWAMPED).contains(&wall));
+        detours.resting.retain(|_, rest| rest.contains(&wall));
         let (parked, searches) = (&state.system_state.parked, std::mem::take(&mut detours.searches));
         let is_scarce = detours.rows_in_shared_room(parked) > PARKED_ROWS / 2;
         for (&row, row_messages) in &parked.row_messages {
-            if row_messages.iter().all(|row_message| is_behind_rows(state, row_message)) {
+            if row_messages.iter().all(|row_message| is_behind_rows(state, detours, row_message)) {
                 continue;
             }
             match state.route(row) {
+                None if writer.waits.messages_asleep(row) == row_messages.len() => {}
                 Some(via) if detours.is_stopped(via) => {
                     let count = searches.get(&row).map_or(1, |count| count + 1);
                     if count > SEARCHES_IN_VAIN && state.queued_bytes(via) < queue_room {
@@ -92,7 +95,11 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
         let Some(queue) = state.system_state.parked.row_messages.get(&row) else {
             unreachable!("a ready row has messages")
         };
-        let Some(index) = queue.iter().position(|it| !is_behind_rows(state, it)) else {
+        let is_here = state.route(row).is_none();
+        let is_asleep = |row_message| is_here && writer.waits.is_asleep(&Step::of(row_message));
+        let Some(index) =
+            queue.iter().position(|it| !is_behind_rows(state, &writer.detours, it) && !is_asleep(it))
+        else {
             writer.detours.ready.remove(&row);
             continue;
         };

@@ -6,7 +6,8 @@
 //!
 //! Meanwhile the owner and its rows are *withheld* in each shard that has some of them. The game's logic does not find
 //! them there, as if they were still in transit or deleted already, and whatever is addressed to them waits. So logic
-//! never sees the move or the deletion half done, and the rest of the zone runs on.
+//! never sees the move or the deletion half done, and the rest of the zone runs on. A deleted owner's home withholds its
+//! key too. Only `ctx.nearby` finds a withheld owner, as it does any row in transit.
 //!
 //! Nor do subscribers. The transaction that deletes the owner *condemns* its rows, which takes only their ids, and to a
 //! reader of the log they are gone from there on. A moving owner's destination logs that it *expects* rows from the
@@ -30,6 +31,9 @@ use zonedb_model::{CallId, Row, RowId, ShardId, Timestamp};
 pub fn stop_withholding(tx: &mut Transaction, owner: RowId) {
     let count = tx.state.system_state.withheld.get(&owner).map(|count| count - 1).filter(|count| *count > 0);
     tx.note(SystemChange::Withheld(owner, count));
+    if count.is_none() {
+        tx.writer.detours.withholdings.end_here(owner);
+    }
     tx.writer.detours.review_soon();
 }
 

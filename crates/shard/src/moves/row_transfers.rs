@@ -35,13 +35,15 @@ pub fn open_row_transfers(tx: &mut Transaction, plan: &mut Plan) {
 
 /// Tells the giver, if there is one, which of these rows need go no further.
 pub fn report_landings(tx: &mut Transaction, rows: impl Iterator<Item = RowId>, origin: Origin) {
-    let Origin::RowTransfer(_, CallSite { shard: giver, position }) = origin else { return };
+    let Origin::RowTransfer(call, CallSite { shard: giver, position }) = origin else { return };
     let state = &*tx.state;
     let owners = rows.filter_map(|row| owner_of(state.rows.get(&row)?));
     let owners = Vec::from_iter(BTreeSet::from_iter(owners.filter(|it| state.route(*it).is_none())));
     if owners.is_empty() {
         return;
     }
+    let withheld = owners.iter().filter(|owner| state.is_withheld(**owner));
+    withheld.for_each(|owner| tx.writer.detours.withholdings.on_gift(*owner, call));
     // A snapshot that read a shard from before an owner left it would show the owner's rows as they were there.
     let is_gone = |owner: &RowId| owner.key().is_minted() && !state.rows.contains_key(owner);
     let mut dependencies =

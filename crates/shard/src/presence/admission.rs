@@ -8,6 +8,7 @@
 //! every second until every gateway has acknowledged it. It goes to all gateways, and not only to those that hold
 //! a lease, because a gateway may serve a player whose arrival has yet to be recorded.
 
+use crate::txn::completing::Failure;
 use crate::txn::context::Context;
 use crate::txn::effects::Scene;
 use crate::txn::transaction::Transaction;
@@ -43,9 +44,12 @@ pub fn admit(tx: &mut Transaction, context: &mut Context, news: &Presence) -> Re
     }
     let scene = Scene { row: news.row, caller: Some(news.row.key()), ..Scene::default() };
     if context.schema.presence == Some(news.row.table())
-        && let Err(reason) = tx.run(context, Entry::Admit, &Cells::default(), scene)
+        && let Err(failure) = tx.run(context, Entry::Admit, &Cells::default(), scene)
     {
-        return if tx.is_unserved { Err(Decline::Early) } else { Ok(Outcome::Rejected(reason)) };
+        return match failure {
+            Failure::Rejected(error) => Ok(Outcome::Rejected(error.reason)),
+            Failure::NotNow(_) => Err(Decline::Early),
+        };
     }
     Ok(Outcome::Committed(Value::Int(tx.txn.stamp.0 as i64)))
 }

@@ -1,6 +1,6 @@
 //! What a writer knows of the gateways when it reviews leases and kicks.
 
-use crate::writer::lease_watch::LeaseWatch;
+use crate::writer::waits::{Step, Waits};
 use zonedb_format::shard::stopwatch::Reading;
 use zonedb_model::access::KickId;
 use zonedb_model::{GatewayId, Moment, RowId, Timestamp};
@@ -39,13 +39,13 @@ pub struct Review<'a> {
     pub wall: Timestamp,
     pub steady: Reading,
     pub gateways: &'a dyn Gateways,
-    /// The row's disconnect hook has lately been swamped.
+    /// The row's disconnect hook has lately gone beyond a limit.
     pub is_resting: bool,
 }
 
 impl Review<'_> {
     /// This review, as it applies to one row.
-    pub fn for_row(self, row: RowId, watch: &LeaseWatch) -> Self {
-        Self { is_resting: watch.resting.contains_key(&row), ..self }
+    pub fn for_row(self, row: RowId, waits: &Waits) -> Self {
+        Self { is_resting: waits.is_asleep(&Step::Disconnect(row)), ..self }
     }
 }

@@ -12,7 +12,7 @@
 //! A player may still come back just after such a report. So the gateways are first warned of the player, and the hook
 //! runs only while each of them is known to hold back that player's `Welcome`.
 //!
-//! A disconnect hook that is swamped (see `completing`) rests, and is then tried again. Its row keeps a lease meanwhile.
+//! A disconnect hook that goes beyond a limit (see `completing`) rests, and is then tried again. Its row keeps a lease meanwhile.
 //! A connect hook cannot wait so. Its player's claims would go stale, and the disconnect hook would wait behind it.
 //! So its arrival is declined, and no lease opens.
 
@@ -20,11 +20,13 @@ use crate::limits::{CHORES_PER_TICK, LAPSED_LINGERS, LEASE_CHECK_EVERY};
 use crate::presence::gateways::{Gateways, Review};
 use crate::presence::kicks;
 use crate::state::State;
+use crate::txn::completing::{Failure, Hindrance};
 use crate::txn::context::Context;
 use crate::txn::effects::Scene;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
+use crate::writer::waits::Step;
 use zonedb_format::log::Cause;
 use zonedb_format::map::GATEWAY_TIMEOUT;
 use zonedb_format::shard::leases::{Lease, Leases, Status};
@@ -98,32 +100,22 @@ fn renewed(lease: Lease, wall: Timestamp) -> Lease {
     Lease { status: if lease.is_closed() { Status::Closed(wall) } else { Status::Orphaned(wall) }, ..lease }
 }
 
-/// Runs a hook, and returns what to carry out once the leases have changed. Returns `None` if it cannot run now.
-pub fn plan_hook(tx: &mut Transaction, context: &mut Context, entry: Entry, row: RowId) -> Option<Plan> {
+/// Runs a hook, and returns what to carry out once the leases have changed.
+pub fn plan_hook(
+    tx: &mut Transaction,
+    context: &mut Context,
+    entry: Entry,
+    row: RowId,
+) -> Result<Plan, Hindrance> {
     if context.schema.presence != Some(row.table()) {
-        return Some(Plan::default());
+        return Ok(Plan::default());
     }
     // What it sends has the player as its caller. No call has the number 0.
     let origin = Some(CallId { caller: row.key(), session: SessionId(0), number: 0 });
-    let scene = Scene { row, caller: Some(row.key()), sender: None, origin };
-    match tx.run(context, entry, &Cells::default(), scene) {
-        _ if tx.is_blocked => None,
-        Ok((_, plan)) => Some(plan),
-        Err(reason) if tx.is_swamped && entry == Entry::Connect => {
-            tx.log_failure(entry, row, &format!("{reason}. Its player is turned away"));
-            tx.writer.lease_watch.turned_away.insert(row, (tx.wall, context.game_version));
-            None
-        }
-        Err(reason) if tx.is_swamped => {
-            tx.log_failure(entry, row, &format!("{reason}. It will be tried again"));
-            tx.writer.lease_watch.resting.insert(row, tx.wall);
-            None
-        }
-        Err(reason) => {
-            tx.log_failure(entry, row, &reason);
-            Some(Plan::default())
-        }
-    }
+    let scene = Scene { row, caller: Some(row.key()), origin, ..Scene::default() };
+    let run = Failure::split(tx.run(context, entry, &Cells::default(), scene))?;
+    let plan = run.map(|(_, plan)| plan).inspect_err(|reason| tx.log_failure(entry, row, reason));
+    Ok(plan.unwrap_or_default())
 }
 
 /// Makes no transaction if nothing has changed, if the row has moved on, or if its hook has to wait.
@@ -143,14 +135,18 @@ fn review_leases(mut tx: Transaction, context: &mut Context, row: RowId, review:
     }
     let (online, disconnects) = (leases.online && !held.is_empty(), leases.online && held.is_empty());
     let is_kept = !held.is_empty() || kick.is_some();
-    let hook = if disconnects { plan_hook(&mut tx, context, Entry::Disconnect, row) } else { None };
-    if disconnects && hook.is_none() {
-        return;
-    }
+    let hook = match disconnects.then(|| plan_hook(&mut tx, context, Entry::Disconnect, row)).transpose() {
+        Ok(hook) => hook,
+        Err(hindrance) => {
+            tx.wait(Step::Disconnect(row), "onDisconnect", hindrance);
+            return;
+        }
+    };
     tx.note(SystemChange::Leases(row, is_kept.then_some(Leases { online, held, kick })));
     if let Some(plan) = hook {
         rare!("shard: last lease expired");
         review.gateways.withdraw_warning(row);
+        tx.writer.waits.end(&Step::Disconnect(row));
         tx.carry_out(plan, context.schema);
     }
     tx.finish(if disconnects { Cause::Disconnect(row) } else { Cause::Upkeep });
@@ -164,19 +160,20 @@ pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Contex
     watch.looked_at = (review.steady, wall);
     if wall >= watch.next_scan || watch.next_scan - wall > LEASE_CHECK_EVERY {
         watch.next_scan = wall + LEASE_CHECK_EVERY;
-        watch.end_a_rest(wall);
+        let has_gone = |leases: &Leases| leases.online && leases.held.iter().all(Lease::has_lapsed);
+        writer.waits.retain_hooks(|row| state.system_state.leases.get(&row).is_some_and(has_gone));
         let changed = state
             .system_state
             .leases
             .iter()
-            .filter(|(row, it)| needs_review(it, **row, review.for_row(**row, watch)));
+            .filter(|(row, it)| needs_review(it, **row, review.for_row(**row, &writer.waits)));
         watch.due = changed.map(|(&row, _)| row).collect();
     }
     for _ in 0..CHORES_PER_TICK {
         let may_run = |_: &mut RowId| !context.must_wait(state, Entry::Disconnect);
         let Some(row) = writer.lease_watch.due.pop_front_if(may_run) else { break };
         if !state.is_withheld(row) {
-            let review = review.for_row(row, &writer.lease_watch);
+            let review = review.for_row(row, &writer.waits);
             review_leases(Transaction::new(state, writer, wall), context, row, review);
         }
     }

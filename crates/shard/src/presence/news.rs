@@ -6,6 +6,7 @@
 use crate::limits::LEASES_PER_ROW;
 use crate::outputs::Held;
 use crate::presence::{admission, leases};
+use crate::txn::completing::Obstacle;
 use crate::txn::context::Context;
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
@@ -121,12 +122,15 @@ fn plan_connect_hook(tx: &mut Transaction, context: &mut Context, row: RowId) ->
     if tx.must_wait(context, Entry::Connect, row.key()) {
         return Err(Decline::Early);
     }
-    match leases::plan_hook(tx, context, Entry::Connect, row) {
-        Some(plan) => Ok(plan),
-        None if tx.is_unserved => Err(Decline::Early),
-        None if tx.is_blocked => Err(Decline::Overloaded),
-        None => Err(turned_away),
-    }
+    leases::plan_hook(tx, context, Entry::Connect, row).map_err(|hindrance| match hindrance.obstacle {
+        Obstacle::Unserved => Decline::Early,
+        Obstacle::Quota | Obstacle::RowNotReady => Decline::Overloaded,
+        Obstacle::Limit => {
+            tx.log_failure(Entry::Connect, row, &format!("{}. Its player is turned away", hindrance.reason));
+            tx.writer.lease_watch.turned_away.insert(row, (tx.wall, context.game_version));
+            turned_away
+        }
+    })
 }
 
 fn close_lease(mut tx: Transaction, news: &Presence) -> Held {

@@ -16,6 +16,7 @@ use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::txn::turns::Turn;
 use crate::writer::Writer;
+use crate::writer::waits::Step;
 use std::sync::Arc;
 use zonedb_format::log::{Cause, RowMessage};
 use zonedb_format::shard::mail::{Content, DeferredTask};
@@ -30,10 +31,19 @@ pub fn next_deadline(state: &State, writer: &Writer, ticks: &Ticks, wall: Timest
     let parked = is_waiting.then(|| writer.detours.next_deadline(wall));
     let delayed = writer.lines_aside.next_deadline(wall);
     let sweep = writer.unmigrated.as_ref().and_then(|unmigrated| unmigrated.next_deadline(wall));
-    [deferred_task, timer, delayed, sweep, ticks.next_deadline(wall), leases, parked]
-        .into_iter()
-        .flatten()
-        .min()
+    [
+        deferred_task,
+        timer,
+        delayed,
+        sweep,
+        ticks.next_deadline(wall),
+        leases,
+        parked,
+        writer.waits.next_deadline(wall),
+    ]
+    .into_iter()
+    .flatten()
+    .min()
 }
 
 pub fn tick(
@@ -43,6 +53,14 @@ pub fn tick(
     context: &mut Context,
     gateways: &dyn Gateways,
 ) {
+    match writer.waits.wake_next(context.wall) {
+        Some(Step::Disconnect(row)) => writer.lease_watch.check_soon(row),
+        Some(Step::Timer(row, handler)) => writer.agenda.wake(state, row, &handler),
+        Some(Step::Message(row, _)) if writer.detours.has_way(state, row) => {
+            writer.detours.ready.entry(row).or_default();
+        }
+        _ => {}
+    }
     // Leases come first, since a timer may send a row that has just arrived on its way again.
     check_leases(state, writer, context, gateways);
     parked::tend(state, writer, context);

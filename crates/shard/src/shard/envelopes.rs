@@ -89,6 +89,9 @@ pub fn acknowledge(state: &mut State, writer: &mut Writer, wall: Timestamp, ack:
     {
         let releases: Vec<_> = envelope.transits().map(Change::Release).collect();
         let step = envelope.position;
+        if writer.detours.withholdings.on_acknowledged(ack.from, &envelope.content) {
+            writer.detours.review_soon();
+        }
         writer.tail.note(state, SystemChange::Delivered(ack.from));
         writer.detours.on_arrived(state, step);
         if !releases.is_empty() {

@@ -14,6 +14,7 @@ use crate::presence::news;
 use crate::state::State;
 use crate::state::image::{Image, Rows};
 use crate::state::shared_tables::SharedTables;
+use crate::timers::firing::skip_unlogged_times;
 use crate::timers::ticks::{Ticks, run_start_hooks};
 use crate::txn::context::Context;
 use crate::txn::transaction::Transaction;
@@ -34,13 +35,15 @@ use crate::writer::table_changes::TableChanges;
 use crate::writer::tail::Tail;
 use crate::writer::tick_health::TickHealth;
 use crate::writer::unmigrated::Unmigrated;
+use crate::writer::waits::Waits;
+use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::Outline;
-use zonedb_format::log::{Batch, LoneUpdate};
+use zonedb_format::log::{Batch, LoneUpdate, Story};
 use zonedb_format::request::{Decline, Presence, Request};
 use zonedb_format::shard::borders::BorderUpdate;
 use zonedb_format::shard::calls::Calls;
@@ -49,7 +52,7 @@ use zonedb_format::shard::payers::QuotaViolation;
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shared::Version;
 use zonedb_model::access::Kick;
-use zonedb_model::codec::Malformed;
+use zonedb_model::codec::{self, Malformed};
 use zonedb_model::logic::Logic;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{MigrationProgress, Schema};
@@ -63,22 +66,24 @@ pub struct Shard {
     writer: Option<Box<Writer>>,
     /// The writer's schedule of ticks and start hooks. A follower's is empty.
     ticks: Ticks,
+    /// Those of the last batch that a follower with timers has applied. They have the time by its writer's clock.
+    last_stories: Bytes,
 }
 
 impl Shard {
     /// An empty follower at position 0.
     pub fn new(id: ShardId, grid: Grid) -> Self {
-        Self { state: State::new(id, grid), writer: None, ticks: Ticks::default() }
+        Self::following(State::new(id, grid))
+    }
+
+    fn following(state: State) -> Self {
+        Self { state, writer: None, ticks: Ticks::default(), last_stories: Bytes::new() }
     }
 
     /// A follower, from `Image::encode`. The caller checks the checksum.
     pub fn restore(id: ShardId, grid: Grid, checkpoint: &[u8]) -> Result<Self, Malformed> {
         let Image(state) = Image::decode(checkpoint)?;
-        if state.id == id && state.grid == grid {
-            Ok(Self { state, writer: None, ticks: Ticks::default() })
-        } else {
-            Err(Malformed)
-        }
+        if state.id == id && state.grid == grid { Ok(Self::following(state)) } else { Err(Malformed) }
     }
 
     pub(crate) fn state(&self) -> &State {
@@ -239,7 +244,10 @@ impl Shard {
     /// Follower: takes the next committed batch. After an error the shard must be thrown away.
     pub fn apply(&mut self, batch: &Batch) -> Result<(), Malformed> {
         assert!(!self.is_writer(), "a writer applies only its own transactions");
-        self.state.apply(batch)
+        self.state.apply(batch)?;
+        let has_timers = !self.state.system_state.timers.is_empty();
+        self.last_stories = if has_timers { batch.stories.clone() } else { Bytes::new() };
+        Ok(())
     }
 
     /// Becomes the writer, once every batch of earlier writers has been applied.
@@ -251,6 +259,7 @@ impl Shard {
             tail: Tail::new(&self.state),
             indexes: Indexes::default(),
             agenda: Agenda::of(&self.state),
+            waits: Waits::default(),
             timers_go_first: false,
             ticks_go_first: false,
             followed_game: 0,
@@ -294,7 +303,7 @@ impl Shard {
             && copy.is_some_and(|it| it.version() >= state.system_state.shared_version)
         {
             writer.has_been_unserved = false;
-            writer.detours.end_rests();
+            writer.end_short_rests(state);
         }
     }
 
@@ -311,6 +320,7 @@ impl Shard {
         if std::mem::replace(&mut writer.followed_game, game_version) != game_version {
             ticks.reschedule(state, schema);
             writer.tick_health.forget();
+            writer.end_all_rests(state);
             writer.borders = Borders::for_game(writer.borders.take(), state, schema);
             writer.unmigrated = Unmigrated::for_game(state, schema);
         }
@@ -488,9 +498,13 @@ impl Shard {
         self.writing().1.tick_health.take_news(wall)
     }
 
-    /// The ticks, repeating timers and start hooks that have lately failed or been late. A follower has none.
+    /// The ticks, repeating timers and start hooks that have lately failed or been late, and the functions
+    /// whose timers, messages or hooks wait. A follower has none.
     pub fn tick_troubles(&self) -> Vec<TickTrouble> {
-        self.writer.as_ref().map(|writer| writer.tick_health.troubles()).unwrap_or_default()
+        self.writer
+            .iter()
+            .flat_map(|writer| writer.waits.troubles().chain(writer.tick_health.troubles()))
+            .collect()
     }
 
     /// The version of the game that it has taken up, and the tables that have rows which are behind that game. Only a
@@ -613,11 +627,23 @@ impl Shard {
         if self.outruns(context.shared, context.schema) {
             context.shared = None;
         }
+        if self.writing().1.agenda.began.is_none() {
+            self.begin_timers(context.wall);
+        }
         self.meet_game(context.game_version);
         self.follow_game(context.game_version, context.schema);
         let (state, writer, ticks) = self.ticking();
         chores::chase_strays(state, writer, context);
         !ticks.is_starting(context.wall) || run_start_hooks(state, writer, ticks, context)
+    }
+
+    #[cold]
+    fn begin_timers(&mut self, wall: Timestamp) {
+        let stories = std::mem::take(&mut self.last_stories);
+        let last = codec::each::<Story>(&stories).map_while(Result::ok).map(|story| story.time).max();
+        let (state, writer) = self.writing();
+        writer.agenda.began = Some(wall);
+        skip_unlogged_times(state, &mut writer.agenda, last.unwrap_or(wall));
     }
 
     /// The note commits with the next transaction, which is the first that can need it.

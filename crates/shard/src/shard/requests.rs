@@ -10,6 +10,7 @@ use crate::messaging::{dead_letters, exchanges};
 use crate::moves::row_transfers;
 use crate::outputs::Held;
 use crate::presence::news;
+use crate::txn::completing::Failure;
 use crate::txn::context::Context;
 use crate::txn::effects::Scene;
 use crate::txn::plan::Plan;
@@ -137,16 +138,16 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
         rare!("shard: call of a throttled function");
         return tx.reply(Err(Decline::Early));
     }
-    let is_long_overdue = |timer: &Timer| timer.due + OVERTAKEN_TIMER_DELAY_MAX < tx.wall;
-    if has_waited && tx.writer.agenda.timers(tx.state, call.row).first().is_some_and(is_long_overdue) {
+    let is_long_overdue =
+        |timer: &Timer| tx.wall - tx.writer.agenda.time_of(call.row, timer) > OVERTAKEN_TIMER_DELAY_MAX;
+    if has_waited && tx.writer.agenda.next_timer(tx.state, call.row).is_some_and(is_long_overdue) {
         return tx.reply(Err(Decline::NotArrived));
     }
     let keep_from = calls.keep_from(call, limits.outcomes_per_session);
 
-    let run = run_call(&mut tx, context, name, call);
-    if tx.is_unserved {
+    let Ok(run) = Failure::split(run_call(&mut tx, context, name, call)) else {
         return tx.reply(Err(Decline::Early));
-    }
+    };
     if has_waited && run.as_ref().is_ok_and(|(_, plan)| !plan.only_writes_in_place()) {
         rare!("shard: call that has waited would leave work behind");
         return tx.reply(Err(Decline::NotArrived));
@@ -215,13 +216,19 @@ fn run_call(
     context: &mut Context,
     name: &str,
     call: &Call,
-) -> Result<(Value, Plan), String> {
+) -> Result<(Value, Plan), Failure> {
+    let rejected = |reason: String| Failure::Rejected(reason.into());
     if context.schema.call_named(name).is_none_or(|declared| declared.table != call.row.table()) {
-        return Err(format!("the game has no call named `{name}`"));
+        return Err(rejected(format!("the game has no call named `{name}`")));
     }
     // The gateway has checked this too, but perhaps against an older game.
-    context.schema.access().check_call(name, call.claims.as_deref().unwrap_or(Claims::NONE))?;
+    context
+        .schema
+        .access()
+        .check_call(name, call.claims.as_deref().unwrap_or(Claims::NONE))
+        .map_err(rejected)?;
     tx.claims.clone_from(&call.claims);
-    let scene = Scene { row: call.row, caller: Some(call.id.caller), sender: None, origin: Some(call.id) };
+    let scene =
+        Scene { row: call.row, caller: Some(call.id.caller), origin: Some(call.id), ..Scene::default() };
     tx.run(context, Entry::Call(name), &call.args, scene)
 }

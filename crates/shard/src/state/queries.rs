@@ -10,7 +10,7 @@ use zonedb_format::shard::payers::Payer;
 use zonedb_format::shard::row_metadata::Pointer;
 use zonedb_format::shard::timers::Timer;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Frontier, Place, Position, RowId, Seq, ShardId, Timestamp};
+use zonedb_model::{Frontier, Place, Position, RowId, Seq, ShardId, TableId, Timestamp};
 
 impl State {
     /// The envelope in which a key's row metadata has left this shard, until that has been acknowledged.
@@ -61,12 +61,22 @@ impl State {
 
     /// Whether this row is stored, and may be among those.
     pub fn may_be_condemned(&self, row: RowId) -> bool {
-        let owner =
-            self.rows.get(&row).and_then(owner_of).filter(|it| self.system_state.withheld.contains_key(it));
-        let purges = |deferred_task: &DeferredTask, it| matches!(deferred_task, DeferredTask::Purge { owner, .. } if *owner == it);
-        owner.is_some_and(|owner| {
-            self.system_state.deferred_tasks.after(Seq(0)).any(|deferred_task| purges(deferred_task, owner))
-        })
+        self.rows.get(&row).and_then(owner_of).is_some_and(|owner| self.is_purging(owner))
+    }
+
+    /// Whether this owner has been deleted, and some of its rows are still stored.
+    pub fn is_purging(&self, deleted: RowId) -> bool {
+        let purges =
+            |task: &DeferredTask| matches!(task, DeferredTask::Purge { owner, .. } if *owner == deleted);
+        self.system_state.withheld.contains_key(&deleted)
+            && self.system_state.deferred_tasks.after(Seq(0)).any(|task| purges(task))
+    }
+
+    /// Whether this is the home of `row`, and may have yet to hear that it was deleted along with a large row of `owners`.
+    pub fn awaits_tombstones(&self, row: RowId, owners: TableId) -> bool {
+        let is_deleted = |key: &RowId| self.route(*key).is_none() && !self.rows.contains_key(key);
+        self.is_home_of(row)
+            && self.system_state.withheld.keys().any(|it| it.table() == owners && is_deleted(it))
     }
 
     /// Whether a deletion is under way that an earlier release began, without withholding its rows.

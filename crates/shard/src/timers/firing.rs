@@ -1,28 +1,49 @@
 //! Timers on rows: what they are, the order in which a writer fires them, and how one repeats.
 //!
-//! A repeating timer is set for its next time before its handler runs, so a handler that fails cannot end it. If the run
-//! changes nothing, only the writer's agenda moves on and nothing is logged. The next writer then finds the timer
-//! overdue, and fires it once.
+//! A repeating timer is set for its next time before its handler runs, so a handler that fails cannot end it. If its
+//! interval is short and the run changes nothing, only the writer's agenda moves on and nothing is logged. The next writer
+//! cannot tell for which times such a timer has fired, so it skips all those that a committed transaction has followed.
 //!
 //! A repeating timer that is due much more than its interval from now was set by a clock that was ahead, or is seen by
 //! one that is behind. If that is still so an interval later, the timer goes back to the times that it has skipped, if it
 //! has any (see `timer_gaps`).
 
-use crate::limits::{CHORES_PER_TICK, REST_WHEN_SWAMPED};
+use crate::limits::{CHORES_PER_TICK, LOGGED_INTERVAL_MIN, SHORT_REST_MIN};
 use crate::messaging::dead_letters;
 use crate::state::State;
 use crate::timers::gaps;
+use crate::txn::completing::{Failure, Hindrance, Obstacle};
 use crate::txn::context::Context;
 use crate::txn::effects::Scene;
+use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
+use crate::writer::agenda::Agenda;
+use crate::writer::waits::{Rest, Step};
 use crate::writer::{Writer, agenda};
 use std::time::Duration;
 use zonedb_format::leg::Leg;
 use zonedb_format::log::{Cause, RowMessage, TimerRequest};
 use zonedb_format::shard::timers::{Timer, insert_timer};
-use zonedb_model::logic::{Entry, HandlerName};
+use zonedb_model::logic::{Entry, HandlerName, RunError, RunErrorKind};
 use zonedb_model::planted::Bug;
-use zonedb_model::{RowId, Timestamp, rare};
+use zonedb_model::{CallId, RowId, SessionId, Timestamp, rare};
+
+/// For a new writer: passes over the times for which an earlier one may have fired a timer without logging it.
+/// No transaction was made after the time `last`, so a later run has left no more trace than one that did not commit.
+#[cold]
+pub fn skip_unlogged_times(state: &State, agenda: &mut Agenda, last: Timestamp) {
+    let skipped = |timer: &Timer| {
+        let interval = Duration::from_micros(timer.repeat_micros?);
+        (interval < LOGGED_INTERVAL_MIN && timer.due <= last).then(|| gaps::advanced(timer, last, interval).0)
+    };
+    for (&row, stored) in state.system_state.timers.iter() {
+        if stored.iter().any(|timer| skipped(timer).is_some()) {
+            let mut timers = Vec::new();
+            stored.iter().for_each(|it| insert_timer(&mut timers, skipped(it).unwrap_or_else(|| it.clone())));
+            agenda.replace_unlogged(state, row, timers);
+        }
+    }
+}
 
 /// Sets a bounded number of the repeating timers again that have been due too late for a whole interval.
 pub fn review_timers(state: &mut State, writer: &mut Writer, wall: Timestamp) {
@@ -58,91 +79,134 @@ fn bring_forward(mut tx: Transaction, row: RowId, due: Timestamp) {
     }
 }
 
-/// Fires the first of a row's timers, unless that has to wait. It has fired even if its handler throws.
+/// Fires a row's next timer, unless that has to wait. It has fired even if its handler throws.
 pub fn fire_timer(mut tx: Transaction, context: &mut Context, row: RowId) {
-    let before = tx.writer.agenda.timers(tx.state, row).to_vec();
     if tx.state.is_withheld(row) {
-        return tx.writer.agenda.put_off(tx.state, row, before, tx.wall);
+        return tx.writer.agenda.put_off(tx.state, row, tx.wall + SHORT_REST_MIN);
     }
-    let (timer, mut timers) = (before[0].clone(), before[1..].to_vec());
+    let before = tx.writer.agenda.timers(tx.state, row).to_vec();
+    let timer = tx.writer.agenda.next_timer(tx.state, row).expect("a timer is due").clone();
+    let mut timers: Vec<_> = before.iter().filter(|other| other.handler != timer.handler).cloned().collect();
     tx.charge_to(tx.state.payer_of_timer(row, &timer));
-    let (entry, scene) = (Entry::Handler(&timer.handler), Scene { row, ..Scene::default() });
-    let name = timer.repeat_micros.map(|_| context.logic.handler_name(&timer.handler, &timer.args));
-    if let (Some(micros), Some(HandlerName::Current)) = (timer.repeat_micros, &name) {
-        let (delay, interval) = (tx.wall - timer.due, Duration::from_micros(micros));
-        let (next, fires) = gaps::advanced(&timer, tx.wall, interval);
-        let next_due = next.due;
-        insert_timer(&mut timers, next);
-        tx.writer.agenda.replace_unlogged(tx.state, row, timers);
-        if !fires {
-            return;
+    let mut interval = timer.repeat_micros.map(Duration::from_micros);
+    match interval.map(|interval| (interval, context.logic.handler_name(&timer.handler, &timer.args))) {
+        Some((interval, HandlerName::Current)) => {
+            let (next, fires) = gaps::advanced(&timer, tx.wall, interval);
+            insert_timer(&mut timers, next);
+            if !fires {
+                stop_waiting(&mut tx, row, &timer);
+                return tx.writer.agenda.replace_unlogged(tx.state, row, timers);
+            }
+            if Some(timer.due) >= tx.writer.agenda.began {
+                tx.writer.tick_health.on_begun(&timer.handler, tx.wall - timer.due, interval, tx.wall);
+            }
         }
-        if timer.due >= *tx.writer.agenda.began.get_or_insert(tx.wall) {
-            tx.writer.tick_health.on_begun(&timer.handler, delay, interval, tx.wall);
-        }
-        let result = tx.run(context, entry, &timer.args, scene);
-        if tx.is_blocked {
-            return tx.writer.agenda.put_off(tx.state, row, before, tx.wall);
-        }
-        let result = tx.writer.tick_health.on_ended(&timer.handler, result, interval, tx.wall);
-        if tx.is_swamped && tx.wall + REST_WHEN_SWAMPED < next_due {
-            let mut timers = before[1..].to_vec();
-            insert_timer(&mut timers, gaps::postponed(&timer, tx.wall + REST_WHEN_SWAMPED));
-            return tx.writer.agenda.replace_unlogged(tx.state, row, timers);
-        }
-        let Some((_, plan)) = result.filter(|(_, plan)| !plan.changes_nothing(tx.state, &tx.writer.agenda))
-        else {
-            return;
-        };
-        tx.set_timers(row, tx.writer.agenda.timers(tx.state, row).to_vec());
-        tx.carry_out(plan, context.schema);
-    } else {
-        if let Some(name) = name {
+        Some((_, name)) => {
+            interval = None;
             retire_repeating(&mut tx, row, &timer, name, &mut timers);
         }
-        tx.writer.agenda.replace_unlogged(tx.state, row, timers.clone());
-        if Bug::SkipOneTimerInTwenty.is_planted() && tx.position().0.is_multiple_of(20) {
-            tx.set_timers(row, timers);
-            tx.finish(Cause::Upkeep);
+        None => {}
+    }
+    // The run sees the row's timers as they will be once this one has fired.
+    tx.writer.agenda.replace_unlogged(tx.state, row, timers);
+    if Bug::SkipOneTimerInTwenty.is_planted() && interval.is_none() && tx.position().0.is_multiple_of(20) {
+        log_timers(&mut tx, row);
+        tx.finish(Cause::Upkeep);
+        return;
+    }
+    let ending = match run_timer(&mut tx, context, row, &timer, interval.is_some()) {
+        Ok(ending) => ending,
+        Err(hindrance) => return wait(tx, row, &timer, before, hindrance),
+    };
+    stop_waiting(&mut tx, row, &timer);
+    if let Some(interval) = interval {
+        let result = if let Ending::Failed(reason) = &ending { Err(reason.clone()) } else { Ok(()) };
+        tx.writer.tick_health.on_ended(&timer.handler, result, interval, tx.wall);
+        let has_effect =
+            matches!(&ending, Ending::Done(plan) if !plan.changes_nothing(tx.state, &tx.writer.agenda));
+        if !has_effect && interval < LOGGED_INTERVAL_MIN {
             return;
         }
-        let result = tx.run(context, entry, &timer.args, scene);
-        if tx.is_blocked {
-            return tx.writer.agenda.put_off(tx.state, row, before, tx.wall);
+    }
+    log_timers(&mut tx, row);
+    match ending {
+        Ending::Done(plan) => tx.carry_out(plan, context.schema),
+        Ending::Failed(reason) if interval.is_none() => {
+            tx.log_failure(Entry::Handler(&timer.handler), row, &reason)
         }
-        if let Some(reason) = result.as_ref().err().filter(|_| tx.is_swamped && timer.repeat_micros.is_none())
-        {
-            tx.log_failure(entry, row, &format!("{reason}. It will be tried again"));
-            return set_again(tx, row, timer, timers);
-        }
-        tx.set_timers(row, timers);
-        match result {
-            Ok((_, plan)) => tx.carry_out(plan, context.schema),
-            Err(reason) if tx.is_swamped || !context.logic.accepts(&timer.handler, &timer.args) => {
-                bury_timer(&mut tx, row, &timer, reason)
-            }
-            Err(reason) => tx.log_failure(entry, row, &reason),
-        }
+        Ending::Failed(_) => {}
+        Ending::Dead(reason) => bury_timer(&mut tx, row, &timer, reason),
     }
     tx.finish(Cause::Timer { row, handler: timer.handler });
 }
 
-/// Sets a swamped timer for later, so that it holds up none of the row's `others`.
-fn set_again(mut tx: Transaction, row: RowId, timer: Timer, mut others: Vec<Timer>) {
-    let (handler, delay_micros) = (timer.handler.clone(), REST_WHEN_SWAMPED.as_micros() as u64);
-    tx.timer_requests.push((row, TimerRequest::Set { handler, delay_micros }));
-    insert_timer(&mut others, Timer { due: tx.wall + REST_WHEN_SWAMPED, ..timer });
-    tx.set_timers(row, others);
-    tx.finish(Cause::Upkeep);
+/// How a timer has fired.
+#[expect(clippy::large_enum_variant, reason = "it is never stored, and is nearly always `Done`")]
+enum Ending {
+    Done(Plan),
+    /// The game has said no, or the timer repeats and will have another time.
+    Failed(String),
+    /// Its handler has thrown or is gone, so an operator must be able to see what was not done.
+    Dead(String),
 }
 
-/// Keeps a timer that has no handler any more, or whose last run under an old name is swamped,
-/// as a dead letter from its row to itself.
+fn run_timer(
+    tx: &mut Transaction,
+    context: &mut Context,
+    row: RowId,
+    timer: &Timer,
+    repeats: bool,
+) -> Result<Ending, Hindrance> {
+    let run = tx.run(context, Entry::Handler(&timer.handler), &timer.args, Scene { row, ..Scene::default() });
+    let RunError { kind, reason } = match run {
+        Ok((_, plan)) => return Ok(Ending::Done(plan)),
+        Err(Failure::NotNow(hindrance)) => return Err(hindrance),
+        Err(Failure::Rejected(error)) => error,
+    };
+    if repeats || kind == RunErrorKind::Rejected && context.logic.accepts(&timer.handler, &timer.args) {
+        return Ok(Ending::Failed(reason));
+    }
+    // Timers are refused only where they are set, and this one may have come with its row.
+    if tx.writer.dead_letters.room(tx.writer.limits.dead_letter_bytes) == 0 {
+        let reason = format!("{reason}, and this zone has no room for another dead letter");
+        return Err(Hindrance { obstacle: Obstacle::Limit, reason, took: context.logic.last_run_time() });
+    }
+    Ok(Ending::Dead(reason))
+}
+
+/// Logs a row's timers as the agenda has them.
+fn log_timers(tx: &mut Transaction, row: RowId) {
+    tx.set_timers(row, tx.writer.agenda.timers(tx.state, row).to_vec());
+}
+
+/// Gives a row back the timers that it had `before` this one was tried, and logs nothing.
+fn wait(mut tx: Transaction, row: RowId, timer: &Timer, before: Vec<Timer>, hindrance: Hindrance) {
+    tx.writer.agenda.replace_unlogged(tx.state, row, before);
+    match tx.wait(Step::Timer(row, timer.handler.clone()), &timer.handler, hindrance) {
+        Rest::Until(time) => tx.writer.agenda.put_off(tx.state, row, time),
+        Rest::UntilWoken => {
+            // One that repeats would have run at its next time anyway.
+            let interval = timer.repeat_micros.map(Duration::from_micros);
+            let next = interval.map_or(agenda::NEVER, |it| gaps::first_unfired_after(timer, tx.wall, it));
+            interval.inspect(|_| tx.writer.tick_health.count_failure());
+            tx.writer.agenda.put_to_sleep(tx.state, row, timer, next);
+        }
+    }
+}
+
+fn stop_waiting(tx: &mut Transaction, row: RowId, timer: &Timer) {
+    if !tx.writer.waits.is_empty() {
+        tx.writer.waits.end(&Step::Timer(row, timer.handler.clone()));
+    }
+}
+
+/// Keeps a timer as a dead letter from its row to itself. It counts against the caller who set it.
 fn bury_timer(tx: &mut Transaction, row: RowId, timer: &Timer, reason: String) {
-    let (id, Timer { handler, args, .. }) = (tx.state.row_message_id(u16::MAX), timer.clone());
+    let (id, Timer { handler, args, payer, .. }) = (tx.state.row_message_id(u16::MAX), timer.clone());
+    let origin = payer.map(|caller| CallId { caller, session: SessionId(0), number: 0 });
     dead_letters::bury(
         tx,
-        &RowMessage { id, from: row, to: row, handler, args, origin: None, leg: Leg::Sent },
+        &RowMessage { id, from: row, to: row, handler, args, origin, leg: Leg::Sent },
         reason,
     );
 }

@@ -4,11 +4,10 @@
 //! comes back, the timer fires for the times of that gap, and then goes on after the last one that it has used.
 
 use crate::limits::{TIMER_GAP_MIN, TIMER_SPANS_MAX};
+use crate::writer::agenda::NEVER;
 use std::time::Duration;
 use zonedb_format::shard::timers::{Span, Timer};
 use zonedb_model::Timestamp;
-
-const NEVER: Timestamp = Timestamp(u64::MAX);
 
 fn unfired_spans(timer: &Timer) -> Vec<Span> {
     if timer.unfired.is_empty() { vec![(timer.due, NEVER)] } else { timer.unfired.clone() }
@@ -23,15 +22,10 @@ pub fn first_unfired_after(timer: &Timer, wall: Timestamp, interval: Duration) -
     unfired_spans(timer).into_iter().find_map(first_in).unwrap_or(NEVER)
 }
 
-/// The same timer, with the same times, but that it is not tried before `due`.
-pub fn postponed(timer: &Timer, due: Timestamp) -> Timer {
-    Timer { due, unfired: unfired_spans(timer), ..timer.clone() }
-}
-
 /// For a timer that is due: how it is set after `wall`, and whether it fires now. A late timer fires only for the
 /// latest of its times, so never in a burst.
 pub fn advanced(timer: &Timer, wall: Timestamp, interval: Duration) -> (Timer, bool) {
-    // One that has been postponed is not due at one of its times.
+    // One that release 0.3 has postponed is not due at one of its times.
     let time = latest_time(timer.unfired.first().map_or(timer.due, |span| span.0), interval, wall);
     if timer.unfired.is_empty() && time - timer.due < TIMER_GAP_MIN {
         return (Timer { due: time + interval, ..timer.clone() }, true);

@@ -10,12 +10,14 @@
 //! A run belongs to the period in which it is made. If a pass goes on into a later period, the next pass begins as soon as
 //! it ends, and leaves out the rows that have had their turn in that period.
 
-use crate::limits::{CHORES_PER_TICK, START_RETRY, TICK_RETRY};
+use crate::limits::{CHORES_PER_TICK, CLOCK_TOLERANCE, START_RETRY, TICK_RETRY};
 use crate::state::State;
 use crate::state::shared_tables::SharedTables;
 use crate::timers::tick_pace::Pace;
+use crate::txn::completing::Failure;
 use crate::txn::context::Context;
 use crate::txn::effects::Scene;
+use crate::txn::tick_turns::convert_turn;
 use crate::txn::transaction::Transaction;
 use crate::writer::Writer;
 use std::collections::VecDeque;
@@ -148,6 +150,12 @@ pub fn covers(ran: Timestamp, current: Timestamp, interval: Interval) -> bool {
     (current..=current + interval.duration()).contains(&ran)
 }
 
+/// Where `SystemState::tick_tables` has the interval of the tick at `index`. That of a zone's tick is under the last id
+/// of a table. If a game has that table, its moving rows take along an entry that nothing reads.
+fn interval_key(index: usize, table: Option<TableId>) -> (usize, TableId) {
+    (index, table.unwrap_or(TableId(TableId::LIMIT as u16 - 1)))
+}
+
 impl Tick {
     fn due(&self, wall: Timestamp) -> Timestamp {
         if let Some(until) = self.pace.resting_until(wall) {
@@ -168,11 +176,14 @@ impl Tick {
 
     /// Lists the rows to run in the period that contains `wall`, but for those that an earlier writer has run. An earlier
     /// release may have run any row in a period that began before `ticks_from`.
-    fn begin_pass(&mut self, state: &State, writer: &mut Writer, wall: Timestamp, ticks_from: Timestamp) {
+    fn begin_pass(&mut self, state: &mut State, writer: &mut Writer, wall: Timestamp, ticks_from: Timestamp) {
         let (mut period, interval) = (self.interval.period_at(wall), self.interval.duration());
         if self.pass.turns.len() > 1 {
             // A clock that has gone back a little must not start this pass in a period that the last one has left.
             period = self.period.filter(|ran| covers(*ran, period, self.interval)).unwrap_or(period);
+        }
+        if self.period.is_none() {
+            self.take_up_interval(state, writer, wall);
         }
         let previous = std::mem::take(&mut self.pass.turns);
         if let Some(&(_, began)) = previous.first().filter(|(_, began)| *began < period) {
@@ -208,6 +219,24 @@ impl Tick {
         rows.reverse();
         let turns = vec![(RowId::default(), period)];
         self.pass = Pass { rows, turns, previous, advanced: wall, ..Pass::default() };
+    }
+
+    /// If the tick last took effect with another interval, bars the periods of this one in which that may have been.
+    /// The notes commit with the next transaction, and a writer that does not find them makes them again.
+    fn take_up_interval(&self, state: &mut State, writer: &mut Writer, wall: Timestamp) {
+        let Some(index) = state.system_state.tick_index(&self.name) else { return };
+        match state.system_state.tick_tables.get(&interval_key(index, self.table)).copied() {
+            Some(old) if old == self.interval => return,
+            Some(old) => {
+                let mut past = state.system_state.past_of(&self.name, old, RowId::default());
+                past.cover_last_period(old, wall + CLOCK_TOLERANCE);
+                writer.tail.note(state, SystemChange::TickPast(index, Some(past)));
+            }
+            None => {}
+        }
+        writer
+            .tail
+            .note(state, SystemChange::TickTable(interval_key(index, self.table), Some(self.interval)));
     }
 
     /// If the tick has taken effect in this period: the row up to which it must not run again.
@@ -285,6 +314,7 @@ impl Tick {
                 let wall = self.period.map_or(context.wall, |period| period.max(context.wall));
                 let is_left_out = suspended == Suspended::Culprits
                     && writer.payers.is_culprit(Payer::Row(row), context.wall);
+                convert_turn(state, writer, row, (&self.name, self.interval), wall);
                 if !is_left_out && !state.had_turn_elsewhere(row, &self.name, self.interval, wall) {
                     let before = writer.tail.bytes();
                     run_tick(Transaction::new(state, writer, wall), context, self, row);
@@ -349,11 +379,12 @@ fn run_start_hook(
 ) -> Option<bool> {
     let scene = Scene { row: RowId::of_zone(tx.state.id), ..Scene::default() };
     let entry = Entry::ZoneStart { name: &name, is_first_try: !ticks.has_failed };
-    let mut result = tx.run(context, entry, &Cells::default(), scene);
-    ticks.is_start_unserved = tx.is_unserved && !ticks.has_failed;
+    let run = Failure::split(tx.run(context, entry, &Cells::default(), scene));
+    ticks.is_start_unserved = run.is_err() && !ticks.has_failed;
     if ticks.is_start_unserved {
         return None;
     }
+    let mut result = run.unwrap_or_else(|hindrance| Err(hindrance.reason));
     // A game is published before its shared tables can be filled, and a hook has only one chance to see them.
     if tx.shared_version == Some(Version::default()) {
         if !replace(&mut ticks.awaits_shared, true) {
@@ -372,11 +403,11 @@ fn run_start_hook(
 
 fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: RowId) {
     let Tick { name, interval, pass, .. } = tick;
-    let result = tx.run(context, Entry::Tick(name), &pass.elapsed.1, Scene { row, ..Scene::default() });
-    if tx.is_unserved {
+    let run = tx.run(context, Entry::Tick(name), &pass.elapsed.1, Scene { row, ..Scene::default() });
+    let Ok(result) = Failure::split(run) else {
         pass.rows.push(row);
         return tick.unserved_at = Some(context.wall);
-    }
+    };
     let plan =
         tx.writer.tick_health.on_ended(name, result, interval.duration(), tx.wall).map(|(_, plan)| plan);
     if plan.is_none() && Bug::EndTickAtException.is_planted() {
@@ -395,7 +426,7 @@ fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: Ro
         }
         tx.note(SystemChange::TickRan(LastRun { name: name.clone(), period, row }));
         pass.record = tx.state.system_state.tick_index(name);
-        if let Some(at) = pass.record.zip(tick.table)
+        if let Some(at) = pass.record.map(|index| interval_key(index, tick.table))
             && tx.state.system_state.tick_tables.get(&at) != Some(interval)
         {
             tx.note(SystemChange::TickTable(at, Some(*interval)));

@@ -30,6 +30,7 @@ impl Transaction<'_> {
         for (row, timers) in timers {
             self.set_timers(row, timers);
         }
+        self.withhold_at_homes(&plan.following);
         let mut tombstones = BTreeMap::<_, Vec<_>>::new();
         for (id, cells) in writes {
             match cells {

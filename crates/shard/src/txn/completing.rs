@@ -1,24 +1,97 @@
-//! The steps that complete what an earlier transaction has begun: a reply, a returned message, a timer and a hook.
+//! The rule that only the game can end committed work. A run is done, is rejected, or has to wait.
 //!
-//! Nobody is left to undo that transaction if such a step fails. So only what the step does itself can fail it, and
-//! never the state that others have brought the zone into.
+//! A reply, a returned message, a timer and a hook are *completing steps*: each completes what an earlier transaction has
+//! begun, and nobody is left to undo that transaction if the step fails. Other players can take such a step beyond any
+//! limit, by filling a row or adding to what it searches, and that cannot be told from an endless loop. So it waits at
+//! every limit, until the rows or the game have changed. The limits on what a row owns and on the size of a transaction do
+//! not apply to it at all.
 //!
-//! - The limits on what a row owns and on the size of a transaction do not apply to it.
-//! - Where another run would fail for a full queue or for the rate of large moves, it is *blocked*. It then takes no effect, and is made again later.
-//! - Others can also add to the rows that its searches find. If it goes beyond the limits of a run after a large search,
-//!   it is *swamped*. It then waits too, until those rows or the game have changed. A connect hook cannot wait, so its
-//!   player is turned away instead. That loses nothing, so it is done whatever has taken the hook beyond the limits.
+//! A message or request that goes beyond a limit is sent back, so that its sender can undo its part. It waits only if it
+//! has not had a fair try.
 //!
-//! What waits takes memory, and messages can multiply. So once a zone is full of waiting messages, those of the caller and
-//! handler that filled it become dead letters, whose own bound then stops them at their source.
+//! A run that waits takes no effect, whatever the game has caught. `writer::waits` says when it is made again.
 
-use crate::limits::LARGE_SEARCH_BYTES;
-use crate::txn::draft::Draft;
 use crate::txn::effects::Scene;
+use crate::txn::transaction::Transaction;
+use crate::writer::waits::{Rest, Step};
+use std::time::Duration;
 use zonedb_model::logic::{Entry, RunError};
 use zonedb_model::planted::Bug;
 
+/// Why a run has no plan.
+pub enum Failure {
+    /// The run is over, for this reason.
+    Rejected(RunError),
+    /// The run is to be made again later.
+    NotNow(Hindrance),
+}
+
+/// What has kept a run from taking effect for now.
+pub struct Hindrance {
+    pub obstacle: Obstacle,
+    pub reason: String,
+    /// The processor time that the run took in vain.
+    pub took: Duration,
+}
+
+/// Something in a run's way that the game has not decided. Of several, the last in this order counts, since it may be the
+/// cause of the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Obstacle {
+    /// A limit of a run, a row or a value.
+    Limit,
+    /// A quota that others' work or time will free: the room for messages, or the rate of large moves.
+    Quota,
+    /// A row that is being moved or deleted, whose migration fails, or whose migration has used up the run's budget.
+    RowNotReady,
+    /// The zone has no copy of the shared tables, or an index is of a table that is being migrated.
+    Unserved,
+}
+
+impl Obstacle {
+    /// Whether a run that has met it waits. Otherwise the run's own result stands.
+    pub fn holds_up(self, entry: Entry, scene: &Scene) -> bool {
+        let is_completing = scene.is_completing(entry);
+        match self {
+            Self::Limit => is_completing,
+            Self::Quota => is_completing || matches!(entry, Entry::Handler(_)) && !scene.is_ordered,
+            Self::RowNotReady => is_completing || scene.sender.is_some(),
+            Self::Unserved => true,
+        }
+    }
+}
+
+impl Failure {
+    /// The result of a run that is over, or why the run is to be made again.
+    pub fn split<T>(run: Result<T, Self>) -> Result<Result<T, String>, Hindrance> {
+        match run {
+            Ok(done) => Ok(Ok(done)),
+            Err(Self::Rejected(error)) => Ok(Err(error.reason)),
+            Err(Self::NotNow(hindrance)) => Err(hindrance),
+        }
+    }
+}
+
+impl Transaction<'_> {
+    /// Records that a step of the game's `function` waits, and returns how it rests until its next try.
+    pub fn wait(&mut self, step: Step, function: &str, hindrance: Hindrance) -> Rest {
+        let Hindrance { obstacle, reason, took } = hindrance;
+        let is_at_limit = obstacle == Obstacle::Limit;
+        if is_at_limit {
+            let key = step.row().key();
+            let line = format!("`{function}` failed on key {key}: {reason}. It will be tried again");
+            self.writer.log_details(self.wall, &line);
+        }
+        self.writer.waits.on_hindered(step, (function, reason), is_at_limit, took, self.wall)
+    }
+}
+
 impl Scene {
+    /// Whether running `entry` here is for a whole zone. A call or a request runs on any key that it names, even a zone's.
+    pub fn is_for_zone(&self, entry: Entry) -> bool {
+        matches!(entry, Entry::Tick(_) | Entry::ZoneStart { .. }) && self.row.is_zone()
+    }
+
     /// Whether running `entry` here is a completing step.
     pub fn is_completing(&self, entry: Entry) -> bool {
         let is_completing = match entry {
@@ -35,10 +108,4 @@ impl Scene {
         };
         is_completing && !Bug::LimitCompletingSteps.is_planted()
     }
-}
-
-/// Whether a completing step that has failed may have done so only because of what others have added to its zone.
-pub fn is_swamped(entry: Entry, failure: &RunError, draft: &Draft) -> bool {
-    (entry == Entry::Connect || draft.largest_search_bytes.get() >= LARGE_SEARCH_BYTES)
-        && (failure.has_run_away() || draft.is_over_limit)
 }

@@ -9,13 +9,16 @@ use crate::limits::{
 };
 use crate::state::State;
 use crate::state::shared_tables::SharedTables;
-use crate::state::sizes::{owned_bytes, owner_of};
+use crate::state::sizes::{length, owner_of};
 use crate::state::sort_key::SortKey;
+use crate::txn::completing::Obstacle;
 use crate::txn::effects::{Effects, Scene};
+use crate::txn::overlay::{Stretches, WrittenRows};
+use crate::txn::searching::Circle;
 use crate::writer::unmigrated::Backlog;
 use crate::writer::{Writer, dead_letters};
 use rand::RngCore;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_format::leg::Leg;
@@ -28,13 +31,13 @@ use zonedb_model::logic::{Host, Paging};
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Schema, Table};
 use zonedb_model::{
-    Cells, ColumnId, ColumnSet, Frontier, Grid, Key, Place, Point, Rect, Row, RowId, ShardId, TableId,
-    Timestamp, Value,
+    Cells, ColumnId, ColumnSet, Frontier, Grid, Key, Place, Point, Row, RowId, ShardId, TableId, Timestamp,
+    Value,
 };
 
 pub struct Draft<'a> {
     pub state: &'a State,
-    writer: &'a mut Writer,
+    pub(super) writer: &'a mut Writer,
     pub schema: &'a Schema,
     wall: Timestamp,
     scene: Scene,
@@ -43,14 +46,16 @@ pub struct Draft<'a> {
     cascaded: usize,
     /// What the owners that it has deleted along with their rows had owned.
     cascaded_bytes: usize,
+    /// How many of the messages only take an event to another zone. They count as events.
+    events_sent: usize,
     /// Whether the run completes what an earlier transaction has begun. See `completing`.
     pub is_completing: bool,
-    /// Whether the run has met an obstacle that will pass, so that it had better be made later.
-    pub is_blocked: bool,
-    /// Whether the run has asked for more rows, bytes, messages or events than a transaction may have.
-    pub is_over_limit: bool,
-    /// For a completing step: the most that one of its searches has found in this shard.
-    pub largest_search_bytes: Cell<usize>,
+    /// Whether it is a run for the whole zone, which the size of its transaction cannot reject either.
+    pub is_for_zone: bool,
+    /// The greatest obstacle that the run has met, and the words for it.
+    pub obstacle: Option<(Obstacle, String)>,
+    /// Whether some of the run's time and memory has gone into migrating rows.
+    pub has_migrated: bool,
     pub claims: Option<&'a Claims>,
     /// The position of each neighbour whose rows the logic has searched.
     pub neighbours_read: Frontier,
@@ -60,9 +65,9 @@ pub struct Draft<'a> {
     pub searches: Vec<Search>,
     /// What the rows that an index has wrong will be once they are migrated. See `revisions`.
     pub migrated: BTreeMap<RowId, Cells>,
-    /// Whether there were too many of those.
-    pub awaits_sweep: bool,
     pub effects: Effects,
+    pub(super) written: RefCell<WrittenRows>,
+    pub(super) stretches: RefCell<Stretches>,
 }
 
 impl<'a> Draft<'a> {
@@ -82,18 +87,20 @@ impl<'a> Draft<'a> {
             bytes: 0,
             cascaded: 0,
             cascaded_bytes: 0,
+            events_sent: 0,
             is_completing: false,
-            is_blocked: false,
-            is_over_limit: false,
-            largest_search_bytes: Cell::new(0),
+            is_for_zone: false,
+            obstacle: None,
+            has_migrated: false,
             claims: None,
             neighbours_read: Frontier::default(),
             shared: None,
             has_read_shared: Cell::new(false),
             searches: Vec::new(),
             migrated: BTreeMap::new(),
-            awaits_sweep: false,
             effects: Effects::default(),
+            written: RefCell::default(),
+            stretches: RefCell::default(),
         }
     }
 
@@ -112,7 +119,7 @@ impl<'a> Draft<'a> {
     }
 
     /// A row as it was before this run, unless the run has deleted its owner or the row is withheld.
-    fn unwritten(&self, id: RowId) -> Option<&Cells> {
+    pub(super) fn unwritten(&self, id: RowId) -> Option<&Cells> {
         let emptied = &self.effects.emptied;
         let is_deleted = |cells| owner_of(cells).is_some_and(|owner| emptied.contains(&owner));
         let cells = self.state.rows.get(&id).filter(|_| !self.state.is_withheld(id));
@@ -137,41 +144,18 @@ impl<'a> Draft<'a> {
         format!("{} {}", self.schema.table(id.table()).map_or("row", |table| &table.name), id.key())
     }
 
-    /// The rows that pass `test`, of those that an index has named, in order, and those that have been written.
-    fn select(
-        &self,
-        named: impl IntoIterator<Item = RowId>,
-        paging: Paging,
-        test: impl Fn(RowId, &Cells) -> bool,
-    ) -> Vec<Row> {
-        let passing = |id, cells: &Cells| test(id, cells).then(|| Row { id, cells: cells.clone() });
-        let writes = &self.effects.writes;
-        let unwritten = named.into_iter().filter(|id| paging.is_past_cursor(*id) && !writes.contains_key(id));
-        let mut rows = paging.select(unwritten.filter_map(|id| passing(id, self.unwritten(id)?)));
-        let written = writes.iter().filter(|(id, _)| paging.is_past_cursor(**id));
-        rows.extend(written.filter_map(|(id, cells)| passing(*id, cells.as_ref()?)));
-        rows.sort_unstable_by_key(|row| row.id);
-        rows.truncate(paging.limit);
-        rows
+    /// Writes a row, or with `None` deletes it.
+    #[inline]
+    fn put(&mut self, id: RowId, new: Option<Cells>) {
+        let entry = self.effects.writes.entry(id).or_default();
+        self.written.get_mut().update(self.state, id, entry.as_ref(), new.as_ref());
+        *entry = new;
     }
 
-    fn in_circle(&self, table: TableId, centre: Point, radius_mm: i32, paging: Paging) -> Vec<Row> {
-        let Ok(radius) = u64::try_from(radius_mm) else { return Vec::new() };
-        let corner = |by: i32| Point { x: centre.x.saturating_add(by), y: centre.y.saturating_add(by) };
-        let area = Rect { min: corner(-radius_mm), max: corner(radius_mm) };
-        self.select(self.writer.indexes.around(self.state, table, area), paging, |id, cells| {
-            id.table() == table
-                && matches!(cells.place(), Place::At(point) if point.distance_squared(centre) <= radius * radius)
-        })
-    }
-
-    /// Notes the size of a search's result, by which a completing step counts as swamped.
-    fn found(&self, rows: Vec<Row>) -> Vec<Row> {
-        if self.is_completing {
-            let bytes = rows.iter().map(|row| owned_bytes(&row.cells, &[])).sum();
-            self.largest_search_bytes.update(|largest| largest.max(bytes));
-        }
-        rows
+    /// What the run has been charged for a row so far.
+    #[inline]
+    fn charged_for(&self, id: RowId) -> usize {
+        self.effects.writes.get(&id).and_then(Option::as_ref).map_or(0, length)
     }
 
     fn write(&mut self, id: RowId, cells: Cells) -> Result<(), String> {
@@ -179,23 +163,36 @@ impl<'a> Draft<'a> {
         let cells = self.round_position(id, cells);
         let is_revised = self.backlog(id.table()).is_some();
         let cells = if is_revised { self.marked(id, cells)? } else { cells };
-        self.spend(&cells, "a row")?;
-        if self.effects.writes.len() - self.cascaded >= WRITES_PER_TRANSACTION {
-            return Err(self.over_limit("write", WRITES_PER_TRANSACTION, "rows"));
-        }
+        self.check_writes(id)?;
         let has_same_mark = |old: &&Cells| !is_revised || old.view().marks().eq(cells.view().marks());
         let cells = match self.state.rows.get(&id).filter(has_same_mark) {
             Some(old) => self.table(id.table())?.keeping_equal_cells(old, cells),
             None => cells,
         };
-        self.effects.writes.insert(id, Some(cells));
+        self.spend(&cells, self.charged_for(id), "a row")?;
+        self.put(id, Some(cells));
         Ok(())
     }
 
-    /// Records that the run has gone over a limit of transactions, and returns the error for the game.
+    /// Fails if this would be one row too many.
+    fn check_writes(&mut self, id: RowId) -> Result<(), String> {
+        let writes = &self.effects.writes;
+        if writes.len() - self.cascaded >= WRITES_PER_TRANSACTION && !writes.contains_key(&id) {
+            return Err(self.over_limit("write", WRITES_PER_TRANSACTION, "rows"));
+        }
+        Ok(())
+    }
+
+    /// Records that the run has met an obstacle, and returns the error for the game.
+    pub fn meet(&mut self, obstacle: Obstacle, reason: String) -> String {
+        if self.obstacle.as_ref().is_none_or(|(greatest, _)| *greatest < obstacle) {
+            self.obstacle = Some((obstacle, reason.clone()));
+        }
+        reason
+    }
+
     fn over_limit(&mut self, verb: &str, limit: usize, unit: &str) -> String {
-        self.is_over_limit = true;
-        format!("a transaction may {verb} at most {limit} {unit}")
+        self.meet(Obstacle::Limit, format!("a transaction may {verb} at most {limit} {unit}"))
     }
 
     /// Applies the table's precision. A position that is older than that declaration stays until the row moves.
@@ -224,23 +221,25 @@ impl<'a> Draft<'a> {
         }
     }
 
-    fn spend(&mut self, cells: &Cells, what: &str) -> Result<(), String> {
+    /// Charges for cells that take the place of `replaced` bytes, for which the run has been charged.
+    fn spend(&mut self, cells: &Cells, replaced: usize, what: &str) -> Result<(), String> {
         let bytes = cells.view().bytes().len();
         if Row::is_oversized(cells) {
-            return Err(format!("{what} may take at most {} bytes, not {bytes}", Row::LIMIT_BYTES));
+            let reason = format!("{what} may take at most {} bytes, not {bytes}", Row::LIMIT_BYTES);
+            return Err(self.meet(Obstacle::Limit, reason));
         }
-        if self.bytes + bytes > BYTES_PER_TRANSACTION {
+        if self.bytes - replaced + bytes > BYTES_PER_TRANSACTION {
             return Err(self.over_limit("write", BYTES_PER_TRANSACTION, "bytes"));
         }
-        self.bytes += bytes;
+        self.bytes = self.bytes - replaced + bytes;
         Ok(())
     }
 
-    fn spend_on_handler(&mut self, handler: &str, args: &Cells) -> Result<(), String> {
+    fn spend_on_handler(&mut self, handler: &str, args: &Cells, replaced: usize) -> Result<(), String> {
         if handler.len() > HANDLER_NAME_BYTES {
             return Err(format!("a handler's name may take at most {HANDLER_NAME_BYTES} bytes"));
         }
-        self.spend(args, "a handler's arguments")
+        self.spend(args, replaced, "a handler's arguments")
     }
 
     /// For a load: creates a row with a key that some world has minted. The load must move the counter past it.
@@ -257,11 +256,17 @@ impl<'a> Draft<'a> {
     /// It is the shard that held the row when this transaction began or, if there was no row, the key's home.
     fn check_chosen(&mut self, id: RowId) -> Result<(), String> {
         if self.state.is_withheld(id) {
-            self.is_blocked = true;
-            return Err(format!("{} is still being moved or deleted", self.name(id)));
+            let reason = format!("{} is still being moved or deleted", self.name(id));
+            return Err(self.meet(Obstacle::RowNotReady, reason));
         }
         let is_elsewhere = self.state.route(id).is_some()
             || Bug::RespawnOnlyAtHome.is_planted() && !self.state.is_home_of(id);
+        if is_elsewhere
+            && self.table(id.table())?.owner().is_some_and(|it| self.state.awaits_tombstones(id, it))
+        {
+            let reason = format!("{} exists already, or is still being deleted", self.name(id));
+            return Err(self.meet(Obstacle::RowNotReady, reason));
+        }
         if self.cells(id).is_some() || is_elsewhere && self.state.is_home_of(id) {
             return Err(format!("{} exists already", self.name(id)));
         }
@@ -285,11 +290,15 @@ impl<'a> Draft<'a> {
     /// Replaces the row's timer for the same handler, if it has one.
     fn add_timer(&mut self, on: RowId, timer: Timer) -> Result<(), String> {
         self.existing(on)?;
-        self.spend_on_handler(&timer.handler, &timer.args)?;
+        let mut requests = self.effects.timer_requests.get(&on).into_iter().flatten();
+        let is_set_again = requests.any(|request| request.handler() == Some(&timer.handler));
+        let mut timers = self.effects.timers.get(&on).into_iter().flatten();
+        let replaced = timers.find(|other| is_set_again && other.handler == timer.handler);
+        self.spend_on_handler(&timer.handler, &timer.args, replaced.map_or(0, |it| length(&it.args)))?;
         let timers = self.timers(on);
         timers.retain(|other| other.handler != timer.handler);
         if timers.len() >= TIMERS_PER_ROW {
-            return Err(format!("a row may have at most {TIMERS_PER_ROW} timers"));
+            return Err(self.meet(Obstacle::Limit, format!("a row may have at most {TIMERS_PER_ROW} timers")));
         }
         insert_timer(timers, timer);
         Ok(())
@@ -303,18 +312,17 @@ impl<'a> Draft<'a> {
 
     fn post(&mut self, to: RowId, handler: &str, args: Cells, leg: Leg) -> Result<(), String> {
         // An event goes to a zone, whose row only borrows a table's number.
-        if !handler.starts_with(RowMessage::EVENT_PREFIX) {
+        let is_event = handler.starts_with(RowMessage::EVENT_PREFIX);
+        if !is_event {
             self.check_addressee(to.table())?;
         }
         let index = self.effects.row_messages.len();
-        if index >= ROW_MESSAGES_PER_TRANSACTION {
+        if !is_event && index - self.events_sent >= ROW_MESSAGES_PER_TRANSACTION {
             return Err(self.over_limit("send", ROW_MESSAGES_PER_TRANSACTION, "messages"));
         }
-        match self.check_room(to, handler, &args, &leg) {
-            Err(_) if self.is_completing => self.is_blocked = true,
-            result => result?,
-        }
-        self.spend_on_handler(handler, &args)?;
+        self.check_room(to, handler, &args, &leg).or_else(|reason| self.over_quota(reason))?;
+        self.spend_on_handler(handler, &args, 0)?;
+        self.events_sent += usize::from(is_event);
         self.effects.row_messages.push(RowMessage {
             id: self.state.row_message_id(index as u16),
             from: self.scene.row,
@@ -324,6 +332,15 @@ impl<'a> Draft<'a> {
             origin: self.scene.origin,
             leg,
         });
+        Ok(())
+    }
+
+    /// A completing step is not told of a quota, since it will wait whatever it does.
+    fn over_quota(&mut self, reason: String) -> Result<(), String> {
+        if !self.is_completing {
+            return Err(reason);
+        }
+        self.meet(Obstacle::Quota, reason);
         Ok(())
     }
 
@@ -345,6 +362,19 @@ impl<'a> Draft<'a> {
         if self.state.system_state.delayed.bytes_of(payer) >= runaway / 2 {
             return Err("too many earlier messages with the same cause are waiting in this zone".into());
         }
+        // One message in place of the one that is taken makes no more of them, and lets those that wait come to an end.
+        let adds_one = self.scene.sender.is_none() || !self.effects.row_messages.is_empty();
+        if adds_one && self.writer.is_crowded_by(self.state, (caller, handler)) {
+            return Err(format!(
+                "this zone is full of `{handler}` messages like this one that have to wait: see `zonedb status`"
+            ));
+        }
+        self.check_dead_letters(handler, args)
+    }
+
+    /// Fails if a message or timer for this handler could become a dead letter for which there is no room.
+    fn check_dead_letters(&mut self, handler: &str, args: &Cells) -> Result<(), String> {
+        let caller = self.scene.origin.map(|call| call.caller);
         let (bytes, limit) = (dead_letters::bytes_for(handler, args), self.writer.limits.dead_letter_bytes);
         self.writer.dead_letters.observe(self.wall);
         if !self.writer.dead_letters.admit((caller, handler), bytes, limit) {
@@ -358,7 +388,8 @@ impl<'a> Draft<'a> {
 
     fn erase(&mut self, id: RowId) {
         self.effects.timer_requests.remove(&id);
-        self.effects.writes.insert(id, None);
+        self.bytes -= self.charged_for(id);
+        self.put(id, None);
         self.effects.timers.insert(id, Vec::new());
     }
 
@@ -459,24 +490,17 @@ impl Host for Draft<'_> {
     fn all(&self, table: TableId, paging: Paging) -> Vec<Row> {
         if let Some(copy) = self.copy_of(table) {
             let rows = copy.all_from(table, paging.start());
-            return self.found(paging.select(rows.map(|(id, cells)| Row { id, cells: cells.clone() })));
+            return paging.select(rows.map(|(id, cells)| Row { id, cells: cells.clone() }));
         }
-        let index = self.writer.indexes.of_table(self.state, table);
-        self.found(self.select(index.range(paging.start()..).copied(), paging, |id, _| id.table() == table))
+        self.rows_of_table(table, paging)
     }
 
     fn owned_by(&self, table: TableId, owner: RowId, paging: Paging) -> Vec<Row> {
-        let is_hidden = self.effects.emptied.contains(&owner) || self.state.is_withheld(owner);
-        let key = (owner, table);
-        let named =
-            (!is_hidden).then(|| self.writer.indexes.by_owner(self.state).in_order(key..=key, paging));
-        self.found(self.select(named.into_iter().flatten(), paging, |id, cells| {
-            id.table() == table && owner_of(cells) == Some(owner)
-        }))
+        self.rows_of_owner(table, owner, paging)
     }
 
     fn within(&self, table: TableId, centre: Point, radius_mm: i32, paging: Paging) -> Vec<Row> {
-        self.found(self.in_circle(table, centre, radius_mm, paging))
+        self.rows_in_circle(table, Circle { centre, radius_mm }, paging)
     }
 
     fn nearby(
@@ -502,7 +526,8 @@ impl Host for Draft<'_> {
         }
         let circle = (table, centre, radius_mm);
         let copies = borders.search(self.state, circle, &mut self.neighbours_read, &mut self.searches);
-        let mut rows = self.in_circle(table, centre, radius_mm, Paging::ALL);
+        let mut rows = self.rows_in_circle(table, Circle { centre, radius_mm }, Paging::ALL);
+        rows.extend(self.withheld_in_circle(table, Circle { centre, radius_mm }));
         rows.extend(copies.into_iter().filter(|copy| !self.effects.writes.contains_key(&copy.id)));
         rows.sort_by_cached_key(|row| {
             let distance =
@@ -510,7 +535,7 @@ impl Host for Draft<'_> {
             (distance, row.id)
         });
         rows.truncate(limit);
-        Ok(self.found(rows))
+        Ok(rows)
     }
 
     fn between(
@@ -528,13 +553,12 @@ impl Host for Draft<'_> {
         let test = |id: RowId, cells: &Cells| {
             id.table() == table && range.contains(&SortKey::of(&field.read(cells)))
         };
-        Ok(self.found(self.with_migrated(paging, test, |paging| {
+        Ok(self.with_migrated(paging, test, |paging| {
             if let Some(copy) = self.copy_of(table) {
                 return copy.between(table, field, range.clone(), paging);
             }
-            let index = self.writer.indexes.by_column(self.state, table, field);
-            self.select(index.in_order(range.clone(), paging), paging, test)
-        })))
+            self.rows_in_range(table, field, &range, paging)
+        }))
     }
 
     fn unmigrated(&mut self, table: TableId, revisions: usize) -> Result<Vec<Row>, String> {
@@ -543,11 +567,16 @@ impl Host for Draft<'_> {
     }
 
     fn assume_migrated(&mut self, row: Row) {
+        self.has_migrated = true;
         self.migrated.insert(row.id, row.cells);
     }
 
     fn on_migration_failed(&mut self) {
-        self.is_blocked = true;
+        self.meet(Obstacle::RowNotReady, "it reads a row that cannot be migrated".into());
+    }
+
+    fn on_migrated(&mut self) {
+        self.has_migrated = true;
     }
 
     fn insert(&mut self, table: TableId, key: Option<Key>, mut cells: Cells) -> Result<Key, String> {
@@ -556,7 +585,8 @@ impl Host for Draft<'_> {
         let Some(key) = key else {
             let count = self.state.system_state.minted + self.effects.minted;
             if count >= Key::MINTED_MAX {
-                return Err("this zone has no keys left for new rows: choose the row's key".into());
+                let reason = "this zone has no keys left for new rows: choose the row's key".into();
+                return Err(self.meet(Obstacle::Limit, reason));
             }
             let key = Key::minted(self.state.id, count);
             self.write(RowId::new(table, key), cells)?;
@@ -566,7 +596,10 @@ impl Host for Draft<'_> {
         let id = RowId::new(table, key);
         // A minted key is never used for a second row. To put back a row that this run has deleted is only an update.
         if key.is_minted() && !self.state.rows.contains_key(&id) {
-            return Err(format!("a chosen key must be below {}", Key::FIRST_MINTED));
+            return Err(format!(
+                "a chosen key must be below {}, since a generated key cannot be used again: leave the key out",
+                Key::FIRST_MINTED
+            ));
         }
         self.check_chosen(id)?;
         if let Some(deleted) = self.state.rows.get(&id) {
@@ -605,14 +638,16 @@ impl Host for Draft<'_> {
 
     fn delete(&mut self, id: RowId) -> Result<(), String> {
         self.existing(id)?;
-        if self.effects.writes.len() - self.cascaded >= WRITES_PER_TRANSACTION {
-            return Err(self.over_limit("write", WRITES_PER_TRANSACTION, "rows"));
-        }
-        if !self.writer.takes_rows_along(self.state, id, self.is_completing, &mut self.cascaded_bytes) {
+        self.check_writes(id)?;
+        if !self.writer.takes_rows_along(
+            self.state,
+            id,
+            self.is_completing || self.is_for_zone,
+            &mut self.cascaded_bytes,
+        ) {
             self.effects.emptied.insert(id);
         }
         let (schema, written) = (self.schema, self.effects.writes.len());
-        // Each search goes through the run's writes, so all are made before any row is erased.
         let tables = schema.tables.iter().filter(|table| table.owner() == Some(id.table()));
         let owned: Vec<_> = tables.flat_map(|table| self.owned_by(table.id, id, Paging::ALL)).collect();
         owned.into_iter().for_each(|owned| self.erase(owned.id));
@@ -624,14 +659,14 @@ impl Host for Draft<'_> {
     fn emit(&mut self, event: TableId, cells: Cells) -> Result<(), String> {
         self.check_addressee(event)?;
         self.check_place(cells.place())?;
+        let index = self.effects.events.len();
+        if index + self.events_sent >= EVENTS_PER_TRANSACTION {
+            return Err(self.over_limit("emit", EVENTS_PER_TRANSACTION, "events"));
+        }
         if let Some(to) = self.state.addressee_of_event(cells.place()) {
             return self.send(to, &[RowMessage::EVENT_PREFIX, &self.table(event)?.name].concat(), cells);
         }
-        self.spend(&cells, "an event")?;
-        let index = self.effects.events.len();
-        if index >= EVENTS_PER_TRANSACTION {
-            return Err(self.over_limit("emit", EVENTS_PER_TRANSACTION, "events"));
-        }
+        self.spend(&cells, 0, "an event")?;
         self.effects.events.push(Row { id: RowId::new(event, Key(index as u64)), cells });
         Ok(())
     }
@@ -652,6 +687,7 @@ impl Host for Draft<'_> {
     }
 
     fn set_timer(&mut self, on: RowId, handler: &str, delay: Duration, args: Cells) -> Result<(), String> {
+        self.check_dead_letters(handler, &args).or_else(|reason| self.over_quota(reason))?;
         let delay_micros = delay.min(LONGEST_DELAY).as_micros() as u64;
         let payer = self.scene.origin.map(|call| call.caller);
         let due = self.wall + delay.clamp(SHORTEST_DELAY, LONGEST_DELAY);

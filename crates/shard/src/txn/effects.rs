@@ -13,6 +13,8 @@ pub struct Scene {
     pub caller: Option<Key>,
     pub sender: Option<RowId>,
     pub origin: Option<CallId>,
+    /// Whether it takes an ordered message.
+    pub is_ordered: bool,
 }
 
 /// All that a run has asked for.
@@ -44,6 +46,7 @@ impl Scene {
             caller: origin.map(|call| call.caller),
             sender: Some(sender),
             origin,
+            is_ordered: matches!(row_message.leg, Leg::Ordered { .. }),
         }
     }
 }

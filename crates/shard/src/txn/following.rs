@@ -78,7 +78,7 @@ impl Transaction<'_> {
     pub fn queue_following(&mut self, deferred_task: DeferredTask) {
         if let DeferredTask::Followed { owner, to } = deferred_task {
             self.withhold(owner);
-            to.into_iter().for_each(|to| self.post(to, Content::RowsFollow(owner)));
+            to.into_iter().for_each(|to| self.withhold_in(to, owner, Content::RowsFollow));
         }
         if let DeferredTask::Purge { rows, .. } = &deferred_task {
             self.txn.changes.extend(rows.iter().copied().map(Change::Condemn));
@@ -92,6 +92,29 @@ impl Transaction<'_> {
         }
     }
 
+    /// Has the homes of the large owners that these tasks purge withhold their keys, until the last of their rows is gone.
+    /// A run there could otherwise make the owner again, and be told that its rows exist. It must come before the deletions.
+    pub fn withhold_at_homes(&mut self, following: &[DeferredTask]) {
+        for deferred_task in following {
+            if let DeferredTask::Followed { owner, to: None } = *deferred_task
+                && let home = self.state.home(owner.key())
+                && home != self.state.id
+            {
+                self.withhold(owner);
+                self.withhold_in(home, owner, Content::Coming);
+                // The purges will be put before this.
+                let release = DeferredTask::Followed { owner, to: Some(home) };
+                self.note(SystemChange::DeferredTaskAddedFirst(Arc::new(release)));
+            }
+        }
+    }
+
+    /// Sends another shard the `news` that has it withhold an owner.
+    fn withhold_in(&mut self, shard: ShardId, owner: RowId, news: fn(RowId) -> Content) {
+        self.post(shard, news(owner));
+        self.writer.detours.withholdings.begin_elsewhere(owner, shard, self.position());
+    }
+
     /// Withholds an owner and its rows. They are counted, since a key's next row can come while its last is deleted.
     pub fn withhold(&mut self, owner: RowId) {
         let count = self.state.system_state.withheld.get(&owner).map_or(1, |count| count + 1);
@@ -102,7 +125,7 @@ impl Transaction<'_> {
     pub fn detain(&mut self, row: RowId, to: ShardId) {
         if !self.state.system_state.detained.contains_key(&(row, to)) {
             self.note(SystemChange::Detained((row, to), Some(())));
-            self.post(to, Content::Coming(row));
+            self.withhold_in(to, row, Content::Coming);
         }
     }
 }

@@ -3,6 +3,7 @@
 //! An index holds stored values, and a migration may change any of them. So a search by an index has the runtime migrate
 //! all the table's rows that are behind. If they are many, the run is unserved until the sweep has nearly finished.
 
+use crate::txn::completing::Obstacle;
 use crate::txn::draft::Draft;
 use zonedb_model::logic::Paging;
 use zonedb_model::{Cells, Row, RowId, TableId, Value, rare};
@@ -46,8 +47,8 @@ impl Draft<'_> {
         };
         if rows.len() > ROWS_FOR_INDEX_MAX {
             rare!("shard: a run waits for a migration");
-            self.awaits_sweep = true;
-            return Err("it searches by an index whose table is being migrated".into());
+            let reason = "it searches by an index whose table is being migrated".into();
+            return Err(self.meet(Obstacle::Unserved, reason));
         }
         rows.retain(|id| !self.migrated.contains_key(id));
         Ok(rows)

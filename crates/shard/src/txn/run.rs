@@ -2,13 +2,14 @@
 
 use crate::limits::{LARGE_MOVE_BYTES, RESULT_BYTES, shorten};
 use crate::state::sizes::{length, owner_of, timer_bytes};
-use crate::txn::completing::is_swamped;
+use crate::txn::completing::{Failure, Hindrance, Obstacle};
 use crate::txn::context::Context;
 use crate::txn::draft::Draft;
 use crate::txn::effects::{Effects, Scene};
 use crate::txn::plan::Plan;
 use crate::txn::transaction::Transaction;
 use crate::writer::index::is_quickly_indexed;
+use std::time::Duration;
 use zonedb_format::shard::payers::Payer;
 use zonedb_format::shard::sessions::value_bytes;
 use zonedb_model::logic::{Entry, RunError, RunErrorKind, without_numbers};
@@ -24,6 +25,15 @@ pub struct LargeMove {
     pub is_owned: bool,
 }
 
+/// What one attempt at a run has met, and the words for it.
+type Met = Option<(Obstacle, String)>;
+
+/// Notes an obstacle that fails a run after the logic has returned.
+fn stop_at<T>(met: &mut Met, obstacle: Obstacle, reason: String) -> Result<T, String> {
+    *met = Some((obstacle, reason.clone()));
+    Err(reason)
+}
+
 impl<'a> Transaction<'a> {
     /// Runs the game's logic, and plans what it asked for. Nothing has happened until `carry_out`.
     pub fn run(
@@ -32,27 +42,25 @@ impl<'a> Transaction<'a> {
         entry: Entry,
         args: &Cells,
         scene: Scene,
-    ) -> Result<(Value, Plan), String> {
-        if self.state.is_withheld(scene.row) {
-            return Err("its row is still being moved or deleted".into());
-        }
+    ) -> Result<(Value, Plan), Failure> {
         // Counting a large shard's rows could use up the time of the first run that deletes one.
         self.writer.indexes.bytes_owned_by(self.state, scene.row);
         loop {
-            let (builds, lines) = (self.writer.indexes.builds(), self.writer.lines.len());
-            let result = self.attempt(context, entry, args, scene);
+            let (builds, lines, mut met) = (self.writer.indexes.builds(), self.writer.lines.len(), None);
+            let (result, took) = if self.state.is_withheld(scene.row) {
+                let reason = "its row is still being moved or deleted".into();
+                (stop_at(&mut met, Obstacle::RowNotReady, reason).map_err(RunError::from), Duration::ZERO)
+            } else {
+                (self.attempt(context, entry, args, scene, &mut met), context.logic.last_run_time())
+            };
             if let Some((payer, _)) = self.payer {
-                self.writer.payers.charge(
-                    payer,
-                    Cost { time: context.logic.last_run_time(), bytes: 0 },
-                    self.wall,
-                );
+                self.writer.payers.charge(payer, Cost { time: took, bytes: 0 }, self.wall);
             }
-            match result {
-                _ if self.is_unserved => {
+            let obstacle = met.as_ref().map(|(obstacle, _)| *obstacle);
+            match &result {
+                _ if obstacle == Some(Obstacle::Unserved) => {
                     self.writer.lines.truncate(lines);
                     self.writer.has_been_unserved = true;
-                    return result.map_err(|error| error.reason);
                 }
                 // An index is built when a run first needs it, and that time is not the run's own.
                 // Ticks and start hooks run in every zone, so they are not repeated where that time is next to none.
@@ -62,15 +70,19 @@ impl<'a> Transaction<'a> {
                         && !(matches!(entry, Entry::Tick(_) | Entry::ZoneStart { .. })
                             && is_quickly_indexed(self.state)) =>
                 {
-                    self.writer.lines.truncate(lines)
+                    self.writer.lines.truncate(lines);
+                    continue;
                 }
-                Err(error) if error.has_run_away() => {
+                Err(error) if error.has_run_away() && obstacle != Some(Obstacle::RowNotReady) => {
                     let payer = self.payer.map(|(payer, _)| payer).or(scene.caller.map(Payer::Caller));
                     self.writer.payers.blame(payer.unwrap_or(Payer::Row(scene.row)), self.wall);
-                    return Err(error.reason);
                 }
-                result => return result.map_err(|error| error.reason),
+                _ => {}
             }
+            return match met.filter(|(obstacle, _)| obstacle.holds_up(entry, &scene)) {
+                Some((obstacle, reason)) => Err(Failure::NotNow(Hindrance { obstacle, reason, took })),
+                None => result.map_err(Failure::Rejected),
+            };
         }
     }
 
@@ -80,6 +92,7 @@ impl<'a> Transaction<'a> {
         entry: Entry,
         args: &Cells,
         scene: Scene,
+        met: &mut Met,
     ) -> Result<(Value, Plan), RunError> {
         let version = context.shared.map(|copy| copy.version());
         version.inspect(|version| self.follow(version.stamp));
@@ -87,24 +100,44 @@ impl<'a> Transaction<'a> {
         draft.claims = self.claims.as_deref();
         draft.shared = context.shared;
         draft.is_completing = scene.is_completing(entry);
+        draft.is_for_zone = scene.is_for_zone(entry);
         let value = context.logic.run(entry, args, &mut draft);
-        let lacks_copy = version.is_none() && draft.has_read_shared.get();
-        self.is_unserved = lacks_copy || draft.awaits_sweep;
-        self.is_blocked = draft.is_blocked || self.is_unserved;
-        if lacks_copy {
+        let value = value.map_err(|error| RunError { reason: shorten(error.reason), ..error });
+        if version.is_none() && draft.has_read_shared.get() {
             rare!("shard: a run waits for the shared tables");
-            return Err("it reads shared tables, of which this zone's node has no copy".into());
+            draft.meet(
+                Obstacle::Unserved,
+                "it reads shared tables, of which this zone's node has no copy".into(),
+            );
         }
-        self.is_swamped =
-            draft.is_completing && value.as_ref().is_err_and(|error| is_swamped(entry, error, &draft));
+        if let Some(error) =
+            value.as_ref().err().filter(|it| it.has_run_away() || it.kind == RunErrorKind::OverLimit)
+        {
+            // The sweep will spare a later run the work of migrating, and only that run shows what the game's own takes.
+            let obstacle = if draft.has_migrated && error.has_run_away() {
+                Obstacle::RowNotReady
+            } else {
+                Obstacle::Limit
+            };
+            draft.meet(obstacle, error.reason.clone());
+        }
+        // A game may catch the error of a limit, and do without what it was refused.
+        *met = draft.obstacle.take().filter(|(obstacle, _)| value.is_err() || *obstacle != Obstacle::Limit);
         // A rejection, too, may rest on what the run has read.
         if let Some(version) = version.filter(|_| draft.has_read_shared.get()) {
             self.reads.set(draft.state.grid.shared_shard(), version.position);
             self.shared_version = Some(version);
         }
-        let value = value.map_err(|error| RunError { reason: shorten(error.reason), ..error })?;
+        let value = value?;
+        if let Some((_, reason)) = met.as_ref().filter(|(obstacle, _)| obstacle.holds_up(entry, &scene)) {
+            return Err(reason.into());
+        }
         if value_bytes(&value) > RESULT_BYTES {
-            return Err(format!("a result may take at most {RESULT_BYTES} bytes").into());
+            return Ok(stop_at(
+                met,
+                Obstacle::Limit,
+                format!("a result may take at most {RESULT_BYTES} bytes"),
+            )?);
         }
         let effects: Effects = draft.effects;
         if let Some(name) = entry.answering().filter(|_| value != Value::Null && effects.has_asked()) {
@@ -115,27 +148,33 @@ impl<'a> Transaction<'a> {
         }
         draft.neighbours_read.iter().for_each(|(shard, position)| self.reads.set(shard, position));
         self.searches.append(&mut draft.searches);
-        let plan = self.plan_run(effects, entry, scene);
+        let plan = self.plan_run(effects, entry, scene, met);
         Ok((value, plan.map_err(|details| self.rejection_for(entry, details))?))
     }
 
     /// Holds a run's effects against the limits on sizes, and charges its large moves.
-    fn plan_run(&mut self, effects: Effects, entry: Entry, scene: Scene) -> Result<Plan, String> {
+    fn plan_run(
+        &mut self,
+        effects: Effects,
+        entry: Entry,
+        scene: Scene,
+        met: &mut Met,
+    ) -> Result<Plan, String> {
         // A call's moves are charged to its caller.
         let moves = if let Entry::Call(_) = entry { Vec::new() } else { self.large_moves(&effects) };
         // An owned row cannot be detained, because its owner may move or be deleted meanwhile.
         if moves.iter().any(|it| it.is_beyond_rate && (it.row == scene.row || it.is_owned)) {
-            self.is_blocked = true;
-            return Err("it moves a row that owns much and has lately left this zone too often".into());
+            let reason = "it moves a row that owns much and has lately left this zone too often".into();
+            return stop_at(met, Obstacle::Quota, reason);
         }
         let is_completing = scene.is_completing(entry);
-        // A call or a request runs on any key that it names, even one that stands for a zone.
-        let is_for_zone = matches!(entry, Entry::Tick(_) | Entry::ZoneStart { .. }) && scene.row.is_zone();
+        let is_for_zone = scene.is_for_zone(entry);
         if !is_completing {
             self.check_owners(&effects, is_for_zone)?;
         }
-        let mut plan = self.plan(effects, scene.origin, is_completing || is_for_zone)?;
-        for moved in moves.into_iter().filter(|_| !(self.is_blocked && is_completing)) {
+        let plan = self.plan(effects, scene.origin, is_completing || is_for_zone);
+        let mut plan = plan.or_else(|reason| stop_at(met, Obstacle::Limit, reason))?;
+        for moved in moves {
             self.writer.move_budgets.charge(moved.row.key(), moved.bytes, self.wall);
             plan.detained.extend(moved.is_beyond_rate.then_some((moved.row, moved.to)));
         }
@@ -158,7 +197,8 @@ impl<'a> Transaction<'a> {
         let written = effects.writes.iter().filter_map(|(&id, cells)| Some((id, cells.as_ref()?)));
         let placed = written.map(|(id, cells)| (id, cells, self.destination(effects, id, cells)));
         let sized = placed.filter(|(.., to)| *to != self.state.id).map(|(row, cells, to)| {
-            let owned = self.writer.indexes.bytes_owned_by(self.state, row);
+            let is_new = effects.emptied.contains(&row);
+            let owned = if is_new { 0 } else { self.writer.indexes.bytes_owned_by(self.state, row) };
             // A move logs each row three times.
             let bytes = 3 * (length(cells) + owned) + timer_bytes(self.state.timers_of(row));
             let is_beyond_rate = self.writer.move_budgets.is_used_up(row.key(), self.wall);

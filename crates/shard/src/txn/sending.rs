@@ -66,17 +66,13 @@ impl<'a> Transaction<'a> {
     /// for rows that have, since the messages that fill it are for rows that no search finds.
     pub fn has_room_to_park(&self, row_message: &RowMessage) -> bool {
         let (parked, limit) = (&self.state.system_state.parked, self.writer.limits.queue_bytes);
-        let (rows, bytes) = (self.writer.detours.rows_in_shared_room(parked), self.bytes_in_shared_room());
+        let (rows, bytes) =
+            (self.writer.detours.rows_in_shared_room(parked), self.writer.bytes_in_shared_room(self.state));
         let has_place = rows < PARKED_ROWS || parked.row_messages.contains_key(&row_message.addressee());
         let room = limit.saturating_mul(4).saturating_sub(bytes);
         let row_share = limit.saturating_mul(2).saturating_sub(bytes) / ROOM_DIVISOR;
         has_place && (bytes < limit || parked.has_less_for(row_message.addressee(), row_share))
             || self.writer.detours.bytes_like(row_message) < room / ROOM_DIVISOR
-    }
-
-    /// The bytes of the parked messages, apart from those that wait for rows to arrive.
-    pub fn bytes_in_shared_room(&self) -> usize {
-        self.state.system_state.parked.bytes - self.writer.detours.bytes_behind_rows
     }
 
     pub fn keep_parked(&mut self, row_message: &RowMessage) {

@@ -39,10 +39,11 @@ impl Transaction<'_> {
         let limit = self.writer.limits.owned_bytes;
         for (owner, (removed, added)) in changes {
             let held = self.writer.indexes.bytes_owned_by(state, owner);
-            let removed = if effects.emptied.contains(&owner) { held } else { removed };
+            let is_deleted = effects.emptied.contains(&owner) || state.is_purging(owner);
+            let removed = if is_deleted { held } else { removed };
             let is_full = !is_for_zone
                 && self.writer.payers.quota_violations.contains(&QuotaViolation::Owner(owner))
-                && !effects.emptied.contains(&owner);
+                && !is_deleted;
             if added > removed && (is_full || held + added - removed > limit) {
                 rare!("shard: write rejected for what its owner owns");
                 return Err(format!(

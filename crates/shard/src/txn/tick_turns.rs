@@ -6,9 +6,10 @@
 //!
 //! That goes for every tick that has ever run for the table, since a later game may bring one back within the same period.
 
-use crate::limits::{ROWS_PER_PRUNING, TICK_TURN_KEPT_WITHIN, TICK_TURN_SPANS_MAX};
+use crate::limits::{CLOCK_TOLERANCE, ROWS_PER_PRUNING, TICK_TURN_KEPT_WITHIN, TICK_TURN_SPANS_MAX};
 use crate::state::State;
 use crate::txn::transaction::Transaction;
+use crate::writer::Writer;
 use std::collections::BTreeMap;
 use zonedb_format::shard::order::{Order, OrderEntry, Slot};
 use zonedb_format::shard::system_change::SystemChange;
@@ -45,6 +46,23 @@ impl State {
     }
 }
 
+/// Brings a row's entry for a tick up to date, if the tick's interval has changed since the row arrived.
+#[inline]
+pub fn convert_turn(
+    state: &mut State,
+    writer: &mut Writer,
+    row: RowId,
+    (tick, interval): (&str, Interval),
+    wall: Timestamp,
+) {
+    if let Some(index) = state.turns(row).iter().position(|it| it.interval != interval && it.tick == tick) {
+        let mut turns = state.turns(row).to_vec();
+        let old = std::mem::replace(&mut turns[index].interval, interval);
+        turns[index].past.cover_last_period(old, wall + CLOCK_TOLERANCE);
+        writer.tail.note(state, SystemChange::Order(row, Slot::Turns, Some(OrderEntry::Turns(turns))));
+    }
+}
+
 impl Transaction<'_> {
     /// Notes that a run is about to take effect. It logs something only for a row's first run after its arrival.
     #[inline]
@@ -70,9 +88,11 @@ impl Transaction<'_> {
             Schedule::EveryRow(interval, table) if table == row.table() => Some((&tick.name, interval)),
             _ => None,
         });
+        let mut former = Vec::new();
         for (tick, interval) in have_run.chain(declared) {
             match turns.iter_mut().find(|turn| turn.tick == *tick) {
-                Some(turn) => turn.interval = interval,
+                Some(turn) if turn.interval == interval => {}
+                Some(turn) => former.push((tick, std::mem::replace(&mut turn.interval, interval))),
                 // A row without an entry has been here for long, or was made here.
                 None => turns.push(TickTurn {
                     tick: tick.clone(),
@@ -85,6 +105,9 @@ impl Transaction<'_> {
         for TickTurn { tick, interval, past, first_here } in &mut turns {
             if let Some(first) = first_here.take() {
                 past.merge(&system_state.past_of(tick, *interval, row), first, *interval, self.wall);
+            }
+            for (_, old) in former.iter().filter(|(name, old)| *name == tick && old != interval) {
+                past.cover_last_period(*old, self.wall + CLOCK_TOLERANCE);
             }
             past.shorten(TICK_TURN_SPANS_MAX, self.wall);
         }

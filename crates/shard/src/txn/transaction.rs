@@ -5,6 +5,7 @@
 
 use crate::state::State;
 use crate::writer::Writer;
+use crate::writer::waits::Step;
 use std::sync::Arc;
 use zonedb_format::log::{Dependency, Receipt, Sent, TimerRequest, Txn};
 use zonedb_format::shard::mail::{Content, Envelope};
@@ -39,13 +40,6 @@ pub struct Transaction<'a> {
     pub shared_version: Option<Version>,
     /// For a message or a timer: who pays for it, and the size of the tail before it.
     pub payer: Option<(Payer, usize)>,
-    /// Its run has met an obstacle that will pass. A completing step then waits, whatever the run's result.
-    pub is_blocked: bool,
-    /// Its run was a completing step, and went beyond the limits of a run after a large search.
-    pub is_swamped: bool,
-    /// Its run has read a shared table, of which the zone has no copy, or an index whose table is being migrated. It is
-    /// blocked too, and any kind of run then waits.
-    pub is_unserved: bool,
 }
 
 impl<'a> Transaction<'a> {
@@ -66,9 +60,6 @@ impl<'a> Transaction<'a> {
             searches: Vec::new(),
             shared_version: None,
             payer: None,
-            is_blocked: false,
-            is_swamped: false,
-            is_unserved: false,
         }
     }
 
@@ -109,6 +100,11 @@ impl<'a> Transaction<'a> {
         let old = self.state.system_state.timers.get(&row).map_or(&[][..], Vec::as_slice);
         if old != timers {
             self.writer.indexes.update_timers(self.state, row, old, &timers);
+            if !self.writer.waits.is_empty() {
+                let ended =
+                    self.writer.agenda.timers(self.state, row).iter().filter(|it| !timers.contains(it));
+                ended.for_each(|timer| self.writer.waits.end(&Step::Timer(row, timer.handler.clone())));
+            }
             self.writer.agenda.replace(self.state, row, &timers);
             self.writer.agenda.watch(row, &timers, self.wall);
             self.note(SystemChange::Timers(row, Some(timers).filter(|timers| !timers.is_empty())));

@@ -60,22 +60,23 @@ impl Writer {
         self.turn(context, has_room.then_some(payer), &row_message.handler)
     }
 
-    /// Whether the first of a row's timers may fire now. It sets nothing aside, so it may be asked of any row.
+    /// Whether a row's next timer may fire now. It sets nothing aside, so it may be asked of any row.
     pub fn may_fire_timer(&self, state: &State, context: &Context, row: RowId) -> bool {
-        let first = self.agenda.timers(state, row).first().expect("a timer is due");
+        let first = self.agenda.next_timer(state, row).expect("a timer is due");
         self.turn(context, Some(state.payer_of_timer(row, first)), &first.handler) == Turn::Now
     }
 
-    /// Says what is to be done with the first of a row's timers, and sets it aside if that is the answer.
+    /// Says what is to be done with a row's next timer, and sets it aside if that is the answer.
     pub fn take_turn_of_timer(&mut self, state: &State, context: &Context, row: RowId) -> Turn {
-        let (first, rest) = self.agenda.timers(state, row).split_first().expect("a timer is due");
+        let first = self.agenda.next_timer(state, row).expect("a timer is due");
         let (payer, due) = (state.payer_of_timer(row, first), first.due);
         let turn = self.turn(context, Some(payer), &first.handler);
         if turn == Turn::Aside {
             // A row's timers fire in order. So once another payer's is due behind this one, the row gets a turn of its own.
-            let (payer, until) = match rest.iter().find(|timer| timer.payer != first.payer) {
-                Some(another) if another.due <= context.wall => (Payer::Row(row), Timestamp(u64::MAX)),
-                Some(another) => (payer, another.due),
+            let others = self.agenda.timers(state, row).iter().filter(|timer| timer.payer != first.payer);
+            let (payer, until) = match others.map(|timer| self.agenda.time_of(row, timer)).min() {
+                Some(another) if another <= context.wall => (Payer::Row(row), Timestamp(u64::MAX)),
+                Some(another) => (payer, another),
                 None => (payer, Timestamp(u64::MAX)),
             };
             self.agenda.set_aside(state, row, until);

@@ -1,11 +1,13 @@
 //! The order in which a writer fires its timers.
 
-use crate::limits::{CLOCK_TOLERANCE, TIMER_RETRY};
+use crate::limits::CLOCK_TOLERANCE;
 use crate::state::State;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::shard::timers::Timer;
 use zonedb_model::{FastMap, FastSet, RowId, Timestamp, rare};
+
+pub const NEVER: Timestamp = Timestamp(u64::MAX);
 
 /// The order in which a writer fires its timers.
 #[derive(Default)]
@@ -14,17 +16,33 @@ pub struct Agenda {
     queue: BTreeSet<(Timestamp, RowId)>,
     /// The timers of the rows on which a repeating one has fired without being logged. The system state has earlier times.
     unlogged: FastMap<RowId, Vec<Timer>>,
-    /// When this writer first fired a repeating timer. One that was due before then may well have fired on time.
+    /// When this writer took its first input. A timer that was due before then is not late by its doing.
     pub began: Option<Timestamp>,
     /// The rows that have a later place in the queue than their first timer's time.
     put_off: FastMap<RowId, Timestamp>,
     /// Those of them whose first timer waits for its payer's turn. See `delays`.
     aside: FastSet<RowId>,
+    /// The timers that have gone beyond a limit. Their rows' other timers go on meanwhile. See `waits`.
+    asleep: FastMap<RowId, Vec<Sleeper>>,
     /// The repeating timers that are due too late, by their rows and times, and when to look at each again.
     pub doubted: FastSet<(RowId, Timestamp)>,
     pub reviews: BTreeSet<(Timestamp, RowId, Timestamp)>,
     /// No timer was set by a later reading of the clock.
     latest_reading: Timestamp,
+}
+
+/// A timer that is passed over until it is woken, or at most until a time.
+struct Sleeper {
+    handler: String,
+    /// A timer that has been set again is another one.
+    due: Timestamp,
+    until: Timestamp,
+}
+
+impl Sleeper {
+    fn is(&self, timer: &Timer) -> bool {
+        self.due == timer.due && self.handler == timer.handler
+    }
 }
 
 /// Its interval, if it repeats and is due much later than one interval from `wall`.
@@ -43,7 +61,7 @@ impl Agenda {
 
     /// When there is next a timer to fire or to review. It is at once if the clock has been set back.
     pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
-        let due = self.first()?.0;
+        let due = self.first().filter(|(due, _)| *due < NEVER)?.0;
         let review =
             if self.has_clock_gone_back(wall) { Some(wall) } else { self.reviews.first().map(|it| it.0) };
         Some(review.map_or(due, |review| review.min(due)))
@@ -81,26 +99,70 @@ impl Agenda {
         self.latest_reading = self.latest_reading.max(wall);
     }
 
-    /// Gives a row these timers again, and lets them all wait for a while.
-    pub fn put_off(&mut self, state: &State, row: RowId, timers: Vec<Timer>, wall: Timestamp) {
+    /// Lets all of a row's timers wait until this time, or until they change.
+    pub fn put_off(&mut self, state: &State, row: RowId, until: Timestamp) {
         rare!("shard: a timer was put off");
-        self.replace(state, row, &[]);
-        self.unlogged.insert(row, timers);
-        self.put_off.insert(row, wall + TIMER_RETRY);
-        self.queue.insert((wall + TIMER_RETRY, row));
+        self.move_to(state, row, until);
+        self.aside.remove(&row);
     }
 
     /// Passes over a row until this time, or until its timers change.
     pub fn set_aside(&mut self, state: &State, row: RowId, until: Timestamp) {
-        let due = self.timers(state, row)[0].due;
-        self.queue.remove(&(self.put_off.insert(row, until).unwrap_or(due), row));
-        self.queue.insert((until, row));
+        self.move_to(state, row, until);
         self.aside.insert(row);
     }
 
-    /// A row's first timer, if the row is still being passed over.
+    fn move_to(&mut self, state: &State, row: RowId, place: Timestamp) {
+        let due = self.timers(state, row)[0].due;
+        self.queue.remove(&(self.put_off.insert(row, place).unwrap_or(due), row));
+        self.queue.insert((place, row));
+    }
+
+    /// Gives a row the place in the queue that its timers call for.
+    fn requeue(&mut self, state: &State, row: RowId) {
+        self.replace_unlogged(state, row, self.timers(state, row).to_vec());
+    }
+
+    /// Undoes every `put_off`.
+    pub fn end_short_rests(&mut self, state: &State) {
+        let rows: Vec<_> = self.put_off.keys().copied().filter(|row| !self.aside.contains(row)).collect();
+        rows.into_iter().for_each(|row| self.requeue(state, row));
+    }
+
+    /// Passes over one of a row's timers until it is woken, or at most until this time.
+    pub fn put_to_sleep(&mut self, state: &State, row: RowId, timer: &Timer, until: Timestamp) {
+        let sleepers = self.asleep.entry(row).or_default();
+        sleepers.retain(|sleeper| sleeper.handler != timer.handler);
+        sleepers.push(Sleeper { handler: timer.handler.clone(), due: timer.due, until });
+        self.requeue(state, row);
+    }
+
+    pub fn wake(&mut self, state: &State, row: RowId, handler: &str) {
+        if let Some(sleepers) = self.asleep.get_mut(&row) {
+            sleepers.retain(|sleeper| sleeper.handler != handler);
+            self.requeue(state, row);
+        }
+    }
+
+    pub fn wake_all(&mut self, state: &State) {
+        std::mem::take(&mut self.asleep).into_keys().for_each(|row| self.requeue(state, row));
+    }
+
+    /// The time from which one of a row's timers may be tried.
+    #[inline]
+    pub fn time_of(&self, row: RowId, timer: &Timer) -> Timestamp {
+        let mut sleepers = self.asleep.get(&row).into_iter().flatten();
+        sleepers.find(|sleeper| sleeper.is(timer)).map_or(timer.due, |sleeper| sleeper.until)
+    }
+
+    /// The timer of a row that is the next to be tried. It is the first, unless that is asleep.
+    pub fn next_timer<'a>(&'a self, state: &'a State, row: RowId) -> Option<&'a Timer> {
+        self.timers(state, row).iter().min_by_key(|timer| self.time_of(row, timer))
+    }
+
+    /// A row's next timer, if the row is still being passed over.
     pub fn timer_aside<'a>(&'a self, state: &'a State, row: RowId) -> Option<&'a Timer> {
-        self.timers(state, row).first().filter(|_| self.aside.contains(&row))
+        self.next_timer(state, row).filter(|_| self.aside.contains(&row))
     }
 
     /// The time and the row of the timer that is due first.
@@ -126,7 +188,14 @@ impl Agenda {
         }
         self.unlogged.remove(&row);
         self.aside.remove(&row);
-        self.queue.extend(timers.first().map(|timer| (timer.due, row)));
+        if let Some(mut sleepers) = self.asleep.remove(&row) {
+            sleepers.retain(|sleeper| timers.iter().any(|timer| sleeper.is(timer)));
+            self.asleep.extend((!sleepers.is_empty()).then_some((row, sleepers)));
+        }
+        if let Some(place) = timers.iter().map(|timer| self.time_of(row, timer)).min() {
+            self.queue.insert((place, row));
+            self.put_off.extend((place != timers[0].due).then_some((row, place)));
+        }
     }
 
     pub fn replace_unlogged(&mut self, state: &State, row: RowId, timers: Vec<Timer>) {

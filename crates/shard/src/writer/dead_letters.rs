@@ -47,6 +47,11 @@ impl DeadLetterCounts {
         self.bytes >= limit_bytes
     }
 
+    /// How many more bytes there is room for, with the room for other callers.
+    pub fn room(&self, limit_bytes: usize) -> usize {
+        limit_bytes.max(DEAD_LETTER_ROOM_BYTES_MIN).saturating_mul(2).saturating_sub(self.bytes)
+    }
+
     /// Whether a message of so many `bytes` may be sent to `handler` on behalf of `caller`. If so, it is counted.
     pub fn admit(
         &mut self,
@@ -61,7 +66,7 @@ impl DeadLetterCounts {
             return false;
         }
         let Some(caller) = caller else { return true };
-        let room = (2 * limit_bytes.max(DEAD_LETTER_ROOM_BYTES_MIN)).saturating_sub(self.bytes);
+        let room = self.room(limit_bytes);
         let sent = self.sent.entry(caller).or_default();
         let fits = *sent + bytes <= room / DEAD_LETTER_ROOM_DIVISOR;
         *sent += if fits { bytes } else { 0 };

@@ -4,7 +4,9 @@ use crate::limits::{FEW_PARKED_BYTES, PARKED_REVIEW_EVERY, ROW_TRANSFER_BYTES};
 use crate::state::State;
 use crate::writer::dead_letters::{Source, source};
 use crate::writer::under_way::UnderWay;
+use crate::writer::withholdings::Withholdings;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use zonedb_format::log::RowMessage;
 use zonedb_format::shard::parked::{Parked, weight};
@@ -24,8 +26,8 @@ pub struct Detours {
     pub last_review: Timestamp,
     /// While room is scarce: how many reviews have had each row searched for since it was last found.
     pub searches: BTreeMap<RowId, usize>,
-    /// The rows for which a run has lately been swamped or unserved, and when.
-    pub resting: BTreeMap<RowId, Timestamp>,
+    /// The rows whose messages are not tried during these times, because one of them has just had to wait.
+    pub resting: BTreeMap<RowId, Range<Timestamp>>,
     /// The bytes of the parked messages.
     pub by_source: BTreeMap<Source, usize>,
     /// The addressees of the messages that wait for rows to arrive, with how many each has.
@@ -36,11 +38,12 @@ pub struct Detours {
     steps: BTreeMap<Position, RowId>,
     /// What those messages, and the row transfers that have not landed, take for each caller.
     pub under_way: UnderWay,
+    pub withholdings: Withholdings,
 }
 
 impl Detours {
     pub fn of(state: &State) -> Self {
-        let mut detours = Self::default();
+        let mut detours = Self { withholdings: Withholdings::of(state), ..Self::default() };
         state
             .system_state
             .parked

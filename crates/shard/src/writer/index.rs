@@ -3,7 +3,7 @@
 //! Each index is built when it is first asked, and kept up from then on. They are no part of the state, so
 //! followers, and games that never ask, pay nothing.
 
-use crate::limits::LARGE_SEARCH_BYTES;
+use crate::limits::QUICKLY_INDEXED_BYTES;
 use crate::state::State;
 use crate::state::sizes::{owned_bytes, owner_of, timer_bytes};
 use crate::state::sort_key::{SortKey, rows_in_order};
@@ -94,10 +94,7 @@ impl Indexes {
         let build = || Index::build(self.scan(state, Some(table)), |_, cells| square_of(state, cells));
         let index = indexes.entry(table).or_insert_with(build);
         let zone = state.grid.area(state.id);
-        let (min, max) = (square(state, zone.nearest(area.min)), square(state, zone.nearest(area.max)));
-        let mut rows: Vec<_> = (min.0..=max.0).flat_map(|y| index.range((y, min.1), (y, max.1))).collect();
-        rows.sort_unstable();
-        rows
+        index.around(state, Rect { min: zone.nearest(area.min), max: zone.nearest(area.max) })
     }
 
     pub fn by_column(&self, state: &State, table: TableId, field: &Field) -> RefMut<'_, Index<SortKey>> {
@@ -143,12 +140,12 @@ impl Indexes {
     }
 }
 
-/// Whether all the shard's rows together are less than a large search, so that an index of them takes under a millisecond.
+/// Whether an index of all the shard's rows takes under a millisecond.
 pub fn is_quickly_indexed(state: &State) -> bool {
-    state.rows.values().map(|cells| owned_bytes(cells, &[])).sum::<usize>() < LARGE_SEARCH_BYTES
+    state.rows.values().map(|cells| owned_bytes(cells, &[])).sum::<usize>() < QUICKLY_INDEXED_BYTES
 }
 
-fn owner_and_table(id: RowId, cells: &Cells) -> Option<(RowId, TableId)> {
+pub fn owner_and_table(id: RowId, cells: &Cells) -> Option<(RowId, TableId)> {
     Some((owner_of(cells)?, id.table()))
 }
 
@@ -160,7 +157,7 @@ fn recount(totals: &mut FastMap<RowId, usize>, owner: RowId, removed: usize, add
     }
 }
 
-fn square_of(state: &State, cells: &Cells) -> Option<(i32, i32)> {
+pub fn square_of(state: &State, cells: &Cells) -> Option<(i32, i32)> {
     if let Place::At(point) = cells.place() { Some(square(state, point)) } else { None }
 }
 
@@ -171,8 +168,22 @@ fn square(state: &State, point: Point) -> (i32, i32) {
 
 pub struct Index<K>(BTreeSet<(K, RowId)>);
 
+impl Index<(i32, i32)> {
+    /// For an index by square: the rows in `area`, and some near it, in order.
+    pub fn around(&self, state: &State, area: Rect) -> Vec<RowId> {
+        let (Some(((top, _), _)), Some(((bottom, _), _))) = (self.0.first(), self.0.last()) else {
+            return Vec::new();
+        };
+        let (min, max) = (square(state, area.min), square(state, area.max));
+        let lines = min.0.max(*top)..=max.0.min(*bottom);
+        let mut rows: Vec<_> = lines.flat_map(|y| self.range((y, min.1), (y, max.1))).collect();
+        rows.sort_unstable();
+        rows
+    }
+}
+
 impl<K: Ord> Index<K> {
-    fn build<'a>(
+    pub fn build<'a>(
         rows: impl Iterator<Item = (RowId, &'a Cells)>,
         key: impl Fn(RowId, &Cells) -> Option<K>,
     ) -> Self {
@@ -188,7 +199,7 @@ impl<K: Ord> Index<K> {
         rows_in_order(|first| self.0.range(first..), range, paging)
     }
 
-    fn update(&mut self, id: RowId, old: Option<K>, new: Option<K>) {
+    pub fn update(&mut self, id: RowId, old: Option<K>, new: Option<K>) {
         if old != new {
             old.map(|key| self.0.remove(&(key, id)));
             self.0.extend(new.map(|key| (key, id)));

@@ -1,6 +1,6 @@
 //! A writer's schedule for reviewing leases.
 
-use crate::limits::{LEASE_CHECK_EVERY, REST_WHEN_SWAMPED};
+use crate::limits::{LEASE_CHECK_EVERY, LONG_REST_MIN};
 use crate::state::State;
 use std::collections::{BTreeMap, VecDeque};
 use zonedb_format::shard::stopwatch::Reading;
@@ -16,9 +16,7 @@ pub struct LeaseWatch {
     pub due: VecDeque<RowId>,
     /// Committed kicks that are to be sent again at once.
     pub repeated: Vec<Kick>,
-    /// The rows whose disconnect hooks have lately been swamped, and when.
-    pub resting: BTreeMap<RowId, Timestamp>,
-    /// The same for connect hooks, with the version of the game that ran.
+    /// The rows whose connect hooks have lately gone beyond a limit, with when, and the version of the game that ran.
     pub turned_away: BTreeMap<RowId, (Timestamp, u64)>,
 }
 
@@ -31,7 +29,6 @@ impl LeaseWatch {
             next_scan: Timestamp(0),
             due: VecDeque::new(),
             repeated: Vec::new(),
-            resting: BTreeMap::new(),
             turned_away: BTreeMap::new(),
         }
     }
@@ -47,18 +44,10 @@ impl LeaseWatch {
         self.due.push_back(row);
     }
 
-    /// Whether the row's connect hook has lately been swamped under this game, so that it is not worth another run yet.
+    /// Whether the row's connect hook has lately gone beyond a limit under this game, so that it is not worth another run yet.
     pub fn turns_away(&mut self, row: RowId, wall: Timestamp, game_version: u64) -> bool {
         self.turned_away.retain(|_, (since, version)| is_resting(*since, wall) && *version == game_version);
         self.turned_away.contains_key(&row)
-    }
-
-    /// Each attempt may use a whole budget, so a scan ends only the longest rest, however many are over.
-    pub fn end_a_rest(&mut self, wall: Timestamp) {
-        let over = self.resting.iter().filter(|(_, since)| !is_resting(**since, wall));
-        if let Some((&row, _)) = over.min_by_key(|(_, since)| **since) {
-            self.resting.remove(&row);
-        }
     }
 
     /// At once, if the clock has been set back.
@@ -68,5 +57,5 @@ impl LeaseWatch {
 }
 
 fn is_resting(since: Timestamp, wall: Timestamp) -> bool {
-    (since..since + REST_WHEN_SWAMPED).contains(&wall)
+    (since..since + LONG_REST_MIN).contains(&wall)
 }

@@ -18,9 +18,12 @@ pub mod tail;
 pub mod tick_health;
 pub mod under_way;
 pub mod unmigrated;
+pub mod waits;
+pub mod withholdings;
 
 use crate::limits::{LINES_WAITING, Limits, shorten};
 use crate::outputs::Held;
+use crate::state::State;
 use crate::writer::age::Age;
 use crate::writer::agenda::Agenda;
 use crate::writer::borders::Borders;
@@ -35,6 +38,7 @@ use crate::writer::table_changes::TableChanges;
 use crate::writer::tail::Tail;
 use crate::writer::tick_health::TickHealth;
 use crate::writer::unmigrated::Unmigrated;
+use crate::writer::waits::Waits;
 use rand::rngs::SmallRng;
 use zonedb_format::shared::Version;
 use zonedb_model::{Position, Stamp, Timestamp};
@@ -47,6 +51,7 @@ pub struct Writer {
     pub tail: Tail,
     pub indexes: Indexes,
     pub agenda: Agenda,
+    pub waits: Waits,
     /// Local messages have lately left no time for timers, so the next tick begins with those.
     pub timers_go_first: bool,
     /// The same, for the game's ticks.
@@ -78,6 +83,19 @@ pub struct Writer {
 }
 
 impl Writer {
+    /// Has the steps tried again at once that have waited for rows, an index or the shared tables.
+    pub fn end_short_rests(&mut self, state: &State) {
+        self.detours.end_rests();
+        self.agenda.end_short_rests(state);
+    }
+
+    /// Has every step that waits tried again at once.
+    pub fn end_all_rests(&mut self, state: &State) {
+        self.waits = Waits::default();
+        self.agenda.wake_all(state);
+        self.end_short_rests(state);
+    }
+
     /// Logs a failed call's details, unless this shard has logged its share for this second.
     pub fn log_details(&mut self, wall: Timestamp, details: &str) {
         let second = wall.0 / 1_000_000;

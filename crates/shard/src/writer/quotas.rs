@@ -30,6 +30,18 @@ impl Writer {
         fits
     }
 
+    /// The bytes of the parked messages, apart from those that wait for rows to arrive.
+    pub fn bytes_in_shared_room(&self, state: &State) -> usize {
+        state.system_state.parked.bytes - self.detours.bytes_behind_rows
+    }
+
+    /// Whether the shard is full of parked messages, of which over a thousandth have this caller and handler.
+    pub fn is_crowded_by(&self, state: &State, (caller, handler): (Option<Key>, &str)) -> bool {
+        let (limit, by_source) = (self.limits.runaway_bytes(), &self.detours.by_source);
+        self.bytes_in_shared_room(state) >= limit
+            && by_source.get(&(caller, handler.to_owned())).is_some_and(|bytes| *bytes > limit / 1000)
+    }
+
     /// Whether this caller's calls may send no messages for now.
     pub fn has_too_many_messages(&self, state: &State, caller: Key) -> bool {
         let delayed = &state.system_state.delayed;
@@ -60,8 +72,12 @@ impl Writer {
             _ => None,
         });
         let givers = self.detours.under_way.callers().filter(|key| self.has_too_many_row_transfers(*key));
+        // Replies wait with their row, which may ask for more from another zone.
+        let sources = self.detours.by_source.keys();
+        let crowders =
+            sources.filter_map(|(key, handler)| key.filter(|_| self.is_crowded_by(state, (*key, handler))));
         callers
-            .chain(givers.map(QuotaViolation::Messages))
+            .chain(givers.chain(crowders).map(QuotaViolation::Messages))
             .chain(self.payers.full_owners.iter().copied().map(QuotaViolation::Owner))
             .collect()
     }

@@ -65,6 +65,11 @@ impl TickHealth {
         None
     }
 
+    /// Counts a run that has gone beyond a limit. `Waits` reports those.
+    pub fn count_failure(&mut self) {
+        self.counts += TickCounts { runs: 1, failed: 1, late: 0 };
+    }
+
     /// Lets `add` put one more trouble on a function's record, and logs that if it is time or if `add` returns true.
     fn record(
         &mut self,

@@ -20,7 +20,7 @@ const D: ShardId = SHARDS[3];
 const COUNT: ColumnId = ColumnId(1);
 const ITEM: TableId = TableId(1);
 
-const HEAD: &str = r#"import { call, everyRow, everyZone, handler, onConnect, onDisconnect, request, t, table } from "zonedb";
+pub const HEAD: &str = r#"import { call, everyRow, everyZone, handler, onConnect, onDisconnect, request, t, table } from "zonedb";
 export const player = table({ id: t.key(), at: t.position(), count: t.int().default(0).indexed() });
 export const item = table({ id: t.key(), at: t.owner(player) });
 const add = (ctx, more, id = ctx.key) => ctx.update(player, id, { count: ctx.get(player, id).count + more });
@@ -85,6 +85,11 @@ fn begin_each_kind(world: &mut World, shard: ShardId, key: u64, other: u64) {
 
 pub fn dead_letters(world: &World) -> usize {
     world.zones.iter().map(|zone| zone.writer.dead_letter_count()).sum()
+}
+
+/// What `zonedb status` says of the functions in zone `A`.
+pub fn troubles(world: &mut World) -> String {
+    world.zone(A).writer.tick_troubles().iter().map(ToString::to_string).collect()
 }
 
 /// Gives `to` a hundred items.
@@ -460,4 +465,20 @@ fn an_export_has_no_row_of_a_large_owner_that_has_been_deleted() {
     let shards = Vec::from_iter(world.zones.into_iter().map(|zone| zone.follower));
     let exported = Vec::from_iter(zonedb_shard::Shard::rows_at_cut(&shards).map(|row| row.id));
     assert_eq!(exported, [player(giver)]);
+}
+
+/// Bugs trades-5 and trades-9.
+#[test]
+fn a_returned_message_is_undone_although_its_row_has_gone() {
+    let more = "export const vanish = call(player, { to: t.key() }, (ctx, { to }) => {
+          ctx.delete(player, ctx.key);
+          ctx.send(player, to, parcel);
+        });
+        export const revive = call(player, {}, (ctx) => ctx.insert(player, { id: 2 ** 52, at: ctx.zone.centre }));";
+    let mut world =
+        world(limits(), "ctx.insert(player, { id: ctx.key, at: ctx.zone.centre, count: 7 });", more);
+    let key = world.join(A, B);
+    world.call(key, "vanish", &[number(key_at(C, 50))]).unwrap();
+    assert_eq!((dead_letters(&world), count(&world, key)), (0, 7));
+    assert!(world.call(key, "revive", &[]).unwrap_err().contains("a generated key cannot be used again"));
 }

@@ -69,3 +69,28 @@ fn a_page_that_cannot_be_honoured_is_refused() {
         assert!(why.contains(words), "{why}");
     }
 }
+
+/// The searches are held against `ctx.get` of every key, after each of a run's writes.
+#[test]
+fn searches_between_a_runs_writes_find_just_the_rows_that_match() {
+    let more = "export const egg = table({ id: t.key(), at: t.positionOrOwner(player), size: t.u8().indexed() });
+        export const churn = call(player, {}, (ctx) => {
+          const keys = ctx.all(egg).map(({ id }) => id), any = () => keys[Math.floor(ctx.random() ** 2 * keys.length)];
+          for (let n = 0; n < 40; n++) {
+            const key = any(), values = { at: ctx.random() < 0.5 ? around(ctx) : { owner: ctx.key }, size: size(ctx) };
+            if (!key || !ctx.get(egg, key) || ctx.random() < 0.2) keys.push(ctx.insert(egg, values));
+            else ctx.random() < 0.5 ? ctx.delete(egg, key) : ctx.update(egg, key, values);
+            const page = { limit: 1 + size(ctx) ** 2, after: ctx.random() < 0.5 ? any() : 0 }, { x, y } = ctx.zone.centre;
+            const rows = keys.flatMap((id) => (id > page.after && ctx.get(egg, id)) || []);
+            const check = (found, test) => same(ctx, found, rows.filter(test).slice(0, page.limit));
+            check(ctx.all(egg, page), () => true);
+            check(ctx.ownedBy(egg, ctx.key, page), ({ at }) => at.owner);
+            check(ctx.find(egg, 'size', 2, page), (it) => it.size === 2);
+            check(ctx.between(egg, 'size', 1, 3, page), (it) => it.size >= 1 && it.size <= 3);
+            check(ctx.within(egg, { x, y }, 0.15, page), ({ at }) => Math.hypot(at.x - x, at.y - y) <= 0.15 + 1e-9);
+          }
+        });";
+    let mut world = world(Limits::default(), "", &format!("{GAME}{more}"));
+    let key = world.join(SHARDS[0], SHARDS[0]);
+    (0..30).for_each(|_| assert_eq!(world.call(key, "churn", &[]), Ok(Value::Null)));
+}

@@ -597,7 +597,7 @@ fn a_row_that_moves_while_its_tick_is_gone_or_changed_is_not_run_again_in_the_sa
     }
 }
 
-/// Restarts a zone without the records of `WAGE` that release 0.2 did not keep. It has run for a table at each of these intervals.
+/// Restarts a zone without the records of `WAGE` that release 0.2 did not keep. It has run for a table or the zone at each of these intervals.
 fn upgrade(world: &mut World, shard: ShardId, intervals: &[Interval]) {
     let mut checkpoint = Checkpoint::decode(&world.zone(shard).follower.image().encode()).unwrap();
     assert_eq!(checkpoint.system_state.tick_tables.drain().count(), intervals.len());
@@ -647,7 +647,7 @@ fn a_row_is_not_run_again_in_the_same_period_if_its_tick_went_to_another_table_b
         ),
         (
             "export const wage = everyZone(1000, (ctx) => { if (ctx.all(other).length) ctx.insert(other, {}); });",
-            &[hour],
+            &[hour, second],
         ),
     ] {
         let mut world = world(OTHER);
@@ -829,7 +829,7 @@ fn a_tick_of_the_zone_makes_no_zone_keep_a_record_of_rows_that_have_crossed_a_bo
         let mut world = world(&format!("{LEAVE}{tick}"));
         world.settle();
         if upgrades {
-            upgrade(&mut world, A, &[]);
+            upgrade(&mut world, A, &[Interval(86_400_000)]);
         }
         for key in (0..ROWS).map(|index| key_at(A, index)) {
             world.call(key, "join", &[middle(A)]).unwrap();
@@ -895,4 +895,59 @@ fn a_repeating_timer_whose_arguments_no_longer_fit_becomes_a_dead_letter() {
     assert_eq!(world.zone(A).writer.next_deadline(wall), None, "it goes on failing");
     assert_eq!(counts(&world, A), [1]);
     assert_eq!(crate::completing::dead_letters(&world), 1);
+}
+
+/// Bug trades-8. The new writer has followed the log, has only a checkpoint, or has a clock that is behind.
+#[test]
+fn a_repeating_timer_that_failed_or_changed_nothing_does_not_fire_for_that_time_again() {
+    for (interval, idle) in [(86_400_000, "return"), (86_400_000, "ctx.reject('no')"), (500, "return")] {
+        for (failovers, behind_micros, moves) in
+            [(1, 0, false), (2, 0, false), (1, 0, true), (1, 20_000, false)]
+        {
+            let mut world = world(&format!(
+                "export const beat = handler({{}}, (ctx) => {{ if (!ctx.get(thing, ctx.key).count) {idle}; add(ctx, ctx.key, 10); }});
+                 export const begin = call(thing, {{}}, (ctx) => ctx.setInterval(thing, ctx.key, beat, {interval}));
+                 export const claim = call(thing, {{}}, (ctx) => add(ctx, ctx.key, 1));"
+            ));
+            let (key, zone) = (world.join(A, A), if moves { B } else { A });
+            world.call(key, "begin", &[]).unwrap();
+            pass(&mut world, interval + 10);
+            world.call(key, "claim", &[]).unwrap();
+            (0..failovers).for_each(|_| world.fail_over(A));
+            world.wall = Timestamp(world.wall.0 - behind_micros);
+            world.call(key, "move", &[middle(zone)]).unwrap();
+            pass(&mut world, 100);
+            assert_eq!(counts(&world, zone), [1], "every {interval} ms");
+            pass(&mut world, interval);
+            assert_eq!(counts(&world, zone), [11], "every {interval} ms");
+        }
+    }
+}
+
+/// Bug runs-6. Between the two runs the writer may change, and the row may move before or after the publish.
+#[test]
+fn a_tick_does_not_run_again_in_a_period_that_a_publish_has_shortened() {
+    const OF_ZONE: &str = "export const wage = everyZone(3600000, (ctx) => ctx.all(thing).forEach(({ id }) => add(ctx, id, 1)));";
+    for (hourly, moves_at) in
+        [(OF_ZONE, None), (WAGE, None), (WAGE, Some(0)), (WAGE, Some(1)), (WAGE, Some(2))]
+    {
+        let mut world = world("");
+        let (key, zone) = (world.join(A, A), if moves_at.is_some() { B } else { A });
+        pass(&mut world, 120_000);
+        publish(&mut world, &hourly.replace("3600000", "86400000"));
+        for step in 0..3 {
+            if moves_at == Some(step) {
+                world.call(key, "move", &[middle(B)]).unwrap();
+            }
+            match step {
+                0 => world.replace_game(&format!("{HEAD}{hourly}")),
+                _ => world.wait(1),
+            }
+            [A, B].into_iter().for_each(|zone| world.fail_over(zone));
+        }
+        world.wait(1);
+        assert_eq!(counts(&world, zone), [1], "{hourly} {moves_at:?}");
+        pass(&mut world, 3_600_000);
+        assert_eq!(counts(&world, zone), [2], "{hourly} {moves_at:?}");
+    }
 }

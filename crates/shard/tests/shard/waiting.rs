@@ -1,6 +1,6 @@
 //! What bounds the steps that wait, and what keeps one burdened row from failing the runs of others.
 
-use crate::completing::{begin, count, dead_letters, items_in, limits, number, world};
+use crate::completing::{begin, count, dead_letters, items_in, limits, number, troubles, world};
 use crate::game::player;
 use crate::leases::tell;
 use crate::world::{SHARDS, World, key_at, middle};
@@ -44,10 +44,11 @@ fn messages_that_multiply_as_they_come_back_take_bounded_memory() {
     let key = world.join(A, A);
     begin(&mut world, A, key, "shout", &[]).unwrap();
     run_alone(&mut world, 12_000);
-    // The queue and the waiting messages may take 64 MiB each. What is in the queue can still become dead letters.
+    // The queue and the waiting messages may take 64 MiB each. What is in the queue can still come to wait.
     let bytes = world.zone(A).writer.image().encode().len();
     assert!(bytes < 140 << 20, "the zone has grown to {bytes} bytes");
-    assert!(dead_letters(&world) > 0);
+    assert_eq!(dead_letters(&world), 0);
+    assert!(troubles(&mut world).contains("full of `echo` messages"));
 }
 
 #[test]
@@ -186,12 +187,13 @@ fn a_reply_that_others_rows_take_beyond_its_limits_waits_until_they_are_gone() {
 }
 
 #[test]
-fn a_reply_that_goes_beyond_its_limits_by_itself_fails() {
+fn a_reply_that_goes_beyond_its_limits_by_itself_waits_too() {
     let mut world = world(Limits::default(), "for (;;) ctx.all(player);", "");
     let (key, other) = (world.join(A, A), world.join(B, B));
     begin(&mut world, A, key, "trade", &[number(other)]).unwrap();
     world.settle();
-    assert_eq!((world.holder(player(key)), dead_letters(&world)), (Some(A), 1));
+    assert_eq!((world.holder(player(key)), dead_letters(&world)), (Some(A), 0));
+    assert!(troubles(&mut world).contains("too many steps"));
 }
 
 const LISTING: &str =

@@ -61,6 +61,12 @@ async fn runs(cluster: &Cluster) -> (usize, usize) {
     (timers, causes.iter().filter(is_message).count())
 }
 
+/// How often the zone's timers have been tried in vain. The log has nothing of a try, but the status does.
+async fn tries_of_timers(cluster: &Cluster) -> Option<u64> {
+    let status = cluster.operator.status().await.ok()?;
+    Some(status.tick_troubles(ShardId(0)).iter().find(|it| it.function == "timed")?.failed)
+}
+
 async fn elections(cluster: &Cluster) -> f64 {
     let mut sum = 0.0;
     for node in &cluster.nodes {
@@ -109,7 +115,11 @@ async fn hundreds_of_endless_timers_messages_and_calls_hold_up_nothing_else_and_
         }
     };
     let watch = async {
-        let have_run = async || Some(runs(&cluster).await).filter(|(timers, mail)| *timers.min(mail) >= 8);
+        let have_run = async || {
+            let (fired, mail) = runs(&cluster).await;
+            assert_eq!(fired, 0, "an endless timer was used up");
+            (tries_of_timers(&cluster).await? >= 8 && mail >= 8).then_some(())
+        };
         eventually("the timers and the messages to take turns", have_run).await;
         let is_throttled = async || writer.metric("throttled_functions").await.filter(|count| *count > 0.0);
         eventually("the metric to show it", is_throttled).await;

@@ -1,0 +1,198 @@
+//! The timers, messages and hooks whose runs have to be made again, and when each is next tried.
+//!
+//! The steps themselves stay where they were in the shard's state, so a new writer, or the next zone of a row, simply tries
+//! them again. Rests grow with the time that a step has waited, and a publish ends them all.
+//!
+//! A step that has gone beyond a limit may be an endless loop, and a zone can have any number of those. So they are woken
+//! one at a time, and each that fails again makes the rest pause. Those that succeed follow each other at once.
+
+use crate::limits::{
+    LONG_REST_MAX, LONG_REST_MIN, PAUSE_PER_RUN_TIME, REST_PER_RUN_TIME, RETRY_PAUSE, SHORT_REST_DIVISOR,
+    SHORT_REST_MAX, SHORT_REST_MIN,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use zonedb_format::log::{RowMessage, RowMessageId};
+use zonedb_model::ticks::TickTrouble;
+use zonedb_model::{FastMap, Moment, RowId, Timestamp};
+
+/// A piece of committed work, with the row that it runs on.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Step {
+    Disconnect(RowId),
+    Timer(RowId, String),
+    Message(RowId, RowMessageId),
+}
+
+/// How a step rests until its next try.
+pub enum Rest {
+    /// The row's other timers, or its other parked messages, wait behind it until this time.
+    Until(Timestamp),
+    /// It holds up nothing, and rests until `Waits::wake_next` returns it.
+    UntilWoken,
+}
+
+#[derive(Default)]
+pub struct Waits {
+    steps: BTreeMap<Step, Wait>,
+    /// The steps that have yet to be woken, by the ends of their rests.
+    asleep: BTreeSet<(Moment, Step)>,
+    /// How many of those are messages to each row.
+    messages_asleep: FastMap<RowId, usize>,
+    paused_until: Moment,
+    by_function: BTreeMap<String, Summary>,
+    /// The time that rests go by, and what the wall clock read then.
+    clock: (Moment, Timestamp),
+}
+
+struct Wait {
+    function: String,
+    since: Moment,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// Its rest is `Rest::Until`.
+    Awake,
+    Asleep {
+        until: Moment,
+    },
+    Woken,
+}
+
+/// The waits of one function.
+#[derive(Default)]
+struct Summary {
+    steps: usize,
+    tries: u64,
+    last_reason: String,
+}
+
+impl Step {
+    pub fn of(row_message: &RowMessage) -> Self {
+        Self::Message(row_message.addressee(), row_message.id)
+    }
+
+    pub fn row(&self) -> RowId {
+        let (Self::Disconnect(row) | Self::Timer(row, _) | Self::Message(row, _)) = self;
+        *row
+    }
+}
+
+impl Waits {
+    /// A clock that has been set back counts as time that has passed, or a step would wait for it to catch up.
+    fn now(&self, wall: Timestamp) -> Moment {
+        let (now, then) = self.clock;
+        now + (wall - then).max(then - wall).min(LONG_REST_MAX)
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty()
+    }
+
+    /// Records that a step's run, which `took` so long, has to be made again.
+    pub fn on_hindered(
+        &mut self,
+        step: Step,
+        (function, reason): (&str, String),
+        is_at_limit: bool,
+        took: Duration,
+        wall: Timestamp,
+    ) -> Rest {
+        let now = self.now(wall);
+        self.clock = (now, wall);
+        let summary = self.by_function.entry(function.into()).or_default();
+        *summary = Summary { steps: summary.steps + 1, tries: summary.tries + 1, last_reason: reason };
+        let (since, stage) = self.remove(&step).map_or((now, Stage::Awake), |wait| (wait.since, wait.stage));
+        if stage == Stage::Woken {
+            self.paused_until = now + RETRY_PAUSE.max(took * PAUSE_PER_RUN_TIME);
+        }
+        let (stage, rest) = if is_at_limit {
+            let until = now + (now - since).clamp(LONG_REST_MIN, LONG_REST_MAX);
+            self.asleep.insert((until, step.clone()));
+            if let Step::Message(row, _) = step {
+                *self.messages_asleep.entry(row).or_default() += 1;
+            }
+            (Stage::Asleep { until }, Rest::UntilWoken)
+        } else {
+            let rest = ((now - since) / SHORT_REST_DIVISOR).clamp(SHORT_REST_MIN, SHORT_REST_MAX);
+            (Stage::Awake, Rest::Until(wall + rest.max(took * REST_PER_RUN_TIME)))
+        };
+        self.steps.insert(step, Wait { function: function.into(), since, stage });
+        rest
+    }
+
+    /// Forgets a step that has run, has been cancelled or has left the shard.
+    pub fn end(&mut self, step: &Step) {
+        if self.remove(step).is_some_and(|wait| wait.stage == Stage::Woken) {
+            self.paused_until = Moment(0);
+        }
+    }
+
+    /// Forgets the disconnect hooks that are no longer due.
+    pub fn retain_hooks(&mut self, is_due: impl Fn(RowId) -> bool) {
+        let hooks = self.steps.keys().take_while(|step| matches!(step, Step::Disconnect(_)));
+        let over: Vec<_> = hooks.filter(|step| !is_due(step.row())).cloned().collect();
+        over.iter().for_each(|step| self.end(step));
+    }
+
+    fn remove(&mut self, step: &Step) -> Option<Wait> {
+        let (step, wait) = self.steps.remove_entry(step)?;
+        if let Stage::Asleep { until } = wait.stage {
+            self.remove_sleeper(&(until, step));
+        }
+        let summary = self.by_function.get_mut(&wait.function).expect("the step was counted");
+        summary.steps -= 1;
+        if summary.steps == 0 {
+            self.by_function.remove(&wait.function);
+        }
+        Some(wait)
+    }
+
+    fn remove_sleeper(&mut self, sleeper: &(Moment, Step)) {
+        self.asleep.remove(sleeper);
+        if let Step::Message(row, _) = sleeper.1 {
+            let count = self.messages_asleep.remove(&row).expect("the message was counted") - 1;
+            self.messages_asleep.extend((count > 0).then_some((row, count)));
+        }
+    }
+
+    pub fn messages_asleep(&self, row: RowId) -> usize {
+        self.messages_asleep.get(&row).copied().unwrap_or(0)
+    }
+
+    pub fn is_asleep(&self, step: &Step) -> bool {
+        self.steps.get(step).is_some_and(|wait| matches!(wait.stage, Stage::Asleep { .. }))
+    }
+
+    /// When `wake_next` will have a step.
+    pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
+        Some(wall + (self.asleep.first()?.0.max(self.paused_until) - self.now(wall)))
+    }
+
+    /// Ends the rest of the step whose turn it is, if there is one.
+    pub fn wake_next(&mut self, wall: Timestamp) -> Option<Step> {
+        let due = self.next_deadline(wall)?;
+        self.clock = (self.now(wall), wall);
+        if due > wall {
+            return None;
+        }
+        let sleeper = self.asleep.first()?.clone();
+        self.remove_sleeper(&sleeper);
+        let (_, step) = sleeper;
+        self.steps.get_mut(&step).expect("it was asleep").stage = Stage::Woken;
+        self.paused_until = self.clock.0 + RETRY_PAUSE;
+        Some(step)
+    }
+
+    /// What operators are shown: one entry for each function, for as long as any step of it waits.
+    pub fn troubles(&self) -> impl Iterator<Item = TickTrouble> {
+        self.by_function.iter().map(|(function, Summary { steps, tries, last_reason })| {
+            let waiting = if *steps == 1 { "1 run waits".into() } else { format!("{steps} runs wait") };
+            let error = Some(format!("{last_reason} ({waiting}, and will be tried again)"));
+            TickTrouble { function: function.clone(), failed: *tries, error, ..TickTrouble::default() }
+        })
+    }
+}

@@ -1,0 +1,148 @@
+//! A large or detained owner counts as in transit for everything, until its last step.
+
+use crate::completing::{begin, count, dead_letters, limits, number, quota_violation, world};
+use crate::game::player;
+use crate::world::{SHARDS, World, middle, point};
+use zonedb_format::log::Change;
+use zonedb_format::request::Outcome;
+use zonedb_model::{ShardId, Value};
+use zonedb_shard::Limits;
+
+const A: ShardId = SHARDS[0];
+const B: ShardId = SHARDS[1];
+const D: ShardId = SHARDS[3];
+
+/// A player in `A` who owns 1,000 items, which follow it in eight rounds.
+fn large_owner(world: &mut World, home: ShardId) -> u64 {
+    let (key, giver) = (world.join(home, A), world.join(D, D));
+    (0..100).for_each(|_| _ = begin(world, D, giver, "give", &[number(key), number(10)]).unwrap());
+    world.settle();
+    key
+}
+
+const SUMMON: &str = "const callIn = (ctx, { who }) => ctx.ask(player, who, come, { who });
+    export const summon = call(player, { who: t.key() }, callIn), later = handler({ who: t.key() }, callIn);
+    export const plan = call(player, { who: t.key() }, (ctx, args) => ctx.setTimer(player, ctx.key, later, 0, args));
+    export const come = request({ who: t.key() }, (ctx) => ctx.update(player, ctx.key, { at: { x: 1.5, y: 0.5 } }))
+      .replied((ctx, { who }) => add(ctx, ctx.ownedBy(item, ctx.get(player, who).id).length));";
+
+/// Bug large-1.
+#[test]
+fn an_exchange_does_not_overtake_the_large_owner_that_it_has_moved() {
+    for (name, fails_over) in [("summon", false), ("summon", true), ("plan", false)] {
+        let mut world = world(limits(), "", SUMMON);
+        let (key, arena) = (large_owner(&mut world, A), world.join(B, B));
+        begin(&mut world, B, arena, name, &[number(key)]).unwrap();
+        if fails_over {
+            world.carry(B, A);
+            world.commit(A);
+            world.fail_over(A);
+        }
+        world.wait(2);
+        assert_eq!((count(&world, arena), dead_letters(&world)), (1000, 0), "{name}");
+    }
+}
+
+/// Bug large-1. Each move is 36 MB of log, and a zone allows a row 64 MiB, and then 1 MiB a second.
+#[test]
+fn an_exchange_waits_for_the_row_that_it_has_had_detained_and_no_other_does() {
+    let more = "export const book = table({ id: t.key(), at: t.owner(player), text: t.string() });
+        export const write = call(player, {}, (ctx) => {
+          for (let n = 0; n < 100; n++) ctx.insert(book, { at: { owner: ctx.key }, text: 'x'.repeat(60000) });
+        });
+        const terms = { keeper: t.key(), who: t.key(), at: t.point() };
+        export const fetch = call(player, terms, (ctx, args) => ctx.ask(player, args.keeper, evict, args));
+        export const evict = request(terms, (ctx, { who, at }) => ctx.update(player, who, { at }))
+          .replied((ctx, { who }) => add(ctx, 1, who));";
+    let mut world = world(Limits::default(), "", more);
+    let [heavy, light, west, east] = [A, A, A, B].map(|zone| world.join(zone, zone));
+    (0..2).for_each(|_| _ = world.call(heavy, "write", &[]).unwrap());
+    let there_and_back = [(B, east, west, heavy), (A, west, east, heavy)].into_iter().cycle();
+    for (zone, asker, keeper, who) in there_and_back.take(5).chain([(B, east, west, light)]) {
+        begin(&mut world, zone, asker, "fetch", &[number(keeper), number(who), middle(zone)]).unwrap();
+        world.settle();
+    }
+    assert_eq!([heavy, light].map(|key| count(&world, key)), [4, 1]);
+    world.wall = world.wall + std::time::Duration::from_secs(50);
+    world.wait(1);
+    assert_eq!((count(&world, heavy), dead_letters(&world)), (5, 0));
+}
+
+/// Bug large-1.
+#[test]
+fn an_exchange_finds_what_it_has_given_to_a_large_owner_that_was_still_arriving() {
+    let more = "export const donate = call(player, { who: t.key(), clerk: t.key() }, (ctx, { who, clerk }) =>
+          ctx.ask(player, clerk, verify, { gift: ctx.insert(item, { at: { owner: who } }) }));
+        export const verify = request({ gift: t.key() }, (ctx, { gift }) => add(ctx, ctx.get(item, gift) ? 1 : -1));";
+    for fails_over in [false, true] {
+        let mut world = world(limits(), "", more);
+        let (key, clerk, donor) = (large_owner(&mut world, B), world.join(B, B), world.join(D, D));
+        begin(&mut world, A, key, "move", &[middle(B)]).unwrap();
+        begin(&mut world, D, donor, "donate", &[number(key), number(clerk)]).unwrap();
+        [A, D].into_iter().for_each(|from| world.carry(from, B));
+        world.commit(B);
+        if fails_over {
+            world.fail_over(B);
+        }
+        world.wait(2);
+        assert_eq!(count(&world, clerk), 1);
+    }
+}
+
+/// Bug large-2.
+#[test]
+fn a_deleted_large_owner_and_its_rows_can_be_made_again_at_once() {
+    let more = "export const purse = table({ id: t.key(), of: t.owner(player) });
+        export const open = call(player, {}, (ctx) => { ctx.insert(purse, { id: ctx.key, of: { owner: ctx.key } }); });
+        export const reborn = call(player, { to: t.key(), asks: t.bool() }, (ctx, { to, asks }) => {
+          ctx.delete(player, ctx.key);
+          asks ? ctx.ask(player, to, swap) : ctx.send(player, ctx.key, parcel);
+        });";
+    let body = "ctx.insert(player, { id: ctx.key, at: ctx.zone.centre, count: 1 });
+        ctx.insert(purse, { id: ctx.key, of: { owner: ctx.key } });";
+    for asks in [true, false] {
+        let mut world = world(limits(), body, more);
+        let (key, giver) = (world.join(B, B), world.join(D, D));
+        world.call(key, "open", &[]).unwrap();
+        world.call(key, "move", &[middle(A)]).unwrap();
+        quota_violation(&mut world, giver, key);
+        begin(&mut world, A, key, "reborn", &[number(key), Value::Bool(asks)]).unwrap();
+        world.carry(A, B);
+        world.tick(B);
+        world.commit(B);
+        world.fail_over(A);
+        world.wait(2);
+        assert_eq!((dead_letters(&world), world.rows().len()), (0, 3));
+    }
+}
+
+/// Bug large-3.
+#[test]
+fn a_large_owner_is_seen_nearby_once_and_cannot_be_changed_while_its_rows_follow_it() {
+    let source = crate::completing::HEAD.replace("indexed() });", "indexed() }).visibleAcross(0.3);")
+        + "export const watch = call(player, {}, (ctx) =>
+             ctx.nearby(player, { x: 1.1, y: 0.5 }, 0.3).map(({ id }) => Boolean(ctx.get(player, id))));";
+    let mut world = World::running_within(limits(), &source);
+    let (key, guard) = (large_owner(&mut world, A), world.join(B, B));
+    let sees = |is_here| Ok(Outcome::Committed(Value::List(vec![Value::Bool(is_here)])));
+    begin(&mut world, A, key, "move", &[point(1100, 500)]).unwrap();
+    world.carry(A, B);
+    assert_eq!(begin(&mut world, B, guard, "watch", &[]), sees(false));
+    world.settle();
+    assert_eq!(begin(&mut world, B, guard, "watch", &[]), sees(true));
+}
+
+/// Bug large-4. A transaction takes 30 items along.
+#[test]
+fn a_tick_of_the_zone_leaves_the_rows_of_further_owners_for_later_steps() {
+    let tick = "export const raze = everyZone(1000, (ctx) => {
+        if (ctx.all(item).length === 60) for (const { id } of ctx.all(player)) ctx.delete(player, id);
+      });";
+    let mut world = world(limits(), "", tick);
+    let keys = [(); 3].map(|()| world.join(A, A));
+    keys.into_iter().for_each(|key| _ = world.call(key, "give", &[number(key), number(20)]).unwrap());
+    world.wait(1);
+    let changes = world.history(A).into_iter().flat_map(|(txn, _)| txn.changes);
+    assert_eq!(changes.filter(|it| matches!(it, Change::Purge(_))).count(), 40);
+    assert_eq!((world.holder(player(keys[2])), world.rows().len()), (None, 0));
+}
