@@ -53,3 +53,5 @@ The tester counted 51 to 55 tries in 12 s after a failover, where the documents 
 
 The refusal of `onConnect` held on real processes through edges, with `onAdmit`, and through failovers, moves and publishes. That review found two faults, both fixed.
 A step that others' rows took beyond the stack, by a recursion or by a spread of over 65,534 rows, did not count as swamped. And `tables.map(ctx.all)` failed, because the index was taken for a page.
+
+The threshold of a large search later proved to lose steps in five other ways, and [one rule](../committed-work.md) has replaced it.
