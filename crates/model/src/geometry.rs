@@ -136,17 +136,17 @@ impl Grid {
         inside.then(|| self.shard((point.x / self.zone_mm) as u16, (point.y / self.zone_mm) as u16))
     }
 
-    /// The nearest point of the same zone whose coordinates are multiples of `precision_mm`. Halves go up. A coordinate for
-    /// which the zone has no such multiple stays as it is. The point must be in the world.
+    /// The nearest point of the world whose coordinates are multiples of `precision_mm`, which may be in another zone.
+    /// Halves go up. The point must be in the world.
     #[inline]
     pub fn round(&self, point: Point, precision_mm: i32) -> Point {
-        let round = |exact: i32| {
-            let (zone_start, down) = (exact - exact % self.zone_mm, exact - exact % precision_mm);
+        let round = |exact: i32, end: i32| {
+            let down = exact - exact % precision_mm;
             let up = down + precision_mm;
-            let by_distance = if exact - down < up - exact { [down, up] } else { [up, down] };
-            by_distance.into_iter().find(|it| (0..self.zone_mm).contains(&(it - zone_start))).unwrap_or(exact)
+            if exact - down < up - exact || up >= end { down } else { up }
         };
-        Point { x: round(point.x), y: round(point.y) }
+        let end = self.world().max;
+        Point { x: round(point.x, end.x), y: round(point.y, end.y) }
     }
 
     /// The shards whose zones overlap `area`, in order.

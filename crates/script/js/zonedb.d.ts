@@ -31,7 +31,7 @@ declare module "zonedb" {
      * Rounds each position that is written to so many metres. Clients are then sent a move in fewer bytes.
      *
      * The rounded value is the one that is stored, so logic, queries and clients all see it. Rounding goes to the
-     * nearest multiple in the same zone, and halves go up. After a publish that adds or changes a precision, a row
+     * nearest multiple in the world, and halves go up. After a publish that adds or changes a precision, a row
      * keeps its position until it next moves.
      *
      * A move of up to 31 times the precision costs each watcher 4 bytes, up to 255 times 5 bytes, and up to 4,095
@@ -178,7 +178,10 @@ declare module "zonedb" {
       value: Row<T>[C],
       page?: Page,
     ): Row<T>[];
-    /** This zone's rows whose `.indexed()` column is from `min` to `max`, both included. */
+    /**
+     * This zone's rows whose `.indexed()` column is from `min` to `max`, both included. Strings are ordered as `<`
+     * orders them, and an enum's variants as they are declared.
+     */
     between<T extends AnyTable, C extends keyof Row<T>>(
       table: T,
       column: C,

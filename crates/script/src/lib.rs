@@ -38,6 +38,7 @@ mod soundness;
 mod sources;
 mod stateless;
 mod strip;
+mod typescript;
 mod watchdog;
 
 pub use budget::TimeLimit;

@@ -107,7 +107,7 @@ fn check_syntax(semantic: &Semantic, edits: &mut Vec<Edit>) -> Result<(), Refusa
 fn report_borrowed(name: &str, semantic: &Semantic, node: &AstNode, edits: &mut Vec<Edit>) {
     let outwards = semantic.nodes().ancestor_kinds(node.id());
     let arrows = outwards
-        .take_while(|kind| !matches!(kind, AstKind::Function(_) | AstKind::Class(_)))
+        .take_while(|kind| !binds_this(kind, node.span()))
         .filter(|kind| matches!(kind, AstKind::ArrowFunctionExpression(_)));
     if let Some(arrow) = arrows.last() {
         before(arrow.span(), &format!("__zonedb_keep?.({{ {name:?}: () => {name} }})"), edits);
@@ -118,10 +118,22 @@ fn report_borrowed(name: &str, semantic: &Semantic, node: &AstNode, edits: &mut 
 fn report_home_object(semantic: &Semantic, node: &AstNode, edits: &mut Vec<Edit>) {
     let outwards = semantic.nodes().ancestor_kinds(node.id());
     let home = outwards
-        .skip_while(|kind| !matches!(kind, AstKind::Function(_) | AstKind::Class(_)))
+        .skip_while(|kind| !binds_this(kind, node.span()))
         .find(|kind| matches!(kind, AstKind::ObjectExpression(_) | AstKind::Class(_)));
     if let Some(AstKind::ObjectExpression(object)) = home {
         edits.extend([(object.span.start, "__zonedb_home(".into()), (object.span.end, ")".into())]);
+    }
+}
+
+/// Whether `outer` gives the code at `inner` its `this`. A class's `extends` clause and computed keys use that around it.
+fn binds_this(outer: &AstKind, inner: Span) -> bool {
+    let is_in =
+        |value: &Option<Expression>| value.as_ref().is_some_and(|it| it.span().contains_inclusive(inner));
+    match outer {
+        AstKind::Function(_) | AstKind::StaticBlock(_) => true,
+        AstKind::PropertyDefinition(field) => is_in(&field.value),
+        AstKind::AccessorProperty(field) => is_in(&field.value),
+        _ => false,
     }
 }
 

@@ -1,16 +1,14 @@
 //! TypeScript to JavaScript. Types are dropped, not checked: that is the editor's job.
 
 use crate::module::{Mark, Module, locate};
-use crate::sources::commonjs;
+use crate::typescript;
 use oxc::allocator::Allocator;
 use oxc::codegen::{Codegen, CodegenOptions};
-use oxc::diagnostics::Diagnostics;
+use oxc::diagnostics::OxcDiagnostic;
 use oxc::parser::Parser;
 use oxc::semantic::SemanticBuilder;
 use oxc::span::SourceType;
-use oxc::syntax::module_record::{ExportImportName, ImportImportName};
 use oxc::transformer::{TransformOptions, Transformer};
-use std::collections::BTreeMap;
 use std::path::Path;
 
 /// One file as a browser can run it.
@@ -24,14 +22,17 @@ pub(crate) fn strip(name: &str, text: &str) -> Result<Module, String> {
     }
     let allocator = Allocator::default();
     let parsed = Parser::new(&allocator, text, source_type(name)).parse();
-    report(name, text, &parsed.diagnostics)?;
+    report(name, text, parsed.diagnostics.errors().next())?;
     let mut program = parsed.program;
 
-    let analysed = SemanticBuilder::new_compiler().with_enum_eval(true).build(&program);
-    report(name, text, &analysed.diagnostics)?;
+    let analysed =
+        SemanticBuilder::new_compiler().with_build_nodes(true).with_enum_eval(true).build(&program);
+    report(name, text, analysed.diagnostics.errors().next())?;
+    report(name, text, typescript::unsupported(&analysed.semantic).as_ref())?;
     let scoping = analysed.semantic.into_scoping();
     let transformer = Transformer::new(&allocator, Path::new(name), &TransformOptions::default());
-    report(name, text, &transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
+    // Its warnings count too, since each says that the output differs from what TypeScript defines.
+    report(name, text, transformer.build_with_scoping(scoping, &mut program).diagnostics.iter().next())?;
 
     let options = CodegenOptions { source_map_path: Some(name.into()), ..CodegenOptions::default() };
     let printed = Codegen::new().with_options(options).build(&program);
@@ -44,51 +45,22 @@ pub(crate) fn strip(name: &str, text: &str) -> Result<Module, String> {
     Ok(Module { code: printed.code, marks })
 }
 
-fn source_type(name: &str) -> SourceType {
+pub(crate) fn source_type(name: &str) -> SourceType {
     let is_javascript = [".js", ".mjs", ".cjs"].iter().any(|extension| name.ends_with(extension));
     if is_javascript { SourceType::mjs() } else { SourceType::ts().with_module(true) }
 }
 
-/// A module whose default export is the file's value. A CommonJS `require` gets that value too.
+/// A module whose default export is the file's value.
 fn json_module(name: &str, text: &str) -> Result<Module, String> {
     serde_json::from_str::<serde::de::IgnoredAny>(text)
         .map_err(|error| format!("{name}:{}: this is not valid JSON: {error}", error.line()))?;
     let literal = serde_json::Value::from(text);
-    let code = format!(
-        "const value = JSON.parse({literal}); export {{ value as default, value as \"module.exports\" }};\n"
-    );
+    let code = format!("const value = JSON.parse({literal}); export {{ value as default }};\n");
     Ok(Module { code, marks: Vec::new() })
 }
 
-/// What a file imports other than types, as far as it can be parsed, each with the names that it takes from there.
-pub(crate) fn imports(name: &str, text: &str) -> BTreeMap<String, Vec<String>> {
-    if name.ends_with(".json") {
-        return BTreeMap::new();
-    }
-    if let Some(usage) = commonjs::usage(name, text) {
-        return usage.required.into_iter().map(|import| (import, Vec::new())).collect();
-    }
-    let allocator = Allocator::default();
-    let record = Parser::new(&allocator, text, source_type(name)).parse().module_record;
-    let for_values = record.requested_modules.iter().filter(|(_, uses)| uses.iter().any(|it| !it.is_type));
-    let mut imports: BTreeMap<_, _> =
-        for_values.map(|(import, _)| (import.to_string(), Vec::new())).collect();
-    let imported = record.import_entries.iter().filter_map(|entry| match &entry.import_name {
-        ImportImportName::Name(binding) => Some((&entry.module_request, binding)),
-        _ => None,
-    });
-    let passed_on = record.indirect_export_entries.iter().filter_map(|entry| match &entry.import_name {
-        ExportImportName::Name(binding) => Some((entry.module_request.as_ref()?, binding)),
-        _ => None,
-    });
-    for (import, binding) in imported.chain(passed_on) {
-        imports.entry(import.name.to_string()).and_modify(|names| names.push(binding.name.to_string()));
-    }
-    imports
-}
-
-fn report(name: &str, text: &str, diagnostics: &Diagnostics) -> Result<(), String> {
-    let Some(error) = diagnostics.errors().next() else { return Ok(()) };
+fn report(name: &str, text: &str, error: Option<&OxcDiagnostic>) -> Result<(), String> {
+    let Some(error) = error else { return Ok(()) };
     let (line, _) = locate(text, error.labels.iter().map(|label| label.offset()).max().unwrap_or(0));
     let source = text.lines().nth(line as usize - 1).unwrap_or_default().trim();
     let help = error.help.as_ref().map(|help| format!(". {help}")).unwrap_or_default();

@@ -104,14 +104,11 @@ impl<'a> Driftmere<'a> {
         }
     }
 
-    /// One coordinate of a player's position, rounded to the declared precision within its zone.
-    fn as_stored(&self, exact: i32) -> i32 {
-        let (step, zone_mm) = (self.schema.precision_mm(self.player).unwrap_or(1), self.grid.zone_mm);
+    /// One coordinate of a player's position, rounded to the declared precision, below the world's `end`.
+    fn as_stored(&self, exact: i32, end: i32) -> i32 {
+        let step = self.schema.precision_mm(self.player).unwrap_or(1);
         let around = [1, 0].into_iter().map(|above| (exact / step + above) * step);
-        around
-            .filter(|it| it / zone_mm == exact / zone_mm)
-            .min_by_key(|it| (it - exact).abs())
-            .unwrap_or(exact)
+        around.filter(|it| *it < end).min_by_key(|it| (it - exact).abs()).unwrap_or(exact)
     }
 
     fn call(&self, caller: Key, name: &str, args: &Cells, before: Before) -> Option<Vec<Effect>> {
@@ -120,7 +117,8 @@ impl<'a> Driftmere<'a> {
         let row = |table, index| Some(RowId::new(table, Key(u64::try_from(arg(index).as_int()?).ok()?)));
         let in_world = |index| {
             let Point { x, y } = arg(index).as_point().filter(|point| self.grid.world().contains(*point))?;
-            Some(Value::Point(Point { x: self.as_stored(x), y: self.as_stored(y) }))
+            let end = self.grid.world().max;
+            Some(Value::Point(Point { x: self.as_stored(x, end.x), y: self.as_stored(y, end.y) }))
         };
         let me = RowId::new(self.player, caller);
         let Some(mine) = before(me) else {

@@ -14,7 +14,10 @@ fn compile(imports: &str, expression: &str, files: &[(&str, &str)]) -> Result<Ga
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
         std::fs::write(path, text).unwrap();
     }
-    zonedb_script::compile(&Sources::read(&root.path().join("game")).unwrap(), None)
+    zonedb_script::compile(
+        &Sources::read(&root.path().join("game")).map_err(|error| error.to_string())?,
+        None,
+    )
 }
 
 fn run(imports: &str, expression: &str, files: &[(&str, &str)]) -> Result<Value, String> {
@@ -161,4 +164,104 @@ fn an_import_that_can_only_mean_a_folder_gets_no_file_beside_it() {
         assert_eq!(run(&imports, "price * 10 + other", &files), Ok(Value::Int(21)), "{path}");
         assert_says(run(&imports, "price * 10 + other", &files[..4]), &["cannot import"]);
     }
+}
+
+/// Bug outside-4.
+#[test]
+fn a_commonjs_file_runs_once_when_it_is_first_required() {
+    let main = "const { seen } = require('./log'); exports.early = 'cycle'; seen.push('main');
+        require('./z'); require(`./a`); require('./z.js'); if (false) require('./never');
+        for (const turn of [1, 2]) try { require('./broken'); } catch (error) { seen.push(error.message); }
+        exports.seen = seen;";
+    let files = [
+        ("node_modules/old/index.js", main),
+        ("node_modules/old/log.js", "exports.seen = [];"),
+        ("node_modules/old/z.js", "require('./log').seen.push('z');"),
+        ("node_modules/old/a.js", "require('./log').seen.push(require('./').early);"),
+        ("node_modules/old/never.js", "require('./log').seen.push('never');"),
+        ("node_modules/old/broken.js", "throw new Error('broken');"),
+    ];
+    let seen = run("import { seen } from 'old';", "seen.join()", &files);
+    assert_eq!(seen, Ok(Value::Text("main,z,cycle,broken,broken".into())));
+}
+
+#[test]
+fn a_file_that_is_first_required_in_a_run_runs_once_in_it_and_keeps_no_state() {
+    let go = |late: &str, expression: &str| {
+        let files = [
+            ("node_modules/old/index.js", "exports.late = () => require('./late');"),
+            ("node_modules/old/late.js", late),
+        ];
+        let mut world = World::of(&compile("import { late } from 'old';", expression, &files).unwrap());
+        let first = world.call("go", []);
+        assert_eq!(world.call("go", []), first);
+        first
+    };
+    assert_eq!(
+        go("exports.Box = class {};", "new (late().Box)() instanceof late().Box"),
+        Ok(Value::Bool(true))
+    );
+    assert_eq!(go("exports.bytes = new Uint8Array(40_000);", "++late().bytes[0]"), Ok(Value::Int(1)));
+    assert_says(go("let n = 0; exports.next = () => ++n;", "late().next()"), &["`n` would keep its value"]);
+    assert_says(go("exports.n = 0;", "++late().n"), &["frozen"]);
+}
+
+/// Bug outside-5.
+#[test]
+fn every_import_of_a_commonjs_file_has_its_exports_or_is_refused() {
+    let getter = "Object.defineProperty(exports, 'MOST', { enumerable: true, get: () => 10 });";
+    for form in ["module.exports = { MOST: 10 };", "module.exports = require('./plain');", getter] {
+        let files = [
+            ("node_modules/rules/index.js", form),
+            ("node_modules/rules/plain.js", "exports.MOST = 10;"),
+            ("game/whole.ts", "export *\nas rules from 'rules';"),
+            ("game/star.ts", "export * from 'rules';"),
+            ("game/plain.ts", "export * from 'rules/plain';"),
+        ];
+        let imports = [
+            "import * as rules from 'rules';",
+            "import main, * as rules from 'rules'; import { Kind } from 'rules'; const kind: Kind = main;",
+            "import { rules } from './whole';",
+            "import * as rules from './plain';",
+        ];
+        for imports in imports {
+            assert_eq!(run(imports, "rules.MOST", &files), Ok(Value::Int(10)), "{imports} {form}");
+        }
+        assert_says(
+            compile("import * as rules from './star';", "rules.MOST", &files),
+            &["`export * from`", "MOST"],
+        );
+        assert_says(
+            compile("import { MOTS } from 'rules';", "MOTS", &files),
+            &["`MOTS`", "does not export it"],
+        );
+    }
+}
+
+/// Bugs outside-6 and leads-13.
+#[test]
+fn a_require_gets_the_commonjs_form_of_a_package() {
+    let (old, new) = ("module.exports = 1;", "export default 2;");
+    let required = |import: &str| {
+        let main = format!("module.exports = require('{import}');");
+        let files = [
+            ("game/node_modules/shop/index.js", main.as_str()),
+            ("game/node_modules/shop/own.js", old),
+            ("game/node_modules/shop/own.ts", new),
+            (
+                "node_modules/a/package.json",
+                r#"{ "exports": { "import": "./new.mjs", "require": "./old.cjs" } }"#,
+            ),
+            ("node_modules/a/old.cjs", old),
+            ("node_modules/a/new.mjs", new),
+            ("node_modules/b/package.json", r#"{ "module": "new.js", "main": "old.js" }"#),
+            ("node_modules/b/old.js", old),
+            ("node_modules/b/new.js", new),
+        ];
+        run("import value from 'shop';", "value", &files)
+    };
+    for import in ["./own", "./own.js", "a", "b"] {
+        assert_eq!(required(import), Ok(Value::Int(1)), "{import}");
+    }
+    assert_says(required("b/new.js"), &["shop/index.js", "is an ES module"]);
 }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use zonedb_model::logic::Paging;
 use zonedb_model::{RowId, Value};
 
-/// Orders numbers by value, and text and bytes by their bytes. Other values are only equal or not.
+/// Orders numbers by value, text as JavaScript does, and bytes one by one. Other values are only equal or not.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SortKey {
     Null,
@@ -30,6 +30,15 @@ pub fn rows_in_order<'a, K: Ord + 'a, I: Iterator<Item = &'a (K, RowId)>>(
     sorted.into_iter().chain(is_one_key.then_some(rows).into_iter().flatten())
 }
 
+/// UTF-16 puts U+E000 to U+FFFF after all higher characters, so their first bytes become two that UTF-8 leaves unused.
+fn in_utf16_order(byte: u8) -> u8 {
+    match byte {
+        0xEE => 0xFE,
+        0xEF => 0xFF,
+        other => other,
+    }
+}
+
 impl SortKey {
     pub fn of(value: &Value) -> Self {
         if let Some(number) = value.as_number() {
@@ -40,7 +49,7 @@ impl SortKey {
         match value {
             Value::Null => Self::Null,
             Value::Bool(flag) => Self::Bool(*flag),
-            Value::Text(text) => Self::Bytes(text.as_bytes().into()),
+            Value::Text(text) => Self::Bytes(text.bytes().map(in_utf16_order).collect()),
             Value::Bytes(bytes) => Self::Bytes(bytes[..].into()),
             other => {
                 let mut packed = Vec::new();

@@ -12,10 +12,12 @@ export const heal = call(thing, {}, (ctx) => change(ctx, { hp: ctx.get(thing, ct
 "#;
 
 #[test]
-fn a_position_is_rounded_to_the_nearest_multiple_in_its_zone() {
+fn a_position_is_rounded_to_the_nearest_multiple_also_over_a_border() {
     let mut world = World::running(GAME);
     let key = world.join(SHARDS[0], SHARDS[0]);
-    for (given, stored) in [(149, 100), (150, 200), (0, 0), (999, 900), (1001, 1000)] {
+    for (given, stored) in
+        [(149, 100), (150, 200), (0, 0), (949, 900), (950, 1000), (0, 0), (999, 1000), (1001, 1000)]
+    {
         assert_eq!(world.call(key, "move", &[point(given, 351)]), Ok(point(stored, 400)));
         assert_eq!(world.call(key, "heal", &[]), Ok(point(stored, 400)));
     }
