@@ -18,6 +18,7 @@ mod precision;
 mod properties;
 mod publishing;
 mod pursuit;
+mod ranges;
 mod reconciliation;
 mod registry;
 mod row_transfers;
