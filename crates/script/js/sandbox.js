@@ -3,7 +3,10 @@
 // Once sealed, nothing that outlives a call can change, time and chance come from the host, and
 // built-ins that loop without yielding pay for their work in advance. `dates.js` has run before this.
 
-(function sandbox({ random, log, charge, glance, thrown, classOf, mayMakeFunctions }) {
+// This is set while a game or a file loads. It is no property of `globalThis`, which gets frozen.
+let __zonedb_keep;
+
+(function sandbox({ random, log, charge, glance, thrown, classOf, allowShadowing, mayMakeFunctions }) {
   const { apply, construct, ownKeys, getPrototypeOf, getOwnPropertyDescriptor, defineProperty } = Reflect;
   const { freeze, isFrozen } = Object;
   const TypedArray = getPrototypeOf(Uint8Array);
@@ -36,7 +39,7 @@
     for (const { prototype } of [Map, Set]) {
       for (const name of ["set", "add", "delete", "clear", "getOrInsert", "getOrInsertComputed"]) {
         wrap(prototype, name, (collection) => {
-          if (isFrozen(collection)) throw new TypeError("this collection is read-only");
+          if (frozen.has(collection)) throw new TypeError("this collection is read-only");
         });
       }
     }
@@ -104,20 +107,13 @@
     meter(Array, "from", (_, args) => items(args[0]));
   }
 
-  // Freezing a prototype would otherwise forbid `this.name = ...` in everything that inherits from it.
-  function allowOverriding(prototype, names) {
-    for (const name of names) {
-      const value = prototype[name];
-      const set = function (value) {
-        Object.defineProperty(this, name, { value, writable: true, enumerable: true, configurable: true });
-      };
-      defineProperty(prototype, name, { get: () => value, set });
-      kept.push(["a built-in", () => value]);
-    }
-  }
-
   const frozen = new Set();
   const kept = [];
+  let moduleClass;
+
+  // The CommonJS files that this run was the first to require, and the objects that were frozen for them.
+  const lateFiles = new Map();
+  let lateObjects;
 
   // Each constant regular expression that records where it last matched, with where that was after loading.
   const cursors = [];
@@ -149,10 +145,12 @@
   const hasFlag = ["global", "sticky"].map((flag) => getOwnPropertyDescriptor(RegExp.prototype, flag).get);
 
   // Makes one object unchangeable, and returns what it holds besides its properties.
-  function freezeOne(name, value, moduleClass) {
+  function freezeOne(name, value) {
     const kind = classOf(value);
     // Only a module can change its exports, and `stateless.rs` has seen that none does.
     if (kind === moduleClass) return [];
+    // Freezing a prototype would otherwise forbid `this.name = ...` in everything that inherits from it.
+    if (!isFrozen(value)) allowShadowing(value);
     if (kind === regExpClass && hasFlag.some((get) => apply(get, value, [])) && !isFrozen(value)) {
       Object.seal(value);
       for (const key of ownKeys(value)) {
@@ -166,10 +164,11 @@
     if (name.includes("node_modules/")) {
       if (kind === bufferClass && !apply(isResizable, value, [])) return (keepBuffer(name, value), []);
       if (apply(typedArrayTag, value, [])) {
-        freezeAll(name, apply(bufferOf, value, []), moduleClass);
+        freezeAll(name, apply(bufferOf, value, []));
         Object.preventExtensions(value);
         const isElement = (key) => typeof key === "string" && String(Number(key)) === key;
-        if (ownKeys(value).every(isElement)) return [];
+        // Any other property is listed after the elements.
+        if (isElement(ownKeys(value).pop() ?? "0")) return [];
       }
     }
     const entries = kind === mapClass ? mapEntries : kind === setClass ? setValues : undefined;
@@ -182,14 +181,15 @@
     return entries ? apply(entries, value, []) : [];
   }
 
-  function freezeAll(name, root, moduleClass) {
+  function freezeAll(name, root) {
     const pending = [root];
     while (pending.length) {
       const value = pending.pop();
       if (!isObject(value) || frozen.has(value)) continue;
       frozen.add(value);
+      lateObjects?.push(value);
       pending.push(getPrototypeOf(value));
-      for (const item of freezeOne(name, value, moduleClass)) pending.push(item);
+      for (const item of freezeOne(name, value)) pending.push(item);
       for (const key of ownKeys(value)) {
         const property = getOwnPropertyDescriptor(value, key);
         pending.push(property.value, property.get, property.set);
@@ -197,38 +197,73 @@
     }
   }
 
+  function freezeKept() {
+    for (const [name, read] of kept.splice(0)) {
+      let value;
+      try {
+        value = read();
+      } catch {
+        continue; // Its declaration never ran.
+      }
+      freezeAll(name, value, moduleClass);
+    }
+  }
+
   removeWhatOutlivesACall();
   if (!mayMakeFunctions) removeWhatEscapesTheChecks();
   askTheHost();
   meterBuiltIns();
-  const inherited = Object.getOwnPropertyNames(Object.prototype).filter((name) => name !== "__proto__");
-  allowOverriding(Object.prototype, inherited);
-  allowOverriding(Error.prototype, ["name", "message", "toString"]);
 
   // `stateless.rs` makes every scope that has closures report here.
-  let loading = true;
   globalThis.__zonedb_here = () => {};
   globalThis.__zonedb_home = (object) => {
-    if (loading) kept.push(["an object that uses `super`", () => object]);
+    if (__zonedb_keep) kept.push(["an object that uses `super`", () => object]);
     return object;
   };
   globalThis.__zonedb_glance = glance;
   globalThis.__zonedb_thrown = thrown;
-  globalThis.__zonedb_keep = (variables, assigned) => {
+  const keep = (variables, assigned) => {
     if (assigned)
       throw new TypeError(`\`${assigned}\` would keep its value between calls: keep state in a table`);
     kept.push(...Object.entries(variables));
   };
+  __zonedb_keep = keep;
   wrap(
     Function.prototype,
     "bind",
-    (target, args) => loading && kept.push(["a bound function", () => [target, args]]),
+    (target, args) => __zonedb_keep && kept.push(["a bound function", () => [target, args]]),
   );
+
+  // Each CommonJS file asks for a function that loads and seals it for one run. See `sources/commonjs.rs`.
+  let hasCommonJs = false;
+  globalThis.__zonedb_late = (name) => {
+    hasCommonJs = true;
+    return (once) => {
+      const state = lateFiles.getOrInsert(once, {});
+      if (state.module) return once(state);
+      kept.push([name, () => state.module]);
+      if (__zonedb_keep) return once(state);
+      __zonedb_keep = keep;
+      try {
+        return once(state);
+      } finally {
+        __zonedb_keep = undefined;
+        freezeKept();
+      }
+    };
+  };
+
+  function forgetLateFiles(sealed) {
+    __zonedb_keep = undefined;
+    lateFiles.clear();
+    while (lateObjects.length) frozen.delete(lateObjects.pop());
+    [kept.length, cursors.length, buffers.length] = [0, sealed.cursors, sealed.buffers];
+  }
 
   // Returns the function to call after each run, if one is needed. That throws if it cannot undo what the run did.
   return function seal(library, exports) {
-    loading = false;
-    globalThis.__zonedb_keep = undefined;
+    __zonedb_keep = undefined;
+    delete globalThis.__zonedb_late;
     const iterators = [
       [].values(),
       ""[Symbol.iterator](),
@@ -239,31 +274,28 @@
       Iterator.from({ next() {} }),
       Iterator.concat(),
     ];
-    const moduleClass = classOf(library);
+    moduleClass = classOf(library);
     const builtIns = [globalThis, function* () {}, iterators.map(getPrototypeOf), library];
-    for (const [name, read] of kept.splice(0)) {
-      let value;
-      try {
-        value = read();
-      } catch {
-        continue; // Its declaration never ran.
-      }
-      freezeAll(name, value, moduleClass);
-    }
-    for (const name of Object.keys(exports)) freezeAll(`\`${name}\``, exports[name], moduleClass);
-    freezeAll("a global variable or a built-in", builtIns, moduleClass);
+    freezeKept();
+    for (const name of Object.keys(exports)) freezeAll(`\`${name}\``, exports[name]);
+    freezeAll("a global variable or a built-in", builtIns);
 
-    if (!cursors.length && !buffers.length) return undefined;
+    if (!cursors.length && !buffers.length && !hasCommonJs) return undefined;
+    const sealed = { cursors: cursors.length, buffers: buffers.length };
+    lateObjects = [];
     function restore(indexes, contents) {
       for (let at = 0; at < indexes.length; at++) indexes[at][0].lastIndex = indexes[at][1];
       for (let at = 0; at < contents.length; at++) apply(copyBytes, contents[at][0], [contents[at][1]]);
     }
-    const rewind = () => restore(cursors, buffers);
+    const rewind = () => {
+      if (lateFiles.size) forgetLateFiles(sealed);
+      restore(cursors, buffers);
+    };
     // Rewinds in the midst of a run, and returns the function that gives that run its own state back.
     rewind.suspend = () => {
       const indexes = cursors.map(([pattern]) => [pattern, pattern.lastIndex]);
       const contents = buffers.map(([bytes]) => [bytes, new Bytes(bytes)]);
-      rewind();
+      restore(cursors, buffers);
       return () => restore(indexes, contents);
     };
     return rewind;

@@ -7,6 +7,7 @@ mod access;
 pub(crate) mod migrating;
 mod natives;
 pub(crate) mod paging;
+mod ranges;
 
 use crate::budget::Budget;
 use crate::convert::Converter;
@@ -123,6 +124,7 @@ pub(crate) fn for_sandbox(cx: &Cx, budget: Rc<Budget>) -> JsResult<JsObject> {
     };
     let class_of = |value: Js| raw::class_of(&value);
     natives.set("classOf", Function::new(cx.clone(), class_of)?)?;
+    natives.set("allowShadowing", Function::new(cx.clone(), |value: Js| raw::allow_shadowing(&value))?)?;
     natives.set("charge", Function::new(cx.clone(), charge)?)?;
     natives.set("glance", Function::new(cx.clone(), glance)?)?;
     natives.set("thrown", Function::new(cx.clone(), thrown)?)?;
@@ -507,7 +509,8 @@ fn between(run: &Run, args: &Args, last: usize) -> JsResult<Owned> {
     run.migrate_for_index(table, column.id)?;
     let bound = |index| run.convert.field(&table.shape, column, &args.at(index));
     let bounds: SmallVec<[Value; 2]> = run.convert.items.collect([2, last].into_iter().map(bound))?;
-    let rows = run.host().between(table.table.id, column.id, &bounds[0], &bounds[1], paging);
+    let search = |min: &Value, max: &Value| run.host().between(table.table.id, column.id, min, max, paging);
+    let rows = ranges::rows_between(&column.kind, (&bounds[0], &bounds[1]), paging, search);
     drop(bounds);
     run.rows(table, run.checked(rows)?)
 }

@@ -243,6 +243,16 @@ pub(crate) fn class_of(value: &Js) -> qjs::JSClassID {
     unsafe { qjs::JS_GetClassID(value.as_raw()) }
 }
 
+/// Lets the objects that inherit from this one be assigned properties that are read-only on it.
+pub(crate) fn allow_shadowing(value: &Js) {
+    unsafe extern "C" {
+        /// It is one of the patches in `vendor/rquickjs-sys`.
+        fn JS_AllowShadowing(value: qjs::JSValue);
+    }
+    // SAFETY: the value is live.
+    unsafe { JS_AllowShadowing(value.as_raw()) }
+}
+
 #[inline]
 fn checked(status: std::ffi::c_int) -> JsResult<bool> {
     if status < 0 { Err(Error::Exception) } else { Ok(status > 0) }
