@@ -115,6 +115,9 @@ pub(crate) struct Converter {
     pub cx: Cx,
     /// The run's latest error whose message a caller may see: one from `fail`, or one that the game threw.
     pub vetted: Cell<Option<Failure>>,
+    /// Elsewhere a field that is `undefined` is left out. In a migration's result it comes of a misspelt column, which
+    /// may be about to be dropped.
+    pub is_reading_migration: Cell<bool>,
     /// Whether the run has been refused a value for a limit, and not for its type.
     pub is_over_limit: Cell<bool>,
     /// The values that have been read so far of a list, or of some arguments.
@@ -169,6 +172,7 @@ impl Converter {
             _specimens: kept,
             cx: cx.clone(),
             vetted: Cell::new(None),
+            is_reading_migration: Cell::new(false),
             is_over_limit: Cell::new(false),
             items: Scratch::default(),
             fields: Scratch::default(),
@@ -180,6 +184,7 @@ impl Converter {
     /// Drops all that the last run has left here.
     pub fn reset(&self) {
         self.vetted.set(None);
+        self.is_reading_migration.set(false);
         self.is_over_limit.set(false);
         self.items.clear();
         self.fields.clear();
@@ -293,6 +298,13 @@ impl Converter {
         self.raw.for_each_key(object, |name| {
             let value = self.raw.get(object, name)?;
             match shape.fields.iter().find(|(known, _)| *known == name) {
+                _ if value.is_undefined() && self.is_reading_migration.get() => {
+                    let name = copies::excerpt(&*self.raw.text_of(name)?, QUOTED_BYTES).unwrap_or_default();
+                    return self.fail(&format!(
+                        "a migration returns undefined for `{name}` of `{}`: its row has the earlier game's names",
+                        shape.title
+                    ));
+                }
                 _ if value.is_undefined() => {}
                 Some((_, field)) => {
                     values.push((field.id, self.field(shape, field, &value)?));

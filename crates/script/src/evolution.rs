@@ -91,11 +91,23 @@ pub(crate) fn record(declared: &mut Declared, previous: &Schema, drops: &[String
                 let change = Change { old, new_ids, used: used_ids(old, previous) };
                 change.record_names_and_defaults(table, &mut evolution);
                 change.record_revision(table, &added, drops, &mut evolution)?;
+                table.columns.iter().for_each(|column| widen_in_migrations(column, &mut evolution.revisions));
             }
         }
         schema.extensions.extend((evolution != unchanged).then(|| Extension::Evolution(evolution.into())));
     }
     Ok(())
+}
+
+/// Gives a column's present type to the migrations that set it, and to those that read what they set. A row that has
+/// failed because its value did not fit can then be mended by widening the column.
+fn widen_in_migrations(column: &Field, revisions: &mut [Revision]) {
+    let since = revisions.iter().rposition(|it| it.resets.view().columns().contains(column.id)).unwrap_or(0);
+    let migrations = revisions[since..].iter_mut().flat_map(|revision| &mut revision.migration);
+    let fields = migrations.flat_map(|it| [&mut it.before, &mut it.after]).skip(1).flatten();
+    for field in fields.filter(|field| field.id == column.id) {
+        (field.kind, field.optional) = (column.kind.clone(), column.optional);
+    }
 }
 
 /// Refuses a game that may count on a migration which the world has had, and which therefore would not run.

@@ -161,6 +161,16 @@ pub fn broken_handlers(old: &Game, new: &Game) -> Vec<(String, String)> {
     old.handlers.into_iter().filter_map(check).collect()
 }
 
+/// Refuses a game that breaks a handler which `allowed` does not name.
+pub fn check_handlers(old: &Game, new: &Game, allowed: &[String]) -> Result<(), String> {
+    let broken = broken_handlers(old, new);
+    let Some((name, why)) = broken.iter().find(|(name, _)| !allowed.contains(name)) else { return Ok(()) };
+    Err(format!(
+        "messages and timers that are under way may become dead letters at the handler `{name}`: {why}. Keep it as it was, and \
+         add another. Once nothing sends to it and its timers have fired, publish with --break-handlers {name}"
+    ))
+}
+
 /// The migrations that `old` exports and `new` lacks, each with its table. A row that still needs one could not be read.
 pub fn removed_migrations(old: &Game, new: &Game) -> Vec<(TableId, String)> {
     let exported = |game: &Game| {

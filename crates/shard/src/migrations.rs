@@ -16,7 +16,7 @@ use std::time::Duration;
 use zonedb_format::log::Cause;
 use zonedb_model::logic::{Entry, Logic, Suspended};
 use zonedb_model::schema::Schema;
-use zonedb_model::{Cells, Row, Timestamp, Value, rare};
+use zonedb_model::{Cells, Row, RowId, Timestamp, Value, rare};
 
 const ROWS_PER_TRANSACTION: usize = 256;
 /// What the sweep rests for each row. It leaves a zone's followers and gateways at most 100,000 a second to apply.
@@ -46,8 +46,7 @@ pub fn sweep(state: &mut State, writer: &mut Writer, context: &mut Context) {
         let row = Row { id, cells: state.rows[&id].clone() };
         (bytes, rest) = (bytes + length(&row.cells), rest + REST_PER_ROW);
         if backlog.evolution.is_dropped {
-            effects.writes.insert(id, None);
-            effects.timers.insert(id, Vec::new());
+            delete(&mut effects, id);
             continue;
         }
         match migrated(state, writer, context.schema, context.logic, &row) {
@@ -79,6 +78,19 @@ pub fn sweep(state: &mut State, writer: &mut Writer, context: &mut Context) {
         // Messages may have been waiting for an index.
         writer.end_short_rests(state);
     }
+}
+
+/// Deletes a dropped table's row ahead of the sweep, because one of its timers is due.
+pub fn delete_dropped(mut tx: Transaction, schema: &Schema, row: RowId) {
+    let mut effects = Effects::default();
+    delete(&mut effects, row);
+    tx.carry_out(effects.into(), schema);
+    tx.finish(Cause::Migration);
+}
+
+fn delete(effects: &mut Effects, row: RowId) {
+    effects.writes.insert(row, None);
+    effects.timers.insert(row, Vec::new());
 }
 
 /// A row's cells as they are stored once it has been through all its table's revisions.

@@ -159,17 +159,9 @@ impl Run<'_> {
         if !returned.is_object() {
             return fail("must return the columns to set, as in (row) => ({ gold: row.coins }), or {}");
         }
+        convert.is_reading_migration.set(true);
         let (new_key, patch) = convert.read(&bound.after, &returned)?;
-        // Elsewhere `undefined` means no change. Here it comes of a misspelt column, which may be about to be dropped.
-        convert.raw.for_each_key(&returned, |name| {
-            match convert.raw.get(&returned, name)?.is_undefined() {
-            true => convert.fail(&format!(
-                "the migration `{}` returns a column that is undefined: its row has the earlier game's names",
-                migration.name
-            )),
-            false => Ok(()),
-        }
-        })?;
+        convert.is_reading_migration.set(false);
         let moves = patch.get(ColumnId::PLACE).is_some_and(|place| Some(place) != cells.get(ColumnId::PLACE));
         if moves || new_key.is_some_and(|new| new != key) {
             return fail("cannot change a row's key or its place");

@@ -84,6 +84,9 @@ pub fn fire_timer(mut tx: Transaction, context: &mut Context, row: RowId) {
     if tx.state.is_withheld(row) {
         return tx.writer.agenda.put_off(tx.state, row, tx.wall + SHORT_REST_MIN);
     }
+    if context.schema.is_dropped(row.table()) {
+        return crate::migrations::delete_dropped(tx, context.schema, row);
+    }
     let before = tx.writer.agenda.timers(tx.state, row).to_vec();
     let timer = tx.writer.agenda.next_timer(tx.state, row).expect("a timer is due").clone();
     let mut timers: Vec<_> = before.iter().filter(|other| other.handler != timer.handler).cloned().collect();

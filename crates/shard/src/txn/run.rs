@@ -43,6 +43,10 @@ impl<'a> Transaction<'a> {
         args: &Cells,
         scene: Scene,
     ) -> Result<(Value, Plan), Failure> {
+        // The game may have another table of that name by now, and would take this row's key for one of that table.
+        if context.schema.is_dropped(scene.row.table()) && !scene.row.is_zone() {
+            return Err(Failure::Rejected("its row's table has been dropped".into()));
+        }
         // Counting a large shard's rows could use up the time of the first run that deletes one.
         self.writer.indexes.bytes_owned_by(self.state, scene.row);
         loop {

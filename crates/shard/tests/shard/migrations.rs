@@ -1,10 +1,11 @@
 //! Rows that are behind their tables' revisions: what runs see of them, and the sweep that rewrites them.
 
 use crate::game::player;
-use crate::world::{SHARDS, World, middle, point};
+use crate::world::{SHARDS, World, key_at, middle, point};
+use zonedb_format::log::Cause;
 use zonedb_format::request::{Ask, Decline};
 use zonedb_model::schema::Game;
-use zonedb_model::{ShardId, Value};
+use zonedb_model::{RowId, ShardId, Value};
 use zonedb_script::{Consent, Sources};
 
 const A: ShardId = SHARDS[0];
@@ -292,4 +293,78 @@ fn each_evaluation_of_a_migration_has_the_sealed_constants_and_leaves_its_caller
     scene.world.wait(2);
     assert_eq!(scene.behind(), 0);
     [written, swept].into_iter().for_each(|key| scene.assert_gives(A, key, "gold", "177"));
+}
+
+#[test]
+fn nothing_runs_for_a_dropped_tables_row_that_the_sweep_has_yet_to_delete() {
+    let plots = |claim: &str| {
+        format!(
+            "import {{ request }} from 'zonedb';
+            export const plot = table({{ id: t.key() }});
+            const clear = (ctx) => {{ if (ctx.get(plot, ctx.key)) ctx.delete(plot, ctx.key); }};
+            const refund = (ctx) => ctx.update(hero, ctx.key, {{ gold: me(ctx).gold + 1 }});
+            export const evict = handler({{}}, clear).returned(refund), seize = request({{}}, clear).returned(refund);
+            export const attack = call(hero, {{ id: t.key() }}, (ctx, {{ id }}) => {{
+              ctx.send(plot, id, evict);
+              ctx.ask(plot, id, seize);
+            }});
+            export const {claim} = call(plot, {{ rents: t.u32() }}, (ctx, {{ rents }}) => {{
+              ctx.insert(plot, {{ id: ctx.key }});
+              if (rents) ctx.setTimer(plot, ctx.key, evict, 500);
+            }});"
+        )
+    };
+    let mut scene = Scene::new();
+    scene.add(&plots("claim"));
+    let (attacker, keys) = (scene.world.join(B, B), Vec::from_iter((1..=2000).map(|n| key_at(A, n))));
+    let last = *keys.iter().max().unwrap();
+    let claim = |scene: &mut Scene, name, key, rents: bool| {
+        let mut call = scene.world.new_call(key, name, &[Value::Int(rents.into())]);
+        call.row = RowId::new(scene.game.schema.table_named("plot").unwrap().id, call.row.key());
+        assert!(format!("{:?}", scene.world.ask(A, Ask::Call(call))).contains("Committed"));
+    };
+    keys.iter().for_each(|&key| claim(&mut scene, "claim", key, key == last));
+    scene.ask(B, attacker, "attack", &[Value::Int(last as i64)]);
+    scene.world.tick(B);
+    scene.world.commit(B);
+    scene.publish(FIRST, &["plot"]);
+    scene.add(&plots("claimAgain"));
+    claim(&mut scene, "claimAgain", last, false);
+    scene.world.carry(B, A);
+    scene.world.wait(20);
+    assert_eq!((scene.behind(), scene.world.rows().len()), (0, 2));
+    scene.assert_gives(B, attacker, "gold", "3");
+    assert!(scene.world.history(A).iter().all(|(_, story)| !matches!(story.cause, Cause::Timer { .. })));
+}
+
+#[test]
+fn a_migration_that_returns_an_undefined_field_of_a_struct_fails() {
+    let purse = "t.struct({ coins: t.u32().default(9) })";
+    for (kind, value) in
+        [(purse.into(), "{ coins: row.SLIP }"), (format!("t.list({purse})"), "[{ coins: row.SLIP }]")]
+    {
+        let mut scene = Scene::new();
+        scene.world.join(A, A);
+        let source = FIRST.replace("note:", &format!("purse: {kind}.optional(), note:"))
+            + &format!("export const pack = migrate(hero, (row) => ({{ purse: {value} }}));");
+        for (column, behind) in [("coins", 1), ("gold", 0)] {
+            scene.publish(&source.replace("SLIP", column), &[]);
+            scene.world.wait(2);
+            assert_eq!(scene.behind(), behind);
+        }
+    }
+}
+
+#[test]
+fn a_migration_whose_result_does_not_fit_is_corrected_by_widening_the_column() {
+    let large = "export const large = migrate(hero, (row) => ({ gold: row.gold * 2 ** 40 }));";
+    let both = format!("{large}{TENFOLD}");
+    let mut scene = Scene::new();
+    let key = scene.world.join(A, A);
+    [large, &both].into_iter().for_each(|more| scene.add(more));
+    scene.world.wait(2);
+    assert_eq!(scene.behind(), 1);
+    scene.publish(&(FIRST.replace("gold: t.u32().default", "gold: t.float().default") + &both), &[]);
+    scene.world.wait(2);
+    scene.assert_gives(A, key, "gold", &(10u64 << 40).to_string());
 }

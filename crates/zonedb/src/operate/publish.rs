@@ -38,7 +38,9 @@ pub async fn run(args: Args) -> Result<()> {
     loop {
         let refusal = |why| anyhow!("{why}\nNothing was published, and the cluster runs what it ran before.");
         let game = zonedb_script::compile_with(&sources, Some(&map.game), &consent)
-            .and_then(|game| check_handlers(&map.game, &game, &args.break_handlers).map(|()| game))
+            .and_then(|game| {
+                zonedb_script::check_handlers(&map.game, &game, &args.break_handlers).map(|()| game)
+            })
             .map_err(refusal)?;
         check_removed_migrations(&operator, &map.game, &game)
             .await
@@ -81,13 +83,4 @@ pub async fn check_removed_migrations(operator: &Operator, old: &Game, new: &Gam
         );
     }
     Ok(())
-}
-
-fn check_handlers(old: &Game, new: &Game, allowed: &[String]) -> Result<(), String> {
-    let broken = zonedb_script::broken_handlers(old, new);
-    let Some((name, why)) = broken.iter().find(|(name, _)| !allowed.contains(name)) else { return Ok(()) };
-    Err(format!(
-        "messages and timers that are under way may become dead letters at the handler `{name}`: {why}. Keep it as it was, and \
-         add another. Once nothing sends to it and its timers have fired, publish with --break-handlers {name}"
-    ))
 }

@@ -106,3 +106,21 @@ fn a_shared_table_migrates_and_what_is_shared_afterwards_does_not() {
         });"#;
     assert_passes([previous, &index, tests]);
 }
+
+#[test]
+fn a_test_cannot_publish_what_a_cluster_would_refuse() {
+    let tables = r#"import { handler, migrate, t, table } from "zonedb";
+        export const hero = table({ id: t.key() });"#;
+    let previous = format!("{tables} export const pay = handler({{}}, () => {{}});");
+    let index =
+        format!(r#"{tables} export const fix = migrate(hero, () => {{ throw new Error("stuck"); }});"#);
+    let tests = r#"import { assert, test } from "zonedb/test";
+        test("refusals", { game: "previous.ts" }, async (world) => {
+          world.load("hero", [{ id: 1 }]);
+          await assert.rejects(async () => world.publish(), "--break-handlers pay");
+          world.publish("index.ts", { breakHandlers: ["pay"] });
+          assert(world.takeExceptions()[0].includes("stuck"));
+          await assert.rejects(async () => world.publish("previous.ts"), "need the migration `fix`");
+        });"#;
+    assert_passes([&previous, &index, tests]);
+}
