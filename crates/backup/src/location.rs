@@ -153,7 +153,18 @@ impl<'a> Location<'a> {
             found.extend(match target {
                 Target::At(time) => backup.newest_at(time)?.map(|it| (time - it.time, index)),
                 Target::BeforeGame(version) => {
-                    backup.newest_where(|it| it.game_versions[1] < version)?.map(|_| (Duration::ZERO, index))
+                    let before = backup.newest_where(|it| it.game_versions[1] < version)?;
+                    // The timeline's first moment may be the last before the publish, which only its cut can show.
+                    if before.is_none() && found.is_empty() && index + 1 < chain.len() {
+                        let next_to_it = backup.restore_next_to_publish(version);
+                        if let Some(mut restored) =
+                            next_to_it.or_else(|error| advise(error, &chain, index))?
+                        {
+                            backup.mention_unreadable(&mut restored.warnings);
+                            return Ok(restored);
+                        }
+                    }
+                    before.map(|_| (Duration::ZERO, index))
                 }
                 Target::Latest => Some((Duration::ZERO, index)),
             });

@@ -119,7 +119,7 @@ impl Backup<'_> {
     }
 
     /// The last point before a publish names that game too, in case its cut has used it. This restores it if it has not.
-    fn restore_next_to_publish(&self, version: u64) -> Result<Option<Restored>> {
+    pub(crate) fn restore_next_to_publish(&self, version: u64) -> Result<Option<Restored>> {
         let last = self.newest_where(|it| it.game_versions[0] < version)?;
         let Some(last) = last.filter(|it| it.game_versions[1] >= version) else { return Ok(None) };
         let warning = self.check_is_last(&last, Target::BeforeGame(version));

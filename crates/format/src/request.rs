@@ -299,7 +299,7 @@ impl Load {
     }
 }
 
-/// What an operator asks of a shard before it loads rows. Each may be asked again safely.
+/// What an operator asks of a shard in order to load rows. Each may be asked again safely.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AroundLoad {
     /// Whether this load would be taken. It is rejected, or its outcome says how many rows it would make. It makes none.
@@ -311,6 +311,9 @@ pub enum AroundLoad {
     CheckJob(HeldJob),
     /// The same, and from then on the shard remembers how far the job has come, however many others follow it.
     HoldJob(HeldJob),
+    /// [`Ask::Load`] for a job that is not held. The shard had reached `after` before this part was first sent, so it can
+    /// answer [`Answer::Unknown`] if it may have made the rows and forgotten that. It takes cluster version 2.
+    Make { load: Load, after: Position },
 }
 
 /// A job that may be run again.

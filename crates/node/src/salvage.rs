@@ -3,16 +3,22 @@
 //! For each group it takes the replica that Raft would elect, whose log ends at the greatest term and index, and applies
 //! that whole log. Among a majority of current disks, that log has every committed entry. Its later entries depend only on
 //! what other groups had committed, so applying them too keeps the cut consistent.
+//!
+//! That is proven only if the voters without a *witness* could have committed nothing by themselves, under any membership
+//! in that log. A witness is a whole replica that is not in doubt, on a disk that no other disk shows to be old.
 
 use crate::disk::{Recovered, RecoveredGroup};
 use crate::machine::Machine;
 use crate::replica::Stored;
+use crate::trust::Trust;
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_consensus::{Durable, Log};
 use zonedb_directory::Directory;
 use zonedb_format::map::Map;
+use zonedb_format::members::GroupMember;
 use zonedb_format::record::Payload;
 use zonedb_format::replica::{Base, GroupId};
+use zonedb_format::replication::DiskVersion;
 use zonedb_model::codec::{self, Malformed};
 use zonedb_model::{Grid, Moment, NodeId, ShardId};
 use zonedb_shard::Shard;
@@ -24,8 +30,24 @@ pub struct Salvage {
     map: Option<Map>,
     groups: BTreeMap<GroupId, Copies>,
     /// Disks that cannot be read until some map has given the grid.
-    waiting: Vec<(String, NodeId, Recovered)>,
+    waiting: Vec<(usize, Recovered)>,
+    disks: Vec<Disk>,
     warnings: Vec<String>,
+}
+
+struct Disk {
+    name: String,
+    node: NodeId,
+    trust: Trust,
+}
+
+/// A whole replica that was not in doubt.
+struct Witness {
+    member: GroupMember,
+    /// Its index in `Salvage::disks`.
+    disk: usize,
+    /// It lacks nothing that its node had before this version.
+    refilled_as: DiskVersion,
 }
 
 /// A world as its disks had it. If they lacked committed transactions, its shards need [`Shard::reconcile`].
@@ -45,8 +67,7 @@ struct Copies {
     /// The latest checkpoint that no log leads on from, with its index. Its log was damaged, or it is a snapshot that
     /// was being installed.
     checkpoint: Option<(u64, Machine)>,
-    /// The nodes that had a whole replica which was not in doubt.
-    witnesses: BTreeSet<NodeId>,
+    witnesses: Vec<Witness>,
 }
 
 /// A replica with its whole log applied.
@@ -66,11 +87,12 @@ impl Salvage {
         self.warnings
             .extend((map.is_none() && disk.groups.is_empty()).then(|| format!("{name} holds nothing")));
         self.map = self.map.take().into_iter().chain(map).max_by_key(|map| map.version);
-        self.waiting.push((name.to_owned(), node, disk));
+        self.disks.push(Disk { name: name.to_owned(), node, trust: Trust::restore(&disk) });
+        self.waiting.push((self.disks.len() - 1, disk));
         let Some(grid) = self.map.as_ref().map(|map| map.world.grid) else { return Ok(()) };
-        for (name, node, disk) in std::mem::take(&mut self.waiting) {
+        for (index, disk) in std::mem::take(&mut self.waiting) {
             for (group, stored) in disk.groups {
-                self.add_replica(&name, node, group, grid, stored)?;
+                self.add_replica(index, group, grid, stored)?;
             }
         }
         Ok(())
@@ -79,6 +101,7 @@ impl Salvage {
     /// Fails if a shard has no copy and is not among `empty`, or has one and is.
     pub fn finish(mut self, empty: &[ShardId]) -> Result<Salvaged, String> {
         let mut map = self.map.take().ok_or("none of the folders has a cluster's map")?;
+        let has_every_command = self.has_every_commit(GroupId::DIRECTORY, &map);
         if let Some(Machine::Directory(Some(directory))) = self.take_best(GroupId::DIRECTORY)
             && directory.map().version > map.version
         {
@@ -89,7 +112,7 @@ impl Salvage {
         }
         let (mut shards, mut missing, mut unsure) = (Vec::new(), Vec::new(), Vec::new());
         for id in map.shards() {
-            let witnesses = self.groups.get(&id.into()).map_or(0, |copies| copies.witnesses.len());
+            let is_sure = self.has_every_commit(id.into(), &map);
             match (self.take_best(id.into()), empty.contains(&id)) {
                 (Some(Machine::Shard(_)), true) => {
                     return Err(format!(
@@ -97,7 +120,7 @@ impl Salvage {
                     ));
                 }
                 (Some(Machine::Shard(shard)), false) => {
-                    unsure.extend((2 * witnesses < map.world.replicas.into()).then_some(id));
+                    unsure.extend((!is_sure).then_some(id));
                     shards.push(*shard);
                 }
                 (_, true) => shards.push(Shard::new(id, map.world.grid)),
@@ -120,6 +143,15 @@ impl Salvage {
                 shard.game_version()
             ));
         }
+        for disk in self.disks.iter().filter(|_| !unsure.is_empty() || !has_every_command) {
+            let is_old = self.versions_lacked_by(disk).any(|lacked| lacked > disk.trust.version());
+            self.warnings.extend(
+                is_old.then(|| format!("{} is not the latest folder of node {}", disk.name, disk.node)),
+            );
+        }
+        self.warnings.extend((!has_every_command).then(|| {
+            "the folders have too few whole replicas of the directory to be sure of every publish that was confirmed".into()
+        }));
         self.warnings.extend((!unsure.is_empty()).then(|| {
             format!(
                 "the folders have too few whole replicas of shards {} to be sure of every call that was confirmed",
@@ -130,21 +162,49 @@ impl Salvage {
         Ok(Salvaged { map, shards, warnings: self.warnings })
     }
 
+    /// The states of its node that other disks know of, and that this one has not passed through.
+    fn versions_lacked_by(&self, disk: &Disk) -> impl Iterator<Item = DiskVersion> {
+        let known = self.disks.iter().map(|other| match other.node == disk.node {
+            true => other.trust.version(),
+            false => other.trust.heard_of(disk.node),
+        });
+        known.filter(|version| disk.trust.judge(*version).is_some())
+    }
+
+    /// Whether the best copy of the group is proven to have all that it has committed.
+    fn has_every_commit(&self, group: GroupId, map: &Map) -> bool {
+        let Some(copies) = self.groups.get(&group) else { return false };
+        let Some(log) = copies.best_log() else { return false };
+        let is_current = |it: &&Witness| {
+            self.versions_lacked_by(&self.disks[it.disk]).all(|lacked| lacked < it.refilled_as)
+        };
+        let witnesses = Vec::from_iter(copies.witnesses.iter().filter(is_current).map(|it| it.member));
+        let mut holders = map.placement_of(group.into()).into_iter().flat_map(|placement| placement.nodes());
+        let mut memberships = std::iter::once(log.settled_members()).chain(log.proposed_members());
+        holders.any(|node| witnesses.iter().any(|witness| witness.node == node))
+            && !memberships.any(|members| members.could_go_on_with(|voter| !witnesses.contains(&voter)))
+    }
+
     fn add_replica(
         &mut self,
-        name: &str,
-        node: NodeId,
+        index: usize,
         group: GroupId,
         grid: Grid,
         disk: RecoveredGroup,
     ) -> Result<(), String> {
+        let Disk { ref name, node, .. } = self.disks[index];
         let (copies, checkpoint) = (self.groups.entry(group).or_default(), disk.checkpoint.clone());
         let stored = Stored::read(group, grid, disk, Default::default(), Moment::default());
-        let is_doubted = stored.as_ref().is_ok_and(|it| it.durable.provenance.doubt.is_some());
+        let undoubted = stored.as_ref().ok().map(|it| &it.durable).filter(|it| it.provenance.doubt.is_none());
+        let witness = undoubted.map(|it| Witness {
+            member: GroupMember { replica: it.id, node },
+            disk: index,
+            refilled_as: it.provenance.refilled_as,
+        });
         match stored.and_then(|stored| Replayed::new(name, stored)) {
             Ok(Some(found)) if found.log.end().index == 0 => return Ok(()),
             Ok(Some(found)) => {
-                copies.witnesses.extend((!is_doubted).then_some(node));
+                copies.witnesses.extend(witness);
                 return copies.add_replayed(group, found);
             }
             Ok(None) => {}
@@ -160,17 +220,21 @@ impl Salvage {
     }
 
     fn take_best(&mut self, group: GroupId) -> Option<Machine> {
-        let Copies { replayed, checkpoint, .. } = self.groups.remove(&group)?;
-        match (replayed, checkpoint) {
-            // A checkpoint is committed, so a log that lacks its state is behind it or was to be replaced.
-            (Some(it), Some((index, machine))) if !leads_on_from(&it.log, index, &machine) => Some(machine),
-            (Some(it), _) => Some(it.machine),
-            (None, checkpoint) => checkpoint.map(|(_, machine)| machine),
+        let copies = self.groups.remove(&group)?;
+        match copies.best_log() {
+            Some(_) => copies.replayed.map(|it| it.machine),
+            None => copies.checkpoint.map(|(_, machine)| machine),
         }
     }
 }
 
 impl Copies {
+    /// A checkpoint is committed, so a log that lacks its state is behind it or was to be replaced.
+    fn best_log(&self) -> Option<&Log> {
+        let log = &self.replayed.as_ref()?.log;
+        self.checkpoint.iter().all(|(index, machine)| leads_on_from(log, *index, machine)).then_some(log)
+    }
+
     fn add_replayed(&mut self, group: GroupId, found: Replayed) -> Result<(), String> {
         if let Some(best) =
             self.replayed.as_ref().filter(|it| it.contradicts(&found) || found.contradicts(it))

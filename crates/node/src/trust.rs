@@ -162,7 +162,7 @@ impl Trust {
         (answer, doubt.map(|doubt| (doubt, heard_of_mine)))
     }
 
-    fn judge(&self, heard: DiskVersion) -> Option<Doubt> {
+    pub(crate) fn judge(&self, heard: DiskVersion) -> Option<Doubt> {
         match self.record.versions.iter().find(|own| (own.moves, own.start) == (heard.moves, heard.start)) {
             _ if Bug::ConfirmStopTwice.is_planted() => None,
             Some(own) => (heard.count > own.count).then_some(Doubt::RolledBack),

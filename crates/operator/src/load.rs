@@ -14,7 +14,8 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, Ask, Load, Outcome};
-use zonedb_model::{Key, NewRow, NodeId, Place, RowId, ShardId, Value};
+use zonedb_format::versions::ClusterVersion;
+use zonedb_model::{Key, NewRow, NodeId, Place, Position, RowId, ShardId, Value};
 
 /// A load is one transaction, and its writer runs no call meanwhile.
 const LOAD_ROWS_MAX: usize = 1000;
@@ -36,6 +37,8 @@ pub(crate) enum Purpose {
     Try,
     /// To make rows whose keys have been reserved.
     Make,
+    /// The same for a job that the shards hold.
+    MakeHeld,
     ReserveAndMake,
 }
 
@@ -190,8 +193,9 @@ fn route(
 struct Sender<'a> {
     operator: &'a Operator,
     map: &'a Arc<Map>,
-    /// By shard. Each gives the shard's writer once its latest part has been answered, and is closed if that part has failed.
-    writers: Vec<oneshot::Receiver<NodeId>>,
+    /// By shard. Each gives the shard's writer and position once its latest part has been answered, and is closed if that
+    /// part has failed.
+    writers: Vec<oneshot::Receiver<(NodeId, Option<Position>)>>,
     in_flight: Arc<Window>,
     /// Each gives the count of rows in its answer.
     deliveries: JoinSet<Result<u64>>,
@@ -202,7 +206,7 @@ impl<'a> Sender<'a> {
     fn new(operator: &'a Operator, map: &'a Arc<Map>) -> Self {
         let known = |first_writer| {
             let (ready, writer) = oneshot::channel();
-            _ = ready.send(first_writer);
+            _ = ready.send((first_writer, None));
             writer
         };
         let writers = map.placements.iter().map(|placement| known(placement.writer)).collect();
@@ -222,18 +226,34 @@ impl<'a> Sender<'a> {
         let (operator, map, in_flight) = (self.operator.clone(), self.map.clone(), self.in_flight.clone());
         self.deliveries.spawn(async move {
             // The part that failed reports the error.
-            let Ok(mut writer) = previous.await else { return Ok(0) };
-            let ask = match purpose {
-                Purpose::Try => Ask::AroundLoad(AroundLoad::Try(load)),
-                Purpose::Make => Ask::Load(load),
-                Purpose::ReserveAndMake => {
-                    let mut keys = IncomingKeys::default();
-                    load.rows.iter().filter_map(|row| row.key).for_each(|key| keys.add(&map, key, None));
-                    operator.reserve_keys(&map, &keys).await?;
-                    Ask::Load(load)
-                }
+            let Ok((mut writer, reached)) = previous.await else { return Ok(0) };
+            if let Purpose::ReserveAndMake = purpose {
+                let mut keys = IncomingKeys::default();
+                load.rows.iter().filter_map(|row| row.key).for_each(|key| keys.add(&map, key, None));
+                operator.reserve_keys(&map, &keys).await?;
+            }
+            let delivery = async {
+                let ask = match purpose {
+                    Purpose::Try => Ask::AroundLoad(AroundLoad::Try(load)),
+                    Purpose::MakeHeld => Ask::Load(load),
+                    _ if map.cluster_version < ClusterVersion::SECOND => Ask::Load(load),
+                    Purpose::Make | Purpose::ReserveAndMake => {
+                        let after = match reached {
+                            Some(position) => position,
+                            None => {
+                                operator
+                                    .ask_writer_for_position(shard, Ask::Head(shard), &mut writer)
+                                    .await?
+                                    .1
+                            }
+                        };
+                        Ask::AroundLoad(AroundLoad::Make { load, after })
+                    }
+                };
+                operator.ask_writer_for_position(shard, ask, &mut writer).await
             };
-            let count = match in_flight.run(operator.ask_writer(shard, ask, &mut writer)).await? {
+            let (outcome, position) = in_flight.run(delivery).await?;
+            let count = match outcome {
                 Outcome::Committed(Value::Int(count)) => count.unsigned_abs(),
                 Outcome::Rejected(why) | Outcome::Failed(why) => {
                     return Err(Error::RowsRejected { shard, why });
@@ -242,7 +262,7 @@ impl<'a> Sender<'a> {
                     return Err(Error::Failed(format!("shard {shard} has answered a load with {other:?}")));
                 }
             };
-            _ = answered.send(writer);
+            _ = answered.send((writer, Some(position)));
             Ok(count)
         });
         // Whoever makes the rows may share a thread with those who send them.

@@ -77,7 +77,8 @@ impl Operator {
 
     /// Makes the missing rows of a load that has begun. It is not one transaction: after an error, some of them are there.
     pub async fn finish_load(&self, load: &CheckedLoad) -> Result<()> {
-        self.send_parts(&load.map, load.spool.parts(), Purpose::Make).await.map(drop)
+        let purpose = if load.job.is_some() { Purpose::MakeHeld } else { Purpose::Make };
+        self.send_parts(&load.map, load.spool.parts(), purpose).await.map(drop)
     }
 
     /// Other rows may go to other zones, so the zone that the job's name picks is always asked, and first.

@@ -34,13 +34,23 @@ impl Operator {
 
     /// Asks until it is answered. `writer` is where to try first, and is left at where that was.
     pub(crate) async fn ask_writer(&self, shard: ShardId, ask: Ask, writer: &mut NodeId) -> Result<Outcome> {
+        self.ask_writer_for_position(shard, ask, writer).await.map(|(outcome, _)| outcome)
+    }
+
+    /// The same, with the position of the transaction that has answered.
+    pub(crate) async fn ask_writer_for_position(
+        &self,
+        shard: ShardId,
+        ask: Ask,
+        writer: &mut NodeId,
+    ) -> Result<(Outcome, Position)> {
         let (started, mut pause) = (Instant::now(), RETRY_AFTER / 10);
         while started.elapsed() < 2 * PATIENCE {
             match self.hub.request(*writer, shard, ask.clone(), ANSWER_WITHIN).await {
-                Some(Ok(Answer::Done { outcome, .. })) => return Ok(outcome),
+                Some(Ok(Answer::Done { outcome, position, .. })) => return Ok((outcome, position)),
                 Some(Ok(Answer::Unknown)) => {
                     return Err(Error::Failed(format!(
-                        "shard {shard} cannot tell whether it did as it was asked"
+                        "shard {shard} cannot tell whether it did as it was asked, since so many others have followed"
                     )));
                 }
                 Some(Err(Decline::NotWriter(Some(other)))) => *writer = other,

@@ -308,7 +308,7 @@ pub const TICK_TURN_SPANS_MAX: usize = 8;
 /// Further lines of the game's log are dropped until these have been taken, unless more failures than this may be logged.
 pub const LINES_WAITING: usize = 256;
 
-/// A load that is sent again after this many other jobs of loading runs again, unless its job is held.
+/// The outcome of a load or an upload is unknown after this many other jobs, unless its job is held.
 pub const LOADS_REMEMBERED: usize = 1024;
 
 /// One tick runs this many chores of each kind, so that calls get their turn.

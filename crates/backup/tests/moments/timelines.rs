@@ -2,6 +2,7 @@
 
 use super::*;
 use zonedb_format::backup::TimelineStart;
+use zonedb_model::Moment;
 
 /// What a copy of the world's folders has: how long each log is, and the directory's starts.
 #[derive(Clone)]
@@ -87,6 +88,36 @@ fn the_moment_before_a_publish_is_found_in_an_earlier_timeline() {
     assert_eq!((keys(&early), early.game_version, early.warnings.len()), (vec![first], 1, 0));
     assert_eq!((keys(&late), late.game_version), (vec![first, second], 2));
     assert!(late.warnings[0].contains("gap"));
+}
+
+/// Bug backups-12.
+#[test]
+fn the_moment_before_a_publish_may_be_the_first_of_its_timeline() {
+    let (mut rig, _, first) = live();
+    let end = rig.agent.status().newest;
+    rig.start_world(30);
+    rig.plant(key_at(0, 1), 0);
+    while rig.agent.status().newest == end {
+        rig.step();
+    }
+    let steps = (rig.now - Moment(0)).as_millis();
+    // The publish comes at each step up to the one that stores that moment.
+    for early in (0..1500).step_by(10) {
+        let (mut rig, ..) = live();
+        rig.start_world(30);
+        rig.plant(key_at(0, 1), 0);
+        while (rig.now - Moment(0)).as_millis() + early < steps {
+            rig.step();
+        }
+        rig.publish();
+        rig.run(4);
+        let moments =
+            rig.verify().unwrap().moments.into_iter().map(|it| rig.restore(Target::At(it)).unwrap());
+        let last = moments.rev().find(|it| it.game_version == 1).unwrap();
+        let restored = rig.restore(Target::BeforeGame(2)).unwrap();
+        assert_eq!(restored.time, last.time, "{early} ms early");
+        assert!(early > 0 || keys(&restored) == [first, key_at(0, 1)]);
+    }
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! Rows that an operator loads, without running the game.
 //!
-//! A shard remembers the last part of each recent job, and for good that of each job that it holds. That record commits
-//! with the rows, so a job that is sent again makes only the rows that are missing.
+//! A job that is sent again makes only the rows that are missing.
 
-use crate::limits::{LOADS_REMEMBERED, shorten};
+use super::jobs;
+use crate::limits::shorten;
 use crate::outputs::Held;
 use crate::txn::draft::Draft;
 use crate::txn::effects::Scene;
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use zonedb_format::log::Cause;
 use zonedb_format::request::{Answer, AroundLoad, Decline, Load, Outcome};
 use zonedb_format::shard::row_metadata::Trail;
-use zonedb_format::shard::system_change::{Loaded, SystemChange};
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::logic::Host;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Key, Position, RowId, Value, codec, rare};
@@ -34,14 +34,7 @@ pub fn serve_load(mut tx: Transaction, schema: &Schema, load: &Load) -> Held {
         }
         Err(reason) => Outcome::Rejected(shorten(reason)),
     };
-    let system_state = &tx.state.system_state;
-    let is_free = |loaded: &Loaded| !system_state.jobs.contains_key(&Load::job_of(loaded.id));
-    let is_full = system_state.loads.len() >= LOADS_REMEMBERED + system_state.jobs.len();
-    let oldest_free = || system_state.loads.iter().position(is_free).filter(|_| is_full);
-    if let Some(index) = last_part(&tx, load).or_else(oldest_free) {
-        tx.note(SystemChange::LoadSuperseded(index));
-    }
-    tx.note(SystemChange::Loaded(Loaded { id: load.id, position: tx.position(), outcome: outcome.clone() }));
+    jobs::remember(&mut tx, load.id, outcome.clone());
     tx.answer(Cause::Load, outcome)
 }
 
@@ -51,6 +44,11 @@ pub fn around_load(mut tx: Transaction, schema: &Schema, step: &AroundLoad) -> H
         AroundLoad::Try(ref load) if made_by(&tx, load).is_some() => Ok(Value::Int(0)),
         AroundLoad::Try(ref load) => {
             plan_load(&mut tx, schema, load).map(|_| Value::Int(load.rows.len() as i64))
+        }
+        AroundLoad::Make { ref load, after } => {
+            let is_unknown = jobs::last_part(system_state, load.id).is_none()
+                && jobs::may_have_forgotten(system_state, after);
+            return if is_unknown { tx.reply(Ok(Answer::Unknown)) } else { serve_load(tx, schema, load) };
         }
         AroundLoad::CheckJob(job) => {
             Ok(Value::Bool(system_state.jobs.get(&job.id).is_none_or(|it| *it == job.digest)))
@@ -80,14 +78,9 @@ fn count_after(tx: &Transaction, key: Key) -> u64 {
     key.minted_count(tx.state.id).filter(|_| key.0 < Key::LOADED_LIMIT).map_or(0, |count| count + 1)
 }
 
-/// Where the last part of this load's job is among those that are remembered.
-fn last_part(tx: &Transaction, load: &Load) -> Option<usize> {
-    tx.state.system_state.loads.iter().rposition(|loaded| Load::job_of(loaded.id) == Load::job_of(load.id))
-}
-
 /// A position by which this part's rows had been made, if they have been.
 fn made_by(tx: &Transaction, load: &Load) -> Option<Position> {
-    let last = &tx.state.system_state.loads[last_part(tx, load)?];
+    let (_, last) = jobs::last_part(&tx.state.system_state, load.id)?;
     // A part that was rejected changed nothing, and what stood in its way may be gone by now.
     let is_made = last.id > load.id || last.id == load.id && matches!(last.outcome, Outcome::Committed(_));
     is_made.then_some(last.position)

@@ -4,6 +4,7 @@
 //! transaction each, and runs no logic meanwhile. Only the last of those makes a version. So the change takes effect
 //! whole or not at all, whenever the operator or the writer dies.
 
+use super::jobs;
 use crate::outputs::Held;
 use crate::txn::effects::Effects;
 use crate::txn::transaction::Transaction;
@@ -25,10 +26,18 @@ pub fn serve_upload(mut tx: Transaction, schema: &Schema, upload: &Upload) -> He
     if tx.state.is_applying_upload() {
         return tx.reply(Err(Decline::Early));
     }
+    if let Some((_, applied)) = jobs::last_part(system_state, upload.job) {
+        let (shard, position, outcome) = (tx.state.id, applied.position, applied.outcome.clone());
+        return tx.reply(Ok(Answer::Done { shard, position, outcome }));
+    }
     if upload.index < taken {
         let (shard, position) = (tx.state.id, tx.state.position);
         let outcome = Outcome::Committed(Value::Int(version.0 as i64));
         return tx.reply(Ok(Answer::Done { shard, position, outcome }));
+    }
+    // A conflict would have the operator make the change again.
+    if upload.is_last && jobs::may_have_forgotten(system_state, upload.base) {
+        return tx.reply(Ok(Answer::Unknown));
     }
     if upload.index > taken || tx.writer.table_changes.conflicts_with(upload, version) {
         rare!("shard: an upload lost a race");
@@ -87,6 +96,8 @@ pub fn apply_upload(tx: &mut Transaction, schema: &Schema, index: u32) -> Cause 
     tx.note(SystemChange::Staged(index, None));
     if tx.state.system_state.staged.is_empty() {
         tx.make_version();
+        let job = tx.state.system_state.upload.expect("parts are staged only for an upload").job;
+        jobs::remember(tx, job, Outcome::Committed(Value::Int(tx.position().0 as i64)));
     } else {
         rare!("shard: an upload is applied in steps");
         tx.note(SystemChange::DeferredTaskAddedFirst(Arc::new(DeferredTask::ApplyUpload {

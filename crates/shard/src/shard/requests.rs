@@ -30,7 +30,7 @@ use zonedb_model::{Key, Position, RowId, Stamp, Value, rare};
 
 pub fn serve(tx: Transaction, context: &mut Context, request: &Request) -> Held {
     let row = match &request.ask {
-        Ask::Load(_) | Ask::AroundLoad(AroundLoad::Try(_))
+        Ask::Load(_) | Ask::AroundLoad(AroundLoad::Try(_) | AroundLoad::Make { .. })
             if tx.state.deleted_owner().is_some() || tx.state.is_applying_upload() =>
         {
             return tx.reply(Err(Decline::Overloaded));

@@ -2,7 +2,7 @@
 
 use crate::game::{ITEM, PLAYER, player};
 use crate::world::{SHARDS, World, key_at, middle};
-use zonedb_format::request::{Answer, Ask, Load, Outcome};
+use zonedb_format::request::{Answer, AroundLoad, Ask, Load, Outcome};
 use zonedb_model::{Cells, Key, NewRow, Position, RowId, ShardId, Value};
 use zonedb_shard::Limits;
 
@@ -63,4 +63,22 @@ fn a_row_that_row_transfers_had_taken_past_what_it_may_own_is_loaded_with_all_of
     load(&mut world, [player_in(A, key)]);
     load(&mut world, (0..100).map(|n| item(n, Value::Row(player(key)))));
     assert_eq!(world.rows().len(), 101);
+}
+
+/// Bug tools-7.
+#[test]
+fn a_load_that_has_been_forgotten_does_not_run_again() {
+    let mut world = World::default();
+    let make = |world: &mut World, id, rows| {
+        let after = world.zone(A).writer.position();
+        Ask::AroundLoad(AroundLoad::Make { load: Load { id, rows }, after })
+    };
+    let first = make(&mut world, 0, vec![NewRow { key: None, ..item(0, middle(A)) }]);
+    let done = world.ask(A, first.clone());
+    for id in 1..=1030 {
+        let other = make(&mut world, id, Vec::new());
+        assert!(matches!(world.ask(A, other), Ok(Answer::Done { .. })));
+        assert_eq!(world.ask(A, first.clone()), if id < 1024 { done.clone() } else { Ok(Answer::Unknown) });
+    }
+    assert_eq!(world.rows().len(), 1);
 }

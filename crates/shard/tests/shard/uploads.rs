@@ -84,3 +84,36 @@ fn an_upload_conflicts_with_what_an_earlier_writer_has_applied_of_an_unfinished_
     let base = shard.shared_version();
     assert!(upload(&mut world, &mut shard, "ware", base));
 }
+
+/// Bug leads-5. After a conflict, the operator would make its change a second time.
+#[test]
+fn an_upload_that_has_been_applied_is_never_told_of_a_conflict() {
+    let (mut world, mut shard) = (World::running(GAME), Shard::new(GRID.shared_shard(), GRID));
+    shard.lead(Limits::default(), 0);
+    let table = world.schema.table_named("ware").unwrap();
+    let edit = (RowId::new(table.id, Key(1)), Some(Cells::new([(table.columns[0].id, Value::Int(7))])));
+    let ask = Ask::Upload(Upload::parts(u64::MAX, Position(0), &[table.id], vec![edit], 1000).remove(0));
+    let request = Request { ticket: 0, shard: shard.id(), awaiting: None, ask };
+    let send = |world: &mut World, shard: &mut Shard| {
+        let mut result = None;
+        world.lend(GRID.shards().next().unwrap(), |_, context| {
+            result = Some(shard.request(context, &request).result);
+            take_turn(shard, context);
+        });
+        result.unwrap()
+    };
+    assert_eq!(send(&mut world, &mut shard), Err(Decline::Early));
+    let position = shard.shared_version();
+    let done = Answer::Done {
+        shard: shard.id(),
+        position,
+        outcome: Outcome::Committed(Value::Int(position.0 as i64)),
+    };
+    for (others, answer) in [(1, done.clone()), (1022, done), (1, Answer::Unknown)] {
+        for _ in 0..others {
+            let base = shard.shared_version();
+            assert!(upload(&mut world, &mut shard, "ware", base));
+        }
+        assert_eq!(send(&mut world, &mut shard), Ok(answer));
+    }
+}

@@ -121,9 +121,13 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
     }
     let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
     made.with_context(|| format!("cannot make the folder {}", folder.display()))?;
+    let tables = Vec::from_iter(stored().filter(|table| names.is_empty() || names.contains(&table.name)));
+    let unmigrated = folder.join(UNMIGRATED);
+    let kept = lines_of_other_tables(&unmigrated, &tables)
+        .with_context(|| format!("cannot read {}", unmigrated.display()))?;
     let (mut failures, mut shared_migrations) = (Vec::new(), Map::new());
     let (mut count, mut shared, source) = (0, Map::new(), json!(restored.source()));
-    for table in stored().filter(|table| names.is_empty() || names.contains(&table.name)) {
+    for table in tables {
         let (rows, path) = (&mut rows[usize::from(table.id.0)], folder.join(file_name(table)));
         rows.sort_unstable_by_key(|row| row.id);
         failures.extend(migrate(restored, table, rows)?);
@@ -149,14 +153,28 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
         let written = write_file(&path, |out| Ok(serde_json::to_writer_pretty(out, &shared)?));
         written.with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let path = folder.join(UNMIGRATED);
-    if failures.is_empty() {
-        _ = fs::remove_file(&path);
+    if kept.is_empty() && failures.is_empty() {
+        _ = fs::remove_file(&unmigrated);
         return Ok(count);
     }
-    let written = write_file(&path, |out| failures.iter().try_for_each(|line| writeln!(out, "{line}")));
-    written.with_context(|| format!("cannot write {}", path.display()))?;
-    bail!("the export lacks {} rows whose migration fails: they are in {}", failures.len(), path.display())
+    let (mut lines, name) = (kept.iter().chain(&failures), unmigrated.display());
+    let written = write_file(&unmigrated, |out| lines.try_for_each(|line| writeln!(out, "{line}")));
+    written.with_context(|| format!("cannot write {name}"))?;
+    ensure!(
+        failures.is_empty(),
+        "the export lacks {} rows whose migration fails: they are in {name}",
+        failures.len()
+    );
+    Ok(count)
+}
+
+/// The unmigrated rows that an earlier export has left of other tables than these. Those tables' files stay, so they do too.
+fn lines_of_other_tables(path: &Path, tables: &[&Table]) -> Result<Vec<Json>> {
+    let bytes = if path.try_exists()? { fs::read(path)? } else { Vec::new() };
+    let mut lines: Vec<Json> =
+        serde_json::Deserializer::from_slice(&bytes).into_iter().collect::<Result<_, _>>()?;
+    lines.retain(|line| tables.iter().all(|table| line["table"] != table.name));
+    Ok(lines)
 }
 
 /// Migrates the rows that are behind. It takes out those that fail, and returns each as it was, with the error.

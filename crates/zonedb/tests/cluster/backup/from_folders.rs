@@ -134,6 +134,42 @@ async fn a_majority_of_folders_has_every_confirmed_call_in_whichever_order_they_
     assert_ne!(players(&new, 4).await[&1], 130);
 }
 
+/// Bug trades-2. Node 1 is still a voter, and only what node 2 has heard of it shows that the copy is old.
+#[tokio::test]
+async fn an_old_folder_of_a_voter_is_no_witness() {
+    let _turn = take_turn().await;
+    let (mut old, client) = world(shape()).await;
+    go_to(&client, 10).await;
+    let early = copy_all(&old, &old.folder().join("copies"));
+    // A disk's version rises once a second, and its peers store that within another.
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    old.nodes[1].kill();
+    go_to(&client, 20).await;
+    let mixed = [early[0].clone(), stop(&mut old).remove(1)];
+    let (_, warnings) = restored(shape(), &mixed, &[]).await;
+    for part in ["is not the latest folder of node 1", "replicas of shards 0,1", "replicas of the directory"]
+    {
+        assert!(warnings.contains(part), "{warnings}");
+    }
+}
+
+/// Bug backups-2. The dead node's folder is its latest, and holds replicas that have been replaced.
+#[tokio::test]
+async fn a_replaced_replica_is_no_witness() {
+    let _turn = take_turn().await;
+    let (mut old, client) = world(Shape { nodes: 4, ..shape() }).await;
+    go_to(&client, 10).await;
+    let holders = Vec::from_iter(old.operator.latest_map().await.unwrap().placement(ShardId(0)).nodes());
+    let [dead, kept] = [0, 1].map(|at| node_index(holders[at]));
+    old.nodes[dead].kill();
+    stdout(old.cli(&["drain", &holders[0].to_string()]).await);
+    old.nodes[kept].kill();
+    go_to(&client, 20).await;
+    let folders = stop(&mut old);
+    let (_, warnings) = restored(shape(), &[dead, kept].map(|at| folders[at].clone()), &[]).await;
+    assert!(warnings.contains("too few whole replicas of shards 0"), "{warnings}");
+}
+
 #[tokio::test]
 async fn a_staging_world_is_made_from_a_live_one_and_both_go_their_own_ways() {
     let _turn = take_turn().await;

@@ -118,6 +118,8 @@ async fn no_row_is_missed_or_migrated_twice_through_crossings_a_failover_and_a_r
     eventually("the status to show the failures", says_so).await;
     assert!(stderr_of_failure(publish(&old, "", &[]).await).contains("may still need the migration"));
     assert!(stderr_of_failure(old.cli(&["export", "partial"]).await).contains("lacks 4 rows"));
+    // Bug tools-6.
+    stdout(old.cli(&["export", "partial", "--tables", "purse"]).await);
     let kept = std::fs::read_to_string(old.folder().join("partial/unmigrated.ndjson")).unwrap();
     assert_eq!(kept.matches(r#""rank":"three""#).count(), 4);
     backed_up_past(&old, now()).await;
