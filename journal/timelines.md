@@ -19,14 +19,16 @@ Writers are then safe, and the question passes to readers and to the retention. 
 | The highest stamp in the logs at the start is above all that the earlier timeline has | It fails for an old copy that has played for a while and then restarts, since its own stamps are later |
 | The directory records each start with its parent and that stamp | Chosen. It is PostgreSQL's history of timelines, with a logical timestamp for the switch point |
 
-A timeline follows an earlier one if some start in its lineage has that one as its parent, with a floor above its last stored stamp. One number is enough because of the roll call: every node with a replica gives the highest stamp in its logs.
+A timeline follows an earlier one if some start in its lineage has that one as its parent, with a floor above its last stored stamp. In the roll call, every node with a replica gives the highest stamp in its logs.
 The start is committed before the clock runs, so no transaction belongs to a timeline that the directory lacks. That is one commit for each start of the cluster, where marks cost one a second.
 
 An old copy fails the floor. A whole copy passes it, and so does the world when it returns, so there are two heads, and readers ask. A timeline with no moment yet counts too, since it shows that the world is back.
 While the history forks nobody expires an earlier timeline, because a copy's `--keep` may be an hour. `crates/backup/tests/moments/timelines.rs` has each of these attacks.
 
 What remains is a whole copy whose original never stores again. It has all that the backup has, and is a restart in every sense that the store can see.
-The floor is a maximum over shards, so it also misses one shard that has gone back beside others that have not. That takes a false `adopt` or an unnoticed rollback.
+
+We first took one number to be enough, but a maximum over shards misses [one shard that has gone back](bugs/leads-6-backup-misses-a-shard-that-went-back.md) beside others that have not. So a start now has the stamp of each shard too.
+Comparing the new timeline's first snapshots with the stored positions would have needed no new record, but it misses a shard that has played on before an agent sees it.
 
 ## Smaller decisions
 

@@ -9,7 +9,7 @@ use crate::dependencies::succeeded;
 use crate::restore::in_gap;
 use crate::{Backup, Error, Inspection, Loss, Restored, Result, Store, Target, Verified, show_time};
 use std::time::Duration;
-use zonedb_format::backup::objects::{self, Catalog, Landmark, Lineage};
+use zonedb_format::backup::objects::{self, Catalog, Landmark, Limit, Lineage};
 use zonedb_format::command::Command;
 use zonedb_model::{HistoryId, Stamp, TimelineId, Timestamp};
 
@@ -28,6 +28,8 @@ struct Timeline<'a> {
     catalog: Option<Catalog>,
     /// No moment of it has a later transaction.
     last_stamp: Stamp,
+    /// The same by shard.
+    limits: Vec<Limit>,
     /// The timelines that had begun well before its last moment, so that they cannot have come after it.
     outlasted: Vec<TimelineId>,
 }
@@ -42,11 +44,12 @@ impl<'a> Timeline<'a> {
             let newest = catalog.as_ref().and_then(|it| it.newest);
             let limits = backup.newest_passing(newest, |it| Ok(backup.segment(it.segment)?.limits))?;
             // Format 1 has no limits, so nothing is known to follow it.
-            let last_stamp =
-                limits.map_or(Stamp(0), |all| all.iter().map(|it| it.stamp).max().unwrap_or(Stamp(u64::MAX)));
+            let last_stamp = limits
+                .as_ref()
+                .map_or(Stamp(0), |all| all.iter().map(|it| it.stamp).max().unwrap_or(Stamp(u64::MAX)));
             if lineage.is_some() || backup.last.is_some() {
-                let lineage = lineage.unwrap_or_default();
-                all.push(Self { backup, lineage, catalog, last_stamp, outlasted: Vec::new() });
+                let (lineage, limits) = (lineage.unwrap_or_default(), limits.unwrap_or_default());
+                all.push(Self { backup, lineage, catalog, last_stamp, limits, outlasted: Vec::new() });
             }
         }
         let ends = Vec::from_iter(all.iter().filter_map(|it| Some((it.backup.timeline(), it.newest()?))));
@@ -61,9 +64,20 @@ impl<'a> Timeline<'a> {
 
     /// How many starts of the world lie between an earlier timeline and this one, if this one follows it.
     fn distance_from(&self, earlier: &Self) -> Option<usize> {
-        let mut starts =
-            self.lineage.starts.iter().rev().take_while(|it| !earlier.outlasted.contains(&it.id));
+        let mut starts = self
+            .lineage
+            .starts
+            .iter()
+            .rev()
+            .take_while(|it| !earlier.outlasted.contains(&it.id) && !self.began_behind(it.id, earlier));
         starts.position(|it| it.parent == earlier.backup.timeline() && it.floor > earlier.last_stamp)
+    }
+
+    /// Whether any shard lacked a transaction that is stored of `earlier`, at this start in the timeline's lineage.
+    fn began_behind(&self, start: TimelineId, earlier: &Self) -> bool {
+        let Some(ends) = self.lineage.log_ends.get(&start) else { return false };
+        let ends = ends.iter().copied().chain(std::iter::repeat(Stamp(0)));
+        earlier.limits.iter().zip(ends).any(|(stored, end)| end < stored.stamp)
     }
 
     fn follows_all(&self, all: &[Self]) -> bool {

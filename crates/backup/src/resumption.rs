@@ -3,8 +3,8 @@
 use crate::replay::{Culprit, Failure};
 use crate::store::Folder;
 use crate::{Backup, Error, Inspection, Result, Store};
-use zonedb_format::backup::Survey;
 use zonedb_format::backup::objects::{self, Catalog, Landmark, Lineage};
+use zonedb_format::backup::{LogEnds, Survey};
 use zonedb_format::map::Map;
 use zonedb_model::{HistoryId, TimelineId, Timestamp};
 
@@ -31,7 +31,9 @@ impl Resumption {
         let cluster = map.world.history;
         check_store(root, cluster)?;
         let best = surveys.iter().max_by_key(|it| (it.timeline, it.starts.len()));
-        let Some(&Survey { timeline: Some(timeline), ref starts, .. }) = best else { return Ok(None) };
+        let Some(&Survey { timeline: Some(timeline), ref starts, ref log_ends, .. }) = best else {
+            return Ok(None);
+        };
         let store = Folder { root, timeline };
         if Backup::find(root, timeline)?.is_none() {
             store.create(objects::CLUSTER, objects::encode(objects::CLUSTER, cluster, &()))?;
@@ -46,8 +48,8 @@ impl Resumption {
                 return Ok(None);
             }
             let addresses = map.nodes.values().map(|member| member.address.clone()).collect();
-            let lineage = Lineage { starts: starts.clone(), addresses };
-            store.put(objects::LINEAGE, objects::encode(objects::LINEAGE, cluster, &lineage))?;
+            let lineage = Lineage { starts: starts.clone(), addresses, log_ends: LogEnds::clone(log_ends) };
+            store.put(objects::LINEAGE, lineage.encode(cluster))?;
         }
         let (tips, bases, gaps, world) = (Vec::new(), Vec::new(), Vec::new(), map.world.clone());
         let empty = Catalog { world, tips, bases, log_bytes: 0, newest: None, gaps, gap_count: 0, minted: 0 };

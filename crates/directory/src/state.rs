@@ -1,6 +1,6 @@
 //! The replicated state machine.
 
-use zonedb_format::backup::TimelineStart;
+use zonedb_format::backup::{LogEnds, TimelineStart};
 use zonedb_format::checkpoint;
 use zonedb_format::command::Command;
 use zonedb_format::map::{Delta, Edit, Map};
@@ -11,6 +11,8 @@ use zonedb_model::{Stamp, TimelineId};
 const COMMANDS_KEPT: usize = 4096;
 /// Older starts of the logical clock are forgotten.
 const STARTS_KEPT: usize = 256;
+/// A world of many shards keeps fewer starts, so that the ends of its logs are no more than this.
+const LOG_ENDS_KEPT: usize = 1024 * STARTS_KEPT;
 
 #[derive(Clone, Debug)]
 pub struct Directory {
@@ -19,20 +21,21 @@ pub struct Directory {
     commands: Vec<Command>,
     /// Oldest first. They are no part of the map, and do not change its version.
     starts: Vec<TimelineStart>,
+    log_ends: LogEnds,
 }
 
 impl Directory {
     pub fn new(founding: Map) -> Self {
-        Self { map: founding, commands: Vec::new(), starts: Vec::new() }
+        Self { map: founding, commands: Vec::new(), starts: Vec::new(), log_ends: LogEnds::new() }
     }
 
     pub fn restore(snapshot: &[u8]) -> Result<Self, Malformed> {
-        let (map, commands, starts) = checkpoint::directory::decode(snapshot)?;
-        Ok(Self { map, commands, starts })
+        let (map, commands, starts, log_ends) = checkpoint::directory::decode(snapshot)?;
+        Ok(Self { map, commands, starts, log_ends })
     }
 
     pub fn snapshot(&self) -> Vec<u8> {
-        checkpoint::directory::encode(&self.map, &self.commands, &self.starts)
+        checkpoint::directory::encode(&self.map, &self.commands, &self.starts, &self.log_ends)
     }
 
     /// The recent starts of the logical clock, oldest first. Each is the parent of the next.
@@ -40,11 +43,20 @@ impl Directory {
         &self.starts
     }
 
+    /// Those of [`Directory::starts`].
+    pub fn log_ends(&self) -> &LogEnds {
+        &self.log_ends
+    }
+
     /// Applies a committed start of the logical clock.
-    pub fn begin_timeline(&mut self, id: TimelineId, floor: Stamp) {
+    pub fn begin_timeline(&mut self, id: TimelineId, floor: Stamp, ends: Vec<Stamp>) {
         let parent = self.starts.last().map_or(TimelineId::NONE, |last| last.id);
         self.starts.push(TimelineStart { id, parent, floor });
-        self.starts.drain(..self.starts.len().saturating_sub(STARTS_KEPT));
+        let kept = STARTS_KEPT.min(LOG_ENDS_KEPT / ends.len().max(1));
+        self.log_ends.extend((!ends.is_empty()).then_some((id, ends)));
+        for forgotten in self.starts.drain(..self.starts.len().saturating_sub(kept)) {
+            self.log_ends.remove(&forgotten.id);
+        }
     }
 
     /// The recent publishes and other commands, oldest first.

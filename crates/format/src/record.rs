@@ -18,8 +18,9 @@ pub enum Payload<'a> {
     Founding(&'a [u8]),
     /// A command for the directory.
     Command(&'a [u8]),
-    /// For the directory: the logical clock is about to start, above this stamp.
-    Timeline(TimelineId, Stamp),
+    /// For the directory: the logical clock is about to start, above this stamp. From cluster version 2 on, the highest
+    /// stamp in each shard's logs follows.
+    Timeline(TimelineId, Stamp, Vec<Stamp>),
     /// A backup's mark, which only logs of format 4 have. It does nothing.
     Retired,
 }
@@ -59,6 +60,7 @@ const FOUNDING: u64 = 3;
 const COMMAND: u64 = 4;
 const RETIRED: u64 = 5;
 const TIMELINE: u64 = 6;
+const TIMELINE_WITH_ENDS: u64 = 7;
 
 pub fn encode(term: u64, payload: &Payload) -> Bytes {
     match payload {
@@ -70,7 +72,10 @@ pub fn encode(term: u64, payload: &Payload) -> Bytes {
         ),
         Payload::Founding(state) => pack(&[term, FOUNDING], &[state]),
         Payload::Command(command) => pack(&[term, COMMAND], &[command]),
-        Payload::Timeline(id, floor) => pack(&[term, TIMELINE, id.0, floor.0], &[]),
+        Payload::Timeline(id, floor, ends) if ends.is_empty() => pack(&[term, TIMELINE, id.0, floor.0], &[]),
+        Payload::Timeline(id, floor, ends) => {
+            pack(&[term, TIMELINE_WITH_ENDS], &[&codec::encode(&(id, floor, ends))])
+        }
         Payload::Retired => pack(&[term, RETIRED], &[]),
     }
 }
@@ -93,7 +98,10 @@ pub fn decode(mut rest: &[u8]) -> Result<(u64, Payload<'_>), Malformed> {
         BATCH => Payload::Batch(decode_batch(rest)?),
         FOUNDING => Payload::Founding(rest),
         COMMAND => Payload::Command(rest),
-        TIMELINE => codec::decode(rest).map(|(id, floor)| Payload::Timeline(id, floor))?,
+        TIMELINE => codec::decode(rest).map(|(id, floor)| Payload::Timeline(id, floor, Vec::new()))?,
+        TIMELINE_WITH_ENDS => {
+            codec::decode(rest).map(|(id, floor, ends)| Payload::Timeline(id, floor, ends))?
+        }
         RETIRED => Payload::Retired,
         _ => return Err(Malformed),
     };

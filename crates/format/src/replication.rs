@@ -270,6 +270,13 @@ pub enum ClockMessage {
         life: u64,
         logged: Stamp,
     },
+    /// The same, with the highest stamp in the log of each of its replicas. It takes cluster version 2.
+    LackingWithEnds {
+        nonce: u64,
+        life: u64,
+        logged: Stamp,
+        ends: Vec<(GroupId, Stamp)>,
+    },
 }
 
 /// From one replica of a group to another.

@@ -45,10 +45,17 @@ impl Operator {
 
     /// The survey of each node that answers within `limit`. It may also tell them how a backup stands, for `zonedb status`.
     pub async fn survey(&self, status: Option<BackupStatus>, limit: Duration) -> Result<Vec<Survey>> {
-        let (map, order) = (self.map().await?, Order::Backup(BackupOrder::Survey(status)));
+        let map = self.map().await?;
+        let order = Order::Backup(match map.cluster_version >= ClusterVersion::SECOND {
+            true => BackupOrder::SurveyWithEnds(status),
+            false => BackupOrder::Survey(status),
+        });
         let answers = self.order_each(map.nodes.keys().map(|node| (*node, order.clone())), limit).await;
         let survey = |(_, answer)| match answer {
             Some(Response::Backup(BackupResponse::Survey(survey))) => Some(survey),
+            Some(Response::Backup(BackupResponse::SurveyWithEnds(survey, log_ends))) => {
+                Some(Survey { log_ends: log_ends.into(), ..*survey })
+            }
             _ => None,
         };
         Ok(answers.into_iter().filter_map(survey).collect())

@@ -11,7 +11,7 @@ use std::time::Duration;
 use zonedb_backup::{
     Agent, Backup, Effect, Ending, Error, Inspection, Location, MemoryStore, Resumption, Settings, Upload,
 };
-use zonedb_format::backup::BackupOrder;
+use zonedb_format::backup::{BackupOrder, Survey};
 use zonedb_format::operator::Order;
 use zonedb_format::{Message, Peer};
 use zonedb_model::{Moment, TimelineId, Timestamp};
@@ -103,7 +103,9 @@ impl Sim {
 
     fn start_agent(&mut self) {
         let Some(map) = self.newest_map().cloned() else { return };
-        let surveys = Vec::from_iter(self.nodes.iter().filter_map(|node| Some(node.core.as_ref()?.survey())));
+        let cores = self.nodes.iter().filter_map(|node| node.core.as_ref());
+        let surveys =
+            Vec::from_iter(cores.map(|core| Survey { log_ends: core.log_ends().into(), ..core.survey() }));
         let found = Resumption::find(&self.backup.store, &map, &surveys, &mut self.backup.inspection);
         let Some(resumption) = found.expect("the backup is of this world") else { return };
         let (usual, dice) = (Settings::default(), &mut self.dice);

@@ -317,7 +317,7 @@ impl Agent {
                 }
                 BackupResponse::Logs(pages) => self.on_logs(node, ticket, pages),
                 BackupResponse::Snapshot(page) => self.on_snapshot(ticket, page),
-                BackupResponse::Staged(_) | BackupResponse::Storing => {}
+                BackupResponse::Staged(_) | BackupResponse::Storing | BackupResponse::SurveyWithEnds(..) => {}
             },
             _ => {}
         }

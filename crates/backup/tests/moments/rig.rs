@@ -7,7 +7,8 @@ use zonedb_backup::{
     Store, Target, Upload, Verified,
 };
 use zonedb_format::backup::{
-    BackupOrder, BackupResponse, LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, TimelineStart, Tip,
+    BackupOrder, BackupResponse, LogEnds, LogPage, Piece, ReplicaSurvey, SnapshotPage, Survey, TimelineStart,
+    Tip,
 };
 use zonedb_format::log::Batch;
 use zonedb_format::map::{Holds, Map, MapUpdate, Member, Placement, World};
@@ -84,6 +85,7 @@ pub struct Rig {
     pub trimmed: Position,
     /// What the directory has recorded. The first timeline has the id 0, so that its objects have short names.
     pub starts: Vec<TimelineStart>,
+    log_ends: LogEnds,
     /// What the next survey says of one shard, as if its node had answered before the others.
     pub early_answer: Option<ReplicaSurvey>,
 }
@@ -136,6 +138,7 @@ impl Rig {
             withholds_logs: false,
             trimmed: Position(0),
             starts,
+            log_ends: LogEnds::new(),
             early_answer: None,
         };
         rig.shards.iter_mut().for_each(|(shard, _)| shard.lead(Limits::default(), 0));
@@ -158,6 +161,7 @@ impl Rig {
         let floor = Stamp(self.shards.iter().map(|(shard, _)| shard.stamp().0).max().unwrap() + 1);
         self.wall = self.wall + Duration::from_micros(10);
         self.starts.push(TimelineStart { id: TimelineId(self.wall.0), parent: self.timeline(), floor });
+        self.log_ends.insert(self.timeline(), self.shards.iter().map(|(shard, _)| shard.stamp()).collect());
     }
 
     /// All the nodes and the agent are away for so many seconds.
@@ -300,6 +304,7 @@ impl Rig {
         if let Some(Ending::Diverged(_)) = self.agent.ending() {
             self.begin_timeline();
             self.starts.last_mut().unwrap().floor = Stamp(u64::MAX);
+            self.log_ends.clear();
             self.restart(0);
         }
     }
@@ -387,6 +392,7 @@ impl Rig {
             replicas: shards().map(replica).collect(),
             timeline: Some(self.timeline()),
             starts: self.starts.clone(),
+            log_ends: self.log_ends.clone().into(),
         }
     }
 

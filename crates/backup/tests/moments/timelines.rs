@@ -152,6 +152,27 @@ fn an_old_copy_that_runs_while_the_world_is_down_neither_hides_nor_expires_its_m
     }
 }
 
+/// Bug leads-6. The zone may play on beyond the backup, and the world restart, before any agent sees it.
+#[test]
+fn one_shard_that_has_gone_back_beside_a_later_one_forks_the_backup() {
+    for (rows, restarts) in [(0, 0), (3, 0), (3, 2)] {
+        let (mut rig, original, first) = live();
+        let early = copy(&rig);
+        let second = add_row(&mut rig, 1);
+        rig.plant(key_at(1, 0), 1);
+        rig.run(5);
+        let mut folders = copy(&rig);
+        folders.0[0].clone_from(&early.0[0]);
+        let mut later = start(&mut rig, &folders, 60);
+        (0..rows).for_each(|n| rig.plant(key_at(0, 2 + n), 0));
+        (0..restarts).for_each(|_| later = rig.start_world(60));
+        rig.run(30);
+        assert_forks(&rig, &[original, later]);
+        assert!(expire(&rig, 5).unwrap_err().to_string().contains("forks"));
+        assert!([first, second].iter().all(|row| newest_rows(&rig, original).contains(row)));
+    }
+}
+
 /// The copy was made from stopped folders, so it lacks nothing. Only the original's return tells it from a restart.
 #[test]
 fn a_whole_copy_that_has_run_while_the_world_was_down_is_no_part_of_the_worlds_backup() {

@@ -160,10 +160,14 @@ fn a_snapshot_keeps_the_commands_and_the_latest_starts_and_may_end_in_retired_ma
     stage.run(5);
     stage.order(publish("first", 0));
     let mut directory = stage.directory;
-    (1..1000).for_each(|id| directory.begin_timeline(TimelineId(id), Stamp(id)));
+    (1..1000).for_each(|id| directory.begin_timeline(TimelineId(id), Stamp(id), Vec::new()));
     let restored = Directory::restore(&directory.snapshot()).unwrap();
     assert_eq!((restored.starts(), restored.commands()), (directory.starts(), directory.commands()));
     assert_eq!((restored.starts().len(), restored.starts()[255].parent), (256, TimelineId(998)));
+    (1000..1100).for_each(|id| directory.begin_timeline(TimelineId(id), Stamp(id), vec![Stamp(7); 4096]));
+    let restored = Directory::restore(&directory.snapshot()).unwrap();
+    assert_eq!((restored.starts(), restored.log_ends()), (directory.starts(), directory.log_ends()));
+    assert_eq!((restored.starts().len(), restored.log_ends().len()), (64, 64));
 
     let mut format_4 = codec::encode(directory.map());
     directory.commands().iter().for_each(|command| codec::append(command, &mut format_4));

@@ -6,6 +6,7 @@ pub mod objects;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_model::{HistoryId, NodeId, Position, ReplicaId, ShardId, Stamp, TimelineId, Timestamp};
 
@@ -40,6 +41,8 @@ pub enum BackupOrder {
     Claim(HistoryId),
     /// The same as `Order::Found`, but it fails unless this restore still has the node, and has staged its replicas.
     Found(Box<crate::map::Map>),
+    /// `Survey` for an agent that is starting. Answered with `SurveyWithEnds`. It takes cluster version 2.
+    SurveyWithEnds(Option<BackupStatus>),
 }
 
 /// The answer to a [`BackupOrder`].
@@ -55,6 +58,8 @@ pub enum BackupResponse {
     Staged(u64),
     /// The node has all the bytes of the replica, and is storing them. Ask again soon.
     Storing,
+    /// The node's replicas, and [`Survey::log_ends`].
+    SurveyWithEnds(Box<Survey>, LogEnds),
 }
 
 /// One start of the logical clock. The directory records it before the clock runs.
@@ -67,6 +72,9 @@ pub struct TimelineStart {
     /// Every transaction in the world's logs at that time had a lower logical timestamp.
     pub floor: Stamp,
 }
+
+/// For each start of a timeline since cluster version 2: by shard, the highest logical timestamp in its logs at that time.
+pub type LogEnds = BTreeMap<TimelineId, Vec<Stamp>>;
 
 /// Where a copy of a shard's log ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +112,9 @@ pub struct Survey {
     pub timeline: Option<TimelineId>,
     /// The start of that timeline and of those before it, oldest first, if its replica of the directory has them.
     pub starts: Vec<TimelineStart>,
+    /// Those of `starts`. They are large, so only [`BackupResponse::SurveyWithEnds`] carries them.
+    #[serde(skip)]
+    pub log_ends: Box<LogEnds>,
 }
 
 /// One replica in a [`Survey`].

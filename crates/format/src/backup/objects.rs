@@ -35,7 +35,7 @@
 //! Any change to the types in this file needs a new set of files in `crates/backup/tests/golden`, and the earlier sets must still be read.
 //! Once a release has written them, it also needs a new [`ClusterVersion`].
 
-use crate::backup::{Gap, TimelineStart, Tip};
+use crate::backup::{Gap, LogEnds, TimelineStart, Tip};
 use crate::map::World;
 use crate::migrations;
 use crate::versions::{BACKUP, ClusterVersion, Release, Unsupported};
@@ -102,6 +102,17 @@ pub struct Lineage {
     pub starts: Vec<TimelineStart>,
     /// Where the world's nodes were when its first agent started. They help an operator to tell a world from a copy.
     pub addresses: Vec<String>,
+    /// Those of `starts`. An object of the first cluster version ends before them.
+    #[serde(skip_serializing_if = "LogEnds::is_empty")]
+    pub log_ends: LogEnds,
+}
+
+impl Lineage {
+    /// The object that stores it.
+    pub fn encode(&self, cluster: HistoryId) -> Bytes {
+        let version = if self.log_ends.is_empty() { ClusterVersion::FIRST } else { ClusterVersion::SECOND };
+        encode_at(LINEAGE, (cluster, version), self)
+    }
 }
 
 /// A shard's last committed transaction at a point's second survey, which begins when the first has ended.
@@ -296,6 +307,8 @@ pub fn unframe(name: &str, object: &[u8]) -> Result<(HistoryId, Vec<u8>), Defect
     let mut body = migrations::backup::upgrade(version, name, body).map_err(|_| Defect::Damaged)?;
     if name.starts_with(LOG) {
         codec::append(&cluster_version, &mut body);
+    } else if name == LINEAGE && cluster_version == ClusterVersion::FIRST {
+        codec::append(&LogEnds::new(), &mut body);
     }
     Ok((cluster, body))
 }

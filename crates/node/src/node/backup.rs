@@ -2,8 +2,9 @@
 
 use super::Node;
 use super::routing::group_of;
+use crate::machine::Machine;
 use zonedb_format::backup::{
-    BackupOrder, BackupReport, BackupResponse, BackupStatus, LogPage, SnapshotPage, Survey,
+    BackupOrder, BackupReport, BackupResponse, BackupStatus, LogEnds, LogPage, SnapshotPage, Survey,
 };
 use zonedb_format::command::Command;
 use zonedb_format::operator::Response;
@@ -31,12 +32,13 @@ impl Node {
 
     pub(super) fn on_backup_order(&mut self, order: BackupOrder) -> Response {
         let mut budget = self.context.config.limits.piece_bytes * PIECES_AN_ANSWER;
+        if let BackupOrder::Survey(Some(status)) | BackupOrder::SurveyWithEnds(Some(status)) = &order {
+            self.backup.heard = Some((self.context.now, status.clone()));
+        }
         Response::Backup(match order {
-            BackupOrder::Survey(status) => {
-                if let Some(status) = status {
-                    self.backup.heard = Some((self.context.now, status));
-                }
-                BackupResponse::Survey(self.survey())
+            BackupOrder::Survey(_) => BackupResponse::Survey(self.survey()),
+            BackupOrder::SurveyWithEnds(_) => {
+                BackupResponse::SurveyWithEnds(self.survey().into(), self.log_ends())
             }
             BackupOrder::ReadCommands(timeline, _)
             | BackupOrder::ReadLogs(timeline, _)
@@ -74,6 +76,14 @@ impl Node {
 
     fn commands(&self) -> &[Command] {
         self.replicas.get(GroupId::DIRECTORY).map_or(&[], |directory| directory.machine().commands())
+    }
+
+    /// Those that its replica of the directory has recorded, for [`Survey::log_ends`].
+    pub fn log_ends(&self) -> LogEnds {
+        match self.replicas.get(GroupId::DIRECTORY).map(|directory| directory.machine()) {
+            Some(Machine::Directory(Some(directory))) => directory.log_ends().clone(),
+            _ => LogEnds::new(),
+        }
     }
 
     /// What it would answer a backup agent now.

@@ -9,7 +9,7 @@
 //!   late packet brings back a clock from before that instant, and of two roll calls at most one is completed.
 //!
 //! Whoever starts the clock draws the id of its timeline, under which backups are stored. The directory records that
-//! first, with the highest stamp in all the logs, so that a backup can tell which earlier timelines this one continues.
+//! first, with the highest stamp in each shard's logs, so that a backup can tell which earlier timelines this one continues.
 
 use super::Node;
 use crate::context::NodeContext;
@@ -18,8 +18,10 @@ use crate::stamp_clock::StampClock;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::backup::TimelineStart;
+use zonedb_format::map::Group;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{ClockMessage, Item, Reading};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{NodeId, Stamp, TimelineId, rare};
 
 /// What a node keeps while it lacks the clock.
@@ -32,6 +34,8 @@ pub struct RollCall {
     /// The life of each node that has answered in this round, and in the round before.
     answers: BTreeMap<NodeId, u64>,
     earlier_answers: BTreeMap<NodeId, u64>,
+    /// The highest stamp that the answers of this round have in each group's logs.
+    log_ends: BTreeMap<GroupId, Stamp>,
     /// The operator has said that these nodes are not running. That is not stored, since it says nothing of a later outage.
     waived: BTreeSet<NodeId>,
     last_asked: NodeId,
@@ -64,7 +68,21 @@ impl RollCall {
     fn begin_round(&mut self, earlier_answers: BTreeMap<NodeId, u64>) {
         self.nonce = self.nonce.wrapping_add(1);
         (self.answers, self.earlier_answers, self.proposed) = (BTreeMap::new(), earlier_answers, None);
+        self.log_ends.clear();
     }
+
+    fn add_log_ends(&mut self, ends: Vec<(GroupId, Stamp)>) {
+        for (group, stamp) in ends {
+            self.log_ends.entry(group).and_modify(|end| *end = stamp.max(*end)).or_insert(stamp);
+        }
+    }
+}
+
+/// The highest stamp in the log of each of its replicas, once the cluster's version records those.
+fn log_ends(node: &NodeContext, replicas: &Replicas) -> Option<Vec<(GroupId, Stamp)>> {
+    let own = |(group, _): (Group, _)| Some((group.into(), replicas.get(group.into())?.last_stamp()));
+    (node.map().cluster_version >= ClusterVersion::SECOND)
+        .then(|| node.map().groups().filter_map(own).collect())
 }
 
 /// Whether it has replicas and no clock.
@@ -174,26 +192,44 @@ impl ClockSeeker<'_> {
                     None if is_roll_call => {
                         self.roll_call.begin_round(BTreeMap::new());
                         let logged = Stamp(self.context.peers.clock.floor().0.saturating_sub(1));
-                        ClockMessage::Lacking { nonce, life: self.roll_call.life, logged }
+                        let life = self.roll_call.life;
+                        match log_ends(self.context, self.replicas) {
+                            Some(ends) => ClockMessage::LackingWithEnds { nonce, life, logged, ends },
+                            None => ClockMessage::Lacking { nonce, life, logged },
+                        }
                     }
                     None => return,
                 };
                 self.context.post(from, Item::Clock(answer));
             }
-            ClockMessage::Running { nonce, .. } | ClockMessage::Lacking { nonce, .. }
+            ClockMessage::Running { nonce, .. }
+            | ClockMessage::Lacking { nonce, .. }
+            | ClockMessage::LackingWithEnds { nonce, .. }
                 if nonce != self.roll_call.nonce
                     || self.replicas.iter().next().is_none()
                     || self.context.map().groups().all(|(_, it)| it.nodes().all(|node| node != from)) => {}
             ClockMessage::Running { reading, .. }
                 if Some(reading.timeline) <= self.context.peers.clock.timeline() => {}
             ClockMessage::Running { reading, .. } => self.run_clock(reading),
-            ClockMessage::Lacking { .. } if !lacks_clock(self.context, self.replicas) => {}
             ClockMessage::Lacking { life, logged, .. } => {
-                self.context.peers.clock.recall(logged);
-                self.roll_call.waived.remove(&from);
-                self.roll_call.answers.insert(from, life);
-                self.end_round();
+                // Any of its logs may be the one that has this stamp.
+                let held = self.context.map().groups().filter(|(_, it)| it.nodes().any(|node| node == from));
+                let ends = held.map(|(group, _)| (group.into(), logged)).collect();
+                self.on_answer(from, life, logged, ends);
             }
+            ClockMessage::LackingWithEnds { life, logged, ends, .. } => {
+                self.on_answer(from, life, logged, ends)
+            }
+        }
+    }
+
+    fn on_answer(&mut self, from: NodeId, life: u64, logged: Stamp, ends: Vec<(GroupId, Stamp)>) {
+        if lacks_clock(self.context, self.replicas) {
+            self.context.peers.clock.recall(logged);
+            self.roll_call.add_log_ends(ends);
+            self.roll_call.waived.remove(&from);
+            self.roll_call.answers.insert(from, life);
+            self.end_round();
         }
     }
 
@@ -207,15 +243,28 @@ impl ClockSeeker<'_> {
         };
         let RollCall { answers, earlier_answers, .. } = &mut self.roll_call;
         if answers.iter().all(|(node, life)| earlier_answers.get(node) == Some(life)) {
+            let ends = self.ends_by_shard();
             let (node, directory) = (&mut *self.context, self.replicas.touch(GroupId::DIRECTORY));
             let (timeline, floor) = (TimelineId::draw(node.random.random()), node.peers.clock.floor());
-            let is_proposed = directory.is_some_and(|it| it.propose_timeline(node, timeline, floor));
+            let is_proposed = directory.is_some_and(|it| it.propose_timeline(node, timeline, floor, ends));
             self.roll_call.proposed = is_proposed.then_some((term, timeline));
         } else {
             let answers = std::mem::take(answers);
             self.roll_call.begin_round(answers);
             other_holders(self.context).into_iter().for_each(|node| self.ask_for_clock(node));
         }
+    }
+
+    /// What the roll call has found, with this node's own logs. It is empty at the first cluster version.
+    fn ends_by_shard(&mut self) -> Vec<Stamp> {
+        let Some(own) = log_ends(self.context, self.replicas) else { return Vec::new() };
+        self.roll_call.add_log_ends(own);
+        let found = &self.roll_call.log_ends;
+        self.context
+            .map()
+            .shards()
+            .map(|shard| found.get(&shard.into()).copied().unwrap_or_default())
+            .collect()
     }
 
     fn run_clock(&mut self, reading: Reading) {

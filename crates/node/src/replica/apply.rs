@@ -104,8 +104,8 @@ impl Replica {
                     node.learn(MapUpdate::Deltas(vec![delta]));
                 }
             }
-            (Payload::Timeline(id, floor), Machine::Directory(Some(directory))) => {
-                directory.begin_timeline(id, floor)
+            (Payload::Timeline(id, floor, ends), Machine::Directory(Some(directory))) => {
+                directory.begin_timeline(id, floor, ends)
             }
             _ => {}
         }

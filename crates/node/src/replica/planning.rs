@@ -44,10 +44,16 @@ impl Replica {
     }
 
     /// Proposes a start of the logical clock. Returns false if this replica takes no new entry just now.
-    pub fn propose_timeline(&mut self, node: &mut NodeContext, id: TimelineId, floor: Stamp) -> bool {
+    pub fn propose_timeline(
+        &mut self,
+        node: &mut NodeContext,
+        id: TimelineId,
+        floor: Stamp,
+        ends: Vec<Stamp>,
+    ) -> bool {
         let may_propose = self.planner().is_some() && !node.writes.has_failed();
         if may_propose {
-            self.propose(node, &Payload::Timeline(id, floor));
+            self.propose(node, &Payload::Timeline(id, floor, ends));
         }
         may_propose
     }

@@ -251,6 +251,22 @@ fn each_restart_of_all_nodes_is_recorded_with_its_parent_and_a_floor_just_above_
     }
 }
 
+/// Bug leads-6.
+#[test]
+fn a_restart_of_all_nodes_is_recorded_with_the_end_of_each_shards_logs() {
+    let mut rig = Rig::new(Shape { columns: 3, replicas: 1, ..Shape::default() });
+    rig.run(ms(500));
+    rig.players.active = false;
+    rig.run(ms(3000));
+    let ends = [0, 1, 2].map(|zone| rig.auditor.last_stamp(ShardId(zone)));
+    assert!(ends[0] != ends[1] && ends[1] != ends[2], "{ends:?}");
+    (0..3).for_each(|node| rig.restart(node));
+    rig.until("all are back", ms(5000), Rig::is_ready);
+    let nodes = rig.hosts.iter().map(|host| host.node.as_ref().unwrap());
+    let mut recorded = nodes.filter_map(|node| node.log_ends().remove(&node.timeline()?));
+    assert_eq!(recorded.next().unwrap(), ends);
+}
+
 /// Bug backup-2990. A node that is behind is told not to wait for the other two, and both come back before it can go on.
 #[test]
 fn a_timeline_begins_above_the_logs_of_nodes_that_were_given_up_and_have_come_back() {
