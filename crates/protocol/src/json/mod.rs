@@ -11,6 +11,7 @@ mod outgoing;
 mod shared;
 mod show;
 mod typed;
+mod unambiguous;
 mod whole;
 
 pub use fields::{arguments, new_row, schema_to_json};
@@ -20,6 +21,7 @@ pub use outgoing::{answer_to_json, frontier_to_json};
 pub use shared::{SharedRows, shared_contents};
 pub use show::{ShownOp, row_to_json, table_name, value_to_json};
 pub use typed::field_value_to_json;
+pub use unambiguous::{Unambiguous, read_unambiguous};
 
 use crate::{Frame, Known, Subscription, SubscriptionId, Token};
 use bookmark::{Bookmark, BookmarkText};

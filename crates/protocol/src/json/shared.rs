@@ -1,6 +1,6 @@
 //! The file in which a designer keeps the rows of shared tables.
 
-use super::new_row;
+use super::{new_row, read_unambiguous};
 use serde::de::{self, Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
@@ -84,8 +84,10 @@ impl<'a> SharedRows<'a> {
         for (name, rows) in tables {
             let read = |(row, number): (&RawValue, u64)| {
                 let line = 1 + line_ends.partition_point(|end| *end < row.get().as_ptr());
-                let members =
-                    serde_json::from_str(row.get()).map_err(|_| format!("{:.80} is not a row", row.get()));
+                let members = read_unambiguous(row.get()).and_then(|json| match json {
+                    serde_json::Value::Object(members) => Ok(members),
+                    _ => Err(format!("{:.80} is not a row", row.get())),
+                });
                 (
                     format!("line {line}, row {number} of `{name}`"),
                     members.and_then(|row| new_row(schema, &name, row)),

@@ -2,10 +2,10 @@
 //!
 //! The command means one thing: that the world is to have this job's rows once. Only the zones record how far a job has come.
 
-use super::spreadsheet::{Dialect, NOT_UTF_8};
-use anyhow::{Context, Result, anyhow};
+use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
+use anyhow::{Context, Result, anyhow, bail};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use serde_json::{Map, Value as Json};
+use serde_json::Value as Json;
 use std::fs::File;
 use std::io::{BufRead, ErrorKind, Read};
 use std::path::PathBuf;
@@ -64,14 +64,15 @@ pub async fn run(args: Args) -> Result<()> {
         .with_finish(ProgressFinish::AndClear);
     spinner.enable_steady_tick(Duration::from_millis(200));
     spinner.set_message("Checking");
-    let (input, schema) = (args.dialect.decode(input), &map.game.schema);
+    let schema = &map.game.schema;
     let rows: Box<dyn Iterator<Item = _>> =
         match args.dialect.table_of(&args.file, schema).context(UNCHANGED)? {
             Some(table) => {
-                let sheet = args.dialect.rows(input, schema, table).context(UNCHANGED)?;
+                let sheet =
+                    args.dialect.rows(args.dialect.decode(input), schema, table).context(UNCHANGED)?;
                 Box::new(sheet.map(|(line, row)| (line, row.map(|row| (row, None)))))
             }
-            None => Box::new(json_lines(input, schema, &args.ignore_migrations)),
+            None => Box::new(json_lines(decode_json(input), schema, &args.ignore_migrations)),
         };
     let rows = rows.inspect(|_| spinner.inc(1));
     let load = operator.check_load(job.as_deref(), rows).await.context(UNCHANGED)?;
@@ -117,7 +118,7 @@ pub fn json_lines(
         let parsed = match line.as_deref().map(|line| line.trim_start_matches(BYTE_ORDER_MARK).trim()) {
             Ok("") => return None,
             Ok(line) => row(line, schema, ignored).map_err(|why| format!("{why:#}")),
-            Err(error) if error.kind() == ErrorKind::InvalidData => Err(NOT_UTF_8.into()),
+            Err(error) if error.kind() == ErrorKind::InvalidData => Err(JSON_NOT_UTF_8.into()),
             Err(error) => Err(error.to_string()),
         };
         Some((number, parsed))
@@ -128,7 +129,7 @@ pub fn json_lines(
 #[serde(deny_unknown_fields)]
 struct Line {
     table: String,
-    row: Map<String, Json>,
+    row: json::Unambiguous,
     cluster: Option<HistoryId>,
     #[serde(default)]
     ancestors: Vec<HistoryId>,
@@ -147,6 +148,9 @@ fn row(line: &str, schema: &Schema, ignored: &[String]) -> Result<(NewRow, Optio
             anyhow!("{why}. Once the rows fit the running game, name that migration with --ignore-migrations")
         })?;
     }
+    let Json::Object(row) = row.0 else {
+        bail!("`row` must be an object: see `zonedb load --help` for the format")
+    };
     let row = json::new_row(schema, &table, row).map_err(|why| anyhow!(why))?;
     Ok((row, cluster.map(|cluster| Source { cluster, ancestors })))
 }

@@ -1,6 +1,6 @@
 //! `zonedb share`: sets the rows of shared tables from a file.
 
-use super::spreadsheet::{Dialect, NOT_UTF_8};
+use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
 use crate::project::SHARED_TABLES;
 use anyhow::{Context, Result, anyhow, ensure};
 use std::fs::File;
@@ -45,16 +45,16 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 fn add_file(rows: &mut SharedRows, path: &Path, file: File, dialect: &Dialect) -> Result<()> {
-    let (mut input, schema) = (dialect.decode(file), rows.schema);
+    let schema = rows.schema;
     let added = match dialect.table_of(path, schema)? {
         Some(table) => {
-            let sheet = dialect.rows(input, schema, table)?;
+            let sheet = dialect.rows(dialect.decode(file), schema, table)?;
             rows.add_table(&table.name, sheet.map(|(line, row)| (format!("line {line}"), row)))
         }
         None => {
             let mut bytes = Vec::new();
-            input.read_to_end(&mut bytes)?;
-            rows.add_json(str::from_utf8(&bytes).context(NOT_UTF_8)?)
+            decode_json(file).read_to_end(&mut bytes)?;
+            rows.add_json(str::from_utf8(&bytes).context(JSON_NOT_UTF_8)?)
         }
     };
     added.map_err(|why| anyhow!(why))

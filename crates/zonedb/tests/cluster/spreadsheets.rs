@@ -26,6 +26,18 @@ async fn the_guides_sheets_are_loaded_and_all_the_faults_of_a_file_are_listed() 
         let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert!(phrases.iter().all(|phrase| said.contains(phrase)), "{said}");
     };
+    // Bug leads-10.
+    for flags in [&[][..], &["--encoding", "windows-1252"]] {
+        std::fs::write(
+            cluster.folder().join("plain.json"),
+            r#"{"ware":[{"id":1,"name":"épée","weight":1}]}"#,
+        )
+        .unwrap();
+        let said =
+            String::from_utf8(cluster.cli(&[&["share", "plain.json"], flags].concat()).await.stdout).unwrap();
+        assert!(said.contains(if flags.is_empty() { "1 rows written" } else { "already" }), "{said}");
+    }
+    succeed(&cluster, &["share", "ware.csv"]).await;
     let wares = r#"{ "ware": [
         { "id": 1.0, "name": "bread", "weight": 0.5 },
         { "id": 2, "name": "sword; rusty", "weight": 3.25, "price": 40.0 } ] }"#;

@@ -27,7 +27,7 @@ pub enum Heading {
 /// The delimiter, and the index of the record, that name most of the table's columns. The first of equals wins.
 pub fn find(start: &[u8], table: &Table) -> Option<(u8, usize)> {
     let candidates = b",;\t".iter().flat_map(|&delimiter| {
-        let records = super::records(start, delimiter).into_byte_records().take(TITLE_ROWS_MAX + 1);
+        let records = super::records::lenient(start, delimiter).into_byte_records().take(TITLE_ROWS_MAX + 1);
         records.map_while(Result::ok).enumerate().map(move |(index, record)| {
             let named = record.iter().filter(|cell| resolve(table, &String::from_utf8_lossy(cell)).is_some());
             (named.count(), (delimiter, index))

@@ -2,6 +2,7 @@
 
 mod header;
 mod numbers;
+mod records;
 #[cfg(test)]
 mod tests;
 
@@ -11,8 +12,9 @@ use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use header::{Heading, Target};
 use numbers::{Mark, Numbers};
+use records::{LineFeeds, Record, Records};
 use serde_json::{Map, Value as Json};
-use std::io::{self, BufRead, BufReader, Cursor, Read};
+use std::io::{BufRead, BufReader, Cursor, Read};
 use std::path::Path;
 use zonedb_model::NewRow;
 use zonedb_model::schema::{Schema, Table, Type};
@@ -20,8 +22,6 @@ use zonedb_protocol::json;
 
 /// This much of the file is searched for the headings, and for a number that shows the decimal mark.
 const START_BYTES: u64 = 1 << 20;
-/// A blank line that is put after the file. The library takes a quote that is never closed, whose cell then ends with this.
-const END: &[u8] = b"\n\x0c\n";
 /// Spreadsheets write truth in their user's language.
 const TRUTHS: [[&str; 2]; 9] = [
     ["false", "true"],
@@ -34,7 +34,10 @@ const TRUTHS: [[&str; 2]; 9] = [
     ["falso", "vero"],
     ["onwaar", "waar"],
 ];
-pub const NOT_UTF_8: &str =
+const SEVERAL_ROWS: &str = "two quotes join it to lines that look like rows. If they are, put the cells with those quotes in \
+    quotes, and double each quote inside them. If not, give this table as JSON";
+pub const JSON_NOT_UTF_8: &str = "it is not UTF-8, as JSON must be: save the file as that";
+const NOT_UTF_8: &str =
     "it is not UTF-8: save the file as that, or give its --encoding, such as windows-1252";
 
 #[derive(Default, clap::Args)]
@@ -46,9 +49,12 @@ pub struct Dialect {
     /// The decimal mark in CSV. It is needed only if a number such as 1,234 could be read in two ways.
     #[arg(long, value_name = "MARK")]
     decimal: Option<Mark>,
-    /// The encoding of a file that has no byte-order mark, such as windows-1252 [default: UTF-8]
+    /// The encoding of CSV that has no byte-order mark, such as windows-1252 [default: UTF-8]
     #[arg(long, value_name = "NAME", value_parser = encoding)]
     encoding: Option<&'static Encoding>,
+    /// Take integers of 16 digits in CSV as they are, even if they all end in 0, as after a spreadsheet has rounded them.
+    #[arg(long)]
+    exact_digits: bool,
 }
 
 fn encoding(label: &str) -> Result<&'static Encoding> {
@@ -93,7 +99,7 @@ impl Dialect {
         schema: &'a Schema,
         table: &'a Table,
     ) -> Result<Sheet<'a>> {
-        let (mut input, mut start) = (LineFeeds { input, last: b'\n' }, Vec::new());
+        let (mut input, mut start) = (LineFeeds::new(input), Vec::new());
         input.by_ref().take(START_BYTES).read_to_end(&mut start)?;
         let (delimiter, index) = header::find(&start, table).with_context(|| {
             format!(
@@ -103,21 +109,29 @@ impl Dialect {
             )
         })?;
         let mut sheet = Sheet {
-            records: records(Box::new(Cursor::new(start.clone()).chain(input).chain(END)), delimiter),
-            numbers: Numbers::new(self.decimal),
+            records: Records::new(Box::new(Cursor::new(start.clone()).chain(input)), delimiter),
+            numbers: Numbers::new(self.decimal, self.exact_digits),
             headings: Vec::new(),
+            is_spaced: false,
+            first_row: None,
+            encoding: self.encoding.filter(|encoding| *encoding != encoding_rs::UTF_8),
             schema,
             table,
         };
-        let mut titles = std::iter::from_fn(|| sheet.next_record().transpose())
-            .take(index + 1)
-            .collect::<Result<Vec<_>, _>>()?;
+        let checked = |(line, record): (u64, Result<Record, String>)| {
+            record.map(|it| (line, it)).map_err(|why| anyhow!("line {line}: {why}"))
+        };
+        let mut titles = sheet.records.by_ref().take(index + 1).map(checked).collect::<Result<Vec<_>>>()?;
         let (line, headings) = titles.pop().expect("the headings were found there");
-        sheet.headings = header::read(&headings, line, table).map_err(|why| anyhow!(why))?;
+        sheet.headings = header::read(&headings.cells, line, table).map_err(|why| anyhow!(why))?;
+        sheet.is_spaced = headings.cells.iter().skip(1).all(|heading| heading.starts_with(b" "));
+        for (line, record) in titles.iter().map(|(line, title)| (*line, title)).chain([(line, &headings)]) {
+            ensure!(!sheet.may_be_several_rows(record), "line {line}: {SEVERAL_ROWS}");
+        }
         // Sorting a sheet can move its headings down.
         for (above, title) in &titles {
             ensure!(
-                sheet.is_title(title),
+                sheet.is_title(&title.cells),
                 "line {above} is a row, but the headings come only on line {line}. If it is a title, begin it with #"
             );
         }
@@ -125,48 +139,41 @@ impl Dialect {
             // A number that is cut short could show the wrong mark.
             start.truncate(start.iter().rposition(|byte| *byte == b'\n').unwrap_or(0));
         }
-        let mut numbers = Numbers::new(self.decimal);
-        for record in records(&start[..], delimiter).into_byte_records().skip(index + 1) {
+        if let Some(encoding) = sheet.encoding.filter(|encoding| encoding.is_single_byte()) {
+            let saved = encoding.encode(&String::from_utf8_lossy(&start)).0.into_owned();
+            ensure!(
+                saved.is_ascii() || str::from_utf8(&saved).is_err(),
+                "it reads as UTF-8 too, with other letters: leave out --encoding, or save it with a byte-order mark"
+            );
+        }
+        let mut numbers = Numbers::new(self.decimal, self.exact_digits);
+        for record in records::lenient(&start[..], delimiter).into_byte_records().skip(index + 1) {
             // A fault is reported when its row is read.
-            sheet.number_cells(&record?).for_each(|text| _ = numbers.read(text, false));
+            sheet.number_cells(&record?).for_each(|(column, text)| _ = numbers.read_integer(text, column));
         }
         Ok(Sheet { numbers, ..sheet })
     }
 }
 
-fn records<R: Read>(input: R, delimiter: u8) -> csv::Reader<R> {
-    csv::ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(input)
+/// Gives a file of JSON in UTF-8. It takes no `--encoding`, which is meant for the spreadsheets beside it.
+pub fn decode_json<R: Read>(input: R) -> impl BufRead + use<R> {
+    Dialect::default().decode(input)
 }
 
 fn filled(record: &ByteRecord) -> usize {
     record.iter().filter(|cell| !cell.trim_ascii().is_empty()).count()
 }
 
-/// Ends every line with a line feed alone, so that cells and the numbers of lines are the same from any system.
-struct LineFeeds<R> {
-    input: R,
-    last: u8,
-}
-
-impl<R: BufRead> Read for LineFeeds<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let (mut count, mut bytes) = (0, self.input.by_ref().bytes());
-        while count < buffer.len()
-            && let Some(byte) = bytes.next().transpose()?
-        {
-            if (std::mem::replace(&mut self.last, byte), byte) != (b'\r', b'\n') {
-                buffer[count] = if byte == b'\r' { b'\n' } else { byte };
-                count += 1;
-            }
-        }
-        Ok(count)
-    }
-}
-
 pub struct Sheet<'a> {
-    records: csv::Reader<Box<dyn Read + 'a>>,
+    records: Records<Box<dyn Read + 'a>>,
     numbers: Numbers,
     headings: Vec<Heading>,
+    /// The headings have a space after each delimiter, so such a space is no part of a string either.
+    is_spaced: bool,
+    /// The line of the first row, and how many cells it has.
+    first_row: Option<(u64, usize)>,
+    /// The one that the user has named, unless that is UTF-8.
+    encoding: Option<&'static Encoding>,
     schema: &'a Schema,
     table: &'a Table,
 }
@@ -176,33 +183,76 @@ impl Iterator for Sheet<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         loop {
-            let line = self.records.position().line();
-            match self.next_record().transpose()? {
-                Ok((_, record)) if filled(&record) == 0 => {}
-                Ok((line, record)) => return Some((line, self.row(&record))),
-                Err(error) => return Some((line, Err(error.to_string()))),
+            match self.records.next()? {
+                (_, Ok(record)) if self.is_empty(&record) => {}
+                (line, Ok(record)) => {
+                    return Some((
+                        line,
+                        self.check_shape(line, &record).and_then(|()| self.row(&record.cells)),
+                    ));
+                }
+                (line, Err(why)) => return Some((line, Err(why))),
             }
         }
     }
 }
 
 impl Sheet<'_> {
-    /// The line is counted back from the record's end, because the library's own count leaves out empty lines before it.
-    fn next_record(&mut self) -> Result<Option<(u64, ByteRecord)>> {
-        let mut record = ByteRecord::new();
-        if !self.records.read_byte_record(&mut record)? {
-            return Ok(None);
-        }
-        ensure!(!record.as_slice().ends_with(END), "a quote is never closed");
-        let lines = 1 + record.as_slice().iter().filter(|byte| **byte == b'\n').count() as u64;
-        Ok(Some((self.records.position().line() - lines, record)))
+    /// How many cells it takes to reach the last heading.
+    fn width(&self) -> usize {
+        self.headings.iter().rposition(|it| !matches!(it, Heading::Blank)).map_or(0, |last| last + 1)
     }
 
-    /// The record's cells that are under a heading for numbers, and are not empty.
-    fn number_cells<'r>(&self, record: &'r ByteRecord) -> impl Iterator<Item = &'r str> {
-        self.headings.iter().zip(record).filter_map(|(heading, cell)| match heading {
+    fn without_notes(&self, cells: &ByteRecord) -> ByteRecord {
+        let is_note = |index| matches!(self.headings.get(index), Some(Heading::Notes));
+        cells.iter().enumerate().map(|(index, cell)| if is_note(index) { &[][..] } else { cell }).collect()
+    }
+
+    /// Whether it has nothing but notes. In a record that lacks a delimiter, a value may have joined a note.
+    fn is_empty(&self, record: &Record) -> bool {
+        let has_notes = self.headings.iter().any(|it| matches!(it, Heading::Notes));
+        match has_notes && record.cells.len() >= self.width() && !self.may_be_several_rows(record) {
+            true => filled(&self.without_notes(&record.cells)) == 0,
+            false => filled(&record.cells) == 0,
+        }
+    }
+
+    /// Whether its first line has a row's cells, and a later one has a row's numbers too, as where two stray quotes match.
+    fn may_be_several_rows(&self, record: &Record) -> bool {
+        let Some((first, later)) = record.lines.split_first() else { return false };
+        let is_row = |line: &ByteRecord| {
+            let mut numbers = self.number_cells(line).peekable();
+            line.len() >= self.width()
+                && numbers.peek().is_some()
+                && numbers.all(|(_, text)| numbers::is_number(text))
+        };
+        first.len() >= self.width() && later.iter().any(is_row)
+    }
+
+    /// With a delimiter too few or too many, values would be read under the wrong headings.
+    fn check_shape(&mut self, line: u64, record: &Record) -> Result<(), String> {
+        let (count, width) = (record.cells.len(), self.width());
+        if self.may_be_several_rows(record) {
+            return Err(SEVERAL_ROWS.into());
+        }
+        if count < width {
+            return Err(format!(
+                "it has {count} cells, but there are {width} headings. An empty cell needs its delimiter too"
+            ));
+        }
+        match *self.first_row.get_or_insert((line, count)) {
+            (first, usual) if usual != count => {
+                Err(format!("it has {count} cells, but line {first} has {usual}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The record's cells that are under a heading for numbers, and are not empty. Each comes after its index.
+    fn number_cells<'r>(&self, record: &'r ByteRecord) -> impl Iterator<Item = (usize, &'r str)> {
+        self.headings.iter().zip(record).enumerate().filter_map(|(index, (heading, cell))| match heading {
             Heading::Target(Target { kind: Type::Int { .. } | Type::Key | Type::Float, .. }) => {
-                Some(str::from_utf8(cell).ok()?.trim()).filter(|text| !text.is_empty())
+                Some((index, str::from_utf8(cell).ok()?.trim())).filter(|(_, text)| !text.is_empty())
             }
             _ => None,
         })
@@ -210,24 +260,40 @@ impl Sheet<'_> {
 
     /// Whether a record above the headings may be skipped. A row with a fault still has most of its numbers.
     fn is_title(&mut self, record: &ByteRecord) -> bool {
-        let (fit, unfit): (Vec<_>, Vec<_>) = self.number_cells(record).partition(|it| numbers::is_number(it));
-        filled(record) < 2
-            || record.as_slice().starts_with(b"#")
-            || fit.len() <= unfit.len() && self.row(record).is_err()
+        let cells = self.without_notes(record);
+        let (fit, unfit): (Vec<_>, Vec<_>) =
+            self.number_cells(&cells).partition(|(_, it)| numbers::is_number(it));
+        record.as_slice().starts_with(b"#")
+            || match filled(&cells) {
+                0 | 1 => fit.is_empty() || cells.len() < self.width() || self.row(&cells).is_err(),
+                _ => fit.len() <= unfit.len() && self.row(&cells).is_err(),
+            }
     }
 
     fn row(&mut self, record: &ByteRecord) -> Result<NewRow, String> {
         let (mut row, mut empty_texts) = (Json::Object(Map::new()), Vec::new());
         for (index, cell) in record.iter().enumerate() {
+            let cell = match cell.strip_prefix(b" ").filter(|_| self.is_spaced && index > 0) {
+                Some([b'"', ..]) => {
+                    return Err(format!("cell {} has a space before its quote: delete that", index + 1));
+                }
+                rest => rest.unwrap_or(cell),
+            };
             match (
                 self.headings.get(index).unwrap_or(&Heading::Blank),
                 str::from_utf8(cell).map_err(|_| NOT_UTF_8)?,
             ) {
+                (Heading::Target(_), text)
+                    if let Some(encoding) = self.encoding
+                        && text.contains(char::REPLACEMENT_CHARACTER) =>
+                {
+                    return Err(format!("it is not valid {}: give another --encoding", encoding.name()));
+                }
                 (Heading::Target(target), "") if target.is_required && target.kind == Type::Text => {
                     empty_texts.push(&target.path)
                 }
                 (Heading::Target(target), text) => {
-                    if let Some(value) = read_cell(target, text, &mut self.numbers)? {
+                    if let Some(value) = read_cell(target, index, text, &mut self.numbers)? {
                         *target.path.iter().fold(&mut row, |outer, name| &mut outer[name]) = value;
                     }
                 }
@@ -252,7 +318,12 @@ impl Sheet<'_> {
 }
 
 /// Returns `None` for an empty cell. A cell that does not fit its type stays a string, which `new_row` reports.
-fn read_cell(target: &Target, text: &str, numbers: &mut Numbers) -> Result<Option<Json>, String> {
+fn read_cell(
+    target: &Target,
+    column: usize,
+    text: &str,
+    numbers: &mut Numbers,
+) -> Result<Option<Json>, String> {
     let text = if target.kind == Type::Text { text } else { text.trim() };
     let value = match &target.kind {
         _ if text.is_empty() => return Ok(None),
@@ -263,12 +334,17 @@ fn read_cell(target: &Target, text: &str, numbers: &mut Numbers) -> Result<Optio
             index.map(|index| Json::Bool(index == 1))
         }
         kind @ (Type::Int { .. } | Type::Key | Type::Float) => {
-            let number = numbers.read(text, *kind != Type::Float);
+            let number =
+                if *kind == Type::Float { numbers.read(text) } else { numbers.read_integer(text, column) };
             number
                 .map_err(|why| format!("`{}` is not valid: {text:.80} {why}", target.path.join(".")))?
                 .map(Json::Number)
         }
-        _ => serde_json::from_str(text).ok().filter(|_| text.starts_with(['[', '{'])),
+        _ if text.starts_with(['[', '{']) => {
+            let invalid = |why| format!("`{}` is not valid: {why} in {text:.80}", target.path.join("."));
+            Some(json::read_unambiguous(text).map_err(invalid)?)
+        }
+        _ => None,
     };
     Ok(Some(value.unwrap_or_else(|| text.into())))
 }

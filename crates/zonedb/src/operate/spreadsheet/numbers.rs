@@ -1,6 +1,10 @@
 //! Numbers as spreadsheets of any locale write them. One that could mean two things is refused, and never guessed.
 
 use serde_json::Number;
+use std::collections::BTreeSet;
+
+/// A spreadsheet keeps this many digits of a number, and writes zeros for the rest. A generated key has one more.
+const DIGITS_KEPT: u32 = 15;
 
 /// What separates a number's fraction. The other mark may group its thousands.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -15,15 +19,19 @@ pub struct Numbers {
     given: Option<Mark>,
     /// The mark of the first number that can be read in only one way.
     seen: Option<Mark>,
+    /// The user has said that no integer has been rounded.
+    is_exact: bool,
+    /// The columns in which an integer has more digits than a spreadsheet would have kept.
+    exact_columns: BTreeSet<usize>,
 }
 
 impl Numbers {
-    pub fn new(given: Option<Mark>) -> Self {
-        Self { given, seen: None }
+    pub fn new(given: Option<Mark>, is_exact: bool) -> Self {
+        Self { given, seen: None, is_exact, exact_columns: BTreeSet::new() }
     }
 
     /// Returns `None` if the text is no number.
-    pub fn read(&mut self, text: &str, is_integer: bool) -> Result<Option<Number>, &'static str> {
+    pub fn read(&mut self, text: &str) -> Result<Option<Number>, &'static str> {
         let number = match (self.given, parse(text, Mark::Point), parse(text, Mark::Comma)) {
             (Some(Mark::Point), number, _) | (Some(Mark::Comma), _, number) => number,
             (None, point, comma) if point == comma => point,
@@ -39,8 +47,27 @@ impl Numbers {
                 if is_point { point } else { comma }
             }
         };
-        if is_integer && number.is_some() && text.contains(['e', 'E']) {
+        Ok(number)
+    }
+
+    /// The same for a cell in a column of integers or keys, which has this index.
+    pub fn read_integer(&mut self, text: &str, column: usize) -> Result<Option<Number>, &'static str> {
+        let number = self.read(text)?;
+        if number.is_some() && text.contains(['e', 'E']) {
             return Err("may have been rounded by the spreadsheet: format the column as text");
+        }
+        let size = number
+            .as_ref()
+            .and_then(|it| it.as_i64().or(Some(it.as_f64()? as i64)))
+            .map_or(0, i64::unsigned_abs);
+        let further_digits = size.checked_ilog10().map_or(0, |power| (power + 1).saturating_sub(DIGITS_KEPT));
+        if !size.is_multiple_of(10u64.pow(further_digits)) {
+            self.exact_columns.insert(column);
+        } else if further_digits > 0 && !self.is_exact && !self.exact_columns.contains(&column) {
+            return Err(
+                "may have been rounded by a spreadsheet, which keeps 15 digits: format the column as text and fill \
+                        it again, or give --exact-digits if it is right",
+            );
         }
         Ok(number)
     }

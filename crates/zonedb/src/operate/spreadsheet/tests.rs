@@ -29,7 +29,7 @@ fn a_sheet_gives_the_rows_of_its_json_however_it_was_saved() {
     ]
     .map(|row| format!("{:?}", json::new_row(&schema, "mob", serde_json::from_str(row).unwrap()).unwrap()));
     let german = "sep=;\r\nMonster, Stand Mai;;;\r\n;;;\r\n ID ;At.X;at.y;Name;Hit Points;boss;# Notiz;\r\n\
-        1;1,5;2;\"Zoë; \"\"the\"\",\r\nred\";2.000,00;WAHR;zu stark;\r\n;;;;;;;\r\n\r\n2,0;3;0,125;007\r\n3;1;1;;;;;";
+        1;1,5;2;\"Zoë; \"\"the\"\",\r\nred\";2.000,00;WAHR;zu stark;\r\n;;;;;;;\r\n\r\n2,0;3;0,125;007;;;;\r\n3;1;1;;;;;";
     let wide = |text: String| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
     let ansi = Some(encoding_rs::WINDOWS_1252);
     for (encoding, file) in [
@@ -48,8 +48,8 @@ fn a_sheet_gives_the_rows_of_its_json_however_it_was_saved() {
 
 #[test]
 fn each_fault_has_its_line_its_column_and_its_value() {
-    let file = b"Mobs\r\n\r\nid;at.x;at.y;name;hitPoints;boss\r\n1;1;1;\"a\r\nb\";-1;maybe\r\n\r\n2;1;1;c;1.000\r\n\
-        1,23457E+14;1;1;d\r\n4;1.5;1;e\r\n5;1;1;Zo\xeb\r\n6;1;1;f;1;no;7\r\n7;1;1;g;2,5\r\n8;1;1;\"h\r\n9;1;1;i";
+    let file = b"Mobs\r\n\r\nid;at.x;at.y;name;hitPoints;boss\r\n1;1;1;\"a\r\nb\";-1;maybe;\r\n\r\n2;1;1;c;1.000;;\r\n\
+        1,23457E+14;1;1;d;;;\r\n4;1.5;1;e;;;\r\n5;1;1;Zo\xeb;;;\r\n6;1;1;f;1;no;7\r\n7;1;1;g;2,5;;\r\n8;1;1;\"h\r\n9;1;1;i";
     let faults = [
         (
             4,
@@ -118,4 +118,111 @@ fn headings_that_would_lose_cells_are_refused() {
         let found = read(&Dialect::default(), file);
         assert!(found[0].1.contains(fault), "{found:?}");
     }
+}
+
+/// Bugs backups-3, backups-9 and leads-11.
+#[test]
+fn a_line_that_could_be_read_in_two_ways_is_refused() {
+    for (rows, line, fault) in [
+        ("1,1,1,a,\n\n2,1,1,\"b,\n3,1,1,\"c\",", 4, "the quote that closes it on line 5"),
+        ("1,1,1,\"Hello\" he said,", 2, "the quote that closes it on line 2"),
+        ("1,1,1,\"Tis,\n2,1,1,b,\n3,1,1,12\",", 2, "two quotes join it"),
+        ("1,1,1,a,\n2,1,1,40", 3, "it has 4 cells, but there are 5 headings"),
+        ("1,1,1,a,\n2,1,1,,40,", 3, "it has 6 cells, but line 2 has 5"),
+        ("4503599627370490,1,1,a,", 2, "which keeps 15 digits"),
+    ] {
+        let found = read(&Dialect::default(), format!("id,at.x,at.y,name,hitPoints\n{rows}"));
+        assert!(found.iter().any(|it| it.0 == line && it.1.contains(fault)), "{found:?}");
+    }
+    let found = read(&Dialect::default(), "at;name\n{\"x\":1,\"x\":2,\"y\":1};a");
+    assert!(found[0].1.contains("`x` is named twice"), "{found:?}");
+}
+
+#[test]
+fn a_long_key_that_ends_in_zero_is_read_once_it_is_known_to_be_exact() {
+    for (exact_digits, other) in [(true, 1), (false, 4503599627370496u64)] {
+        let file = format!("id,at.x,at.y,name\n4503599627386880,1,1,a\n{other},1,1,b");
+        let found = read(&Dialect { exact_digits, ..Dialect::default() }, file);
+        assert!(found[0].1.contains("Key(4503599627386880)"), "{found:?}");
+    }
+}
+
+#[test]
+fn a_space_after_each_delimiter_is_no_part_of_a_string() {
+    let rows = |file| read(&Dialect::default(), file);
+    assert_eq!(rows("at.x, at.y, name\n1, 1, a"), rows("at.x,at.y,name\n1,1,a"));
+    assert_ne!(rows("at.x,at.y,name\n1,1, a"), rows("at.x,at.y,name\n1,1,a"));
+    assert!(rows("at.x, at.y, name\n1, 1, \"a\"")[0].1.contains("a space before its quote"));
+}
+
+/// Bug backups-4.
+#[test]
+fn a_line_with_only_a_note_is_no_row() {
+    let rows = |note| read(&Dialect::default(), format!("at.x,at.y,name,# Notes\n,,,{note}\n1,1,a,"));
+    assert_eq!((rows("ask Ann"), rows("").len()), (rows(""), 1));
+}
+
+/// Bug leads-10, for the sheets.
+#[test]
+fn a_named_encoding_garbles_no_file_that_is_in_another() {
+    for (encoding, name, fault) in [
+        (encoding_rs::WINDOWS_1252, "Köln".as_bytes(), "reads as UTF-8 too"),
+        (encoding_rs::SHIFT_JIS, b"K\xff", "not valid Shift_JIS"),
+    ] {
+        let found = read(
+            &Dialect { encoding: Some(encoding), ..Dialect::default() },
+            [b"at.x,at.y,name\n1,1,", name].concat(),
+        );
+        assert!(found[0].1.contains(fault), "{found:?}");
+    }
+}
+
+/// Every file that one slip makes of this one: a sign is added or typed over another, or a run of signs is left out.
+fn slips(file: &str) -> impl Iterator<Item = String> {
+    const SIGNS: &str = "\",;\t\n\r #{}[]:\\'";
+    (0..file.len()).flat_map(move |at| {
+        let (before, after) = file.split_at(at);
+        let signs = after.chars().take_while(|sign| SIGNS.contains(*sign)).count();
+        let left_out = (1..=signs.max(1)).map(move |count| format!("{before}{}", &after[count..]));
+        let typed = SIGNS
+            .chars()
+            .flat_map(move |sign| [0, 1].map(|count| format!("{before}{sign}{}", &after[count..])));
+        left_out.chain(typed)
+    })
+}
+
+/// Bugs backups-3 and backups-9. Each row has two values, since a file that has lost a row's only one is well-formed.
+#[test]
+fn no_file_with_one_slip_is_read_as_fewer_rows() {
+    let game = r#"import { shared, t } from "zonedb";
+        export const ware = shared({ id: t.key(), name: t.string(), price: t.u32().default(1) });"#;
+    let schema = &zonedb_script::compile(&Sources::single(game), None).unwrap().schema;
+    let sheet = |file: &str| {
+        let mut rows = Dialect::default().rows(file.as_bytes(), schema, &schema.tables[0]).ok()?;
+        rows.try_fold(0, |count, (_, row)| row.ok().map(|_| count + 1))
+    };
+    let lines = |file: &str| {
+        crate::operate::load::json_lines(file.as_bytes(), schema, &[])
+            .try_fold(0, |count, (_, row)| row.ok().map(|_| count + 1))
+    };
+    let shared = |file: &str| json::shared_contents(schema, file).ok().map(|contents| contents.rows.len());
+    let rows = [1, 2, 3, 4].map(|id| format!(r#"{{"id":{id},"name":"a"}}"#));
+    let check = |read: &dyn Fn(&str) -> Option<usize>, file: &str| {
+        assert_eq!(read(file), Some(4), "{file:?}");
+        let lossy =
+            Vec::from_iter(slips(file).filter(|slipped| read(slipped).is_some_and(|count| count < 4)));
+        assert!(lossy.is_empty(), "{lossy:#?}");
+    };
+    check(&sheet, "id,name,price\n1,\"bread\",2\n2,\"milk,\nfresh\",\n3,egg,1\n4,\"a \"\"big\"\" one\",40\n");
+    check(&sheet, "id\tprice\tname\r\n1\t2\tbread\r\n2\t\tTis\r\n3\t1\tegg\r\n4\t4\tblade, 12\"\r\n");
+    check(
+        &sheet,
+        "Wares;;;\nid;name;price;# Notes\n1;bread;;\n;;;new\n2;milk;3;\n3;;2;cheap\n4;egg;1;12\"\n",
+    );
+    check(&sheet, "# Notes,id,name\nnew,1,c\n,2,d\nold,3,a\n,4,b\n");
+    check(&lines, &rows.each_ref().map(|row| format!(r#"{{"table":"ware","row":{row}}}"#)).join("\n"));
+    let file = format!(r#"{{"ware":[{}]}}"#, rows.join(","));
+    check(&shared, &file);
+    assert_eq!(shared(&file.replacen("},{", ",", 1)), None);
+    assert_eq!(lines(r#"{"table":"ware","row":{"id":1,"name":"a","id":2}}"#), None);
 }
