@@ -7,10 +7,8 @@
 //! at a random place in its range.
 
 use crate::{Backup, Error, Location, Restored, Result};
-use std::collections::BTreeSet;
 use std::ops::Range;
 use zonedb_format::backup::objects::{self, number_in};
-use zonedb_model::minting::Source;
 use zonedb_model::{Key, ShardId, Timestamp};
 use zonedb_shard::Shard;
 
@@ -27,13 +25,6 @@ fn part(left: Range<u64>, number: u64) -> Range<u64> {
 }
 
 impl Restored {
-    /// What an export of this world says of itself.
-    pub fn source(&self) -> Source {
-        let spans = self.shards.iter().flat_map(Shard::key_spans);
-        let ancestors = BTreeSet::from_iter(spans.filter_map(|span| span.ancestor));
-        Source { cluster: self.world.history, ancestors: ancestors.into_iter().collect() }
-    }
-
     /// Does for a world from data folders what [`Location::skip_used_keys`] does for the first restore from a backup.
     ///
     /// Nothing says how far a shard that was given up as `empty` had counted. It is taken to have been as far as any other

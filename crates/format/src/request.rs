@@ -314,6 +314,9 @@ pub enum AroundLoad {
     /// [`Ask::Load`] for a job that is not held. The shard had reached `after` before this part was first sent, so it can
     /// answer [`Answer::Unknown`] if it may have made the rows and forgotten that. It takes cluster version 2.
     Make { load: Load, after: Position },
+    /// To record who has minted these counts, where that is not known yet, and never to mint them. It is answered like
+    /// `SkipKey`, whose place it takes from cluster version 2 on.
+    ClaimKeys(Vec<crate::minting::KeySpan>),
 }
 
 /// A job that may be run again.

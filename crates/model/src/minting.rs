@@ -1,19 +1,33 @@
 //! Which cluster has minted which keys.
 //!
-//! A key is unique only within one world: any two founded worlds mint the same keys. So each shard records which of its
-//! counts it has used, an export names its cluster, and rows are refused whose keys have another meaning in their new world.
+//! A key is unique only within one world: any two founded worlds mint the same keys. So a world records which cluster has
+//! minted each of its keys, an export says the same of its own, and rows are refused if the two differ.
 
-use crate::HistoryId;
+use crate::schema::{Field, Table, Type};
+use crate::{Cells, HistoryId, Key, Value};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// The world that some rows were exported from.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Source {
     pub cluster: HistoryId,
-    /// The clusters from which it descends by restores, and whose keys it has inherited.
+    /// In an export of release 0.3: the clusters from which it descends by restores. Any key may be one of theirs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ancestors: Vec<HistoryId>,
+    /// Who has minted the rows' keys. Those that none of these reaches are `cluster`'s own.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub minters: BTreeSet<Minter>,
+}
+
+/// The cluster that has minted the keys of one shard, from one key on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Minter {
+    pub from: Key,
+    /// `None` for numbers that nobody had minted yet, as a client may put in a column.
+    pub cluster: Option<HistoryId>,
 }
 
 impl Source {
@@ -22,8 +36,56 @@ impl Source {
     /// The member of that file which lists the migrations that each table's rows have had.
     pub const MIGRATIONS_MEMBER: &str = "zonedb:migrations";
 
-    /// Whether the keys that `minter` has minted mean the same rows in this source.
-    pub fn has_keys_of(&self, minter: HistoryId) -> bool {
-        self.cluster == minter || self.ancestors.contains(&minter)
+    /// One whose keys are all its own.
+    pub fn of(cluster: HistoryId) -> Self {
+        Self { cluster, ancestors: Vec::new(), minters: BTreeSet::new() }
+    }
+
+    /// `None` for a chosen key.
+    pub fn minter_of(&self, key: Key) -> Option<Minter> {
+        let own = Minter { from: Key::minted(key.minter()?, 0), cluster: Some(self.cluster) };
+        Some(
+            self.minters
+                .iter()
+                .copied()
+                .rfind(|it| it.from <= key && it.from.minter() == key.minter())
+                .unwrap_or(own),
+        )
+    }
+}
+
+/// Visits each minted key that a row names: its own, its owner's, and those in its columns at any depth.
+pub fn each_key(table: &Table, key: Option<Key>, cells: &Cells, mut visit: impl FnMut(Key)) {
+    let mut visit = |key: Key| {
+        if key.is_minted() && key.0 < Key::LOADED_LIMIT {
+            visit(key);
+        }
+    };
+    key.into_iter().for_each(&mut visit);
+    keys_in_fields(&table.columns, cells, &mut visit);
+}
+
+fn keys_in_fields(fields: &[Field], cells: &Cells, visit: &mut dyn FnMut(Key)) {
+    for field in fields {
+        if let Type::Key | Type::Place { .. } | Type::Struct(_) | Type::Enum(_) = field.kind.item() {
+            keys_in_value(&field.kind, &field.read(cells), visit);
+        }
+    }
+}
+
+fn keys_in_value(kind: &Type, value: &Value, visit: &mut dyn FnMut(Key)) {
+    match (kind, value) {
+        (Type::Key, Value::Int(key)) => visit(Key(*key as u64)),
+        (_, Value::Row(owner)) => visit(owner.key()),
+        (Type::List(kind), Value::List(items)) => {
+            items.iter().for_each(|item| keys_in_value(kind, item, visit))
+        }
+        (Type::Struct(declared), Value::Struct(cells)) => keys_in_fields(&declared.fields, cells, visit),
+        (Type::Enum(choices), Value::Variant(id, cells)) => {
+            if let Some(variant) = choices.variants.iter().find(|variant| variant.id == *id) {
+                keys_in_fields(&variant.fields, cells, visit);
+            }
+        }
+        _ => {}
     }
 }

@@ -42,9 +42,9 @@ pub enum Error {
     )]
     JobHasOtherRows(String),
     #[error(
-        "the rows come from cluster {cluster} and name the key {key}, which this world has minted too. It may stand for \
-         another row here. Leave such keys out, or use a world that has not minted them. If you are sure that they mean \
-         the same rows, delete the cluster's name from the file"
+        "the rows name the key {key} of cluster {cluster}, which this world has minted too, or is given by a third. It may \
+         stand for another row here. Leave such keys out, or use a world that does not have them. If you are sure that they \
+         mean the same rows, delete the cluster's name from the file"
     )]
     KeyOfTwoWorlds { key: Key, cluster: HistoryId },
     /// The cluster said no.

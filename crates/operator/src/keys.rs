@@ -1,51 +1,87 @@
-//! The minted keys that come with loaded or shared rows. The world must never mint them, nor have minted them for other rows.
+//! The minted keys that come with loaded or shared rows. The world must never mint them, nor know them as another cluster's.
 
 use crate::{Error, Operator, Result};
 use std::collections::BTreeMap;
 use zonedb_format::map::Map;
-use zonedb_format::minting::KeySpan;
+use zonedb_format::minting::{KeySpan, recorded_at};
 use zonedb_format::operator::{DirectoryOrder, Response};
 use zonedb_format::request::{AroundLoad, Outcome};
-use zonedb_model::minting::Source;
-use zonedb_model::{Key, ShardId, Value, codec};
+use zonedb_format::versions::ClusterVersion;
+use zonedb_model::minting::{Source, each_key};
+use zonedb_model::{Cells, HistoryId, Key, ShardId, TableId, Value, codec};
 
-/// Those of some rows' keys that a shard of this world would mint.
+/// The minted keys that some rows name, by the shard that records them.
 #[derive(Default)]
-pub(crate) struct IncomingKeys {
-    /// By the shard that would mint it.
-    last: BTreeMap<ShardId, Key>,
-    /// Those that were exported from other clusters.
-    foreign: BTreeMap<Source, Vec<Key>>,
+pub(crate) struct IncomingKeys(BTreeMap<ShardId, Claims>);
+
+#[derive(Default)]
+struct Claims {
+    /// The end of each span, by its start and its cluster.
+    ends: BTreeMap<(u64, HistoryId), u64>,
+    /// The last key that this shard would mint itself.
+    last: Option<Key>,
+    /// The keys that were exported from other worlds, by the cluster that has minted them and by [`Source::ancestors`].
+    foreign: BTreeMap<(HistoryId, Vec<HistoryId>), Vec<Key>>,
+}
+
+impl Claims {
+    /// The world's own come last, so that a row without a source takes no key from one that has a source.
+    fn spans(&self, map: &Map) -> Vec<KeySpan> {
+        let span = |(&(start, cluster), &end): (&(u64, HistoryId), &u64)| KeySpan {
+            counts: start..end,
+            ancestor: Some(cluster).filter(|cluster| *cluster != map.world.history),
+        };
+        let mut spans = Vec::from_iter(self.ends.iter().map(span));
+        spans.sort_by_key(|span| span.ancestor.is_none());
+        spans
+    }
 }
 
 impl IncomingKeys {
-    pub fn add(&mut self, map: &Map, key: Key, source: Option<&Source>) {
-        let is_ours =
-            |minter: &ShardId| *minter <= map.world.grid.shared_shard() && key.0 < Key::LOADED_LIMIT;
-        let Some(minter) = key.minter().filter(is_ours) else { return };
-        self.last.entry(minter).and_modify(|last| *last = key.max(*last)).or_insert(key);
-        if let Some(source) = source.filter(|source| source.cluster != map.world.history) {
-            self.foreign.entry(source.clone()).or_default().push(key);
+    /// A row that names no source is taken for one of this world.
+    pub fn add_row(
+        &mut self,
+        map: &Map,
+        table: TableId,
+        key: Option<Key>,
+        cells: &Cells,
+        source: Option<&Source>,
+    ) {
+        let own = Source::of(map.world.history);
+        if let Some(table) = map.game.schema.table(table) {
+            each_key(table, key, cells, |key| _ = self.add(map, key, source.unwrap_or(&own)));
         }
     }
 
-    /// Fails if a key of another cluster has been minted in this world too. `answers` are those to [`AroundLoad::SkipKey`].
+    /// Returns `None` if nobody has minted the key.
+    fn add(&mut self, map: &Map, key: Key, source: &Source) -> Option<()> {
+        let (minter, (shard, count)) = (source.minter_of(key)?, recorded_at(map.world.grid, key)?);
+        let (cluster, (_, start)) = (minter.cluster?, recorded_at(map.world.grid, minter.from)?);
+        let claims = self.0.entry(shard).or_default();
+        let end = claims.ends.entry((start, cluster)).or_default();
+        *end = (count + 1).max(*end);
+        claims.last = claims.last.max(Some(key).filter(|key| key.minter() == Some(shard)));
+        if source.cluster != map.world.history {
+            claims.foreign.entry((cluster, source.ancestors.clone())).or_default().push(key);
+        }
+        Some(())
+    }
+
+    /// Fails if the world or another of the rows has a key from another cluster. Each answer has a shard's spans.
     fn check(&self, map: &Map, answers: Vec<(ShardId, Outcome)>) -> Result<()> {
-        let mut used = BTreeMap::<ShardId, Vec<KeySpan>>::new();
         for (shard, outcome) in answers {
             let Outcome::Committed(Value::Bytes(bytes)) = outcome else { return Err(unreadable(shard)) };
-            used.insert(shard, codec::decode(&bytes).map_err(|_| unreadable(shard))?);
-        }
-        let minter_of = |key: Key| {
-            let (spans, count) = (used.get(&key.minter()?)?, key.minted_count(key.minter()?)?);
-            let span = spans.get(spans.partition_point(|span| span.counts.end <= count))?;
-            span.counts.contains(&count).then(|| span.ancestor.unwrap_or(map.world.history))
-        };
-        for (source, keys) in &self.foreign {
-            if let Some(&key) =
-                keys.iter().find(|key| minter_of(**key).is_some_and(|it| !source.has_keys_of(it)))
-            {
-                return Err(Error::KeyOfTwoWorlds { key, cluster: source.cluster });
+            let known: Vec<KeySpan> = codec::decode(&bytes).map_err(|_| unreadable(shard))?;
+            let claims = &self.0[&shard];
+            let spans = KeySpan::merge(known.into_iter().chain(claims.spans(map)));
+            for (&(cluster, ref ancestors), keys) in &claims.foreign {
+                let clash = |&key: &Key| {
+                    let other = KeySpan::find(&spans, recorded_at(map.world.grid, key)?.1).ok()?.ancestor;
+                    let minter = other.unwrap_or(map.world.history);
+                    (minter != cluster && !ancestors.contains(&minter))
+                        .then_some(Error::KeyOfTwoWorlds { key, cluster })
+                };
+                keys.iter().find_map(clash).map_or(Ok(()), Err)?;
             }
         }
         Ok(())
@@ -57,27 +93,35 @@ fn unreadable(shard: ShardId) -> Error {
 }
 
 impl Operator {
-    /// Fails if the world has minted any of these keys for another row. It changes nothing.
+    /// Fails if any of these keys may stand for another row in this world. It changes nothing.
     pub(crate) async fn check_keys(&self, map: &Map, keys: &IncomingKeys) -> Result<()> {
-        if keys.foreign.is_empty() {
-            return Ok(());
-        }
-        let minters = keys.last.keys().filter(|shard| map.placement_of((**shard).into()).is_some());
-        keys.check(map, self.ask_all(minters.map(|shard| (*shard, AroundLoad::SkipKey(None)))).await?)
+        let asked = keys
+            .0
+            .iter()
+            .filter(|(shard, it)| !it.foreign.is_empty() && map.placement_of((**shard).into()).is_some());
+        keys.check(
+            map,
+            self.ask_all(
+                Vec::from_iter(asked.map(|(shard, _)| (*shard, AroundLoad::SkipKey(None)))).into_iter(),
+            )
+            .await?,
+        )
     }
 
-    /// Keeps the world from minting these keys, and all earlier ones. It fails as [`Operator::check_keys`] does.
+    /// Records who has minted these keys, and keeps the world from minting them. It fails as [`Operator::check_keys`] does.
     pub(crate) async fn reserve_keys(&self, map: &Map, keys: &IncomingKeys) -> Result<()> {
-        if keys.last.is_empty() {
-            return Ok(());
-        }
-        if keys.last.contains_key(&map.world.grid.shared_shard()) && map.shared_shard().is_none() {
+        if keys.0.contains_key(&map.world.grid.shared_shard()) && map.shared_shard().is_none() {
             match self.direct(DirectoryOrder::AddSharedShard).await? {
                 Response::Done { map_version } => _ = self.hub.map(map_version).await?,
                 other => return Err(crate::orders::failure(other)),
             }
         }
-        let skips = keys.last.iter().map(|(shard, key)| (*shard, AroundLoad::SkipKey(Some(*key))));
-        keys.check(map, self.ask_all(skips).await?)
+        let steps = Vec::from_iter(keys.0.iter().map(|(shard, claims)| {
+            match map.cluster_version >= ClusterVersion::SECOND {
+                true => (*shard, AroundLoad::ClaimKeys(claims.spans(map))),
+                false => (*shard, AroundLoad::SkipKey(claims.last)),
+            }
+        }));
+        keys.check(map, self.ask_all(steps.into_iter()).await?)
     }
 }

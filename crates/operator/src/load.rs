@@ -229,7 +229,7 @@ impl<'a> Sender<'a> {
             let Ok((mut writer, reached)) = previous.await else { return Ok(0) };
             if let Purpose::ReserveAndMake = purpose {
                 let mut keys = IncomingKeys::default();
-                load.rows.iter().filter_map(|row| row.key).for_each(|key| keys.add(&map, key, None));
+                load.rows.iter().for_each(|row| keys.add_row(&map, row.table, row.key, &row.cells, None));
                 operator.reserve_keys(&map, &keys).await?;
             }
             let delivery = async {

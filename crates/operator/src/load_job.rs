@@ -14,7 +14,7 @@ use std::sync::Arc;
 use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, HeldJob, Load, Outcome};
 use zonedb_model::minting::Source;
-use zonedb_model::{FastSet, Faults, NewRow, Place, RowId, ShardId, Value, codec};
+use zonedb_model::{FastSet, Faults, NewRow, RowId, ShardId, Value, codec};
 
 /// A row from a file, with the world that it was exported from if the file names one. An error says why there is no row.
 pub type ParsedRow = std::result::Result<(NewRow, Option<Source>), String>;
@@ -96,7 +96,7 @@ impl Operator {
     }
 }
 
-/// Returns the parts, the keys of the rows and of their owners, and the number of rows.
+/// Returns the parts, the keys that the rows name, and the number of rows.
 fn read(
     map: &Map,
     job: u64,
@@ -107,14 +107,13 @@ fn read(
     let mut take = |row: ParsedRow| {
         count += 1;
         let (row, source) = row.map_err(|why| Error::BadRow { number: count, why })?;
-        let owner = if let Place::With(owner) = row.cells.place() { Some(owner.key()) } else { None };
         let (table, key) = (row.table, row.key);
+        keys.add_row(map, table, key, &row.cells, source.as_ref());
         cutter.push(row)?.into_iter().try_for_each(|part| spool.push(part))?;
         if let Some(key) = key.filter(|key| !ids.insert(RowId::new(table, *key))) {
             let why = format!("an earlier row of its table has the key {key} too");
             return Err(Error::BadRow { number: count, why });
         }
-        key.into_iter().chain(owner).for_each(|key| keys.add(map, key, source.as_ref()));
         Ok(())
     };
     let mut faults = Faults::default();

@@ -5,12 +5,12 @@ use crate::{Error, Operator, PATIENCE, Result, Status};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_format::Peer;
-use zonedb_format::map::Holds;
+use zonedb_format::map::{Holds, Map};
 use zonedb_format::operator::{Order, Response};
 use zonedb_format::request::{Ask, Outcome};
 use zonedb_format::shared::{PageRequest, Upload};
-use zonedb_model::shared::Contents;
-use zonedb_model::{Cells, NodeId, Position, RowId, Value};
+use zonedb_model::shared::{Contents, RowEdit};
+use zonedb_model::{Cells, Key, NodeId, Position, RowId, Value};
 
 /// Each part is one transaction, during which its node runs no call.
 const PART_BYTES: usize = 128 << 10;
@@ -33,16 +33,10 @@ impl Operator {
     pub async fn share(&self, contents: &Contents) -> Result<Shared> {
         for _ in 0..ATTEMPTS {
             let Some((base, rows)) = self.try_read_shared().await? else { continue };
-            let present = rows.iter().map(|(id, cells)| (*id, cells));
             let map = self.latest_map().await?;
-            let edits = contents.edits_from(&map.game.schema, present);
+            let (edits, keys) = self.checked_edits(&map, contents, &rows).await?;
             let deleted = edits.iter().filter(|(_, cells)| cells.is_none()).count();
             let written = edits.len() - deleted;
-            let mut keys = IncomingKeys::default();
-            edits.iter().filter(|(_, cells)| cells.is_some()).for_each(|(id, _)| {
-                keys.add(&map, id.key(), contents.source.as_ref());
-            });
-            self.check_keys(&map, &keys).await?;
             self.reserve_keys(&map, &keys).await?;
             let parts = Upload::parts(zonedb_net::random(), base, &contents.tables, edits, PART_BYTES);
             if let Some(version) = self.upload(base, parts).await? {
@@ -50,6 +44,39 @@ impl Operator {
             }
         }
         Err(Error::Failed(format!("{}, {ATTEMPTS} times over: try again", Upload::CONFLICT)))
+    }
+
+    /// Fails if [`Operator::share`] would refuse these rows. It changes nothing.
+    pub async fn check_share(&self, contents: &Contents) -> Result<()> {
+        for _ in 0..ATTEMPTS {
+            let Some((_, rows)) = self.try_read_shared().await? else { continue };
+            return self.checked_edits(&*self.latest_map().await?, contents, &rows).await.map(drop);
+        }
+        Err(Error::Failed("the shared tables cannot be read: try again".into()))
+    }
+
+    /// What leads from the `present` rows to `contents`, and the keys that this brings into the world.
+    async fn checked_edits(
+        &self,
+        map: &Map,
+        contents: &Contents,
+        present: &BTreeMap<RowId, Cells>,
+    ) -> Result<(Vec<RowEdit>, IncomingKeys)> {
+        let edits = contents.edits_from(&map.game.schema, present.iter().map(|(id, cells)| (*id, cells)));
+        let mut keys = IncomingKeys::default();
+        for (id, cells) in &edits {
+            let (Some(cells), Some(table)) = (cells, map.game.schema.table(id.table())) else { continue };
+            if id.key().0 >= Key::LOADED_LIMIT && !present.contains_key(id) {
+                return Err(Error::Failed(format!(
+                    "nothing was changed: {} {}: the key is too large",
+                    table.name,
+                    id.key()
+                )));
+            }
+            keys.add_row(map, table.id, Some(id.key()), cells, contents.source.as_ref());
+        }
+        self.check_keys(map, &keys).await?;
+        Ok((edits, keys))
     }
 
     /// The rows of all the shared tables at one version, from the node that makes the versions. `None` if that node

@@ -60,6 +60,13 @@ pub fn around_load(mut tx: Transaction, schema: &Schema, step: &AroundLoad) -> H
             }
             Ok(Value::Bool(held.is_none_or(|digest| digest == job.digest)))
         }
+        AroundLoad::ClaimKeys(ref claims) => {
+            let spans = codec::encode(&system_state.key_history.spans(system_state.minted));
+            if let Some(history) = system_state.key_history.claiming(system_state.minted, claims) {
+                tx.note(SystemChange::KeyHistory(history));
+            }
+            Ok(Value::Bytes(spans))
+        }
         AroundLoad::SkipKey(key) => {
             let spans = codec::encode(&system_state.key_history.spans(system_state.minted));
             let skipped = system_state.minted..key.map_or(0, |key| count_after(&tx, key));
@@ -73,9 +80,12 @@ pub fn around_load(mut tx: Transaction, schema: &Schema, step: &AroundLoad) -> H
     tx.answer(Cause::Upkeep, outcome.map_or_else(|why| Outcome::Rejected(shorten(why)), Outcome::Committed))
 }
 
-/// Where this shard's counter must be, if it is never to mint this key.
-fn count_after(tx: &Transaction, key: Key) -> u64 {
-    key.minted_count(tx.state.id).filter(|_| key.0 < Key::LOADED_LIMIT).map_or(0, |count| count + 1)
+/// Where this shard's counter must be, if it is never to mint this key. It passes over claimed keys by itself.
+pub(super) fn count_after(tx: &Transaction, key: Key) -> u64 {
+    let is_free = |count: &u64| {
+        key.0 < Key::LOADED_LIMIT && tx.state.system_state.key_history.next_count(*count) == *count
+    };
+    key.minted_count(tx.state.id).filter(is_free).map_or(0, |count| count + 1)
 }
 
 /// A position by which this part's rows had been made, if they have been.
@@ -89,15 +99,16 @@ fn made_by(tx: &Transaction, load: &Load) -> Option<Position> {
 /// A loaded key may have had a row here before, whose trail was dropped. The new row must come after that one
 /// wherever it goes, so it is given a trail that covers those of all deleted rows.
 fn revive_trails(tx: &mut Transaction, load: &Load) {
-    let (id, minted) = (tx.state.id, tx.state.system_state.minted);
+    let minted = tx.state.system_state.minted;
     let departures = tx.state.trails_of_deleted();
     if departures.is_empty() {
         return;
     }
     // Old news of the earlier row must not count as later. No row makes a journey every microsecond.
     let trail = Arc::new(Trail { departures, hops: tx.txn.stamp.0 });
-    let may_be_old = |key: &Key| key.is_minted() && key.minted_count(id).is_none_or(|count| count < minted);
-    for row in load.rows.iter().filter_map(|row| Some(RowId::new(row.table, row.key.filter(may_be_old)?))) {
+    let may_be_old = |key: &Key| key.is_minted() && count_after(tx, *key) <= minted;
+    let rows = load.rows.iter().filter_map(|row| Some(RowId::new(row.table, row.key.filter(may_be_old)?)));
+    for row in Vec::from_iter(rows) {
         tx.note(SystemChange::Trail(row, Some(trail.clone())));
     }
 }

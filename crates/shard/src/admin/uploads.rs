@@ -89,7 +89,7 @@ pub fn apply_upload(tx: &mut Transaction, schema: &Schema, index: u32) -> Cause 
         effects.writes.insert(*id, cells.as_ref().map(|cells| replacing(tx, schema, *id, cells)));
         effects.timers.extend(cells.is_none().then(|| (*id, Vec::new())));
         // An exported row may have a key that another world minted, and this one must not mint it again.
-        let needed = id.key().minted_count(tx.state.id).map_or(0, |before| before + 1);
+        let needed = super::loads::count_after(tx, id.key());
         effects.minted = effects.minted.max(needed.saturating_sub(tx.state.system_state.minted));
     }
     tx.carry_out(effects.into(), schema);

@@ -141,6 +141,7 @@ impl Shard {
 
     /// How many keys this shard has minted or skipped.
     pub fn minted(&self) -> u64 {
-        self.state().system_state.minted
+        let system_state = &self.state().system_state;
+        system_state.key_history.next_count(system_state.minted)
     }
 }

@@ -583,14 +583,15 @@ impl Host for Draft<'_> {
         let declared = self.table(table)?;
         self.check_writable(table)?;
         let Some(key) = key else {
-            let count = self.state.system_state.minted + self.effects.minted;
+            let minted = self.state.system_state.minted;
+            let count = self.state.system_state.key_history.next_count(minted + self.effects.minted);
             if count >= Key::MINTED_MAX {
                 let reason = "this zone has no keys left for new rows: choose the row's key".into();
                 return Err(self.meet(Obstacle::Limit, reason));
             }
             let key = Key::minted(self.state.id, count);
             self.write(RowId::new(table, key), cells)?;
-            self.effects.minted += 1;
+            self.effects.minted = count + 1 - minted;
             return Ok(key);
         };
         let id = RowId::new(table, key);

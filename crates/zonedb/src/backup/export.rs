@@ -13,7 +13,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use zonedb_backup::{Inspection, MemoryStore, Restored, Resumption, Settings, Store, show_time};
+use zonedb_backup::{Inspection, MemoryStore, Minters, Restored, Resumption, Settings, Store, show_time};
 use zonedb_model::minting::Source;
 use zonedb_model::schema::{Field, Revision, Schema, Table};
 use zonedb_model::{Cells, ColumnSet, Row, ShardId};
@@ -33,7 +33,8 @@ It writes FOLDER/TABLE.jsonl for each table, with a line for each row in the ord
 such a file back, with the same keys. DuckDB reads it too:
   SELECT sum(row.gold) FROM 'FOLDER/player.jsonl'
 A /, \\, : or % in a table's name is escaped in its file's name, as in a URL.
-Each line names its cluster, since a key is unique only within one world, and any migrations that its row has had.
+Each line names its cluster and any other minters of its keys, since a key is unique only within one world. It also names
+any migrations that its row has had.
 Only their owner can read the files.
 Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
 Rows are written as migrated. If a migration fails for some, they go to FOLDER/unmigrated.ndjson and the command fails.
@@ -126,21 +127,22 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
     let kept = lines_of_other_tables(&unmigrated, &tables)
         .with_context(|| format!("cannot read {}", unmigrated.display()))?;
     let (mut failures, mut shared_migrations) = (Vec::new(), Map::new());
-    let (mut count, mut shared, source) = (0, Map::new(), json!(restored.source()));
+    let (mut count, mut shared, minters) = (0, Map::new(), Minters::of(restored));
+    let mut shared_source = Source::of(restored.world.history);
     for table in tables {
         let (rows, path) = (&mut rows[usize::from(table.id.0)], folder.join(file_name(table)));
         rows.sort_unstable_by_key(|row| row.id);
         failures.extend(migrate(restored, table, rows)?);
-        let (mut source, migrations) = (source.clone(), schema.migrations_of(table.id));
+        let migrations = schema.migrations_of(table.id);
         if !migrations.is_empty() {
-            source["migrations"] = json!(migrations);
             shared_migrations
                 .extend(schema.is_shared(table.id).then(|| (table.name.clone(), json!(migrations))));
         }
-        write_table(schema, table, rows, &source, &path)
+        write_table(schema, table, rows, &minters, &path)
             .with_context(|| format!("cannot write {}", path.display()))?;
         count += rows.len();
         if schema.is_shared(table.id) {
+            shared_source.minters.extend(rows.iter().flat_map(|row| minters.source(table, row).minters));
             shared.insert(table.name.clone(), rows.iter().map(|row| whole_row(schema, table, row)).collect());
         }
     }
@@ -148,7 +150,7 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
         shared.insert(Source::MIGRATIONS_MEMBER.into(), shared_migrations.into());
     }
     if !shared.is_empty() {
-        shared.insert(Source::MEMBER.into(), source);
+        shared.insert(Source::MEMBER.into(), json!(shared_source));
         let path = folder.join(SHARED_TABLES);
         let written = write_file(&path, |out| Ok(serde_json::to_writer_pretty(out, &shared)?));
         written.with_context(|| format!("cannot write {}", path.display()))?;
@@ -229,13 +231,21 @@ fn whole_row(schema: &Schema, table: &Table, row: &Row) -> Json {
     Json::Object(row_to_json(schema, row.id, row.cells.view(), columns))
 }
 
-/// Every line has the members of `source`, so that they stay with any lines that are picked out.
-fn write_table(schema: &Schema, table: &Table, rows: &[Row], source: &Json, path: &Path) -> io::Result<()> {
-    let (name, source) = (json!(table.name).to_string(), source.to_string());
-    let source = source.trim_matches(['{', '}']);
+/// Every line has its source and its migrations, so that they stay with any lines that are picked out.
+fn write_table(
+    schema: &Schema,
+    table: &Table,
+    rows: &[Row],
+    minters: &Minters,
+    path: &Path,
+) -> io::Result<()> {
+    let (name, had) = (json!(table.name).to_string(), schema.migrations_of(table.id));
+    let migrations = if had.is_empty() { String::new() } else { format!(r#","migrations":{}"#, json!(had)) };
     write_file(path, |out| {
         rows.iter().try_for_each(|row| {
-            writeln!(out, r#"{{"table":{name},"row":{},{source}}}"#, whole_row(schema, table, row))
+            let source = serde_json::to_string(&minters.source(table, row))?;
+            let (row, source) = (whole_row(schema, table, row), &source[1..source.len() - 1]);
+            writeln!(out, r#"{{"table":{name},"row":{row},{source}{migrations}}}"#)
         })
     })
 }

@@ -6,11 +6,12 @@ use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
 use anyhow::{Context, Result, anyhow, bail};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::Value as Json;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, ErrorKind, Read};
 use std::path::PathBuf;
 use std::time::Duration;
-use zonedb_model::minting::Source;
+use zonedb_model::minting::{Minter, Source};
 use zonedb_model::schema::Schema;
 use zonedb_model::{HistoryId, NewRow};
 use zonedb_operator::{Error, ParsedRow};
@@ -133,16 +134,19 @@ struct Line {
     cluster: Option<HistoryId>,
     #[serde(default)]
     ancestors: Vec<HistoryId>,
+    #[serde(default)]
+    minters: BTreeSet<Minter>,
     migrations: Option<Vec<String>>,
 }
 
 fn row(line: &str, schema: &Schema, ignored: &[String]) -> Result<(NewRow, Option<Source>)> {
-    let Line { table, row, cluster, ancestors, migrations } = serde_json::from_str(line).map_err(|why| {
-        anyhow!(
-            "{}: see `zonedb load --help` for the format",
-            why.to_string().replace(" at line 1 column ", " at character ")
-        )
-    })?;
+    let Line { table, row, cluster, ancestors, minters, migrations } =
+        serde_json::from_str(line).map_err(|why| {
+            anyhow!(
+                "{}: see `zonedb load --help` for the format",
+                why.to_string().replace(" at line 1 column ", " at character ")
+            )
+        })?;
     if let Some(table) = schema.table_named(&table).filter(|_| cluster.is_some() || migrations.is_some()) {
         schema.check_exported(table.id, &migrations.unwrap_or_default(), ignored).map_err(|why| {
             anyhow!("{why}. Once the rows fit the running game, name that migration with --ignore-migrations")
@@ -152,5 +156,5 @@ fn row(line: &str, schema: &Schema, ignored: &[String]) -> Result<(NewRow, Optio
         bail!("`row` must be an object: see `zonedb load --help` for the format")
     };
     let row = json::new_row(schema, &table, row).map_err(|why| anyhow!(why))?;
-    Ok((row, cluster.map(|cluster| Source { cluster, ancestors })))
+    Ok((row, cluster.map(|cluster| Source { cluster, ancestors, minters })))
 }

@@ -72,6 +72,7 @@ pub async fn share(
     let mut rows = SharedRows::new(&map.game.schema);
     read(&mut rows)?;
     if only_check {
+        operator.check_share(&rows.contents).await?;
         return Ok(format!("{file} fits the running game."));
     }
     let shared = operator.share(&rows.contents).await?;

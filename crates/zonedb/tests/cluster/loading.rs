@@ -392,3 +392,35 @@ async fn an_owner_with_sixty_thousand_rows_and_a_row_that_fits_only_without_its_
     load_rows(&cluster, [large]).await;
     assert_eq!(count_rows(&cluster).await, 60_002);
 }
+
+/// Bugs backups-7 and tools-3. The world moves to a smaller grid and on to a larger one.
+#[tokio::test]
+async fn a_world_that_was_filled_from_an_export_guards_every_key_that_its_rows_name() {
+    let game = format!(
+        "{FOREST}const mark = t.struct({{ trees: t.list(t.key()) }});
+         export const sign = table({{ id: t.key(), mark }});"
+    );
+    let game = Some(zonedb_script::compile(&Sources::single(&game), None).unwrap());
+    let shape = |columns| Shape { game: game.clone(), ..forest(columns, 1) };
+    let (mut world, stranger) = (Cluster::start(shape(3)).await, Cluster::start_out_of_turn(shape(3)).await);
+    let (key, far) =
+        (|count| Key::minted(ShardId(2), count).0, ("tree", json!({ "at": { "x": 250, "y": 1 } })));
+    for world in [&world, &stranger] {
+        load_rows(world, vec![far.clone(); 2]).await;
+        let nut = ("nut", json!({ "id": 1, "at": { "table": "tree", "key": key(0) }, "text": "" }));
+        load_rows(world, [nut, ("sign", json!({ "id": 1, "mark": { "trees": [key(1)] } }))]).await;
+    }
+    assert_refused(&world, &export(&stranger, "sign.jsonl").await, "this world has minted too").await;
+    let nuts = std::fs::read(export(&world, "nut.jsonl").await).unwrap();
+    for columns in [1, 4] {
+        let next = Cluster::start_out_of_turn(shape(columns)).await;
+        assert_eq!(load(&next, &[&export(&world, "sign.jsonl").await]).await, 1);
+        assert_refused(&next, &export(&stranger, "nut.jsonl").await, "this world has minted too").await;
+        world = next;
+    }
+    load_rows(&world, [far]).await;
+    assert!(world.rows(ShardId(2)).await.iter().any(|row| row.id.key().0 == key(2)));
+    let path = world.folder().join("nut.jsonl");
+    std::fs::write(&path, nuts).unwrap();
+    assert_eq!(load(&world, &[path.to_str().unwrap()]).await, 1);
+}
