@@ -530,7 +530,7 @@ fn send(run: &Run, args: &Args) -> JsResult<Owned> {
 fn ask(run: &Run, args: &Args) -> JsResult<Owned> {
     let ((_, to), request) = (run.row(args)?, run.request(args)?);
     let cells = run.arguments_for(request, &args.at(3))?;
-    let asked = run.host().ask(to, &request.params.title, cells);
+    let asked = run.host().ask(to, &request.params.title, request.removed.marked(cells));
     run.done(asked)
 }
 

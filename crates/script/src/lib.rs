@@ -19,6 +19,7 @@ mod engine;
 mod evolution;
 mod exceptions;
 mod failure;
+mod follow_ups;
 mod glances;
 mod guard;
 mod heap;
@@ -57,6 +58,7 @@ use program::{Lineage, Program};
 use zonedb_model::TableId;
 use zonedb_model::logic::Logic;
 use zonedb_model::schema::Game;
+use zonedb_model::ticks::Schedule;
 
 /// The example game's source.
 pub const DRIFTMERE: &str = include_str!("../../../games/driftmere/index.ts");
@@ -110,7 +112,10 @@ pub fn compile_with(sources: &Sources, previous: Option<&Game>, consent: &Consen
     })?;
     may_follow(&previous.schema, &declared.schema)?;
     soundness::check(&declared, &previous.schema)?;
-    introduce_handlers(&mut declared, previous);
+    if let Ok(old) = examine(previous) {
+        introduce_handlers(&mut declared, &old);
+        follow_ups::record_removals(&old, &mut declared)?;
+    }
     declared.schema.keep_removed_calls(&previous.schema);
     let lineage = Lineage { signatures: declared.signatures, ..lineage };
     let is_strict = true;
@@ -120,8 +125,7 @@ pub fn compile_with(sources: &Sources, previous: Option<&Game>, consent: &Consen
 }
 
 /// A handler's newest name is the one that was added last, even if some earlier game had it too.
-fn introduce_handlers(declared: &mut declare::Declared, previous: &Game) {
-    let Some(Ok(old)) = (declared.handlers.len() > 1).then(|| examine(previous)) else { return };
+fn introduce_handlers(declared: &mut declare::Declared, old: &declare::Declared) {
     for handler in declared.handlers.iter().filter(|new| old.handlers.iter().all(|old| old.name != new.name))
     {
         declared.signatures.introduce_handler(&handler.name);
@@ -169,6 +173,33 @@ pub fn check_handlers(old: &Game, new: &Game, allowed: &[String]) -> Result<(), 
         "messages and timers that are under way may become dead letters at the handler `{name}`: {why}. Keep it as it was, and \
          add another. Once nothing sends to it and its timers have fired, publish with --break-handlers {name}"
     ))
+}
+
+/// Refuses what may be a renamed tick. A zone knows a tick by its name, and would run it twice in one period.
+pub fn check_ticks(old: &Game, new: &Game, allowed: &[String]) -> Result<(), String> {
+    fn only_in<'a>(game: &'a Game, other: &'a Game) -> impl Iterator<Item = &'a String> {
+        let names = |game: &'a Game| {
+            game.schema.ticks().filter(|it| it.schedule != Schedule::ZoneStart).map(|it| &it.name)
+        };
+        names(game).filter(move |name| names(other).all(|other| other != *name))
+    }
+    match only_in(old, new).next().zip(only_in(new, old).find(|name| !allowed.contains(name))) {
+        Some((removed, added)) => Err(format!(
+            "the tick `{removed}` is gone and `{added}` is new. If that is a rename, its work would be done twice in the \
+             current period: keep the name, or add `{added}` once that period is over. If it may run at once, publish \
+             with --new-ticks {added}"
+        )),
+        None => Ok(()),
+    }
+}
+
+/// A request of `game` that lacks a `.replied()` or `.returned()` which it has had. Release 0.3 cannot take such a request.
+pub fn request_with_removed_follow_up(game: &Game) -> Option<String> {
+    let declare::Declared { handlers, signatures, .. } = examine(game).ok()?;
+    handlers
+        .into_iter()
+        .find(|it| it.is_request && !follow_ups::Removed::of(it, &signatures).is_empty())
+        .map(|it| it.name)
 }
 
 /// The migrations that `old` exports and `new` lacks, each with its table. A row that still needs one could not be read.

@@ -7,6 +7,7 @@ use crate::convert::{Converter, Shape};
 use crate::declare::Declared;
 use crate::engine::Engine;
 use crate::failure::Failure;
+use crate::follow_ups::{Removed, all_marks};
 use crate::js::{Js, JsObject, JsResult};
 use crate::raw;
 use crate::signatures::{Role, Signatures, renumber};
@@ -17,7 +18,7 @@ use std::rc::Rc;
 use std::time::Duration;
 use zonedb_model::logic::{Entry, HandlerName, Host, Logic, RunError, RunErrorKind};
 use zonedb_model::schema::{Field, Table};
-use zonedb_model::{Cells, ColumnId, FastMap, Value};
+use zonedb_model::{Cells, ColumnId, ColumnSet, FastMap, Value};
 
 /// How long a run has after its time limit to stop by itself, which lets the rejection name its line.
 const GRACE: Duration = Duration::from_millis(10);
@@ -81,6 +82,9 @@ pub(crate) struct Routine {
     /// Whether `request(...)` declared it. Requests are listed among the handlers.
     pub is_request: bool,
     pub is_ordered: bool,
+    pub removed: Removed,
+    /// The arguments that are not for the game. See `follow_ups`.
+    marks: ColumnSet,
 }
 
 impl Runtime {
@@ -169,7 +173,14 @@ impl Logic for Runtime {
             });
         }
         let Some(routine) = bindings.routine(entry)? else { return Ok(Value::Null) };
+        let began_with = |removed: Option<ColumnId>| removed.is_some_and(|mark| args.get(mark).is_none());
         let (function, third) = match (entry, &routine.undo, &routine.on_reply) {
+            (Entry::Replied(name, _), ..) if began_with(routine.removed.replied) => {
+                return Err(format!("a publish has removed the .replied() of `{name}`").into());
+            }
+            (Entry::Failed(name, _), ..) if began_with(routine.removed.returned) => {
+                return Err(format!("a publish has removed the .returned() of `{name}`").into());
+            }
             (Entry::Returned(name, _), None, _) => return Err(format!("`{name}` has no .returned()").into()),
             (Entry::Failed(_, reason), None, _) => return Ok(Value::Text(reason.into())),
             (Entry::Replied(_, reply), _, None) => return Ok(reply.clone()),
@@ -179,6 +190,8 @@ impl Logic for Runtime {
             (Entry::Replied(_, reply), _, Some(on_reply)) => (on_reply, Some(reply.clone())),
             _ => (&routine.run, None),
         };
+        let unmarked = (!routine.marks.is_empty()).then(|| args.view().only(!routine.marks));
+        let args = unmarked.as_ref().unwrap_or(args);
         let invoke = |run: &Run| {
             let (convert, raw) = (&bindings.convert, &bindings.convert.raw);
             if let Entry::Tick(_) | Entry::ZoneStart { .. } = entry {
@@ -232,7 +245,7 @@ impl Bindings {
         let routine = |name: &str, params: &[Field]| {
             let export: JsObject = engine.exports.get(name)?;
             let (run, undo) = (export.get("run")?, export.get("undo")?);
-            Ok(Routine {
+            JsResult::Ok(Routine {
                 on_reply: export.get("onReply")?,
                 is_request: export.contains_key("isRequest")?,
                 is_ordered: export.contains_key("isOrdered")?,
@@ -240,6 +253,8 @@ impl Bindings {
                 params: Shape::new(cx, name, None, params)?,
                 fields: params.to_vec(),
                 other_names: Vec::new(),
+                removed: Removed::default(),
+                marks: ColumnSet::NONE,
                 run,
                 undo,
             })
@@ -267,7 +282,11 @@ impl Bindings {
             })
         };
         let hook = |name: &Option<String>| name.as_ref().map(|name| routine(name, &[])).transpose();
-        let handlers = declared.handlers.iter().map(|handler| routine(&handler.name, &handler.params));
+        let handlers = declared.handlers.iter().map(|handler| {
+            let (removed, marks) =
+                (Removed::of(handler, &declared.signatures), all_marks(&handler.name, &declared.signatures));
+            Ok(Routine { removed, marks, ..routine(&handler.name, &handler.params)? })
+        });
         let calls =
             schema.calls.iter().map(|call| Ok((call.name.clone(), routine(&call.name, &call.params)?)));
         let ticks = schema.ticks().map(|tick| Ok((tick.name.clone(), routine(&tick.name, &[])?)));

@@ -66,6 +66,12 @@ impl Signatures {
         self.0[self.position(Role::Call, call)?].params.get(usize::from(id.0)).map(String::as_str)
     }
 
+    /// The number of a parameter, if any game has had it.
+    pub(crate) fn param(&self, role: Role, name: &str, param: &str) -> Option<ColumnId> {
+        let number = self.0[self.position(role, name)?].params.iter().position(|other| other == param)?;
+        Some(ColumnId(number as u8))
+    }
+
     /// Such a schema numbers its parameters from 0, without gaps.
     fn listed_in(schema: &Schema) -> Self {
         let signature = |role, name: &str, params: &[Field], address| Signature {

@@ -21,7 +21,7 @@ use zonedb_model::{Cells, Row, RowId, Timestamp, Value, rare};
 const ROWS_PER_TRANSACTION: usize = 256;
 /// What the sweep rests for each row. It leaves a zone's followers and gateways at most 100,000 a second to apply.
 const REST_PER_ROW: Duration = Duration::from_micros(10);
-/// How soon it looks again if it may not run, or all the rows that it came to were withheld.
+/// How soon it looks again if it may not run, or all the rows that it came to were condemned.
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 
 /// Makes the sweep's next transaction, if one is due.
@@ -35,7 +35,7 @@ pub fn sweep(state: &mut State, writer: &mut Writer, context: &mut Context) {
     let waiting = unmigrated.tables.values().flat_map(|backlog| &backlog.waiting);
     let is_held_up = state.is_busy() || context.logic.suspended(Entry::Migration) != Suspended::Nobody;
     let wanted = if is_held_up { 0 } else { ROWS_PER_TRANSACTION };
-    let rows: Vec<_> = waiting.copied().filter(|id| !state.is_withheld(*id)).take(wanted).collect();
+    let rows: Vec<_> = waiting.copied().filter(|id| !state.may_be_condemned(*id)).take(wanted).collect();
     let (mut effects, mut bytes) = (Effects::default(), 0);
     let mut rest = if rows.is_empty() { RETRY_AFTER } else { Duration::ZERO };
     for id in rows {

@@ -55,7 +55,9 @@ pub fn serve(tx: Transaction, context: &mut Context, request: &Request) -> Held 
     match &request.ask {
         Ask::Call(call) => serve_call(tx, context, call, has_waited),
         Ask::Presence(_) if has_waited && context.greets(row) => tx.reply(Err(Decline::NotArrived)),
-        Ask::Presence(_) if tx.state.is_withheld(row) => tx.reply(Err(Decline::Early)),
+        Ask::Presence(_) if tx.state.is_withheld(row) && !tx.state.is_detained(row) => {
+            tx.reply(Err(Decline::Early))
+        }
         Ask::Presence(presence) => news::serve_presence(tx, context, presence),
         // It does not exist, but only its home may say so, and that has yet to hear of it.
         Ask::Locate(_) if tx.state.may_be_condemned(row) => tx.reply(Err(Decline::Early)),

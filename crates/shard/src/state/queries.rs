@@ -99,6 +99,16 @@ impl State {
             && !Bug::ShowOwnerBeforeItsRows.is_planted()
     }
 
+    /// Whether this owner is withheld although it is here with all its rows, until its move has been paid for.
+    pub fn is_detained(&self, owner: RowId) -> bool {
+        let is_followed =
+            |task: &DeferredTask| matches!(task, DeferredTask::Followed { owner: it, .. } if *it == owner);
+        self.system_state.withheld.contains_key(&owner)
+            && self.rows.contains_key(&owner)
+            && self.system_state.expected.keys().all(|expected| expected.owner != owner)
+            && !self.system_state.deferred_tasks.after(Seq(0)).any(|task| is_followed(task))
+    }
+
     pub(crate) fn order(&self, row: RowId, slot: Slot) -> Option<&OrderEntry> {
         self.system_state.orders.get(&row)?.get(&slot)
     }

@@ -250,7 +250,8 @@ impl Tick {
         {
             return Some(RowId::LAST);
         }
-        let row = if last.period == period { last.row } else { RowId::LAST };
+        // A run for the whole zone would repeat that of any row.
+        let row = if last.period == period && self.table.is_some() { last.row } else { RowId::LAST };
         covers(last.period, period, self.interval).then_some(row)
     }
 

@@ -52,6 +52,8 @@ pub struct Draft<'a> {
     pub is_completing: bool,
     /// Whether it is a run for the whole zone, which the size of its transaction cannot reject either.
     pub is_for_zone: bool,
+    /// Whether it finds the row that it is addressed to, and what that owns, although they are withheld.
+    pub sees_own_rows: bool,
     /// The greatest obstacle that the run has met, and the words for it.
     pub obstacle: Option<(Obstacle, String)>,
     /// Whether some of the run's time and memory has gone into migrating rows.
@@ -90,6 +92,7 @@ impl<'a> Draft<'a> {
             events_sent: 0,
             is_completing: false,
             is_for_zone: false,
+            sees_own_rows: false,
             obstacle: None,
             has_migrated: false,
             claims: None,
@@ -118,11 +121,18 @@ impl<'a> Draft<'a> {
         self.effects.writes.get(&id).map_or_else(|| self.unwritten(id), Option::as_ref)
     }
 
+    #[inline]
+    pub(super) fn is_withheld(&self, id: RowId) -> bool {
+        let is_own =
+            || id == self.scene.row || self.state.rows.get(&id).and_then(owner_of) == Some(self.scene.row);
+        self.state.is_withheld(id) && !(self.sees_own_rows && is_own())
+    }
+
     /// A row as it was before this run, unless the run has deleted its owner or the row is withheld.
     pub(super) fn unwritten(&self, id: RowId) -> Option<&Cells> {
         let emptied = &self.effects.emptied;
         let is_deleted = |cells| owner_of(cells).is_some_and(|owner| emptied.contains(&owner));
-        let cells = self.state.rows.get(&id).filter(|_| !self.state.is_withheld(id));
+        let cells = self.state.rows.get(&id).filter(|_| !self.is_withheld(id));
         cells.filter(|cells| emptied.is_empty() || !is_deleted(cells))
     }
 
@@ -255,7 +265,7 @@ impl<'a> Draft<'a> {
     /// Only one shard at a time may create a row under a chosen key: the shard in which calls to that row run.
     /// It is the shard that held the row when this transaction began or, if there was no row, the key's home.
     fn check_chosen(&mut self, id: RowId) -> Result<(), String> {
-        if self.state.is_withheld(id) {
+        if self.is_withheld(id) {
             let reason = format!("{} is still being moved or deleted", self.name(id));
             return Err(self.meet(Obstacle::RowNotReady, reason));
         }
@@ -729,7 +739,7 @@ impl Host for Draft<'_> {
         if self.cells(on).is_some() {
             self.timers(on).retain(|timer| timer.handler != handler);
             self.record_timer_request(on, TimerRequest::Cancel { handler: handler.to_owned() });
-        } else if self.state.route(on).is_some() || self.state.is_withheld(on) {
+        } else if self.state.route(on).is_some() || self.is_withheld(on) {
             let remedy = "send it a message whose handler cancels the timer";
             return Err(format!("{} is not in this shard, and nor are its timers: {remedy}", self.name(on)));
         }

@@ -40,6 +40,7 @@ impl Draft<'_> {
                     .waiting
                     .iter()
                     .chain(&backlog.failed)
+                    .filter(|id| !self.is_withheld(**id))
                     .take(ROWS_FOR_INDEX_MAX + 1)
                     .copied()
                     .collect(),

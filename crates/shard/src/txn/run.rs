@@ -51,7 +51,8 @@ impl<'a> Transaction<'a> {
         self.writer.indexes.bytes_owned_by(self.state, scene.row);
         loop {
             let (builds, lines, mut met) = (self.writer.indexes.builds(), self.writer.lines.len(), None);
-            let (result, took) = if self.state.is_withheld(scene.row) {
+            let (result, took) = if self.state.is_withheld(scene.row) && !self.lets_in_detained(entry, scene)
+            {
                 let reason = "its row is still being moved or deleted".into();
                 (stop_at(&mut met, Obstacle::RowNotReady, reason).map_err(RunError::from), Duration::ZERO)
             } else {
@@ -90,6 +91,11 @@ impl<'a> Transaction<'a> {
         }
     }
 
+    /// Others' runs can have a player detained for minutes. It may connect meanwhile, so its hooks for that find its rows.
+    fn lets_in_detained(&self, entry: Entry, scene: Scene) -> bool {
+        matches!(entry, Entry::Admit | Entry::Connect) && self.state.is_detained(scene.row)
+    }
+
     fn attempt(
         &mut self,
         context: &mut Context,
@@ -100,9 +106,11 @@ impl<'a> Transaction<'a> {
     ) -> Result<(Value, Plan), RunError> {
         let version = context.shared.map(|copy| copy.version());
         version.inspect(|version| self.follow(version.stamp));
+        let sees_own_rows = self.lets_in_detained(entry, scene);
         let mut draft = Draft::new(self.state, self.writer, context.schema, self.wall, scene);
         draft.claims = self.claims.as_deref();
         draft.shared = context.shared;
+        draft.sees_own_rows = sees_own_rows;
         draft.is_completing = scene.is_completing(entry);
         draft.is_for_zone = scene.is_for_zone(entry);
         let value = context.logic.run(entry, args, &mut draft);

@@ -43,7 +43,7 @@ impl Draft<'_> {
     pub(super) fn rows_of_owner(&self, table: TableId, owner: RowId, paging: Paging) -> Vec<Row> {
         let (writes, mut stretches, key) =
             (&self.effects.writes, self.stretches.borrow_mut(), (owner, table));
-        let is_hidden = self.effects.emptied.contains(&owner) || self.state.is_withheld(owner);
+        let is_hidden = self.effects.emptied.contains(&owner) || self.is_withheld(owner);
         let from = |paging| self.writer.indexes.by_owner(self.state).in_order(key..=key, paging);
         let stored =
             (!is_hidden).then(|| stretches.unwritten(Listing::Owner(owner, table), writes, paging, from));
@@ -85,7 +85,7 @@ impl Draft<'_> {
     /// The rows in a circle that are stored here, and still count as in transit. No condemned row has a position.
     pub(super) fn withheld_in_circle(&self, table: TableId, circle: Circle) -> impl Iterator<Item = Row> {
         let withheld = self.state.system_state.withheld.keys().copied();
-        let of_table = withheld.filter(move |id| id.table() == table && self.state.is_withheld(*id));
+        let of_table = withheld.filter(move |id| id.table() == table && self.is_withheld(*id));
         let stored = of_table.filter_map(|id| Some(Row { id, cells: self.state.rows.get(&id)?.clone() }));
         stored.filter(move |row| circle.has(&row.cells))
     }

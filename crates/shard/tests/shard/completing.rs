@@ -482,3 +482,27 @@ fn a_returned_message_is_undone_although_its_row_has_gone() {
     assert_eq!((dead_letters(&world), count(&world, key)), (0, 7));
     assert!(world.call(key, "revive", &[]).unwrap_err().contains("a generated key cannot be used again"));
 }
+
+/// Bug tools-10.
+#[test]
+fn only_an_exchange_that_began_before_its_follow_up_was_removed_becomes_a_dead_letter() {
+    let whole = format!("{HEAD} function complete(ctx) {{ add(ctx, 1); }}");
+    let bare =
+        whole.replace(".replied((ctx) => { complete(ctx); }).returned((ctx) => { complete(ctx); })", "");
+    let mut world = World::running(&whole);
+    let (key, other, mut game) = (world.join(A, A), world.join(B, B), None);
+    let mut publish = |world: &mut World, source: &str| {
+        let source = source.replace("request({}, () => {})", "request({}, (ctx) => add(ctx, 0))");
+        let next = zonedb_script::compile(&zonedb_script::Sources::single(&source), game.as_ref()).unwrap();
+        world.switch_to(world.game_version + 1, game.insert(next));
+    };
+    publish(&mut world, &whole);
+    for (next, dead, completed) in [(&bare, 2, 0), (&bare, 2, 0), (&whole, 2, 2), (&bare, 4, 2)] {
+        for to in [other, key_at(B, 50)] {
+            begin(&mut world, A, key, "trade", &[number(to)]).unwrap();
+        }
+        publish(&mut world, next);
+        world.settle();
+        assert_eq!((dead_letters(&world), count(&world, key)), (dead, completed));
+    }
+}

@@ -558,6 +558,9 @@ fn a_row_is_not_run_twice_in_a_period_by_zones_whose_clocks_are_far_apart() {
 
 const WAGE: &str = "export const wage = everyRow(thing, 3600000, (ctx, { id }) => add(ctx, id, 1));";
 
+const WAGE_OF_ZONE: &str =
+    "export const wage = everyZone(3600000, (ctx) => ctx.all(thing).forEach(({ id }) => add(ctx, id, 1)));";
+
 /// Publishes a game, and lets a second pass.
 fn publish(world: &mut World, source: &str) {
     world.replace_game(&format!("{HEAD}{source}"));
@@ -927,9 +930,8 @@ fn a_repeating_timer_that_failed_or_changed_nothing_does_not_fire_for_that_time_
 /// Bug runs-6. Between the two runs the writer may change, and the row may move before or after the publish.
 #[test]
 fn a_tick_does_not_run_again_in_a_period_that_a_publish_has_shortened() {
-    const OF_ZONE: &str = "export const wage = everyZone(3600000, (ctx) => ctx.all(thing).forEach(({ id }) => add(ctx, id, 1)));";
     for (hourly, moves_at) in
-        [(OF_ZONE, None), (WAGE, None), (WAGE, Some(0)), (WAGE, Some(1)), (WAGE, Some(2))]
+        [(WAGE_OF_ZONE, None), (WAGE, None), (WAGE, Some(0)), (WAGE, Some(1)), (WAGE, Some(2))]
     {
         let mut world = world("");
         let (key, zone) = (world.join(A, A), if moves_at.is_some() { B } else { A });
@@ -950,4 +952,14 @@ fn a_tick_does_not_run_again_in_a_period_that_a_publish_has_shortened() {
         pass(&mut world, 3_600_000);
         assert_eq!(counts(&world, zone), [2], "{hourly} {moves_at:?}");
     }
+}
+
+/// Bug core-1.
+#[test]
+fn a_tick_of_rows_that_becomes_one_of_the_zone_does_not_run_again_in_its_period() {
+    let mut world = world("");
+    world.join(A, A);
+    publish(&mut world, WAGE);
+    publish(&mut world, WAGE_OF_ZONE);
+    assert_eq!(counts(&world, A), [1]);
 }

@@ -414,7 +414,9 @@ fn what_is_addressed_to_a_detained_row_takes_effect_once_when_it_goes_on() {
     assert!(tell(&mut world, key, 1, 1, true));
     world.call(key, "set", &[]).unwrap();
     world.wait(8);
-    assert!(!tell(&mut world, key, 2, 1, true), "it should be detained");
+    let (zone, early) = (world.holder(player(key)).unwrap(), Err(Decline::Early));
+    assert_eq!(begin(&mut world, zone, key, "set", &[]), early, "it should be detained");
+    assert!(tell(&mut world, key, 2, 1, true));
     world.call(giver, "give", &[number(key), Value::Int(3)]).unwrap();
     world.gateways.clear();
     world.wait(30);

@@ -4,7 +4,7 @@ use crate::completing::{begin, count, dead_letters, limits, number, quota_violat
 use crate::game::player;
 use crate::world::{SHARDS, World, middle, point};
 use zonedb_format::log::Change;
-use zonedb_format::request::Outcome;
+use zonedb_format::request::{Ask, Decline, Outcome, Presence};
 use zonedb_model::{ShardId, Value};
 use zonedb_shard::Limits;
 
@@ -145,4 +145,65 @@ fn a_tick_of_the_zone_leaves_the_rows_of_further_owners_for_later_steps() {
     let changes = world.history(A).into_iter().flat_map(|(txn, _)| txn.changes);
     assert_eq!(changes.filter(|it| matches!(it, Change::Purge(_))).count(), 40);
     assert_eq!((world.holder(player(keys[2])), world.rows().len()), (None, 0));
+}
+
+/// A world with its game's source, a player whom a ferry's fifth crossing has had detained in `B`, and another player there.
+fn detained() -> (World, String, u64, u64) {
+    let source = crate::completing::HEAD.to_owned()
+        + "import { migrate, onAdmit } from 'zonedb';
+           export const book = table({ id: t.key(), at: t.owner(player), text: t.string(), kind: t.u8().default(0).indexed() });
+           export const write = call(player, {}, (ctx) => {
+             for (let n = 0; n < 200; n++) ctx.insert(book, { at: { owner: ctx.key }, text: 'x'.repeat(30000) });
+           });
+           export const ferry = call(player, { who: t.key() }, (ctx, args) => ctx.send(player, ctx.key, sail, args));
+           export const sail = handler({ who: t.key() }, (ctx, { who }) => ctx.update(player, who, { at: { x: 2 - ctx.zone.centre.x, y: 0 } }));
+           export const search = call(player, {}, (ctx) => ctx.find(book, 'kind', 1).length);
+           export const door = onAdmit(player, (ctx) => { ctx.get(player, ctx.key).id; });
+           export const bye = onDisconnect(player, (ctx) => add(ctx, 100));
+           export const hello = onConnect(player, (ctx) => add(ctx, ctx.ownedBy(book, ctx.key, { limit: 3 }).length));";
+    let mut world = World::running(&source);
+    let [key, west, east] = [A, A, B].map(|zone| world.join(zone, zone));
+    (0..2).for_each(|_| _ = world.call(key, "write", &[]).unwrap());
+    [west, east, west, east, west]
+        .into_iter()
+        .for_each(|it| _ = world.call(it, "ferry", &[number(key)]).unwrap());
+    (world, source, key, east)
+}
+
+/// Bug core-5.
+#[test]
+fn a_detained_player_holds_up_neither_a_search_nor_a_migration() {
+    let (mut world, source, _, east) = detained();
+    let compile =
+        |source: &str, old| zonedb_script::compile(&zonedb_script::Sources::single(source), old).unwrap();
+    let first = compile(&source, None);
+    world.switch_to(
+        2,
+        &compile(&(source + "export const shift = migrate(book, () => ({ kind: 1 }));"), Some(&first)),
+    );
+    assert_eq!(begin(&mut world, B, east, "search", &[]), Ok(Outcome::Committed(Value::Int(0))));
+    for _ in 0..200 {
+        world.wall = world.wall + std::time::Duration::from_millis(20);
+        world.tick(B);
+    }
+    assert_eq!(world.zone(B).writer.migration_progress(), Some((2, Vec::new())));
+}
+
+/// Bug core-6.
+#[test]
+fn a_detained_player_can_connect() {
+    let (mut world, _, key, _) = detained();
+    let arrival = Presence { needs_admission: true, ..crate::leases::arrival(key, 1, 1) };
+    world.ask(B, Ask::Presence(arrival)).unwrap();
+    assert_eq!((count(&world, key), begin(&mut world, B, key, "search", &[])), (3, Err(Decline::Early)));
+}
+
+/// What is open of the bug core-6.
+#[test]
+#[should_panic(expected = "it is still online")]
+fn a_detained_player_who_has_left_goes_offline_on_time() {
+    let (mut world, _, key, _) = detained();
+    [true, false].into_iter().for_each(|online| assert!(crate::leases::tell(&mut world, key, 1, 1, online)));
+    world.wait(5);
+    assert_eq!(count(&world, key), 103, "it is still online");
 }

@@ -3,6 +3,7 @@
 use anyhow::{Result, anyhow, ensure};
 use std::path::PathBuf;
 use zonedb_directory::ORDER_KEPT_FOR;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::schema::Game;
 use zonedb_operator::Operator;
 use zonedb_script::{Consent, Sources};
@@ -26,6 +27,9 @@ pub struct Args {
     /// brings back, or whose table loses a column or gets one back.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     spent: Vec<String>,
+    /// Ticks that may run at once, although this publish removes another tick that may have run in the same period.
+    #[arg(long, value_delimiter = ',', value_name = "NAME")]
+    new_ticks: Vec<String>,
     #[command(flatten)]
     access: Access,
 }
@@ -42,6 +46,8 @@ pub async fn run(args: Args) -> Result<()> {
                 zonedb_script::check_handlers(&map.game, &game, &args.break_handlers).map(|()| game)
             })
             .map_err(refusal)?;
+        zonedb_script::check_ticks(&map.game, &game, &args.new_ticks).map_err(refusal)?;
+        check_follow_ups(&game, map.cluster_version).map_err(refusal)?;
         check_removed_migrations(&operator, &map.game, &game)
             .await
             .map_err(|why| refusal(format!("{why:#}")))?;
@@ -83,4 +89,13 @@ pub async fn check_removed_migrations(operator: &Operator, old: &Game, new: &Gam
         );
     }
     Ok(())
+}
+
+fn check_follow_ups(game: &Game, version: ClusterVersion) -> Result<(), String> {
+    match (version < ClusterVersion::SECOND).then(|| zonedb_script::request_with_removed_follow_up(game)) {
+        Some(Some(name)) => Err(format!(
+            "`{name}` can lose its .replied() or .returned() only after `zonedb finalize`: keep it until then"
+        )),
+        _ => Ok(()),
+    }
 }

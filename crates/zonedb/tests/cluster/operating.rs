@@ -93,6 +93,21 @@ async fn a_cluster_is_founded_filled_and_read_from_the_command_line() {
     assert!(succeeds(&cluster, &["status"]).await.contains("node 3 is silent"));
 }
 
+/// Bug core-1.
+#[tokio::test]
+async fn a_publish_that_may_rename_a_tick_must_say_that_the_tick_is_new() {
+    let with = |name| {
+        format!(
+            "{DRIFTMERE} import {{ everyZone }} from 'zonedb'; export const {name} = everyZone(86400000, () => {{}});"
+        )
+    };
+    let game = zonedb_script::compile(&zonedb_script::Sources::single(&with("wage")), None).unwrap();
+    let cluster = Cluster::start(Shape { game: Some(game), ..Shape::default() }).await;
+    write(&cluster, "index.ts", &with("pay"));
+    fails(&cluster, &["publish"], "--new-ticks pay").await;
+    succeeds(&cluster, &["publish", "--new-ticks", "pay"]).await;
+}
+
 #[tokio::test]
 async fn a_bad_publish_leaves_the_old_game_and_a_good_one_breaks_nothing() {
     let cluster = Cluster::start(Shape::default()).await;
