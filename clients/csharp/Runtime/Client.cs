@@ -293,30 +293,39 @@ namespace ZoneDb
         void OnConnected()
         {
             if (wasWelcomed) return;
-            if (KeepGuest())
+            Exception failure;
+            if (KeepGuest(out failure))
             {
                 wasWelcomed = true;
                 welcomed.Emit(this, OnError);
                 return;
             }
-            // The application has not heard of this player, so the client starts again as the other.
+            // The application has not heard of this player, so the client can start again as another.
             core.GoOffline();
             core.World = null;
-            TryNextGuest();
+            if (failure == null) TryNextGuest();
+            else
+            {
+                GoOffline();
+                stopped.Emit(new Refusal(ErrorCode.Unavailable, $"cannot keep this guest: {failure.Message} (set GuestStorage to null to play without keeping it)"), OnError);
+            }
         }
 
         void OnCredential()
         {
-            KeepGuest();
+            Exception failure;
+            KeepGuest(out failure);
             credentialChanged.Emit(Credential, OnError);
         }
 
-        /// <summary>Returns false if the guest must give way to another.</summary>
-        bool KeepGuest()
+        /// <summary>Returns false if a new guest must give way to another, or cannot be stored. An older one has its stored credential.</summary>
+        bool KeepGuest(out Exception failure)
         {
+            failure = null;
             try { return guests?.Keep(Credential) ?? true; }
+            catch (Exception error) when (guests.HasAskedForNew) { failure = error; }
             catch (Exception error) { OnError(error); }
-            return true;
+            return failure == null;
         }
 
         void TryNextGuest()

@@ -134,8 +134,10 @@ namespace ZoneDb
         {
             try
             {
-                if ((!dial.NeedsCredential || TryRenewCredential()) && dials.Contains(dial))
-                    dial.Socket = options.Transport.Open(dial.Url, Subprotocol);
+                if (dial.NeedsCredential && !TryRenewCredential() || !dials.Contains(dial)) return true;
+                // A hello without a credential would make a new guest, whom no storage keeps.
+                if (options.GetToken != null && core.Credential == "") throw new InvalidOperationException("GetToken has given no credential");
+                dial.Socket = options.Transport.Open(dial.Url, Subprotocol);
                 return true;
             }
             catch (Exception error)

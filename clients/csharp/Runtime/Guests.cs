@@ -19,8 +19,11 @@ namespace ZoneDb
     {
         readonly IGuestStorage storage;
         readonly HashSet<string> tried = new HashSet<string>();
-        /// <summary>Whether the last credential to try was the empty one.</summary>
-        bool hasAskedForNew;
+        /// <summary>The credential that was tried or kept last.</summary>
+        string current = "";
+
+        /// <summary>Whether the client has asked for a new guest, and has yet to keep it.</summary>
+        public bool HasAskedForNew => current == "";
 
         public Guests(IGuestStorage storage) { this.storage = storage; }
 
@@ -36,22 +39,23 @@ namespace ZoneDb
         {
             string next = Load().Except(tried).FirstOrDefault() ?? "";
             tried.Add(next);
-            hasAskedForNew = next == "";
+            current = next;
             return next;
         }
 
         /// <summary>
-        /// Puts the credential first. But a new guest gives way to one that another client has stored meanwhile, which it would
-        /// displace for good. The result is then false, and <see cref="Next"/> has that one.
+        /// A renewed credential goes before the one that it replaces. A new guest goes last, because a refusal of an earlier one may pass.
+        /// It gives way to one that another client has stored meanwhile. The result is then false, and <see cref="Next"/> has that one.
         /// </summary>
         public bool Keep(string credential)
         {
             using ((storage as ILockable)?.Lock())
             {
-                string[] stored = Load();
-                if (hasAskedForNew && stored.Except(tried).Any()) return false;
-                hasAskedForNew = false;
-                storage.Save(string.Join(" ", new[] { credential }.Union(stored)));
+                var stored = Load().ToList();
+                if (HasAskedForNew && stored.Except(tried).Any()) return false;
+                stored.Insert(HasAskedForNew ? stored.Count : Math.Max(0, stored.IndexOf(current)), credential);
+                storage.Save(string.Join(" ", stored.Distinct()));
+                current = credential;
                 return true;
             }
         }

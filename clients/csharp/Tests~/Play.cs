@@ -179,7 +179,7 @@ namespace ZoneDb.Tests
         {
             storedGuests = "guest.3.foreign";
             var first = Connect(new Options { GuestStorage = this });
-            Check.Equal($"{first.Credential} guest.3.foreign", storedGuests);
+            Check.Equal($"guest.3.foreign {first.Credential}", storedGuests);
             Check.Equal(first.Me, Connect(new Options { GuestStorage = this }).Me);
         }
 

@@ -7,11 +7,49 @@ namespace ZoneDb.Tests
     {
         byte[] next;
         string stored;
+        bool isFull;
+        int dials;
 
         public static void Run()
         {
             Program.Test("a guest's renewed credential is stored and reported", new Renewals().Play);
             Program.Test("a guest who was refused offers the stored credentials again", new Renewals().PlayRefusals);
+            Program.Test("a new guest that cannot be stored stops the client, and later goes behind the guests that were refused", new Renewals().PlayFullStorage);
+            Program.Test("a token function that has given nothing makes no guest", new Renewals().PlayEmptyToken);
+        }
+
+        void PlayFullStorage()
+        {
+            const double Never = double.PositiveInfinity;
+            stored = "first";
+            var client = new Client(new Options { Servers = new[] { "ws://first" }, Transport = this, GuestStorage = this, SilenceLimit = Never, ConnectLimit = Never });
+            string heard = null;
+            client.Welcomed += _ => heard = "welcomed";
+            client.Stopped += refusal => heard = refusal.Message;
+            foreach (string expected in new[] { "cannot keep this guest: the disk is full", "welcomed" })
+            {
+                isFull = expected != "welcomed";
+                client.GoOnline();
+                foreach (var message in new[] { Scenes.Unauthorized, Scenes.Welcome })
+                    for (next = message; next != null;) client.Update();
+                Check.That(heard.StartsWith(expected), heard);
+                Check.Equal(isFull, client.State == ClientState.Offline);
+            }
+            Check.Equal($"first {client.Credential}", stored);
+        }
+
+        void PlayEmptyToken()
+        {
+            double now = 0;
+            int asked = 0;
+            var client = new Client(new Options
+            {
+                Servers = new[] { "ws://first", "ws://second" }, Transport = this, Clock = () => now, OnError = _ => { },
+                GetToken = () => System.Threading.Tasks.Task.FromResult(++asked < 3 ? "" : "a JWT"),
+            });
+            for (; dials == 0 && now < 10000; now += 10) client.Update();
+            Check.Equal(1, dials);
+            Check.Equal("a JWT", client.Credential);
         }
 
         void PlayRefusals()
@@ -50,8 +88,19 @@ namespace ZoneDb.Tests
         }
 
         string IGuestStorage.Load() => stored;
-        void IGuestStorage.Save(string text) => stored = text;
-        ISocket ITransport.Open(string url, string subprotocols) => this;
+
+        void IGuestStorage.Save(string text)
+        {
+            if (isFull) throw new System.IO.IOException("the disk is full");
+            stored = text;
+        }
+
+        ISocket ITransport.Open(string url, string subprotocols)
+        {
+            dials++;
+            return this;
+        }
+
         SocketState ISocket.State => SocketState.Open;
         Exception ISocket.Error => null;
         void ISocket.Send(byte[] message) { }

@@ -76,6 +76,9 @@ export class Driver {
         this.core.setCredential(credential);
         this.act(() => this.stopAsking());
       }
+      // A hello without a credential would make a new guest, whom no storage keeps.
+      if (this.renewCredential && !this.core.config.credential)
+        throw new Error("the `token` function has given no credential");
       const socket = new this.Socket(url, [SUBPROTOCOL]) as WebSocket;
       this.sockets.set(id, socket);
       socket.binaryType = "arraybuffer";

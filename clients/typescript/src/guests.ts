@@ -4,7 +4,7 @@ import type { Options } from "./client.js";
 
 type Store = NonNullable<Options["storage"]>;
 
-/** The key of the credentials, with spaces between them and the most recently used first. */
+/** The key of the credentials, with spaces between them, in the order in which they are offered. */
 const GUESTS = "zonedb.guests";
 /** The first clients stored their one credential under this key. */
 const FIRST_GUEST = "zonedb.guest";
@@ -17,6 +17,8 @@ export class Guests {
   private readonly tried = new Set<string>();
   /** The credential that was offered last, unless none was left. */
   private offered: string | undefined;
+  /** The credential that was kept last. */
+  private kept: string | undefined;
 
   constructor(storage: Options["storage"]) {
     this.lasting = storage === undefined ? globalThis.window?.localStorage : storage;
@@ -40,11 +42,18 @@ export class Guests {
     return this.offered;
   }
 
-  /** Keeps a credential that a world has accepted or issued. A tab's own guest does not displace the browser's. */
+  /**
+   * Keeps a credential that a world has accepted or issued. A renewed one goes before the one that it replaces. A new guest
+   * goes last, because a refusal of an earlier one may pass. A tab's own guest does not displace the browser's.
+   */
   keep(credential: string): void {
     const isOfTab = this.offered !== undefined && read(this.ofTab).includes(this.offered);
     const home = isOfTab ? this.ofTab : this.lasting;
-    write(home, [credential, ...read(home)]);
+    const stored = read(home);
+    const replaced = this.kept ?? this.offered;
+    stored.splice(replaced ? Math.max(0, stored.indexOf(replaced)) : stored.length, 0, credential);
+    write(home, stored);
+    this.kept = credential;
     if (isOfTab) write(this.lasting, [...read(this.lasting), ...read(this.ofTab)]);
   }
 

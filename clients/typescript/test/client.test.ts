@@ -97,6 +97,21 @@ test("on a running cluster", async (t) => {
     assert.equal((await dev.player({ storage })).me, (await dev.player({ storage })).me);
   });
 
+  await t.test("a new guest does not displace one whose refusal may pass", async () => {
+    const kept = new Map([["zonedb.guests", "guest.3.refused"]]);
+    const storage = { getItem: (key: string) => kept.get(key) ?? null, setItem: kept.set.bind(kept) };
+    await dev.player({ storage });
+    // The world takes the first credential again.
+    kept.set("zonedb.guests", kept.get("zonedb.guests")!.replace("guest.3.refused", ann.credential));
+    assert.equal((await dev.player({ storage })).me, ann.me);
+  });
+
+  await t.test("a token function that has given nothing makes no guest", async (t) => {
+    t.mock.method(console, "error", () => {});
+    let asked = 0;
+    assert.equal((await dev.player({ token: () => (++asked < 3 ? "" : ann.credential) })).me, ann.me);
+  });
+
   await t.test("the console's data needs the admin token", async () => {
     await until("the first gateway is back", () =>
       fetch(`${site}/ready`).then(

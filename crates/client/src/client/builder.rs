@@ -56,6 +56,7 @@ impl Builder {
 
     /// Is asked for a JWT before each connection, and holds up the client while it runs. A connection ends when its
     /// JWT expires, and only with a new one can the client resume. If a JWT is refused, it is asked again for a while.
+    /// If it gives nothing, the last credential is used again. Without one, the client does not connect, and asks again.
     pub fn renew_credential(mut self, renew: impl FnMut() -> String + Send + 'static) -> Self {
         self.hooks.renew = Some(Box::new(renew));
         self

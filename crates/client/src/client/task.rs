@@ -288,6 +288,11 @@ impl Task {
                     core.set_credential(credential);
                     core.excuse_delay(self.shared.now());
                 }
+                // A hello without a credential would make a new guest, whom the application does not expect to keep.
+                if self.hooks.renew.is_some() && self.shared.lock().core.credential().is_empty() {
+                    return self
+                        .on_failed(socket, &io::Error::other("`renew_credential` has given no credential"));
+                }
                 self.attempts.push((socket, Box::pin(self.dialler.clone().dial(url))));
             }
             Effect::Send(message) => {
