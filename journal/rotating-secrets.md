@@ -14,7 +14,7 @@ A server reads a secrets file twice a second. Each kind of secret is a list, and
 - **A link remembers which secrets its peer proved,** and is closed when none is left in force. Without this, a thief's open connection would outlive the rotation that was
   meant to end it. The same holds for a player's connection and the key of its JWT. The price is that each server redials its peers once.
 - **The signing secret is separate from the cluster's.** It defaults to the cluster's secret, so old credentials stay good. A gateway refuses a list of cluster secrets without
-  a signing secret, and refuses a reload that shares no signing secret with the last. So the mistake that loses every guest cannot be made on a running cluster.
+  a signing secret, and refuses a reload that drops the secret which [signs or is on record](signing-record.md). So the mistake that loses every guest cannot be made on a running cluster.
 
 ## What was not chosen
 

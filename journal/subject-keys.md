@@ -47,9 +47,30 @@ Subjects that are numbers pay nothing.
 
 A waiting client is not yet a connection, so that nothing in the gateway (rates, kicks, leases, the closing of a session's earlier connection) ever sees a key that may be another's.
 
+## Issuers
+
+A subject is unique only within its issuer, and two issuers' users `1001` were one player (apps-3). Existing players had to keep their keys. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Hash the issuer into the key, for all issuers but the first | The second issuer's players would lose their characters at the upgrade, and the order of flags would decide who is who |
+| Give the second account another key | A provider that moves to a new domain would silently give every player a new character |
+| Record issuers only while a gateway takes several | A world that adds a second issuer would have no record of the first one's players |
+| **A second claim at the key's home, and refuse another account** | Kept |
+
+The claim is an ordinary entry, under the key with bit 62 set, so nodes and backups of release 0.3 keep it. It has the same copies, and an edge's record of an admission stands in for it too.
+A number used to need no zone to sign in. To keep that, a gateway with one issuer lets an account in after 0.5 s without an answer, unless a copy names another. Tokens of the operator's own keys have no issuer unless one is asked for, since tools and backends use those to act as any player.
+
+## Exports
+
+A file of claims alone would be left behind by whoever loads one table or pipes some lines, so each row's line carries the claims to its key. That is not enough: if the first of two colliding subjects has no row, the second would get its first key in the new world and miss its rows.
+The claims without rows therefore have a file, which a load reads from beside its own. It does not end in `.jsonl`, so that those files stay tables. Lines from a pipe come without it.
+
+The record of the signing secret is not exported. It would stop the gateways of a staging world that loads a few live rows.
+
 ## What is left
 
-Only the key was ever stored, so after an upgrade or a load nobody can tell which of two colliding subjects came first. The first to sign in gets the key.
+Release 0.2 stored only the key, so nobody can tell which of two colliding subjects came first there. The first to sign in gets the key, unless the operator has listed the subjects.
 
 ## Review
 
@@ -69,7 +90,7 @@ So it does not check that a returning subject gets in through one of the two zon
 
 ## Which zones a sign-in needs
 
-A5 rests on a claim that a key's home commits before the first sign-in under that key, and that backups keep. A world does not know who had a key before its claim, as for rows that were loaded or that a release without claims made.
+A5 rests on a claim that a key's home commits before the first sign-in under that key, and that backups keep. A world does not know who had a key before its claim, as for rows that were loaded without claims or that a release without claims made.
 There the first subject to sign in gets the key. If two subjects already shared one, the other starts anew under its second key.
 
 The first sign-in of a guest, or of a subject that is no number, touches its key's home too (A5). Later ones of that subject need the home or one of the two zones after it, which keep copies of the claim, and take about 0.1 s more without the home. A zone that was stopped at the last sign-in may lack its copy, and a restored world has none until the next. A move between gateways needs none of them.

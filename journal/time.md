@@ -29,7 +29,7 @@ The price is waits. One machine, or most clocks stepping alike, gives no evidenc
 | Gateways put their time on pings and on requests | They put it on pings only | A gateway sends a request only to a node that it pings every 100 ms and that has lately answered, on the same ordered link. So a request that was made after a pause comes behind a ping that was too. It saves 8 bytes on every request |
 | Only gateways and jurors reveal a pause | So does any confirmed node that is over 10 s ahead | A neighbouring zone's writer need not be a juror, and its messages set timers too |
 | A gateway keeps the latest time of the last 3 s | It counts rounds of pings in which it was told a time | After a gateway has been stopped for 40 s, the first pongs that it reads are 40 s old. By seconds it would have nothing newer, and would close every client for its clock |
-| Gateways' clocks judge JWTs | The later of that clock and the nodes' time does | A gateway whose clock was behind would otherwise welcome an expired token with a time that shows it to be expired. The audit caught a first version, which welcomed such a token and then closed its connection, because the JWT library reads the machine's clock |
+| Gateways' clocks judge JWTs | The nodes' time does. At first it was the later of the two, and [only for WebSockets](bugs/door-6-jwt-times-by-the-wrong-clock.md) | A gateway whose clock was behind would otherwise welcome an expired token with a time that shows it to be expired. The audit caught a first version, which welcomed such a token and then closed its connection, because the JWT library reads the machine's clock |
 
 Writers flee only after half a second of doubt. Every discard leaves healthy nodes unconfirmed for a heartbeat or two, and fleeing at once would move all their zones whenever one node started with a wrong clock.
 

@@ -2,9 +2,42 @@
 //!
 //! A key is too short to tell all subjects apart, so its home records the fingerprint of the first one that asks for it.
 //! That claim never moves and never changes, so whoever has learnt of one may rely on it for the rest of the history.
+//! Two issuers may have the same subject, so the home records the first account that asks for the key in the same way.
 
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use zonedb_model::{HistoryId, Key, ShardId, Value};
+
+/// The keys of subjects that are hashed. A subject that is a lower number is its own key.
+pub const HASHED_KEYS: Range<u64> = 2 << 50..3 << 50;
+/// The keys that are drawn for guests.
+pub const GUEST_KEYS: Range<u64> = 3 << 50..4 << 50;
+/// No row's key has this bit.
+const ACCOUNT_BIT: u64 = 1 << 62;
+
+/// What a claim to a key tells apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ClaimKind {
+    /// The subjects that hash to the key.
+    Subject,
+    /// The accounts that several issuers have under the key's subject.
+    Account,
+}
+
+impl ClaimKind {
+    /// Where the registry has this kind of claim to a key.
+    pub fn entry(self, key: Key) -> Key {
+        match self {
+            Self::Subject => key,
+            Self::Account => Key(key.0 | ACCOUNT_BIT),
+        }
+    }
+
+    /// The inverse of `entry`.
+    pub fn of_entry(entry: Key) -> (Self, Key) {
+        (if entry.0 & ACCOUNT_BIT == 0 { Self::Subject } else { Self::Account }, Key(entry.0 & !ACCOUNT_BIT))
+    }
+}
 
 /// Stands for a whole subject, or for one new guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,6 +62,15 @@ pub struct Claimant {
     pub fingerprint: Fingerprint,
     /// The key that it gets if another has its first.
     pub second_key: Option<Key>,
+}
+
+/// One issuer's user, who may have its subject's key only if no other issuer's user has it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Account {
+    /// Stands for the issuer together with the subject.
+    pub fingerprint: Fingerprint,
+    /// Whether the gateway also takes the JWTs of another issuer.
+    pub has_rivals: bool,
 }
 
 /// Its outcome is the fingerprint that the shard then has for the key, as bytes, or null. It may be sent again safely.

@@ -1,7 +1,7 @@
 //! What a gateway asks of its driver.
 
 use std::sync::Arc;
-use zonedb_format::registry::{Claimant, Fingerprint};
+use zonedb_format::registry::{Account, Claimant, Fingerprint};
 use zonedb_format::{Message, Peer};
 use zonedb_model::access::Claims;
 use zonedb_model::{EdgeId, GatewayId, Key, NodeId};
@@ -14,6 +14,8 @@ pub struct Admitted {
     pub caller: Key,
     /// It is set if `caller` is a hash or has just been drawn, and so may be another's.
     pub claimant: Option<Claimant>,
+    /// It is set if the caller's JWT has an issuer that vouches only for its own users.
+    pub account: Option<Account>,
     /// Anyone can be one, so guests have lower limits.
     pub is_guest: bool,
     /// For a new guest: the credential to present from now on.

@@ -15,7 +15,7 @@ use crate::key_claims::{self, Caller, KeyClaims, Settled};
 use crate::presences::{Departure, Presences};
 use crate::router::Router;
 use crate::service_calls::{ServiceCall, ServiceCalls};
-use crate::signing_record::{SigningRecord, SigningVerdict};
+use crate::signing_record::{Guest, SigningRecord};
 use crate::{Config, Metrics};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -194,10 +194,12 @@ impl Gateway {
         let map = self.cx.map();
         let (game, is_listed, hooks) = gist(map);
         // While the gateway was off the map, its players' leases may have run out.
-        let announces = hooks.is_some() && (hooks != old_hooks || is_listed && !was_listed);
-        // Only a shard knows whether a game with `onAdmit` has the other hooks too. And a game that this gateway never
-        // heard of may have had none.
-        let may_owe_hook = hooks.is_some_and(|(_, admits)| admits && game != old_game || game > old_game + 1);
+        let is_back = is_listed && !was_listed;
+        // Only a shard knows whether a publish has changed `onAdmit`, so every publish asks for a new verdict.
+        let announces =
+            hooks.is_some_and(|(_, admits)| hooks != old_hooks || is_back || admits && game != old_game);
+        // A game that this gateway never heard of may have had no hooks.
+        let may_owe_hook = hooks.is_some() && game > old_game + 1;
         let has_moved_hooks = hooks.map(|(table, _)| table) != old_hooks.map(|(table, _)| table);
         let schema = (game != old_game).then(|| Arc::new(map.game.schema.clone()));
         self.services.get_or_insert_with(|| Services {
@@ -260,11 +262,6 @@ impl Gateway {
         self.signing_record.set_secrets(ids);
     }
 
-    /// Whether the world's guests have credentials that one of those secrets has signed.
-    pub fn signing_verdict(&self) -> SigningVerdict {
-        self.signing_record.verdict
-    }
-
     /// The id of the secret that the world was last known to have on record.
     pub fn recorded_signing_secret(&self) -> Option<u32> {
         self.signing_record.recorded
@@ -273,19 +270,46 @@ impl Gateway {
     /// A client has said hello, and the driver has checked its credential.
     pub fn on_connect(&mut self, now: Moment, id: ConnectionId, admitted: Admitted, hello: Hello) {
         self.cx.now = now;
-        let Some(claimant) = admitted.claimant.filter(|_| self.is_ready()) else {
-            return self.open(id, admitted, hello, Duration::ZERO);
-        };
-        if let Some(caller) = self.key_claims.known(&self.cx, claimant) {
+        if !self.is_ready() {
+            return self.close(id, unavailable(UNREADY));
+        }
+        if let Some(caller) =
+            self.key_claims.known(&self.cx, admitted.caller, admitted.claimant, admitted.account)
+        {
             return self.open(id, Admitted { caller, ..admitted }, hello, Duration::ZERO);
+        }
+        let needs_record = admitted.is_guest && self.signing_record.is_in_use();
+        if needs_record {
+            self.signing_record.begin(now, id, Guest::New);
         }
         let (inputs, input_bytes) = Default::default();
         let client = key_claims::Client { id, admitted, hello, inputs, input_bytes };
-        self.key_claims.begin(now, Caller::Client(client.into()), claimant);
+        self.key_claims.begin(now, Caller::Client(client.into()), needs_record);
     }
 
-    /// Goes on with the callers whose keys have been settled.
+    /// A client has said hello with a guest's credential that the driver cannot verify. It will be told why it is turned away.
+    pub fn on_unverified_guest(&mut self, now: Moment, id: ConnectionId) {
+        self.cx.now = now;
+        match self.is_ready() {
+            true => self.signing_record.begin(now, id, Guest::Unverified),
+            false => self.on_early_hello(id),
+        }
+    }
+
+    /// A client has said hello before its credential can be judged. It is sent to another gateway.
+    pub fn on_early_hello(&mut self, id: ConnectionId) {
+        self.close(id, unavailable(UNREADY));
+    }
+
+    /// Goes on with the callers for which the registry has answered.
     fn take_settled_keys(&mut self) {
+        while let Some((id, guest, verdict)) = self.signing_record.next_decided() {
+            let router = &mut self.services.as_mut().expect("it has a map").router;
+            match (guest, verdict) {
+                (Guest::Unverified, Err(error)) => self.close(id, farewell(error)),
+                (_, verdict) => self.key_claims.release(&mut self.cx, router, id, verdict),
+            }
+        }
         while let Some(Settled { caller, key, waited }) = self.key_claims.next_settled() {
             let before = self.services.as_ref().expect("it has a map").router.latest();
             match (caller, key) {
@@ -313,8 +337,7 @@ impl Gateway {
                 self.cx.effects.tell(id, ServerMessage::Answer { number: call.number, answer });
             }
         }
-        let may_go_on = error.code == ErrorCode::Unavailable;
-        self.close(client.id, if may_go_on { Farewell::HandOver(Err(error)) } else { error.into() });
+        self.close(client.id, farewell(error));
     }
 
     /// Makes the connection of a client whose key is its own. It has `waited` so long for that to be known.
@@ -390,12 +413,12 @@ impl Gateway {
     /// A call that came without a connection. Its answer is listed by `take_service_answers`, under `ticket`.
     pub fn on_service_call(&mut self, now: Moment, ticket: u32, call: ServiceCall) {
         self.cx.now = now;
-        let Some(claimant) = call.claimant.filter(|_| self.is_ready()) else {
+        if !self.is_ready() {
             return self.start_service_call(ticket, call);
-        };
-        match self.key_claims.known(&self.cx, claimant) {
+        }
+        match self.key_claims.known(&self.cx, call.caller, call.claimant, call.account) {
             Some(caller) => self.start_service_call(ticket, ServiceCall { caller, ..call }),
-            None => self.key_claims.begin(now, Caller::Service(ticket, call.into()), claimant),
+            None => self.key_claims.begin(now, Caller::Service(ticket, call.into()), false),
         }
     }
 
@@ -448,6 +471,7 @@ impl Gateway {
             Input::Drained(id) => self.on_drained(now, id),
             Input::Gone(id) => {
                 self.key_claims.forget(id);
+                self.signing_record.forget(id);
                 self.forget(id);
             }
             Input::Released { id, has_left } => self.presences.release(now, id, has_left),
@@ -478,6 +502,7 @@ impl Gateway {
         let Some(services) = &mut self.services else { return next_ping };
         services.router.poll(&mut self.cx);
         self.key_claims.poll(&mut self.cx, &mut services.router);
+        self.signing_record.poll(&mut self.cx, &mut services.router);
         let has_chores = services.feeds.do_chores(&mut self.cx);
         let version = services.feeds.version;
         if now >= self.next_upkeep {
@@ -595,7 +620,9 @@ impl Gateway {
                 continue;
             }
             if SigningRecord::owns(&finished) {
-                self.signing_record.on_finished(&finished);
+                let router = &mut self.services.as_mut().expect("it has a map").router;
+                self.signing_record.on_finished(&mut self.cx, router, &finished);
+                self.take_settled_keys();
                 continue;
             }
             if let Ask::Presence(news) = &finished.ask {
@@ -730,6 +757,11 @@ impl Gateway {
             ..self.cx.metrics.clone()
         }
     }
+}
+
+/// What is only unavailable here may be had at another gateway.
+fn farewell(error: Error) -> Farewell {
+    if error.code == ErrorCode::Unavailable { Farewell::HandOver(Err(error)) } else { error.into() }
 }
 
 fn unavailable(why: &str) -> Farewell {

@@ -2,6 +2,8 @@
 //!
 //! The key's home decides. A claim is for good, so three things can stand in for a home that has stopped: this
 //! gateway's memory, the record of an admission that an edge brings, and the copies that two other shards keep.
+//!
+//! A caller first claims a key for its subject, if that is hashed, and then for its account, if it has an issuer.
 
 use crate::client_id::ClientId;
 use crate::connection::{EarlyBytes, is_attested};
@@ -13,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_edge::{Input, key_unconfirmed};
 use zonedb_format::map::WELCOME_WAIT_MAX;
-use zonedb_format::registry::{Claimant, Fingerprint, RegistryAction, RegistryRequest};
+use zonedb_format::registry::{Account, ClaimKind, Claimant, Fingerprint, RegistryAction, RegistryRequest};
 use zonedb_format::request::{Answer, Ask, Outcome};
 use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, Grid, Key, Moment, RowId, ShardId};
@@ -24,7 +26,9 @@ const SLOT: u32 = u32::MAX - 1;
 /// How many shards besides its home keep a claim.
 const COPIES: usize = 2;
 /// A healthy home has answered by then.
-const READ_COPIES_AFTER: Duration = Duration::from_millis(100);
+pub const READ_COPIES_AFTER: Duration = Duration::from_millis(100);
+/// The only issuer's accounts go on without their claims after this long, so that they need no more zones than their subjects do.
+const ONLY_ISSUER_WAITS: Duration = Duration::from_millis(500);
 /// Beyond this many, the known claims are forgotten. That only costs their subjects one more request.
 const KNOWN_MAX: usize = 1 << 16;
 
@@ -52,11 +56,18 @@ pub struct Settled {
 
 struct Waiting {
     caller: Caller,
-    claimant: Claimant,
     is_guest: bool,
-    /// The key that is being claimed. `claimant` has the next, if there is one.
+    /// The key that is being claimed, and as what.
     key: Key,
+    kind: ClaimKind,
+    fingerprint: Fingerprint,
+    /// The key to try if that is another's.
+    second_key: Option<Key>,
     since: Moment,
+    /// A new guest claims nothing until the gateway may sign its credential.
+    is_held: bool,
+    /// Whether another issuer may have an account of this key: the gateway takes several, or a copy is not this account's.
+    has_rivals: bool,
     is_claiming: bool,
     has_read_copies: bool,
 }
@@ -69,21 +80,47 @@ pub struct KeyClaims {
     last_ticket: u32,
     /// These are claimed for at the next poll, by when an edge has shown any record of an admission.
     newcomers: Vec<u32>,
-    /// By the subject's fingerprint in this history.
+    /// By the account's fingerprint, or else the subject's, in this history.
     known: FastMap<Fingerprint, Key>,
     settled: VecDeque<Settled>,
 }
 
+impl Caller {
+    fn account(&self) -> Option<Account> {
+        match self {
+            Self::Client(client) => client.admitted.account,
+            Self::Service(_, call) => call.account,
+        }
+    }
+}
+
 impl Waiting {
     fn keys(&self) -> impl Iterator<Item = Key> + use<> {
-        std::iter::once(self.key).chain(self.claimant.second_key)
+        std::iter::once(self.key).chain(self.second_key)
     }
 
     fn claim(&mut self, cx: &mut Context, router: &mut Router, ticket: u32) {
         self.is_claiming = true;
         let claim = if self.is_guest { RegistryAction::ClaimUnused } else { RegistryAction::Claim };
-        let (key, action) = (self.key, claim(self.claimant.fingerprint));
-        ask(cx, router, ticket, RegistryRequest { shard: cx.map().world.grid.home(key), key, action });
+        let (shard, key) = (cx.map().world.grid.home(self.key), self.kind.entry(self.key));
+        ask(cx, router, ticket, RegistryRequest { shard, key, action: claim(self.fingerprint) });
+    }
+
+    fn refusal(&self) -> Error {
+        match self.kind {
+            _ if self.is_guest => {
+                Error::new(ErrorCode::Unavailable, "the key that was drawn for this guest is taken")
+            }
+            ClaimKind::Subject => Error::new(
+                ErrorCode::Forbidden,
+                "other accounts have both of the keys that this `sub` hashes to: issue it another `sub`",
+            ),
+            ClaimKind::Account => Error::new(
+                ErrorCode::Forbidden,
+                "another issuer's account has this `sub`: issue it another `sub` or, if both issuers have the same \
+                 users, give the gateways --jwt-issuer-alias",
+            ),
+        }
     }
 }
 
@@ -92,31 +129,64 @@ impl KeyClaims {
         self.waiting.is_empty()
     }
 
-    /// The claimant's key, if this gateway has seen it settled.
-    pub fn known(&self, cx: &Context, claimant: Claimant) -> Option<Key> {
-        self.known.get(&claimant.fingerprint.in_history(cx.history())).copied()
+    /// The key of a caller that asks for this one, if it needs no claim or this gateway has seen it settled.
+    pub fn known(
+        &self,
+        cx: &Context,
+        key: Key,
+        claimant: Option<Claimant>,
+        account: Option<Account>,
+    ) -> Option<Key> {
+        let last_claim = account.map(|it| it.fingerprint).or(claimant.map(|it| it.fingerprint));
+        last_claim.map_or(Some(key), |it| self.known.get(&it.in_history(cx.history())).copied())
     }
 
-    pub fn begin(&mut self, now: Moment, caller: Caller, claimant: Claimant) {
+    /// Takes a caller whose key is not `known`. If it `is_held`, it first waits for `release`.
+    pub fn begin(&mut self, now: Moment, caller: Caller, is_held: bool) {
         self.last_ticket = self.last_ticket.wrapping_add(1);
-        let (key, is_guest) = match &caller {
+        let (key, claimant, is_guest) = match &caller {
             Caller::Client(client) => {
                 self.tickets.insert(client.id, self.last_ticket);
-                (client.admitted.caller, client.admitted.is_guest)
+                (client.admitted.caller, client.admitted.claimant, client.admitted.is_guest)
             }
-            Caller::Service(_, call) => (call.caller, false),
+            Caller::Service(_, call) => (call.caller, call.claimant, false),
+        };
+        let (kind, fingerprint) = match claimant {
+            Some(claimant) => (ClaimKind::Subject, claimant.fingerprint),
+            None => (ClaimKind::Account, caller.account().expect("it needs some claim").fingerprint),
         };
         let waiting = Waiting {
+            has_rivals: caller.account().is_some_and(|account| account.has_rivals),
             caller,
-            claimant,
             is_guest,
             key,
+            kind,
+            fingerprint,
+            second_key: claimant.and_then(|claimant| claimant.second_key),
             since: now,
+            is_held,
             is_claiming: false,
             has_read_copies: false,
         };
         self.waiting.insert(self.last_ticket, waiting);
         self.newcomers.push(self.last_ticket);
+    }
+
+    /// Lets a client that is held claim its key, or turns it away.
+    pub fn release(
+        &mut self,
+        cx: &mut Context,
+        router: &mut Router,
+        id: ConnectionId,
+        verdict: Result<(), Error>,
+    ) {
+        let Some(&ticket) = self.tickets.get(&id) else { return };
+        if let Err(error) = verdict {
+            return self.settle(cx, ticket, Err(error));
+        }
+        let waiting = self.waiting.get_mut(&ticket).expect("a ticket is of one that waits");
+        waiting.is_held = false;
+        waiting.claim(cx, router, ticket);
     }
 
     /// Keeps an input for a client that is waiting here. Any other input is given back.
@@ -140,13 +210,18 @@ impl KeyClaims {
             Input::Message(_, message) => client.input_bytes.add(message).err().map(Err),
             Input::Admitted(_, admission) => {
                 let (subject, session) = (client.admitted.subject(), client.hello.session);
-                keys.find(|key| subject.is_some() && is_attested(cx, (*key, subject, session), *admission))
+                keys.find(|key| !waiting.is_guest && is_attested(cx, (*key, subject, session), *admission))
                     .map(Ok)
             }
             _ => None,
         };
         client.inputs.push(input);
         if let Some(key) = verdict {
+            // The earlier gateway may have gone on without the account's claim, so its word is good only for this client.
+            if let (Ok(key), None) = (&key, client.admitted.account) {
+                let fingerprint = waiting.fingerprint;
+                self.remember(cx, fingerprint, *key);
+            }
             self.settle(cx, ticket, key);
         }
         None
@@ -161,7 +236,7 @@ impl KeyClaims {
 
     pub fn poll(&mut self, cx: &mut Context, router: &mut Router) {
         for ticket in self.newcomers.drain(..) {
-            if let Some(waiting) = self.waiting.get_mut(&ticket) {
+            if let Some(waiting) = self.waiting.get_mut(&ticket).filter(|waiting| !waiting.is_held) {
                 waiting.claim(cx, router, ticket);
             }
         }
@@ -170,10 +245,14 @@ impl KeyClaims {
     /// Sends again what was refused, turns to the copies, and gives up what has taken too long.
     pub fn upkeep(&mut self, cx: &mut Context, router: &mut Router) {
         let mut late = Vec::new();
-        for (&ticket, waiting) in &mut self.waiting {
+        for (&ticket, waiting) in self.waiting.iter_mut().filter(|(_, waiting)| !waiting.is_held) {
             let age = cx.now - waiting.since;
+            if waiting.kind == ClaimKind::Account && !waiting.has_rivals && age > ONLY_ISSUER_WAITS {
+                late.push((ticket, Ok(waiting.key)));
+                continue;
+            }
             if age > WELCOME_WAIT_MAX {
-                late.push(ticket);
+                late.push((ticket, Err(key_unconfirmed())));
                 continue;
             }
             if !waiting.is_claiming {
@@ -183,11 +262,13 @@ impl KeyClaims {
                 && !waiting.is_guest
                 && !std::mem::replace(&mut waiting.has_read_copies, true)
             {
-                waiting.keys().for_each(|key| ask_copies(cx, router, ticket, key, RegistryAction::Read));
+                waiting.keys().for_each(|key| {
+                    ask_copies(cx, router, ticket, waiting.kind.entry(key), RegistryAction::Read)
+                });
             }
         }
-        for ticket in late {
-            self.settle(cx, ticket, Err(key_unconfirmed()));
+        for (ticket, key) in late {
+            self.settle(cx, ticket, key);
         }
     }
 
@@ -201,40 +282,54 @@ impl KeyClaims {
         let (Ask::Registry(request), Some(waiting)) = (&finished.ask, self.waiting.get_mut(&ticket)) else {
             return;
         };
-        let (own, recorded) = (waiting.claimant.fingerprint, recorded(finished));
+        let (own, (kind, key)) = (waiting.fingerprint, ClaimKind::of_entry(request.key));
         let copy = own.in_history(cx.history());
-        match (request.action, recorded) {
+        match (request.action, recorded(finished)) {
+            _ if kind != waiting.kind => {}
             (RegistryAction::Read, Some(Some(found))) if found == copy => {
-                self.settle(cx, ticket, Ok(request.key))
+                self.on_confirmed(cx, router, ticket, key)
             }
+            (RegistryAction::Read, Some(Some(_))) => waiting.has_rivals |= kind == ClaimKind::Account,
             (RegistryAction::Read | RegistryAction::Set(_), _) => {}
             (_, None) => waiting.is_claiming = false,
             (_, Some(owner)) if owner == Some(own) || Bug::TakeAnothersClaim.is_planted() => {
                 if !waiting.is_guest {
                     ask_copies(cx, router, ticket, request.key, RegistryAction::Set(copy));
                 }
-                self.settle(cx, ticket, Ok(request.key));
+                self.on_confirmed(cx, router, ticket, key);
             }
-            (_, Some(_)) => match waiting.claimant.second_key.take() {
+            (_, Some(_)) => match waiting.second_key.take() {
                 Some(key) => {
                     waiting.key = key;
                     waiting.claim(cx, router, ticket);
                 }
                 None => {
-                    let error = match waiting.is_guest {
-                        true => Error::new(
-                            ErrorCode::Unavailable,
-                            "the key that was drawn for this guest is taken",
-                        ),
-                        false => Error::new(
-                            ErrorCode::Forbidden,
-                            "other accounts have both of the keys that this `sub` hashes to: issue it another `sub`",
-                        ),
-                    };
+                    let error = waiting.refusal();
                     self.settle(cx, ticket, Err(error));
                 }
             },
         }
+    }
+
+    /// The claim that is under way has got this key.
+    fn on_confirmed(&mut self, cx: &mut Context, router: &mut Router, ticket: u32, key: Key) {
+        let waiting = self.waiting.get_mut(&ticket).expect("it is waiting");
+        if let (ClaimKind::Subject, Some(account)) = (waiting.kind, waiting.caller.account()) {
+            (waiting.kind, waiting.fingerprint) = (ClaimKind::Account, account.fingerprint);
+            (waiting.key, waiting.second_key, waiting.has_read_copies) = (key, None, false);
+            return waiting.claim(cx, router, ticket);
+        }
+        if let Some(fingerprint) = (!waiting.is_guest).then_some(waiting.fingerprint) {
+            self.remember(cx, fingerprint, key);
+        }
+        self.settle(cx, ticket, Ok(key));
+    }
+
+    fn remember(&mut self, cx: &Context, fingerprint: Fingerprint, key: Key) {
+        if self.known.len() >= KNOWN_MAX {
+            self.known.clear();
+        }
+        self.known.insert(fingerprint.in_history(cx.history()), key);
     }
 
     pub fn next_settled(&mut self) -> Option<Settled> {
@@ -242,16 +337,9 @@ impl KeyClaims {
     }
 
     fn settle(&mut self, cx: &Context, ticket: u32, key: Result<Key, Error>) {
-        let Waiting { caller, claimant, is_guest, since, .. } =
-            self.waiting.remove(&ticket).expect("it is waiting");
+        let Waiting { caller, since, .. } = self.waiting.remove(&ticket).expect("it is waiting");
         if let Caller::Client(client) = &caller {
             self.tickets.remove(&client.id);
-        }
-        if let (Ok(key), false) = (&key, is_guest) {
-            if self.known.len() >= KNOWN_MAX {
-                self.known.clear();
-            }
-            self.known.insert(claimant.fingerprint.in_history(cx.history()), *key);
         }
         self.settled.push_back(Settled { caller, key, waited: cx.now - since });
     }
@@ -269,14 +357,15 @@ fn ask(cx: &mut Context, router: &mut Router, ticket: u32, request: RegistryRequ
     router.start(cx, ClientId { slot: SLOT, serial: ticket }, RowId::default(), Ask::Registry(request));
 }
 
-fn ask_copies(cx: &mut Context, router: &mut Router, ticket: u32, key: Key, action: RegistryAction) {
-    for shard in copiers(cx.map().world.grid, key) {
-        ask(cx, router, ticket, RegistryRequest { shard, key, action });
+fn ask_copies(cx: &mut Context, router: &mut Router, ticket: u32, entry: Key, action: RegistryAction) {
+    let grid = cx.map().world.grid;
+    for shard in copiers(grid, grid.home(ClaimKind::of_entry(entry).1)) {
+        ask(cx, router, ticket, RegistryRequest { shard, key: entry, action });
     }
 }
 
-/// The zones that follow the key's home, and never the home itself.
-fn copiers(grid: Grid, key: Key) -> impl Iterator<Item = ShardId> {
-    let (home, zones) = (usize::from(grid.home(key).0), grid.zone_count());
+/// The zones that follow a key's home, and never the home itself.
+pub fn copiers(grid: Grid, home: ShardId) -> impl Iterator<Item = ShardId> {
+    let (home, zones) = (usize::from(home.0), grid.zone_count());
     (1..zones).take(COPIES).map(move |step| ShardId(((home + step) % zones) as u16))
 }

@@ -41,4 +41,3 @@ pub use gateway::Gateway;
 pub use metrics::Metrics;
 pub use rates::IdentityRates;
 pub use service_calls::ServiceCall;
-pub use signing_record::SigningVerdict;

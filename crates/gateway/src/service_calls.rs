@@ -7,7 +7,7 @@ use crate::client_id::ClientId;
 use crate::connection::{answer_to, check_call, inquire};
 use crate::context::{Context, Services};
 use crate::router::Finished;
-use zonedb_format::registry::Claimant;
+use zonedb_format::registry::{Account, Claimant};
 use zonedb_format::request;
 use zonedb_model::access::Claims;
 use zonedb_model::usage::Cost;
@@ -24,6 +24,8 @@ pub struct ServiceCall {
     pub caller: Key,
     /// It is set if `caller` is a hash, and so may be another's.
     pub claimant: Option<Claimant>,
+    /// It is set if its JWT has an issuer that vouches only for its own users.
+    pub account: Option<Account>,
     /// What its credential says.
     pub claims: Claims,
     /// Stands for the idempotency key.

@@ -10,6 +10,7 @@ mod keys;
 mod load;
 mod load_job;
 mod orders;
+mod registry;
 mod shared;
 mod staging;
 mod status;

@@ -254,7 +254,7 @@ declare module "zonedb" {
     /**
      * A claim of the caller's JWT that the game declares with `claims`, or undefined if the JWT lacks it.
      *
-     * `sub` is a claim too, but `exp`, `nbf` and `aud` are not available.
+     * The standard ones, such as `sub`, `aud` and `exp`, are claims too.
      */
     claim<T = unknown>(name: string): T | undefined;
     /**
@@ -367,8 +367,7 @@ declare module "zonedb" {
    *
    * It also runs for every move between gateways, and may run more than once for one connection. If the player's zone
    * does not answer a new connection within 1.5 s, the client is sent to another gateway, and in the end reconnects.
-   * A publish that adds the hook runs it for all who are connected. One that changes it applies to later connections
-   * and resumes.
+   * Every publish runs it again for all who are connected.
    */
   export function onAdmit(table: AnyTable, run: (ctx: Context) => void): unknown;
   /** The claims of players' JWTs that `ctx.claim` may read. Export it under any name. */

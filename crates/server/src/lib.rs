@@ -10,6 +10,7 @@ pub mod gateway;
 pub mod logging;
 pub mod monitor;
 pub mod node;
+pub mod printing;
 pub mod secrets;
 pub mod signals;
 pub mod site;

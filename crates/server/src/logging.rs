@@ -19,20 +19,6 @@ pub struct Args {
     log_json: bool,
 }
 
-/// Escapes line breaks and other control characters. A game may log what a player wrote, which could otherwise pass for
-/// a line of the server's own.
-pub fn one_line(text: &str) -> String {
-    let mut line = String::with_capacity(text.len());
-    for character in text.chars() {
-        if character.is_control() || matches!(character, '\u{2028}' | '\u{2029}') {
-            line.extend(character.escape_default());
-        } else {
-            line.push(character);
-        }
-    }
-    line
-}
-
 pub fn start(args: &Args) -> Result<()> {
     // The Raft libraries describe each step of each of thousands of groups.
     let filter = EnvFilter::try_new(format!("raft=error,raft_engine=error,{}", args.log_level))

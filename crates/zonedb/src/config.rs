@@ -19,15 +19,28 @@ pub const DEV_DATA: &str = "zonedb-data";
 pub const DEV_CONFIG: &str = "config.toml";
 /// These verbs make a cluster. All others use one, by default that of `zonedb dev` in this folder.
 const SERVERS: [&str; 4] = ["dev", "node", "gateway", "edge"];
+/// These verbs sign a JWT for `--as`.
+const PLAYERS: [&str; 2] = ["call", "subscribe"];
 
 pub fn parse<Cli: Parser>(words: Vec<OsString>) -> Result<Cli> {
     let mut command = Cli::command();
     if let Some((path, verbs)) = file(&command, &words) {
         let about = || format!("in the config file {}", path.display());
-        let table = parse_toml(&path, &std::fs::read_to_string(&path).with_context(about)?)?;
+        let mut table = parse_toml(&path, &std::fs::read_to_string(&path).with_context(about)?)?;
+        if PLAYERS.contains(&verbs[0].as_str()) {
+            share_jwt_settings(&mut table);
+        }
         command = with_defaults(command, &table, Some(&verbs)).with_context(about)?;
     }
     Ok(Cli::from_arg_matches(&command.get_matches_from(words)).unwrap_or_else(|error| error.exit()))
+}
+
+/// Makes what `[gateway]` asks of a JWT apply to the verbs that sign one.
+fn share_jwt_settings(table: &mut Table) {
+    for key in ["jwt-secret", "jwt-audience", "jwt-issuer", "jwt-roles-claim"] {
+        let value = table.get("gateway").and_then(|gateway| gateway.get(key)).cloned();
+        table.extend(value.map(|value| (key.to_owned(), value)));
+    }
 }
 
 /// The config file, and the names that lead to the verb that is being run.

@@ -118,7 +118,12 @@ pub fn main() -> ExitCode {
     match run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            // Some errors have several lines of their own, and any may quote a row.
+            let text = format!("{error:#}");
+            eprintln!(
+                "error: {}",
+                Vec::from_iter(text.lines().map(zonedb_server::printing::one_line)).join("\n")
+            );
             ExitCode::FAILURE
         }
     }

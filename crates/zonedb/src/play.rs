@@ -1,6 +1,6 @@
 //! `zonedb call` and `zonedb subscribe`: a player at the command line, through the public protocol.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use serde_json::{Value as Json, json};
 use std::io::Write;
 use std::path::PathBuf;
@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 use zonedb_client::{Builder, Client, Event, Traffic, sign_jwt_with};
 use zonedb_model::schema::Schema;
 use zonedb_protocol::{Expander, Frame, ServerMessage, json};
+use zonedb_server::printing::{json_line, one_line};
 use zonedb_server::signals::Stop;
 
 /// How long to try for a gateway.
@@ -53,6 +54,15 @@ struct Player {
     /// The gateways' secret for JWTs.
     #[arg(long, env = "ZONEDB_JWT_SECRET", hide_env_values = true, value_name = "SECRET")]
     jwt_secret: Option<String>,
+    /// The gateways' audiences. The JWT of --as is for the first.
+    #[arg(long, env = "ZONEDB_JWT_AUDIENCE", value_name = "AUD")]
+    jwt_audience: Vec<String>,
+    /// The gateways' issuers. The JWT of --as is from the first.
+    #[arg(long, env = "ZONEDB_JWT_ISSUER", value_name = "ISS")]
+    jwt_issuer: Vec<String>,
+    /// The claim in which the gateways look for roles.
+    #[arg(long, env = "ZONEDB_JWT_ROLES_CLAIM", default_value = "roles", value_name = "NAME")]
+    jwt_roles_claim: String,
     /// A JWT, or a guest's credential.
     #[arg(long, env = "ZONEDB_CREDENTIAL", hide_env_values = true)]
     credential: Option<String>,
@@ -72,7 +82,12 @@ impl Player {
                          Give --as the `sub` of that player's JWT, or give a JWT or a guest's credential as --credential"
                     );
                 }
-                sign_jwt_with(&secret, &subject, JWT_LIFETIME, json!({ "roles": self.role }))
+                // A gateway looks for a claim of the whole name before it takes that for a path.
+                let mut claims = json!({ self.jwt_roles_claim: self.role });
+                for (name, values) in [("aud", self.jwt_audience), ("iss", self.jwt_issuer)] {
+                    values.first().into_iter().for_each(|value| claims[name] = json!(value));
+                }
+                sign_jwt_with(&secret, &subject, JWT_LIFETIME, claims)
             }
             (Some(_), None) => bail!(
                 "--as needs the gateways' --jwt-secret: give it, or run this in the folder where `zonedb dev` runs"
@@ -106,11 +121,11 @@ impl Player {
 pub async fn call(CallArgs { name, args, player }: CallArgs) -> Result<()> {
     let args = parse_arguments(&args)?;
     let client = player.connect(|builder| builder).await?;
-    let done = client.call(&name, args).await?;
+    let done = client.call(&name, args).await.map_err(|error| anyhow!(one_line(&error.to_string())))?;
     let value = json::value_to_json(&client.schema(), &done.value);
     let answer =
         json!({ "outcome": "committed", "shard": done.shard, "position": done.position, "value": value });
-    Ok(writeln!(std::io::stdout(), "{answer}")?)
+    Ok(writeln!(std::io::stdout(), "{}", json_line(answer))?)
 }
 
 /// Prints ops as the JSON protocol has them. News of the connection goes to the standard error.
@@ -135,7 +150,7 @@ pub async fn subscribe(SubscribeArgs { query, args, once, player }: SubscribeArg
             subscription.rows().into_iter().map(|row| json!({ "table": row.table(), "row": row.to_json() }));
         return lines
             .into_iter()
-            .try_for_each(|line| writeln!(std::io::stdout(), "{line}"))
+            .try_for_each(|line| writeln!(std::io::stdout(), "{}", json_line(line)))
             .or_else(judge_write);
     }
     let mut stop = Stop::watch()?;
@@ -189,7 +204,7 @@ impl Printer {
         for op in frame.sections.iter().flat_map(|section| section.ops.iter().flatten()) {
             let shown =
                 json::ShownOp { schema: &self.schema, query: self.schema.query_named(&self.query), op };
-            writeln!(out, "{}", serde_json::to_string(&shown)?)?;
+            writeln!(out, "{}", json_line(serde_json::to_string(&shown)?))?;
         }
         if !frame.sections.is_empty() {
             writeln!(out, "{}", json!({ "frontier": json::frontier_to_json(&frame.frontier) }))?;

@@ -91,7 +91,9 @@ fn credential(input: &[u8]) -> bool {
         Ok(claims) => jsonwebtoken::encode(&Default::default(), &claims, &key).unwrap(),
         Err(_) => String::from_utf8_lossy(input).into(),
     };
-    SIGN_IN.with_borrow_mut(|it| it.admit(Moment(0), Timestamp(0), [127, 0, 0, 1].into(), &text).is_ok())
+    SIGN_IN.with_borrow_mut(|it| {
+        it.admit(Moment(0), Timestamp(0), [127, 0, 0, 1].into(), &text).is_ok_and(|pass| pass.is_some())
+    })
 }
 
 fn credentials() -> Vec<Vec<u8>> {

@@ -186,8 +186,15 @@ impl turn::Driver for Driver<'_> {
                     }
                     .into();
                     let (caller, claimant) = self.sim.keys_of_subject(caller);
-                    let admitted =
-                        Admitted { caller, claimant, is_guest: false, credential: None, claims, edge };
+                    let admitted = Admitted {
+                        caller,
+                        claimant,
+                        account: None,
+                        is_guest: false,
+                        credential: None,
+                        claims,
+                        edge,
+                    };
                     self.core().on_connect(now, id, admitted, *hello);
                 }
                 input => self.core().on_edge_input(now, input),

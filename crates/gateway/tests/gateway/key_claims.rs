@@ -1,9 +1,10 @@
 //! A caller whose key is a hash, or has just been drawn, is served only once the registry has confirmed the key.
 
 use crate::rig::{Rig, goodbye};
+use crate::signing_record::Registries;
 use std::time::Duration;
 use zonedb_edge::Input;
-use zonedb_format::registry::{Claimant, Fingerprint, RegistryAction, RegistryRequest};
+use zonedb_format::registry::{Account, Claimant, Fingerprint, RegistryAction, RegistryRequest};
 use zonedb_format::request::{Answer, Ask, Decline, Outcome};
 use zonedb_model::schema::Schema;
 use zonedb_model::{Key, Position, ShardId, Value};
@@ -92,4 +93,45 @@ fn the_last_step_of_a_rotation_corrects_a_record_that_a_straggler_has_put_back()
         });
         assert_eq!(record, of_id(new), "with {secrets:?}");
     }
+}
+
+/// The bug apps-3.
+#[test]
+fn a_key_is_its_first_accounts_whether_or_not_the_subject_is_hashed() {
+    let hashed = Claimant { fingerprint: Fingerprint([3; 16]), second_key: None };
+    for (claimant, has_rivals) in [(None, true), (None, false), (Some(hashed), true), (Some(hashed), false)] {
+        let mut world = Registries::default();
+        for (stopped, refusal) in [(vec![], ErrorCode::Forbidden), (vec![3], ErrorCode::Unavailable)] {
+            world.stopped = stopped;
+            let mut rig = world.gateway(&[]);
+            for (fingerprint, verdict) in [(OURS, Ok(())), (THEIRS, Err(refusal)), (OURS, Ok(()))] {
+                (rig.claimant, rig.account) = (claimant, Some(Account { fingerprint, has_rivals }));
+                assert_eq!(world.sign_in(&mut rig), verdict);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_number_needs_no_zone_for_its_first_sign_in_unless_there_are_several_issuers() {
+    for (has_rivals, verdict) in [(false, Ok(())), (true, Err(ErrorCode::Unavailable))] {
+        let mut world = Registries::default();
+        world.stopped = vec![0, 1, 2, 3];
+        let mut rig = world.gateway(&[]);
+        rig.account = Some(Account { fingerprint: OURS, has_rivals });
+        assert_eq!(world.sign_in(&mut rig), verdict);
+    }
+}
+
+/// What is left of apps-3: the gateway cannot tell this from the test above.
+#[test]
+#[should_panic(expected = "was let in")]
+fn the_user_of_an_issuer_that_has_replaced_another_is_kept_out_while_a_claim_and_both_its_copies_are_stopped()
+{
+    let mut world = Registries::default();
+    let mut rig = world.gateway(&[]);
+    rig.account = Some(Account { fingerprint: OURS, has_rivals: false });
+    world.sign_in(&mut rig).unwrap();
+    (world.stopped, rig.account) = (vec![3, 0, 1], Some(Account { fingerprint: THEIRS, has_rivals: false }));
+    assert!(world.sign_in(&mut rig).is_err(), "the other issuer's user was let in");
 }

@@ -19,5 +19,6 @@ mod refusals;
 mod resuming;
 mod rig;
 mod seals;
+mod signing_record;
 mod steering;
 mod waiting;

@@ -401,11 +401,18 @@ fn kick(stamp: u64) -> Vec<Kick> {
 }
 
 #[test]
-fn every_publish_of_a_game_with_on_admit_tells_the_shards_who_is_connected_and_admits_nobody_again() {
+fn every_publish_of_a_game_with_on_admit_tells_the_shards_who_is_connected_and_asks_for_a_new_verdict() {
     let mut rig = with_admitted_player();
     rig.publish(guarded(0));
     let [news] = &news_within(&mut rig, 2)[..] else { panic!("the game may have gained `onConnect`") };
-    assert_eq!((news.online, news.needs_admission, news.admitted), (true, false, Some(Stamp(1000))));
+    assert_eq!((news.online, news.needs_admission, news.admitted), (true, true, Some(Stamp(1000))));
+    rig.publish(guarded(0));
+    let ban = Answer::Done {
+        shard: ShardId(0),
+        position: Position(2),
+        outcome: Outcome::Rejected("banned".into()),
+    };
+    assert_eq!(goodbye(&rig.pass(Duration::from_secs(1), |_| Ok(ban.clone()))), Some(ErrorCode::Forbidden));
 }
 
 #[test]

@@ -41,6 +41,7 @@ pub struct Rig {
     /// Whether players are guests.
     pub are_guests: bool,
     pub claimant: Option<zonedb_format::registry::Claimant>,
+    pub account: Option<zonedb_format::registry::Account>,
     /// What players' credentials say.
     pub claims: std::sync::Arc<access::Claims>,
     /// What the next client to connect resumes with.
@@ -107,6 +108,7 @@ impl Rig {
             are_redirected: false,
             are_guests: false,
             claimant: None,
+            account: None,
             claims: Default::default(),
             token: None,
             features: Default::default(),
@@ -175,6 +177,7 @@ impl Rig {
         let admitted = Admitted {
             caller: Key(player),
             claimant: self.claimant,
+            account: self.account,
             is_guest: self.are_guests,
             credential: None,
             claims: self.claims.clone(),

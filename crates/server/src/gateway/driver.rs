@@ -50,7 +50,6 @@ pub struct Driver {
     clock: Clock,
     next_check: Moment,
     exit: Exit,
-    logged_signer: Option<u32>,
 }
 
 impl Driver {
@@ -78,7 +77,6 @@ impl Driver {
             figures,
             next_check,
             exit,
-            logged_signer: None,
         }
     }
 
@@ -101,7 +99,7 @@ impl Driver {
             self.core.prefetch_replies(events.as_slice().iter().take(PREFETCH_BATCH).filter_map(Down::reply));
             events.by_ref().take(PREFETCH_BATCH).for_each(|event| self.on_event(start, wall, event));
         }
-        self.sign_in.take_verdict(self.core.signing_verdict())?;
+        self.sign_in.take_record(self.core.recorded_signing_secret())?;
         let reading = self.clock.now();
         self.own_edge.read(start, wall)?;
         self.run_own_edge(reading);
@@ -170,11 +168,6 @@ impl Driver {
         (due, has_own_packet)
     }
 
-    /// A JWT has expired once either this machine's clock or the nodes' says so.
-    fn jwt_time(&self, now: Moment) -> Timestamp {
-        self.clock.wall().max(self.core.time(now).unwrap_or_default())
-    }
-
     fn on_event(&mut self, now: Moment, wall: Timestamp, event: Down) {
         match event {
             Down::Node(node, news) => {
@@ -205,8 +198,14 @@ impl Driver {
     }
 
     fn on_hello(&mut self, now: Moment, id: ConnectionId, edge: EdgeId, address: IpAddr, hello: Hello) {
-        match self.sign_in.admit(now, self.jwt_time(now), address, &hello.credential) {
-            Ok(pass) => {
+        let Some(time) = self.core.time(now) else { return self.core.on_early_hello(id) };
+        match self.sign_in.admit(now, time, address, &hello.credential) {
+            Ok(None) => {
+                tracing::debug!(%address, "refused a sign-in: no signing secret verifies this guest's credential");
+                self.figures.refused_sign_ins += 1;
+                self.core.on_unverified_guest(now, id);
+            }
+            Ok(Some(pass)) => {
                 if let Some((worker, connection)) = self.sign_in.remember(id, &pass, &hello) {
                     self.hub.send(Up::Evict { worker, connection });
                 }
@@ -230,17 +229,12 @@ impl Driver {
         if let Some(shard) = self.core.diverged_shard() {
             self.hub.send(Up::Diverged(shard));
         }
-        while let Some(id) = self.sign_in.next_expired(now, self.jwt_time(now)) {
+        while let Some(id) = self.sign_in.next_expired(now, self.core.time(now).unwrap_or_default()) {
             self.dismiss(id, Error::new(ErrorCode::Expired, "the JWT has expired: resume with a new one"));
         }
         let outdated = self.sign_in.take_outdated();
         self.core.set_seal_keys(self.sign_in.seal_keys());
-        let signing_ids = self.sign_in.signing_ids();
-        self.core.set_signing_secrets(&signing_ids);
-        let recorded = self.core.recorded_signing_secret().filter(|id| Some(id) == signing_ids.first());
-        if let Some(id) = recorded.filter(|id| self.logged_signer.replace(*id) != Some(*id)) {
-            tracing::info!(id = format!("{id:08x}"), "the world has recorded which secret signs its guests");
-        }
+        self.core.set_signing_secrets(&self.sign_in.signing_ids());
         outdated.stale.into_iter().for_each(|id| self.edges.renew_credential(id));
         for id in outdated.revoked {
             let why = "the credential's key has been removed: resume with a new credential";

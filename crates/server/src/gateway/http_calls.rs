@@ -2,7 +2,7 @@
 //!
 //! The listener's threads check the request. It then goes by way of the hub to one of the gateway's threads.
 
-use super::sign_in::Authenticator;
+use super::sign_in::{Authenticator, Validity};
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::{HeaderMap, StatusCode};
@@ -12,7 +12,7 @@ use axum::{Json, Router};
 use ring::digest::{SHA256, digest};
 use serde_json::Value;
 use tokio::sync::{mpsc, oneshot};
-use zonedb_gateway::{Gateway, ServiceCall};
+use zonedb_gateway::{Admitted, Gateway, ServiceCall};
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, FastMap, Moment, SessionId, Timestamp, codec};
 use zonedb_protocol::{Answer, CLIENT_MESSAGE_LIMIT_BYTES, Error, ErrorCode, json};
@@ -30,6 +30,8 @@ pub struct Request {
     /// Without its arguments, which only a thread has the schema to pack.
     call: ServiceCall,
     args: Value,
+    /// That of its JWT, which only a thread has the nodes' time to check.
+    validity: Validity,
     /// The thread that takes it up says here where its response will come. Until then, to drop it is to refuse it.
     taken: oneshot::Sender<oneshot::Receiver<Response>>,
 }
@@ -47,16 +49,21 @@ async fn serve(
     headers: HeaderMap,
     body: Bytes,
 ) -> Response {
-    let (call, args) = match read(&authenticator, name, &headers, &body) {
+    let (call, args, validity) = match read(&authenticator, name, &headers, &body) {
         Ok(request) => request,
         Err(error) => return respond(&Answer::Refused(error), &Schema::default()),
     };
-    submit(&hub, call, args).await
+    submit(&hub, call, args, validity).await
 }
 
-async fn submit(hub: &mpsc::Sender<Box<Request>>, call: ServiceCall, args: Value) -> Response {
+async fn submit(
+    hub: &mpsc::Sender<Box<Request>>,
+    call: ServiceCall,
+    args: Value,
+    validity: Validity,
+) -> Response {
     let (taken, response) = oneshot::channel();
-    let _ = hub.send(Request { call, args, taken }.into()).await;
+    let _ = hub.send(Request { call, args, validity, taken }.into()).await;
     let Ok(response) = response.await else {
         let error = Error::new(ErrorCode::Unavailable, "this gateway is stopping");
         return respond(&Answer::Refused(error), &Schema::default());
@@ -69,12 +76,12 @@ fn read(
     name: String,
     headers: &HeaderMap,
     body: &[u8],
-) -> Result<(ServiceCall, Value), Error> {
+) -> Result<(ServiceCall, Value, Validity), Error> {
     let header = |name| headers.get(name).and_then(|value| value.to_str().ok());
     let bad = |why: &str| Error::new(ErrorCode::Protocol, why);
     let jwt = header("authorization").and_then(|value| value.strip_prefix("Bearer "));
     let jwt = jwt.ok_or_else(|| Error::new(ErrorCode::Unauthorized, "send `Authorization: Bearer JWT`"))?;
-    let (caller, claimant, claims) = authenticator.identify(jwt)?;
+    let (Admitted { caller, claimant, account, claims, .. }, validity) = authenticator.identify(jwt)?;
     if !claims.has_role(SERVICE_ROLE) {
         return Err(Error::new(
             ErrorCode::Unauthorized,
@@ -95,7 +102,12 @@ fn read(
     let args = if body.is_empty() { Ok(Value::Null) } else { serde_json::from_slice(body) };
     let args =
         args.map_err(|error| Error::new(ErrorCode::BadArguments, format!("the body is not JSON: {error}")))?;
-    Ok((ServiceCall { caller, claimant, claims, session, born, name, args: Cells::default() }, args))
+    let claims = std::sync::Arc::unwrap_or_clone(claims);
+    Ok((
+        ServiceCall { caller, claimant, account, claims, session, born, name, args: Cells::default() },
+        args,
+        validity,
+    ))
 }
 
 /// Such a UUID begins with the time at which it was made (RFC 9562).
@@ -131,9 +143,19 @@ pub struct Pending {
 }
 
 impl Pending {
-    pub fn start(&mut self, now: Moment, core: &mut Gateway, Request { call, args, taken }: Request) {
+    pub fn start(
+        &mut self,
+        now: Moment,
+        core: &mut Gateway,
+        Request { call, args, validity, taken }: Request,
+    ) {
         let (reply, response) = oneshot::channel();
         let _ = taken.send(response);
+        let time =
+            core.time(now).ok_or_else(|| Error::new(ErrorCode::Unavailable, "this gateway is starting"));
+        if let Err(error) = time.and_then(|time| validity.check(time)) {
+            return drop(reply.send(respond(&Answer::Refused(error), &Schema::default())));
+        }
         let (call, objection) = match json::call_arguments(schema_of(core), &call.name, &args) {
             Ok(args) => (ServiceCall { args, ..call }, None),
             Err(error) => match json::inquiry(schema_of(core), &call.name, &args) {
@@ -171,15 +193,26 @@ mod tests {
         {
             let (hub, mut requests) = mpsc::channel::<Box<Request>>(1);
             let (caller, claims, born, name, args) = Default::default();
-            let call =
-                ServiceCall { caller, claimant: None, claims, session: SessionId(1), born, name, args };
+            let call = ServiceCall {
+                caller,
+                claimant: None,
+                account: None,
+                claims,
+                session: SessionId(1),
+                born,
+                name,
+                args,
+            };
             let stop = async {
                 let request = requests.recv().await.unwrap();
                 if is_taken {
                     request.taken.send(oneshot::channel().1).unwrap();
                 }
             };
-            assert_eq!(tokio::join!(submit(&hub, call, Value::Null), stop).0.status(), status);
+            assert_eq!(
+                tokio::join!(submit(&hub, call, Value::Null, Validity::default()), stop).0.status(),
+                status
+            );
         }
     }
 

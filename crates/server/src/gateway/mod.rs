@@ -10,7 +10,7 @@ mod links;
 mod metrics;
 mod sign_in;
 
-pub use sign_in::{Args as SignInArgs, SignIn, admit_unsigned, is_oversized_number};
+pub use sign_in::{Args as SignInArgs, SignIn, admit_unsigned, is_oversized_number, key_of_subject};
 
 use crate::access::{Access, ticket_secret};
 use crate::clock::Clock;

@@ -1,5 +1,6 @@
 //! The part of the summary that says how far migrations have come.
 
+use crate::printing::one_line;
 use serde::Serialize;
 use zonedb_model::Key;
 use zonedb_model::schema::MigrationProgress;
@@ -39,7 +40,7 @@ impl MigrationSummary {
         let mut text = String::from("MIGRATIONS:");
         for Behind { table, waiting, failed, failed_key, error } in &self.tables {
             text += &format!("\n  {table}: {waiting} rows to go, {failed} failed");
-            text.extend(failed_key.zip(error.as_ref()).map(|(key, error)| {
+            text.extend(failed_key.zip(error.as_deref().map(one_line)).map(|(key, error)| {
                 format!(
                     ", and are kept as they were until a corrected migration is published. Key {key}: {error}"
                 )

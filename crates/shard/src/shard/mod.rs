@@ -44,6 +44,7 @@ use std::sync::Arc;
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::Outline;
 use zonedb_format::log::{Batch, LoneUpdate, Story};
+use zonedb_format::registry::Fingerprint;
 use zonedb_format::request::{Decline, Presence, Request};
 use zonedb_format::shard::borders::BorderUpdate;
 use zonedb_format::shard::calls::Calls;
@@ -88,6 +89,11 @@ impl Shard {
 
     pub(crate) fn state(&self) -> &State {
         &self.state
+    }
+
+    /// Its part of the registry: the claims to the keys whose home it is, and copies of others.
+    pub fn registry(&self) -> impl Iterator<Item = (zonedb_model::Key, Fingerprint)> {
+        self.state().system_state.registry.iter().map(|(entry, fingerprint)| (*entry, *fingerprint))
     }
 
     /// For a restore, which changes a state that no log has yet been begun from.

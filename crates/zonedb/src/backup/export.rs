@@ -4,6 +4,7 @@
 
 use super::driver::{Driver, NO_TIMELINE, SURVEY_WITHIN};
 use super::{When, blocking, store};
+use crate::operate::claims::{CLAIMS_WITHOUT_ROWS, Claims};
 use crate::project::SHARED_TABLES;
 use anyhow::{Context, Error, Result, bail, ensure};
 use serde_json::{Map, Value as Json, json};
@@ -20,6 +21,7 @@ use zonedb_model::{Cells, ColumnSet, Row, ShardId};
 use zonedb_protocol::json::{field_value_to_json, row_to_json};
 use zonedb_server::access::Access;
 use zonedb_server::node::RUN_LIMIT;
+use zonedb_server::printing::json_line;
 use zonedb_shard::{Limits, Shard};
 
 /// An export of the present gives up once the same thing has held it up for this long.
@@ -35,7 +37,8 @@ such a file back, with the same keys. DuckDB reads it too:
 A /, \\, : or % in a table's name is escaped in its file's name, as in a URL.
 Each line names its cluster and any other minters of its keys, since a key is unique only within one world. It also names
 any migrations that its row has had.
-Only their owner can read the files.
+A line's `claim` says which account has its key. FOLDER/claims.ndjson has the claims to keys without rows, and a load
+reads it from beside its file. Only their owner can read the files.
 Shared tables are also written to FOLDER/shared-tables.json, which `zonedb share` takes back.
 Rows are written as migrated. If a migration fails for some, they go to FOLDER/unmigrated.ndjson and the command fails.
 All the tables are of one moment. Timers, and messages that were under way at that moment, are not exported.";
@@ -126,6 +129,8 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
     let unmigrated = folder.join(UNMIGRATED);
     let kept = lines_of_other_tables(&unmigrated, &tables)
         .with_context(|| format!("cannot read {}", unmigrated.display()))?;
+    let claims = Claims::of_world(&restored.shards, restored.world.grid);
+    write_claims_without_rows(&claims, &rows, &folder.join(CLAIMS_WITHOUT_ROWS))?;
     let (mut failures, mut shared_migrations) = (Vec::new(), Map::new());
     let (mut count, mut shared, minters) = (0, Map::new(), Minters::of(restored));
     let mut shared_source = Source::of(restored.world.history);
@@ -138,7 +143,7 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
             shared_migrations
                 .extend(schema.is_shared(table.id).then(|| (table.name.clone(), json!(migrations))));
         }
-        write_table(schema, table, rows, &minters, &path)
+        write_table(schema, table, rows, &minters, &claims, &path)
             .with_context(|| format!("cannot write {}", path.display()))?;
         count += rows.len();
         if schema.is_shared(table.id) {
@@ -152,7 +157,11 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
     if !shared.is_empty() {
         shared.insert(Source::MEMBER.into(), json!(shared_source));
         let path = folder.join(SHARED_TABLES);
-        let written = write_file(&path, |out| Ok(serde_json::to_writer_pretty(out, &shared)?));
+        let written = write_file(&path, |out| {
+            serde_json::to_string_pretty(&shared)?
+                .lines()
+                .try_for_each(|line| writeln!(out, "{}", json_line(line)))
+        });
         written.with_context(|| format!("cannot write {}", path.display()))?;
     }
     if kept.is_empty() && failures.is_empty() {
@@ -160,7 +169,8 @@ fn write_tables(restored: &Restored, names: &[String], folder: &Path) -> Result<
         return Ok(count);
     }
     let (mut lines, name) = (kept.iter().chain(&failures), unmigrated.display());
-    let written = write_file(&unmigrated, |out| lines.try_for_each(|line| writeln!(out, "{line}")));
+    let written =
+        write_file(&unmigrated, |out| lines.try_for_each(|line| writeln!(out, "{}", json_line(line))));
     written.with_context(|| format!("cannot write {name}"))?;
     ensure!(
         failures.is_empty(),
@@ -231,12 +241,13 @@ fn whole_row(schema: &Schema, table: &Table, row: &Row) -> Json {
     Json::Object(row_to_json(schema, row.id, row.cells.view(), columns))
 }
 
-/// Every line has its source and its migrations, so that they stay with any lines that are picked out.
+/// Every line has its source, its migrations and its claim, so that they stay with any lines that are picked out.
 fn write_table(
     schema: &Schema,
     table: &Table,
     rows: &[Row],
     minters: &Minters,
+    claims: &Claims,
     path: &Path,
 ) -> io::Result<()> {
     let (name, had) = (json!(table.name).to_string(), schema.migrations_of(table.id));
@@ -244,10 +255,21 @@ fn write_table(
     write_file(path, |out| {
         rows.iter().try_for_each(|row| {
             let source = serde_json::to_string(&minters.source(table, row))?;
-            let (row, source) = (whole_row(schema, table, row), &source[1..source.len() - 1]);
-            writeln!(out, r#"{{"table":{name},"row":{row},{source}{migrations}}}"#)
+            let claim =
+                claims.get(row.id.key()).map(|it| format!(r#","claim":{}"#, json!(it))).unwrap_or_default();
+            let (row, source) = (json_line(whole_row(schema, table, row)), &source[1..source.len() - 1]);
+            writeln!(out, r#"{{"table":{name},"row":{row},{source}{migrations}{claim}}}"#)
         })
     })
+}
+
+fn write_claims_without_rows(claims: &Claims, rows: &[Vec<Row>], path: &Path) -> Result<()> {
+    let lines = claims.lines_without(rows.iter().flatten().map(|row| row.id.key()));
+    if lines.is_empty() && !path.exists() {
+        return Ok(());
+    }
+    let written = write_file(path, |out| lines.iter().try_for_each(|line| writeln!(out, "{}", json!(line))));
+    written.with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// The file appears only once it is whole, and only its owner can read it.

@@ -32,7 +32,7 @@ pub async fn wander(settings: &Settings, grid: Grid) {
         bots.spawn_local(async move { walk(builder.connect().await?, grid).await });
     }
     if let Some(Ok(Err(error))) = bots.join_next().await {
-        eprintln!("A bot has stopped walking: {error}");
+        eprintln!("A bot has stopped walking: {}", zonedb_server::printing::one_line(&error.to_string()));
     }
     std::future::pending().await
 }

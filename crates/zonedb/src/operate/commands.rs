@@ -7,6 +7,7 @@ use std::time::Duration;
 use zonedb_backup::show_time;
 use zonedb_operator::Operator;
 use zonedb_server::access::Access;
+use zonedb_server::printing::{json_line, one_line};
 
 /// A command that works without the directory waits only this long for it to take a record.
 const RECORD_WITHIN: Duration = Duration::from_secs(5);
@@ -40,8 +41,8 @@ pub async fn run(args: Args) -> Result<()> {
     for command in commands {
         let (time, name, details) = (show_time(command.time), command.name, command.details);
         let line = match args.json {
-            true => json!({ "time": time, "command": name, "details": details }).to_string(),
-            false => format!("{time}  {name}  {details}"),
+            true => json_line(json!({ "time": time, "command": name, "details": details })),
+            false => one_line(&format!("{time}  {name}  {details}")),
         };
         _ = writeln!(std::io::stdout(), "{line}");
     }

@@ -5,6 +5,7 @@ use anyhow::{Result, ensure};
 use std::io::Write;
 use zonedb_model::{Position, ShardId};
 use zonedb_server::access::Access;
+use zonedb_server::printing::json_line;
 
 const FORMAT: &str = "\
 Each line is a message, with the shard that keeps it, the position at which it died, and why.
@@ -45,8 +46,9 @@ pub async fn run(args: Args) -> Result<()> {
         {
             after = last.position;
             let mut out = std::io::stdout().lock();
-            page.iter()
-                .try_for_each(|it| writeln!(out, "{}", log_json::dead_letter(&map.game.schema, shard, it)))?;
+            page.iter().try_for_each(|it| {
+                writeln!(out, "{}", json_line(log_json::dead_letter(&map.game.schema, shard, it)))
+            })?;
         }
     }
     Ok(())

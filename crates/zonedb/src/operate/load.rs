@@ -2,6 +2,7 @@
 //!
 //! The command means one thing: that the world is to have this job's rows once. Only the zones record how far a job has come.
 
+use super::claims::{Claim, Claims};
 use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
 use anyhow::{Context, Result, anyhow, bail};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -24,7 +25,8 @@ const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
 A CSV file has the rows of one table, under headings such as id, at.x, at.y and gold.
 Leave a key out to have one minted. An owned row without a key comes right after its owner.
 The files that `zonedb export` writes can be loaded in any order, and their rows keep their keys. A load runs no
-migration, so it refuses an exported row that has had other migrations than its table.
+migration, so it refuses an exported row that has had other migrations than its table. It claims each key for the
+account that had it, by the lines and by claims.ndjson beside the file, and refuses if another account has the key here.
 Every row is checked before the first is made, and is kept in TMPDIR meanwhile. If any is refused, none is made.
 If a load is interrupted, run the same command again: it makes just the rows that are missing, and none once the job
 has finished. To load the same rows a second time, or other rows from a file of the same name, give another --job."#;
@@ -44,6 +46,9 @@ pub struct Args {
     /// Migrations in which exported rows may differ from this world, because the rows fit the running game as they are.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     ignore_migrations: Vec<String>,
+    /// Make no rows, but claim keys: each line is the `sub` of a player whose rows have come without a claim.
+    #[arg(long, conflicts_with_all = ["job", "ignore_migrations"])]
+    subjects: bool,
     #[command(flatten)]
     dialect: Dialect,
     #[command(flatten)]
@@ -60,6 +65,13 @@ pub async fn run(args: Args) -> Result<()> {
     let job = args.job.clone().or(file_name.map(|name| name.to_string_lossy().into_owned()));
     let operator = super::reach(&args.access).await?;
     let map = operator.latest_map().await?;
+    if args.subjects {
+        let claims = Claims::of_subjects(args.dialect.decode(input)).context(UNCHANGED)?;
+        claims.make(&operator).await?;
+        println!("{} subjects have their keys.", claims.count());
+        return Ok(());
+    }
+    let (mut claims, mut is_export) = (Claims::default(), false);
     let spinner = ProgressBar::new_spinner()
         .with_style(ProgressStyle::with_template("{msg} {human_pos} rows {spinner}")?)
         .with_finish(ProgressFinish::AndClear);
@@ -73,11 +85,17 @@ pub async fn run(args: Args) -> Result<()> {
                     args.dialect.rows(args.dialect.decode(input), schema, table).context(UNCHANGED)?;
                 Box::new(sheet.map(|(line, row)| (line, row.map(|row| (row, None)))))
             }
-            None => Box::new(json_lines(decode_json(input), schema, &args.ignore_migrations)),
+            None => Box::new(json_lines(decode_json(input), schema, &args.ignore_migrations, &mut claims)),
         };
-    let rows = rows.inspect(|_| spinner.inc(1));
+    let rows =
+        rows.inspect(|_| spinner.inc(1)).inspect(|(_, row)| is_export |= matches!(row, Ok((_, Some(_)))));
     let load = operator.check_load(job.as_deref(), rows).await.context(UNCHANGED)?;
     if load.missing > 0 {
+        if is_export && file_name.is_some() {
+            claims.add_beside(&args.file).context(UNCHANGED)?;
+        }
+        // No row may be there before its claim.
+        claims.make(&operator).await.context(UNCHANGED)?;
         operator.begin_load(&load).await.context(UNCHANGED)?;
         super::commands::record(&operator, "load", &args.file.display().to_string()).await;
         spinner.set_message("Loading");
@@ -108,17 +126,19 @@ fn advice(error: &Error, has_name: bool) -> &'static str {
     }
 }
 
-/// The rows of a file of JSON lines, each with its line. `ignored` is what `--ignore-migrations` names.
+/// The rows of a file of JSON lines, each with its line. `ignored` is what `--ignore-migrations` names. The lines' claims
+/// are added to `claims`.
 pub fn json_lines(
     input: impl BufRead,
     schema: &Schema,
     ignored: &[String],
+    claims: &mut Claims,
 ) -> impl Iterator<Item = (u64, ParsedRow)> {
     (1..).zip(input.lines()).filter_map(move |(number, line)| {
         // Files that were joined have a mark in the middle too.
         let parsed = match line.as_deref().map(|line| line.trim_start_matches(BYTE_ORDER_MARK).trim()) {
             Ok("") => return None,
-            Ok(line) => row(line, schema, ignored).map_err(|why| format!("{why:#}")),
+            Ok(line) => row(line, schema, ignored, claims).map_err(|why| format!("{why:#}")),
             Err(error) if error.kind() == ErrorKind::InvalidData => Err(JSON_NOT_UTF_8.into()),
             Err(error) => Err(error.to_string()),
         };
@@ -137,11 +157,17 @@ struct Line {
     #[serde(default)]
     minters: BTreeSet<Minter>,
     migrations: Option<Vec<String>>,
+    claim: Option<Claim>,
 }
 
-fn row(line: &str, schema: &Schema, ignored: &[String]) -> Result<(NewRow, Option<Source>)> {
-    let Line { table, row, cluster, ancestors, minters, migrations } =
-        serde_json::from_str(line).map_err(|why| {
+fn row(
+    line: &str,
+    schema: &Schema,
+    ignored: &[String],
+    claims: &mut Claims,
+) -> Result<(NewRow, Option<Source>)> {
+    let Line { table, row, cluster, ancestors, minters, migrations, claim } = serde_json::from_str(line)
+        .map_err(|why| {
             anyhow!(
                 "{}: see `zonedb load --help` for the format",
                 why.to_string().replace(" at line 1 column ", " at character ")
@@ -156,5 +182,6 @@ fn row(line: &str, schema: &Schema, ignored: &[String]) -> Result<(NewRow, Optio
         bail!("`row` must be an object: see `zonedb load --help` for the format")
     };
     let row = json::new_row(schema, &table, row).map_err(|why| anyhow!(why))?;
+    row.key.zip(claim).map_or(Ok(()), |(key, claim)| claims.add(key, claim))?;
     Ok((row, cluster.map(|cluster| Source { cluster, ancestors, minters })))
 }

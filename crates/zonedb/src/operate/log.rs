@@ -10,6 +10,7 @@ use zonedb_model::{Position, ShardId};
 use zonedb_operator::{Error, TailFrom, Tailed};
 use zonedb_script::Signatures;
 use zonedb_server::access::Access;
+use zonedb_server::printing::json_line;
 
 /// The game is fetched again after this time, whether or not a later one has written anything.
 const SCHEMA_STALE_AFTER: Duration = Duration::from_secs(1);
@@ -151,7 +152,7 @@ async fn print(args: Args) -> Result<()> {
                 (shard, batch.last(), log_json::batch(schema, &signatures, shard, &batch)?)
             }
         };
-        lines.iter().try_for_each(|line| writeln!(out, "{line}"))?;
+        lines.iter().try_for_each(|line| writeln!(out, "{}", json_line(line)))?;
         out.flush()?;
         afters.insert(shard, reached);
         begun.insert(shard);

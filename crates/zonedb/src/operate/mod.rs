@@ -2,6 +2,7 @@
 
 pub mod accept_time;
 pub mod adopt;
+pub mod claims;
 pub mod commands;
 pub mod dead_letters;
 pub mod drain;

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use std::io::Write;
 use zonedb_server::access::Access;
+use zonedb_server::printing::json_line;
 use zonedb_server::status::Summary;
 
 #[derive(clap::Args)]
@@ -21,7 +22,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let status = super::reach(&args.access).await?.status().await?;
     let summary = Summary::of(&status);
-    let text = if args.json { serde_json::to_string(&summary)? } else { summary.text() };
+    let text = if args.json { json_line(serde_json::to_string(&summary)?) } else { summary.text() };
     _ = writeln!(std::io::stdout(), "{text}");
     let unready = status.trouble().filter(|_| args.check);
     ensure!(unready.is_none(), "{}", unready.unwrap_or_default());

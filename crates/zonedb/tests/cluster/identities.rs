@@ -145,3 +145,80 @@ async fn a_world_without_guests_takes_any_signing_secret() {
     restart(gateway).await;
     assert_eq!(sign_in(gateway, "guest.1.unknown").await, Err(ErrorCode::Unauthorized));
 }
+
+fn jwt_of(issuer: &str, subject: &str) -> String {
+    sign_jwt_with(JWT_SECRET, subject, Duration::from_secs(3600), json!({ "iss": issuer }))
+}
+
+/// A world whose gateway takes the issuers `a` and `b`.
+async fn with_two_issuers() -> Cluster {
+    let mut cluster = Cluster::start_out_of_turn(Shape { nodes: 1, replicas: 1, ..Shape::default() }).await;
+    cluster.gateways[0].args.extend(["--jwt-issuer", "a", "--jwt-issuer", "b"].map(String::from));
+    restart(&mut cluster.gateways[0]).await;
+    cluster
+}
+
+/// The bugs leads-8 and apps-3. The first twin has no row, but its claim is why the second has another key.
+#[tokio::test]
+async fn an_export_and_a_load_leave_each_key_with_its_account() {
+    let _turn = crate::harness::take_turn().await;
+    let (old, new, taken) = tokio::join!(with_two_issuers(), with_two_issuers(), with_two_issuers());
+    assert_eq!(sign_in(&old.gateways[0], &jwt_of("a", TWINS[0])).await, Ok(SHARED_KEY));
+    let mut keys = Vec::new();
+    for subject in [TWINS[1], "7"] {
+        let player =
+            Client::builder(old.urls().iter()).credential(jwt_of("a", subject)).connect().await.unwrap();
+        player.call("join", json!({})).await.unwrap();
+        keys.push((subject, player.caller()));
+    }
+    keys.push((TWINS[0], SHARED_KEY));
+    assert!(old.cli(&["export", "rows"]).await.status.success());
+    let file = old.folder().join("rows/player.jsonl").display().to_string();
+
+    let loaded = new.cli(&["load", &file]).await;
+    assert!(loaded.status.success(), "{loaded:?}");
+    for (subject, key) in keys {
+        assert_eq!(sign_in(&new.gateways[0], &jwt_of("b", subject)).await, Err(ErrorCode::Forbidden));
+        assert_eq!(sign_in(&new.gateways[0], &jwt_of("a", subject)).await, Ok(key));
+    }
+
+    assert_eq!(sign_in(&taken.gateways[0], &jwt_of("b", "7")).await, Ok(Key(7)));
+    let refusal = String::from_utf8(taken.cli(&["load", &file]).await.stderr).unwrap();
+    assert!(refusal.contains("nothing was loaded: another account has signed in"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_listed_subject_has_its_key_before_it_signs_in() {
+    let cluster = Cluster::start(Shape { nodes: 1, replicas: 1, ..Shape::default() }).await;
+    std::fs::write(cluster.folder().join("subjects"), format!("\u{feff}{}\r\n7\r\n", TWINS[0])).unwrap();
+    assert!(cluster.cli(&["load", "--subjects", "subjects"]).await.status.success());
+    assert_ne!(sign_in(&cluster.gateways[0], &jwt(TWINS[1])).await.unwrap(), SHARED_KEY);
+    assert_eq!(sign_in(&cluster.gateways[0], &jwt(TWINS[0])).await, Ok(SHARED_KEY));
+}
+
+/// The bug libraries-4.
+#[tokio::test]
+async fn a_client_whose_function_has_no_jwt_yet_waits_for_one() {
+    let cluster = Cluster::start(Shape { nodes: 1, replicas: 1, ..Shape::default() }).await;
+    let mut credentials = [String::new(), String::new()].into_iter();
+    let builder = Client::builder(cluster.urls().iter())
+        .renew_credential(move || credentials.next().unwrap_or(jwt("7")));
+    assert_eq!(builder.connect().await.unwrap().caller(), Key(7));
+}
+
+/// The bug misc-1.
+#[tokio::test]
+async fn the_command_line_signs_the_jwt_that_the_gateways_config_asks_for() {
+    let game =
+        Some(crate::harness::driftmere_with("export const ban = call(player, {}, () => {}).requires('gm');"));
+    let mut cluster = Cluster::start(Shape { game, nodes: 1, replicas: 1, ..Shape::default() }).await;
+    let file = cluster.folder().join("zonedb.toml");
+    let settings =
+        "jwt-audience = ['web', 'ios']\n[gateway]\njwt-issuer = 'a'\njwt-roles-claim = 'app.roles'";
+    std::fs::write(&file, settings).unwrap();
+    cluster.gateways[0].set("--config", file.display());
+    restart(&mut cluster.gateways[0]).await;
+    let output =
+        cluster.cli(&["call", "ban", "--as", "ops", "--role", "gm", "--config", "zonedb.toml"]).await;
+    assert!(output.status.success(), "{output:?}");
+}

@@ -38,6 +38,7 @@ mod operating;
 mod peers;
 mod pitfalls;
 mod planted;
+mod players_text;
 mod presence;
 mod publishing;
 mod reshaping;

@@ -1,4 +1,4 @@
-//! When connections' JWTs expire: by the steady clock or by the wall clock, whichever says so first.
+//! When connections' JWTs expire: by the steady clock or by the nodes' wall clock, whichever says so first.
 //!
 //! The wall clock may have been behind when a JWT came, or may be set back later. Neither must prolong it.
 

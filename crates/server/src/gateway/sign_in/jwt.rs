@@ -3,19 +3,21 @@
 
 use super::key_set::KeySet;
 use super::keys::{KeyId, Keys};
-use super::provided_keys::TENANT;
+use super::provided_keys::{ProvidedKey, TENANT};
+use super::subjects::account_fingerprint;
 use super::{Args, unauthorized};
 use anyhow::{Result, ensure};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::Deserialize;
-use serde_json::{Map, Value};
+use serde_json::{Map, Number, Value};
 use std::time::Duration;
+use zonedb_format::registry::Account;
 use zonedb_model::{Timestamp, access};
 use zonedb_protocol::Error;
 
 /// For clocks that disagree.
-const LEEWAY_SECONDS: u64 = 30;
+const LEEWAY_SECONDS: f64 = 30.0;
 /// A gateway keeps each connection's claims, and may send them along with every call.
 const CLAIMS_BYTES_MAX: usize = 16 << 10;
 /// These claims are one string with spaces between its items, by RFC 8693 and by Microsoft's usage.
@@ -25,21 +27,47 @@ pub struct Verifier {
     key_set: Option<KeySet>,
     audiences: Vec<String>,
     issuers: Vec<String>,
+    /// Each issuer that has the same users as another, with that other.
+    aliases: Vec<(String, String)>,
 }
 
-/// The claims that a gateway relies on.
-///
-/// `jsonwebtoken` skips the check of an optional claim that it cannot parse. So `nbf` is declared here
-/// with its type, so that a malformed one makes the whole token invalid.
+/// The claims that a gateway relies on. A malformed one makes the whole token invalid.
 #[derive(Deserialize)]
 pub struct Claims {
     pub sub: String,
-    exp: f64,
-    nbf: Option<f64>,
-    aud: Option<Value>,
-    /// The rest, which are for the game.
+    exp: Number,
+    nbf: Option<Number>,
     #[serde(flatten)]
     others: Map<String, Value>,
+}
+
+/// A token that is good in all but its times, which `Validity` judges.
+pub struct Verified {
+    pub claims: Claims,
+    /// The key that has verified it: one of the gateway's own, or of the provider's key set.
+    pub key: KeyId,
+    pub account: Option<Account>,
+}
+
+/// When a token may be used, in seconds since 1970.
+#[derive(Clone, Copy, Default)]
+pub struct Validity {
+    start: f64,
+    end: f64,
+}
+
+impl Validity {
+    /// How long the token lasts from `time`, which is the nodes' and never this machine's. Nothing else judges a JWT's times.
+    pub fn check(self, time: Timestamp) -> Result<Duration, Error> {
+        let now = (time - Timestamp(0)).as_secs_f64();
+        if now >= self.end {
+            Err(unauthorized("the JWT has expired"))
+        } else if now < self.start {
+            Err(unauthorized("the JWT is not valid yet"))
+        } else {
+            Ok(Duration::from_secs_f64((self.end - now).min(u32::MAX.into())))
+        }
+    }
 }
 
 impl Claims {
@@ -58,22 +86,27 @@ impl Claims {
             Some(Value::Array(roles)) => roles.iter().filter_map(Value::as_str).map(String::from).collect(),
             _ => Vec::new(),
         };
-        let subject = Value::from(self.sub.as_str());
-        let values =
-            self.others.iter().map(|(name, value)| (name.as_str(), value)).chain([("sub", &subject)]);
-        let values: Vec<(String, _)> = values.map(|(name, value)| (name.into(), value.to_string())).collect();
+        let others = self.others.iter().map(|(name, value)| (name.clone(), value.to_string()));
+        let mut values = Vec::from_iter(others);
+        values.push(("sub".into(), Value::from(self.sub.as_str()).to_string()));
+        values.push(("exp".into(), self.exp.to_string()));
+        values.extend(self.nbf.iter().map(|nbf| ("nbf".into(), nbf.to_string())));
         if values.iter().map(|(name, json)| name.len() + json.len()).sum::<usize>() > CLAIMS_BYTES_MAX {
             return Err(unauthorized(format!("the JWT's claims take more than {CLAIMS_BYTES_MAX} bytes")));
         }
         Ok(access::Claims { roles, values })
     }
 
-    /// How long it is from `wall` until this token would be refused.
-    pub fn lasts(&self, wall: Timestamp) -> Duration {
+    pub fn validity(&self) -> Validity {
+        let (nbf, exp) = self.times();
         // It is taken for all of its last second.
-        let end = self.exp.round() + (LEEWAY_SECONDS + 1) as f64;
-        let now = (wall - Timestamp(0)).as_secs_f64();
-        Duration::from_secs_f64((end - now).clamp(0.0, u32::MAX.into()))
+        Validity { start: nbf.round() - LEEWAY_SECONDS, end: exp.round() + LEEWAY_SECONDS + 1.0 }
+    }
+
+    /// `nbf` and `exp`.
+    fn times(&self) -> (f64, f64) {
+        let nbf = self.nbf.as_ref().map_or(f64::MIN, |nbf| nbf.as_f64().unwrap_or(f64::MAX));
+        (nbf, self.exp.as_f64().unwrap_or_default())
     }
 }
 
@@ -88,9 +121,18 @@ impl Verifier {
             args.jwt_key_set_trust.is_none() || args.jwt_key_set.is_some(),
             "--jwt-key-set-trust needs --jwt-key-set"
         );
+        let aliases = args.jwt_issuer_alias.clone();
+        for (alias, issuer) in &aliases {
+            let named =
+                |name: &str| aliases.iter().filter(|(it, _)| plain_issuer(it) == plain_issuer(name)).count();
+            ensure!(
+                (named(alias), named(issuer)) == (1, 0),
+                "--jwt-issuer-alias {alias}={issuer} is ambiguous: give each alias once, for an issuer that is no alias"
+            );
+        }
         let follow = |url| KeySet::follow(url, args.jwt_key_set_trust.as_deref());
         let key_set = args.jwt_key_set.clone().map(follow).transpose()?;
-        Ok(Self { key_set, audiences: args.jwt_audience.clone(), issuers: args.jwt_issuer.clone() })
+        Ok(Self { key_set, audiences: args.jwt_audience.clone(), issuers: args.jwt_issuer.clone(), aliases })
     }
 
     /// How often the provider's key set has been fetched, and the keys that it listed the last time.
@@ -98,8 +140,7 @@ impl Verifier {
         self.key_set.as_ref().map(KeySet::listed).unwrap_or_default()
     }
 
-    /// Also returns which key has verified the token: one of `keys`, or of the provider's key set.
-    pub fn claims(&self, token: &str, keys: &Keys) -> Result<(Claims, KeyId), Error> {
+    pub fn verify(&self, token: &str, keys: &Keys) -> Result<Verified, Error> {
         let header = jsonwebtoken::decode_header(token).map_err(|_| {
             unauthorized(
                 "the credential is not a signed JWT: it may be opaque or encrypted, begin with `Bearer`, or use an \
@@ -111,12 +152,12 @@ impl Verifier {
         let (key_set, kid) = (self.key_set.as_ref().filter(|_| !shared), header.kid.as_deref());
         let provided = key_set.map(|key_set| key_set.candidates(kid)).unwrap_or_default();
         let candidates = (own.iter().map(|(id, key)| (*id, key, None)))
-            .chain(provided.iter().map(|it| (it.id, &it.key, it.issuer.as_deref())));
-        for (id, key, issuer) in candidates {
+            .chain(provided.iter().map(|it| (it.id, &it.key, Some(it))));
+        for (id, key, provided) in candidates {
             if let Some(claims) = decode(token, header.alg, key)? {
                 self.check_audience(&claims)?;
-                self.check_issuer(&claims, issuer)?;
-                return Ok((claims, id));
+                let account = self.check_issuer(&claims, provided)?;
+                return Ok(Verified { claims, key: id, account });
             }
         }
         Err(match key_set {
@@ -132,7 +173,8 @@ impl Verifier {
     /// A token without `aud` is for the app that it was issued to, which Cognito names in `client_id` and others in `azp`.
     fn check_audience(&self, claims: &Claims) -> Result<(), Error> {
         let app = ["client_id", "azp"].iter().find_map(|name| claims.others.get(*name));
-        match claims.aud.as_ref().or(app.filter(|_| !self.audiences.is_empty())) {
+        let audience = claims.others.get("aud").filter(|audience| !audience.is_null());
+        match audience.or(app.filter(|_| !self.audiences.is_empty())) {
             None if self.audiences.is_empty() => Ok(()),
             None => Err(unauthorized("the JWT has no `aud`, `client_id` or `azp` to match --jwt-audience")),
             Some(audience) if names_any(audience, &self.audiences) => Ok(()),
@@ -142,19 +184,48 @@ impl Verifier {
         }
     }
 
-    /// `provided` is the issuer that the key's provider has named. The operator's own choice overrides it.
-    fn check_issuer(&self, claims: &Claims, provided: Option<&str>) -> Result<(), Error> {
+    /// The operator's choice of issuers overrides the one that the key's provider has named. Returns the account, unless
+    /// no issuer is asked for and the key is the operator's own, which may speak for any player.
+    fn check_issuer(
+        &self,
+        claims: &Claims,
+        provided: Option<&ProvidedKey>,
+    ) -> Result<Option<Account>, Error> {
+        let named = claims.others.get("iss").unwrap_or(&Value::Null);
+        let account = |issuer, has_rivals| Account {
+            fingerprint: account_fingerprint(self.unaliased(issuer), &claims.sub),
+            has_rivals,
+        };
+        let allowed = match (&self.issuers[..], provided) {
+            ([], None) => return Ok(None),
+            ([], Some(ProvidedKey { issuer: None, .. })) => {
+                return Ok(named.as_str().map(|it| account(it, false)));
+            }
+            ([], Some(key)) => key.issuer.as_slice(),
+            (issuers, _) => issuers,
+        };
         let tenant = claims.others.get("tid").and_then(Value::as_str).unwrap_or(TENANT);
-        let issuers =
-            self.issuers.iter().map(String::as_str).chain(provided.filter(|_| self.issuers.is_empty()));
-        let issuers = Vec::from_iter(issuers.map(|issuer| issuer.replace(TENANT, tenant)));
-        match claims.others.get("iss").unwrap_or(&Value::Null) {
-            issuer if issuers.is_empty() || names_any(issuer, &issuers) => Ok(()),
-            issuer => Err(unauthorized(format!(
-                "the JWT is from another issuer: its `iss` is {issuer}, and --jwt-issuer is {issuers:?}"
-            ))),
-        }
+        let issuers = Vec::from_iter(allowed.iter().map(|issuer| issuer.replace(TENANT, tenant)));
+        let Some(issuer) = issuers.iter().find(|issuer| names_any(named, std::slice::from_ref(issuer)))
+        else {
+            return Err(unauthorized(format!(
+                "the JWT is from another issuer: its `iss` is {named}, and --jwt-issuer is {issuers:?}"
+            )));
+        };
+        let has_rivals = allowed.iter().any(|other| self.unaliased(other) != self.unaliased(issuer));
+        Ok(Some(account(issuer, has_rivals)))
     }
+
+    /// The name under which the registry knows an issuer's accounts.
+    fn unaliased<'a>(&'a self, issuer: &'a str) -> &'a str {
+        let alias = self.aliases.iter().find(|(alias, _)| plain_issuer(alias) == plain_issuer(issuer));
+        plain_issuer(alias.map_or(issuer, |(_, issuer)| issuer))
+    }
+}
+
+/// An issuer is the same with and without `https://` and a last slash. Google, for one, spells its name in two ways.
+fn plain_issuer(issuer: &str) -> &str {
+    issuer.trim_start_matches("https://").trim_end_matches('/')
 }
 
 /// Whether a claim, which is a string or a list of strings, has one of `wanted`.
@@ -163,18 +234,16 @@ fn names_any(claim: &Value, wanted: &[String]) -> bool {
     names.iter().all(Value::is_string) && names.iter().any(|name| wanted.iter().any(|other| name == other))
 }
 
-/// Checks the signature and the times. Returns `None` if this key has not signed the token.
+/// Checks the signature. Returns `None` if this key has not signed the token.
 fn decode(token: &str, algorithm: Algorithm, key: &DecodingKey) -> Result<Option<Claims>, Error> {
     let mut validation = Validation::new(algorithm);
-    (validation.leeway, validation.validate_nbf, validation.validate_aud) = (LEEWAY_SECONDS, true, false);
+    // The library would go by this machine's clock.
+    (validation.validate_exp, validation.validate_nbf, validation.validate_aud) = (false, false, false);
     let why = match jsonwebtoken::decode::<Claims>(token, key, &validation) {
         Ok(token) if token.claims.sub.is_empty() => "has an empty `sub`",
-        // This also catches an `nbf` that is too large for `jsonwebtoken` to parse.
-        Ok(token) if token.claims.nbf > Some(token.claims.exp) => "is never valid",
+        Ok(token) if matches!(token.claims.times(), (nbf, exp) if nbf > exp) => "is never valid",
         Ok(token) => return Ok(Some(token.claims)),
         Err(error) => match error.kind() {
-            ErrorKind::ExpiredSignature => "has expired",
-            ErrorKind::ImmatureSignature => "is not valid yet",
             ErrorKind::MissingRequiredClaim(_) | ErrorKind::Json(_) => {
                 "needs a `sub` that is a string, and an `exp` that is a number, as any `nbf` must be"
             }

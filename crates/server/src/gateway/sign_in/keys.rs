@@ -58,14 +58,14 @@ impl Keys {
         })
     }
 
+    /// Whether the first signing secret is the one that the world has on record.
+    pub fn may_sign(&self, recorded: Option<u32>) -> bool {
+        recorded == Some(self.signing_ids[0])
+    }
+
     pub fn has(&self, key: KeyId) -> bool {
         let mut of_jwts = self.jwt_secrets.iter().chain(&self.jwt_public_keys);
         self.guests.iter().any(|(id, _)| *id == key) || of_jwts.any(|(id, _)| *id == key)
-    }
-
-    /// Whether some guests' credentials are good under both.
-    pub fn shares_a_guest_key(&self, other: &Self) -> bool {
-        self.guests.iter().any(|(id, _)| other.has(*id))
     }
 }
 

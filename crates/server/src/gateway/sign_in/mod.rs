@@ -11,6 +11,10 @@ mod keys;
 mod provided_keys;
 #[cfg(test)]
 mod provider_tests;
+mod subjects;
+
+pub use jwt::Validity;
+pub use subjects::{is_oversized_number, key_of_subject};
 
 use crate::access::{SECRET_BYTES_MIN, is_strong};
 use crate::secrets::{Secrets, or_flag};
@@ -18,24 +22,20 @@ use anyhow::{Context, Result, bail, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use expiries::{Expiries, Expiry};
-use jwt::Verifier;
+use jwt::{Verified, Verifier};
 use keys::{KeyId, Keys};
-use ring::{digest, hmac};
+use ring::hmac;
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 use zonedb_edge::household;
-use zonedb_format::registry::{Claimant, Fingerprint};
-use zonedb_gateway::{Admitted, ConnectionId, SigningVerdict};
-use zonedb_model::access::Claims;
+use zonedb_format::registry::{Claimant, Fingerprint, GUEST_KEYS};
+use zonedb_gateway::{Admitted, ConnectionId};
 use zonedb_model::{EdgeId, FastMap, Key, Moment, SessionId, Timestamp};
 use zonedb_protocol::{Error, ErrorCode, Hello};
 
-const FIRST_HASHED: u64 = 1 << 51;
-const RANGE: u64 = 1 << 50;
-const FIRST_GUEST: u64 = FIRST_HASHED + RANGE;
 const GUEST_PREFIX: &str = "guest.";
 const GUEST_CONNECTIONS: usize = 4;
 
@@ -70,6 +70,9 @@ pub struct Args {
     /// What a JWT's `iss` must be. It may be repeated [default: for a key of --jwt-key-set, the issuer that its discovery document names].
     #[arg(long, env = "ZONEDB_JWT_ISSUER", value_name = "ISS")]
     jwt_issuer: Vec<String>,
+    /// Says that the issuer NEW has the same users as OLD, so a `sub` is one player under both. It may be repeated.
+    #[arg(long, env = "ZONEDB_JWT_ISSUER_ALIAS", value_name = "NEW=OLD", value_parser = alias)]
+    jwt_issuer_alias: Vec<(String, String)>,
     /// The claim that has a player's role, or a list of roles. It may be a path, such as realm_access.roles.
     #[arg(long, env = "ZONEDB_JWT_ROLES_CLAIM", default_value = "roles", value_name = "NAME")]
     jwt_roles_claim: String,
@@ -79,6 +82,11 @@ pub struct Args {
     /// New guests that one address, other than loopback, may ask for in a minute.
     #[arg(long, env = "ZONEDB_GUESTS_A_MINUTE", default_value_t = 120, value_name = "COUNT")]
     guests_a_minute: u32,
+}
+
+fn alias(text: &str) -> Result<(String, String), &'static str> {
+    let names = text.split_once('=').filter(|(new, old)| !new.is_empty() && !old.is_empty());
+    names.map(|(new, old)| (new.into(), old.into())).ok_or("write the two issuers as NEW=OLD")
 }
 
 impl Args {
@@ -157,11 +165,12 @@ pub struct Outdated {
 
 impl Pass {
     fn guest(caller: Key, credential: Option<String>, verified_by: KeyId, keys: &Keys) -> Self {
-        let (claimant, claims, edge) = Default::default();
+        let (claimant, account, claims, edge) = Default::default();
+        let signed_by = Some(if credential.is_some() { keys.guests[0].0 } else { verified_by });
         Self {
-            admitted: Admitted { caller, claimant, is_guest: true, credential, claims, edge },
+            admitted: Admitted { caller, claimant, account, is_guest: true, credential, claims, edge },
             expires: None,
-            basis: Basis { verified_by, signed_by: Some(keys.guests[0].0) },
+            basis: Basis { verified_by, signed_by },
         }
     }
 
@@ -192,8 +201,9 @@ pub struct SignIn {
     /// How often the provider's key set had been fetched then.
     checked_fetches: u64,
     expiries: Expiries,
-    /// The gateway may have been started without the secret that has signed the guests' credentials.
-    may_lack_secret: bool,
+    /// The id of the signing secret that the world has on record, as this worker last heard, and as of the last `take_outdated`.
+    recorded: Option<u32>,
+    checked_record: Option<u32>,
 }
 
 /// Credentials are verified outside the lock.
@@ -202,6 +212,8 @@ struct Shared {
     verifier: Verifier,
     keys: RwLock<Arc<Keys>>,
     usage: Mutex<Usage>,
+    /// The id of the signing secret that any worker has last found on record.
+    recorded: Mutex<Option<u32>>,
 }
 
 /// What each address and identity has.
@@ -214,7 +226,7 @@ struct Usage {
     connections: FastMap<Identity, Vec<(WorkerConnection, SessionId, u64)>>,
 }
 
-/// Two subjects may hash to one key.
+/// Two subjects may hash to one key, and two issuers may have one subject.
 type Identity = (Key, Option<Fingerprint>);
 
 /// A worker's index, and one of its connections.
@@ -223,6 +235,16 @@ pub type WorkerConnection = (usize, ConnectionId);
 impl Shared {
     fn keys(&self) -> Arc<Keys> {
         self.keys.read().expect("no holder of this lock panics").clone()
+    }
+
+    /// Who a JWT names, when it may be used, and which key has verified it.
+    fn identify(&self, jwt: &str) -> Result<(Admitted, Validity, KeyId), Error> {
+        let Verified { claims, key, account } = self.verifier.verify(jwt, &self.keys())?;
+        Ok((Admitted { account, ..named_by(&claims, &self.args.jwt_roles_claim)? }, claims.validity(), key))
+    }
+
+    fn recorded(&self) -> MutexGuard<'_, Option<u32>> {
+        self.recorded.lock().expect("no holder of this lock panics")
     }
 
     fn usage(&self) -> MutexGuard<'_, Usage> {
@@ -235,10 +257,9 @@ impl Shared {
 pub struct Authenticator(Arc<Shared>);
 
 impl Authenticator {
-    pub fn identify(&self, jwt: &str) -> Result<(Key, Option<Claimant>, Claims), Error> {
-        let (claims, _) = self.0.verifier.claims(jwt, &self.0.keys())?;
-        let (caller, claimant) = key_of_subject(&claims.sub);
-        Ok((caller, claimant, claims.for_game(&self.0.args.jwt_roles_claim)?))
+    /// The caller counts only once the nodes' time has passed the check of its validity.
+    pub fn identify(&self, jwt: &str) -> Result<(Admitted, Validity), Error> {
+        self.0.identify(jwt).map(|(admitted, validity, _)| (admitted, validity))
     }
 
     /// The secrets that credentials may rest on, by the names of their flags, given what the secrets file holds.
@@ -254,10 +275,17 @@ impl Authenticator {
     /// Takes up a new secrets file, or changes nothing.
     pub fn replace_keys(&self, file: &Secrets, cluster_secrets: Vec<String>) -> Result<()> {
         let keys = self.0.args.keys(file, cluster_secrets)?;
-        ensure!(
-            keys.shares_a_guest_key(&self.0.keys()),
-            "this would lock every guest out: keep the secret that has signed their credentials under `signing-secret`"
-        );
+        // Other gateways may sign with the recorded secret, or this one may have yet to put its own on record.
+        let (present, recorded) = (self.0.keys(), *self.0.recorded());
+        for id in
+            recorded.filter(|id| present.signing_ids.contains(id)).into_iter().chain([present.signing_ids[0]])
+        {
+            ensure!(
+                keys.signing_ids.contains(&id) || self.0.args.abandon_guests == Some(id),
+                "this would lock every guest out: keep the secret that signs their credentials, whose id is {id:08x}, \
+                 under `signing-secret` until another has been first in that list"
+            );
+        }
         *self.0.keys.write().expect("no holder of this lock panics") = keys.into();
         Ok(())
     }
@@ -271,7 +299,10 @@ impl SignIn {
     /// Makes the first worker's.
     pub fn new(args: Args, file: &Secrets, cluster_secrets: Vec<String>) -> Result<Self> {
         let (verifier, keys) = (Verifier::new(&args)?, RwLock::new(args.keys(file, cluster_secrets)?.into()));
-        Ok(Self::of(Arc::new(Shared { args, verifier, keys, usage: Mutex::default() }), 0))
+        Ok(Self::of(
+            Arc::new(Shared { args, verifier, keys, usage: Mutex::default(), recorded: Mutex::default() }),
+            0,
+        ))
     }
 
     /// Makes another worker's.
@@ -288,63 +319,43 @@ impl SignIn {
             worker,
             callers,
             expiries,
-            may_lack_secret: true,
+            recorded: None,
+            checked_record: None,
         }
     }
 
+    /// `time` is the nodes'. `None` stands for a guest's credential that none of this gateway's secrets has signed. Only the
+    /// world's record can tell whether that is another world's.
     pub fn admit(
         &mut self,
         now: Moment,
-        wall: Timestamp,
+        time: Timestamp,
         address: IpAddr,
         credential: &str,
-    ) -> Result<Pass, Error> {
+    ) -> Result<Option<Pass>, Error> {
         let keys = self.shared.keys();
         match credential.strip_prefix(GUEST_PREFIX) {
             None if !credential.is_empty() => {
-                let (claims, verified_by) = self.shared.verifier.claims(credential, &keys)?;
-                let (caller, claimant) = key_of_subject(&claims.sub);
-                let admitted = Admitted {
-                    caller,
-                    claimant,
-                    is_guest: false,
-                    credential: None,
-                    claims: claims.for_game(&self.shared.args.jwt_roles_claim)?.into(),
-                    edge: EdgeId::default(),
-                };
-                // The verifier has gone by this machine's clock, which may be behind `wall`.
-                let lasts = claims.lasts(wall);
-                if lasts.is_zero() {
-                    return Err(Error::new(ErrorCode::Unauthorized, "the JWT has expired"));
-                }
-                Ok(Pass {
-                    admitted,
-                    expires: Some((now + lasts, wall + lasts)),
-                    basis: Basis { verified_by, signed_by: None },
-                })
+                let (admitted, validity, verified_by) = self.shared.identify(credential)?;
+                let (lasts, basis) = (validity.check(time)?, Basis { verified_by, signed_by: None });
+                Ok(Some(Pass { admitted, expires: Some((now + lasts, time + lasts)), basis }))
             }
             guest if self.shared.args.guests == "off" => {
                 // To a guest, `Unauthorized` says that this is another world, in which it should become a new guest.
                 let code = if guest.is_some() { ErrorCode::Forbidden } else { ErrorCode::Unauthorized };
                 Err(Error::new(code, "guests are not allowed: bring a JWT"))
             }
-            None => Ok(Pass::new_guest(self.new_guest(now, address)?, &keys)),
-            Some(signed) => old_guest(signed, &keys).ok_or_else(|| match self.may_lack_secret {
-                true => Error::new(
-                    ErrorCode::Unavailable,
-                    "this gateway has yet to learn which secret signs this world's guests",
-                ),
-                false => unauthorized(
-                    "this guest's credential is not from this cluster: leave it out to get another",
-                ),
-            }),
+            // The core holds a new guest back until the first of the keys that it has been told of is on record.
+            None => Ok(Some(Pass::new_guest(self.new_guest(now, address)?, &self.checked_keys))),
+            Some(signed) => Ok(old_guest(signed, &keys, self.recorded)),
         }
     }
 
     /// Returns a connection of that caller to close, if it now has too many. The newest is kept, since
     /// the others may be dead without our knowing. One that the newest replaces goes before the oldest.
     pub fn remember(&mut self, id: ConnectionId, pass: &Pass, hello: &Hello) -> Option<WorkerConnection> {
-        let (caller, is_guest) = ((pass.admitted.caller, pass.admitted.subject()), pass.admitted.is_guest);
+        let fingerprint = pass.admitted.account.map(|it| it.fingerprint).or(pass.admitted.subject());
+        let (caller, is_guest) = ((pass.admitted.caller, fingerprint), pass.admitted.is_guest);
         self.callers.insert(id, (caller, pass.basis));
         pass.expires.into_iter().for_each(|expires| self.expiries.insert(id, expires));
         let mut usage = self.shared.usage();
@@ -365,17 +376,19 @@ impl SignIn {
     pub fn take_outdated(&mut self) -> Outdated {
         let (keys, (fetches, provided)) = (self.shared.keys(), self.shared.verifier.provided_keys());
         let mut outdated = Outdated::default();
-        if Arc::ptr_eq(&keys, &self.checked_keys) && fetches == self.checked_fetches {
+        if Arc::ptr_eq(&keys, &self.checked_keys)
+            && (fetches, self.recorded) == (self.checked_fetches, self.checked_record)
+        {
             return outdated;
         }
         for (&id, (_, Basis { verified_by, signed_by })) in &self.callers {
             if !keys.has(*verified_by) && !provided.contains(verified_by) {
                 outdated.revoked.push(id);
-            } else if signed_by.is_some_and(|key| key != keys.guests[0].0) {
+            } else if keys.may_sign(self.recorded) && signed_by.is_some_and(|key| key != keys.guests[0].0) {
                 outdated.stale.push(id);
             }
         }
-        (self.checked_keys, self.checked_fetches) = (keys, fetches);
+        (self.checked_keys, self.checked_fetches, self.checked_record) = (keys, fetches, self.recorded);
         outdated
     }
 
@@ -391,16 +404,27 @@ impl SignIn {
         ids.filter(|_| args.guests == "on").collect()
     }
 
-    /// Takes what the world's record says of those ids. On `Err` the gateway must stop.
-    pub fn take_verdict(&mut self, verdict: SigningVerdict) -> Result<()> {
-        if let SigningVerdict::Lacks(id) = verdict {
-            bail!(
+    /// Takes the id that the world has on record. On `Err` the gateway must stop, since it has never had the guests' secret.
+    pub fn take_record(&mut self, recorded: Option<u32>) -> Result<()> {
+        let Some(id) = recorded.filter(|_| recorded != self.recorded) else { return Ok(()) };
+        let (place, mut known) =
+            (self.signing_ids().iter().position(|own| *own == id), self.shared.recorded());
+        let id = format!("{id:08x}");
+        match place {
+            Some(0) => tracing::info!(id, "the world has recorded which secret signs its guests"),
+            Some(_) => {}
+            None if known.is_some() => tracing::warn!(
+                id,
+                "the world has recorded a secret that this gateway lacks, and guests are sent elsewhere while that lasts: \
+                 list that secret under `signing-secret`"
+            ),
+            None => bail!(
                 "this world's guests have credentials that were signed with another secret, and would all lose their \
                  characters. Give that secret as --signing-secret, which is --secret unless it is set, or list it under \
-                 `signing-secret` in the --secrets-file. To give those guests up, add --abandon-guests {id:08x}"
-            );
+                 `signing-secret` in the --secrets-file. To give those guests up, add --abandon-guests {id}"
+            ),
         }
-        self.may_lack_secret = verdict == SigningVerdict::Pending;
+        (self.recorded, *known) = (recorded, recorded);
         Ok(())
     }
 
@@ -433,58 +457,44 @@ impl SignIn {
             return Err(Error::new(ErrorCode::Limit, "too many new guests from this address"));
         }
         *count += 1;
-        Ok(Key(FIRST_GUEST + zonedb_net::random() % RANGE))
+        Ok(Key(GUEST_KEYS.start + zonedb_net::random() % (GUEST_KEYS.end - GUEST_KEYS.start)))
     }
 }
 
-/// A guest whose credential is not signed with the first key is given one that is.
-fn old_guest(signed: &str, keys: &Keys) -> Option<Pass> {
+/// A guest whose credential is not signed with the first key is given one that is, once that key is on record.
+fn old_guest(signed: &str, keys: &Keys, recorded: Option<u32>) -> Option<Pass> {
     let (caller, signature) = signed.split_once('.')?;
-    let caller = Key(caller.parse().ok().filter(|key| (FIRST_GUEST..FIRST_GUEST + RANGE).contains(key))?);
+    let caller = Key(caller.parse().ok().filter(|key| GUEST_KEYS.contains(key))?);
     let signature = BASE64_URL_SAFE_NO_PAD.decode(signature).ok()?;
     let index = keys
         .guests
         .iter()
         .position(|(_, key)| hmac::verify(key, &caller.0.to_le_bytes(), &signature).is_ok())?;
-    let renewed = (index > 0).then(|| Pass::signed_guest(caller, keys).admitted.credential).flatten();
+    let renewed = (index > 0 && keys.may_sign(recorded))
+        .then(|| Pass::signed_guest(caller, keys).admitted.credential)
+        .flatten();
     Some(Pass::guest(caller, renewed, keys.guests[index].0, keys))
 }
 
 /// Who a JWT with these claims would name, for a game's tests, which sign nothing.
 pub fn admit_unsigned(mut claims: serde_json::Map<String, serde_json::Value>) -> Result<Admitted, Error> {
-    claims.insert("exp".into(), 0.into());
+    claims.entry("exp").or_insert(u32::MAX.into());
     let claims: jwt::Claims = serde_json::from_value(claims.into())
         .map_err(|error| unauthorized(format!("a claim is wrong: {error}")))?;
-    let ((caller, claimant), claims) = (key_of_subject(&claims.sub), claims.for_game("roles")?.into());
-    Ok(Admitted { caller, claimant, is_guest: false, credential: None, claims, edge: EdgeId::default() })
+    named_by(&claims, "roles")
 }
 
-/// The key that a subject has unless another has claimed it. A number is its own key, and needs no claim.
-fn key_of_subject(subject: &str) -> (Key, Option<Claimant>) {
-    let spelt =
-        subject.parse().ok().filter(|number: &u64| *number < FIRST_HASHED && number.to_string() == subject);
-    if let Some(number) = spelt {
-        return (Key(number), None);
-    }
-    if is_oversized_number(subject) {
-        static WARNING: std::sync::Once = std::sync::Once::new();
-        WARNING.call_once(|| {
-            tracing::warn!(
-                "a JWT's `sub` is a number of 2^51 or more, such as a Steam id, so its player's key is a hash and not \
-                 that number: take the key from `db.me` or `ctx.caller`, and the number from `ctx.claim(\"sub\")`"
-            );
-        });
-    }
-    let hash = digest::digest(&digest::SHA256, subject.as_bytes());
-    let (words, _) = hash.as_ref().as_chunks();
-    let key = |word: usize| Key(FIRST_HASHED + u64::from_be_bytes(words[word]) % RANGE);
-    let fingerprint = Fingerprint(*hash.as_ref().last_chunk().expect("a hash is 32 bytes"));
-    (key(0), Some(Claimant { fingerprint, second_key: Some(key(1)) }))
-}
-
-/// Whether a subject looks like a key, but is too large to be its own.
-pub fn is_oversized_number(subject: &str) -> bool {
-    subject.parse().is_ok_and(|number: u128| number >= FIRST_HASHED.into())
+fn named_by(claims: &jwt::Claims, roles_claim: &str) -> Result<Admitted, Error> {
+    let ((caller, claimant), claims) = (key_of_subject(&claims.sub), claims.for_game(roles_claim)?.into());
+    Ok(Admitted {
+        caller,
+        claimant,
+        account: None,
+        is_guest: false,
+        credential: None,
+        claims,
+        edge: EdgeId::default(),
+    })
 }
 
 fn unauthorized(why: impl Into<String>) -> Error {
@@ -495,23 +505,12 @@ fn unauthorized(why: impl Into<String>) -> Error {
 mod tests {
     use super::*;
     use clap::Parser;
+    use serde_json::json;
 
     #[derive(Parser)]
     struct Flags {
         #[command(flatten)]
         args: Args,
-    }
-
-    #[test]
-    fn only_the_plain_spelling_of_a_number_is_that_key() {
-        assert_eq!(key_of_subject("7"), (Key(7), None));
-        assert_eq!(
-            [FIRST_HASHED - 1, FIRST_HASHED].map(|it| is_oversized_number(&it.to_string())),
-            [false, true]
-        );
-        for subject in ["07", "+7", "7 ", "alice", &FIRST_HASHED.to_string(), &FIRST_GUEST.to_string()] {
-            assert!((FIRST_HASHED..FIRST_GUEST).contains(&key_of_subject(subject).0.0), "{subject}");
-        }
     }
 
     /// The bug clients-725. At `Unauthorized` a client tries its next credential, and at last asks for a new guest.
@@ -522,7 +521,7 @@ mod tests {
             let args = Flags::parse_from(["", "--guests", guests]).args;
             let mut sign_in = SignIn::new(args, &file, vec!["key".into()]).unwrap();
             let pass = sign_in.admit(Moment(0), Timestamp(0), [127, 0, 0, 1].into(), credential);
-            pass.map(|pass| pass.admitted.credential).map_err(|error| error.code)
+            pass.map(|pass| pass.unwrap().admitted.credential).map_err(|error| error.code)
         };
         let credential = admit("on", "").unwrap().unwrap();
         assert_eq!(admit("off", &credential), Err(ErrorCode::Forbidden));
@@ -537,15 +536,89 @@ mod tests {
             SignIn::new(Flags::parse_from([""]).args, &file, vec!["key".into()])
         };
         let admit = |sign_in: &mut SignIn, credential: &str| {
-            sign_in.admit(Moment(0), Timestamp(0), [127, 0, 0, 1].into(), credential).unwrap().admitted
+            sign_in
+                .admit(Moment(0), Timestamp(0), [127, 0, 0, 1].into(), credential)
+                .unwrap()
+                .unwrap()
+                .admitted
         };
         let guest = admit(&mut start("signing-secret = 'old'").unwrap(), "");
         let mut later = start("signing-secret = 'new'\nleaked-signing-secret = 'old'").unwrap();
-        let again = admit(&mut later, &guest.credential.unwrap());
+        let credential = guest.credential.unwrap();
+        assert_eq!(admit(&mut later, &credential).credential, None, "the new secret is not on record yet");
+        later.take_record(Some(later.signing_ids()[0])).unwrap();
+        let again = admit(&mut later, &credential);
         let mut last = start("signing-secret = 'new'").unwrap();
         assert_eq!(admit(&mut last, &again.credential.unwrap()).caller, guest.caller);
         assert_eq!(later.seal_keys(), last.seal_keys());
         assert!(start("signing-secret = ['new', 'old']\nleaked-signing-secret = 'old'").is_err());
+    }
+
+    /// The bug door-1.
+    #[test]
+    fn a_change_of_secrets_must_keep_the_one_that_signs_and_the_one_on_record() {
+        let file = |text: &str| {
+            crate::secrets::parse_toml("file".as_ref(), &format!("signing-secret = {text}")).unwrap()
+        };
+        for (before, recorded, after, is_taken) in [
+            ("['old', 'new']", 0, "['new']", false),
+            ("['new', 'old']", 0, "['old']", false),
+            ("['new', 'old']", 1, "['new']", false),
+            ("'new'\nleaked-signing-secret = 'old'", 0, "'other'\nleaked-signing-secret = 'old'", false),
+            ("['new', 'old']", 0, "['new']", true),
+            ("'old'", 0, "'new'\nleaked-signing-secret = 'old'", true),
+        ] {
+            let mut sign_in =
+                SignIn::new(Flags::parse_from([""]).args, &file(before), vec!["key".into()]).unwrap();
+            sign_in.take_record(Some(sign_in.signing_ids()[recorded])).unwrap();
+            let change = sign_in.authenticator().replace_keys(&file(after), vec!["key".into()]);
+            assert_eq!(change.is_ok(), is_taken, "from {before} to {after}");
+        }
+    }
+
+    fn admit_jwt(flags: &str, claims: serde_json::Value, seconds: u64) -> Result<Admitted, String> {
+        let args = Flags::parse_from(format!("gateway --jwt-secret jwt {flags}").split_whitespace()).args;
+        let key = jsonwebtoken::EncodingKey::from_secret(b"jwt");
+        let jwt = jsonwebtoken::encode(&Default::default(), &claims, &key).unwrap();
+        let mut sign_in = SignIn::new(args, &Secrets::default(), vec!["key".into()]).unwrap();
+        let pass = sign_in.admit(Moment(0), Timestamp(seconds * 1_000_000), [127, 0, 0, 1].into(), &jwt);
+        pass.map(|pass| pass.unwrap().admitted).map_err(|error| error.message)
+    }
+
+    /// The bug door-6.
+    #[test]
+    fn a_jwts_times_are_judged_by_the_nodes_clock_alone() {
+        for start in [1_000, 9_000_000_000_u64] {
+            let claims = json!({ "sub": "7", "nbf": start, "exp": start + 100 });
+            let refusal = |time| admit_jwt("", claims.clone(), time).err().unwrap_or_default();
+            let refusals = [start - 31, start - 30, start + 130, start + 131].map(refusal);
+            assert_eq!(refusals, ["the JWT is not valid yet", "", "", "the JWT has expired"]);
+        }
+    }
+
+    /// The bug apps-4.
+    #[test]
+    fn the_game_is_given_every_claim() {
+        let claims = json!({ "sub": "7", "aud": ["app"], "nbf": 0.5, "exp": 9_000_000_000_u64, "iss": "i", "level": 3 });
+        let admitted = admit_jwt("--jwt-audience app", claims.clone(), 1).unwrap();
+        let given = admitted.claims.values.iter().map(|(name, json)| (name.clone(), json.parse().unwrap()));
+        assert_eq!(serde_json::Value::Object(given.collect()), claims);
+    }
+
+    #[test]
+    fn an_account_is_its_subject_and_its_issuer_under_any_of_that_issuers_names() {
+        let account = |flags: &str, issuer: &str| {
+            let claims = json!({ "sub": "7", "exp": 100, "iss": issuer, "tid": issuer });
+            admit_jwt(flags, claims, 1).unwrap().account.map(|it| (it.fingerprint, it.has_rivals))
+        };
+        let (own, _) = account("--jwt-issuer a", "a").unwrap();
+        assert_eq!(account("--jwt-issuer a --jwt-issuer https://a/", "https://a/"), Some((own, false)));
+        assert_eq!(account("--jwt-issuer a --jwt-issuer b --jwt-issuer-alias b=a", "b"), Some((own, false)));
+        for flags in ["--jwt-issuer a --jwt-issuer b", "--jwt-issuer {tenantid}"] {
+            assert_eq!(account(flags, "a"), Some((own, true)));
+            assert_ne!(account(flags, "b").unwrap().0, own);
+        }
+        assert_eq!(account("", "a"), None);
     }
 
     #[test]

@@ -59,7 +59,7 @@ impl Mock {
             jsonwebtoken::encode(&header, &claims, &EncodingKey::from_ec_der(&self.key.serialize_der()));
         let (jwt, keys) = (jwt.unwrap(), Keys::new(&["secret".into()], &[], &[], &[]).unwrap());
         for _ in 0..6000 {
-            match self.verifier.claims(&jwt, &keys) {
+            match self.verifier.verify(&jwt, &keys) {
                 Ok(_) => return "welcomed".into(),
                 Err(error) if error.code != ErrorCode::Unavailable => return error.message,
                 Err(_) => tokio::time::sleep(Duration::from_millis(20)).await,

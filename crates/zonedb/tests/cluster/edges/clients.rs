@@ -4,7 +4,6 @@ use super::{Events, clients_of, heart_of, shape, until_edges_use};
 use crate::front_door::{Wire, hello};
 use crate::harness::{Cluster, JWT_SECRET, Process, Shape, eventually};
 use serde_json::{Value as Json, json};
-use std::time::Duration;
 use zonedb_client::Event;
 use zonedb_model::{Key, Point};
 use zonedb_protocol::{ErrorCode, json};
@@ -109,7 +108,13 @@ async fn a_json_script_is_redirected_by_a_gateway_unless_redirects_are_off() {
 async fn a_jwt_expires_through_an_edge_also_after_a_move() {
     let mut cluster = Cluster::start(shape(2, 1)).await;
     until_edges_use(&cluster, 2).await;
-    let credential = zonedb_client::sign_jwt(JWT_SECRET, "7", Duration::from_secs(600));
+    // With the leeway of 30 s, it lasts until then.
+    let end = jsonwebtoken::get_current_timestamp() + 15;
+    let (claims, key) = (
+        json!({ "sub": "7", "exp": end - 30 }),
+        jsonwebtoken::EncodingKey::from_secret(JWT_SECRET.as_bytes()),
+    );
+    let credential = jsonwebtoken::encode(&Default::default(), &claims, &key).unwrap();
     let (mut wire, _) = Wire::greet(&cluster.edges[0], hello(&credential)).await.unwrap();
     let counted =
         async || (super::total(&cluster.gateways, "gateway_connections").await == 1.0).then_some(());
@@ -120,6 +125,7 @@ async fn a_jwt_expires_through_an_edge_also_after_a_move() {
     eventually("the move", async || (clients_of(second).await == 1).then_some(())).await;
     second.switch_now("clock_ahead 700000").await;
     assert_eq!(wire.goodbye().await, ErrorCode::Expired);
+    assert!(jsonwebtoken::get_current_timestamp() >= end, "the gateway has gone by its own clock");
 }
 
 fn with_mana() -> String {

@@ -285,6 +285,7 @@ async fn a_providers_key_signs_in_only_players_of_the_issuer_that_it_names_or_th
         gateway.set("--jwt-key-set", format!("{provider}/discovery"));
         gateway.set("--jwt-audience", "driftmere");
         flag.into_iter().for_each(|issuer| gateway.set("--jwt-issuer", issuer));
+        gateway.set("--jwt-issuer-alias", "chosen=ours");
         gateway.start();
         gateway.wait_ready().await;
         for issuer in [json!("ours"), json!("chosen"), json!("another tenant"), json!(5), Json::Null] {

@@ -1,0 +1,156 @@
+//! Carries the registry's claims from an export to a load, so that each key stays with its account.
+//!
+//! A row's line has the claims to its key, so they stay with any lines that are picked out. The claims to keys without
+//! rows have a file of their own. They matter too: a row may name such a key, and its claim may be why another subject
+//! has its second key.
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io::BufRead;
+use std::path::Path;
+use zonedb_format::registry::{ClaimKind, Fingerprint, HASHED_KEYS};
+use zonedb_model::{Grid, Key};
+use zonedb_operator::Operator;
+use zonedb_shard::Shard;
+
+/// In an export's folder. No table's file has this ending.
+pub const CLAIMS_WITHOUT_ROWS: &str = "claims.ndjson";
+const CLAIMS_AT_ONCE: usize = 256;
+
+/// Whose one key is.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Claim {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    subject: Option<Hex>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    account: Option<Hex>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+struct Hex(Fingerprint);
+
+impl From<Hex> for String {
+    fn from(Hex(fingerprint): Hex) -> Self {
+        format!("{:032x}", u128::from_be_bytes(fingerprint.0))
+    }
+}
+
+impl TryFrom<String> for Hex {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let number = u128::from_str_radix(&text, 16).ok().filter(|_| text.len() == 32);
+        Ok(Self(Fingerprint(number.ok_or("a claim has 32 hexadecimal digits")?.to_be_bytes())))
+    }
+}
+
+/// A line of `CLAIMS_WITHOUT_ROWS`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Line {
+    key: Key,
+    claim: Claim,
+}
+
+#[derive(Clone, Default)]
+pub struct Claims(BTreeMap<Key, Claim>);
+
+impl Claims {
+    /// Guests' claims are left out, since a guest's credential names its key.
+    pub fn of_world(shards: &[Shard], grid: Grid) -> Self {
+        let mut claims = Self::default();
+        for (zone, shard) in grid.shards().zip(shards) {
+            for (entry, fingerprint) in shard.registry() {
+                let ((kind, key), owner) = (ClaimKind::of_entry(entry), Some(Hex(fingerprint)));
+                match kind {
+                    // Only a home has claims. The others have copies.
+                    _ if grid.home(key) != zone => {}
+                    ClaimKind::Account => claims.0.entry(key).or_default().account = owner,
+                    ClaimKind::Subject if HASHED_KEYS.contains(&key.0) => {
+                        claims.0.entry(key).or_default().subject = owner
+                    }
+                    ClaimKind::Subject => {}
+                }
+            }
+        }
+        claims
+    }
+
+    /// The claims of the subjects in a text, which has one on each line, to their first keys.
+    pub fn of_subjects(text: impl BufRead) -> Result<Self> {
+        let mut claims = Self::default();
+        for (number, subject) in (1..).zip(text.lines()) {
+            let subject = subject.with_context(|| format!("line {number}"))?;
+            if let (key, Some(claimant)) = zonedb_server::gateway::key_of_subject(&subject)
+                && !subject.is_empty()
+            {
+                let claim = Claim { subject: Some(Hex(claimant.fingerprint)), account: None };
+                claims.add(key, claim).with_context(|| format!("line {number}"))?;
+            }
+        }
+        Ok(claims)
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn get(&self, key: Key) -> Option<Claim> {
+        self.0.get(&key).copied()
+    }
+
+    pub fn add(&mut self, key: Key, claim: Claim) -> Result<()> {
+        ensure!(
+            key.0 < HASHED_KEYS.end && (claim.subject.is_none() || HASHED_KEYS.contains(&key.0)),
+            "this claim cannot be to the key {key}: leave `claim` out if you have changed the key"
+        );
+        let known = self.0.entry(key).or_default();
+        for (known, new) in [(&mut known.subject, claim.subject), (&mut known.account, claim.account)] {
+            ensure!(
+                new.is_none_or(|new| *known.get_or_insert(new) == new),
+                "two accounts claim the key {key}"
+            );
+        }
+        Ok(())
+    }
+
+    /// The lines for all keys but these.
+    pub fn lines_without(&self, keys: impl Iterator<Item = Key>) -> Vec<Line> {
+        let mut rest = self.0.clone();
+        keys.for_each(|key| _ = rest.remove(&key));
+        rest.into_iter().map(|(key, claim)| Line { key, claim }).collect()
+    }
+
+    /// Adds the claims that an export has left beside this file of rows.
+    pub fn add_beside(&mut self, file: &Path) -> Result<()> {
+        let path = file.with_file_name(CLAIMS_WITHOUT_ROWS);
+        let mut add_all = || {
+            let bytes = if path.try_exists()? { std::fs::read(&path)? } else { Vec::new() };
+            let mut lines = serde_json::Deserializer::from_slice(&bytes).into_iter::<Line>();
+            lines.try_for_each(|line| line.map(|Line { key, claim }| self.add(key, claim))?)
+        };
+        add_all().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Makes them in a world. It fails if another account already has one of the keys there, and may be repeated.
+    pub async fn make(&self, operator: &Operator) -> Result<()> {
+        let map = &operator.map().await?;
+        let each = self.0.iter().flat_map(|(&key, claim)| {
+            let kinds = [(ClaimKind::Subject, claim.subject), (ClaimKind::Account, claim.account)];
+            kinds.into_iter().filter_map(move |(kind, owner)| Some((key, kind, owner?.0)))
+        });
+        let make = async |(key, kind, owner)| {
+            ensure!(
+                operator.claim(map, key, kind, owner).await?,
+                "another account has signed in to this world under the key {key}, and would get what is not its own. \
+                 Load before players sign in, or leave out the lines with that key"
+            );
+            Ok(())
+        };
+        stream::iter(each).map(Ok).try_for_each_concurrent(CLAIMS_AT_ONCE, make).await
+    }
+}

@@ -1,0 +1,25 @@
+# leads-8: A subject signs in as another's character after a load
+
+**Status:** fixed for exports. Rows of release 0.2 need the operator's list
+
+## How it showed
+
+An independent tester who followed up other testers' leads (a model) exported two subjects with one hash, and loaded them into a larger grid. The second signed in first, and had the first one's gold.
+
+## Cause
+
+An export left out the registry.
+
+## Fix
+
+Each exported row's line has the claims to its key, and `claims.ndjson` has those to keys without rows. A load makes the claims before any row, and refuses if another account has one of the keys ([the design](../subject-keys.md#exports)).
+
+Release 0.2 stored only the key, so no program can tell whose its rows are. `zonedb load --subjects` takes the operator's list for those.
+
+## Test
+
+`an_export_and_a_load_leave_each_key_with_its_account` and `a_listed_subject_has_its_key_before_it_signs_in` in `crates/zonedb/tests/cluster/identities.rs`.
+
+## Cost
+
+A load keeps its claims in memory, and takes a transaction for each. A load that is refused for one claim leaves those that it has made. Release 0.3 cannot load lines that have claims.
