@@ -60,7 +60,9 @@ pub async fn run(args: Args) -> Result<()> {
         (Box::new(std::io::stdin().lock()), None)
     } else {
         let file = File::open(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
-        (Box::new(file), args.file.file_name().filter(|_| args.file.is_file()))
+        // Such a path names a descriptor, whatever file is behind it.
+        let is_descriptor = ["/dev/stdin", "/dev/fd", "/proc"].iter().any(|it| args.file.starts_with(it));
+        (Box::new(file), args.file.file_name().filter(|_| args.file.is_file() && !is_descriptor))
     };
     let job = args.job.clone().or(file_name.map(|name| name.to_string_lossy().into_owned()));
     let operator = super::reach(&args.access).await?;

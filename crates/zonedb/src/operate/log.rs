@@ -94,9 +94,11 @@ async fn print(args: Args) -> Result<()> {
     let start =
         |shard: &ShardId| (*shard, args.after.map_or(trimmed.get(*shard).unwrap_or_default(), Position));
     let (mut afters, mut begun) = (BTreeMap::from_iter(shards.iter().map(start)), BTreeSet::new());
-    let open = |afters: &BTreeMap<ShardId, Position>| {
-        let from = |after| if args.picture { TailFrom::FeedSnapshot } else { TailFrom::After(after) };
-        operator.tail(Vec::from_iter(afters.iter().map(|(shard, after)| (*shard, from(*after)))))
+    let open = |afters: &BTreeMap<ShardId, Position>, begun: &BTreeSet<ShardId>| {
+        operator.tail(afters.iter().map(|(shard, after)| match args.picture && !begun.contains(shard) {
+            true => (*shard, TailFrom::FeedSnapshot),
+            false => (*shard, TailFrom::After(*after)),
+        }))
     };
     if args.after.is_none() && !args.picture && afters.values().any(|after| *after > Position(0)) {
         eprintln!("Older transactions have been trimmed, so this begins at the oldest that are kept.");
@@ -112,13 +114,27 @@ async fn print(args: Args) -> Result<()> {
         ends.extend((args.picture || end > afters[&shard]).then_some((shard, end)));
     }
 
-    let mut tail = open(&afters);
+    let mut tail = open(&afters, &begun);
     let (mut map, mut looked) = (status.map.clone(), Instant::now());
     let mut signatures = Signatures::of(&map.game);
     let (mut has_given_up, no_names) = (false, Schema::default());
     let mut out = std::io::BufWriter::new(std::io::stdout().lock());
     while args.follow || !ends.is_empty() {
-        let tailed = match tail.next().await {
+        if args.follow
+            && args.shards.is_empty()
+            && let Some(added) = map.shared_shard().filter(|shard| !afters.contains_key(shard))
+        {
+            afters.insert(added, Position(0));
+            begun.insert(added);
+            tail = open(&afters, &begun);
+        }
+        let next = tokio::time::timeout(SCHEMA_STALE_AFTER, tail.next()).await;
+        if looked.elapsed() > SCHEMA_STALE_AFTER {
+            (map, looked) = (operator.map().await.unwrap_or(map), Instant::now());
+            signatures = Signatures::of(&map.game);
+        }
+        let Ok(next) = next else { continue };
+        let tailed = match next {
             // The log has been trimmed further since the nodes said where it begins.
             Err(Error::Trimmed { shard, .. })
                 if args.after.is_none() && !args.picture && !begun.contains(&shard) =>
@@ -128,15 +144,11 @@ async fn print(args: Args) -> Result<()> {
                     *after = trimmed.get(*shard).unwrap_or_default().max(*after);
                 }
                 ends.retain(|shard, end| *end > afters[shard]);
-                tail = open(&afters);
+                tail = open(&afters, &begun);
                 continue;
             }
             tailed => tailed?,
         };
-        if looked.elapsed() > SCHEMA_STALE_AFTER {
-            (map, looked) = (operator.map().await.unwrap_or(map), Instant::now());
-            signatures = Signatures::of(&map.game);
-        }
         while !has_given_up && map.game_version < tail.game_version() {
             has_given_up = looked.elapsed() > NAMES_WITHIN;
             tokio::time::sleep(ASK_EVERY).await;

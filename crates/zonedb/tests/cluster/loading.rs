@@ -1,11 +1,11 @@
 //! `zonedb load`: refused whole, interrupted and run again, and given the keys of other worlds.
 
-use crate::harness::{ADMIN_TOKEN, Cluster, Shape, eventually, send_signal, zonedb};
+use crate::harness::{ADMIN_TOKEN, Cluster, Shape, eventually, patiently, send_signal, zonedb};
 use nix::sys::signal::Signal;
 use serde_json::{Value as Json, json};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Output, Stdio};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use zonedb_format::log::Cause;
 use zonedb_model::{Cells, Grid, Key, NewRow, ShardId, Value};
 use zonedb_operator::Error;
@@ -423,4 +423,38 @@ async fn a_world_that_was_filled_from_an_export_guards_every_key_that_its_rows_n
     let path = world.folder().join("nut.jsonl");
     std::fs::write(&path, nuts).unwrap();
     assert_eq!(load(&world, &[path.to_str().unwrap()]).await, 1);
+}
+
+/// Bug leads-12.
+#[tokio::test]
+async fn each_load_of_a_path_to_standard_input_is_a_new_one() {
+    let cluster = Cluster::start(forest(1, 1)).await;
+    let file = write_rows(&cluster, "wave.jsonl", [tree(None)]);
+    for path in ["/dev/stdin", "/dev/fd/0"].repeat(2) {
+        let output = command(&cluster, &[path]).stdin(std::fs::File::open(&file).unwrap()).output().await;
+        assert_eq!(made(output.unwrap()), 1, "{path}");
+    }
+}
+
+/// Bug backups-10.
+#[tokio::test]
+async fn a_followed_log_has_a_shared_shard_that_is_added_meanwhile() {
+    let cluster = Cluster::start(forest(1, 1)).await;
+    load_rows(&cluster, [tree(None)]).await;
+    let mut follower = tokio::process::Command::from(zonedb())
+        .args(["log", "--picture", "--follow", "--join", &cluster.join(), "--admin-token", ADMIN_TOKEN])
+        .stdout(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let mut seen = vec![patiently("a picture", lines.next_line()).await.unwrap().unwrap()];
+    add_shared_table(&cluster).await;
+    std::fs::write(cluster.folder().join("shared-tables.json"), r#"{ "kind": [{ "id": 1 }] }"#).unwrap();
+    succeed(&cluster, &["share"]).await;
+    while !seen.last().unwrap().contains(r#""table":"kind""#) {
+        let line = patiently("the shared row", lines.next_line()).await.unwrap().unwrap();
+        assert!(!seen.contains(&line), "{line}");
+        seen.push(line);
+    }
 }
